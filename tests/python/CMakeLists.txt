@@ -26,7 +26,7 @@ python_program_tests(state_test.py Restores SwappedEntries GridsLeftOpen RandomP
 python_program_tests(known_bugs_test.py LikeFieldsChangePlaces)
 python_program_tests(twins_test.py Twins TwinsAmongOthers OtherInAClosedTwinsPlace)
 python_program_tests(levels_test.py SymmetricLevels ForgottenBinds)
-python_program_tests(programs_test.py Endings Interrupts Recovery Starting Installing)
+python_program_tests(programs_test.py Endings Exits Interrupts Recovery Starting Installing)
 
 foreach(class SwappedWithoutAGrid LeftOutWithoutAGrid SwappedWithoutABind LeapfrogLevelLeftOut LikeFieldsFromOneLine)
   halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
@@ -40,7 +40,3 @@ halyard_known_bug(python.ChosenAfterTheStep SHOWS "a wrong result in silence" EN
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/state_test.py ChosenAfterTheStep)
 halyard_known_bug(python.CtrlCInMpi SHOWS "no exception was raised" ENV PYTHON=${HALYARD_PYTHON}
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py CtrlCInMpi)
-halyard_known_bug(python.RaisedSystemExit SHOWS "a job that hangs" ENV PYTHON=${HALYARD_PYTHON}
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py RaisedSystemExit)
-halyard_known_bug(python.CaughtExit SOMETIMES SHOWS "a good end was taken for a failure" ENV PYTHON=${HALYARD_PYTHON}
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py CaughtExit)

@@ -1,7 +1,6 @@
 """Open bugs that a short Python program shows, most of them mistakes that give a wrong result with status 0. See journal/bugs/."""
 import unittest
 
-from harness import until
 from programs_test import script, start
 
 
@@ -112,35 +111,6 @@ class LikeFieldsFromOneLine(LikeFields):
     def test(self):
         self.assert_right_after_skipped_work(
             "map(field_of, levels + [np.ones(3, int)] * (1 - halyard.incarnation()), [True, True, False])")
-
-
-class RaisedSystemExit(unittest.TestCase):
-    def test(self):
-        with start(3, script("""
-            halyard.init()
-            ready = halyard.signals()
-            print("begun")
-            if halyard.rank() == 1:
-                raise SystemExit(1)
-            halyard.wait(ready, "==", 1)
-            """), HALYARD_GRACE="0") as job:
-            job.wait_for("begun", 3)
-            until(lambda: job.launchers[0].exited, "the end of a job that hangs", 10)
-
-
-class CaughtExit(unittest.TestCase):
-    def test(self):
-        """Rank 0 is still writing the results when the other ends well."""
-        with start(2, script("""
-            halyard.init()
-            try:
-                time.sleep(5) if halyard.rank() == 0 else sys.exit("nothing to plot")
-            except SystemExit:
-                exit(0)
-            finally:
-                print("tidied up")
-            """)) as job:
-            self.assertEqual(job.finish(), 0, "a good end was taken for a failure")
 
 
 class CtrlCInMpi(unittest.TestCase):

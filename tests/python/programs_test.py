@@ -8,7 +8,7 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import LoopbackJob
+from harness import LoopbackJob, until
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ["BINARIES"]).parent
@@ -212,6 +212,99 @@ class Endings(unittest.TestCase):
             self.assertEqual(job.finish(), 7, job)
 
 
+class Exits(unittest.TestCase):
+    """However a rank's exit is written, its status decides whether that is a failure."""
+
+    def ends_the_job(self, ending, first=""):
+        with start(3, (PYTHON, "-c", first + script(f"""
+            halyard.init()
+            ready = halyard.signals()
+            if halyard.rank() == 1:
+                exec({ending!r})
+            try:
+                halyard.wait(ready, "==", 1)
+            except halyard.PeerFailed:
+                print("gave up")
+            """)[-1]), HALYARD_GRACE="60s") as job:
+            until(lambda: job.launchers[0].exited, "the end of a job that hangs", 50)
+            self.assertEqual(job.lines, ["gave up"] * 2, job)
+
+    def test_an_error_that_is_raised(self):
+        self.ends_the_job("raise SystemExit(1)")
+
+    def test_the_built_in_exit(self):
+        self.ends_the_job("exit('bad input')")
+
+    def test_an_exit_that_was_imported_before_the_package(self):
+        self.ends_the_job("leave(3)", "from sys import exit as leave\n")
+
+    def test_one_that_is_caught_and_raised_again(self):
+        self.ends_the_job("try: sys.exit(3)\nexcept SystemExit as error: kept = error\nraise kept")
+
+    def test_one_whose_clean_up_catches_another(self):
+        self.ends_the_job("try: sys.exit(3)\nfinally:\n try: sys.exit(0)\n except SystemExit: pass")
+
+    def test_one_in_code_that_c_runs(self):
+        self.ends_the_job("import ctypes; ctypes.pythonapi.PyRun_SimpleString(b'sys.exit(3)')")
+
+    def test_a_good_end_after_a_caught_error_is_no_failure(self):
+        """Rank 0 is still writing the results when the other ends well."""
+        with start(2, script("""
+            halyard.init()
+            try:
+                time.sleep(5) if halyard.rank() == 0 else sys.exit("nothing to plot")
+            except SystemExit:
+                exit(0)
+            finally:
+                print("tidied up")
+            """)) as job:
+            self.assertEqual(job.finish(), 0, "a good end was taken for a failure")
+
+    def test_nor_is_one_after_the_program_has_read_an_errors_code(self):
+        with start(2, script("""
+            halyard.init()
+            try:
+                time.sleep(4) if halyard.rank() == 0 else sys.exit(3)
+            except SystemExit as leaving:
+                leaving.code += 1
+                assert leaving.code == 4
+            """)) as job:
+            self.assertEqual((job.finish(), job.errors), (0, []), job)
+
+    def test_a_finalize_that_fails_at_exit_loses_no_file(self):
+        with start(3, (PYTHON, "-c", "import atexit; atexit.register(print, 'handled')\n" + script("""
+            halyard.init(resilient=True)
+            if halyard.rank() == 2:
+                os._exit(9)
+            results = open(os.dup(1), "w")
+            print("result", file=results)
+            """)[-1]), HALYARD_GRACE="60s") as job:
+            self.assertEqual((job.finish(), sorted(job.lines)), (9, ["handled"] * 2 + ["result"] * 2), job)
+
+    def test_and_gives_an_error_status(self):
+        with start(1, script("halyard.init(); halyard._library.lib.halyard_resign()")) as job:
+            self.assertEqual(job.finish(), 1, job)
+            self.assertIn("exited with status 1", job.errors[-1])
+
+    def test_a_caught_one_keeps_no_frame_and_exit_can_be_pickled(self):
+        with start(1, script("""
+            import pickle, weakref
+            halyard.init()
+            def tool():
+                global kept
+                cells = np.zeros(1)
+                kept = weakref.ref(cells)
+                sys.exit(3)
+            try:
+                tool()
+            except SystemExit:
+                pass
+            print(kept())
+            print(pickle.loads(pickle.dumps(sys.exit)) is sys.exit)
+            """)) as job:
+            self.assertEqual((job.finish(), job.lines), (0, ["None", "True"]), job)
+
+
 class Interrupts(unittest.TestCase):
     """Rank 0 blocks for good, and gets SIGINT. Rank 1 is alive, and does not take part."""
 
@@ -237,6 +330,23 @@ class Interrupts(unittest.TestCase):
     def test_an_interrupted_wait_leaves_the_job_usable(self):
         status, job = self.interrupted("halyard.wait(word, '==', 1)", "halyard.signal(word, 1, rank=1)")
         self.assertEqual((status, job.lines), (0, ["caught"]), job)
+
+    def test_a_signal_that_has_been_caught_does_not_interrupt_the_next_call(self):
+        """The main thread keeps the GIL from the signal until that call."""
+        with start(2, script("""
+            import signal
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            halyard.init()
+            sys.setswitchinterval(10)
+            try:
+                while halyard.rank() == 0:
+                    os.kill(os.getpid(), signal.SIGINT)
+                time.sleep(2)
+            except KeyboardInterrupt:
+                print("caught")
+            halyard.world.barrier()
+            """)) as job:
+            self.assertEqual((job.finish(), job.lines), (0, ["caught"]), job)
 
     def test_an_interrupted_collective_call_raises_and_the_others_are_told(self):
         for call in "halyard.world.barrier()", "halo.outbox(0); halo.start(); halo.wait()":

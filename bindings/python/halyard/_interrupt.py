@@ -30,9 +30,10 @@ _WAITING_CALLS = """sync barrier broadcast allgather allreduce recover group_cre
 
 _read_end = _write_end = -1
 _main_thread = 0  # or 0 in a forked child, which has no watcher
-_lock = threading.Lock()  # held from reading the pipe until its owner has what was read
+_lock = threading.RLock()  # held from reading the pipe until its owner has what was read; a signal handler may make a call
 _owner = -1  # the descriptor from which the call that is under way has borrowed
 _is_in_waiting_call = _has_resigned = False
+_calls = 0  # how many such calls have begun
 
 
 def start() -> None:
@@ -59,6 +60,7 @@ def _call_interruptibly(function: Callable[..., int], *arguments: Any) -> int:
     global _owner, _is_in_waiting_call, _has_resigned
     if threading.get_ident() != _main_thread:
         return function(*arguments)
+    _forget_earlier_signals()
     earlier = signal.set_wakeup_fd(_write_end, warn_on_full_buffer=False)
     try:
         _owner, _is_in_waiting_call, _has_resigned = -1 if earlier == _write_end else earlier, True, False
@@ -73,7 +75,17 @@ def _call_interruptibly(function: Callable[..., int], *arguments: Any) -> int:
     return status
 
 
-def _pass_on_signals(*, is_last: bool = False) -> bytes:
+def _forget_earlier_signals() -> None:
+    """Their handlers have run before the call begins, so they are not meant for it."""
+    global _calls
+    with _lock:
+        with contextlib.suppress(OSError):
+            os.read(_read_end, 4096)
+        _calls += 1
+
+
+def _pass_on_signals(*, is_last: bool = False) -> tuple[bytes, int]:
+    """Returns their numbers, and how many calls had begun."""
     global _owner
     numbers = b""
     with _lock:
@@ -83,7 +95,7 @@ def _pass_on_signals(*, is_last: bool = False) -> bytes:
                 os.write(_owner, numbers)
         if is_last:
             _owner = -1
-    return numbers
+        return numbers, _calls
 
 
 def _is_meant_to_interrupt() -> bool:
@@ -112,9 +124,10 @@ def _watch() -> None:
     poller = select.poll()
     poller.register(_read_end, select.POLLIN)
     while poller.poll():
-        if signal.SIGINT not in _pass_on_signals() or not _is_meant_to_interrupt():
+        numbers, calls = _pass_on_signals()
+        if signal.SIGINT not in numbers or not _is_meant_to_interrupt():
             continue
-        if (position := _position()) and _stays_at(position):
+        if (position := _position()) and _stays_at(position) and _calls == calls:
             _has_resigned = True
             lib.halyard_resign()
             # A communicator's own Allgather, inside halyard_init, cannot be made to return.

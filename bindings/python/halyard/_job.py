@@ -83,7 +83,7 @@ def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0) -> N
         raise failures[0]
     check(status)
     _joined_pid = os.getpid()
-    _exit.is_watching = True
+    _exit.watch()
     _places.begin_job()
     open_grids.clear()
     foreign_ranks.clear()
@@ -116,7 +116,7 @@ def _resign_before_joining_threads(join_threads: Callable[[], None]) -> None:
     if _joined_pid == os.getpid() and _is_ending_with_an_error():
         lib.halyard_resign()
     else:
-        _exit.on_end_of_program(_joined_pid == os.getpid())
+        _exit.on_end_of_program(_joined_pid == os.getpid(), sys._getframe().f_back)
     join_threads()
 
 
@@ -138,7 +138,7 @@ def _finalize_at_exit() -> None:
         with _despite_a_lost_stream():
             print(f"halyard.finalize: {error}", file=sys.stderr, flush=True)
         if not _exit.has_error:
-            os._exit(1)
+            _exit.end_with_status(1)
     except KeyboardInterrupt:
         with _despite_a_lost_stream():
             print("KeyboardInterrupt", file=sys.stderr, flush=True)
