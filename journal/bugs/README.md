@@ -21,6 +21,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A forgotten bind exchanged the wrong array](forgotten-bind.md)
 - [A checkpoint saved the address of an allocatable component](fortran-allocatable-component.md)
 - [A component of an allocatable array, given as a field, moved the program's array or named another component](fortran-component-moves-the-array.md)
+- [Fortran refused a plain variable for what had been there before](fortran-old-descriptor.md)
 - [A section of a pointer to a component sent the wrong elements](fortran-section-of-a-pointer.md)
 - [Members that made a group alone gave it different ids](groups-made-alone-differ-in-id.md)
 - [Under other launchers, groups that came back on each other's machines began again in silence](groups-under-other-launchers.md)
@@ -42,7 +43,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [What arrives over TCP can wait for 8 ms](progress-lags-by-8-ms.md)
 - [Ctrl-C in `init` or `finalize` ended the process without an exception](python-ctrl-c-in-set-up.md)
 - [A quiet passes over a lost put once another thread has recovered](quiet-after-another-threads-recovery.md)
-- [`sys.exit` with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
 - [A Python checkpoint depended on every grid that had not been closed](python-grids-left-open.md)
 - [A Python restore left swapped private levels in other arrays than at the save](python-private-levels.md)
 - [A patient first contact waits for 60 s across a cut](recovery-across-a-cut.md)
@@ -203,6 +203,10 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A Python restore wrote into the wrong arrays](python-restore-aliases.md)
 - [Python took unfinished work, or another program's, for its own](python-run-and-program-name.md)
 - [Reading a halo's strip after finalize crashed Python](python-strips-after-finalize.md)
+- [An exit with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
+- [A Ctrl-C that had been caught interrupted the next call](python-ctrl-c-twice.md)
+- [A Python rank lost its open files when its finalize at exit failed](python-exit-loses-files.md)
+- [A replacement in an OpenSHMEM program that never recovers passed every barrier](shmem-replacement-skips-barriers.md)
 - [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)
 - [Symmetric levels that swap were restored into other places at different ranks](python-symmetric-levels.md)
 - [Python's wait_all forgot what it had seen](python-wait-all.md)

@@ -1,26 +1,23 @@
-# `sys.exit` with an error at one Python rank hung a job of three or more
+# An exit with an error at one Python rank hung a job of three or more
 
 **Found by** a tester of the clients.
 
-**Open.** In part: an exit that does not go through `sys.exit` can still hang the job, and one that was caught can fail it.
-
-**How it showed.** The ranks of a ring waited for each other's signals, and one called `sys.exit("bad input")`. Nobody got an error, and the job never ended.
+**How it showed.** The ranks of a ring waited for each other's signals, and one called `sys.exit("bad input")`. Nobody got an error, and the job never ended. So it was with `raise SystemExit(1)` and the built-in `exit`.
 
 **Cause.** An exit handler cannot see the status, so the rank finalized, and waited for the rest. A wait fails only when every other rank has finalized, and those that were left waited for each other.
 
-**Fix.** The package wraps `sys.exit`. If its exception has an error and is not caught, the rank finalizes as before, but resigns after 2 s.
+**Fix.** Python takes its status from the `code` of the `SystemExit` that nothing has caught, and then shuts down. From `init` on, the package watches that attribute. If Python itself has read an error there, the rank finalizes as before, but resigns after 2 s.
+Before Python 3.12, `sys.exit` makes no exception object unless something handles it. There the package replaces it with a function that does, in `sys` and in each module that has already imported it.
 
-**Tried.** To resign at once would have ranks replaced that all end with an error after their work, and their status could be lost. A handler in C sees the status, but only after the program's arrays have been freed.
-The first fix wrapped it only in `init`, and so missed `sys.exit(main())`. It took an exception that outlived the last frame for uncaught, and so failed a job whose handler exited with 0. A tester found both. The traceback now decides.
+**Tried.**
 
-**Tests.** `python.Endings`.
+- To resign at once would have ranks replaced that all end with an error after their work, and their status could be lost.
+- The first two fixes wrapped `sys.exit`, kept its exception, and guessed from the traceback whether that had been caught. Testers broke both. They missed `sys.exit(main())` and every other way to exit, failed a job that caught an error and
+  then called `exit(0)`, kept a caught exception's frames and their open files, and could not be pickled.
 
-**Cost.** `sys.exit` can no longer be pickled. A rank that exits with an error more than 2 s before the others now counts as failed, as it does in C. The latest such exception that was caught is kept, with its frames.
+**Rejected.** A handler in C sees the status, but only after the program's arrays have been freed, and after mpi4py's `MPI_Finalize`, which would wait for the other ranks too.
 
-**What is left.** `raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was imported by name before the package, or whose exception is caught and raised again, are not seen, outside `Checkpoint.run`. The rest is then [a deadlock of waits for words](deadlocks-that-cannot-be-known.md). `known_bug.python.RaisedSystemExit` shows it.
+**Tests.** `python.Endings` and `python.Exits`. Seven of the latter's cases failed with the second fix. Only Python 3.11 has been run.
 
-**What the fix broke,** as a tester of it found. It is kept, since the hang was worse.
-
-- A `sys.exit` with an error is caught in a frame that has a `finally`, and the program then ends well by `exit(0)` or `raise SystemExit(0)`. The traceback looks like that of an uncaught one, so the rank resigns if another needs
-  2 s more, and the job fails (`known_bug.python.CaughtExit`). Ending by `sys.exit(0)` avoids it.
-- The frames of a caught one are kept, so a file that they left for Python to close stays unflushed until the program ends.
+**Cost.** A rank that exits with an error more than 2 s before the others now counts as failed, as it does in C. `SystemExit.code` is a property while the program runs, which relies on CPython.
+Before Python 3.12, a `sys.exit` that was kept outside any module's variables before the package was imported is seen only if a `try` or a `with` lies around the call.

@@ -1,0 +1,15 @@
+# A replacement in an OpenSHMEM program that never recovers passed every barrier
+
+**Found by** a tester of the clients.
+
+**How it showed.** A standard program ran under `oshrun --restarts 4`, and PE 0 was killed. Its replacement passed both barriers at once, and printed 100 for 400. The others were replaced in turn, and the job ended with status 0.
+
+**Cause.** A replacement skips the barriers of its set-up, until `shmemx_recover`. This program never calls that.
+
+**Fix.** Such a barrier, or `shmem_finalize`, ends the replacement with an error, if the failure mode is the default and no loaded code imports a call that recovers.
+
+**Rejected.** The failure mode alone cannot decide, since a program may choose it after a barrier of its set-up.
+
+**Tests.** `test_a_replacement_in_a_program_that_never_recovers_passes_no_barrier` in `shmem.Recovery`. `test_one_that_chooses_its_failure_mode_after_a_barrier_recovers` guards the other program.
+
+**Cost.** Such a job now fails at a crash, once its restarts are used up. If its PEs shared nothing, it used to finish by running them all again. A program that finds `shmemx_recover` by `dlsym` must choose its failure mode before its first barrier.
