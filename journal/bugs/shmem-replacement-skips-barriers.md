@@ -4,12 +4,12 @@
 
 **How it showed.** A standard program ran under `oshrun --restarts 4`, and PE 0 was killed. Its replacement passed both barriers at once, and printed 100 for 400. The others were replaced in turn, and the job ended with status 0.
 
-**Cause.** A replacement skips the barriers of its set-up, until `shmemx_recover`. This program never calls that.
+**Cause.** A replacement skips the barriers of its set-up, until `shmemx_recover`. This program never calls that. Nor does one that recovers by `halyard_checkpoint_loop`, whose replacement read stale data after a barrier too, before its finalize failed.
 
-**Fix.** Such a barrier, or `shmem_finalize`, ends the replacement with an error, if the failure mode is the default and no loaded code imports a call that recovers.
+**Fix.** Such a barrier, or `shmem_finalize`, ends the replacement with an error, if the failure mode is the default and no loaded code imports a call that recovers. And a barrier is skipped only while the replacement has not recovered the world by any means.
 
 **Rejected.** The failure mode alone cannot decide, since a program may choose it after a barrier of its set-up.
 
-**Tests.** `test_a_replacement_in_a_program_that_never_recovers_passes_no_barrier` in `shmem.Recovery`. `test_one_that_chooses_its_failure_mode_after_a_barrier_recovers` guards the other program.
+**Tests.** `test_a_replacement_in_a_program_that_never_recovers_passes_no_barrier` in `shmem.Recovery`. `test_one_that_chooses_its_failure_mode_after_a_barrier_recovers` guards the other program. `test_one_that_has_recovered_by_the_checkpoint_loop_waits_in_barriers` is the third.
 
 **Cost.** Such a job now fails at a crash, once its restarts are used up. If its PEs shared nothing, it used to finish by running them all again. A program that finds `shmemx_recover` by `dlsym` must choose its failure mode before its first barrier.

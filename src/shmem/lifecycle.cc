@@ -123,12 +123,21 @@ halyard_status recover_world(Pe& pe) {
   return agree_on_shared_team(pe);  // a replacement may be on another machine
 }
 
+// Whether that is why this thread's latest call failed.
+bool has_yet_to_recover(const Pe& pe) {
+  const halyard_error& error = *halyard_last_error();
+  return error.status == HALYARD_PEER_FAILED && error.cause == HALYARD_CAUSE_RECOVERING && error.rank == pe.rank;
+}
+
 }  // namespace
 
 // A replacement skips the barriers of its set-up. In a program that never recovers, that would be all of them.
 void barrier_all() {
-  if (!initialized_pe().rejoining)
-    ok(halyard_barrier(HALYARD_WORLD));
+  Pe& pe = initialized_pe();
+  const halyard_status status = halyard_barrier(HALYARD_WORLD);
+  if (status == HALYARD_OK && pe.rejoining) pe.rejoining = false;  // it has recovered by Halyard's own calls
+  if (!pe.rejoining || !has_yet_to_recover(pe))
+    ok(status);
   else if (exits_at_a_failure() && !program_can_recover())
     fatal("this process replaces a failed PE, but the program never calls shmemx_recover; run it without --restarts");
 }

@@ -195,6 +195,9 @@ class Recovery(Case):
     def test_one_that_chooses_its_failure_mode_after_a_barrier_recovers(self):
         self.ends(Job(2, "late_mode", options=["--restarts", "1"]), 0, "replacing it")
 
+    def test_one_that_has_recovered_by_the_checkpoint_loop_waits_in_barriers(self):
+        self.ends(Job(2, "looping", options=["--restarts", "1"]), 0, "replacing it")
+
     def test_a_crash_during_set_up_can_be_outlived(self):
         for call in range(5):
             with self.subTest(call):
