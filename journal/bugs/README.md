@@ -62,7 +62,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A host that had healed was blamed for the next host's cut](healed-host-is-blamed.md)
 - [A host that lost TCP to all its observers kept its place](no-witness-left.md)
 - [A rank that was one descriptor short blamed a neighbour](one-descriptor-short.md)
-- [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)
 
 ## Fixed
 
