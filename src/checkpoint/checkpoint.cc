@@ -580,7 +580,8 @@ void Checkpoint::report_disk_error(DiskError error) {
       HALYARD_NO_RESOURCES,
       fmt::format("rank {} on host {} cannot write a checkpoint to {}: {}; the older checkpoints there are whole", rank,
                   group_.agent().host_of(rank), store_.directory->folder_of(error.member()).c_str(),
-                  std::generic_category().message(error.error_number())),
+                  error.error_number() == ENODEV ? "its file system has been unmounted or replaced"
+                                                 : std::generic_category().message(error.error_number())),
       session_->identity(error.member()));
 }
 

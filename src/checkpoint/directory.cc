@@ -29,6 +29,19 @@ bool has_holder(const Fd& file, off_t start, off_t length) {
   return fcntl(file.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
 }
 
+// Returns nothing if there is no such folder.
+std::optional<dev_t> device_of(const fs::path& folder) {
+  struct stat status {};
+  if (stat(folder.c_str(), &status) != 0 && errno != ENOENT && errno != ENOTDIR) throw_errno(errno);
+  return S_ISDIR(status.st_mode) ? std::optional(status.st_dev) : std::nullopt;
+}
+
+// The device on which the folder is, or would be made.
+std::optional<dev_t> nearest_device(fs::path folder) {
+  for (;; folder = folder.parent_path())
+    if (const std::optional<dev_t> device = device_of(folder); device || !folder.has_relative_path()) return device;
+}
+
 }  // namespace
 
 Directory::Directory(fs::path root, std::string name, Provenance provenance, Writer writer)
@@ -49,8 +62,17 @@ fs::path Directory::through_gate(Member member, std::string_view file) const {
 
 int Directory::claim() try {
   const std::lock_guard guard(claim_mutex_);
-  if (had_gate_ && fs::is_directory(path_of_gate_)) return 0;
+  if (const std::optional<dev_t> device = had_gate_ ? device_of(path_of_gate_) : std::nullopt) {
+    device_ = *device;  // a file system that is mounted again may get another number
+    return 0;
+  }
+  // Under a bare mount point the files would lie where no later job looks, while the other members removed theirs.
+  if (had_gate_ && nearest_device(folder_) != device_) return ENODEV;
   const Folder folder = Folder::make_own(folder_);
+  struct stat status {};
+  require_success(fstat(folder.get(), &status));
+  if (had_gate_ && status.st_dev != device_) return ENODEV;
+  device_ = status.st_dev;
   lock_ = take_lock();
   take_gate(folder);
   return 0;

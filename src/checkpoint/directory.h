@@ -37,7 +37,8 @@ class Directory {
   std::filesystem::path folder_of(Member member) const;
 
   // Makes the member's folder, takes the lock, and fences the folder's earlier writers. It returns 0 or an errno:
-  // EBUSY if another job or group has the lock, and ESTALE if this process has been superseded.
+  // EBUSY if another job or group has the lock, ESTALE if this process has been superseded, and ENODEV if the path no
+  // longer leads to the file system that had the gate.
   int claim();
 
   // The members whose folders this one looks after, itself first. Where each host has its own directory, a machine may
@@ -81,6 +82,7 @@ class Directory {
   std::mutex claim_mutex_;
   Fd lock_;
   bool had_gate_ = false;
+  dev_t device_ = 0;  // on which the gate was last seen
 };
 
 }  // namespace halyard::checkpoint

@@ -402,6 +402,47 @@ class OneDirectory(Test):
             job.power_off()
 
 
+class UnmountedDirectory(Test):
+    def mount(self, disk, host):
+        (point := self.folder / host / "mounted").mkdir(parents=True, exist_ok=True)
+        subprocess.run(["mount", "--bind", disk, point], check=True)
+        self.addCleanup(subprocess.run, ["umount", "--lazy", "--quiet", point])
+        return point
+
+    def unmount_under_a_job(self):
+        """Three hosts share a disk, until one loses it. Returns the job, the disk, and a step that had been saved."""
+        disk = self.small_disk("shared", 20 * 320_000)
+        *_, point = [self.mount(disk, host) for host in "abc"]
+        job = self.job(3, hosts("abc"), directory="mounted/saved", every=10, step_ms=2, ignore=1)
+        job.await_save_after(0)
+        saved = job.newest_saved()
+        subprocess.run(["umount", "--lazy", point], check=True)
+        job.await_save_after(job.newest_saved() + 100)
+        job.until(lambda: job.events("ignored") or job.newest_saved() > saved + 5000, "the failed write's report")
+        return job, disk, saved
+
+    def resume(self):
+        (step, origin), = self.job(3, hosts("abc"), directory="mounted/saved", step_ms=2).first_restores()
+        self.assertEqual(origin, "directory")
+        return step
+
+    def test_writes_fail_on_that_host_and_the_older_checkpoints_stay(self):
+        job, disk, saved = self.unmount_under_a_job()
+        self.assertRegex(str(job.events("ignored")), "rank 2 .* cannot write .* has been unmounted")
+        job.power_off()
+        self.assertFalse(list((self.folder / "c/mounted").iterdir()))
+        self.mount(disk, "c")
+        self.assertGreaterEqual(self.resume(), saved)
+
+    def test_they_succeed_again_once_it_is_back(self):
+        job, disk, _ = self.unmount_under_a_job()
+        self.mount(disk, "c")
+        back = job.newest_saved()
+        job.await_save_after(back + 100)
+        job.power_off()
+        self.assertGreater(self.resume(), back)
+
+
 class RoomForThree(Test):
     def test_is_enough_beside_a_newer_checkpoint_that_is_damaged(self):
         disk = self.small_disk("a", int(3.2 * 3 * 320_000))

@@ -72,6 +72,14 @@ TEST_F(Writers, AnotherGroupIsRefusedUntilTheFirstHasGone) {
   EXPECT_EQ(write(below, 2), 0);
 }
 
+TEST_F(Writers, ADirectoryThatHasBeenRemovedIsMadeAgain) {
+  Directory directory = writer(100, 0);
+  ASSERT_EQ(write(directory, 1), 0);
+  std::filesystem::remove_all(root_);
+  EXPECT_EQ(write(directory, 2), 0);
+  EXPECT_EQ(files().size(), 1);
+}
+
 TEST_F(Writers, OnlyTheGivenLineageIsRemoved) {
   Directory directory = writer(100, 0);
   ASSERT_EQ(write(directory, 1), 0);
