@@ -104,6 +104,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A destroyed group's message reached the next group, and a broken group's memory never came back](destroyed-group-messages.md)
 - [A destroyed group left a record behind](destroyed-groups-leave-records.md)
 - [A host that lost the shared directory saved under its mount point, and the good checkpoints were removed](directory-unmounted.md)
+- [The replay check ended a correct job whose step numbers began again in each pass](replay-check-and-passes.md)
 - [A process that woke after its verdict could still get, and quiet](direct-calls-after-the-lease.md)
 - [A drain's unfinished save hid the checkpoint before it](drain-save-hides-checkpoint.md)
 - [Root's `halyard drain` wrote to a file that another user chose](drain-writes-any-file.md)

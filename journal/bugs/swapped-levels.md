@@ -42,6 +42,6 @@ And it misses if the whole job ends before it has completed the step after its l
 **Why Fortran's plain `halyard_checkpoint_add` cannot follow the variable.** A dummy of any type does not say whether it was given an allocatable, a pointer or a section, and a generic cannot have both forms.
 Following pointers would also break the manual's own example, which points them at the levels by the step's number.
 
-**Cost.** A message of 88 bytes along each edge of the tree, both ways, at each save of a program that has a grid. With a directory, also a thread and an empty file for each member.
+**Cost.** A message of 96 bytes along each edge of the tree, both ways, at each save of a program that has a grid. With a directory, also a thread and an empty file for each member.
 
 **Tests.** `RotatingLevels` in `checkpoint.calls`, `python.Mistakes`, and `fortran.random.1` for the new call. Both cases of a mistake in `python.SwapsWithNoSurvivor` failed without the record's keeping. `known_bug.python.SwappedWithoutAGrid` shows what is open.

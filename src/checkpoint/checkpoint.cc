@@ -138,6 +138,7 @@ std::optional<uint64_t> Checkpoint::restore() {
   if (store_.history.has_saved && !store_.options.start_again_if_lost) initial_.reset();
 
   latest_step_ = store_.stable ? store_.stable->label.step : 0;
+  is_at_latest_ = true;
   // The replacements hold no shards yet, and ranks may have changed machine. Saving the same snapshot again cures both.
   // Members that are being drained may have consented already, and so can be killed at any moment.
   if (store_.stable) {
@@ -262,7 +263,7 @@ void Checkpoint::step(uint64_t step) {
       take_snapshot(step);
     if (polls) start_poll(step), start_deadline();
     check_replay();
-    if (step == latest_step_) begin_watched_step(step, is_first);
+    if (std::exchange(is_at_latest_, false) && step == latest_step_) begin_watched_step(step, is_first);
   });
   report_disk_error(agreed_error);
 }
@@ -382,8 +383,8 @@ void Checkpoint::prepare_for_recovery() {
 }
 
 void Checkpoint::begin_watched_step(uint64_t step, bool is_first) {
-  replay_.begin_step(step, is_first, store_.memory);
   watched_after_ = store_.pending || store_.stable ? latest_generation_ : kNoGeneration;
+  replay_.begin_step(watched_after_, step, is_first, store_.memory);
 }
 
 // A step must not wait for the disk, so the note is left out if the one before is still being written.
@@ -481,14 +482,17 @@ void Checkpoint::take_snapshot(uint64_t step, const std::vector<bool>& leaving) 
   is_symmetric_ ? snapshot_barrier_.around(session_, copy) : copy();
   pointers_have_overlapped_ = pointers_have_overlapped_ || memory.pointers_overlap();
   snapshot_time_ = thread_processor_time() - began;
+  const bool is_repeated = std::exchange(is_at_latest_, true) && step == latest_step_;
   latest_step_ = step;
   start_save(std::move(generation), leaving);
+  if (is_repeated) replay_.on_saved_again(store_.stable ? store_.stable->label.id : kNoGeneration, latest_generation_);
 }
 
 void Checkpoint::start_to_save_again(const std::vector<bool>& leaving) {
   schedule_.on_save_began(now());
   snapshot_time_ = {};
   start_save({store_.stable->label, store_.stable->snapshot, {}}, leaving);
+  replay_.on_saved_again(store_.stable->label.id, latest_generation_);
 }
 
 // The leavers' shards go to the members that stay, unless those have no room for them. They then do not consent.

@@ -34,10 +34,10 @@ void for_each_tree_neighbour(const Session& session, const Visit& visit) {
 }  // namespace
 
 // An array is named by its place in the saved state. If pointers are followed, that is their role at the step's start.
-void ReplayCheck::begin_step(uint64_t step, bool is_restored, const KeptMemory& memory) {
+void ReplayCheck::begin_step(GenerationId checkpoint, uint64_t step, bool is_restored, const KeptMemory& memory) {
   watch_.reset();
   const size_t pointers = memory.pointers();
-  present_ = {.step = step, .is_restored = is_restored, .is_by_role = pointers > 0};
+  present_ = {.checkpoint = checkpoint, .step = step, .is_restored = is_restored, .is_by_role = pointers > 0};
   std::vector<ByteSpan> spans = memory.spans();
   if (pointers > 0) spans.erase(spans.begin(), spans.end() - static_cast<ptrdiff_t>(pointers));
   watch_.emplace([this, spans = std::move(spans)](size_t field, const std::byte* array, size_t bytes) {
@@ -58,14 +58,14 @@ Exchanged ReplayCheck::end_step(Session& session) {
   Agent& agent = session.group().agent();
   compare(agent.self().rank, present_);
   if (const std::optional<Record> earlier = std::exchange(of_earlier_job_, std::nullopt);
-      earlier && earlier->step == present_.step && differ(*earlier, present_))
+      earlier && first_save_of(earlier->checkpoint) == first_save_of(present_.checkpoint) && differ(*earlier, present_))
     std::fprintf(stderr, "halyard: warning: %s\n", describe_mistake(agent.self().rank, present_.step).c_str());
   for_each_tree_neighbour(session, [&](Identity neighbour) {
     agent.messages().send(neighbour, session.tag(Topic::kExchanged), bytes_of(present_));
   });
 
   Exchanged brief{};
-  const Record* first = find(agent.self().rank, present_.step);
+  const Record* first = find(agent.self().rank, present_.checkpoint);
   for (size_t field = 0; first && !first->is_restored && field < first->arrays.size(); ++field)
     for (uint64_t bits = first->arrays[field]; bits != 0; bits >>= kFoldedBits)
       brief[field / kFolds] |= (bits & kOneFold) << field % kFolds * kFoldedBits;
@@ -74,8 +74,8 @@ Exchanged ReplayCheck::end_step(Session& session) {
 
 void ReplayCheck::recall(Rank self, const Generation& restored) {
   const Exchanged& exchanged = restored.exchanged;
-  if (exchanged == Exchanged{} || find(self, restored.label.step)) return;
-  Record record{.step = restored.label.step};
+  if (exchanged == Exchanged{} || find(self, restored.label.id)) return;
+  Record record{.checkpoint = restored.label.id, .step = restored.label.step};
   for (size_t field = 0; field < record.arrays.size(); ++field)
     record.arrays[field] =
         (exchanged[field / kFolds] >> field % kFolds * kFoldedBits & kOneFold) * (UINT64_MAX / kOneFold);
@@ -85,9 +85,20 @@ void ReplayCheck::recall(Rank self, const Generation& restored) {
     compare(self, record);
 }
 
-const ReplayCheck::Record* ReplayCheck::find(Rank rank, uint64_t step) {
-  const std::deque<Record>& records = records_[rank];
-  const auto found = std::ranges::find(records, step, &Record::step);
+void ReplayCheck::on_saved_again(GenerationId earlier, GenerationId later) {
+  const GenerationId first = first_save_of(earlier);
+  std::erase_if(first_saves_, [&](const auto& each) { return each.first != earlier; });
+  first_saves_[later] = first;
+}
+
+GenerationId ReplayCheck::first_save_of(GenerationId checkpoint) const {
+  const auto found = first_saves_.find(checkpoint);
+  return found == first_saves_.end() ? checkpoint : found->second;
+}
+
+ReplayCheck::Record* ReplayCheck::find(Rank rank, GenerationId checkpoint) {
+  std::deque<Record>& records = records_[rank];
+  const auto found = std::ranges::find(records, first_save_of(checkpoint), &Record::checkpoint);
   return found == records.end() ? nullptr : &*found;
 }
 
@@ -117,10 +128,11 @@ bool ReplayCheck::differ(const Record& first, const Record& record) {
   return !record.is_by_role || !agree(all_of(first), all_of(record));
 }
 
-void ReplayCheck::compare(Rank rank, const Record& record) {
-  std::deque<Record>& records = records_[rank];
-  const auto first = std::ranges::find(records, record.step, &Record::step);
-  if (first == records.end()) {
+void ReplayCheck::compare(Rank rank, Record record) {
+  record.checkpoint = first_save_of(record.checkpoint);
+  Record* const first = find(rank, record.checkpoint);
+  if (!first) {
+    std::deque<Record>& records = records_[rank];
     records.push_back(record);
     if (records.size() > kStepsKeptForReplay) records.pop_front();
     return;

@@ -21,13 +21,15 @@ namespace halyard::checkpoint {
 
 class ReplayCheck {
  public:
-  // Watches the step that starts now, from a state that has just been saved or restored.
-  void begin_step(uint64_t step, bool is_restored, const KeptMemory& memory);
+  // Watches the step that starts now, from the state of `checkpoint`, which has just been saved or restored.
+  void begin_step(GenerationId checkpoint, uint64_t step, bool is_restored, const KeptMemory& memory);
   // The step that was being watched, if there is one, is complete. Returns what it exchanged the first time, if known.
   Exchanged end_step(Session& session);
   // Learns what the step after `restored` exchanged in an earlier process. If that was of another job, a difference
   // only draws a warning, since this one may have been told to do something else from the same state.
   void recall(Rank self, const Generation& restored);
+  // The two checkpoints hold the same step's state.
+  void on_saved_again(GenerationId earlier, GenerationId later);
   // Stops watching a step that a failure has interrupted.
   void abandon_step() { watch_.reset(); }
   // Compares what has arrived from the neighbours. It does not wait.
@@ -39,6 +41,7 @@ class ReplayCheck {
 
  private:
   struct Record {
+    GenerationId checkpoint = kNoGeneration;  // this names the step, whose number the program may use again
     uint64_t step = 0;
     uint64_t is_restored = 0;
     uint64_t is_by_role = 0;  // the state follows pointers
@@ -47,14 +50,17 @@ class ReplayCheck {
   };
 
   static bool differ(const Record& first, const Record& record);
-  void compare(Rank rank, const Record& record);
-  const Record* find(Rank rank, uint64_t step);
+  GenerationId first_save_of(GenerationId checkpoint) const;
+  void compare(Rank rank, Record record);
+  Record* find(Rank rank, GenerationId checkpoint);
 
   Record present_;
   std::optional<Record> of_earlier_job_;
   std::optional<ExchangeWatch> watch_;
   std::map<Rank, std::deque<Record>> records_;  // the first of each of the latest few steps
-  uint64_t arrivals_ = 0;                       // of any message, at the latest look
+  // The latest two checkpoints that repeat a snapshot, each with the one that saved it first.
+  std::map<GenerationId, GenerationId> first_saves_;
+  uint64_t arrivals_ = 0;  // of any message, at the latest look
   std::optional<Error> mistake_;
 };
 

@@ -503,6 +503,52 @@ TEST_F(RotatingLevels, SwappedThroughPointersThatAreNotFollowedGiveAWarningAndAn
   EXPECT_TRUE(warned);
 }
 
+// Two passes number their steps alike, and each exchanges an array of its own. The pass is a part of the state.
+class Passes : public Checkpoint {
+ protected:
+  static constexpr int kSteps = 5;
+
+  // The arguments count steps through both passes.
+  void run(const std::set<int>& saves, int failure) {
+    std::array<std::array<double, 6>, 2> arrays{};
+    const halyard_grid_options options{.size = sizeof options, .dimensions = 1, .cells = {4L * job_size()}};
+    const halyard_field field{
+        .size = sizeof field, .type = HALYARD_FIELD_DOUBLE, .ghost = {{1, 1}}, .data = arrays[0].data()};
+    halyard_grid grid = nullptr;
+    ASSERT_OK(halyard_grid_create(group_, &options, &grid));
+    ASSERT_OK(halyard_grid_add_field(grid, &field, nullptr));
+    ASSERT_OK(halyard_grid_commit(grid));
+    create({.interval_steps = 1000});
+    int made = 0;
+    ASSERT_OK(halyard_checkpoint_add(checkpoint_, "arrays", &arrays, sizeof arrays));
+    ASSERT_OK(halyard_checkpoint_add(checkpoint_, "made", &made, sizeof made));
+
+    for (bool is_first = true; halyard_checkpoint_loop(checkpoint_, &status_, &step_); is_first = false) {
+      for (; made < 2 * kSteps && status_ == HALYARD_OK; ++made) {
+        const uint64_t step = made == 0 ? 0 : 1 + made % kSteps;  // another step 0 would be saved
+        if (is_first && saves.contains(made)) {
+          EXPECT_OK(halyard_checkpoint_save(checkpoint_, step));
+          EXPECT_OK(halyard_checkpoint_wait(checkpoint_));
+        }
+        if (is_first && made == failure) {
+          interrupt();
+          status_ = HALYARD_PEER_FAILED;
+          break;
+        }
+        status_ = halyard_checkpoint_step(checkpoint_, step);
+        if (status_ == HALYARD_OK) status_ = halyard_grid_bind(grid, 0, arrays[made / kSteps].data(), 0);
+        if (status_ == HALYARD_OK) status_ = halyard_grid_exchange(grid, nullptr, 0);
+      }
+    }
+    EXPECT_OK(status_);
+    EXPECT_OK(halyard_grid_destroy(grid));
+  }
+};
+
+TEST_F(Passes, AStepWithTheSavedOnesNumberIsNotTakenForIt) { run({2}, kSteps + 4); }
+
+TEST_F(Passes, NorIsOneThatWasSavedInThePassBefore) { run({4, kSteps + 4}, kSteps + 4); }
+
 TEST_F(Checkpoint, RefusesMisuse) {
   halyard_checkpoint other = nullptr;
   for (halyard_checkpoint_options options : std::vector<halyard_checkpoint_options>{
