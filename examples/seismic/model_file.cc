@@ -49,6 +49,8 @@ Metres choose_spacing(const ModelOptions& options, const StoredModel& stored, st
 
 Model read_model(const ModelOptions& options, std::vector<std::string>& warnings) {
   const StoredModel stored = is_raw(options) ? open_raw_model(options) : open_segy_model(options);
+  if (!stored.is_level)
+    warnings.push_back(fmt::format("the traces of {} begin at different depths, but are taken as level", options.path));
   const std::string unit = choose_unit(options, stored);
   const double scale = unit == "km/s" ? 1000 : unit == "ft/s" ? kMetresPerFoot : 1;
 

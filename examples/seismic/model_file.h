@@ -29,6 +29,7 @@ struct StoredModel {
   Point size{};
   Metres spacing{};  // zero where the file does not say
   bool in_feet = false;
+  bool is_level = true;  // the columns begin at one depth
   std::function<std::vector<float>(int x, int y)> column;
 };
 

@@ -59,21 +59,40 @@ void check_is_in_depth(const SegyFile& file, int interval) {
 
 // In the file's unit of length, or 0 if it gives none.
 double depth_interval(const SegyFile& file) {
-  const int of_file = file.binary_field(SEGY_BIN_INTERVAL) & 0xffff;
-  const int of_trace = file.int16_field(0, SEGY_TR_SAMPLE_INTER) & 0xffff;
-  if (of_file != 0 && of_trace != 0 && of_file != of_trace)
-    file.refuse(
-        fmt::format("its headers give two sample intervals, {} and {}; give --depth-spacing", of_file, of_trace));
-  const int interval = std::max(of_file, of_trace);
+  int interval = file.binary_field(SEGY_BIN_INTERVAL) & 0xffff;
+  for (int trace = 0; trace < file.traces(); ++trace) {
+    const int of_trace = file.int16_field(trace, SEGY_TR_SAMPLE_INTER) & 0xffff;
+    if (interval != 0 && of_trace != 0 && interval != of_trace)
+      file.refuse(
+          fmt::format("its headers give two sample intervals, {} and {}; give --depth-spacing", interval, of_trace));
+    interval = std::max(interval, of_trace);
+  }
   check_is_in_depth(file, interval);
   if (interval <= kLargestWholeInterval) return interval;
   if (interval >= kSmallestIntervalInThousandths) return interval / 1000.0;
   file.refuse(fmt::format("the unit of its sample interval, {}, is in doubt; give --depth-spacing", interval));
 }
 
-// How far a line of traces may bend, and how much one step along it may differ from the mean, as rounded coordinates
-// do.
-constexpr double kMostExtraLength = 0.02, kMostStepError = 0.5;
+// In a depth file, the recording delay is the depth of a trace's first sample.
+bool has_level_top(const SegyFile& file) {
+  const int top = file.int16_field(0, SEGY_TR_DELAY_REC_TIME);
+  for (int trace = 1; trace < file.traces(); ++trace)
+    if (file.int16_field(trace, SEGY_TR_DELAY_REC_TIME) != top) return false;
+  return true;
+}
+
+// How far a line of traces may bend, how much one step along it may differ from the mean, as rounded coordinates do,
+// and by how many steps those errors may add up.
+constexpr double kMostExtraLength = 0.02, kMostStepError = 0.5, kMostDrift = 1;
+
+// How far a trace is from its place on the grid, at most, in steps. `along` has each one's distance along the line.
+double drift(const std::vector<double>& along) {
+  const double step = along.back() / static_cast<double>(along.size() - 1);
+  double most = 0;
+  for (size_t index = 0; index < along.size(); ++index)
+    most = std::max(most, std::abs(along[index] / step - static_cast<double>(index)));
+  return most;
+}
 
 // The distance between neighbours on a line of traces, in the file's unit of length. It is 0 if the file has no
 // coordinates, or has them as angles.
@@ -89,13 +108,15 @@ double trace_interval(const SegyFile& file, const std::vector<int>& line) {
     };
     const double straight = distance(line.front(), line.back()), interval = straight / (line.size() - 1);
     if (straight == 0) continue;
-    double length = 0, worst = 0;
+    std::vector<double> along{0};
+    double worst = 0;
     for (size_t index = 1; index < line.size(); ++index) {
       const double step = distance(line[index - 1], line[index]);
-      length += step;
+      along.push_back(along.back() + step);
       worst = std::max(worst, std::abs(step - interval));
     }
-    if (length > (1 + kMostExtraLength) * straight || worst > kMostStepError * interval)
+    if (along.back() > (1 + kMostExtraLength) * straight || worst > kMostStepError * interval ||
+        drift(along) > kMostDrift)
       file.refuse(
           "the traces of a line are not evenly spaced on a straight line; check the line numbers, or give --spacing");
     return interval;
@@ -118,9 +139,15 @@ StoredModel open_segy_model(const ModelOptions& options) {
                  options.spacing[1] > 0 ? 0 : trace_interval(file, along_y),
                  options.spacing[2] > 0 ? 0 : depth_interval(file)};
   for (double& length : spacing) length *= in_feet ? kMetresPerFoot : 1;
+  const bool is_level = has_level_top(file);
+  if (!is_level && options.spacing[2] == 0)
+    file.refuse(
+        "its traces begin at different depths (byte 109); resample it from one datum, or give --depth-spacing to take "
+        "them as level");
   return {.size = {layout->length, layout->width, file.samples()},
           .spacing = spacing,
           .in_feet = in_feet,
+          .is_level = is_level,
           .column = [=](int x, int y) { return file.trace(layout->trace_at(x, y)); }};
 }
 

@@ -226,6 +226,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [One damaged byte left no room for any later save](room-beside-a-damaged-checkpoint.md)
 - [One death during a write filled the disk for good](room-for-three.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
+- [A SEG-Y model was taken for a regular grid though its headers said otherwise](segy-irregular-grid.md)
 - [A SEG-Y model with no sample interval took the spacing along x in silence](segy-without-an-interval.md)
 - [The seismic example ignored CDP numbers](seismic-cdp-order.md)
 - [The seismic example opened its pipe again after a recovery](seismic-pipe-written-twice.md)

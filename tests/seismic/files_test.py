@@ -147,6 +147,35 @@ class Models(WithModel):
         self.assert_refused("--depth-spacing", *self.segy(interval=125))
         self.assertIn("10x10x12.5 m", self.outcome(*self.segy(interval=125), "--depth-spacing", 12.5)[0])
 
+    def section_with(self, byte, form, values):
+        """Its traces have those values in one field."""
+        option, path = self.segy(width=1)
+        contents = bytearray(path.read_bytes())
+        for x, value in enumerate(values):
+            struct.pack_into(form, contents, 3600 + x * (240 + 4 * Z) + byte - 1, value)
+        path.write_bytes(contents)
+        return "--size", "9x3x7", option, path
+
+    def test_columns_that_drift_from_their_places_are_refused_but_not_rounded_ones(self):
+        merged = self.section_with(181, ">i", [0, 12, 24, 36, 48, 72, 96, 120, 144])
+        self.assert_refused("not evenly spaced", *merged)
+        self.assertIn("cells of 10 m", self.outcome(*merged, "--spacing", 10)[0])
+        self.assertIn("cells of 12.5 m", self.outcome(*self.section_with(181, ">i", [int(12.5 * x) for x in range(X)]))[0])
+
+    def test_traces_with_different_sample_intervals_are_refused_but_not_blank_ones(self):
+        mixed = self.section_with(117, ">h", [10] * 5 + [5] * 4)
+        self.assert_refused("two sample intervals, 10 and 5", *mixed)
+        self.assertIn("10x10x5 m", self.outcome(*mixed, "--depth-spacing", 5)[0])
+        self.assertIn("10x10x5 m", self.outcome(*self.section_with(117, ">h", [5] + [0] * 8))[0])
+
+    def test_traces_that_begin_at_different_depths_are_refused_or_warned_of(self):
+        sloping = self.section_with(109, ">h", range(0, 5 * X, 5))
+        self.assert_refused("begin at different depths", *sloping)
+        with start(1, *STEPS, *sloping, "--depth-spacing", 5) as job:
+            checksum_of(job)
+            self.assertIn("begin at different depths", "\n".join(job.errors))
+        self.outcome(*self.section_with(109, ">h", [200] * X))
+
     def test_a_depth_spacing_that_is_only_assumed_is_warned_of(self):
         for interval, more, warnings in (0, (), 1), (0, ("--spacing", 8), 1), (0, ("--depth-spacing", 5), 0), (5, (), 0):
             with start(1, *STEPS, *self.segy(interval=interval, step=(12.5, 15)), *more) as job:
