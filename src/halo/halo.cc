@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/digest.h"
+#include "base/program_threads.h"
 #include "collective/deadlock.h"
 #include "memory/words.h"
 
@@ -74,6 +75,7 @@ void Halo::start(Pack pack) {
   Recorder& recorder = group_.agent().recorder();
   const Time began = now();
   recorder.note_halo_start(began, step_);
+  started_by_.store(std::this_thread::get_id(), std::memory_order_relaxed);
   phase_ = Phase::kPacking;
   try {
     announce_missed_starts();
@@ -206,7 +208,9 @@ bool Halo::is_behind() const {
   return peek_word(earlier.word, earlier.type) % kDepartureSignal > earlier.value;
 }
 
+// Another thread's exchanges are no part of the caller's steps, and may go on after them.
 void Halo::require_no_member_ahead() const {
+  if (started_by_.load(std::memory_order_relaxed) != std::this_thread::get_id() && !has_one_program_thread()) return;
   if (!is_behind()) return;
   fail(HALYARD_MISMATCH,
        "this rank has ended its steps after {} exchanges, and a halo neighbour has started another; every member must "

@@ -5,7 +5,9 @@
 // That is why every edge signals both ways at each step, and why a step needs no copy, quiet or acknowledgement.
 #pragma once
 
+#include <atomic>
 #include <functional>
+#include <thread>
 
 #include "base/private_pages.h"
 #include "collective/group.h"
@@ -153,6 +155,7 @@ class Halo final : public Attachment {
   const uint64_t topic_;   // under which the members show how many steps they have started
   const uint64_t number_ = group_.agent().recorder().number_halo_object();  // what `halyard why` calls it
   uint64_t step_ = 0;                                                       // the number of completed exchanges
+  std::atomic<std::thread::id> started_by_{};                               // the latest exchange; it orders nothing
   Phase phase_ = Phase::kIdle;
   RefusedStarts refused_;
   Missed missed_;

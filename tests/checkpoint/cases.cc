@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -117,6 +118,7 @@ void plain() {
   std::vector<int> members(ranks / count("groups", 1));
   std::iota(members.begin(), members.end(), rank - rank % static_cast<int>(members.size()));
   if (setting("groups")) must(halyard_group_create(members.data(), static_cast<int>(members.size()), 0, &group));
+  while (setting("gate") && !exists("gate")) std::this_thread::sleep_for(milliseconds(5));
   Loop loop(group);
   loop.add_state(count("words", 40'000));
   loop.run();
@@ -283,6 +285,26 @@ void carried() {
   if (total != uint64_t{40} * (rank + 1)) std::printf("%d WRONG total %lu\n", rank, total);
 }
 
+// A second thread has a halo object on the loop's group. At rank 0 it stays an exchange behind until the loop has
+// ended.
+void other_thread() {
+  const std::array<halyard_edge, 2> edges{{{(rank + 1) % ranks, 0, 1, 8, 8}, {(rank + ranks - 1) % ranks, 1, 0, 8, 8}}};
+  halyard_halo halo = nullptr;
+  must(halyard_halo_create(HALYARD_WORLD, edges.data(), edges.size(), &halo));
+  std::atomic<bool> has_ended = false;
+  const std::jthread exchanger([&] {
+    for (int exchange = 0; exchange < 2; ++exchange) {
+      while (rank == 0 && exchange == 1 && !has_ended) std::this_thread::sleep_for(milliseconds(5));
+      must(halyard_halo_start(halo));
+      must(halyard_halo_wait(halo));
+    }
+  });
+  Loop loop;
+  loop.add_state(1);
+  loop.run(1, [&](uint64_t) { return std::this_thread::sleep_for(milliseconds(rank == 1 ? 1000 : 0)), HALYARD_OK; });
+  has_ended = true;
+}
+
 // It does not wait for its only save. With `destroy` it destroys the object, and otherwise leaves that to the library.
 void last_save() {
   Loop loop;
@@ -310,12 +332,19 @@ int main(int argc, char** argv) {
   must(halyard_rank(&rank));
   must(halyard_size(&ranks));
   must(halyard_incarnation(&incarnation));
-  const std::map<std::string, void (*)()> cases{{"plain", plain},           {"shots", shots},
-                                                {"arrays", arrays},         {"late_object", late_object},
-                                                {"slows_down", slows_down}, {"ends_early", ends_early},
-                                                {"tallies", tallies},       {"carried", carried},
-                                                {"pipeline", pipeline},     {"short_of_memory", short_of_memory},
-                                                {"last_save", last_save},   {"two_loops", two_loops}};
+  const std::map<std::string, void (*)()> cases{{"plain", plain},
+                                                {"shots", shots},
+                                                {"arrays", arrays},
+                                                {"late_object", late_object},
+                                                {"slows_down", slows_down},
+                                                {"ends_early", ends_early},
+                                                {"tallies", tallies},
+                                                {"other_thread", other_thread},
+                                                {"carried", carried},
+                                                {"pipeline", pipeline},
+                                                {"short_of_memory", short_of_memory},
+                                                {"last_save", last_save},
+                                                {"two_loops", two_loops}};
   cases.at(setting("case") ? setting("case") : "plain")();
   std::printf("%d done\n", rank);
   halyard_finalize();

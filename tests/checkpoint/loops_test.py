@@ -17,6 +17,9 @@ class Loops(Test):
             job.await_exit(60, success=False)
             self.assertIn("[ranks disagree]", "".join(error for _, error in job.events("error")))
 
+    def test_another_threads_exchanges_are_not_taken_for_steps(self):
+        self.job(3, case="other_thread").finish()
+
     def test_one_death_as_a_loop_ends_is_survived_whether_or_not_another_loop_follows(self):
         for loops in 2, 1:
             self.job(4, {"a": 0, "b": 1}, restarts=1, case="two_loops", loops=loops, ended=self.folder / f"ended{loops}",
