@@ -77,6 +77,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [An outer launcher's variables were taken for the inner one's](inherited-launcher-variables.md)
 - [A restore that was waiting for its own disk was answered when the disk answered](restore-on-a-stalled-disk.md)
 - [A second move in the replacements' set-up lost a checkpoint that was still on offer](second-move-in-set-up.md)
+- [A job on a shared directory did not ask the spares that it had gone on to](spares-without-the-shared-directory.md)
+- [The end of a loop took another thread's exchange for a step](other-threads-exchange-taken-for-a-step.md)
 - [A backup that was copied in beside damaged checkpoints was never tried](backup-never-tried.md)
 - [A notice to the last hosts with ranks ended the job, though spares were free](notice-to-the-last-hosts.md)
 - [A rank that was stopped before the ranks had met was never replaced](paused-before-the-first-init.md)

@@ -48,13 +48,15 @@ void Catalog::list_here() {
         files_.push_back({*name, member, is_on_spare, std::nullopt});
       if (const std::optional<ExchangeNote> note = ExchangeNote::parse(file)) notes_.emplace_back(member, *note);
       if (is_named_as_checkpoint(file) && !is_on_spare) saved_.emplace_back(member, file);
+      has_other_format_on_spare_ |= is_on_spare && is_of_other_format(file);
     }
   }
 }
 
-// A group on one machine cannot tell whether other machines share its directory.
+bool Catalog::look_beyond_shared_directory() { return !std::exchange(looks_elsewhere_, true); }
+
 bool Catalog::list_elsewhere() {
-  if (store_.directory_is_shared && !session_.is_on_one_machine()) return false;
+  if (!looks_elsewhere_) return false;
   RemoteList list;
   if (self_ == 0) agreement_.attempt([&] { list = list_remote_files(session_, store_.options); });
   silence_ = list.silence;
@@ -74,6 +76,7 @@ bool Catalog::list_elsewhere() {
       files_.push_back({*name, self_, file.is_on_spare != 0, file});
     if (const std::optional<ExchangeNote> note = ExchangeNote::parse(text)) notes_.emplace_back(self_, *note);
     if (is_of_other_format(text) && !file.is_on_spare) saved_.emplace_back(self_, text);
+    has_other_format_on_spare_ |= file.is_on_spare && is_of_other_format(text);
   }
   return true;
 }

@@ -25,6 +25,10 @@ class Catalog {
   bool list_elsewhere();
   // Collective. Asks again until every host of the job has answered, or has been lost. It returns as above, or throws.
   bool await_every_host();
+  // Members on several machines that share their directory ask nobody, until this is called. Returns whether that was
+  // so.
+  bool look_beyond_shared_directory();
+  bool has_other_format_on_spare() const { return has_other_format_on_spare_; }
   bool may_grow() const { return may_grow_; }
 
   std::span<const File> files() const { return files_; }
@@ -51,6 +55,8 @@ class Catalog {
   Session& session_;
   Agreement& agreement_;
   const Member self_;
+  // A group on one machine cannot tell whether other machines share its directory.
+  bool looks_elsewhere_ = !store_.directory_is_shared || session_.is_on_one_machine();
   std::vector<File> files_;  // those on this machine come first
   std::vector<std::pair<Member, std::string>>
       saved_;  // all here that are named as checkpoints, and other hosts' of other formats
@@ -58,6 +64,7 @@ class Catalog {
   uint64_t remote_files_ = 0;  // of all members
   bool may_grow_ = false;
   bool lacks_a_host_ = false;
+  bool has_other_format_on_spare_ = false;
   std::string silence_;  // at the first member, which
 };
 

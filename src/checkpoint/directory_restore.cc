@@ -141,6 +141,13 @@ bool DirectoryRestore::run() {
 
 DirectoryRestore::Outcome DirectoryRestore::restore_with_late_spares() {
   Outcome outcome = restore_newest();
+  // A group that shares its directory now may have gone on to machines that do not, one member after another.
+  const bool shows_more = outcome != Outcome::kRestored && outcome != Outcome::kNothingSaved;
+  if (is_new_job_ && shows_more && catalog_.look_beyond_shared_directory()) {
+    catalog_.list_elsewhere();
+    catalog_.await_every_host();
+    outcome = restore_newest();
+  }
   if (outcome == Outcome::kMissing && catalog_.await_every_host()) outcome = restore_newest();
   const Time deadline = now() + kLateSpareTimeout;
   while (outcome != Outcome::kRestored && outcome != Outcome::kNothingSaved && await_spares(deadline))
@@ -243,6 +250,12 @@ void DirectoryRestore::mention_files_passed_over() {
   if (other)
     warn(fmt::format("a spare has a checkpoint of step {} in {}, but of a run with other arguments, so it is not used",
                      other->step, store_.options.directory.c_str()));
+  uint64_t has_other_format = catalog_.has_other_format_on_spare();
+  agreement_.maximum(has_other_format);
+  if (has_other_format)
+    warn(fmt::format(
+        "a spare has a checkpoint in {}, but not in the format of this version of Halyard, so it is not used",
+        store_.options.directory.c_str()));
 }
 
 // Other arguments may mean other work, so they make it a warning.
@@ -316,7 +329,7 @@ bool DirectoryRestore::has_gone_on_elsewhere() {
 // A group on local disks goes on only by a restore, which writes a checkpoint on the survivors' disks and on their new
 // members'. So if its last machines are absent, the newest checkpoint here lacks a file.
 std::optional<Member> DirectoryRestore::member_without_file() {
-  if (!last_saved_ || store_.directory_is_shared) return std::nullopt;
+  if (!last_saved_) return std::nullopt;
   std::vector<uint64_t> has_file(session_.group().members().size());
   for (const Catalog::File& file : catalog_.files())
     if (file.name.id == last_saved_->id && file.name.state != State::kLeft) has_file[file.member] = 1;

@@ -46,4 +46,4 @@ halyard_python_tests(checkpoint evicted_test.py Evicted)
 
 add_executable(checkpoint_stalled_disk stalled_disk.c)
 target_link_libraries(checkpoint_stalled_disk PRIVATE halyard)
-halyard_python_tests(checkpoint files_test.py StalledDisk)
+halyard_python_tests(checkpoint files_test.py StalledDisk SparesWithoutTheSharedDirectory)

@@ -480,6 +480,36 @@ class OlderFormat(Test):
         job.until(lambda: job.restores(1) or job.events("error"), "a restore")
         self.assertIn(f"{old.name} is not in the format", str(job.events("error")))
 
+    def test_those_on_a_spare_are_passed_over_with_a_warning(self):
+        old = self.folder / "c/saved/group-0.1/00000001-00000007-step-5.ckpt"
+        old.parent.mkdir(parents=True)
+        old.write_bytes(b"HALYCKP1")
+        job = self.job(2, hosts("ab"), restarts=1, gate=self.folder / "gate", **SHORT)
+        job.add(self.folder / "c", SPARE).wait_for("waits as a spare")
+        (self.folder / "gate").touch()
+        self.assertEqual(job.first_restores(), {(0, "start")})
+        job.launchers["a"].wait_for("not in the format of this version")
+
+
+class SparesWithoutTheSharedDirectory(Machines):
+    def resume_after(self, number):
+        for host in "abc":
+            (self.folder / host).mkdir()
+            (self.folder / host / "saved").symlink_to(self.folder / "shared")
+        (self.folder / "shared").mkdir(0o700)
+        saved = self.run_on_spares("abc", "def", number)
+        job = self.endless(3, hosts("abc"))
+        for name in "def":
+            job.add(self.folder / name, SPARE)
+        (step, origin), = job.first_restores()
+        self.assertTrue(step >= saved and origin == "directory", f"{step} from {origin}, but {saved} was saved")
+
+    def test_are_asked_if_the_hosts_had_crashed(self):
+        self.resume_after(signal.SIGKILL)
+
+    def test_or_had_left(self):
+        self.resume_after(signal.SIGTERM)
+
 
 class SignalledTest(Machines):
     def signal_every_launcher(self, job):
