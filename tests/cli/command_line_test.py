@@ -69,7 +69,8 @@ class Oshrun(unittest.TestCase):
         self.assertRegex(done.stderr, "ignoring --mca spml ucx: .*\n.*ignoring --map-by node: ")
 
     def test_says_what_to_use_for_what_it_cannot_do(self):
-        for option, advice in (["--hostfile", "hosts"], "--rendezvous"), (["-H", "elsewhere"], "--rendezvous"), (["-N", 2], "-np"):
+        for option, advice in (["--hostfile", "hosts"], "--rendezvous"), (["-H", "elsewhere"], "--rendezvous"), (["-N", 2], "-np"), \
+                (["true", ":", "-np", 2], "HALYARD_RANK"):
             done = run("oshrun", *option, "true")
             self.assertEqual(done.returncode, 2)
             self.assertIn(advice, done.stderr)
