@@ -24,10 +24,17 @@ void reduce(halyard_group handle, const CollectiveCall& call, FunctionRef<Reduct
   Reduction reduction{};
   ByteView given;
   ByteSpan wanted;
+  Bytes copy;
   group.check_arguments(call.kind, [&] {
     reduction = checked_reduction();
     given = buffer<const std::byte>(mine, count, reduction.element_bytes, "mine");
     wanted = buffer<std::byte>(result, count, reduction.element_bytes, "result");
+    // The result is written piece by piece, and must not land on a piece that is still to be read.
+    if (const uintptr_t ahead = reinterpret_cast<uintptr_t>(result) - reinterpret_cast<uintptr_t>(mine);
+        ahead != 0 && std::min(ahead, -ahead) < given.size()) {
+      copy.assign(given.begin(), given.end());
+      given = copy;
+    }
   });
   allreduce(group, call, reduction, given, wanted);
 }

@@ -115,6 +115,29 @@ TEST(Allreduce, GivesEveryoneTheSameBits) {
   EXPECT_THAT(sums, testing::Each(sum));
 }
 
+TEST(Allreduce, IsRightIfItsBuffersOverlapInPart) {
+  for (const size_t count : {3, 100, 1000, 100'000}) {
+    for (const size_t shift : {0, 2}) {
+      std::vector<int64_t> words(count + 2);
+      std::iota(words.begin(), words.end(), -1);
+      ASSERT_OK(halyard_allreduce(HALYARD_WORLD, &words[1], &words[shift], count, HALYARD_INT64, HALYARD_SUM));
+      size_t wrong = 0;
+      for (size_t i = 0; i < count; ++i) wrong += words[shift + i] != static_cast<int64_t>(i) * job_size();
+      EXPECT_EQ(wrong, 0) << count << " " << shift;
+    }
+  }
+}
+
+TEST(Allgather, IsRightIfItsPartLiesInAnothersPlace) {
+  for (const size_t count : {2, 100'000}) {
+    std::vector<int> all(count * job_size() + 1, my_rank());
+    ASSERT_OK(halyard_allgather(HALYARD_WORLD, &all[1], all.data(), count * sizeof(int)));
+    size_t wrong = 0;
+    for (size_t i = 0; i + 1 < all.size(); ++i) wrong += all[i] != static_cast<int>(i / count);
+    EXPECT_EQ(wrong, 0) << count;
+  }
+}
+
 TEST(Allreduce, NeverSplitsAnElement) {
   // Only a whole element has its mark in its last byte.
   const halyard_combine add = [](void* into, const void* from, size_t count, void* argument) {
