@@ -154,7 +154,9 @@ void Recovery::run() {
   groups_.refused_creations().note_recovery(group_.members(), opening_,
                                             &group_ == &groups_.world() && incarnations_.replacements().empty());
   HALYARD_SLOW_ASSERT(incarnations_.is_no_older_than(state_.incarnations().value_or(Incarnations())));
-  if (!group_.is_unjoined()) groups_.note_caught_up();
+  // Replacements that have just made a group together may recover it too, and have then outlived nothing.
+  if (const auto before = state_.incarnations(); before && before->digest() != incarnations_.digest())
+    groups_.note_caught_up();
   state_.restore(incarnations_, round_, opening_);
   group_.note_opened();
   groups_.set_family_in_doubt(group_, false);

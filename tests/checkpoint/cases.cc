@@ -151,10 +151,18 @@ void arrays() {
   loop.run();
 }
 
-// A replacement recovers the world before it makes its object.
+// A replacement recovers the world before it makes its object. With `child` it then makes that group, and recovers it.
 void late_object() {
   while (incarnation > 0 && halyard_recover(HALYARD_WORLD) == HALYARD_PEER_FAILED) continue;
-  plain();
+  if (!setting("child")) return plain();
+  halyard_group group = nullptr;
+  std::vector<int> members(ranks);
+  std::iota(members.begin(), members.end(), 0);
+  must(halyard_group_create_within(HALYARD_WORLD, members.data(), ranks, 0, &group));
+  if (incarnation > 0) must(halyard_recover(group));
+  Loop loop(group);
+  loop.add_state();
+  loop.run();
 }
 
 // The first steps take next to no time, and the rest so long that as many again would take hours.

@@ -32,6 +32,13 @@ class Loops(Test):
         self.stop.touch()
         self.assert_fails(job, "no checkpoint")
 
+    def test_nor_if_they_have_made_and_recovered_a_child_group_too(self):
+        job = self.job(3, restarts=3, case="late_object", child=1, every=10, step_ms=1, stop=self.stop)
+        job.await_save_after(0)
+        job.kill(0, 1, 2)
+        self.stop.touch()
+        self.assert_fails(job, "no checkpoint")
+
 
 class LaterLoops(Test):
     def test_a_replacement_gets_the_state_from_which_its_predecessor_began(self):
