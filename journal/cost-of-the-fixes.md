@@ -44,6 +44,8 @@ Not timed: anything between real machines, and one unbound rank on every core. T
 - A group that loses every member [can lose checkpoints that look alike](bugs/like-objects-change-places.md), with an error.
 - In C and Fortran, a failure [in the middle of a swap](bugs/pointers-on-one-array.md), or [with symmetric levels that swap](bugs/followed-symmetric-levels.md), ends the job with an error, where the result was wrong.
 - Under another launcher, groups on local disks that come back in another order [are refused](bugs/groups-under-other-launchers.md), where they started again.
+- In Fortran, a field such as `cells%p` [needs a pointer](bugs/fortran-component-moves-the-array.md).
+- An OpenSHMEM program that never recovers [fails at a crash](bugs/shmem-replacement-skips-barriers.md), even with `--restarts`.
 - A Python rank that exits with an error [counts as failed after 2 s](bugs/python-exit-with-an-error.md).
 
 ## Formats and protocols

@@ -1,4 +1,4 @@
-! halyard_checkpoint_add for one rank of array, of a type that has no form in add_intrinsic.inc. Its body is in checkpoints.c,
+! halyard_checkpoint_add for one rank of array. Its body is in checkpoints.c,
 ! since a Fortran one could pass on only a tidied descriptor, in which cells%inner looks contiguous.
     module subroutine ADD(checkpoint, name, array, stat)
       type(halyard_checkpoint), intent(in) :: checkpoint(..)

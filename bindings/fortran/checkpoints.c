@@ -100,7 +100,9 @@ static int add_polymorphic(const Descriptor* checkpoint, const char* name, size_
   if (checkpoint->rank != 0)
     return refuse(HALYARD_INVALID_ARGUMENT, "give one checkpoint object, and not an array of them");
   const CFI_cdesc_t text = {.base_addr = (char*)name, .elem_len = letters, .type = CFI_type_char};
-  const Description data = halyard_fortran_describe_polymorphic(array, rank);
+  Description data = describe_typed(array, rank);
+  if (data.array.type == CFI_type_struct || data.array.type == CFI_type_char)
+    data = halyard_fortran_describe_polymorphic(array, rank);
   return halyard_fortran_checkpoint_add_pointer(*(halyard_checkpoint*)checkpoint->base, &text,
                                                 (const CFI_cdesc_t*)&data, NULL);
 }

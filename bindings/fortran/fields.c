@@ -13,7 +13,7 @@ static bool is_usable(const Descriptor* grid, const Description* array, int* sta
       grid->rank != 0 ? refuse(HALYARD_INVALID_ARGUMENT, "give one grid, and not an array of them")
                       : refuse(BAD_ARRAY,
                                "gfortran cannot give the address of a part of each element, such as cells%%p or z%%im; "
-                               "declare a pointer, set v => cells%%p, and give v as the field"),
+                               "declare a pointer, set v => cells(:)%%p, and give v as the field"),
       stat);
   return false;
 }
@@ -61,6 +61,17 @@ static void bind_any(const Descriptor* grid, int field, const Descriptor* array,
     bind_any(grid, *field, array, rank, stat);                                                                        \
   }
 
+#define LINE(bits)                                                                                                     \
+  void __halyard_fields_MOD_line_##bits(const Descriptor* grid, const Descriptor* array, const Descriptor* ghost,      \
+                                        const char* name, const int* fill, char* lower_bound, int* field, int* stat,   \
+                                        size_t letters) {                                                              \
+    const Description cells = describe_typed(array, 1);                                                                \
+    const Description bound = describe_own(&(Descriptor){.base = lower_bound}, 0, CFI_type_int##bits##_t, (bits) / 8); \
+    if (is_usable(grid, &cells, stat))                                                                                 \
+      add((const halyard_grid*)grid->base, &cells, ghost, name, fill, lower_bound ? &bound : NULL, field, stat,        \
+          letters);                                                                                                    \
+  }
+
 #define ADD_POINTER(procedure, type, bytes, bits)                                                                      \
   void __halyard_fields_MOD_##procedure(const halyard_grid* grid, const Descriptor* array, const Descriptor* ghost,    \
                                         const char* name, const int* fill, const Descriptor* lower_bounds, int* field, \
@@ -81,7 +92,7 @@ static void bind_any(const Descriptor* grid, int field, const Descriptor* array,
   }
 
 // clang-format off
-RANK(1) RANK(2) RANK(3) RANK(4)
+RANK(1) RANK(2) RANK(3) RANK(4) LINE(32) LINE(64)
 POINTER(real32, CFI_type_float, 4) POINTER(real64, CFI_type_double, 8)
 POINTER(complex32, CFI_type_float_Complex, 8) POINTER(complex64, CFI_type_double_Complex, 16)
 POINTER(int8, CFI_type_int8_t, 1) POINTER(int16, CFI_type_int16_t, 2)

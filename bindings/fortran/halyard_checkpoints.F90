@@ -78,24 +78,6 @@ module halyard_checkpoints
 #define ADD add_15
 #define ARRAY array(:,:,:,:,:,:,:,:,:,:,:,:,:,:,:)
 #include "add.inc"
-#define ADD add_real32
-#define ELEMENT_TYPE real(c_float)
-#include "add_intrinsic.inc"
-#define ADD add_real64
-#define ELEMENT_TYPE real(c_double)
-#include "add_intrinsic.inc"
-#define ADD add_complex32
-#define ELEMENT_TYPE complex(c_float_complex)
-#include "add_intrinsic.inc"
-#define ADD add_complex64
-#define ELEMENT_TYPE complex(c_double_complex)
-#include "add_intrinsic.inc"
-#define ADD add_int32
-#define ELEMENT_TYPE integer(c_int32_t)
-#include "add_intrinsic.inc"
-#define ADD add_int64
-#define ELEMENT_TYPE integer(c_int64_t)
-#include "add_intrinsic.inc"
 #endif
   end interface
 

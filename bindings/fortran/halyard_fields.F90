@@ -29,7 +29,7 @@ module halyard_fields
       integer(c_int), intent(out), optional :: stat
     end subroutine
 #ifdef GENERICS_OVERLAP
-    module procedure add_1, add_2, add_3, add_4
+    module procedure add_1, add_2, add_3, add_4, line_32, line_64
     module procedure add_real32, add_real64, add_complex32, add_complex64, add_int8, add_int16, add_int32, add_int64
     module procedure long_real32, long_real64, long_complex32, long_complex64, long_int8, long_int16, long_int32, long_int64
 #endif
@@ -69,6 +69,12 @@ module halyard_fields
 #define BIND_TO bind_4
 #define ARRAY class(*), intent(inout), target :: array(:,:,:,:)
 #include "field.inc"
+#define ADD line_32
+#define BOUND_KIND c_int32_t
+#include "line.inc"
+#define ADD line_64
+#define BOUND_KIND c_int64_t
+#include "line.inc"
 #undef GRID
 #undef BOUNDS_TYPE
 #define GRID grid

@@ -20,7 +20,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [In C and Fortran, a failure in the middle of a swap restored two levels into one array](pointers-on-one-array.md)
 - [A forgotten bind exchanged the wrong array](forgotten-bind.md)
 - [A checkpoint saved the address of an allocatable component](fortran-allocatable-component.md)
-- [A component of an allocatable array, given as a field, moved the program's array or named another component](fortran-component-moves-the-array.md)
 - [Fortran refused a plain variable for what had been there before](fortran-old-descriptor.md)
 - [A section of a pointer to a component sent the wrong elements](fortran-section-of-a-pointer.md)
 - [Members that made a group alone gave it different ids](groups-made-alone-differ-in-id.md)
@@ -208,6 +207,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Python took unfinished work, or another program's, for its own](python-run-and-program-name.md)
 - [Reading a halo's strip after finalize crashed Python](python-strips-after-finalize.md)
 - [An exit with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
+- [A component of an allocatable array, given as a field, moved the program's array or named another component](fortran-component-moves-the-array.md)
 - [A Ctrl-C that had been caught interrupted the next call](python-ctrl-c-twice.md)
 - [A Python rank lost its open files when its finalize at exit failed](python-exit-loses-files.md)
 - [A replacement in an OpenSHMEM program that never recovers passed every barrier](shmem-replacement-skips-barriers.md)

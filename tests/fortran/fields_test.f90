@@ -82,6 +82,7 @@ program fields_test
   type(cell), allocatable, target :: cells(:), other(:)
   class(cell), allocatable, target :: polymorphic(:)
   type(holder), target :: state
+  type(halyard_checkpoint) :: checkpoint
   type(lone), target :: lones(4)
   real(8), pointer :: v(:)
   real(8), target :: one(4), two(4)
@@ -96,6 +97,8 @@ program fields_test
   call judge(cells, 'a component of an allocatable', .false.)
   call halyard_grid_add_field(grid, cells%p, 1, lower_bounds=[0_8], stat=stat)
   call judge(cells, 'the same with lower bounds', .false.)
+  call halyard_grid_add_field(grid, cells%p, 1, lower_bounds=0, stat=stat)
+  call judge(cells, 'the same with a scalar lower bound', .false.)
   call halyard_grid_add_field(grid, polymorphic%p, 1, stat=stat)
   call judge(polymorphic, 'a component of a polymorphic array', .false.)
   call halyard_grid_add_field(grid, state%cells%p, 1, stat=stat)
@@ -103,6 +106,13 @@ program fields_test
   call add_a_dummy(cells)
   call judge(cells, 'a component of an allocatable dummy', .false.)
 
+  call halyard_checkpoint_create(HALYARD_WORLD, checkpoint)
+  call halyard_checkpoint_add(checkpoint, 'p', cells%p, stat)
+  call expect(stat == HALYARD_BAD_ARRAY .and. nint(cells(0)%rho) == -1, 'a checkpoint refuses one, and leaves it alone')
+
+  v => cells(:)%p
+  call halyard_grid_add_field(grid, v, 1, lower_bounds=0_8, stat=stat)
+  call judge(cells, 'a pointer to a component with a scalar lower bound', .true.)
   v => cells%p
   call halyard_grid_add_field(grid, v, 1, stat=stat)
   call judge(cells, 'a pointer to a component', .true.)

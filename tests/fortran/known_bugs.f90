@@ -10,7 +10,6 @@ program known_bugs
   if (chosen == 'SavedPointer') call save_a_pointer()
   if (chosen == 'SentAllocatableInArray') call send_an_array()
   if (chosen == 'FieldOfAPointer') call add_a_section_of_a_pointer()
-  if (chosen == 'SavedComponent') call save_a_component()
   if (chosen == 'OldDescriptor') call send_a_partly_set_variable()
   call halyard_finalize()
   if (stat == HALYARD_OK .and. is_wrong) error stop 'a wrong address was accepted'
@@ -28,19 +27,6 @@ contains
     call halyard_checkpoint_create(HALYARD_WORLD, checkpoint)
     call halyard_checkpoint_add(checkpoint, 'view', view, stat)
     is_wrong = .true.
-  end subroutine
-
-  subroutine save_a_component()
-    type cell
-      real(8) :: rho = 1, p = 2
-    end type
-    type(cell), allocatable, target, save :: cells(:)
-    type(halyard_checkpoint) :: checkpoint
-    allocate (cells(4))
-    call halyard_checkpoint_create(HALYARD_WORLD, checkpoint)
-    call halyard_checkpoint_add(checkpoint, 'p', cells%p, stat)
-    is_wrong = cells(1)%rho /= 1
-    stat = HALYARD_OK  ! a refusal must leave the array alone too
   end subroutine
 
   subroutine send_a_partly_set_variable()
