@@ -122,7 +122,10 @@ void Completion::reporting_lost_replies(Context& context, RankFilter chosen, con
     progress_.confirm_membership();
     if (view_.generation() == 0) return;
     const Progress::Guard guard(progress_);
-    if (const std::optional<Error> untold = context.lost_replies_.take_untold(chosen)) throw Error(*untold);
+    if (const std::optional<Error> untold = context.lost_replies_.take_untold(chosen)) {
+      ++late_reports_;
+      throw Error(*untold);
+    }
   } catch (const Error&) {
     const FairLock::Priority priority;
     const Progress::Guard guard(progress_);

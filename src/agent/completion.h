@@ -49,6 +49,8 @@ class Completion {
   void forget_failure(Progress::Locked& locked, Rank rank);
   // The process has recovered a group, so each thread's quiets stop reporting what they last told it, of any rank.
   void settle_reported_failures();
+  // How many quiets have failed only to tell their thread of a reply that was lost earlier.
+  uint64_t late_reports() const { return late_reports_; }
 
  private:
   // A stream on one link has been flushed when its operations before `end` are complete.
@@ -77,6 +79,7 @@ class Completion {
   const MembershipView& view_;
   Progress& progress_;
   WorkingSet& working_set_;
+  std::atomic<uint64_t> late_reports_ = 0;
   Context default_context_;
   std::vector<std::unique_ptr<Context>> contexts_;  // the others, by stream; null where destroyed; under the lock
 };

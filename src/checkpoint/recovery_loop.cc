@@ -2,6 +2,7 @@
 
 #include "base/digest.h"
 #include "checkpoint/agreement.h"
+#include "checkpoint/thresholds.h"
 #include "collective/grace_period.h"
 #include "collective/operations.h"
 #include "collective/recover.h"
@@ -12,6 +13,7 @@ std::optional<uint64_t> RecoveryLoop::next(int& outcome, FunctionRef<void()> rec
   if (is_finished_) fail(HALYARD_INVALID_ARGUMENT, "this checkpoint object's loop has ended; create another object");
   const bool was_in_body = std::exchange(is_in_body_, false);
   if (!was_in_body) outcome = HALYARD_OK;  // the program need not have set it
+  if (outcome == HALYARD_PEER_FAILED) roll_back_after_late_report();
   // A failure that has not broken the group is that of a rank outside it, and would only be met again.
   const bool is_curable = outcome == HALYARD_PEER_FAILED && checkpoint_.is_interrupted();
   if (outcome != HALYARD_OK && !is_curable) {
@@ -21,7 +23,10 @@ std::optional<uint64_t> RecoveryLoop::next(int& outcome, FunctionRef<void()> rec
   }
 
   try {
-    if (!was_in_body) checkpoint_.begin_loop(finished_loops_like_this());
+    if (!was_in_body) {
+      late_reports_ = checkpoint_.group().agent().completion().late_reports();
+      checkpoint_.begin_loop(finished_loops_like_this());
+    }
     const std::optional<uint64_t> step = advance(was_in_body && outcome == HALYARD_OK, recover);
     is_in_body_ = step.has_value();
     is_finished_ = !is_in_body_;
@@ -47,6 +52,7 @@ std::optional<uint64_t> RecoveryLoop::advance(bool body_ended_well, FunctionRef<
       return std::nullopt;
   }
   for (;;) {
+    roll_back_after_late_report();
     group.agent().view().check_not_evicted();
     group.groups().check_living_parent(group.state());  // only the program can recover that
     try {
@@ -60,6 +66,16 @@ std::optional<uint64_t> RecoveryLoop::advance(bool body_ended_well, FunctionRef<
       if (error.status() != HALYARD_PEER_FAILED) throw;
     }
   }
+}
+
+// A thread is told once of a reply that a failure cost it, even if that is only after the recovery. Its step is lost,
+// but the next attempt will not meet that error, unless the program keeps making new threads to be told.
+void RecoveryLoop::roll_back_after_late_report() {
+  Group& group = checkpoint_.group();
+  const uint64_t reports = group.agent().completion().late_reports();
+  if (std::exchange(late_reports_, reports) == reports || group.state().fault()) return;
+  const size_t failures = group.agent().view().verdicts().size();
+  if (++late_rollbacks_ <= kLateRollbacksForEachFailure * (failures + 1)) group.state().request_recovery();
 }
 
 // Collective. A failure in a loop's last barrier lets some members through to the next loop, and holds others back.

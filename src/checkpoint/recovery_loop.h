@@ -19,6 +19,7 @@ class RecoveryLoop {
 
  private:
   std::optional<uint64_t> advance(bool body_ended_well, FunctionRef<void()> recover);
+  void roll_back_after_late_report();
   bool has_ended_elsewhere(bool body_ended_well);
   uint64_t restore();
   bool is_work_complete() const;
@@ -33,6 +34,8 @@ class RecoveryLoop {
   bool has_work_left_;
   bool have_all_ended_ = false;  // this member knows that every member's body has ended well
   bool is_finished_ = false;
+  uint64_t late_reports_ = 0;  // the latest Completion::late_reports that the loop has seen
+  uint64_t late_rollbacks_ = 0;
 };
 
 }  // namespace halyard::checkpoint

@@ -6,6 +6,10 @@
 
 namespace halyard::checkpoint {
 
+// How often a loop goes back again because a thread has only now been told of a failure. At worst each of a large
+// machine's threads is told in a step of its own.
+constexpr uint64_t kLateRollbacksForEachFailure = 256;
+
 // The most data shards that a member's state is cut into. With one parity shard, four cost 25% more traffic than a
 // single copy. More would save little, and each adds a peer that the member must keep connections to.
 constexpr int kMaxDataShards = 4;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <barrier>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -313,6 +314,40 @@ void other_thread() {
   has_ended = true;
 }
 
+// In each step another thread asks the last rank for a word, and quiets only if the step's barrier has succeeded.
+// That rank stops at step 15, so a reply is lost, and the thread is told only after the recovery.
+void prefetches() {
+  uint64_t* word = nullptr;
+  must(halyard_alloc(sizeof *word, 0, reinterpret_cast<void**>(&word)));
+  halyard_context context = nullptr;
+  must(halyard_context_create(&context));
+  std::function<halyard_status()> task;
+  halyard_status result = HALYARD_OK;
+  std::barrier turn(2);
+  std::thread worker([&] {
+    for (; turn.arrive_and_wait(), task; turn.arrive_and_wait()) result = task();
+  });
+  const auto in_worker = [&](std::function<halyard_status()> next) {
+    task = std::move(next);
+    turn.arrive_and_wait();
+    turn.arrive_and_wait();
+    return result;
+  };
+  uint64_t copy = 0;
+  Loop loop;
+  loop.add_state(1);
+  loop.run(30, [&](uint64_t step) {
+    if (step == 15 && rank == ranks - 1 && incarnation == 0) std::raise(SIGSTOP);
+    if (step == 15) std::this_thread::sleep_for(milliseconds(200));
+    halyard_status status = in_worker([&] { return halyard_get_nbi(context, &copy, word, sizeof copy, ranks - 1); });
+    if (status == HALYARD_OK) status = halyard_sync(HALYARD_WORLD);
+    return status != HALYARD_OK ? status : in_worker([&] { return halyard_quiet(context); });
+  });
+  task = nullptr;
+  turn.arrive_and_wait();
+  worker.join();
+}
+
 // It does not wait for its only save. With `destroy` it destroys the object, and otherwise leaves that to the library.
 void last_save() {
   Loop loop;
@@ -340,19 +375,7 @@ int main(int argc, char** argv) {
   must(halyard_rank(&rank));
   must(halyard_size(&ranks));
   must(halyard_incarnation(&incarnation));
-  const std::map<std::string, void (*)()> cases{{"plain", plain},
-                                                {"shots", shots},
-                                                {"arrays", arrays},
-                                                {"late_object", late_object},
-                                                {"slows_down", slows_down},
-                                                {"ends_early", ends_early},
-                                                {"tallies", tallies},
-                                                {"other_thread", other_thread},
-                                                {"carried", carried},
-                                                {"pipeline", pipeline},
-                                                {"short_of_memory", short_of_memory},
-                                                {"last_save", last_save},
-                                                {"two_loops", two_loops}};
+  const std::map<std::string, void (*)()> cases{{"plain", plain}, {"shots", shots}, {"arrays", arrays}, {"late_object", late_object}, {"slows_down", slows_down}, {"ends_early", ends_early}, {"tallies", tallies}, {"other_thread", other_thread}, {"carried", carried}, {"pipeline", pipeline}, {"short_of_memory", short_of_memory}, {"last_save", last_save}, {"two_loops", two_loops}, {"prefetches", prefetches}};
   cases.at(setting("case") ? setting("case") : "plain")();
   std::printf("%d done\n", rank);
   halyard_finalize();

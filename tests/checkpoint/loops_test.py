@@ -25,6 +25,9 @@ class Loops(Test):
             self.job(4, {"a": 0, "b": 1}, restarts=1, case="two_loops", loops=loops, ended=self.folder / f"ended{loops}",
                      environment={"HALYARD_PATHS": "tcp", "HALYARD_IMPAIR": "delay=80ms"}).finish()
 
+    def test_a_thread_that_is_told_of_a_lost_reply_after_the_recovery_does_not_end_the_loop(self):
+        self.job(4, restarts=1, case="prefetches", every=10, environment={"HALYARD_PATHS": "tcp"}).finish()
+
     def test_replacements_that_make_the_object_after_recovering_are_not_told_that_nothing_was_saved(self):
         job = self.job(3, restarts=3, case="late_object", every=10, step_ms=1, stop=self.stop)
         job.await_save_after(0)
