@@ -6,6 +6,8 @@
 #include "base/digest.h"
 #include "base/threads.h"
 #include "checkpoint/thresholds.h"
+#include "collective/long_wait.h"
+#include "collective/peer_states.h"
 
 namespace halyard::checkpoint {
 
@@ -61,8 +63,20 @@ void Messenger::receive(Member sender, Topic topic, ByteSpan body) {
   const uint64_t tag = session_.tag(topic);
   std::optional<Bytes> message;
   const auto arrived = [&] { return (message = agent_.messages().take(from, tag)).has_value(); };
-  if (!sleep_until_message(arrived))
-    agent_.waits().wait_for(arrived, [&] { session_.check(); }, {Activity::kCollective, {&from.rank, 1}});
+  const auto wait = [&](Time until) {
+    agent_.waits().wait_for(
+        arrived, [&] { session_.check(); }, {Activity::kCollective, {&from.rank, 1}}, until);
+  };
+  // A process ends its checkpoints' threads before it says that it is finalizing.
+  const auto require_not_finalizing = [&](Time) {
+    if (!find_abandoned(session_.group(), {&from.rank, 1}, HALYARD_MISMATCH)) return;
+    throw Error(HALYARD_MISMATCH,
+                fmt::format("rank {} called halyard_finalize, so this checkpoint call can never end; members must make "
+                            "the same checkpoint calls",
+                            from.rank),
+                from);
+  };
+  if (!sleep_until_message(arrived)) wait_with_checks(wait, require_not_finalizing);
   if (!message || message->size() != body.size())
     halyard::fail(HALYARD_MISMATCH, "rank {} is out of step: members must make the same checkpoint calls", from.rank);
   std::ranges::copy(*message, body.begin());

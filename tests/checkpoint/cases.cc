@@ -237,6 +237,28 @@ void pipeline() {
   });
 }
 
+// Rank 1 finalizes from the body of its loop, whose steps need no other member.
+void gives_up() {
+  Loop loop;
+  loop.add_state(1);
+  loop.run(2000, [&](uint64_t step) {
+    if (rank == 1 && step == 20) halyard_finalize(), std::_Exit(1);
+    return HALYARD_OK;
+  });
+}
+
+// Rank 0 makes one save more than the others.
+void extra_save() {
+  Loop loop;
+  loop.add_state(1);
+  uint64_t step = 0;
+  halyard_checkpoint_restore(loop.handle, &step);
+  for (step = 1; step <= (rank == 0 ? 2U : 1U); ++step) {
+    must(halyard_checkpoint_save(loop.handle, step));
+    must(halyard_checkpoint_wait(loop.handle));
+  }
+}
+
 // After its first checkpoint, rank 1 has no room for a second snapshot.
 void short_of_memory() {
   constexpr size_t kBytes = size_t{100} << 20;
@@ -375,7 +397,22 @@ int main(int argc, char** argv) {
   must(halyard_rank(&rank));
   must(halyard_size(&ranks));
   must(halyard_incarnation(&incarnation));
-  const std::map<std::string, void (*)()> cases{{"plain", plain}, {"shots", shots}, {"arrays", arrays}, {"late_object", late_object}, {"slows_down", slows_down}, {"ends_early", ends_early}, {"tallies", tallies}, {"other_thread", other_thread}, {"carried", carried}, {"pipeline", pipeline}, {"short_of_memory", short_of_memory}, {"last_save", last_save}, {"two_loops", two_loops}, {"prefetches", prefetches}};
+  const std::map<std::string, void (*)()> cases{{"plain", plain},
+                                                {"shots", shots},
+                                                {"arrays", arrays},
+                                                {"late_object", late_object},
+                                                {"slows_down", slows_down},
+                                                {"ends_early", ends_early},
+                                                {"tallies", tallies},
+                                                {"other_thread", other_thread},
+                                                {"carried", carried},
+                                                {"pipeline", pipeline},
+                                                {"short_of_memory", short_of_memory},
+                                                {"last_save", last_save},
+                                                {"two_loops", two_loops},
+                                                {"prefetches", prefetches},
+                                                {"gives_up", gives_up},
+                                                {"extra_save", extra_save}};
   cases.at(setting("case") ? setting("case") : "plain")();
   std::printf("%d done\n", rank);
   halyard_finalize();

@@ -20,6 +20,12 @@ class Loops(Test):
     def test_another_threads_exchanges_are_not_taken_for_steps(self):
         self.job(3, case="other_thread").finish()
 
+    def test_a_checkpoint_call_does_not_wait_for_a_member_that_has_finalized(self):
+        for case in "gives_up", "extra_save":
+            job = self.job(3, case=case)
+            job.await_exit(30, success=False)
+            self.assertRegex("".join(error for _, error in job.events("error")), "ranks disagree.* called halyard_finalize")
+
     def test_one_death_as_a_loop_ends_is_survived_whether_or_not_another_loop_follows(self):
         for loops in 2, 1:
             self.job(4, {"a": 0, "b": 1}, restarts=1, case="two_loops", loops=loops, ended=self.folder / f"ended{loops}",
