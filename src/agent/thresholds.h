@@ -143,8 +143,8 @@ constexpr size_t kMinPacketBytesToDelayRead = 4 * kKiB;
 // Reads from one path in one poll, so that one busy peer cannot starve the others.
 constexpr int kMaxReadsPerPoll = 8;
 
-// For how many of the groups that it has destroyed a process can still say so. Each broadcast is compared with them
-// all.
-constexpr size_t kStandingAnswers = 256;
+// A process can still say that it has destroyed a group, and ended its loop, for half as many groups as this. Each
+// broadcast is compared with them all.
+constexpr size_t kStandingAnswers = 512;
 
 }  // namespace halyard::thresholds

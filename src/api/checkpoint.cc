@@ -142,8 +142,9 @@ int halyard_checkpoint_loop(halyard_checkpoint checkpoint, halyard_status* statu
     int outcome = 0;
     static_assert(sizeof outcome == sizeof *status);
     std::memcpy(&outcome, &required(status, "status"), sizeof outcome);
-    from =
-        looping.loop.next(outcome, [&] { recover(process().groups(), looping.checkpoint.group(), process().heap()); });
+    from = looping.loop.next(outcome, [&](LoopProgress loop) {
+      return recover(process().groups(), looping.checkpoint.group(), process().heap(), loop);
+    });
     if (outcome == HALYARD_OK) *status = HALYARD_OK;
     if (from) result = *from;
     if (!from && outcome == HALYARD_OK) process().groups().note_caught_up();

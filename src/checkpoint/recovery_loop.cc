@@ -5,11 +5,11 @@
 #include "checkpoint/thresholds.h"
 #include "collective/grace_period.h"
 #include "collective/operations.h"
-#include "collective/recover.h"
+#include "collective/peer_states.h"
 
 namespace halyard::checkpoint {
 
-std::optional<uint64_t> RecoveryLoop::next(int& outcome, FunctionRef<void()> recover) {
+std::optional<uint64_t> RecoveryLoop::next(int& outcome, Recover recover) {
   if (is_finished_) fail(HALYARD_INVALID_ARGUMENT, "this checkpoint object's loop has ended; create another object");
   const bool was_in_body = std::exchange(is_in_body_, false);
   if (!was_in_body) outcome = HALYARD_OK;  // the program need not have set it
@@ -32,6 +32,7 @@ std::optional<uint64_t> RecoveryLoop::next(int& outcome, FunctionRef<void()> rec
     is_finished_ = !is_in_body_;
     if (is_finished_) {
       checkpoint_.group().state().set_finished_loop(identity());
+      leave_word_of_ended_loop(checkpoint_.group(), identity());
       ++finished_loops_like_this();
       checkpoint_.end_loop();
     }
@@ -44,7 +45,7 @@ std::optional<uint64_t> RecoveryLoop::next(int& outcome, FunctionRef<void()> rec
   }
 }
 
-std::optional<uint64_t> RecoveryLoop::advance(bool body_ended_well, FunctionRef<void()> recover) {
+std::optional<uint64_t> RecoveryLoop::advance(bool body_ended_well, Recover recover) {
   Group& group = checkpoint_.group();
   if (body_ended_well) {
     has_work_left_ = false;
@@ -57,7 +58,7 @@ std::optional<uint64_t> RecoveryLoop::advance(bool body_ended_well, FunctionRef<
     group.groups().check_living_parent(group.state());  // only the program can recover that
     try {
       checkpoint_.prepare_for_recovery();
-      if (group.state().fault()) recover();
+      if (group.state().fault() && !recover({identity(), body_ended_well, have_all_ended_})) return std::nullopt;
       if (has_ended_elsewhere(body_ended_well)) return std::nullopt;
       return restore();
     } catch (const Error& error) {
@@ -79,8 +80,8 @@ void RecoveryLoop::roll_back_after_late_report() {
 }
 
 // Collective. A failure in a loop's last barrier lets some members through to the next loop, and holds others back.
-// Those then end theirs, while the rest wait here for them. Any other difference between loops is for the restore to
-// refuse.
+// Their recovery finds that out, unless the others have called halyard_recover themselves. They then end their loop
+// here, while the rest wait for them.
 bool RecoveryLoop::has_ended_elsewhere(bool body_ended_well) {
   for (;;) {
     struct {

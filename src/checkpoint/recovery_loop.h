@@ -3,11 +3,14 @@
 #pragma once
 
 #include "checkpoint/checkpoint.h"
+#include "collective/recover.h"
 
 namespace halyard::checkpoint {
 
 class RecoveryLoop {
  public:
+  using Recover = FunctionRef<bool(LoopProgress)>;
+
   explicit RecoveryLoop(Checkpoint& checkpoint)
       : checkpoint_(checkpoint), has_work_left_(checkpoint.group().agent().self().incarnation == 0) {}
 
@@ -15,10 +18,10 @@ class RecoveryLoop {
   // and is ignored at the loop's first call. If it is an error that recovery cannot cure, it is left as it is, and is
   // otherwise set to HALYARD_OK. It is an int because a program may pass a status of its own. `recover` is
   // halyard_recover on the object's group.
-  std::optional<uint64_t> next(int& outcome, FunctionRef<void()> recover);
+  std::optional<uint64_t> next(int& outcome, Recover recover);
 
  private:
-  std::optional<uint64_t> advance(bool body_ended_well, FunctionRef<void()> recover);
+  std::optional<uint64_t> advance(bool body_ended_well, Recover recover);
   void roll_back_after_late_report();
   bool has_ended_elsewhere(bool body_ended_well);
   uint64_t restore();

@@ -450,6 +450,11 @@ std::optional<uint64_t> Groups::request_recovery(const Group& group, uint64_t id
   return group.state().id() == id ? std::optional(group.state().request_recovery()) : std::nullopt;
 }
 
+uint64_t Groups::family(const Group& group) const {
+  const std::lock_guard lock(mutex_);
+  return living_.contains(&group) ? living_.at(&group).numbering.family : 0;
+}
+
 // Threads matter only where they have several groups to choose from.
 PairingEvidence Groups::evidence_for(const Group& group) const {
   std::unique_lock lock(mutex_);

@@ -42,6 +42,7 @@ class Groups {
   void reconcile_id(const Group& group, const Incarnations& incarnations);
   // Returns the round in which to recover the group, or nothing if it no longer has that id.
   std::optional<uint64_t> request_recovery(const Group& group, uint64_t id);
+  uint64_t family(const Group& group) const;
   PairingEvidence evidence_for(const Group& group) const;
   // Keeps the group's id from changing. Returns false if it is no longer that one.
   bool pin_id(const Group& group, uint64_t id);

@@ -109,6 +109,21 @@ std::optional<Rank> find_destroyer(const Group& group, const Incarnations& incar
   return std::nullopt;
 }
 
+void leave_word_of_ended_loop(const Group& group, uint32_t loop) {
+  if (group.members().size() == 1) return;
+  Agent& agent = group.agent();
+  const uint64_t opening = group.state().opening();
+  const uint64_t question = GossipTopic(agent, Gossip::kWhoHasEndedLoop, opening).id();
+  agent.fencing().withdraw_answer(question);  // nobody can still be in an earlier loop
+  agent.fencing().answer_when_asked(question, GossipTopic(agent, Gossip::kEndedLoop, opening, loop).id());
+}
+
+bool has_any_ended_loop(const Group& group, uint32_t loop) {
+  const uint64_t opening = group.state().opening();
+  GossipTopic(group.agent(), Gossip::kWhoHasEndedLoop, opening).raise_to(1);
+  return GossipTopic(group.agent(), Gossip::kEndedLoop, opening, loop).latest().has_value();
+}
+
 RecoveryFlag::~RecoveryFlag() {
   capture_error([&] { recovers(agent_, id_, agent_.self().rank).set(false); });
 }

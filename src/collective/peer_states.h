@@ -29,6 +29,11 @@ void withdraw_word_of_destruction(Agent& agent, const GroupState& state);
 // For a long attempt to recover. What one member finds is passed on to the rest, which may never have had that opening.
 std::optional<Rank> find_destroyer(const Group& group, const Incarnations& incarnations, uint64_t round);
 
+// A member that has ended a checkpoint loop leaves word of that too, for those that a failure held back in it.
+void leave_word_of_ended_loop(const Group& group, uint32_t loop);
+// It asks, so the answer comes at a later call.
+bool has_any_ended_loop(const Group& group, uint32_t loop);
+
 // Lives as long as a call of halyard_recover.
 class RecoveryFlag {
  public:

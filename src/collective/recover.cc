@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/digest.h"
+#include "base/program_threads.h"
 #include "collective/deadlock.h"
 #include "collective/grace_period.h"
 #include "collective/peer_states.h"
@@ -66,11 +67,13 @@ Words maxima_of(ControlExchange& control, const Words& own) {
 
 // Other members know the group by another id, so the recovery must begin again under that.
 struct Renumbered {};
+// Another member has gone on from the loop that this one is recovering for.
+struct LoopHasEnded {};
 
 class Recovery {
  public:
-  Recovery(Groups& groups, Group& group, Heap& heap)
-      : groups_(groups), group_(group), agent_(group.agent()), state_(group.state()), heap_(heap) {}
+  Recovery(Groups& groups, Group& group, Heap& heap, LoopProgress loop)
+      : groups_(groups), group_(group), agent_(group.agent()), state_(group.state()), heap_(heap), loop_(loop) {}
   Recovery(const Recovery&) = delete;
   ~Recovery() { groups_.unpin_id(group_); }
 
@@ -78,17 +81,20 @@ class Recovery {
 
  private:
   struct Superseded {};  // another member has requested a higher round
+  struct Postponed {};   // some members will first end their loop, and then make this attempt again
 
   void await_replacements();
   uint64_t request_recovery();
   void attempt();
   void check_attempt() const;
   void check_long_attempt(Time began);
+  void leave_if_loop_has_ended();
   void require_none_finalizing();
   void discard_earlier_attempts(ControlExchange& control);
   // Returns a nonce that the members share.
   uint64_t compare_set_ups(ControlExchange& control);
   void require_same_group(ControlExchange& control, PairingEvidence evidence);
+  void require_same_loop(const std::array<uint64_t, 3>& maxima) const;
   void note_set_ups_differ();
   std::vector<Identity> acknowledged_outsiders() const;
   void inherit_outsiders(ControlExchange& control);
@@ -98,6 +104,7 @@ class Recovery {
   Agent& agent_;
   GroupState& state_;
   Heap& heap_;
+  const LoopProgress loop_;
   const uint64_t id_ = state_.id();
   const RecoveryFlag flag_{agent_, state_};
   std::vector<Identity> seen_finalizing_;
@@ -106,6 +113,7 @@ class Recovery {
   std::vector<Identity> inherited_;  // see inherit_outsiders
   uint64_t round_ = 0;
   uint64_t opening_ = 0;
+  bool have_all_met_ = false;  // in this attempt
   bool reset_ = false;
   bool is_stopped_alone_ = false;
 };
@@ -126,6 +134,8 @@ void Recovery::run() {
     } catch (const Superseded&) {
       // If only the final barrier was left, then some member has passed it and begun another recovery. This attempt has
       // succeeded too, and `reset_` ends the loop.
+    } catch (const Postponed&) {
+      // All have stopped at the same point, so the round is kept.
     } catch (const Error& error) {
       // An attempt that was interrupted at this member alone cannot be resumed, so the next must use other message
       // tags. A failure changes them through the incarnations, and otherwise the round must change. A mismatch stops
@@ -203,6 +213,7 @@ uint64_t Recovery::request_recovery() {
 
 void Recovery::attempt() {
   groups_.unpin_id(group_);
+  have_all_met_ = false;
   round_ = request_recovery();
   const auto abort_check = [this] { check_attempt(); };
   const auto long_wait_check = [this](Time began) { check_long_attempt(began); };
@@ -210,6 +221,7 @@ void Recovery::attempt() {
                           LongWaitCheck(long_wait_check));
   discard_earlier_attempts(control);
   opening_ = compare_set_ups(control);
+  have_all_met_ = true;
   // Every member has now fenced the failed processes and drained its writes, so no earlier write can still land.
   HALYARD_ASSERT(round_ > state_.round());
   HALYARD_ASSERT(state_.fault().has_value());  // which keeps this process's other threads out of the channels
@@ -244,6 +256,7 @@ void Recovery::check_attempt() const {
 void Recovery::check_long_attempt(Time began) {
   groups_.reconcile_id(group_, incarnations_);
   if (state_.id() != id_) throw Renumbered();
+  leave_if_loop_has_ended();
   try {
     // A replacement that has this group refuses first, which says more. It is given one more period to do so.
     if (!seen_finalizing_.empty()) fail_finalized(seen_finalizing_.front());
@@ -259,6 +272,24 @@ void Recovery::check_long_attempt(Time began) {
     if (error.status() == HALYARD_MISMATCH) is_stopped_alone_ = true;
     throw;
   }
+}
+
+// Those that have gone on may never come to this group again. If only the failed member had, then its replacement shows
+// that, by waiting for this one in another loop.
+void Recovery::leave_if_loop_has_ended() {
+  if (loop_.identity == 0 || have_all_met_) return;
+  const GossipTopic replacements_loop(agent_, Gossip::kLoopOfReplacement, group_.members().digest(),
+                                      incarnations_.digest());
+  const auto own_loop = static_cast<uint32_t>(mix(loop_.identity, groups_.family(group_)));
+  if (group_.is_unjoined() && !replacements_loop.value() && has_one_program_thread())
+    replacements_loop.assign(own_loop);
+  if (!loop_.have_all_ended) return;
+  const bool has_lost_member = state_.incarnations().value_or(incarnations_).digest() != incarnations_.digest();
+  const bool is_awaited_elsewhere =
+      has_lost_member && replacements_loop.value().value_or(own_loop) != own_loop && has_one_program_thread();
+  if (!has_any_ended_loop(group_, loop_.identity) && !is_awaited_elsewhere) return;
+  state_.close_round(round_);
+  throw LoopHasEnded();
 }
 
 // A member that has forgotten the group cannot refuse. One that can is given ample time to, since that says more.
@@ -294,16 +325,20 @@ uint64_t Recovery::compare_set_ups(ControlExchange& control) {
   // The maximum of the complements is the complement of the minimum, so one all-reduce gives both.
   const uint64_t halos = group_.attachments().living.size();
   const uint64_t layout = heap_.layout();
+  const uint64_t loop = loop_.identity;
   struct {
     std::array<uint64_t, 8> set_up;
     PairingEvidence pairing;
+    std::array<uint64_t, 3> loops;
   } values{{layout, ~layout, halos, ~halos, group_.is_unjoined(), ~heap_.twins_freed(), control.propose_nonce(),
             !acknowledged_outsiders().empty()},
-           groups_.evidence_for(group_)};
+           groups_.evidence_for(group_),
+           {loop, loop != 0 ? ~loop : 0, loop_.have_all_ended ? loop : 0}};
   values = maxima_of(control, values);
   const auto [most_layout, least_layout, most_halos, least_halos, any_new, least_twins_freed, nonce, any_outsiders] =
       values.set_up;
   require_same_group(control, values.pairing);
+  require_same_loop(values.loops);
 
   // Layouts are compared only when no other thread can be allocating, and be further on at some members than at others.
   // That is so if the world is broken, as it is while it recovers or while a replacement is joining.
@@ -344,6 +379,14 @@ void Recovery::require_same_group(ControlExchange& control, PairingEvidence evid
   if (!groups_.pin_id(group_, id_)) throw Renumbered();
 }
 
+// Any other difference between loops is for the restore to refuse.
+void Recovery::require_same_loop(const std::array<uint64_t, 3>& maxima) const {
+  const auto [most, least, ended] = maxima;
+  if (ended == 0 || most == ~least) return;
+  if (loop_.has_body_ended && loop_.identity == ended) throw LoopHasEnded();
+  throw Postponed();
+}
+
 // The replacements outside the group that this process's operations reach.
 std::vector<Identity> Recovery::acknowledged_outsiders() const {
   std::vector<Identity> outsiders;
@@ -380,21 +423,24 @@ void Recovery::note_set_ups_differ() {
 
 bool replaces_ranks(Agent& agent) { return agent.bootstrap().replaces_ranks() || agent.self().incarnation > 0; }
 
-void recover(Groups& groups, Group& group, Heap& heap) {
+bool recover(Groups& groups, Group& group, Heap& heap, LoopProgress loop) {
   const std::unique_lock only(group.recovery_state().mutex, std::try_to_lock);
   if (!only) fail(HALYARD_INVALID_ARGUMENT, "another thread is already recovering this group");
   Bootstrap& bootstrap = group.agent().bootstrap();
   bootstrap.report_milestone(Milestone::kRecovering, 0);
   for (;;) {
     try {
-      Recovery(groups, group, heap).run();
+      Recovery(groups, group, heap, loop).run();
       break;
     } catch (const Renumbered&) {
-      // The loop begins again.
+      // It begins again.
+    } catch (const LoopHasEnded&) {
+      return false;
     }
   }
   bootstrap.report_milestone(Milestone::kRecovered, 0);
   groups.note_tree_connected(group);
+  return true;
 }
 
 void refuse_recovery(Agent& agent, const GroupState& state) {

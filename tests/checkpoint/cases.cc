@@ -336,6 +336,35 @@ void other_thread() {
   has_ended = true;
 }
 
+// Each shot has a halo object of its own size, and with `own_group` a group. Rank 0 leaves the first loop first, and
+// kills `victim`, which is itself, or is to pass the barrier on to rank 3.
+void shots_with_objects() {
+  const uint64_t pid = getpid();
+  std::vector<uint64_t> pids(ranks);
+  std::vector<int> all(ranks);
+  std::iota(all.begin(), all.end(), 0);
+  if (setting("idle_thread")) std::thread(pause).detach();
+  for (size_t shot = exists("ended") && incarnation > 0; shot < 2; ++shot) {
+    halyard_group group = HALYARD_WORLD;
+    if (setting("own_group")) must(halyard_group_create(all.data(), all.size(), shot, &group));
+    const size_t bytes = 8 << shot;
+    const std::array<halyard_edge, 2> ring{
+        {{(rank + 1) % ranks, 0, 1, bytes, bytes}, {(rank + ranks - 1) % ranks, 1, 0, bytes, bytes}}};
+    halyard_halo halo = nullptr;
+    must(halyard_halo_create(group, ring.data(), ring.size(), &halo));
+    Loop loop(group, shot == 0 ? "first" : "second");
+    loop.add_state(1);
+    loop.run(1, [&](uint64_t) { return halyard_allgather(group, &pid, pids.data(), sizeof pid); });
+    if (shot == 0 && rank == 0) {
+      std::ofstream(setting("ended")).flush();
+      kill(static_cast<pid_t>(pids[count("victim")]), SIGKILL);
+    }
+    must(halyard_checkpoint_destroy(loop.handle));
+    if (const halyard_status status = halyard_halo_destroy(halo); status != HALYARD_PEER_FAILED) must(status);
+    if (group != HALYARD_WORLD) must(halyard_group_destroy(group));
+  }
+}
+
 // In each step another thread asks the last rank for a word, and quiets only if the step's barrier has succeeded.
 // That rank stops at step 15, so a reply is lost, and the thread is told only after the recovery.
 void prefetches() {
@@ -412,7 +441,8 @@ int main(int argc, char** argv) {
                                                 {"two_loops", two_loops},
                                                 {"prefetches", prefetches},
                                                 {"gives_up", gives_up},
-                                                {"extra_save", extra_save}};
+                                                {"extra_save", extra_save},
+                                                {"shots_with_objects", shots_with_objects}};
   cases.at(setting("case") ? setting("case") : "plain")();
   std::printf("%d done\n", rank);
   halyard_finalize();

@@ -20,19 +20,10 @@ class Loops(Test):
     def test_another_threads_exchanges_are_not_taken_for_steps(self):
         self.job(3, case="other_thread").finish()
 
-    def test_a_checkpoint_call_does_not_wait_for_a_member_that_has_finalized(self):
-        for case in "gives_up", "extra_save":
-            job = self.job(3, case=case)
-            job.await_exit(30, success=False)
-            self.assertRegex("".join(error for _, error in job.events("error")), "ranks disagree.* called halyard_finalize")
-
     def test_one_death_as_a_loop_ends_is_survived_whether_or_not_another_loop_follows(self):
         for loops in 2, 1:
             self.job(4, {"a": 0, "b": 1}, restarts=1, case="two_loops", loops=loops, ended=self.folder / f"ended{loops}",
                      environment={"HALYARD_PATHS": "tcp", "HALYARD_IMPAIR": "delay=80ms"}).finish()
-
-    def test_a_thread_that_is_told_of_a_lost_reply_after_the_recovery_does_not_end_the_loop(self):
-        self.job(4, restarts=1, case="prefetches", every=10, environment={"HALYARD_PATHS": "tcp"}).finish()
 
     def test_replacements_that_make_the_object_after_recovering_are_not_told_that_nothing_was_saved(self):
         job = self.job(3, restarts=3, case="late_object", every=10, step_ms=1, stop=self.stop)
@@ -97,6 +88,37 @@ class SymmetricPipelines(Test):
 class LateForASnapshot(Test):
     def test(self):
         self.job(4, restarts=1, case="tallies", every=10, steps=28, late_ms=9000, environment={"HALYARD_STARTUP_TIMEOUT": "8s"}).finish()
+
+
+class Interrupted(Test):
+    def test_a_checkpoint_call_does_not_wait_for_a_member_that_has_finalized(self):
+        for case in "gives_up", "extra_save":
+            job = self.job(3, case=case)
+            job.await_exit(30, success=False)
+            self.assertRegex("".join(error for _, error in job.events("error")), "ranks disagree.* called halyard_finalize")
+
+    def test_a_thread_that_is_told_of_a_lost_reply_after_the_recovery_does_not_end_the_loop(self):
+        self.job(4, restarts=1, case="prefetches", every=10, environment={"HALYARD_PATHS": "tcp"}).finish()
+
+
+class ShotsWithObjects(Test):
+    """A death as the first loop ends lets some through, and they make other objects for the next."""
+
+    def survive(self, **arguments):
+        self.job(4, {"a": 0, "b": 1}, restarts=1, case="shots_with_objects", ended=self.folder / "ended",
+                 environment={"HALYARD_PATHS": "tcp", "HALYARD_IMPAIR": "delay=20ms"}, **arguments).finish()
+
+    def test_halo_objects(self):
+        self.survive(victim=2)
+
+    def test_halo_objects_if_only_the_victim_has_passed(self):
+        self.survive(victim=0, idle_thread=1)
+
+    def test_groups(self):
+        self.survive(victim=2, own_group=1, idle_thread=1)
+
+    def test_groups_if_only_the_victim_has_passed(self):
+        self.survive(victim=0, own_group=1)
 
 
 class ShortOfMemory(Test):
