@@ -54,11 +54,13 @@ void GroupState::restore(const Incarnations& incarnations, uint64_t round, uint6
   const std::lock_guard lock(mutex_);
   HALYARD_ASSERT(incarnations.identity(agent_.self().rank) == agent_.self());
   incarnations_ = incarnations;
-  if (opening_.exchange(opening) != opening) destroyed_since_opening_ = 0;
+  if (opening_.exchange(opening) != opening) {
+    destroyed_since_opening_ = completed_calls_ = 0;
+    calls_before_loop_end_ = UINT64_MAX;
+  }
   round_ = round;
   if (const GroupState* const above = parent_) parent_repairs_ = above->repairs_;
   suspended_ = false;
-  has_failed_a_call_ = false;
   set_ups_differ_ = false;
   has_mismatch_ = false;
   verified_at_ = kNotVerified;  // so that the next check examines the group again
@@ -82,7 +84,6 @@ std::optional<Verdict> GroupState::find_fault() const {
 }
 
 void GroupState::throw_fault(const Verdict& verdict) const {
-  has_failed_a_call_ = true;
   agent_.view().check_not_evicted();
   if (verdict != Verdict{agent_.self(), HALYARD_CAUSE_RECOVERING}) throw agent_.view().error_for(verdict);
   throw Error(verdict, incarnations()

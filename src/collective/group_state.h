@@ -64,9 +64,10 @@ class GroupState {
   uint64_t destroyed_since_opening() const { return destroyed_since_opening_; }
   void note_destroyed() { ++destroyed_since_opening_; }
 
-  // Whether a call on the group has failed because it is broken, since it was last usable.
-  bool has_failed_a_call() const { return has_failed_a_call_; }
-  void set_has_failed_a_call(bool has) { has_failed_a_call_ = has; }
+  // How many collective calls have succeeded here since then. Members differ by one at most.
+  uint64_t completed_calls() const { return completed_calls_; }
+  void note_completed_call() { ++completed_calls_; }
+  bool has_ended_with_a_loop() const { return finished_loop_ != 0 && calls_before_loop_end_ == completed_calls_; }
 
   // Breaks the group at every member, and returns the round in which they are to recover it.
   uint64_t request_recovery();
@@ -88,7 +89,10 @@ class GroupState {
 
   // A digest that identifies the latest checkpoint loop that this process has finished on the group, or 0 for none.
   uint32_t finished_loop() const { return finished_loop_; }
-  void set_finished_loop(uint32_t loop) { finished_loop_ = loop; }
+  void set_finished_loop(uint32_t loop) {
+    finished_loop_ = loop;
+    calls_before_loop_end_ = completed_calls_.load();
+  }
 
   // Whether the state says no more than a new one would, apart from the fact that the group was made.
   bool is_plain() const;
@@ -114,7 +118,8 @@ class GroupState {
   std::atomic<uint64_t> suspensions_{0};
   // How often the group has gone from broken to usable, by a recovery or because a new group has taken its id.
   std::atomic<uint64_t> repairs_{0};
-  mutable std::atomic<bool> has_failed_a_call_{false};
+  std::atomic<uint64_t> completed_calls_{0};
+  std::atomic<uint64_t> calls_before_loop_end_{0};
   std::atomic<uint64_t> opening_{0};
   std::atomic<uint64_t> destroyed_since_opening_{0};
   std::atomic<bool> set_ups_differ_{false};

@@ -74,9 +74,8 @@ void Groups::destroy(Group* group) {
   const auto entry = living_.extract(group);
   lock.unlock();
   drop_partners(partners);
-  const bool has_ended_well = !group->state().has_failed_a_call();
   group->close();
-  leave_word_of_destruction(*group, has_ended_well);
+  leave_word_of_destruction(*group);
   group->state().note_destroyed();
   forget_old_states(group->state().id());
 }

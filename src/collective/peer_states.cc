@@ -11,19 +11,19 @@ GossipTopic who_has_destroyed(Agent& agent, const GroupState& state) {
   return {agent, Gossip::kWhoHasDestroyed, state.opening()};
 }
 
-// How the group's work had ended at the member that destroyed it.
-enum class Ending { kAfterAnError, kWell, kWithALoop };
+// The word of a destruction says how many calls its author had completed, or else that it had just ended a loop.
+constexpr uint64_t kEndedWithALoop = UINT64_MAX;
 
-GossipTopic destroyed(Agent& agent, const GroupState& state, Ending ending) {
-  return {agent, Gossip::kDestroyed, state.opening(), ending};
+GossipTopic destroyed(Agent& agent, const GroupState& state, uint64_t calls) {
+  return {agent, Gossip::kDestroyed, state.opening(), calls};
 }
 
 // A crash may have held this member back in the last barrier, which the destroyer passed. Its work is then done, as the
-// destroyer's halyard_finalize will say.
-bool may_be_held_back(const GroupState& state, const Incarnations& incarnations, Ending ending) {
+// destroyer's halyard_finalize will say. A loop can end without passing that barrier.
+bool may_be_held_back(const GroupState& state, const Incarnations& incarnations, uint64_t calls) {
   const std::optional<Incarnations> earlier = state.incarnations();
   if (earlier && earlier->digest() == incarnations.digest()) return false;
-  return ending == Ending::kWithALoop || (ending == Ending::kWell && state.has_failed_a_call());
+  return calls > state.completed_calls();
 }
 
 ProcessFlag recovers(Agent& agent, uint64_t id, Rank rank) { return {agent, Gossip::kRecovers, rank, id}; }
@@ -77,13 +77,12 @@ std::optional<Verdict> first_to_leave(const Agent& agent) {
   return found == verdicts.end() ? std::nullopt : std::optional(*found);
 }
 
-void leave_word_of_destruction(const Group& group, bool has_ended_well) {
+void leave_word_of_destruction(const Group& group) {
   Agent& agent = group.agent();
   if (!group.was_opened() || group.members().size() == 1) return;
   const GroupState& state = group.state();
-  Ending ending = has_ended_well ? Ending::kWell : Ending::kAfterAnError;
-  if (state.finished_loop() != 0) ending = Ending::kWithALoop;
-  agent.fencing().answer_when_asked(who_has_destroyed(agent, state).id(), destroyed(agent, state, ending).id());
+  const uint64_t calls = state.has_ended_with_a_loop() ? kEndedWithALoop : state.completed_calls();
+  agent.fencing().answer_when_asked(who_has_destroyed(agent, state).id(), destroyed(agent, state, calls).id());
 }
 
 void withdraw_word_of_destruction(Agent& agent, const GroupState& state) {
@@ -99,10 +98,11 @@ std::optional<Rank> find_destroyer(const Group& group, const Incarnations& incar
     return static_cast<Rank>(*rank);
   if (!group.was_opened()) return std::nullopt;
   who_has_destroyed(agent, state).raise_to(1);
-  for (const Ending ending : {Ending::kAfterAnError, Ending::kWell, Ending::kWithALoop}) {
-    const std::optional<EpochBroadcast> answer = destroyed(agent, state, ending).latest();
+  const uint64_t own = state.completed_calls();
+  for (const uint64_t calls : {own - 1, own, own + 1, kEndedWithALoop}) {
+    const std::optional<EpochBroadcast> answer = destroyed(agent, state, calls).latest();
     if (!answer || answer->author != incarnations.identity(answer->author.rank)) continue;
-    if (may_be_held_back(state, incarnations, ending)) continue;
+    if (may_be_held_back(state, incarnations, calls)) continue;
     finding.assign(answer->author.rank);
     return answer->author.rank;
   }

@@ -24,7 +24,7 @@ std::optional<Verdict> first_to_leave(const Agent& agent);
 // A group's closing notices reach only the partners that last opened it, which may have failed, and an
 // interrupted creation sends them too. So a recovery goes by the word that a process leaves with its agent. That names
 // the opening, since a later group may have the same id.
-void leave_word_of_destruction(const Group& group, bool has_ended_well);
+void leave_word_of_destruction(const Group& group);
 void withdraw_word_of_destruction(Agent& agent, const GroupState& state);
 // For a long attempt to recover. What one member finds is passed on to the rest, which may never have had that opening.
 std::optional<Rank> find_destroyer(const Group& group, const Incarnations& incarnations, uint64_t round);

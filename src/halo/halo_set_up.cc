@@ -49,7 +49,6 @@ void Halo::destroy(Halo& halo) {
   lock.unlock();
   group.groups().drop_partners(halo.neighbours_);
 
-  const bool had_failed_a_call = group.state().has_failed_a_call();
   try {
     // A recovery that has failed here may have ended well at a neighbour, which is then sending.
     if (group.is_unjoined()) return halo.sequence_ != 0 ? halo.retire() : void();
@@ -58,7 +57,6 @@ void Halo::destroy(Halo& halo) {
     group.agree({CollectiveCall::kHaloDestroy, {ordinal}});
   } catch (const Error& error) {
     if (error.status() == HALYARD_MISMATCH) attachments.destroys_differed = true;
-    group.state().set_has_failed_a_call(had_failed_a_call);  // this comes after the work, which may have ended well
     halo.retire();
     throw;
   } catch (...) {

@@ -103,7 +103,10 @@ fault_test(Destroyed.AGroupCannotBeRecoveredThoughItsOnlyWitnessHasFailed tcp 4 
 fault_test(Destroyed.AGroupLeavesNothingBehind shm 1 0)
 fault_test(Destroyed.GroupsOfManyListsAndTheirChildrenLeaveNothingBehind shm 6 0)
 fault_test(Destroyed.AGroupThatIsForgottenStillCannotBeRecovered shm 3 1)
-fault_test(Destroyed.AGroupThatEndedWellAtItsDestroyerFailsNoMemberThatACrashHeldBack shm 3 1)
+fault_test(Destroyed.AGroupThatEndedWellAtItsDestroyerFailsNoMemberThatACrashHeldBack tcp 11 1 HALYARD_IMPAIR=delay=50ms)
+fault_test(Destroyed.AGroupWhoseDestroyerMetTheCrashLaterFailsNoMemberThatItHeldBack tcp 11 1 HALYARD_IMPAIR=delay=50ms)
+fault_test(Destroyed.AGroupThatAMemberGaveUpBetweenCallsCannotBeRecovered shm 3 1)
+fault_test(Destroyed.AGroupThatWasUsedAfterItsLoopCannotBeRecoveredAfterACrash shm 3 1)
 fault_test(Destroyed.AGroupThatOnceFinishedALoopCannotBeRecovered shm 2 0)
 fault_test(Destroyed.AGroupThatHasFinishedItsLoopFailsNoMemberThatIsStillInIt shm 3 1)
 fault_test(Child.RecoversThoughItsParentHasBeenDestroyed shm 4 1)
@@ -196,8 +199,6 @@ halyard_known_bug(quiet_after_another_threads_recovery SHOWS "the quiet has pass
                           --gtest_filter=LostPut.FailsAQuietThoughAnotherThreadHasRecovered)
 halyard_known_bug(skipped_and_kept_groups SOMETIMES SHOWS "paired wrongly" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=LikeGroups.AreNotPairedWronglyByAReplacementThatSkipsOneAndKeepsAnother)
-halyard_known_bug(destroy_between_calls SHOWS "until the destroyer finalized" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 3 --restarts 1 --
-                  $<TARGET_FILE:collective_fault_test> --gtest_filter=Destroyed.AGroupThatAMemberGaveUpBetweenCallsCannotBeRecovered)
 halyard_known_bug(left_out_collective SHOWS "WRONG at rank" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=LeftOut.ACallThatIsNeverMadeShiftsNoLaterOne)
 halyard_known_bug(refused_creation SHOWS "turn 2 got 1" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --

@@ -153,19 +153,54 @@ TEST(Destroyed, AGroupThatHasFinishedItsLoopFailsNoMemberThatIsStillInIt) {
   EXPECT_OK(halyard_finalize());
 }
 
-// Rank 1 stands for a member that the crash held back in the last barrier of a loop that was written by hand.
-TEST(Destroyed, AGroupThatEndedWellAtItsDestroyerFailsNoMemberThatACrashHeldBack) {
+// The last barrier of a loop that was written by hand. Rank 0 leaves it first, and kills rank 9, which is to pass it on
+// to rank 10. If `tidies_up`, a call then fails at those that have passed.
+void hold_back_in_last_barrier(bool tidies_up) {
   const uint32_t incarnation = join(&kResilient);
   const halyard_group group = make_group(ranks_from(0, job_size()), 1);
-  if (incarnation == 0) lose(0, HALYARD_WORLD);
-  if (my_rank() != 2) {
-    EXPECT_STATUS(halyard_barrier(group), HALYARD_PEER_FAILED);
+  const pid_t own = getpid();
+  std::vector<pid_t> pids(job_size());
+  const halyard_status status = halyard_allgather(group, &own, pids.data(), sizeof own);
+  if (status == HALYARD_OK) {
+    if (my_rank() == 0) kill(pids[9], SIGKILL);
+    if (tidies_up || my_rank() == 9) {
+      EXPECT_STATUS(halyard_sync(group), HALYARD_PEER_FAILED);
+    }
+    EXPECT_OK(halyard_group_destroy(group));
+    std::this_thread::sleep_for(4s);
+  } else {
+    if (incarnation == 0) std::printf("rank %d was held back\n", my_rank());
     EXPECT_STATUS(recover(group), HALYARD_MISMATCH);
     EXPECT_EQ(halyard_last_error()->cause, HALYARD_CAUSE_LEFT) << last_message();
-  } else {
-    EXPECT_OK(halyard_group_destroy(group));
-    std::this_thread::sleep_for(3s);
   }
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(Destroyed, AGroupThatEndedWellAtItsDestroyerFailsNoMemberThatACrashHeldBack) { hold_back_in_last_barrier(false); }
+TEST(Destroyed, AGroupWhoseDestroyerMetTheCrashLaterFailsNoMemberThatItHeldBack) { hold_back_in_last_barrier(true); }
+
+// The destroyer has worked on since its loop, so nobody can be held back in that.
+TEST(Destroyed, AGroupThatWasUsedAfterItsLoopCannotBeRecoveredAfterACrash) {
+  const uint32_t incarnation = join(&kResilient);
+  const halyard_group group = make_group(ranks_from(0, job_size()), 1);
+  const halyard_group others = make_group(ranks_from(0, job_size()), 2);
+  if (incarnation == 0) {
+    halyard_checkpoint checkpoint = nullptr;
+    ASSERT_OK(halyard_checkpoint_create(group, nullptr, &checkpoint));
+    halyard_status status = HALYARD_OK;
+    for (uint64_t step = 0; halyard_checkpoint_loop(checkpoint, &status, &step);) status = halyard_barrier(group);
+    ASSERT_OK(halyard_checkpoint_destroy(checkpoint));
+    ASSERT_OK(halyard_barrier(group));
+    lose(2, HALYARD_WORLD);
+  }
+  ASSERT_OK(recover(others));
+  if (my_rank() == 1) {
+    EXPECT_OK(halyard_group_destroy(group));
+  } else {
+    EXPECT_STATUS(recover(group), HALYARD_MISMATCH);
+    EXPECT_THAT(last_message(), HasSubstr("rank 1 has destroyed it"));
+  }
+  EXPECT_OK(halyard_barrier(others));
   EXPECT_OK(halyard_finalize());
 }
 
@@ -190,19 +225,19 @@ TEST(Destroyed, AGroupThatOnceFinishedALoopCannotBeRecovered) {
   EXPECT_OK(halyard_finalize());
 }
 
-// An open bug. Rank 1 has never entered the barrier that the crash fails.
+// Rank 1 has never entered the barrier that the crash fails.
 TEST(Destroyed, AGroupThatAMemberGaveUpBetweenCallsCannotBeRecovered) {
   const uint32_t incarnation = join(&kResilient);
   const halyard_group group = make_group(ranks_from(0, job_size()), 1);
   if (incarnation == 0) lose(2, HALYARD_WORLD);
   if (my_rank() == 1) {
     EXPECT_OK(halyard_group_destroy(group));
-    std::this_thread::sleep_for(5s);
   } else {
     EXPECT_STATUS(halyard_barrier(group), HALYARD_PEER_FAILED);
     EXPECT_STATUS(recover(group), HALYARD_MISMATCH);
-    EXPECT_NE(halyard_last_error()->cause, HALYARD_CAUSE_LEFT) << "it waited until the destroyer finalized";
+    EXPECT_THAT(last_message(), HasSubstr("rank 1 has destroyed it"));
   }
+  EXPECT_OK(recover(HALYARD_WORLD));  // so the destroyer does not finalize before they have been told
   EXPECT_OK(halyard_finalize());
 }
 
