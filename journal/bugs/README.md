@@ -57,14 +57,18 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Two short pauses in turn cost healthy ranks](two-pauses-in-turn.md)
 - [Under a launcher that leaves no sign, each process is a job of one](unknown-launcher-makes-jobs-of-one.md)
 - [A wrapped rank that called `_exit(0)` counted as dead](wrapped-quick-exit.md)
-- [After a crash, a recovery did not learn that a member had destroyed the group](recovery-misses-a-destroy.md)
 - [A host that had healed was blamed for the next host's cut](healed-host-is-blamed.md)
 - [A host that lost TCP to all its observers kept its place](no-witness-left.md)
 - [A rank that was one descriptor short blamed a neighbour](one-descriptor-short.md)
+- [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)
+- [One crash just after a loop ended the job, if each shot had its own grid or group](objects-between-loops.md)
 
 ## Fixed
 
 - [An admission with no address crashed its readers](admission-with-no-address.md)
+- [A checkpoint's calls waited for ever for a member that had finalized](checkpoint-waits-for-a-finalizer.md)
+- [A thread that was told late of a lost reply ended the checkpoint loop](loop-ends-on-a-late-report.md)
+- [After a crash, a recovery did not learn that a member had destroyed the group](recovery-misses-a-destroy.md)
 - [A launcher replaced no rank while the disk of its event log stalled](stalled-event-log.md)
 - [A replacement of rank 0 read an input file that had been rewritten](input-file-rewritten.md)
 - [A host that had healed was blamed for the next host's cut](healed-host-is-blamed.md)

@@ -31,7 +31,7 @@ enum class Gossip : uint64_t {
   kSnapshotIsNotAwaited,  // a checkpoint object's session: the snapshot
   kWhoHasEndedLoop,       // a group's opening: 1
   kEndedLoop,             // a group's opening and a loop: 1
-  kLoopOfReplacement,     // a list and the incarnations: the loop in which a replacement waits for those members
+  kLoopOfReplacement,     // a list, the incarnations and a reason: the loop in which a replacement waits
 };
 
 class GossipTopic {

@@ -89,6 +89,7 @@ class Recovery {
   void check_attempt() const;
   void check_long_attempt(Time began);
   void leave_if_loop_has_ended();
+  bool compare_loops_with_replacement() const;
   void require_none_finalizing();
   void discard_earlier_attempts(ControlExchange& control);
   // Returns a nonce that the members share.
@@ -274,22 +275,39 @@ void Recovery::check_long_attempt(Time began) {
   }
 }
 
-// Those that have gone on may never come to this group again. If only the failed member had, then its replacement shows
-// that, by waiting for this one in another loop.
+// Those that have gone on may never come to this group again.
 void Recovery::leave_if_loop_has_ended() {
   if (loop_.identity == 0 || have_all_met_) return;
-  const GossipTopic replacements_loop(agent_, Gossip::kLoopOfReplacement, group_.members().digest(),
-                                      incarnations_.digest());
-  const auto own_loop = static_cast<uint32_t>(mix(loop_.identity, groups_.family(group_)));
-  if (group_.is_unjoined() && !replacements_loop.value() && has_one_program_thread())
-    replacements_loop.assign(own_loop);
-  if (!loop_.have_all_ended) return;
-  const bool has_lost_member = state_.incarnations().value_or(incarnations_).digest() != incarnations_.digest();
-  const bool is_awaited_elsewhere =
-      has_lost_member && replacements_loop.value().value_or(own_loop) != own_loop && has_one_program_thread();
-  if (!has_any_ended_loop(group_, loop_.identity) && !is_awaited_elsewhere) return;
+  const bool is_awaited_elsewhere = compare_loops_with_replacement();
+  if (!loop_.have_all_ended || (!has_any_ended_loop(group_, loop_.identity) && !is_awaited_elsewhere)) return;
   state_.close_round(round_);
   throw LoopHasEnded();
+}
+
+// If only the failed member had gone on, its replacement shows that by waiting for the same ranks in another loop. It
+// must be certain that no other thread of it will come to this one. Returns whether that is so.
+bool Recovery::compare_loops_with_replacement() const {
+  enum Reason { kHasOneThread, kHasNoOtherGroup };
+  const auto topic = [&](Reason reason) {
+    return GossipTopic(agent_, Gossip::kLoopOfReplacement, group_.members().digest(), incarnations_.digest(), reason);
+  };
+  const auto own = static_cast<uint32_t>(mix(loop_.identity, groups_.family(group_)));
+  if (group_.is_unjoined()) {
+    const auto is_other = [&](const std::shared_ptr<Group>& other) {
+      return other.get() != &group_ && other.get() != &groups_.world() &&
+             other->members().digest() == group_.members().digest();
+    };
+    const auto publish = [&](Reason reason) {
+      if (!topic(reason).value()) topic(reason).assign(own);
+    };
+    if (has_one_program_thread()) publish(kHasOneThread);
+    if (std::ranges::none_of(groups_.living_groups(), is_other)) publish(kHasNoOtherGroup);
+    return false;
+  }
+  const bool has_lost_member = state_.incarnations().value_or(incarnations_).digest() != incarnations_.digest();
+  const auto differs = [&](Reason reason) { return topic(reason).value().value_or(own) != own; };
+  return has_lost_member && ((differs(kHasNoOtherGroup) && &group_ != &groups_.world()) ||
+                             (differs(kHasOneThread) && has_one_program_thread()));
 }
 
 // A member that has forgotten the group cannot refuse. One that can is given ample time to, since that says more.

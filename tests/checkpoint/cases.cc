@@ -336,16 +336,19 @@ void other_thread() {
   has_ended = true;
 }
 
-// Each shot has a halo object of its own size, and with `own_group` a group. Rank 0 leaves the first loop first, and
-// kills `victim`, which is itself, or is to pass the barrier on to rank 3.
+// Each shot has a halo object of its own size, and with `own_group` or `groups_first` a group. Rank 0 leaves the first
+// loop first, and kills `victim`, which is itself, or is to pass the barrier on to rank 3.
 void shots_with_objects() {
   const uint64_t pid = getpid();
   std::vector<uint64_t> pids(ranks);
   std::vector<int> all(ranks);
   std::iota(all.begin(), all.end(), 0);
   if (setting("idle_thread")) std::thread(pause).detach();
+  std::array groups{HALYARD_WORLD, HALYARD_WORLD};
+  for (size_t shot = 0; setting("groups_first") && shot < 2; ++shot)
+    must(halyard_group_create(all.data(), all.size(), shot, &groups[shot]));
   for (size_t shot = exists("ended") && incarnation > 0; shot < 2; ++shot) {
-    halyard_group group = HALYARD_WORLD;
+    halyard_group group = groups[shot];
     if (setting("own_group")) must(halyard_group_create(all.data(), all.size(), shot, &group));
     const size_t bytes = 8 << shot;
     const std::array<halyard_edge, 2> ring{

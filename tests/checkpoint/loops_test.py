@@ -2,6 +2,7 @@
 import unittest
 
 from cases import Test
+from harness import until
 
 
 class Loops(Test):
@@ -101,24 +102,37 @@ class Interrupted(Test):
         self.job(4, restarts=1, case="prefetches", every=10, environment={"HALYARD_PATHS": "tcp"}).finish()
 
 
-class ShotsWithObjects(Test):
+class Shots(Test):
     """A death as the first loop ends lets some through, and they make other objects for the next."""
 
-    def survive(self, **arguments):
-        self.job(4, {"a": 0, "b": 1}, restarts=1, case="shots_with_objects", ended=self.folder / "ended",
-                 environment={"HALYARD_PATHS": "tcp", "HALYARD_IMPAIR": "delay=20ms"}, **arguments).finish()
+    def shots(self, **arguments):
+        return self.job(4, {"a": 0, "b": 1}, restarts=1, case="shots_with_objects", ended=self.folder / "ended",
+                        environment={"HALYARD_PATHS": "tcp", "HALYARD_IMPAIR": "delay=20ms"}, **arguments)
 
+
+class ShotsWithObjects(Shots):
     def test_halo_objects(self):
-        self.survive(victim=2)
+        self.shots(victim=2).finish()
 
     def test_halo_objects_if_only_the_victim_has_passed(self):
-        self.survive(victim=0, idle_thread=1)
+        self.shots(victim=0, idle_thread=1).finish()
 
-    def test_groups(self):
-        self.survive(victim=2, own_group=1, idle_thread=1)
 
-    def test_groups_if_only_the_victim_has_passed(self):
-        self.survive(victim=0, own_group=1)
+class ShotsWithGroups(Shots):
+    def test_groups_that_are_made_first(self):
+        self.shots(victim=2, groups_first=1, idle_thread=1).finish()
+
+    def test_groups_that_are_made_first_if_only_the_victim_has_passed(self):
+        self.shots(victim=0, groups_first=1).finish()
+
+    def test_groups_that_are_made_in_turn_if_only_the_victim_has_passed(self):
+        self.shots(victim=0, own_group=1, idle_thread=1).finish()
+
+
+class ShotsWithGroupsAndThreads(Shots):
+    def test_groups_that_are_made_first_if_only_the_victim_has_passed(self):
+        job = self.shots(victim=0, groups_first=1, idle_thread=1)
+        until(lambda: job.events("done"), "the second shot's end", 20)
 
 
 class ShortOfMemory(Test):
