@@ -68,6 +68,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [An admission with no address crashed its readers](admission-with-no-address.md)
 - [A checkpoint's calls waited for ever for a member that had finalized](checkpoint-waits-for-a-finalizer.md)
 - [A thread that was told late of a lost reply ended the checkpoint loop](loop-ends-on-a-late-report.md)
+- [A replacement joined the wrong loop unseen, if each shot made its group anew](loop-of-an-earlier-group.md)
 - [After a crash, a recovery did not learn that a member had destroyed the group](recovery-misses-a-destroy.md)
 - [A launcher replaced no rank while the disk of its event log stalled](stalled-event-log.md)
 - [A replacement of rank 0 read an input file that had been rewritten](input-file-rewritten.md)

@@ -68,7 +68,8 @@ KeptMemory& Checkpoint::memory_to_add_to() {
   return store_.memory;
 }
 
-void Checkpoint::begin_loop(uint64_t earlier_loops) {
+void Checkpoint::begin_loop(uint64_t earlier_loops, bool repeats_a_title) {
+  store_.repeats_a_title = repeats_a_title;
   store_.earlier_loops = earlier_loops;
   store_.is_in_loop = true;
   if (std::exchange(has_begun_, true)) return;

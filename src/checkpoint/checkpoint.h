@@ -50,8 +50,8 @@ class Checkpoint {
   void set_restore_observer(void (*observer)()) { restore_observer_ = observer; }
 
   // Copies the memory as it stands. From then on, a restore that finds that nothing has been saved goes back to it.
-  // `earlier_loops` is as in Store.
-  void begin_loop(uint64_t earlier_loops);
+  // The arguments are as in Store.
+  void begin_loop(uint64_t earlier_loops, bool repeats_a_title);
   // Returns the step, or nothing if the memory has not been restored.
   std::optional<uint64_t> restore();
   // Reports why it has not.

@@ -25,7 +25,8 @@ std::optional<uint64_t> RecoveryLoop::next(int& outcome, Recover recover) {
   try {
     if (!was_in_body) {
       late_reports_ = checkpoint_.group().agent().completion().late_reports();
-      checkpoint_.begin_loop(finished_loops_like_this());
+      checkpoint_.begin_loop(finished_loops_like_this(),
+                             checkpoint_.group().groups().has_ended_loop(title_in_family()));
     }
     const std::optional<uint64_t> step = advance(was_in_body && outcome == HALYARD_OK, recover);
     is_in_body_ = step.has_value();
@@ -34,6 +35,7 @@ std::optional<uint64_t> RecoveryLoop::next(int& outcome, Recover recover) {
       checkpoint_.group().state().set_finished_loop(identity());
       leave_word_of_ended_loop(checkpoint_.group(), identity());
       ++finished_loops_like_this();
+      checkpoint_.group().groups().note_ended_loop(title_in_family());
       checkpoint_.end_loop();
     }
     outcome = HALYARD_OK;
@@ -103,6 +105,12 @@ bool RecoveryLoop::is_work_complete() const {
 }
 
 std::string RecoveryLoop::title() const { return checkpoint_.options().name + "/" + checkpoint_.options().description; }
+
+uint64_t RecoveryLoop::title_in_family() const {
+  const std::string text = title();
+  const Group& group = checkpoint_.group();
+  return mix(digest(std::as_bytes(std::span(text))), group.groups().numbering_of(group).family);
+}
 
 uint64_t& RecoveryLoop::finished_loops_like_this() const { return checkpoint_.group().finished_loops()[title()]; }
 

@@ -27,6 +27,7 @@ class RecoveryLoop {
   uint64_t restore();
   bool is_work_complete() const;
   std::string title() const;
+  uint64_t title_in_family() const;
   uint64_t& finished_loops_like_this() const;
   // Tells this loop from the group's others. It is the same at every member, and never 0.
   uint32_t identity() const;

@@ -9,6 +9,7 @@
 #include "checkpoint/directory_restore.h"
 #include "checkpoint/hand_over.h"
 #include "checkpoint/reassembly.h"
+#include "collective/groups.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -52,6 +53,8 @@ class Restore {
     uint64_t complement_of_room = 0;  // ~bytes that a member has for shards
     Unanimous options;
     Unanimous earlier_loops;
+    Unanimous repeats_a_title;
+    Unanimous earlier_groups;
     Unanimous machines;
     SymmetricLevels::Report levels;
   };
@@ -121,6 +124,8 @@ Restore::Summary Restore::open_session(const Timings& timings) {
       .complement_of_room = ~store_.receive_pool.room(),
       .options = Unanimous(digest_of(store_.options)),
       .earlier_loops = Unanimous(store_.earlier_loops),
+      .repeats_a_title = Unanimous(store_.repeats_a_title),
+      .earlier_groups = Unanimous(group_.groups().numbering_of(group_).serial),
       .machines = Unanimous(digest(std::as_bytes(std::span(machines)))),
       .levels = store_.symmetric_levels.report(group_.agent().regions(), group_.agent().self().incarnation != 0)};
   const auto& newest = store_.pending && store_.pending->is_complete ? store_.pending : store_.stable;
@@ -136,10 +141,13 @@ Restore::Summary Restore::open_session(const Timings& timings) {
 
   agreement_.maximum(summary);
   if (!summary.options.holds()) fail_different_options(summary.options.greatest);
-  if (!summary.earlier_loops.holds()) {
+  // A replacement's first group recovers with any later one of its list and tag.
+  const bool may_be_in_earlier_group = !summary.repeats_a_title.holds() && !summary.earlier_groups.holds();
+  if (!summary.earlier_loops.holds() || may_be_in_earlier_group) {
     agreement_.wait_until_all_know();
     fail(HALYARD_MISMATCH,
-         "some members have finished more checkpoint loops on this group than others; give each loop its own "
+         "some members have finished more checkpoint loops on this group, or on earlier ones of its list and tag, than "
+         "others; give each loop its own "
          "description, and make a replacement skip the loops that have ended");
   }
   // Members that placed shards differently would wait for each other for ever.

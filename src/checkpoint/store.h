@@ -82,6 +82,7 @@ struct Store {
   // The loops of the same name and description that this process had finished on the group when this one began. A
   // replacement starts from the top, and nothing else would tell its first loop from the others' later one.
   uint64_t earlier_loops = 0;
+  bool repeats_a_title = false;  // it had finished one on any group of that list and tag
   bool is_in_loop = false;
   size_t namesakes = 0;  // as in NameClaim
   // What the latest restore from the directory knew to have been saved, and the step of that if it could not be had.

@@ -143,6 +143,18 @@ void Groups::connect(std::span<const Rank> ranks) {
   agent_.routes().hold(ranks);
 }
 
+void Groups::note_ended_loop(uint64_t digest) {
+  const std::lock_guard lock(mutex_);
+  std::erase(ended_loops_, digest);
+  ended_loops_.push_back(digest);
+  if (ended_loops_.size() > thresholds::kRememberedGroups) ended_loops_.pop_front();
+}
+
+bool Groups::has_ended_loop(uint64_t digest) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::count(ended_loops_, digest) != 0;
+}
+
 std::vector<std::shared_ptr<Group>> Groups::living_groups() const {
   std::vector<std::shared_ptr<Group>> groups;
   const std::lock_guard lock(mutex_);
@@ -449,9 +461,9 @@ std::optional<uint64_t> Groups::request_recovery(const Group& group, uint64_t id
   return group.state().id() == id ? std::optional(group.state().request_recovery()) : std::nullopt;
 }
 
-uint64_t Groups::family(const Group& group) const {
+Numbering Groups::numbering_of(const Group& group) const {
   const std::lock_guard lock(mutex_);
-  return living_.contains(&group) ? living_.at(&group).numbering.family : 0;
+  return living_.contains(&group) ? living_.at(&group).numbering : Numbering();
 }
 
 // Threads matter only where they have several groups to choose from.

@@ -42,7 +42,7 @@ class Groups {
   void reconcile_id(const Group& group, const Incarnations& incarnations);
   // Returns the round in which to recover the group, or nothing if it no longer has that id.
   std::optional<uint64_t> request_recovery(const Group& group, uint64_t id);
-  uint64_t family(const Group& group) const;
+  Numbering numbering_of(const Group& group) const;
   PairingEvidence evidence_for(const Group& group) const;
   // Keeps the group's id from changing. Returns false if it is no longer that one.
   bool pin_id(const Group& group, uint64_t id);
@@ -77,6 +77,10 @@ class Groups {
   // has outlived another failure or finished a checkpoint loop.
   bool has_caught_up() const { return has_caught_up_ || agent_.self().incarnation == 0; }
   void note_caught_up() { has_caught_up_ = true; }
+
+  // The latest checkpoint loops that this process has ended, by a digest of their titles and their groups' families.
+  void note_ended_loop(uint64_t digest);
+  bool has_ended_loop(uint64_t digest) const;
 
   std::vector<std::shared_ptr<Group>> living_groups() const;
   // The state of every group that this process has made, destroyed ones included, unless it has forgotten them.
@@ -136,6 +140,7 @@ class Groups {
   std::deque<Destroyed> serials_;   // of the latest that were destroyed, oldest first
   std::map<const Group*, Living> living_;
   uint64_t made_ = 0;
+  std::deque<uint64_t> ended_loops_;
   std::mutex renumbering_mutex_;  // taken before `mutex_`; no attempt to recover begins under an id that is changing
   std::optional<Identity> overdue_;
   Group* world_ = nullptr;

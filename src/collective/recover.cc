@@ -291,7 +291,7 @@ bool Recovery::compare_loops_with_replacement() const {
   const auto topic = [&](Reason reason) {
     return GossipTopic(agent_, Gossip::kLoopOfReplacement, group_.members().digest(), incarnations_.digest(), reason);
   };
-  const auto own = static_cast<uint32_t>(mix(loop_.identity, groups_.family(group_)));
+  const auto own = static_cast<uint32_t>(mix(loop_.identity, groups_.numbering_of(group_).family));
   if (group_.is_unjoined()) {
     const auto is_other = [&](const std::shared_ptr<Group>& other) {
       return other.get() != &group_ && other.get() != &groups_.world() &&

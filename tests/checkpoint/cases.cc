@@ -368,6 +368,28 @@ void shots_with_objects() {
   }
 }
 
+// Each shot makes a like group, and no loop has a description. Rank 1 fails in the second. With `skips` its replacement
+// makes the first group, and leaves out only that one's loop.
+void like_groups() {
+  std::vector<int> all(ranks);
+  std::iota(all.begin(), all.end(), 0);
+  for (int shot = 0; shot < 2; ++shot) {
+    halyard_group group = nullptr;
+    must(halyard_group_create(all.data(), all.size(), 0, &group));
+    if (shot == 1 || incarnation == 0 || !setting("skips")) {
+      settings["input"] = std::to_string(shot);
+      Loop loop(group);
+      loop.add_state(1);
+      loop.run(30, [&](uint64_t step) {
+        if (shot == 1 && rank == 1 && incarnation == 0 && step == 25) raise(SIGKILL);
+        return halyard_barrier(group);
+      });
+      must(halyard_checkpoint_destroy(loop.handle));
+    }
+    must(halyard_group_destroy(group));
+  }
+}
+
 // In each step another thread asks the last rank for a word, and quiets only if the step's barrier has succeeded.
 // That rank stops at step 15, so a reply is lost, and the thread is told only after the recovery.
 void prefetches() {
@@ -445,7 +467,8 @@ int main(int argc, char** argv) {
                                                 {"prefetches", prefetches},
                                                 {"gives_up", gives_up},
                                                 {"extra_save", extra_save},
-                                                {"shots_with_objects", shots_with_objects}};
+                                                {"shots_with_objects", shots_with_objects},
+                                                {"like_groups", like_groups}};
   cases.at(setting("case") ? setting("case") : "plain")();
   std::printf("%d done\n", rank);
   halyard_finalize();

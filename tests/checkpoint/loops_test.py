@@ -102,6 +102,17 @@ class Interrupted(Test):
         self.job(4, restarts=1, case="prefetches", every=10, environment={"HALYARD_PATHS": "tcp"}).finish()
 
 
+class LikeGroups(Test):
+    def test_a_replacement_in_the_loop_of_an_earlier_group_is_refused(self):
+        job = self.job(3, restarts=1, case="like_groups", every=10)
+        job.until(lambda: job.events("WRONG") or len(job.events("error")) == 3, "the error at every rank")
+        self.assertFalse(job.events("WRONG"))
+        self.assertIn("give each loop its own description", job.events("error")[0][1])
+
+    def test_one_that_makes_every_group_and_skips_the_loop_is_not(self):
+        self.job(3, restarts=1, case="like_groups", every=10, skips=1).finish()
+
+
 class Shots(Test):
     """A death as the first loop ends lets some through, and they make other objects for the next."""
 
