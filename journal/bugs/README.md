@@ -8,7 +8,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
-- [A cut between two ranks whose only common group had been destroyed evicted one](destroyed-groups-tie-ranks.md)
 - [A replacement began a later loop without the earlier one's result](later-loop-starts-wrong.md)
 - [A checkpoint of symmetric memory mixed two steps](snapshot-mixes-steps.md)
 - [A drain during a long set-up left an earlier job's files behind](drain-in-set-up.md)
@@ -112,6 +111,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A destroyed group left a record behind](destroyed-groups-leave-records.md)
 - [A host that lost the shared directory saved under its mount point, and the good checkpoints were removed](directory-unmounted.md)
 - [The replay check ended a correct job whose step numbers began again in each pass](replay-check-and-passes.md)
+- [A cut between two ranks whose only common group had been destroyed evicted one](destroyed-groups-tie-ranks.md)
 - [A process that woke after its verdict could still get, and quiet](direct-calls-after-the-lease.md)
 - [A drain's unfinished save hid the checkpoint before it](drain-save-hides-checkpoint.md)
 - [Root's `halyard drain` wrote to a file that another user chose](drain-writes-any-file.md)

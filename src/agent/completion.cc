@@ -155,6 +155,12 @@ void Completion::flush(const Context& context, Rank rank) {
   wait(flush);
 }
 
+void Completion::flush_messages(RankFilter chosen, Time deadline) {
+  PendingFlush flush =
+      start_flush([&](StreamId stream, Rank rank) { return stream == kMessageStream && chosen(rank); });
+  error_from([&] { wait(flush, kNoAbortCheck, deadline); });
+}
+
 void Completion::note_lost(Progress::Locked& locked, const Verdict& verdict) {
   const Rank rank = verdict.process.rank;
   const Connection* connection = locked.has_network() ? locked.network().find(rank) : nullptr;

@@ -41,6 +41,8 @@ class Completion {
   bool is_idle();
   // Waits for the context's operations with one rank, or until that rank fails, which it does not report.
   void flush(const Context& context, Rank rank);
+  // The same for the control messages to the chosen ranks, but only until the deadline.
+  void flush_messages(RankFilter chosen, Time deadline);
 
   // The connection to that process is about to be dropped. Each context with operations on it will fail its next quiet.
   void note_lost(Progress::Locked& locked, const Verdict& verdict);

@@ -75,6 +75,9 @@ void Groups::destroy(Group* group) {
   lock.unlock();
   drop_partners(partners);
   group->close();
+  // Until it is acknowledged a notice is data, for which a cut between the former partners would evict one.
+  const auto is_partner = [&](Rank rank) { return std::ranges::count(partners, rank) != 0; };
+  if (has_subgroup_) agent_.completion().flush_messages(is_partner, now() + thresholds::kNoticeWait);
   leave_word_of_destruction(*group);
   group->state().note_destroyed();
   forget_old_states(group->state().id());

@@ -50,6 +50,10 @@ constexpr Duration kPairingInDoubt = 5s;
 // How often it looks. It sees no failure in between, so this counts against the 3 s.
 constexpr Duration kPairingCheckPeriod = 50ms;
 
+// How long the destruction of a group waits for its notices to be acknowledged. It needs no other member, and one that
+// has paused must not hold it up for long.
+constexpr Duration kNoticeWait = 1s;
+
 // How many destroyed groups a process remembers, though nothing had happened to them. Each takes a few hundred bytes.
 constexpr size_t kRememberedGroups = 128;
 

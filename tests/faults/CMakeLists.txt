@@ -53,6 +53,7 @@ halyard_fault_test(apart_across_the_world_tree apart --one 0 --other 7)
 halyard_fault_test(apart_after_recovering_the_world apart --one 0 --other 7 --variant recover-world)
 halyard_fault_test(apart_after_a_destroyed_group apart --one 2 --other 5 --variant earlier-group)
 halyard_fault_test(apart_after_a_destroyed_halo apart --one 2 --other 5 --variant earlier-halo)
+halyard_fault_test(cut_at_a_destruction cut-at-a-destruction)
 halyard_fault_test(apart_beside_a_halo_on_the_world apart --one 0 --other 7 --variant world-halo)
 halyard_fault_test(group_stays_cut group-stays-cut)
 halyard_fault_test(group_stays_cut_one_way group-stays-cut --way up)
@@ -77,5 +78,3 @@ halyard_known_bug(first_contact_across_a_whole_cut SHOWS "in vain for .rank.*aft
                           --stage connect --hosts 12 --partner 3 --lose all)
 halyard_known_bug(large_packets_behind_a_full_link SOMETIMES SHOWS "the answers are late"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command> large-packets-behind-a-full-link)
-halyard_known_bug(cut_at_a_destruction SOMETIMES SHOWS "a healthy rank was replaced"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command> cut-at-a-destruction)

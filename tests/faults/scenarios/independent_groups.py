@@ -82,7 +82,7 @@ def apart(setting, one=4, other=7, hosts=8, ranks=16, groups=4, variant=""):
 
 @scenario()
 def cut_at_a_destruction(setting, variant="earlier-group"):
-    """A known bug. Two hosts are cut from each other as soon as their ranks have destroyed the groups that they shared."""
+    """Two hosts are cut from each other as soon as their ranks have destroyed the groups that they shared."""
     network = Network(8)
     job = NetworkJob(setting, network, 8, 16)
     client = setting.halyard.parents[1] / "tests/bin/faults_shots"
