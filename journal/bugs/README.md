@@ -61,6 +61,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A rank that was one descriptor short blamed a neighbour](one-descriptor-short.md)
 - [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)
 - [One crash just after a loop ended the job, if each shot had its own grid or group](objects-between-loops.md)
+- [A save of a large state answered a failure late](snapshot-copies-gigabytes.md)
+- [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)
 
 ## Fixed
 

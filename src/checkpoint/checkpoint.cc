@@ -197,7 +197,7 @@ bool Checkpoint::apply(halyard_origin origin) {
   const bool overlap = !binding_keeps_levels() && memory.pointers_overlap();
   if (overlap && !pointers_have_overlapped_) fail_overlapping_pointers();
   if (!store_.stable) return apply_initial_state(), true;
-  memory.copy_from(store_.stable->state());
+  memory.copy_from(store_.stable->state(), [&] { session_->check(); });
   if (overlap && !memory.pointers_hold(store_.stable->state())) fail_overlapping_pointers();
   return true;
 }
@@ -205,7 +205,7 @@ bool Checkpoint::apply(halyard_origin origin) {
 // The snapshot is taken here, since peers may write to the memory as soon as the restore has ended.
 void Checkpoint::apply_initial_state() {
   const KeptMemory& memory = store_.memory;
-  if (store_.start) return memory.copy_from(store_.start->state());
+  if (store_.start) return memory.copy_from(store_.start->state(), [&] { session_->check(); });
   if (initial_) initial_->restore(memory);
   if (const Identity self = group_.agent().self();
       self.incarnation > 0 && store_.history.follows_a_loop && !has_any_loop_ended)
@@ -216,7 +216,7 @@ void Checkpoint::apply_initial_state() {
   if (!store_.shares_start) return;
   const Label label{.id = kStartGeneration, .bytes = memory.bytes(), .layout = memory.layout_digest()};
   store_.start = std::make_shared<Generation>(Generation::with_snapshot(label, store_.private_pool));
-  memory.copy_to(store_.start->state());
+  memory.copy_to(store_.start->state(), [] {});  // it must be whole, since the next restore may use it
 }
 
 void Checkpoint::add_pointer(std::string_view name, const void* pointer, size_t bytes) {
@@ -479,7 +479,7 @@ void Checkpoint::take_snapshot(uint64_t step, const std::vector<bool>& leaving) 
   for (const auto& check : checks_) check(memory);
   const Label label{.step = step, .bytes = memory.bytes(), .layout = memory.layout_digest()};
   Generation generation = Generation::with_snapshot(label, store_.private_pool);
-  const auto copy = [&] { memory.copy_to(generation.state()); };
+  const auto copy = [&] { memory.copy_to(generation.state(), [&] { session_->check(); }); };
   is_symmetric_ ? snapshot_barrier_.around(session_, copy) : copy();
   pointers_have_overlapped_ = pointers_have_overlapped_ || memory.pointers_overlap();
   snapshot_time_ = thread_processor_time() - began;

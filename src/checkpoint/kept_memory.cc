@@ -7,6 +7,7 @@
 
 #include "base/digest.h"
 #include "base/error.h"
+#include "checkpoint/thresholds.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -18,6 +19,20 @@ void for_each_page(const KeptMemory& memory, const Visit& visit) {
   for (const ByteSpan span : memory.spans())
     for (size_t at = 0; at < span.size(); at += kPageBytes)
       visit(span.subspan(at, std::min(kPageBytes, span.size() - at)));
+}
+
+// `visit` is also given the slice's place in the packed state.
+template <typename Visit>
+void for_each_slice(const KeptMemory& memory, FunctionRef<void()> check, const Visit& visit) {
+  size_t done = 0;
+  for (ByteSpan rest : memory.spans()) {
+    while (!rest.empty()) {
+      if (done > 0 && done % kCopySliceBytes == 0) check();
+      const size_t bytes = std::min(rest.size(), kCopySliceBytes - done % kCopySliceBytes);
+      visit(rest.first(bytes), std::exchange(done, done + bytes));
+      rest = rest.subspan(bytes);
+    }
+  }
 }
 
 bool is_zero(ByteView page) {
@@ -143,16 +158,16 @@ std::optional<size_t> KeptMemory::fixed_offset_of(const std::byte* address) cons
   return std::nullopt;
 }
 
-void KeptMemory::copy_to(ByteSpan packed) const {
+void KeptMemory::copy_to(ByteSpan packed, FunctionRef<void()> check) const {
   HALYARD_ASSERT(packed.size() >= bytes_);
-  std::byte* next = packed.data();
-  for (const ByteSpan span : spans()) std::memcpy(std::exchange(next, next + span.size()), span.data(), span.size());
+  for_each_slice(*this, check,
+                 [&](ByteSpan slice, size_t at) { std::memcpy(&packed[at], slice.data(), slice.size()); });
 }
 
-void KeptMemory::copy_from(ByteView packed) const {
+void KeptMemory::copy_from(ByteView packed, FunctionRef<void()> check) const {
   HALYARD_ASSERT(packed.size() >= bytes_);
-  const std::byte* next = packed.data();
-  for (const ByteSpan span : spans()) std::memcpy(span.data(), std::exchange(next, next + span.size()), span.size());
+  for_each_slice(*this, check,
+                 [&](ByteSpan slice, size_t at) { std::memcpy(slice.data(), &packed[at], slice.size()); });
 }
 
 InitialState::InitialState(const KeptMemory& memory) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/function_ref.h"
 
 namespace halyard::checkpoint {
 
@@ -37,9 +38,9 @@ class KeptMemory {
   // place of an address then changes from step to step.
   std::optional<size_t> fixed_offset_of(const std::byte* address) const;
 
-  // Each copies the first `bytes()` of `packed`.
-  void copy_to(ByteSpan packed) const;
-  void copy_from(ByteView packed) const;
+  // Each copies the first `bytes()` of `packed`. `check` runs between the slices of a long copy, and may end it.
+  void copy_to(ByteSpan packed, FunctionRef<void()> check) const;
+  void copy_from(ByteView packed, FunctionRef<void()> check) const;
 
   // Where each part is now.
   std::vector<ByteSpan> spans() const;

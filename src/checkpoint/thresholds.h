@@ -10,6 +10,9 @@ namespace halyard::checkpoint {
 // machine's threads is told in a step of its own.
 constexpr uint64_t kLateRollbacksForEachFailure = 256;
 
+// A copy of the state looks for a failure after so much. The C library bypasses the cache only for copies this large.
+constexpr size_t kCopySliceBytes = 64 * kMiB;
+
 // The most data shards that a member's state is cut into. With one parity shard, four cost 25% more traffic than a
 // single copy. More would save little, and each adds a peer that the member must keep connections to.
 constexpr int kMaxDataShards = 4;

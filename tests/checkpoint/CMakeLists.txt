@@ -47,6 +47,11 @@ add_executable(checkpoint_evicted evicted.c)
 target_link_libraries(checkpoint_evicted PRIVATE halyard)
 halyard_python_tests(checkpoint evicted_test.py Evicted)
 
+add_executable(checkpoint_slow_copy slow_copy.c)
+target_link_libraries(checkpoint_slow_copy PRIVATE halyard Threads::Threads)
+halyard_python_tests(checkpoint files_test.py SlowCopy)
+set_tests_properties(checkpoint.SlowCopy PROPERTIES LABELS unsanitized) # it handles SIGSEGV
+
 add_executable(checkpoint_stalled_disk stalled_disk.c)
 target_link_libraries(checkpoint_stalled_disk PRIVATE halyard)
 halyard_python_tests(checkpoint files_test.py StalledDisk SparesWithoutTheSharedDirectory)

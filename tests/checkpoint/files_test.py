@@ -471,6 +471,15 @@ class StalledDisk(Test):
             self.assertRegex(run.out, r"\b([5-9]|\d\d) calls stalled")
 
 
+class SlowCopy(Test):
+    def test_a_failure_is_answered_before_the_whole_state_has_been_copied(self):
+        for call in "save", "restore":
+            with self.subTest(call), Job(1, 2, environment={"HALYARD_GRACE": "1000s"}) as job:
+                run = job.start(0, None, ["run", "-n", 2, "--", test_program("checkpoint_slow_copy"), call])
+                run.wait(LONGEST)
+                self.assertIn("peer failed, and the copy stopped", run.out)
+
+
 class OlderFormat(Test):
     def test_its_files_are_refused_on_another_groups_host(self):
         old = self.folder / "a/saved/group-1.0/00000001-00000007-step-5.ckpt"

@@ -1,0 +1,16 @@
+# A save of a large state answered a failure late
+
+**Found by** a tester of the core.
+
+**How it showed.** A member was killed 50 ms into `halyard_checkpoint_save`, at a rank that kept 4 GiB. The call returned `HALYARD_OK` 2.6 to 9.5 s later, and only the next call reported the failure (P4).
+
+**Cause.** The snapshot was one copy, into fresh pages, with no look at the group.
+
+**Fix.** The snapshot, and a restore's copy back, look for a failure after every 64 MiB. A snapshot that is given up is dropped, as its save would have been. The tester's program is now answered 0.1 s after the kill.
+
+**Test.** `checkpoint.SlowCopy` holds each of the two copies at its first page until the failure is known. Both fail without the fix.
+
+**Cost.** A restore that fails can leave the kept memory restored in part. It could already leave it restored or not, and the next restore writes all of it.
+
+**Not covered.** By reading, three passes over the state still have no such look: the decoding and checksum of a replacement's state, the reading of one that was handed over, and the copies of a loop's initial state.
+They were not timed, and have no test.
