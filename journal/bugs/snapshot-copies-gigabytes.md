@@ -8,9 +8,9 @@
 
 **Fix.** The snapshot, and a restore's copy back, look for a failure after every 64 MiB. A snapshot that is given up is dropped, as its save would have been. The tester's program is now answered 0.1 s after the kill.
 
-**Test.** `checkpoint.SlowCopy` holds each of the two copies at its first page until the failure is known. Both fail without the fix.
+**Test.** `checkpoint.SlowCopy` holds each of the two copies at its first page until the failure is known. Both fail without the fix. Three jobs that kept 130 MiB in three arrays also checked every word at every step, through 15 kills at random times.
 
 **Cost.** A restore that fails can leave the kept memory restored in part. It could already leave it restored or not, and the next restore writes all of it.
 
-**Not covered.** By reading, three passes over the state still have no such look: the decoding and checksum of a replacement's state, the reading of one that was handed over, and the copies of a loop's initial state.
-They were not timed, and have no test.
+**Not covered.** By reading, a replacement's restore has no such look while it decodes its state, or reads one that was handed over, and checks the sum. That was not timed, and has no test.
+Nor has the copy of a loop's initial state, but a loop does not return for a failure, and needs that copy to go on.
