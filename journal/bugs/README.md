@@ -5,6 +5,9 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
+- [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
+- [A drain of host 0 ended a job whose rank 0 had read an input that could not be copied](drain-loses-the-input.md)
+- [A replacement of rank 0 read an input file that had been rewritten](input-file-rewritten.md)
 - [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
@@ -72,11 +75,9 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A replacement joined the wrong loop unseen, if each shot made its group anew](loop-of-an-earlier-group.md)
 - [After a crash, a recovery did not learn that a member had destroyed the group](recovery-misses-a-destroy.md)
 - [A launcher replaced no rank while the disk of its event log stalled](stalled-event-log.md)
-- [A replacement of rank 0 read an input file that had been rewritten](input-file-rewritten.md)
 - [A host that had healed was blamed for the next host's cut](healed-host-is-blamed.md)
 - [With `--mixed`, a rank that moved was run with another host's command](mixed-commands-moved.md)
 - [A wrapper's next command was let in as the replacement of its first](wrappers-next-command.md)
-- [A drain of host 0 ended a job whose rank 0 had read an input that could not be copied](drain-loses-the-input.md)
 - [A group began again at step 0, though the spare with its files had been started first](early-spare-unheard.md)
 - [One broken spare ended a job that would have lived with none](broken-spare-ends-the-job.md)
 - [An outer launcher's variables were taken for the inner one's](inherited-launcher-variables.md)
@@ -235,7 +236,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Rank 0's replacement read an empty input, or another](replacement-reads-another-input.md)
 - [One damaged byte left no room for any later save](room-beside-a-damaged-checkpoint.md)
 - [One death during a write filled the disk for good](room-for-three.md)
-- [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
 - [A SEG-Y model was taken for a regular grid though its headers said otherwise](segy-irregular-grid.md)
 - [A SEG-Y model with no sample interval took the spacing along x in silence](segy-without-an-interval.md)
 - [The seismic example ignored CDP numbers](seismic-cdp-order.md)

@@ -13,4 +13,4 @@ has room only if the machine that would take rank 0 has the same. Otherwise it i
 
 **Cost.** Each launcher whose input is a large file reads it once at the start. The drain is refused even if the program's replacements would not have read, which no launcher can know; SIGTERM still moves it.
 
-**Not seen.** A rank that maps its input, or opens `/dev/stdin` anew, leaves the file's offset alone, and so counts as having read nothing. A guest that goes home is not asked.
+**Still open,** with `known_bug.mapped_input`. A rank that maps its input, or opens `/dev/stdin` anew, leaves the file's offset alone, and so counts as having read nothing. Counting every such file as read would refuse the drains of programs that ignore it. A guest that goes home is not asked.

@@ -13,4 +13,5 @@ its predecessor may have read the file after the change.
 
 **Cost.** With `--restarts`, the launcher reads up to 64 MiB of the input at each start of rank 0. A larger file is judged by its size and time of modification. A replacement cannot read a file that has grown.
 
-**Not seen.** A file that is changed while a process of rank 0 has yet to read it: that process reads the new bytes, as it would with no launcher, and one on another machine gets the copy from the job's start.
+**Still open,** with `known_bug.input_changed_early`. A file that is changed while a process of rank 0 has yet to read it: that process reads the new bytes, as it would with no launcher, and one on another machine gets the copy from the job's start. Once host 0 is lost, nothing shows which
+bytes were read. Only giving the first process the copy too would cure it, and that would break, with no fault, a program that follows a growing file and a script that reads on where rank 0 stopped.

@@ -13,7 +13,7 @@ If any of those indices was never lost, they are a second job. If they came with
 The first hosts, if they all come back together, say exactly what a second job's launchers say, on the same machines and disks. So one of two promises must give way: that 0 means that the work was done, or that a host which
 comes back gets the job's status. The second is the lesser. Such launchers still stand by, and one that is needed gets the job's status.
 
-**Test.** `launch.SecondJob`, `launch.EveryHostLost`, and `HubTest.AFullSetHasThoseThatCameBeforeTheRunningJobCalledAndSaysHowLongItTook`.
+**Test.** `launch.SecondJob`, `launch.EveryHostLost`, and `HubTest.AFullSetHasThoseThatCameBeforeTheRunningJobCalledAndSaysHowLongItTook`. `known_bug.first_hosts_return` shows the promise that gives way.
 
 **Cost.** One more message between launchers. First hosts that are all restarted together without `--spare`, and are never needed, exit with 1 though the job ends well.
 The audit's *lives* met that in one trial of 53, where the start-up timeout is 16 s and three hosts came back 8 s apart.

@@ -51,6 +51,11 @@ halyard_known_bug(groups_under_other_launchers SHOWS "give the machines in their
 halyard_python_tests(launch unwatched_test.py StalledEventLog)
 set_tests_properties(launch.StalledEventLog PROPERTIES LABELS unsanitized) # a sanitizer's library must be loaded first
 
+halyard_known_bug(first_hosts_return SHOWS "they did not get the job's status"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/beginnings_test.py FirstHostsReturn)
+halyard_known_bug(mapped_input SHOWS "the drain was not refused" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/endings_test.py MappedInput)
+halyard_known_bug(input_changed_early SHOWS "it was given another input"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/endings_test.py InputChangedEarly)
 halyard_known_bug(only_rendezvous_lost_at_once SHOWS "the job has ended with a spare free"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/beginnings_test.py OnlyRendezvous)
 halyard_known_bug(late_answer_in_init SHOWS "the answer was late"

@@ -98,7 +98,7 @@ class SecondJob(EndingsTest):
         self.expect(stray, 1, "nothing was run")
 
 
-class EveryHostLost(EndingsTest):
+class OnSparesTest(EndingsTest):
     """The job runs on spares alone, and a launcher is started again for every index."""
 
     def setUp(self):
@@ -117,6 +117,17 @@ class EveryHostLost(EndingsTest):
             launcher.wait_for("waits as a spare")
         return launchers
 
+
+class FirstHostsReturn(OnSparesTest):
+    """A known bug. They do just what the second job of the next test does, so only one of the two can pass."""
+
+    def test_they_get_the_jobs_status(self):
+        returned = self.come_late(0, 1)
+        self.stop_file.touch()
+        self.assertEqual([launcher.wait() for launcher in returned], [0, 0], "they did not get the job's status")
+
+
+class EveryHostLost(OnSparesTest):
     def test_a_second_jobs_launchers_do_not_share_the_firsts_success(self):
         second = self.come_late(0, 1)
         self.stop_file.touch()

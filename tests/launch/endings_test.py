@@ -215,7 +215,7 @@ class StartUp(EndingsTest):
         self.expect(self.launchers, 1, "lost host.* 1")
 
 
-class Input(EndingsTest):
+class InputTest(EndingsTest):
     def job(self, reader="cat"):
         return 3, 3, "sh", "-c", f'[ $HALYARD_RANK != 0 ] || echo "read $({reader})"; exec {MEMBER} steps {self.stop_file}'
 
@@ -237,6 +237,39 @@ class Input(EndingsTest):
             self.drain(0)
         return [spare, *launchers[1:]]
 
+
+class MappedInput(InputTest):
+    """A known bug."""
+
+    def test_a_drain_is_refused_if_rank_0_has_mapped_an_input_that_cannot_be_had(self):
+        with open(self.folder / "large", "wb") as file:
+            file.truncate(30 << 20)
+        job = self.job("python3 -c 'import mmap; print(mmap.mmap(0, 0, prot=mmap.PROT_READ)[0])' || cat")
+        launchers, other = self.start_with_input(job, stdin=self.enterContext(open(self.folder / "large")))
+        self.stepping(launchers)
+        self.waiting_spare(*job, options=RESTARTS, streams={"stdin": other}, GRACE="0")
+        drain = self.start([HALYARD, "drain", 0], SECRET=self.secret)
+        drain.wait()
+        self.assertIn("standard input", drain.err, "the drain was not refused")
+
+
+class InputChangedEarly(InputTest):
+    """A known bug."""
+
+    def test_a_spare_gives_what_the_predecessor_read(self):
+        model, gate = self.folder / "model", self.folder / "gate"
+        model.write_text("1\n")
+        job = self.job(f"touch {gate}.near; until [ -e {gate} ]; do sleep 0.05; done; cat")
+        launchers, other = self.start_with_input(job, stdin=self.enterContext(open(model)))
+        until((self.folder / "gate.near").exists, "rank 0 to start")
+        model.write_text("2\n")
+        gate.touch()
+        spare = self.move_rank_0(job, launchers, other)[0]
+        spare.wait_for("read ")
+        self.assertIn("read 2", spare.out, "it was given another input")
+
+
+class Input(InputTest):
     def test_a_replacement_reads_a_pipe_again_here_and_on_a_spare(self):
         launchers, other = self.start_with_input(self.job(), stdin=subprocess.PIPE)
         launchers[0].process.stdin.write(b"the model\n")
