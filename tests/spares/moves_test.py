@@ -174,6 +174,16 @@ class NoticesOfTheLastHosts(MoveTest):
         self.assertEqual(self.losses(), [], job)
         job.finish()
 
+    def test_a_host_with_every_rank_lets_them_finish_if_they_finalize_in_its_notice(self):
+        job = self.cluster(running=False, hosts=2, ranks=4)
+        job.program = ["sh", "-c", '"$@" && sleep 2 && echo written', "wrapper", *job.program]
+        job.start_all().await_stepping()
+        self.drain(1)
+        job.launchers[0].process.terminate()
+        job.stop_file.touch()
+        status, has_stopped_them = job.launchers[0].wait(), " done" not in job.launchers[0].out
+        self.assertTrue(has_stopped_them or (status, job.launchers[0].out.count("written")) == (0, 4), job)
+
     def test_a_host_with_every_rank_sends_its_guests_home_first(self):
         job = self.start(2, 4)
         self.drain(1)
@@ -183,6 +193,26 @@ class NoticesOfTheLastHosts(MoveTest):
         self.assertEqual(job.launchers[0].wait(), 143, job)
         self.settled()
         self.assertEqual(self.losses(), [], job)
+        job.finish()
+
+
+class UnfitSpares(MoveTest):
+    def test_one_with_a_groups_only_files_stays_until_the_guests_have_them(self):
+        job = self.cluster(running=False, hosts=3, ranks=6)
+        job.environment["DISK"] = "saved"
+        job.program = ["sh", "-c", '[ ! -e broken ] && exec "$@"', "wrapper", test_program("checkpoint_moves_workload"),
+                       f"stop={job.stop_file}", "shape=001122"]
+        for machine in range(3):
+            (job.folder / f"disk{machine}").mkdir()
+            job.prefix = ["env", "-C", job.folder / f"disk{machine}"]
+            job.start_host(machine)
+        until(lambda: job.saves()[4] >= 3 and job.saves()[5] >= 3, lambda: f"some checkpoints: {job}")
+        job.power_off(2)
+        (job.folder / "disk2/broken").touch()
+        job.power_on(2)
+        self.assertEqual(job.start_spare(2).wait(), 1, job)
+        self.settled()
+        self.assertRegex(job.launchers[0].out + job.launchers[1].out, r"4 restored [1-9]\d* directory")
         job.finish()
 
 

@@ -138,6 +138,11 @@ bool Drains::leave_on(int signal) {
 
 // If every rank is here, nothing of the job would outlive this host. So its guests go home first, if they can in time.
 void Drains::act_on_notice(int signal) {
+  if (parts_.admissions.over()) {  // the ranks have the rest of the notice in which to exit
+    signal_ = signal;
+    reason_ = DrainReason::kSignal;
+    return review();
+  }
   if (!can_move()) return parts_.shutdown.end_by_signal(signal, Tell::kNobody);
   const bool has_every_rank = std::ssize(parts_.admissions.ranks()) == self_.options.ranks;
   const Duration waited = now() + kPreemptionTimeout - signal_deadline_;
@@ -157,6 +162,7 @@ void Drains::yield_to_spare() {
 void Drains::leave_as_unfit() {
   if (!can_move() || reason_) return;
   is_unfit_ = true;
+  is_resilient_ = true;  // no rank here has got far enough to say, and this disk may have their only files
   begin_move(DrainReason::kCommand);
 }
 
