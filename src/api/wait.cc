@@ -3,6 +3,7 @@
 #include "api/process.h"
 #include "api/retries.h"
 #include "base/program_threads.h"
+#include "checkpoint/snapshot_barrier.h"
 #include "collective/deadlock.h"
 #include "collective/peer_states.h"
 
@@ -63,6 +64,8 @@ class Request {
     const auto check = [&](Time began) {
       require_none_recovering(process_.groups(), listed());
       if (limit == kNever) process_.groups().standstill().includes(Standstill::Wait::kForAWord, began);
+      if (limit != kNever && now() - began >= limit - now())
+        checkpoint::SnapshotBarrier::release_those_waiting_for_caller();
       const std::optional<Error> error = abandoned(HALYARD_MISMATCH);
       if (!error || limit != kNever || now() - began < thresholds::kAbandonedWait) return;
       if (is_being_debugged(process_.agent())) return;

@@ -14,16 +14,26 @@ namespace halyard::checkpoint {
 
 class SnapshotBarrier {
  public:
+  SnapshotBarrier() = default;
+  SnapshotBarrier(const SnapshotBarrier&) = delete;
+  ~SnapshotBarrier();
+
+  // After each restore. If the barrier has been given up for one object of a `kind`, it is for the later ones too.
+  void begin(const std::shared_ptr<Session>& session, uint64_t kind);
   // Collective. The previous save must have ended.
   void around(const std::shared_ptr<Session>& session, FunctionRef<void()> copy);
   // At the end of a session. It waits for the other members, which need this one's part, unless the session has broken.
   void reset();
 
+  // The caller has used half the time of a wait that has a timeout, and so is no part of any standstill. If members
+  // are waiting for it to come to a save, they may be what it waits for, so they are let go before it fails.
+  static void release_those_waiting_for_caller();
+
  private:
   void meet(const std::shared_ptr<Session>& session, Topic topic, std::unique_ptr<BackgroundTask>& task);
 
+  uint64_t kind_ = 0;
   uint64_t snapshots_ = 0;  // in this session
-  bool is_given_up_ = false;
   std::unique_ptr<BackgroundTask> before_;
   std::unique_ptr<BackgroundTask> after_;
 };

@@ -29,6 +29,7 @@ enum class Gossip : uint64_t {
   kExchangesInOrder,      // an exchange in which a member waits, and one that it has yet to start: 1
   kNameInRecovery,        // a group's family, its position there, and the incarnations: its name
   kSnapshotIsNotAwaited,  // a checkpoint object's session: the snapshot
+  kSnapshotIsAwaited,     // the same
   kWhoHasEndedLoop,       // a group's opening: 1
   kEndedLoop,             // a group's opening and a loop: 1
   kLoopOfReplacement,     // a list, the incarnations and a reason: the loop in which a replacement waits

@@ -20,7 +20,7 @@ add_executable(checkpoint_shorten shorten.cc)
 target_link_libraries(checkpoint_shorten PRIVATE halyard_layers)
 halyard_python_tests(checkpoint files_test.py OtherMachines MachinesLeftBehind LateSpares OneDirectory RoomForThree OlderFormat
                      EveryLauncherSignalled EveryLauncherSignalledOnSmallDisks UnmountedDirectory)
-halyard_python_tests(checkpoint loops_test.py Loops LaterLoops SymmetricState SymmetricPipelines ShortOfMemory
+halyard_python_tests(checkpoint loops_test.py Loops LaterLoops SymmetricState SymmetricPipelines TimedSymmetricPipelines ShortOfMemory
                      Interrupted ShotsWithObjects ShotsWithGroups LikeGroups)
 halyard_known_bug(checkpoint.held_back_with_threads SOMETIMES SHOWS "the second shot's end"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py ShotsWithGroupsAndThreads)

@@ -225,16 +225,23 @@ void pipeline() {
   const auto await_step = [&](uint64_t step) {
     if (rank == 0 || step == count("steps")) return HALYARD_OK;
     while (setting("polls") && __atomic_load_n(words, __ATOMIC_ACQUIRE) <= step) usleep(1000);
-    return halyard_wait(words, HALYARD_GE, step + 1, nullptr, nullptr);
+    const halyard_wait_options timed{
+        .size = sizeof timed, .timeout_ns = static_cast<decltype(timed.timeout_ns)>(count("limit_s") * 1'000'000'000)};
+    return halyard_wait(words, HALYARD_GE, step + 1, setting("limit_s") ? &timed : nullptr, nullptr);
   };
-  Loop loop;
-  must(halyard_checkpoint_add(loop.handle, "word", words + 1, sizeof *words));
-  loop.run(count("steps"), [&](uint64_t step) {
+  const auto work = [&](uint64_t step) {
     const halyard_status status = rank + 1 == ranks ? HALYARD_OK
                                                     : halyard_put_signal(HALYARD_DEFAULT_CONTEXT, words, words, 0,
                                                                          words, step + 1, HALYARD_SIGNAL_SET, rank + 1);
     return status != HALYARD_OK ? status : await_step(step + 1);
-  });
+  };
+  for (uint64_t shot = 0; shot < count("shots", 1); ++shot) {
+    if (shot > 0) must(halyard_barrier(HALYARD_WORLD)), *words = 0;
+    Loop loop(HALYARD_WORLD, std::to_string(shot).c_str());
+    must(halyard_checkpoint_add(loop.handle, "word", words + 1, sizeof *words));
+    loop.run(count("steps"), work);
+    must(halyard_checkpoint_destroy(loop.handle));
+  }
 }
 
 // Rank 1 finalizes from the body of its loop, whose steps need no other member.

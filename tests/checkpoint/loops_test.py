@@ -86,6 +86,12 @@ class SymmetricPipelines(Test):
         self.expect_an_end("8s", polls=1)
 
 
+class TimedSymmetricPipelines(Test):
+    def test_the_members_are_let_go_before_a_wait_times_out_and_later_objects_do_not_wait_again(self):
+        job = self.job(2, case="pipeline", every=10, steps=50, limit_s=10, shots=3).finish()
+        self.assertEqual(job.launchers["a"].err.count("has waited in vain"), 2, job)
+
+
 class LateForASnapshot(Test):
     def test(self):
         self.job(4, restarts=1, case="tallies", every=10, steps=28, late_ms=9000, environment={"HALYARD_STARTUP_TIMEOUT": "8s"}).finish()
