@@ -38,7 +38,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A rank that has no descriptor for a second leaves the job](no-descriptor-for-a-path.md)
 - [A job ends if a host is lost while no rank is left to notice](no-rank-left.md)
 - [Without userfaultfd, a stopped writer costs itself or its target](no-userfaultfd.md)
-- [A replacement could not reach a rank that was replaced before it](outsider-replaced-earlier.md)
 - [A process whose clock stood still acts after its lease has run out](pause-that-stops-the-clock.md)
 - [Behind a full link, pings show a cut late, or show one that is not there](pings-behind-a-full-link.md)
 - [What arrives over TCP can wait for 8 ms](progress-lags-by-8-ms.md)
@@ -73,6 +72,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A checkpoint's calls waited for ever for a member that had finalized](checkpoint-waits-for-a-finalizer.md)
 - [A thread that was told late of a lost reply ended the checkpoint loop](loop-ends-on-a-late-report.md)
 - [A replacement joined the wrong loop unseen, if each shot made its group anew](loop-of-an-earlier-group.md)
+- [A replacement could not reach a rank that was replaced before it](outsider-replaced-earlier.md)
 - [After a crash, a recovery did not learn that a member had destroyed the group](recovery-misses-a-destroy.md)
 - [A launcher replaced no rank while the disk of its event log stalled](stalled-event-log.md)
 - [A host that had healed was blamed for the next host's cut](healed-host-is-blamed.md)

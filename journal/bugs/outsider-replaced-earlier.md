@@ -8,8 +8,9 @@
 
 **Fix.** In a recovery with a new member, the older ones say which replacements outside the group they all reach. The new one acknowledges those whose predecessors it never knew.
 
-**Open.** In part: a group with no survivor has nobody to ask. To acknowledge such ranks unasked is not safe: nothing shows that they have finished their set-up, so a put could land before it. Recover a group that holds both.
+A group with no survivor has nobody to ask, and to acknowledge every earlier replacement is not safe: one may not have finished its set-up, or may never have been given its data. So a replacement also publishes each list of ranks
+with which it has recovered. A later one acknowledges it if it has made a group of that list, since its predecessor then reached it.
 
-**Tests.** `collective.Outsider.ThatWasReplacedEarlierIsReachedByAReplacement`. The known bug `outsider_with_no_survivor`.
+**Tests.** `collective.Outsider.ThatWasReplacedEarlierIsReachedBy*`.
 
-**Cost.** One more word in a recovery's first all-reduce. In the case above, one more all-reduce, of 8 bytes for each rank of the job.
+**Cost.** One more word in a recovery's first all-reduce. In the case above, one more all-reduce, of 8 bytes for each rank of the job. One broadcast from each replacement for each list that it recovers.

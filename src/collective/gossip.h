@@ -30,6 +30,7 @@ enum class Gossip : uint64_t {
   kNameInRecovery,        // a group's family, its position there, and the incarnations: its name
   kSnapshotIsNotAwaited,  // a checkpoint object's session: the snapshot
   kSnapshotIsAwaited,     // the same
+  kHasRecovered,          // a list and a rank: its latest incarnation to have recovered a group of that list
   kWhoHasEndedLoop,       // a group's opening: 1
   kEndedLoop,             // a group's opening and a loop: 1
   kLoopOfReplacement,     // a list, the incarnations and a reason: the loop in which a replacement waits

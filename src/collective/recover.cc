@@ -58,6 +58,10 @@ void require_replaceable(Agent& agent, const Members& members) {
        "give each group a tag of its own");
 }
 
+GossipTopic has_recovered(Agent& agent, const Members& members, Rank rank) {
+  return {agent, Gossip::kHasRecovered, members.digest(), rank};
+}
+
 template <typename Words>
 Words maxima_of(ControlExchange& control, const Words& own) {
   auto words = std::bit_cast<std::array<uint64_t, sizeof(Words) / sizeof(uint64_t)>>(own);
@@ -99,6 +103,7 @@ class Recovery {
   void note_set_ups_differ();
   std::vector<Identity> acknowledged_outsiders() const;
   void inherit_outsiders(ControlExchange& control);
+  void inherit_predecessors_outsiders();
 
   Groups& groups_;
   Group& group_;
@@ -171,6 +176,7 @@ void Recovery::run() {
   state_.restore(incarnations_, round_, opening_);
   group_.note_opened();
   groups_.set_family_in_doubt(group_, false);
+  has_recovered(agent_, group_.members(), agent_.self().rank).raise_to(agent_.self().incarnation);
   agent_.bootstrap().report_recovered();
 }
 
@@ -375,6 +381,7 @@ uint64_t Recovery::compare_set_ups(ControlExchange& control) {
   if (is_world) heap_.set_twins_freed(~least_twins_freed);
   inherited_.clear();
   if (any_new && any_outsiders) inherit_outsiders(control);
+  if (group_.is_unjoined()) inherit_predecessors_outsiders();
   return nonce;
 }
 
@@ -430,6 +437,19 @@ void Recovery::inherit_outsiders(ControlExchange& control) {
   for (Rank rank = 0; is_new && rank < agent_.size(); ++rank)
     if (const Incarnation first = agent_.view().first_incarnation(rank); first > 0 && first == ~least[rank])
       inherited_.push_back({rank, first});
+}
+
+// There may be no older member to ask. But a replacement that has recovered another of this rank's groups did so with
+// this process's predecessor, which reached it from then on.
+void Recovery::inherit_predecessors_outsiders() {
+  std::set<std::shared_ptr<const Members>> lists;
+  for (const auto& state : groups_.states()) lists.insert(state->shared_members());
+  for (Rank rank = 0; rank < agent_.size(); ++rank) {
+    const Incarnation first = agent_.view().first_incarnation(rank);
+    const auto has_met = [&](const auto& list) { return has_recovered(agent_, *list, rank).number() == first; };
+    if (first > 0 && !group_.members().contains(rank) && std::ranges::any_of(lists, has_met))
+      inherited_.push_back({rank, first});
+  }
 }
 
 void Recovery::note_set_ups_differ() {

@@ -61,6 +61,7 @@ foreach(path shm tcp)
     fault_test(Outsider.${case} ${path} 4 1)
   endforeach()
   fault_test(Outsider.ThatWasReplacedEarlierIsReachedByAReplacement ${path} 4 2)
+  fault_test(Outsider.ThatWasReplacedEarlierIsReachedByAGroupWithNoSurvivor ${path} 4 2)
 endforeach()
 foreach(call RANGE 12)
   fault_test(SetUp/Call.IsNeverMadeByTheTopOfTheTree/${call} tcp 11 2)
@@ -191,9 +192,6 @@ foreach(way RANGE 4)
 endforeach()
 halyard_known_bug(longer_deadlocks SHOWS "SIGALRM" ENV HALYARD_STARTUP_TIMEOUT=5s COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=Standstill.OfWaitsForWordsAloneIsAMismatch)
-halyard_known_bug(outsider_with_no_survivor SHOWS "the outsider is out of reach"
-                  COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 4 --restarts 2 -- $<TARGET_FILE:collective_fault_test>
-                          --gtest_filter=Outsider.ThatWasReplacedEarlierIsReachedByAGroupWithNoSurvivor)
 halyard_known_bug(quiet_after_another_threads_recovery SHOWS "the quiet has passed over a lost put" ENV HALYARD_PATHS=tcp
                   COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 -- $<TARGET_FILE:collective_fault_test>
                           --gtest_filter=LostPut.FailsAQuietThoughAnotherThreadHasRecovered)

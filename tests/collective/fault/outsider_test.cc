@@ -112,8 +112,6 @@ void follow_the_outsiders_replacement(const std::vector<int>& own_group) {
 }
 
 TEST(Outsider, ThatWasReplacedEarlierIsReachedByAReplacement) { follow_the_outsiders_replacement({2, 3}); }
-
-// A known bug.
 TEST(Outsider, ThatWasReplacedEarlierIsReachedByAGroupWithNoSurvivor) { follow_the_outsiders_replacement({3}); }
 
 }  // namespace
