@@ -17,6 +17,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [An error named a rank that lived on](error-names-a-healthy-rank.md)
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A job that has only machines which had crashed resumes from an old step](files-on-absent-machines.md)
+- [Files that other groups had left filled a local disk of the documented size](files-of-other-groups.md)
 - [A move of a group that had finished its loop failed the job](finished-group-moved.md)
 - [In C and Fortran, symmetric levels were restored into other places at different members](followed-symmetric-levels.md)
 - [In C and Fortran, a failure in the middle of a swap restored two levels into one array](pointers-on-one-array.md)

@@ -13,7 +13,7 @@ gets an error that names the step. In `files-stranded-on-spares` each machine ha
 **Tried.** At first a launcher looked for a file to fetch by the fetching member's path, though it had found it by the first member's. A random campaign met that as a false read error.
 
 **Cost.** With local directories and restarts, a restore from the directory takes 0.4 s longer, and 10 s longer when it is about to fail. Files that are fetched pass through a hub, and are
-in memory twice for a moment. Those that a group has left on another machine stay until it runs there again. The launchers have five new messages.
+in memory twice for a moment. Those that a group has left on another machine stay until it runs there again, or [that disk is full](files-of-other-groups.md). The launchers have five new messages.
 
 **Tests.** `checkpoint.OtherMachines`.
 Ten of its twelve cases fail against the library and launcher of `1ca4a8b`. The other two guard what worked there.

@@ -63,6 +63,10 @@ struct FileQuery {
     // An object has been destroyed whose `members` are not known to share `directory` with other machines; no answer.
     // If they ran on one, `search` is a probe, and the generation of `part` is 0 or one that was written only there.
     kFinished,
+    // The disk of `directory` is full. The launcher removes the files there that the job's lineages, other than that of
+    // `run`, have superseded elsewhere: all but each folder's last, or all. The answer is empty unless it ever has.
+    kRemoveOlder,
+    kRemoveLast,
   };
 
   // Where other machines look. A probe asks only whether ranks there would find the files by the program's own path.

@@ -126,7 +126,8 @@ bool DirectoryRestore::run() {
     agreement_.wait_until_all_know();
     fail(HALYARD_NO_RESOURCES,
          "the checkpoints in {} end at step {}, where the ranks left these machines and went on elsewhere; start the "
-         "job with the machines that ran last too, as hosts or spares, or remove the *.left files to resume from here",
+         "job with the machines that ran last too, as hosts or spares, or remove the *.left files to resume from what "
+         "is here",
          store_.options.directory.c_str(), last_saved_->step);
   }
   if (!is_out_of_date() && restore_an_earlier_one()) return true;

@@ -107,6 +107,17 @@ std::optional<RunRecord> recall_run(const Session& session, const Store& store, 
   return pread(contents.get(), &run, sizeof run, 0) == sizeof run ? std::optional(run) : std::nullopt;
 }
 
+bool make_room(const Session& session, const Options& options, uint64_t own_lineage, FileQuery::Kind kind) {
+  FileQuery query = query_about(options, kind);
+  query.run.lineage = own_lineage;
+  Fd contents;
+  capture_error([&] {
+    if (const Fd socket = session.group().agent().bootstrap().query_files(bytes_of(query)))
+      await_answer(session, socket, contents);
+  });
+  return contents && !records_in<std::byte>(contents).empty();
+}
+
 RemoteList list_remote_files(const Session& session, const Options& options, FileQuery::Search search) {
   FileQuery query = query_about(options, FileQuery::Kind::kList);
   query.search = search;

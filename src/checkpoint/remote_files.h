@@ -18,6 +18,10 @@ void record_run(const Session& session, const Store& store);
 void record_refusal(Bootstrap& bootstrap, const Store& store, const Run& run);
 std::optional<RunRecord> recall_run(const Session& session, const Store& store, uint64_t kind);
 
+// Has the launcher free a full disk of files that other objects have superseded elsewhere, as FileQuery describes.
+// Returns whether another write is worth trying.
+bool make_room(const Session& session, const Options& options, uint64_t own_lineage, FileQuery::Kind kind);
+
 struct RemoteList {
   std::vector<RemoteFile> files;
   bool may_grow = false;  // a spare can still join

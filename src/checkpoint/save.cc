@@ -2,6 +2,7 @@
 
 #include "base/digest.h"
 #include "base/threads.h"
+#include "checkpoint/remote_files.h"
 #include "checkpoint/shard_exchange.h"
 
 namespace halyard::checkpoint {
@@ -95,8 +96,9 @@ void Save::run(Messenger& messenger) {
   outcome_.processor_time = thread_processor_time();
 }
 
-// A save for a move can give a member more shards than the documented room allows for. If such a file leaves none for
-// this one, the older of the two checkpoints goes first, since otherwise no save would ever fit again.
+// A full disk first loses what other groups have left there and superseded. A save for a move can give a member more
+// shards than the documented room allows for. If such a file leaves none for this one, the older of the two checkpoints
+// goes first, since otherwise no save would ever fit again.
 int Save::write_file(const Session& session) const {
   Directory& directory = *store_.directory;
   const auto remove = [&](GenerationId id) {
@@ -104,8 +106,12 @@ int Save::write_file(const Session& session) const {
   };
   if (without_room_ != kNoGeneration) remove(without_room_);
   const std::span<const Shard> shards = directory_is_local_ ? generation_->held : std::span<const Shard>();
-  const int error = directory.write(file_, *generation_, shards);
-  if ((error != ENOSPC && error != EDQUOT) || !directory_is_local_ || !keeps_larger_file()) return error;
+  int error = directory.write(file_, *generation_, shards);
+  const auto is_full = [&] { return error == ENOSPC || error == EDQUOT; };
+  for (const FileQuery::Kind kind : {FileQuery::Kind::kRemoveOlder, FileQuery::Kind::kRemoveLast})
+    if (is_full() && make_room(session, store_.options, file_.run.lineage, kind))
+      error = directory.write(file_, *generation_, shards);
+  if (!is_full() || !directory_is_local_ || !keeps_larger_file()) return error;
   remove(older_in_directory_);
   return directory.write(file_, *generation_, shards);
 }

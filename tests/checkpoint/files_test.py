@@ -463,6 +463,66 @@ class RoomForThree(Test):
         self.assertEqual(sorted(path.stem[-2:] for path in self.files()), ["40", "50"])
 
 
+class FilesOfOtherGroups(Machines):
+    FILE = 2 * 320_000  # a member's state, and its copy of the other's
+
+    def swap_machines(self, room):
+        """Two groups resume on each other's disks, which hold so many files. Returns the old files that are left."""
+        for name in "abcd":
+            self.small_disk(name, int(room * self.FILE))
+        self.job(4, hosts("abcd"), groups=2, **SHORT).finish()
+        old = self.files(*"abcd").keys()
+        job = self.endless(4, hosts("cdab"), groups=2, ignore=1)
+
+        def have_saved_thrice():  # one group's write may fail until the other has saved
+            ranks = [rank for rank, rest in job.events("saved") if rest.endswith(" 1") and int(rest.split()[0]) > 30]
+            return all(ranks.count(rank) >= 3 for rank in range(4))
+
+        job.until(have_saved_thrice, "three saves in the directory")
+        job.power_off()
+        return sorted(path.stem[-2:] for path in old if path.exists())
+
+    def test_stay_while_there_is_room(self):
+        self.assertEqual(self.swap_machines(5.3), ["20"] * 4 + ["30"] * 4)
+
+    def test_the_older_go_first(self):
+        self.assertEqual(self.swap_machines(4.3), ["30"] * 4)
+
+    def test_all_go_from_disks_with_room_for_three_and_a_job_that_has_only_their_notes_is_told(self):
+        self.assertEqual(self.swap_machines(3.3), [])
+        job = self.endless(4, hosts("abxy"), groups=2)
+        job.until(lambda: job.restores(0) or job.events("error"), "a restore")
+        self.assertFalse(job.restores(0), "it began again")
+        self.assertIn("where the ranks left", str(job.events("error")))
+
+    def test_those_of_another_job_stay_on_a_full_disk(self):
+        self.small_disk("a", int(3.3 * self.FILE))
+        self.job(2, hosts("ab"), name="other", **SHORT).finish()
+        before = self.files()
+        self.assert_fails(self.job(2, hosts("ab"), **SHORT), "no resources.*cannot write")
+        self.assertLessEqual(before.items(), self.files().items())
+
+    def test_so_do_the_two_newest_of_a_group_that_writes_there(self):
+        disk = self.small_disk("a", int(2.3 * self.FILE))
+        self.job(2, groups=2, **SHORT | {"steps": 25}).finish()
+        before = self.files()
+        job = self.endless(2, hosts("a"), groups=2, ignore=1)
+        job.until(lambda: len({rank for rank, _ in job.events("ignored")}) == 2, "the failed writes' reports")
+        job.power_off()
+        self.assertTrue(self.files() == before, list(disk.rglob("*")))
+
+
+class FileOfASlowGroup(Machines):
+    def test_leaves_room_for_the_group_that_has_taken_its_machine(self):
+        self.small_disk("c", int(3.3 * FilesOfOtherGroups.FILE))
+        self.job(4, hosts("abcd"), groups=2, **SHORT).finish()
+        job = self.enterContext(Case(4, 4, 0, None, SHORT | {"groups": 2, "steps": 75}))
+        for name, index in hosts("cdab").items():
+            job.add(self.folder / name, index, every=10 if name in "cd" else 1000)
+        job.until(lambda: job.events("error") or job.newest_saved() >= 70, "the last save")
+        self.assertFalse([error for _, error in job.events("error") if "cannot write" in error], "the disk stayed full")
+
+
 class StalledDisk(Test):
     def test_a_restore_answers_a_failure_wherever_it_waits_for_its_disk_and_the_next_one_is_right(self):
         with Job(1, 2) as job:

@@ -1,6 +1,7 @@
 #include "launcher/file_server.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/private_files.h"
@@ -38,6 +39,43 @@ std::optional<checkpoint::FileName> last_outdated_file(const Folder& folder, uin
     if (!last || order(*file) > order(*last)) last = file;
   }
   return last;
+}
+
+void note_left(const Folder& folder, const checkpoint::FileName& last) {
+  folder.open(last.in_state(checkpoint::FileName::State::kLeft).text(), O_WRONLY | O_CREAT | O_NOFOLLOW);
+  folder.sync();
+}
+
+// Of the lineage's files that are behind the run. Unless `all`, the newest saved one stays, and any that are newer.
+bool remove_files(const Folder& folder, const RunRecord& run, bool all) {
+  using State = checkpoint::FileName::State;
+  std::vector<checkpoint::FileName> files;
+  checkpoint::Position newest_saved;
+  for (const std::string& name : folder.own_names()) {
+    const std::optional<checkpoint::FileName> file = checkpoint::FileName::parse(name);
+    if (!file || file->state == State::kLeft || file->run.lineage != run.lineage) continue;
+    if (file->progress < run.progress) files.push_back(*file);
+    if (file->state == State::kSaved) newest_saved = std::max(newest_saved, file->position());
+  }
+  bool has_removed = false;
+  for (const checkpoint::FileName& file : files)
+    if (all || file.position() < newest_saved) has_removed |= unlinkat(folder.get(), file.text().c_str(), 0) == 0;
+  return has_removed;
+}
+
+// Every process that writes checkpoints of that name there locks a byte of this file.
+bool has_writers(const std::filesystem::path& directory, const std::string& name) {
+  const Fd file = Folder::reach(directory).open(name + ".lock", O_RDONLY | O_NOFOLLOW);
+  struct flock range {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET
+  };
+  return fcntl(file.get(), F_OFD_GETLK, &range) != 0 || range.l_type != F_UNLCK;
+}
+
+bool are_on_one_disk(const std::filesystem::path& one, const std::filesystem::path& other) {
+  std::array<struct stat, 2> status{};
+  return stat(one.c_str(), status.data()) == 0 && stat(other.c_str(), &status[1]) == 0 &&
+         status[0].st_dev == status[1].st_dev;
 }
 
 }  // namespace
@@ -118,13 +156,39 @@ void FileServer::note_outdated(const rendezvous::KeepRun& record,
       try {
         const Folder folder = Folder::reach_own(checkpoint_folder(directory, record.location.name, member));
         const std::optional<checkpoint::FileName> last = last_outdated_file(folder, record.run.lineage, is_outdated);
-        if (!last || last->state == State::kLeft) continue;
-        folder.open(last->in_state(State::kLeft).text(), O_WRONLY | O_CREAT | O_NOFOLLOW);
-        folder.sync();
+        if (last && last->state != State::kLeft) note_left(folder, *last);
       } catch (const std::system_error&) {  // most members have no folder here
       }
     }
   }
+}
+
+// A file goes only if its run has restored or saved a later step. A folder's last file still serves one who removes the
+// note, so it goes last, and only once the note is durable. A group that writes here keeps its own two newest.
+bool FileServer::remove_outdated(const rendezvous::KeepRun& record, const std::filesystem::path& full, bool all) const {
+  const auto is_outdated = [&](const checkpoint::FileName& file) { return file.progress < record.run.progress; };
+  const auto is_of_earlier_job = [&](const checkpoint::FileName& file) { return file.run.began < record.run.began; };
+  bool has_removed = false;
+  for (const std::filesystem::path& directory : directories_for(record.location)) {
+    for (int32_t member = 0; member < std::min(record.members, self_.options.ranks); ++member) {
+      const std::filesystem::path path = checkpoint_folder(directory, record.location.name, member);
+      if (!are_on_one_disk(path, full)) continue;
+      try {
+        const Folder folder = Folder::reach_own(path);
+        const std::optional<checkpoint::FileName> last = last_outdated_file(folder, record.run.lineage, is_outdated);
+        // Two groups that have resumed on each other's disks may each need room before either can save a later step.
+        const auto has_resumed_elsewhere = [&] {
+          return !all && last_outdated_file(folder, record.run.lineage, is_of_earlier_job) &&
+                 !has_writers(directory, record.location.name);
+        };
+        if (!last && !has_resumed_elsewhere()) continue;
+        if (all) note_left(folder, *last);
+        has_removed |= remove_files(folder, record.run, all);
+      } catch (const std::system_error&) {  // the rank then reports its failed write
+      }
+    }
+  }
+  return has_removed;
 }
 
 void FileServer::read(Token asker, const rendezvous::WantChunk& request) {

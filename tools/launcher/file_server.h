@@ -25,6 +25,9 @@ class FileServer {
   // A later job that has only this machine is then told, and does not go back to those files in silence.
   void note_outdated(const rendezvous::KeepRun& record,
                      FunctionRef<bool(const checkpoint::FileName&)> is_outdated) const;
+  // Removes that run's outdated files from the disk of `full`: all, or all but each folder's last. The notes stay.
+  // Returns whether there were any.
+  bool remove_outdated(const rendezvous::KeepRun& record, const std::filesystem::path& full, bool all) const;
 
  private:
   void list(Token asker, const rendezvous::WantFiles& request);

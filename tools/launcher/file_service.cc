@@ -92,6 +92,9 @@ void FileService::serve(const Fd& socket, const FileQuery& query, ByteView rest)
       return review_searches();
     case FileQuery::Kind::kFinished:
       return finished_files_.note(query);
+    case FileQuery::Kind::kRemoveOlder:
+    case FileQuery::Kind::kRemoveLast:
+      return make_room(socket, query);
   }
 }
 
@@ -126,6 +129,18 @@ void FileService::note_superseded(const LeftPart& successor) {
   const auto is_older = [&](const checkpoint::FileName& file) { return file.id < successor.generation; };
   for (const auto& [key, record] : runs_)
     if (record.run.lineage == successor.lineage) server_.note_outdated(record, is_older);
+}
+
+void FileService::make_room(const Fd& socket, const FileQuery& query) {
+  const auto remove = [&](bool all) {
+    bool has_removed = false;
+    for (const auto& [key, record] : runs_)
+      if (record.run.lineage != query.run.lineage)
+        has_removed |= server_.remove_outdated(record, query.directory.view(), all);
+    return has_removed;
+  };
+  has_made_room_ |= remove(false) || (query.kind == FileQuery::Kind::kRemoveLast && remove(true));
+  send_contents(socket, {}, has_made_room_ ? bytes_of(has_made_room_) : ByteView());
 }
 
 void FileService::recall(const Fd& socket, uint64_t key) const {

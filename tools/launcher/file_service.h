@@ -55,6 +55,7 @@ class FileService {
   void serve(const Fd& socket, const FileQuery& query, ByteView rest);
   void keep(const rendezvous::KeepRun& record);
   void note_superseded(const LeftPart& successor);
+  void make_room(const Fd& socket, const FileQuery& query);
   void recall(const Fd& socket, uint64_t key) const;
   void review_searches();
   void start_listing(const Fd& socket, const FileQuery& query, ByteView excused_ids);
@@ -74,6 +75,7 @@ class FileService {
   rendezvous::FolderNotes folder_notes_{self_};
   std::map<uint64_t, rendezvous::KeepRun> runs_;  // by key
   uint64_t superseded_by_ = 0;                    // the generation that was last noted
+  bool has_made_room_ = false;                    // perhaps for another rank, whose write failed at the same time
   uint64_t queries_ = 0;
   std::map<uint64_t, Listing> listings_;
   std::vector<Search> searches_;
