@@ -10,4 +10,7 @@
 
 **Test.** `Descriptors.BeingOneShortIsAnErrorThatSaysSoAndBlamesNoPeer` fails without the fix. The check's own script was run again at limits of 18 to 22.
 
+**The first fix lost a rank** whose missing descriptor was held by its own handshake with a peer that had paused for 1.4 s, as a tester of the fix found. A new socket now also ends a shortage while another handshake is under way.
+`Descriptors.OneThatAPausedPeersHandshakeHoldsIsWaitedFor` fails without that.
+
 **Cost.** A rank that is one short for over a second now [leaves the job](no-descriptor-for-a-path.md), as one that has none does. It used to go on if the program closed a file within the 60 s.

@@ -249,6 +249,8 @@ void Network::attach(Identity owner) {
   if (attaching(owner.rank) || !connection_manager_.can_connect()) return;
   Fd socket = open_socket(setup_.view.endpoint(owner.rank), 0);
   if (!socket) return;
+  // The heap needs a descriptor too. Another handshake is about to free one, though its peer may have paused.
+  if (connection_manager_.has_pending()) shortage_since_ = kNever;
   connection_manager_.start_connect(std::move(socket), false, owner, Purpose::kAttach, 0);
   attaching_.insert(owner.rank);
 }

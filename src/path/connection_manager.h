@@ -46,6 +46,7 @@ class ConnectionManager final : private Poller::Handler {
   ~ConnectionManager();
 
   bool can_connect() const { return outgoing_ < setup_.max_pending; }
+  bool has_pending() const { return !pending_.empty(); }
   // Takes over a socket that is connecting. The client is told the outcome, unless `cancel_connects` comes first.
   void start_connect(Fd socket, bool tcp, Identity to, Purpose purpose, uint16_t ordinal);
   void cancel_connects(Rank rank);

@@ -137,6 +137,35 @@ TEST(Descriptors, BeingOneShortIsAnErrorThatSaysSoAndBlamesNoPeer) {
   job.expect_all_to_succeed();
 }
 
+// Of two descriptors, the handshake with the paused peer holds one, which leaves the other thread one short.
+TEST(Descriptors, OneThatAPausedPeersHandshakeHoldsIsWaitedFor) {
+  constexpr int kRanks = 12;
+  constexpr int kPaused = 4;
+  ForkedJob job(kRanks, "HALYARD_FAILURE_TIMEOUT=off");
+  LowDescriptors low;
+  const auto play = [&](int rank) {
+    auto* word = allocate<uint64_t>(1);
+    const pid_t own = getpid();
+    std::array<pid_t, kRanks> pids{};
+    ASSERT_OK(halyard_allgather(HALYARD_WORLD, &own, pids.data(), sizeof own));
+    ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+    job.meet();
+    if (rank != kRanks - 1) return job.await_stage(1);
+    low.forbid_all_others();
+    low.free_two();
+    kill(pids[kPaused], SIGSTOP);
+    {
+      const std::jthread waker([&] { std::this_thread::sleep_for(1400ms), kill(pids[kPaused], SIGCONT); });
+      const std::jthread first([&] { EXPECT_OK(halyard_put(kDefault, word, word, 8, kPaused)); });
+      std::this_thread::sleep_for(50ms);
+      EXPECT_OK(halyard_put(kDefault, word, word, 8, kPaused + 1));
+    }
+    job.next_stage();
+  };
+  job.start(play, [&](int) { low.take(); });
+  job.expect_all_to_succeed();
+}
+
 // Ranks 3 and 1 are no neighbours in the world's tree, so the one must call and the other accept.
 TEST(Descriptors, ASoftLimitThatIsUsedUpCostsNoRankAndIsLeftAsItWas) {
   ForkedJob job(4, kTcp.settings);

@@ -20,6 +20,7 @@ class LowDescriptors {
     setrlimit(RLIMIT_NOFILE, &limit);
   }
   void free_one() const { close(held_.front()); }
+  void free_two() const { close(held_[0]), close(held_[1]); }
   void free() const {
     for (const int descriptor : held_) close(descriptor);
   }
