@@ -9,7 +9,7 @@ After `halyard drain` it was the same, and the command then reported success.
 
 **Fix.** After a sixth of `HALYARD_STARTUP_TIMEOUT`, such a spare drains itself, if its ranks have anywhere to go, and exits with 1. A drain that the job's failure cuts short fails.
 
-A tester of this fix found that such a spare left with a group's only files, when it was the lost host come back. It now serves them until the guests have saved.
+A tester of this fix found that such a spare left with a group's only files, when it was the lost host come back. It now serves them until the guests have saved. And after a notice, its move waited for a restore that could never come.
 
 **Tests.** `moves.UnfitSpares`, and in `spares.YieldingToSpare`, `test_with_no_other_spare_it_leaves_its_ranks_to_the_hosts` and `test_a_drain_fails_if_the_job_does_before_the_ranks_are_back`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `PMI_FD`, and then `PMIX_RANK`, were trusted wherever they were set.
 
-**Fix.** Under `mpirun`, a `PMI_FD` that is no local socket is passed over. A PMIx job of one is refused, as a job with no launcher is, if another launcher's variables show more processes.
+**Fix.** Under `mpirun`, a `PMI_FD` that is no local socket is passed over. A PMIx job of one is refused, as a job with no launcher is, if another launcher's variables count more processes. At first any sign of one would do, and a tester found that this refused true jobs of one.
 
 **Tests.** Two in `launch.OpenMpi`, which set those variables by hand. The tester's first case was run again, but not the second, which needs Slurm.
 

@@ -9,7 +9,7 @@ got SIGTERM just after two spares had come. It waited for 25 s, and left with th
 
 **Fix.** If every rank of the job would be gone, the last host waits for the replacements of those ahead of it, unless they have left ranks with nowhere to go. A host with every rank first sends its guests home, for up to half of its notice.
 
-A tester of this fix found that a job which finalized during that wait was ended at once. It has the rest of the notice again.
+A tester of this fix found that a job which finalized during that wait was ended at once. It has the rest of the notice again. And with replacements that took 14 s to start, the wait used up a notice that the last host needed to hand its own checkpoint over. Such a host now waits 2 s at most.
 
 **Test.** `moves.NoticesOfTheLastHosts`. The tester's first case then finished in 16 of 16 runs.
 

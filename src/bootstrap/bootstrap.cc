@@ -58,7 +58,7 @@ class Callback final : public Allgather {
 };
 
 // Under a launcher that we cannot talk to, N processes must not become N jobs of one.
-void refuse_other_launchers() {
+void refuse_other_launchers(bool only_if_they_count = false) {
   struct Sign {
     const char* variable;
     std::string_view if_alone;  // its value when there is provably one process
@@ -79,7 +79,8 @@ void refuse_other_launchers() {
       {"PALS_RANKID", "", kAnyCure},
   };
   for (const Sign& sign : kSigns)
-    if (const char* value = std::getenv(sign.variable); value && value != sign.if_alone)
+    if (const char* value = std::getenv(sign.variable);
+        value && value != sign.if_alone && !(only_if_they_count && sign.if_alone.empty()))
       fail(HALYARD_LAUNCH_FAILED, "{} is set, so this process has a launcher, but Halyard cannot talk to it; {}",
            sign.variable, sign.cure);
 }
@@ -171,7 +172,7 @@ std::unique_ptr<Bootstrap> Bootstrap::open(const Settings& settings, const halya
     return open_gathered(settings, pmi_session(now() + settings.startup_timeout));
   if (std::getenv("PMIX_RANK")) {
     // The variable may be left from a step of one task, inside which another launcher has started several.
-    if (pmix_session()->size() == 1 && !std::getenv("OMPI_COMM_WORLD_SIZE")) refuse_other_launchers();
+    if (pmix_session()->size() == 1 && !std::getenv("OMPI_COMM_WORLD_SIZE")) refuse_other_launchers(true);
     return open_gathered(settings, pmix_session());
   }
   refuse_other_launchers();

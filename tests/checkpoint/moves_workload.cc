@@ -12,6 +12,7 @@
 //   recover=1      a replacement recovers its group before it comes to the gate, and so before it makes its objects
 //   first_step_ms  the time from each restore until the first step
 //   finish=FILE    once it exists, group 1 ends its loop and finalizes
+//   quit=FILE      once it exists, rank 1 removes it and exits with 0, without finalizing
 //   destroy=1      the object is destroyed when its loop has ended
 //   common=1       the ranks of groups 1 and 2 first run a loop together, in memory, and keep its object to the end
 //   mpi=1          it speaks PMI, as MPI_Init does
@@ -153,6 +154,7 @@ class Workload {
     if (const halyard_checkpoint_info info = info_of(checkpoint_); std::exchange(saves_, info.saves) != info.saves)
       std::printf("%d saved %lu %d %d %d\n", rank, info.saved_step, info.hosts_lost, info.ranks_lost,
                   info.in_directory);
+    if (rank == 1 && exists("quit") && unlink(arguments["quit"].c_str()) == 0) std::exit(0);
     stops = exists("stop") || (group_number_ == 1 && exists("finish"));
     if (status == HALYARD_OK) status = halyard_allreduce(group_, &stops, &stops, 1, HALYARD_INT32, HALYARD_MAX);
     if (status != HALYARD_OK) return status;

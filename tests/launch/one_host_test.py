@@ -10,6 +10,7 @@ import time
 import unittest
 from pathlib import Path
 
+from harness import test_program
 from launching import HALYARD, MEMBER, HANG_SECONDS, LaunchTest, until
 
 
@@ -297,6 +298,21 @@ class Restarting(LaunchTest):
         job = self.stepping(1, "sh", "-c", f'{pause}; exec "$@"', "wrapper")
         self.assertEqual(re.findall(r"rank (\d) .*replacing it", job.err), ["1"], job)
         self.finishes(job)
+
+    def test_one_that_uses_mpi_is_waited_for(self):
+        ask = 'echo "cmd=$1" >&$PMI_FD && read -r <&$PMI_FD'
+        script = f'ask() {{ {ask}; }}; ask "init pmi_version=1"; (sleep 5; kill -CONT $$) & kill -STOP $$; ask finalize'
+        self.expect(self.run_job(1, "bash", "-c", script, options=["--restarts", 1]), 0)
+
+    def test_nor_is_the_next_command_after_one_that_left_its_checkpoints_with_status_0(self):
+        workload = f"{test_program('checkpoint_moves_workload')} stop={self.stop_file} quit={self.folder / 'quit'}"
+        wrapper = f'{workload}; [ -e {self.stop_file} ] || {workload} | sed -u "s/^/the next: /"'
+        job = self.run_job(3, "sh", "-c", wrapper, options=["--restarts", 1])
+        job.wait_for("saved", 6)
+        (self.folder / "quit").touch()
+        job.wait_for(r"\d restored [1-9]", 3)
+        self.finishes(job)
+        self.assertNotIn("the next: ", job.out)
 
     def test_a_replacement_that_is_paused_before_it_joins_is_replaced(self):
         first, second = self.folder / "first", self.folder / "second"

@@ -102,6 +102,7 @@ class OpenMpi(UnderAnotherLauncher, LaunchTest):
         job = self.mpirun(1, "env", "-u", "OMPI_COMM_WORLD_SIZE", "SLURM_STEP_NUM_TASKS=3", MEMBER)
         self.assertNotEqual(job.wait(), 0)
         self.assertIn("--mpi=pmix", job.err)
+        self.expect(self.mpirun(1, "env", "-u", "OMPI_COMM_WORLD_SIZE", "PALS_RANKID=0", MEMBER), 0)
 
 
 class Mpich(UnderAnotherLauncher, LaunchTest):

@@ -184,6 +184,18 @@ class NoticesOfTheLastHosts(MoveTest):
         status, has_stopped_them = job.launchers[0].wait(), " done" not in job.launchers[0].out
         self.assertTrue(has_stopped_them or (status, job.launchers[0].out.count("written")) == (0, 4), job)
 
+    def test_the_last_does_not_wait_for_slow_replacements_if_it_has_to_hand_over(self):
+        job = self.start(2, 4, "shape=0011", "unborn={}/unborn", spares=[5, 6])
+        (job.folder / "unborn").touch()
+        job.launchers[0].process.terminate()
+        until(lambda: self.takers_of(0), lambda: f"a takeover: {job}")
+        job.launchers[1].process.terminate()
+        until(lambda: self.takers_of(1), lambda: f"the second takeover: {job}", 14)
+        (job.folder / "unborn").unlink()
+        self.settled()
+        self.assertEqual(self.losses(), [], job)
+        job.finish()
+
     def test_a_host_with_every_rank_sends_its_guests_home_first(self):
         job = self.start(2, 4)
         self.drain(1)
@@ -197,7 +209,7 @@ class NoticesOfTheLastHosts(MoveTest):
 
 
 class UnfitSpares(MoveTest):
-    def test_one_with_a_groups_only_files_stays_until_the_guests_have_them(self):
+    def start_groups_with_disks(self):
         job = self.cluster(running=False, hosts=3, ranks=6)
         job.environment["DISK"] = "saved"
         job.program = ["sh", "-c", '[ ! -e broken ] && exec "$@"', "wrapper", test_program("checkpoint_moves_workload"),
@@ -207,6 +219,22 @@ class UnfitSpares(MoveTest):
             job.prefix = ["env", "-C", job.folder / f"disk{machine}"]
             job.start_host(machine)
         until(lambda: job.saves()[4] >= 3 and job.saves()[5] >= 3, lambda: f"some checkpoints: {job}")
+        return job
+
+    def test_one_leaves_while_a_host_with_notice_still_has_the_checkpoint(self):
+        job = self.start_groups_with_disks()
+        (job.folder / "spare").mkdir()
+        (job.folder / "spare/broken").touch()
+        job.prefix = ["env", "-C", job.folder / "spare"]
+        job.start_spare(5).wait_for("waits as a spare")
+        job.launchers[2].process.terminate()
+        self.assertEqual(job.launchers[2].wait(), 143, job)
+        self.settled()
+        self.assertEqual(self.losses(), [], job)
+        job.finish()
+
+    def test_one_with_a_groups_only_files_stays_until_the_guests_have_them(self):
+        job = self.start_groups_with_disks()
         job.power_off(2)
         (job.folder / "disk2/broken").touch()
         job.power_on(2)

@@ -99,6 +99,7 @@ void Drains::begin_move(DrainReason reason) {
             : reason == DrainReason::kCommand ? Move::Kind::kAnywhere
                                               : Move::Kind::kToSpare);
   if (reason == DrainReason::kUnreliable || is_unfit_) move_->hurry();
+  if (is_unfit_) move_->expect_no_restore();
   if (reason == DrainReason::kSignal) move_->set_deadline(signal_deadline_);
   review();
 }

@@ -61,7 +61,8 @@ std::optional<MoveAnswer> Move::answer_of(Rank rank) const {
   if (!process || !process->has_checkpointed()) {
     if (kind_ == Kind::kNotice) return MoveAnswer{};
     if (process && !is_hurried_ && now() - process->started_at() < kTimeForSetUp) return std::nullopt;
-    const bool must_restore = parts_.bound.contains(rank) || parts_.files.left_shards().is_vital_part_offered(rank);
+    const bool must_restore =
+        parts_.bound.contains(rank) || (can_restore_here_ && parts_.files.left_shards().is_vital_part_offered(rank));
     return MoveAnswer{.safety = must_restore ? MoveSafety::kNotNow : MoveSafety::kSafe};
   }
   if (!process->keeps_checkpoints()) {
@@ -152,9 +153,11 @@ Move::Outcome Move::advance_notice() {
   if (now() >= deadline_) return Outcome::kCommitted;
   if (answers_.sum.is_idle) parts_.files.probe_finished_files();
   if (!answers_.is_complete) return Outcome::kPending;
-  // Only a rank that is left in the job can let the replacements in, so the last host waits for those ahead of it.
-  is_worth_waiting |=
-      answers_.any_checkpoints && std::ssize(leavers_) == self_.options.ranks && leavers_.size() > ranks_.size();
+  // Only a rank that is left in the job can let the replacements in, so the last host waits for those ahead of it. If
+  // its own checkpoints must be handed over, that needs the rest of the notice.
+  is_worth_waiting |= answers_.any_checkpoints && std::ssize(leavers_) == self_.options.ranks &&
+                      leavers_.size() > ranks_.size() &&
+                      (answers_.unsafe.empty() || now() - began_at_ < kForSparesAheadToGetTheJob);
   if (is_worth_waiting) return is_job_leaving() ? Outcome::kCommitted : Outcome::kPending;
   const bool is_in_order = is_reserved() || !answers_.any_checkpoints || now() - began_at_ >= kLeavingTimeout;
   return (is_ready() || must_leave_time_to_hand_over()) && is_in_order ? Outcome::kCommitted : Outcome::kPending;

@@ -42,6 +42,8 @@ class Move {
 
   // The ranks need not save first, as long as the checkpoints that they have are safe.
   void hurry() { is_hurried_ = true; }
+  // The ranks cannot start here, so it is no use to wait for them to take what has been left for them.
+  void expect_no_restore() { can_restore_here_ = false; }
   // After this, a notice is committed whatever the ranks say.
   void set_deadline(Time deadline) { deadline_ = deadline; }
   // `patience` is how long it may stay unsafe while no other move is made. Call it until the outcome is not kPending.
@@ -94,6 +96,7 @@ class Move {
   Time standing_since_ = kNever;
   Time finished_since_ = kNever;
   bool is_hurried_ = false;
+  bool can_restore_here_ = true;
   // Set by the placement's answers, which may come after the move has ended.
   enum class Room { kUnknown, kAsked, kThere, kGone };
   std::shared_ptr<Room> room_ = std::make_shared<Room>();

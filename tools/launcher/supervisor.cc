@@ -168,8 +168,10 @@ void Supervisor::release_machines_left_by(Rank rank, uint32_t twin) {
 
 void Supervisor::on_endpoint(RankProcess& process, const Report& report) {
   const Rank rank = process.rank();
-  // The wrapper has gone on to its next command, which is no replacement for the one that failed.
-  if (process.member_failure() && parts_.admissions.replaces_ranks() && parts_.admissions.in_job(rank))
+  // The wrapper has gone on to its next command, which is no replacement for the one that failed, or that left its
+  // checkpoints with status 0.
+  if ((process.member_failure() || process.keeps_checkpoints()) && parts_.admissions.replaces_ranks() &&
+      parts_.admissions.in_job(rank))
     return process.kill();
   if (parts_.admissions.is_misplaced(rank, report.job_key))
     return kill_for_good(
@@ -251,7 +253,8 @@ void Supervisor::on_long_stop(RankProcess& process) {
   const Admissions& admissions = parts_.admissions;
   const RankTable* table = admissions.rank_table();
   const Rank rank = process.rank();
-  if (!table && admissions.replaces_ranks()) return on_evicted(process, {{rank, 0}, HALYARD_CAUSE_PAUSED});
+  if (!table && admissions.replaces_ranks() && !parts_.pmi.is_used())
+    return on_evicted(process, {{rank, 0}, HALYARD_CAUSE_PAUSED});
   if (!table || !admissions.in_job(rank)) return;
   const bool joined = admissions.joined(rank);
   if (admissions.replaces_ranks() ? joined || table->is_missing(rank) : joined && self_.options.hosts > 1)

@@ -128,6 +128,8 @@ constexpr uint64_t kPercentOfFreeMemoryForGuests = 80;
 constexpr Duration kPreemptionTimeout = 25s;
 // From a spare's coming until it holds an index that was vacant.
 constexpr Duration kForNewSpareToTakeIndex = 1s;
+// For the hosts that had notice first to leave, and for their spares to get the table of ranks from the last.
+constexpr Duration kForSparesAheadToGetTheJob = 2s;
 // With this much of that left, a host stops waiting for its turn to save.
 constexpr Duration kTimeForLastSave = 10s;
 // How long a group that has saved for a move stands still for ranks of the same move that make no steps. They may be

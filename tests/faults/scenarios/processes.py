@@ -78,5 +78,6 @@ def own_faults(setting, hosts=4, ranks=12, seconds=42, faults="", groups=2):
         del job.options["faults"]
     report = job.start_all().finish(stop=False)
     for launcher in job.launchers.values():
+        expect("is left out" not in launcher.out, f"{launcher.log} has left a fault out")
         expect(report_of(launcher.out)["faults"] == report["faults"], f"{launcher.log} does not count every fault")
     return expect_answers(report)
