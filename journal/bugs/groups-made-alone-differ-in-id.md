@@ -31,11 +31,13 @@ Its newer groups of that name make way, and their children's ids follow (`Groups
 
 - A replacement takes a higher ordinal too, if it has as many older and newer groups as the member that published it. The child of a parent that was destroyed unopened takes a higher name in the same way.
 - Each process counts the like groups that it has made. With the number of newer ones, that shows whether a recovery could have met another group's.
-- If so, and every member has one thread, they mean the same group, since they must recover their groups in the same order. They are refused only if both numbers show a mistake.
+- If so, and every member has one thread, apart from any that sleep until it wakes them, they mean the same group, since they must recover their groups in the same order. They are refused only if both numbers show a mistake.
 - With threads, they compare again for up to 5 s, while the other threads' recoveries renumber the groups. If the doubt lasts, all get `HALYARD_MISMATCH`, and so does a like group's recovery that has met nobody for 5 s.
 - A group can now be renumbered while another thread recovers it. The round of its former id is superseded, so that its messages do not reach the group that has the id next.
 
 **An attempt that failed.** At first a replacement took an ordinal whenever the numbers of older and newer groups agreed. A random program then paired wrongly: the replacement still had an older group, and the survivors a newer one.
+
+A tester then found that an idle OpenMP pool was enough for the error, since every thread counted. Now only those count that could run, which still includes one that spins or has a timer.
 
 **Tests.** `collective.LikeGroups.*`, `collective.Alone.TheChildOfADestroyedParentRecovers`, and the three `collective.Replacement.*` that were known bugs. Of 1,200 random programs with up to six like groups, which members destroy at
 different times, skip, hold, and recover in order or by threads, 51 gave a wrong sum before and 212 an error. Now none gives a wrong sum, and 55 an error. None of them kept a last group that others had destroyed.

@@ -10,6 +10,7 @@
 #include <fstream>
 #include <string>
 
+#include "base/callers.h"
 #include "base/text.h"
 
 namespace halyard {
@@ -72,6 +73,23 @@ std::optional<uint64_t> switches_if_parked(pid_t thread) {
   const auto switches = [&] { return status_number(thread, "voluntary_ctxt_switches"); };
   const std::optional<uint64_t> before = switches();
   return is_parked(thread) && switches() == before ? before : std::nullopt;
+}
+
+// One thread could wake another that has been looked at, and then park. So they are all looked at twice.
+bool are_other_threads_idle() {
+  using Parked = std::vector<std::pair<pid_t, uint64_t>>;
+  const auto look = []() -> std::optional<Parked> {
+    const std::optional<std::vector<pid_t>> threads = program_threads();
+    if (!threads) return std::nullopt;
+    Parked parked;
+    for (const pid_t thread : *threads) {
+      const std::optional<uint64_t> switches = thread == gettid() ? std::nullopt : switches_if_parked(thread);
+      if (switches && !is_inside_a_call(thread)) parked.emplace_back(thread, *switches);
+    }
+    return threads->size() <= parked.size() + 1 + kSanitizerThreads ? std::optional(parked) : std::nullopt;
+  };
+  const std::optional<Parked> first = look();
+  return first && first == look();
 }
 
 // Sanitizers and Fortran's runtime handle the signals that dump core, and the C library has some below SIGRTMIN.

@@ -469,14 +469,14 @@ Numbering Groups::numbering_of(const Group& group) const {
   return living_.contains(&group) ? living_.at(&group).numbering : Numbering();
 }
 
-// Threads matter only where they have several groups to choose from.
+// Threads matter only where they have several groups to choose from, and could begin before this recovery has ended.
 PairingEvidence Groups::evidence_for(const Group& group) const {
   std::unique_lock lock(mutex_);
   if (!living_.contains(&group)) return {};
   const Numbering own = living_.at(&group).numbering;
   const std::vector<Numbering> family = family_of(group);
   lock.unlock();
-  return pairing_evidence(family, own, family.size() > 1 && !has_one_program_thread());
+  return pairing_evidence(family, own, family.size() > 1 && !are_other_threads_idle());
 }
 
 bool Groups::pin_id(const Group& group, uint64_t id) {

@@ -158,7 +158,8 @@ fault_test(Replacement.RecoversAGroupThoughItSkipsOneThatOverlappedIt shm 2 1 HA
 fault_test(Replacement.ThatSkipsAGroupDoesNotPairTwoLaterOnesWrongly shm 2 1)
 fault_test(Replacement.RecoversTheNewerOfTwoLikeGroupsBesideATemporaryOne shm 2 1)
 foreach(test ThatWereMadeAloneAreRecoveredByThreads KeepTheirChildrenApartInAReplacementThatSkipsOne
-             AreNotPairedWronglyBesideATemporaryOne AreRefusedIfTheSurvivorsHoldOneThatTheReplacementSkips)
+             AreNotPairedWronglyBesideATemporaryOne AreRefusedIfTheSurvivorsHoldOneThatTheReplacementSkips
+             AreRecoveredNewestFirstBesideATemporaryOneAndAnIdleThread)
   fault_test(LikeGroups.${test} shm 3 1)
 endforeach()
 fault_test(Replacement.ConnectsInItsSetUpWhoeverHasFailed shm 4 3)

@@ -1,4 +1,6 @@
 // Groups with one list and tag, which the members have not all made together, and which threads recover at once.
+#include <future>
+
 #include "collective/fault/scenario.h"
 
 namespace halyard::test {
@@ -76,6 +78,19 @@ TEST(LikeGroups, AreNotPairedWronglyBesideATemporaryOne) {
   if (incarnation == 0) make_like_group();
   ASSERT_OK(recover(HALYARD_WORLD));
   recover_by_threads(groups, 2);
+  EXPECT_OK(halyard_finalize());
+}
+
+// The other thread stands for an idle OpenMP pool.
+TEST(LikeGroups, AreRecoveredNewestFirstBesideATemporaryOneAndAnIdleThread) {
+  const uint32_t incarnation = join(&kResilient);
+  std::promise<void> end;
+  const std::jthread idle([ended = end.get_future()] { ended.wait(); });
+  const std::array groups{make_like_group(), make_like_group()};
+  if (incarnation == 0) lose(2, make_like_group());
+  EXPECT_OK(recover(groups[1]));
+  EXPECT_OK(recover(groups[0]));
+  end.set_value();
   EXPECT_OK(halyard_finalize());
 }
 
