@@ -10,8 +10,10 @@ got `HALYARD_NO_CHECKPOINT` (P88).
 **Fix.** A writer remembers the device on which it last saw its gate. It makes its folder again only on that device. Otherwise the write fails, as on a full disk: every member is told, and the older files stay.
 Saves succeed again once the file system is back, under any device number.
 
-A replacement that starts on such a host has seen no other device. But its restore finds that the directory is not shared, so the other hosts' files then hold its shards.
+A replacement that starts on such a host has seen no other device. That was at first left to the shards, since its restore finds the directory not shared. A second tester lost the checkpoint that way, with three such hosts.
+So each process tells its launcher how deep its folder's mount point is, and a replacement's writes fail if an earlier process there had a deeper one. If the file system comes back, they fail until it too is replaced.
+A rank that comes to a machine where it has never run has no such history, and takes the directory there for a local one.
 
-**Tests.** `checkpoint.UnmountedDirectory`, whose first case failed without the fix. `Writers.ADirectoryThatHasBeenRemovedIsMadeAgain` shows what must go on working.
+**Tests.** `checkpoint.UnmountedDirectory`, two of whose three cases failed without the fix. `Writers.ADirectoryThatHasBeenRemovedIsMadeAgain` shows what must go on working.
 
-**Cost.** None in time. A running job no longer follows its directory to an empty one on another file system. A bind mount of the very file system that lies under it cannot be told from a removal.
+**Cost.** One message to the launcher before a process's first write, whose answer a replacement awaits for up to 2 s. A job that exits on the error now uses up its restarts, where it went on if only one or two hosts had lost the mount. A running job no longer follows its directory to an empty one on another file system. A bind mount of the very file system that lies under it cannot be told from a removal.

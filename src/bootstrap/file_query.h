@@ -67,6 +67,9 @@ struct FileQuery {
     // `run`, have superseded elsewhere: all but each folder's last, or all. The answer is empty unless it ever has.
     kRemoveOlder,
     kRemoveLast,
+    // The mount point of the folder `directory` has `members` parts. The answer is the most that any rank here has
+    // said.
+    kMountDepth,
   };
 
   // Where other machines look. A probe asks only whether ranks there would find the files by the program's own path.

@@ -80,6 +80,13 @@ int Directory::claim() try {
   return error.code().value();
 }
 
+int Directory::mount_depth() const {
+  fs::path point = fs::weakly_canonical(folder_);
+  const std::optional<dev_t> device = nearest_device(point);
+  while (point.has_relative_path() && nearest_device(point.parent_path()) == device) point = point.parent_path();
+  return static_cast<int>(std::distance(point.begin(), point.end()));
+}
+
 // A paused process keeps its locks, and must not shut its replacement out. So a group's processes all share a lock on
 // one byte, which is the group's own, and they look whether any other byte is locked.
 Fd Directory::take_lock() const {

@@ -40,6 +40,8 @@ class Directory {
   // EBUSY if another job or group has the lock, ESTALE if this process has been superseded, and ENODEV if the path no
   // longer leads to the file system that had the gate.
   int claim();
+  // How many parts the path of the mount point has that the member's folder lies under. It throws std::system_error.
+  int mount_depth() const;
 
   // The members whose folders this one looks after, itself first. Where each host has its own directory, a machine may
   // have folders of members that now run elsewhere, and its members share those out. `machines` has each member's, or

@@ -118,6 +118,24 @@ bool make_room(const Session& session, const Options& options, uint64_t own_line
   return contents && !records_in<std::byte>(contents).empty();
 }
 
+// A file system that is mounted again may get another device number, but its mount point stays.
+bool was_unmounted_earlier(const Session& session, const Directory& directory) {
+  bool is_unmounted = false;
+  capture_error([&] {
+    const FileQuery query{
+        .kind = FileQuery::Kind::kMountDepth,
+        .members = directory.mount_depth(),
+        .directory = FixedText<PATH_MAX>(directory.folder_of(directory.provenance().member).native())};
+    const Fd socket = session.group().agent().bootstrap().query_files(bytes_of(query));
+    if (!socket || session.group().agent().self().incarnation == 0) return;
+    Fd contents;
+    await_answer(session, socket, contents, kMountAnswerTimeout);
+    is_unmounted =
+        std::ranges::any_of(records_in<int32_t>(contents), [&](int32_t depth) { return depth > query.members; });
+  });
+  return is_unmounted;
+}
+
 RemoteList list_remote_files(const Session& session, const Options& options, FileQuery::Search search) {
   FileQuery query = query_about(options, FileQuery::Kind::kList);
   query.search = search;

@@ -22,6 +22,10 @@ std::optional<RunRecord> recall_run(const Session& session, const Store& store, 
 // Returns whether another write is worth trying.
 bool make_room(const Session& session, const Options& options, uint64_t own_lineage, FileQuery::Kind kind);
 
+// Whether an earlier process on this machine had the member's folder on a file system that is no longer mounted. The
+// launcher remembers that, and if it does not answer soon, the answer is no.
+bool was_unmounted_earlier(const Session& session, const Directory& directory);
+
 struct RemoteList {
   std::vector<RemoteFile> files;
   bool may_grow = false;  // a spare can still join

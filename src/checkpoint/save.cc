@@ -101,6 +101,8 @@ void Save::run(Messenger& messenger) {
 // goes first, since otherwise no save would ever fit again.
 int Save::write_file(const Session& session) const {
   Directory& directory = *store_.directory;
+  if (!store_.is_mount_checked && was_unmounted_earlier(session, directory)) return ENODEV;
+  if (!session.is_broken()) store_.is_mount_checked = true;  // a failure cuts the question short
   const auto remove = [&](GenerationId id) {
     directory.remove(file_.run.lineage, own_directories(session), [&](const FileName& each) { return each.id == id; });
   };

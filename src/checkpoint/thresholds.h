@@ -56,6 +56,8 @@ constexpr Duration kLateSpareTimeout = 10s;
 // How long a rank waits for its launcher, which gives up on others much sooner, to list their files and to fetch one.
 // A fetch may queue behind those of the whole job.
 constexpr Duration kLauncherAnswerTimeout = 60s;
+// A replacement's first write waits so long to hear where its predecessor's directory was mounted, and then goes ahead.
+constexpr Duration kMountAnswerTimeout = 2s;
 constexpr Duration kFetchTimeout = 3600s;
 
 // How often the members agree on whether to save. Each agreement has this long to cross the group before it delays a

@@ -409,11 +409,11 @@ class UnmountedDirectory(Test):
         self.addCleanup(subprocess.run, ["umount", "--lazy", "--quiet", point])
         return point
 
-    def unmount_under_a_job(self):
+    def unmount_under_a_job(self, restarts=0):
         """Three hosts share a disk, until one loses it. Returns the job, the disk, and a step that had been saved."""
         disk = self.small_disk("shared", 20 * 320_000)
         *_, point = [self.mount(disk, host) for host in "abc"]
-        job = self.job(3, hosts("abc"), directory="mounted/saved", every=10, step_ms=2, ignore=1)
+        job = self.job(3, hosts("abc"), restarts, directory="mounted/saved", every=10, step_ms=2, ignore=1)
         job.await_save_after(0)
         saved = job.newest_saved()
         subprocess.run(["umount", "--lazy", point], check=True)
@@ -433,6 +433,13 @@ class UnmountedDirectory(Test):
         self.assertFalse(list((self.folder / "c/mounted").iterdir()))
         self.mount(disk, "c")
         self.assertGreaterEqual(self.resume(), saved)
+
+    def test_so_do_those_of_a_replacement_there(self):
+        job, _, _ = self.unmount_under_a_job(restarts=1)
+        job.kill_and_await_restore(2)
+        job.await_save_after(job.newest_saved() + 100)
+        job.power_off()
+        self.assertFalse(self.files("c"), "it wrote under the mount point")
 
     def test_they_succeed_again_once_it_is_back(self):
         job, disk, _ = self.unmount_under_a_job()

@@ -76,6 +76,7 @@ class FileService {
   std::map<uint64_t, rendezvous::KeepRun> runs_;  // by key
   uint64_t superseded_by_ = 0;                    // the generation that was last noted
   bool has_made_room_ = false;                    // perhaps for another rank, whose write failed at the same time
+  std::map<std::string, int32_t> mount_depths_;   // by folder
   uint64_t queries_ = 0;
   std::map<uint64_t, Listing> listings_;
   std::vector<Search> searches_;
