@@ -18,6 +18,7 @@ that lost one host in its set-up and was drained from the other.
 
 A replacement may also recover, or save another object, before it names its directory. For that the launcher keeps a note in `/var/tmp/halyard-UID`: a link to the folder that each rank of a command last named, if its group ran on that machine alone.
 If the same command is drained there before that rank has named one, and the folder still has a checkpoint, the launcher stays until the replacement has named a directory and saved, or begins to finalize.
+A tester of the fixes showed that it then stayed, for a whole phase of a job, for files in a shared directory. So it asks the other hosts, and goes if one that stays has every file of that folder.
 
 **Tests.** `moves.DrainOfTheSameCommand`, whose first case failed without the note. `moves.DrainInSetUp`, and the first two cases of `moves.OtherMoments`. All four of the former and the second of the latter failed without the fix.
 

@@ -705,11 +705,14 @@ class DrainOfTheSameCommand(ResumptionTest):
         job.stop_file = self.latest / "stop"
         return job
 
-    def drain_second_job(self, between):
+    def drain_second_job(self, between, disk_of=lambda machine: machine):
         NOTES.mkdir(mode=0o700, exist_ok=True)
         subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", "none", NOTES], check=True)
         self.latest = Path(self.enterContext(tempfile.TemporaryDirectory())) / "latest"
-        arguments, prefix = ("shape=001122", "recover=1", f"gate={self.latest}/gate"), self.lasting_disks()
+        arguments, disks = ("shape=001122", "recover=1", f"gate={self.latest}/gate"), self.lasting_disks()
+
+        def prefix(machine):
+            return disks(disk_of(machine))
         job = self.start(3, 6, *arguments, prefix=prefix, stepping=False)
         (job.folder / "gate").touch()
         job.await_stepping()
@@ -725,6 +728,11 @@ class DrainOfTheSameCommand(ResumptionTest):
         drain = self.drain_second_job(lambda disk: None)
         time.sleep(2)
         DrainInSetUp.expect_resumption(self, drain)
+
+    def test_but_not_if_other_hosts_see_those(self):
+        drain = self.drain_second_job(lambda disk: None, disk_of=lambda machine: 0)
+        self.assertEqual((drain.wait(), self.job.launchers[2].wait()), (0, 0), self.job)
+        self.assertRegex(self.first_outcome_of_group_2(), "^restored .* directory", self.job)
 
     def test_but_not_if_those_have_been_removed(self):
         drain = self.drain_second_job(lambda disk: shutil.rmtree(disk / "checkpoints"))

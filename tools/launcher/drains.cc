@@ -398,9 +398,9 @@ void Drains::stop_ranks() {
   follow_stopped_ranks();
 }
 
-void Drains::stay_for_files_of(Rank rank, uint32_t twin) {
+void Drains::stay_for_files_of(Rank rank) {
   const Incarnation incarnation = parts_.admissions.rank_table()->endpoints()[rank].incarnation;
-  parts_.files.left_shards().keep({.rank = rank, .incarnation = incarnation, .twin = twin}, {});
+  parts_.files.left_shards().keep({.rank = rank, .incarnation = incarnation}, {});
 }
 
 // They are ended together, so that none sees another fail. A program that keeps its own checkpoints gets the launcher's
@@ -440,7 +440,7 @@ void Drains::follow_stopped_ranks() {
   for (const Rank rank : stopping_) {
     if (!is_leaving || !is_resilient_) continue;
     if (!restored_.contains(rank)) stay_for_files_of(rank);
-    if (parts_.files.folder_notes().shows_unclaimed_files(rank)) stay_for_files_of(rank, LeftPart::kKnownFiles);
+    parts_.files.stay_for_unclaimed_files({rank, parts_.admissions.rank_table()->endpoints()[rank].incarnation});
   }
   if (!std::exchange(is_offered_, true)) {
     parts_.files.left_shards().offer_to_everyone();

@@ -95,7 +95,7 @@ class Drains {
   void answer_askers(rendezvous::DrainState state);
   void refuse(rendezvous::DrainState state);
   void stop_ranks();
-  void stay_for_files_of(Rank rank, uint32_t twin = 0);
+  void stay_for_files_of(Rank rank);
   void follow_stopped_ranks();
   void stay_while_needed();
   std::string describe_departure() const;

@@ -5,6 +5,8 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <charconv>
+
 #include "bootstrap/control.h"
 #include "launcher/descriptors.h"
 #include "launcher/thresholds.h"
@@ -103,12 +105,40 @@ void FileService::serve(const Fd& socket, const FileQuery& query, ByteView rest)
   }
 }
 
-void FileService::probe_finished_files() {
+void FileService::probe(const FileQuery& query, OnList on_list) {
   const uint32_t own_id = launcher_id_of(self_.token);
-  for (const FileQuery& probe : finished_files_.take_probes()) {
-    start_listing({}, probe, bytes_of(own_id));
-    listings_.at(queries_).own_probe = probe;
-  }
+  start_listing({}, query, bytes_of(own_id));
+  listings_.at(queries_).own_probe = std::move(on_list);
+}
+
+void FileService::probe_finished_files() {
+  for (const FileQuery& query : finished_files_.take_probes())
+    probe(query, [this, query](Token from, auto files) { finished_files_.on_list(query, from, files); });
+}
+
+void FileService::stay_for_unclaimed_files(Identity process) {
+  const rendezvous::FolderNotes::Files own = folder_notes_.unclaimed_files(process.rank);
+  if (own.names.empty()) return;
+  const LeftPart part{.rank = process.rank, .incarnation = process.incarnation, .twin = LeftPart::kKnownFiles};
+  left_shards_.keep(part, {});
+
+  const std::string suffix = own.folder.extension();
+  int32_t member = 0;
+  if (!suffix.empty()) std::from_chars(suffix.data() + 1, suffix.data() + suffix.size(), member);
+  FileQuery query{.members = member + 1,
+                  .directory = FixedText<PATH_MAX>(own.folder.parent_path().native()),
+                  .name = FixedText<NAME_MAX + 1>(own.folder.stem().native())};
+  // The program may have given a relative path, which on another machine leads from its own working directory.
+  query.search =
+      server_.locate(query).relative.empty() ? FileQuery::Search::kProbeAbsolute : FileQuery::Search::kProbeRelative;
+  probe(query, [this, part, member, names = own.names](Token from, std::span<const RemoteFile> files) {
+    const auto is_there = [&](const std::string& name) {
+      return std::ranges::any_of(
+          files, [&](const RemoteFile& file) { return file.member == member && file.name.view() == name; });
+    };
+    const std::optional<HostIndex> host = self_.placement ? self_.placement->index_of(from) : std::nullopt;
+    if (host && !self_.placement->is_leaving(*host) && std::ranges::all_of(names, is_there)) left_shards_.drop(part);
+  });
 }
 
 std::vector<RunRecord> FileService::runs() const {
@@ -196,7 +226,7 @@ void FileService::on_list(Token from, const rendezvous::FileList& list) {
   if (found == listings_.end()) return;
   Listing& listing = found->second;
   listing.answered.insert(from);
-  if (listing.own_probe) return finished_files_.on_list(*listing.own_probe, from, list.files);
+  if (listing.own_probe) return listing.own_probe(from, list.files);
   if (!list.error.empty())
     (list.is_spare ? listing.answer.warning : listing.answer.error) = decltype(FileAnswer::error)(list.error);
   for (const RemoteFile& file : list.files) {

@@ -16,7 +16,9 @@ class FileService {
   // Returns whether the process has named a directory in which it keeps checkpoints.
   bool on_query(const Fd& socket);
   LeftShards& left_shards() { return left_shards_; }
-  const rendezvous::FolderNotes& folder_notes() const { return folder_notes_; }
+  // If the notes show an earlier job's files of this process, which is leaving, it keeps a part for them. It drops that
+  // once a host that stays is found to have them too.
+  void stay_for_unclaimed_files(Identity process);
   const FinishedFiles& finished_files() const { return finished_files_; }
   // Begins to find out which other machines see those, unless it has begun already.
   void probe_finished_files();
@@ -30,6 +32,7 @@ class FileService {
   void expect_early_spares();
 
  private:
+  using OnList = std::function<void(Token from, std::span<const RemoteFile> files)>;
   struct Listing {
     Fd socket;
     rendezvous::WantFiles request;
@@ -38,7 +41,7 @@ class FileService {
     std::set<Token> answered{};
     std::map<std::pair<int32_t, std::string>, RemoteFile> files{};  // machines that share a disk give the same
     FileAnswer answer{};
-    std::optional<FileQuery> own_probe{};  // of finished files; it has no socket
+    OnList own_probe{};  // if this launcher asks for itself; there is then no socket
   };
   struct Search {
     Fd socket;
@@ -52,6 +55,7 @@ class FileService {
     Fd contents;
   };
 
+  void probe(const FileQuery& query, OnList on_list);
   void serve(const Fd& socket, const FileQuery& query, ByteView rest);
   void keep(const rendezvous::KeepRun& record);
   void note_superseded(const LeftPart& successor);

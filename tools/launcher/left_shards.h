@@ -20,6 +20,7 @@ class LeftShards {
              std::function<void(const LeftPart&)> on_superseded);
 
   void keep(const LeftPart& part, const Fd& file);
+  void drop(const LeftPart& part) { kept_.erase(part); }
   // The process that `part` names needs nothing that was left before it.
   void note_taken_over(const LeftPart& part);
   // Nor does one that has begun to finalize need anything, of any object.

@@ -137,15 +137,17 @@ void FolderNotes::add(Rank rank, const std::filesystem::path& folder) try {
   return;
 }
 
-bool FolderNotes::shows_unclaimed_files(Rank rank) const try {
-  if (!command_ || added_.contains(rank)) return false;
+FolderNotes::Files FolderNotes::unclaimed_files(Rank rank) const try {
+  if (!command_ || added_.contains(rank)) return {};
   const Folder notes = closed_to_others(Folder::reach_own(folder_));
   std::string folder(PATH_MAX, '\0');
   folder.resize(
       require_success(static_cast<int>(readlinkat(notes.get(), name_for(rank).c_str(), folder.data(), folder.size()))));
-  return std::ranges::any_of(list_privately(folder), checkpoint::is_named_as_checkpoint);
+  Files files{folder, list_privately(folder)};
+  std::erase_if(files.names, std::not_fn(checkpoint::is_named_as_checkpoint));
+  return files;
 } catch (const std::system_error&) {
-  return false;
+  return {};
 }
 
 }  // namespace halyard::launcher::rendezvous

@@ -59,8 +59,12 @@ class FolderNotes {
   explicit FolderNotes(const Self& self, const std::filesystem::path& place = "/var/tmp");
 
   void add(Rank rank, const std::filesystem::path& folder);
-  // Whether that rank of an earlier job has left checkpoints here, and has named no such folder in this one.
-  bool shows_unclaimed_files(Rank rank) const;
+  // The checkpoints that this rank of an earlier job has left here, unless it has named such a folder in this one.
+  struct Files {
+    std::filesystem::path folder;
+    std::vector<std::string> names;
+  };
+  Files unclaimed_files(Rank rank) const;
 
  private:
   std::string name_for(Rank rank) const;
