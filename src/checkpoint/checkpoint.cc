@@ -141,6 +141,7 @@ std::optional<uint64_t> Checkpoint::restore() {
 
   latest_step_ = store_.stable ? store_.stable->label.step : 0;
   is_at_latest_ = true;
+  has_gone_back_ = false;
   // The replacements hold no shards yet, and ranks may have changed machine. Saving the same snapshot again cures both.
   // Members that are being drained may have consented already, and so can be killed at any moment.
   if (store_.stable) {
@@ -242,7 +243,10 @@ void Checkpoint::step(uint64_t step) {
   in_session([&] {
     for (const StepObserver& observer : step_observers_) observer(step, schedule_.steps());
     const bool is_first = schedule_.steps() == 0;
-    if (present_step_ && step < *present_step_) replay_.forget();
+    if (present_step_ && step < *present_step_) {
+      replay_.forget();
+      has_gone_back_ = true;
+    }
     end_watched_step();
     const bool polls = count_step();
     present_step_ = step;
@@ -251,7 +255,7 @@ void Checkpoint::step(uint64_t step) {
     drain_.on_step(*session_, schedule_.steps());
     if (save_ && save_->is_done()) finish_save();
     const uint64_t interval = store_.options.interval_steps;
-    bool is_due = interval != 0 && step % interval == 0 && step != latest_step_;
+    bool is_due = interval != 0 && step % interval == 0 && (step != latest_step_ || has_gone_back_);
     if (polls) {
       const std::optional<Poll::Words> result = finish_poll();
       const bool is_time = schedule_.on_poll(result ? &result->timings : nullptr, now());
@@ -486,6 +490,7 @@ void Checkpoint::take_snapshot(uint64_t step, const std::vector<bool>& leaving) 
   snapshot_time_ = thread_processor_time() - began;
   const bool is_repeated = std::exchange(is_at_latest_, true) && step == latest_step_;
   latest_step_ = step;
+  has_gone_back_ = false;
   start_save(std::move(generation), leaving);
   if (is_repeated) replay_.on_saved_again(store_.stable ? store_.stable->label.id : kNoGeneration, latest_generation_);
 }

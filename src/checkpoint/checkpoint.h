@@ -141,9 +141,10 @@ class Checkpoint {
   halyard_checkpoint_info info_{};
 
   std::shared_ptr<Session> session_;
-  bool is_open_ = false;       // the session's restore has succeeded, and the saving has not been ended
-  uint64_t latest_step_ = 0;   // that was saved or restored
-  bool is_at_latest_ = false;  // no step has begun since then; a later one may have the same number
+  bool is_open_ = false;        // the session's restore has succeeded, and the saving has not been ended
+  uint64_t latest_step_ = 0;    // that was saved or restored
+  bool is_at_latest_ = false;   // no step has begun since then; a later one may have the same number
+  bool has_gone_back_ = false;  // the steps' numbers have, since then
   GenerationId latest_generation_ = kNoGeneration;  // whose save was begun
   std::optional<uint64_t> present_step_;            // the last that the program has begun since the restore
   std::optional<uint64_t> restored_step_;           // that the latest restore gave

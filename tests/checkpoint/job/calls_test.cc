@@ -549,6 +549,17 @@ TEST_F(Passes, AStepWithTheSavedOnesNumberIsNotTakenForIt) { run({2}, kSteps + 4
 
 TEST_F(Passes, NorIsOneThatWasSavedInThePassBefore) { run({4, kSteps + 4}, kSteps + 4); }
 
+TEST_F(Checkpoint, SavesInEachPassThoughNoneIsLongerThanTheInterval) {
+  create({.interval_steps = 5});
+  int made = 0;
+  ASSERT_OK(halyard_checkpoint_add(checkpoint_, "made", &made, sizeof made));
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
+  for (; made < 13; ++made) ASSERT_OK(halyard_checkpoint_step(checkpoint_, made % 5));
+  ASSERT_OK(halyard_checkpoint_wait(checkpoint_));
+  ASSERT_OK(halyard_checkpoint_restore(checkpoint_, &step_));
+  EXPECT_EQ(made, 10);
+}
+
 TEST_F(Checkpoint, RefusesMisuse) {
   halyard_checkpoint other = nullptr;
   for (halyard_checkpoint_options options : std::vector<halyard_checkpoint_options>{
