@@ -15,6 +15,7 @@ which says that the work is done. A first cure left no word after any loop: it m
 
 **That went wrong both ways,** as the next tester found. A destroyer that had met no error was passed over though it had given up between two calls, so the rest waited until it finalized. And one whose tidying up failed after the last barrier
 failed those that were held back. The word now says how many collective calls its author had completed. A member passes over it only if that is more than its own, or if the destroyer had completed none since a checkpoint loop.
+A tester found that this failed a program whose last barrier is on another group. So the word also names its author's latest call on any group, and a member that a crash held back in just that call passes over it.
 Work that ends with no collective call is therefore not taken for finished: a member whose last exchange a crash has failed is told that the group was destroyed.
 
 The earlier tester also found that the finding outlived its group, and failed the recovery of the next with the same list and tag. It now counts the groups of that id which the member has destroyed since the opening.

@@ -82,11 +82,11 @@ void Fencing::on_epoch_broadcast(const EpochBroadcast& broadcast) {
   answer_if_asked(broadcast.topic);
 }
 
-void Fencing::answer_when_asked(uint64_t question, uint64_t answer) {
+void Fencing::answer_when_asked(uint64_t question, uint64_t answer, uint64_t round) {
   {
     const std::lock_guard lock(answers_mutex_);
     if (answers_.size() == thresholds::kStandingAnswers) answers_.erase(answers_.begin());
-    answers_.push_back({question, answer});
+    answers_.push_back({question, answer, round});
   }
   if (view_.latest_epoch(question)) answer_if_asked(question);
 }
@@ -101,9 +101,10 @@ void Fencing::answer_if_asked(uint64_t question) {
   const auto found = std::ranges::find(answers_, question, &StandingAnswer::question);
   if (found == answers_.end()) return;
   const uint64_t answer = found->answer;
+  const uint64_t round = found->round;
   answers_.erase(found);
   lock.unlock();
-  if (!view_.latest_epoch(answer)) broadcast_epoch(answer, 1);
+  if (!view_.latest_epoch(answer)) broadcast_epoch(answer, round);
 }
 
 void Fencing::broadcast_epoch(uint64_t topic, uint64_t round) {

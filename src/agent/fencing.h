@@ -29,7 +29,7 @@ class Fencing final : public FailureDetector::Listener {
   void broadcast_epoch(uint64_t topic, uint64_t round);
   // Once `question` has a broadcast, now or later, this process makes one on `answer`, though the program makes no
   // call. Only the latest thresholds::kStandingAnswers are kept.
-  void answer_when_asked(uint64_t question, uint64_t answer);
+  void answer_when_asked(uint64_t question, uint64_t answer, uint64_t round = 1);
   void withdraw_answer(uint64_t question);
   // No local peer's direct store lands here after this.
   void revoke_all() { guard_table_.revoke_all(); }
@@ -71,6 +71,7 @@ class Fencing final : public FailureDetector::Listener {
   struct StandingAnswer {
     uint64_t question;
     uint64_t answer;
+    uint64_t round;
   };
   std::mutex answers_mutex_;
   std::vector<StandingAnswer> answers_;  // oldest first

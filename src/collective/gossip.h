@@ -23,7 +23,7 @@ enum class Gossip : uint64_t {
   kOrdinal,                            // a group's name, a rank and the ordinal it would have chosen: the one agreed
   kWhoHasForgotten,                    // -: 1
   kWhoHasDestroyed,                    // a group's opening: 1
-  kDestroyed,                          // a group's opening, and how far its work had got: 1
+  kDestroyed,                          // a group's opening, and how far its work had got: its author's latest call
   kCannotRecover,                      // a group's id, the incarnations and the round: the rank that has destroyed it
   kOrdinalInRecovery,     // a group's name, how many newer ones have it, and the incarnations: an OrdinalOffer
   kExchangesInOrder,      // an exchange in which a member waits, and one that it has yet to start: 1

@@ -43,6 +43,7 @@ void Group::collectively(CollectiveCall::Kind kind, FunctionRef<void(AbortCheck)
   channels_.left_out().begin_call();
   try {
     body(abort_check());
+    groups_.set_latest_call(state_->name_of_call(state_->completed_calls()));
     state_->note_completed_call();
   } catch (const Error& error) {
     if (error.status() != HALYARD_PEER_FAILED && error.status() != HALYARD_MISMATCH) state_->request_recovery();

@@ -67,6 +67,8 @@ class GroupState {
   // How many collective calls have succeeded here since then. Members differ by one at most.
   uint64_t completed_calls() const { return completed_calls_; }
   void note_completed_call() { ++completed_calls_; }
+  // For the call after that many. It is the same at every member, and above 1.
+  uint64_t name_of_call(uint64_t earlier) const { return (opening_ + earlier) << 2 | 2; }
   bool has_ended_with_a_loop() const { return finished_loop_ != 0 && calls_before_loop_end_ == completed_calls_; }
 
   // Breaks the group at every member, and returns the round in which they are to recover it.

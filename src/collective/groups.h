@@ -82,6 +82,10 @@ class Groups {
   void note_ended_loop(uint64_t digest);
   bool has_ended_loop(uint64_t digest) const;
 
+  // The latest collective call that has succeeded here, on any group, by GroupState::name_of_call. After a recovery, 1.
+  uint64_t latest_call() const { return latest_call_; }
+  void set_latest_call(uint64_t call) { latest_call_ = call; }
+
   std::vector<std::shared_ptr<Group>> living_groups() const;
   // The state of every group that this process has made, destroyed ones included, unless it has forgotten them.
   std::vector<std::shared_ptr<GroupState>> states();
@@ -130,6 +134,7 @@ class Groups {
   std::atomic<bool> has_subgroup_ = false;
   std::atomic<bool> has_caught_up_ = false;
   std::atomic<bool> has_forgotten_ = false;
+  std::atomic<uint64_t> latest_call_ = 1;
   Arena arena_;
   mutable std::mutex mutex_;                                         // never held while waiting
   std::map<uint64_t, std::shared_ptr<const Members>> member_lists_;  // by digest

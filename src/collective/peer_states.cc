@@ -19,11 +19,15 @@ GossipTopic destroyed(Agent& agent, const GroupState& state, uint64_t calls) {
 }
 
 // A crash may have held this member back in the last barrier, which the destroyer passed. Its work is then done, as the
-// destroyer's halyard_finalize will say. A loop can end without passing that barrier.
-bool may_be_held_back(const GroupState& state, const Incarnations& incarnations, uint64_t calls) {
+// destroyer's halyard_finalize will say. That barrier may be on another group, and a loop can end without passing it.
+bool may_be_held_back(const Group& group, const Incarnations& incarnations, uint64_t calls, uint64_t latest_call) {
+  const GroupState& state = group.state();
   const std::optional<Incarnations> earlier = state.incarnations();
   if (earlier && earlier->digest() == incarnations.digest()) return false;
-  return calls > state.completed_calls();
+  const auto is_held_back_in = [&](const std::shared_ptr<Group>& other) {
+    return other->state().fault() && other->state().name_of_call(other->state().completed_calls()) == latest_call;
+  };
+  return calls > state.completed_calls() || std::ranges::any_of(group.groups().living_groups(), is_held_back_in);
 }
 
 ProcessFlag recovers(Agent& agent, uint64_t id, Rank rank) { return {agent, Gossip::kRecovers, rank, id}; }
@@ -82,7 +86,8 @@ void leave_word_of_destruction(const Group& group) {
   if (!group.was_opened() || group.members().size() == 1) return;
   const GroupState& state = group.state();
   const uint64_t calls = state.has_ended_with_a_loop() ? kEndedWithALoop : state.completed_calls();
-  agent.fencing().answer_when_asked(who_has_destroyed(agent, state).id(), destroyed(agent, state, calls).id());
+  agent.fencing().answer_when_asked(who_has_destroyed(agent, state).id(), destroyed(agent, state, calls).id(),
+                                    group.groups().latest_call());
 }
 
 void withdraw_word_of_destruction(Agent& agent, const GroupState& state) {
@@ -102,7 +107,7 @@ std::optional<Rank> find_destroyer(const Group& group, const Incarnations& incar
   for (const uint64_t calls : {own - 1, own, own + 1, kEndedWithALoop}) {
     const std::optional<EpochBroadcast> answer = destroyed(agent, state, calls).latest();
     if (!answer || answer->author != incarnations.identity(answer->author.rank)) continue;
-    if (may_be_held_back(state, incarnations, calls)) continue;
+    if (may_be_held_back(group, incarnations, calls, answer->round)) continue;
     finding.assign(answer->author.rank);
     return answer->author.rank;
   }

@@ -175,6 +175,7 @@ void Recovery::run() {
     groups_.note_caught_up();
   state_.restore(incarnations_, round_, opening_);
   group_.note_opened();
+  groups_.set_latest_call(1);
   groups_.set_family_in_doubt(group_, false);
   has_recovered(agent_, group_.members(), agent_.self().rank).raise_to(agent_.self().incarnation);
   agent_.bootstrap().report_recovered();

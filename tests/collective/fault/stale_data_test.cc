@@ -155,12 +155,13 @@ TEST(Destroyed, AGroupThatHasFinishedItsLoopFailsNoMemberThatIsStillInIt) {
 
 // The last barrier of a loop that was written by hand. Rank 0 leaves it first, and kills rank 9, which is to pass it on
 // to rank 10. If `tidies_up`, a call then fails at those that have passed.
-void hold_back_in_last_barrier(bool tidies_up) {
+void hold_back_in_last_barrier(bool tidies_up, bool is_on_the_world = false) {
   const uint32_t incarnation = join(&kResilient);
   const halyard_group group = make_group(ranks_from(0, job_size()), 1);
   const pid_t own = getpid();
   std::vector<pid_t> pids(job_size());
-  const halyard_status status = halyard_allgather(group, &own, pids.data(), sizeof own);
+  const halyard_status status =
+      halyard_allgather(is_on_the_world ? HALYARD_WORLD : group, &own, pids.data(), sizeof own);
   if (status == HALYARD_OK) {
     if (my_rank() == 0) kill(pids[9], SIGKILL);
     if (tidies_up || my_rank() == 9) {
@@ -178,6 +179,8 @@ void hold_back_in_last_barrier(bool tidies_up) {
 
 TEST(Destroyed, AGroupThatEndedWellAtItsDestroyerFailsNoMemberThatACrashHeldBack) { hold_back_in_last_barrier(false); }
 TEST(Destroyed, AGroupWhoseDestroyerMetTheCrashLaterFailsNoMemberThatItHeldBack) { hold_back_in_last_barrier(true); }
+
+TEST(Destroyed, AGroupFailsNoMemberThatACrashHeldBackInTheWorld) { hold_back_in_last_barrier(false, true); }
 
 // The destroyer has worked on since its loop, so nobody can be held back in that.
 TEST(Destroyed, AGroupThatWasUsedAfterItsLoopCannotBeRecoveredAfterACrash) {
