@@ -41,10 +41,11 @@ class Request {
 
   Waits::Met wait_any() const {
     if (conditions_.empty()) fail(HALYARD_INVALID_ARGUMENT, "a wait for any of no conditions would never end");
-    return wait(conditions_, abort_check(), deadline());
+    Time limit = deadline();
+    return wait(conditions_, abort_check(), limit);
   }
   void wait_all() const {
-    const Time limit = deadline();
+    Time limit = deadline();
     const auto whole_wait = abort_check();
     for (const halyard_condition& condition : conditions_) wait({&condition, 1}, whole_wait, limit);
   }
@@ -57,15 +58,15 @@ class Request {
   }
 
  private:
-  Waits::Met wait(std::span<const halyard_condition> conditions, AbortCheck abort_check, Time limit) const {
+  Waits::Met wait(std::span<const halyard_condition> conditions, AbortCheck abort_check, Time& limit) const {
     const auto wait_until = [&](Time until) {
       return process_.agent().waits().wait_any(conditions, abort_check, reason(Activity::kWait), until);
     };
+    bool has_been_long = false;
     const auto check = [&](Time began) {
       require_none_recovering(process_.groups(), listed());
       if (limit == kNever) process_.groups().standstill().includes(Standstill::Wait::kForAWord, began);
-      if (limit != kNever && now() - began >= limit - now())
-        checkpoint::SnapshotBarrier::release_those_waiting_for_caller();
+      has_been_long = true;
       const std::optional<Error> error = abandoned(HALYARD_MISMATCH);
       if (!error || limit != kNever || now() - began < thresholds::kAbandonedWait) return;
       if (is_being_debugged(process_.agent())) return;
@@ -77,6 +78,9 @@ class Request {
       if (has_news()) Retries(conditions.front(), listed()).note_satisfied();
       return met;
     } catch (const Error& timeout) {
+      if (timeout.status() == HALYARD_TIMED_OUT && has_been_long &&
+          checkpoint::SnapshotBarrier::release_those_waiting_for_caller())
+        return wait(conditions, abort_check, limit = deadline());
       if (timeout.status() != HALYARD_TIMED_OUT || !has_news()) throw;
       std::optional<Error> error;
       Retries(conditions.front(), listed()).note_unsatisfied(Duration(options_.timeout_ns), [&] {

@@ -17,6 +17,7 @@ struct Barriers {
     std::shared_ptr<const Session> session;
     std::thread::id caller;  // of the latest restore or snapshot
     uint64_t snapshots = 0;
+    uint64_t waited_again_for = 0;  // that snapshot, which only one wait may do
   };
 
   std::mutex mutex;
@@ -96,13 +97,18 @@ void SnapshotBarrier::meet(const std::shared_ptr<Session>& session, Topic topic,
   }
 }
 
-void SnapshotBarrier::release_those_waiting_for_caller() {
+bool SnapshotBarrier::release_those_waiting_for_caller() {
+  bool has_released = false;
   const std::lock_guard lock(barriers().mutex);
-  for (const auto& [barrier, open] : barriers().open) {
+  for (auto& [barrier, open] : barriers().open) {
     if (open.caller != std::this_thread::get_id() || open.session->is_broken()) continue;
     const uint64_t awaited = topic_of(*open.session, Gossip::kSnapshotIsAwaited).number();
-    if (awaited > open.snapshots) release(*open.session, awaited, false);
+    if (awaited <= std::max(open.snapshots, open.waited_again_for)) continue;
+    open.waited_again_for = awaited;
+    release(*open.session, awaited, false);
+    has_released = true;
   }
+  return has_released;
 }
 
 void SnapshotBarrier::reset() {

@@ -25,9 +25,10 @@ class SnapshotBarrier {
   // At the end of a session. It waits for the other members, which need this one's part, unless the session has broken.
   void reset();
 
-  // The caller has used half the time of a wait that has a timeout, and so is no part of any standstill. If members
-  // are waiting for it to come to a save, they may be what it waits for, so they are let go before it fails.
-  static void release_those_waiting_for_caller();
+  // The caller's wait has timed out, and was no part of any standstill. If members are waiting for it to come to a
+  // save, they may be what it waited for. So they are let go, and it returns true to say that the wait must begin
+  // again.
+  static bool release_those_waiting_for_caller();
 
  private:
   void meet(const std::shared_ptr<Session>& session, Topic topic, std::unique_ptr<BackgroundTask>& task);
