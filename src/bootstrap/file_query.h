@@ -70,6 +70,8 @@ struct FileQuery {
     // The mount point of the folder `directory` has `members` parts. The answer is the most that any rank here has
     // said.
     kMountDepth,
+    // A file has been written there, so that number replaces all earlier ones.
+    kMountDepthOfAWrite,
   };
 
   // Where other machines look. A probe asks only whether ranks there would find the files by the program's own path.

@@ -118,14 +118,25 @@ bool make_room(const Session& session, const Options& options, uint64_t own_line
   return contents && !records_in<std::byte>(contents).empty();
 }
 
+static FileQuery query_about_mount(FileQuery::Kind kind, const Directory& directory) {
+  return {.kind = kind,
+          .members = directory.mount_depth(),
+          .directory = FixedText<PATH_MAX>(directory.folder_of(directory.provenance().member).native())};
+}
+
+void note_mount_of_a_write(const Session& session, const Directory& directory, std::atomic<int>& last_depth) {
+  capture_error([&] {
+    const FileQuery query = query_about_mount(FileQuery::Kind::kMountDepthOfAWrite, directory);
+    if (last_depth.exchange(query.members) != query.members)
+      session.group().agent().bootstrap().query_files(bytes_of(query));
+  });
+}
+
 // A file system that is mounted again may get another device number, but its mount point stays.
 bool was_unmounted_earlier(const Session& session, const Directory& directory) {
   bool is_unmounted = false;
   capture_error([&] {
-    const FileQuery query{
-        .kind = FileQuery::Kind::kMountDepth,
-        .members = directory.mount_depth(),
-        .directory = FixedText<PATH_MAX>(directory.folder_of(directory.provenance().member).native())};
+    const FileQuery query = query_about_mount(FileQuery::Kind::kMountDepth, directory);
     const Fd socket = session.group().agent().bootstrap().query_files(bytes_of(query));
     if (!socket || session.group().agent().self().incarnation == 0) return;
     Fd contents;

@@ -25,6 +25,8 @@ bool make_room(const Session& session, const Options& options, uint64_t own_line
 // Whether an earlier process on this machine had the member's folder on a file system that is no longer mounted. The
 // launcher remembers that, and if it does not answer soon, the answer is no.
 bool was_unmounted_earlier(const Session& session, const Directory& directory);
+// Tells it where a write has just gone, if that differs from `last_depth`, since a directory may be moved on purpose.
+void note_mount_of_a_write(const Session& session, const Directory& directory, std::atomic<int>& last_depth);
 
 struct RemoteList {
   std::vector<RemoteFile> files;

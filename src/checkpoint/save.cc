@@ -109,6 +109,7 @@ int Save::write_file(const Session& session) const {
   if (without_room_ != kNoGeneration) remove(without_room_);
   const std::span<const Shard> shards = directory_is_local_ ? generation_->held : std::span<const Shard>();
   int error = directory.write(file_, *generation_, shards);
+  if (error == 0) note_mount_of_a_write(session, directory, store_.mount_depth);
   const auto is_full = [&] { return error == ENOSPC || error == EDQUOT; };
   for (const FileQuery::Kind kind : {FileQuery::Kind::kRemoveOlder, FileQuery::Kind::kRemoveLast})
     if (is_full() && make_room(session, store_.options, file_.run.lineage, kind))

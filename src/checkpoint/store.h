@@ -80,6 +80,7 @@ struct Store {
   std::optional<Directory> directory;  // from the first restore, when the memory's layout is final
   bool directory_is_shared = false;
   std::atomic<bool> is_mount_checked = false;  // by a saving thread; it orders nothing
+  std::atomic<int> mount_depth = 0;            // of its latest write; likewise
   // The loops of the same name and description that this process had finished on the group when this one began. A
   // replacement starts from the top, and nothing else would tell its first loop from the others' later one.
   uint64_t earlier_loops = 0;

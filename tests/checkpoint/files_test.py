@@ -441,6 +441,26 @@ class UnmountedDirectory(Test):
         job.power_off()
         self.assertFalse(self.files("c"), "it wrote under the mount point")
 
+    def test_a_directory_that_is_moved_to_another_disk_has_not_been_unmounted(self):
+        (self.folder / "a").mkdir()
+        old, new, link = self.mount(self.small_disk("old", 20 * 320_000), "a"), self.small_disk("new", 20 * 320_000), self.folder / "a/link"
+        link.symlink_to(old)
+        job = self.job(3, restarts=1, environment={"HALYARD_FAILURE_TIMEOUT": "30s"}, directory="link/saved", every=10, step_ms=2, ignore=1)
+        job.await_save_after(0)
+        launcher, = job.launchers.values()
+        launcher.signal_all(signal.SIGSTOP)
+        time.sleep(0.2)
+        subprocess.run(["cp", "-a", old / "saved", new], check=True)
+        link.unlink()
+        link.symlink_to(new)
+        launcher.signal_all(signal.SIGCONT)
+        job.await_save_after(job.newest_saved() + 100)
+        job.kill_and_await_restore(2)
+        moved = job.newest_saved()
+        job.await_save_after(moved + 100)
+        job.power_off()
+        self.assertTrue([path for path in new.glob("saved/*.2/*.ckpt") if int(path.stem.rpartition("-")[2]) > moved + 50])
+
     def test_they_succeed_again_once_it_is_back(self):
         job, disk, _ = self.unmount_under_a_job()
         self.mount(disk, "c")

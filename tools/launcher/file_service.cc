@@ -97,6 +97,9 @@ void FileService::serve(const Fd& socket, const FileQuery& query, ByteView rest)
     case FileQuery::Kind::kRemoveOlder:
     case FileQuery::Kind::kRemoveLast:
       return make_room(socket, query);
+    case FileQuery::Kind::kMountDepthOfAWrite:
+      mount_depths_[std::string(query.directory.view())] = query.members;
+      return;
     case FileQuery::Kind::kMountDepth: {
       int32_t& deepest = mount_depths_[std::string(query.directory.view())];
       deepest = std::max(deepest, query.members);
