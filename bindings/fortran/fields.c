@@ -40,6 +40,13 @@ static void add_any(const Descriptor* grid, const Descriptor* array, int rank, c
   if (!is_usable(grid, &cells, stat)) return;
   Description bounds;
   if (is_present(lower_bounds)) bounds = describe_typed(lower_bounds, 1);
+  if (is_present(lower_bounds) && bounds.elements == MISPLACED) {
+    halyard_fortran_report(refuse(BAD_ARRAY,
+                                  "gfortran cannot give the address of a part of each element, such as axes%%lowest; "
+                                  "write lower_bounds=[axes%%lowest]"),
+                           stat);
+    return;
+  }
   add((const halyard_grid*)grid->base, &cells, ghost, name, fill, is_present(lower_bounds) ? &bounds : NULL, field,
       stat, letters);
 }

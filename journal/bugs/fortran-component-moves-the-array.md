@@ -17,7 +17,8 @@ that is not `bind(c)` gets the address of the whole element, and any other gets 
 
 **Test.** `fortran.fields`. The fields of `fortran.random.1` to `.3` that are parts now go through a pointer.
 
-**Cost.** Every direct part is refused, also those that were right: `cells(:, :)%p`, and `cells%p` of a fixed size. So is a name that is associated with a part of a whole allocatable. At `1ca4a8b` a direct part was never right.
+**Cost.** A tester of this fix found that `lower_bounds=axes%lowest`, which worked, is refused for the same reason. The message says to put it in brackets. An absent allocatable or pointer that is passed on as `lower_bounds`, which did not compile before, crashes.
+Every direct part is refused, also those that were right: `cells(:, :)%p`, and `cells%p` of a fixed size. So is a name that is associated with a part of a whole allocatable. At `1ca4a8b` a direct part was never right.
 A type with one component still works. With a scalar `lower_bounds`, a pointer to a part of a whole allocatable must be set as `v => cells(:)%p`. A checkpoint refuses `cells(2:2)%p`, though `cells(2)%p` works. A wrong argument draws the compiler's "no specific subroutine".
 
 A compiler that has no overlapping forms still gets only the `bind(c)` one.

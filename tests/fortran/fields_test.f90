@@ -147,6 +147,18 @@ program fields_test
   call exchange()
   call expect(all(nint(one) == [3, 2, 3, 2]), 'an array of any type may be passed on')
 
+  block
+    type axis
+      integer :: width = 1, lowest = 0
+    end type
+    type(axis) :: axes(1)
+    call halyard_grid_add_field(grid, one, 1, lower_bounds=axes%lowest, stat=stat)
+    if (stat /= HALYARD_OK) call expect(index(halyard_message(stat), 'lower_bounds=[') > 0, 'a part as the bounds is told the cure')
+    if (stat /= HALYARD_OK) call halyard_grid_add_field(grid, one, 1, lower_bounds=[axes%lowest], stat=stat)
+    call expect(stat == HALYARD_OK, 'the cure works')
+    call exchange()
+  end block
+
   deallocate (cells, other, polymorphic, state%cells)
   call halyard_finalize()
   call stop_if_any_failed()
