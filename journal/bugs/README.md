@@ -56,6 +56,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A library that gets no processor time is waited for](starved-library.md)
 - [Time levels that swap were restored into the wrong roles](swapped-levels.md)
 - [Hosts that return behind a cut start a second job](two-jobs-behind-a-cut.md)
+- [Two hosts that lose TCP together cost a healthy rank, again and again](two-hosts-lose-tcp-together.md)
 - [Two short pauses in turn cost healthy ranks](two-pauses-in-turn.md)
 - [Under a launcher that leaves no sign, each process is a job of one](unknown-launcher-makes-jobs-of-one.md)
 - [A wrapped rank that called `_exit(0)` counted as dead](wrapped-quick-exit.md)

@@ -41,3 +41,4 @@ halyard_known_bug(second_cut_under_congestion SHOWS "the answer is late" COMMAND
 halyard_known_bug(pause_that_stops_every_clock SHOWS "acts beside its replacement" COMMAND ${open_bug} --gtest_filter=OpenBug.*ClocksAllStoodStill*)
 halyard_known_bug(error_names_a_healthy_rank SHOWS "a healthy rank was named" COMMAND ${open_bug} --gtest_filter=OpenBug.*NoUnconfirmedError*)
 halyard_known_bug(two_pauses_in_turn SHOWS "a healthy rank was lost" COMMAND ${open_bug} --gtest_filter=OpenBug.*TwoShortPauses*)
+halyard_known_bug(two_hosts_lose_tcp_together SHOWS "a rank of the majority was evicted" COMMAND ${open_bug} --gtest_filter=OpenBug.*LoseTheirDataTogether*)
