@@ -104,6 +104,7 @@ fault_test(Destroyed.AGroupCannotBeRecoveredThoughItsOnlyWitnessHasFailed tcp 4 
 fault_test(Destroyed.AGroupLeavesNothingBehind shm 1 0)
 fault_test(Destroyed.GroupsOfManyListsAndTheirChildrenLeaveNothingBehind shm 6 0)
 fault_test(Destroyed.AGroupThatIsForgottenStillCannotBeRecovered shm 3 1)
+fault_test(Destroyed.AGroupThatEndedWellAtItsDestroyerFailsNoMemberThatACrashHeldBack shm 11 1 HALYARD_IMPAIR=delay=50ms)
 fault_test(Destroyed.AGroupThatEndedWellAtItsDestroyerFailsNoMemberThatACrashHeldBack tcp 11 1 HALYARD_IMPAIR=delay=50ms)
 fault_test(Destroyed.AGroupFailsNoMemberThatACrashHeldBackInTheWorld tcp 11 1 HALYARD_IMPAIR=delay=50ms)
 fault_test(Destroyed.AGroupWhoseDestroyerMetTheCrashLaterFailsNoMemberThatItHeldBack tcp 11 1 HALYARD_IMPAIR=delay=50ms)
