@@ -78,9 +78,11 @@ class Request {
       if (has_news()) Retries(conditions.front(), listed()).note_satisfied();
       return met;
     } catch (const Error& timeout) {
-      if (timeout.status() == HALYARD_TIMED_OUT && has_been_long &&
-          checkpoint::SnapshotBarrier::release_those_waiting_for_caller())
-        return wait(conditions, abort_check, limit = deadline());
+      // A short wait is first given a second more, in which a peer that is only slow may come.
+      if (timeout.status() == HALYARD_TIMED_OUT && checkpoint::SnapshotBarrier::is_waiting_for_caller(has_been_long)) {
+        limit = std::max(deadline(), now() + thresholds::kLongWait + thresholds::kLongWaitCheckPeriod);
+        return wait(conditions, abort_check, limit);
+      }
       if (timeout.status() != HALYARD_TIMED_OUT || !has_news()) throw;
       std::optional<Error> error;
       Retries(conditions.front(), listed()).note_unsatisfied(Duration(options_.timeout_ns), [&] {

@@ -97,13 +97,14 @@ void SnapshotBarrier::meet(const std::shared_ptr<Session>& session, Topic topic,
   }
 }
 
-bool SnapshotBarrier::release_those_waiting_for_caller() {
+bool SnapshotBarrier::is_waiting_for_caller(bool releases) {
   bool has_released = false;
   const std::lock_guard lock(barriers().mutex);
   for (auto& [barrier, open] : barriers().open) {
     if (open.caller != std::this_thread::get_id() || open.session->is_broken()) continue;
     const uint64_t awaited = topic_of(*open.session, Gossip::kSnapshotIsAwaited).number();
     if (awaited <= std::max(open.snapshots, open.waited_again_for)) continue;
+    if (!releases) return true;
     open.waited_again_for = awaited;
     release(*open.session, awaited, false);
     has_released = true;

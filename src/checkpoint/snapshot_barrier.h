@@ -25,10 +25,9 @@ class SnapshotBarrier {
   // At the end of a session. It waits for the other members, which need this one's part, unless the session has broken.
   void reset();
 
-  // The caller's wait has timed out, and was no part of any standstill. If members are waiting for it to come to a
-  // save, they may be what it waited for. So they are let go, and it returns true to say that the wait must begin
-  // again.
-  static bool release_those_waiting_for_caller();
+  // For a wait that has timed out, and was no part of any standstill. Returns whether members are waiting for the
+  // caller to come to a save, and so may be what it waited for. With `releases` they are let go, and count no more.
+  static bool is_waiting_for_caller(bool releases);
 
  private:
   void meet(const std::shared_ptr<Session>& session, Topic topic, std::unique_ptr<BackgroundTask>& task);

@@ -39,8 +39,8 @@ constexpr Duration kLongestPause = 4ms;
 // How often a thread that waits for a message, or for a background thread, checks for a failure. It counts against the
 // 3 s within which a failure must be reported.
 constexpr Duration kFailureCheckPeriod = 50ms;
-// A member that has waited so long for the others at a snapshot says so. It is less than any wait takes to look.
-constexpr Duration kLongSnapshotWait = 500ms;
+// A member that has waited so long for the others at a snapshot says so.
+constexpr Duration kLongSnapshotWait = 50ms;
 
 // How long a restore waits for the redundancy to be rebuilt at full speed, before it leaves the rest to the background.
 // Until then a further loss counts together with the last. This much fits beside detection in a recovery of 5 s.

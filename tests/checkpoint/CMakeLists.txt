@@ -27,6 +27,8 @@ halyard_known_bug(checkpoint.held_back_with_threads SOMETIMES SHOWS "the second 
 set_tests_properties(checkpoint.ShortOfMemory PROPERTIES LABELS unsanitized) # it limits the address space
 halyard_known_bug(checkpoint.failure_between_loops SHOWS "WRONG total"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py FailureBetweenLoops)
+halyard_known_bug(checkpoint.short_wait_beside_a_snapshot SOMETIMES SHOWS "the wait timed out"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py ShortWaitBesideASnapshot)
 halyard_known_bug(checkpoint.late_for_a_snapshot SOMETIMES SHOWS "WRONG tally"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py LateForASnapshot)
 

@@ -226,8 +226,8 @@ void pipeline() {
     if (rank == 0 || step == count("steps")) return HALYARD_OK;
     while (setting("polls") && __atomic_load_n(words, __ATOMIC_ACQUIRE) <= step) usleep(1000);
     const halyard_wait_options timed{
-        .size = sizeof timed, .timeout_ns = static_cast<decltype(timed.timeout_ns)>(count("limit_s") * 1'000'000'000)};
-    return halyard_wait(words, HALYARD_GE, step + 1, setting("limit_s") ? &timed : nullptr, nullptr);
+        .size = sizeof timed, .timeout_ns = static_cast<decltype(timed.timeout_ns)>(count("limit_ms") * 1'000'000)};
+    return halyard_wait(words, HALYARD_GE, step + 1, setting("limit_ms") ? &timed : nullptr, nullptr);
   };
   const auto work = [&](uint64_t step) {
     const halyard_status status = rank + 1 == ranks ? HALYARD_OK

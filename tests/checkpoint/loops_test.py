@@ -88,8 +88,16 @@ class SymmetricPipelines(Test):
 
 class TimedSymmetricPipelines(Test):
     def test_the_members_are_let_go_before_a_wait_times_out_and_later_objects_do_not_wait_again(self):
-        job = self.job(2, case="pipeline", every=10, steps=50, limit_s=6, shots=3).finish()
+        job = self.job(2, case="pipeline", every=10, steps=50, limit_ms=6000, shots=3).finish()
         self.assertEqual(job.launchers["a"].err.count("has waited in vain"), 2, job)
+
+    def test_so_they_are_if_the_wait_is_short(self):
+        self.job(2, case="pipeline", every=10, steps=50, limit_ms=1000).finish()
+
+
+class ShortWaitBesideASnapshot(Test):
+    def test(self):
+        self.job(2, case="pipeline", every=10, steps=50, limit_ms=20).finish()
 
 
 class LateForASnapshot(Test):

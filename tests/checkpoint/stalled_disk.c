@@ -1,6 +1,7 @@
 /* usage: stalled_disk FOLDER
  * Two ranks resume from their files again and again. Each time, another of rank 0's disk calls stalls inside
- * halyard_checkpoint_restore, and rank 1 is killed as it does. The stall lasts until the restore has answered. */
+ * halyard_checkpoint_restore, and rank 1 is killed as it does. The stall lasts until the restore has answered,
+ * which it must within 3 s. */
 #define _GNU_SOURCE
 #include <halyard.h>
 #include <signal.h>
@@ -29,15 +30,22 @@ static void must(halyard_status status) {
   if (status != HALYARD_OK) quit(halyard_last_error()->message);
 }
 
+static double seconds(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return (double)time.tv_sec + (double)time.tv_nsec / 1e9;
+}
+
 static void stall_if_due(void) {
   char thread[16] = "";
   prctl(PR_GET_NAME, thread);
   const int is_restoring = gettid() == getpid() || strcmp(thread, "halyard-disk") == 0;
   if (!is_restoring || calls_until_stall == 0 || --calls_until_stall != 0) return;
   is_stalled = 1;
+  const double killed_at = seconds();
   kill(victim, SIGKILL);
-  for (const time_t end = time(NULL) + 30; is_stalled; usleep(1000))
-    if (time(NULL) > end) quit("the answer is late");
+  for (; is_stalled; usleep(1000))
+    if (seconds() - killed_at > 3) quit("the answer is late");
   usleep(50000); /* so that it goes on during the recovery, or in the next restore */
 }
 
