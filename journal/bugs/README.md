@@ -60,13 +60,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Two short pauses in turn cost healthy ranks](two-pauses-in-turn.md)
 - [Under a launcher that leaves no sign, each process is a job of one](unknown-launcher-makes-jobs-of-one.md)
 - [A wrapped rank that called `_exit(0)` counted as dead](wrapped-quick-exit.md)
-- [A host that had healed was blamed for the next host's cut](healed-host-is-blamed.md)
-- [A host that lost TCP to all its observers kept its place](no-witness-left.md)
-- [A rank that was one descriptor short blamed a neighbour](one-descriptor-short.md)
-- [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)
 - [One crash just after a loop ended the job, if each shot had its own grid or group](objects-between-loops.md)
 - [A save of a large state answered a failure late](snapshot-copies-gigabytes.md)
-- [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)
 
 ## Fixed
 
@@ -169,6 +164,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A Python program with no standard output did not finalize](python-closed-stdout.md)
 - [An uncaught Python exception hung the job, if another thread of that rank was waiting](python-exception-beside-a-thread.md)
 - [A Python member's restore wiped the put of a member in C](python-restore-wipes-a-put.md)
+- [A host that lost TCP to all its observers kept its place](no-witness-left.md)
+- [A rank that was one descriptor short blamed a neighbour](one-descriptor-short.md)
 - [Launchers' notes of earlier jobs were never removed](notes-accumulate.md)
 - [A recovery by another thread changed the cells that a grid was unpacking](recovery-during-unpacking.md)
 - [An interrupted creation lost its addresses](interrupted-creation.md)

@@ -25,6 +25,6 @@ for the value 1.0. The word now counts only while a seal follows it. `test_memor
 
 A relay in a process of its own would outlive those, at the price of a child beside every rank of every MPICH job; that was not tried. Ranks that ended themselves would not end those outside the communicator.
 
-**Tests.** `launch.OpenMpi` and `launch.Mpich`: `test_so_it_does_in_a_job_that_was_started_from_a_communicator` and `test_a_global_exit_ends_every_pe_though_the_launcher_does_not_hear_of_it`. In Python, `test_after_an_abort_that_no_launcher_hears_it_resigns_before_mpi_would_wait_at_exit`. The known bug `abort_after_mpi_finalize`.
+**Tests.** `launch.OpenMpi` and `launch.Mpich`: `test_so_it_does_in_a_job_that_was_started_from_a_communicator` and `test_a_global_exit_ends_every_pe_though_the_launcher_does_not_hear_of_it`. In Python, `test_after_an_abort_that_no_launcher_hears_it_resigns_before_mpi_would_wait_at_exit`. `known_bug.abort_after_mpi_finalize` shows what is open.
 
 **Cost.** One descriptor. The abort also ends MPI's processes outside the communicator.

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the bindings.
 
-**Open.** In part: a program that names such levels ends with an error, and does not finish (`known_bug.checkpoint.swapped_symmetric_levels`). One case cannot be told from a right program, and is still silent.
+**Open.** In part: a program that names such levels ends with an error, and does not finish (`known_bug.checkpoint.swapped_symmetric_levels`). Two cases cannot be told from a right program, and are still silent.
 
 **How it showed.** Two arrays from `halyard_alloc` swapped at each step, both were given to `halyard_checkpoint_add_pointer`, and each rank read its neighbour's. A kill after an odd number of swaps gave 4,597 for 5,114, with status 0.
 
@@ -30,4 +30,4 @@ Each makes the same calls as a wrong one, and a wrong result is the worse bug.
 
 **What the check cannot see.** Swaps that a replacement skips, and that came before any object followed the pointers. The members then add pointers that lead to different places, and name them.
 A right program in which even ranks begin with one array and odd ranks with the other makes the very same calls, as `ThatWereAddedInAnotherOrderAreJudgedByWhereTheyAreNow` does. `known_bug.checkpoint.levels_swapped_before_any_object` shows it.
-Nor does it see a pointer to other memory from which the program computes the address of a peer's level.
+Nor does it see a pointer to other memory from which the program computes the address of a peer's level (`known_bug.checkpoint.level_reached_from_another_pointer`).

@@ -22,6 +22,6 @@ A tester of the fixes showed that this missed a machine which had only gained ra
 Both were undone. The first cures only cases that get an error today, and takes away that error's promise that the earlier order resumes: it then depends on another group's set-up.
 A server in every process from `halyard_init` would not depend on that. But each group's first restore would then connect to every machine of the job, and a cut from any of them could evict it. That has not been built.
 
-**Tests.** `launch.Reordered`, and the known bug `groups_under_other_launchers`.
+**Tests.** `launch.Reordered`, and `known_bug.groups_under_other_launchers`.
 
 **Cost.** An empty file for each rank and command, under other launchers only. The same command is refused on reordered machines even if its groups have new work; the message says how to go on.

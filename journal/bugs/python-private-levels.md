@@ -29,4 +29,4 @@ break one that swaps and exchanges twice to refresh both levels' ghost cells.
 **Cost.** One more copy of such levels after a restore. A program that swaps variables of its own beside the entries, and yet chooses among fixed fields by the step's number, was right and would now be wrong. It does not reach its arrays through the state, as the manual asks.
 
 **What is left, and why.** A program that calls `step` and then chooses the entries by the step's number needs each entry in its very array. One that calls `step` and then swaps the entries and its own variables needs them left alone.
-The two make the same calls with the same arrays until the restore, so it cannot serve both. `known_bug.python.ChosenAfterTheStep` shows the first. Such a program is right if the state has each level under a name that never changes.
+The two make the same calls with the same arrays until the restore, so it cannot serve both. `known_bug.python.ChosenAfterTheStep` shows the first, and `known_bug.python.ExchangedBeforeTheStep` an exchange between the choice and `step`. Such a program is right if the state has each level under a name that never changes.

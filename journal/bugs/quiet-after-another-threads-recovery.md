@@ -27,4 +27,4 @@ A lost reply is different, since it leaves a wrong value in the survivor's memor
 **To avoid it.** Stop or tell the other threads before a recovery. A thread that works in a group of its own can trust a quiet once a later call on that group, such as `halyard_sync`, has succeeded, because that group stays broken.
 The same goes for its gets, which [reach the replacement](../../docs/recovery.md#several-groups).
 
-**Test.** The known bug `quiet_after_another_threads_recovery`.
+**Test.** `known_bug.quiet_after_another_threads_recovery`.

@@ -8,7 +8,10 @@ halyard_job_test(checkpoint.calls.impaired_tcp RANKS 4 COMMAND $<TARGET_FILE:che
                  ENV HALYARD_PATHS=tcp HALYARD_IMPAIR=drop=0.01,dup=0.01,jitter=300us,reset=0.001)
 halyard_known_bug(checkpoint.levels_swapped_before_any_object SHOWS "another level was read"
                   COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 -- $<TARGET_FILE:checkpoint_job_test>
-                          --gtest_also_run_disabled_tests --gtest_filter=SymmetricLevels.DISABLED_*)
+                          --gtest_also_run_disabled_tests --gtest_filter=SymmetricLevels.DISABLED_ThatSwappedBefore*)
+halyard_known_bug(checkpoint.level_reached_from_another_pointer SHOWS "another level was read"
+                  COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 -- $<TARGET_FILE:checkpoint_job_test>
+                          --gtest_also_run_disabled_tests --gtest_filter=SymmetricLevels.DISABLED_ThatAreReached*)
 
 add_executable(checkpoint_workload workload.cc)
 target_link_libraries(checkpoint_workload PRIVATE halyard Threads::Threads)
@@ -55,6 +58,8 @@ add_executable(checkpoint_slow_copy slow_copy.c)
 target_link_libraries(checkpoint_slow_copy PRIVATE halyard Threads::Threads)
 halyard_python_tests(checkpoint files_test.py SlowCopy)
 set_tests_properties(checkpoint.SlowCopy PROPERTIES LABELS unsanitized) # it handles SIGSEGV
+halyard_known_bug(checkpoint.slow_rebuild SHOWS "and the copy went on"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/files_test.py SlowRebuild)
 
 add_executable(checkpoint_stalled_disk stalled_disk.c)
 target_link_libraries(checkpoint_stalled_disk PRIVATE halyard)

@@ -567,6 +567,16 @@ class SlowCopy(Test):
                 self.assertIn("peer failed, and the copy stopped", run.out)
 
 
+class SlowRebuild(Test):
+    """An open bug: journal/bugs/snapshot-copies-gigabytes.md."""
+
+    def test(self):
+        with Job(1, 2, environment={"HALYARD_GRACE": "1000s"}) as job:
+            run = job.start(0, None, ["run", "-n", 2, "--restarts", 1, "--", test_program("checkpoint_slow_copy"), "rebuild"])
+            run.wait(LONGEST)
+            self.assertIn("peer failed, and the copy stopped", run.out)
+
+
 class OlderFormat(Test):
     def test_its_files_are_refused_on_another_groups_host(self):
         old = self.folder / "a/saved/group-1.0/00000001-00000007-step-5.ckpt"

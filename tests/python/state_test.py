@@ -263,6 +263,13 @@ class ChosenAfterTheStep(PrivateLevels):
         self.assert_right(exchange=f"{SwappedEntries.BY_STEP}; grid.exchange()", crashes=[6])
 
 
+class ExchangedBeforeTheStep(PrivateLevels):
+    """An open bug, on the same page."""
+
+    def test(self):
+        self.assert_right(f"{SwappedEntries.BY_STEP}; fa.bind(state['u']); grid.exchange(fa)", "pass", crashes=[6])
+
+
 class SwapsWithNoSurvivor(WithFolder):
     """The levels swap through variables. Step 15 is the last that is saved, and the first processes end in step 17."""
 

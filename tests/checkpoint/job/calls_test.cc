@@ -282,6 +282,20 @@ TEST_F(SymmetricLevels, DISABLED_ThatSwappedBeforeAnyObjectFollowedThemAreNotMis
   EXPECT_EQ(theirs_, 1) << "another level was read";
 }
 
+// An open bug, on the same page.
+TEST_F(SymmetricLevels, DISABLED_ThatAreReachedFromAPointerToOtherMemoryAreNotMistaken) {
+  save();
+  void* kept = nullptr;
+  ASSERT_OK(halyard_pointer_to(&levels_[2], (my_rank() + 1) % job_size(), &kept));
+  ASSERT_NE(kept, nullptr);
+  if (my_rank() % 2 == 0) std::swap(current_, previous_);
+  const halyard_status status = halyard_checkpoint_restore(checkpoint_, &step_);
+  if (status == HALYARD_MISMATCH) return interrupt();
+  ASSERT_OK(status);
+  ASSERT_OK(halyard_sync(group_));
+  EXPECT_EQ(static_cast<uint64_t*>(kept)[current_ - &levels_[2]], 1) << "another level was read";
+}
+
 TEST_F(Checkpoint, APointerDecidesWhatIsRestoredToAnArrayThatIsAlsoKeptByItsAddress) {
   std::array<uint64_t, 2> levels{1, 2};
   uint64_t* current = levels.data();
