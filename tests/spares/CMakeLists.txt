@@ -13,7 +13,7 @@ set_tests_properties(spares.Notes spares.NotesOfCrashedHosts spares.Healing PROP
 halyard_known_bug(two_jobs_behind_a_cut SHOWS "a second job has started"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/second_job_test.py TwoJobs)
 
-set(move_tests GuestsGoHome SlowGroups Notices NoticesOfTheLastHosts UnfitSpares Refusals UnaskedMoves Levels OtherMoments SilentHosts DrainInSetUp
+set(move_tests GuestsGoHome SlowGroups Notices NoticesOfTheLastHosts UnfitSpares NoticeBetweenJobs Refusals UnaskedMoves Levels OtherMoments SilentHosts DrainInSetUp
                DrainsOfFinishedGroups NoticeOfAFinishedGroup NoticeOfAFinishedGroupsFiles NoticesOfAFinishedGroupsHosts
                NoticesOfAFinishedGroupsDisks NoticesThatGainNothingByHaste NoticesOfAFinishedGroupWithASharedDirectory
                NoticeOfAOneHostGroupWithASharedDirectory NoticeOfTheFilesOfAnObjectThatIsNotTheLast

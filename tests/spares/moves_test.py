@@ -208,6 +208,22 @@ class NoticesOfTheLastHosts(MoveTest):
         job.finish()
 
 
+class NoticeBetweenJobs(MoveTest):
+    def test_it_still_holds_in_the_programs_next_job(self):
+        job = self.cluster(running=False, hosts=3, ranks=6)
+        first, finish = job.folder / "first", job.folder / "finish"
+        workload = test_program("checkpoint_moves_workload")
+        job.program = ["sh", "-c", f"[ -e {first} ] || HALYARD_JOB_NAME=a DISK={job.folder}/saved {workload} stop={first} "
+                                   f"finish={finish} shape=000011; HALYARD_JOB_NAME=b exec {workload} stop={job.stop_file}"]
+        job.start_all(spares=[5]).await_stepping()
+        finish.touch()
+        job.await_matches(r"(?m)^[45] done", 2)
+        job.launchers[2].process.terminate()
+        job.launchers[2].wait_for("on SIGTERM")
+        first.touch()
+        self.assertEqual(job.launchers[2].wait(), 143, job)
+
+
 class UnfitSpares(MoveTest):
     def start_groups_with_disks(self):
         job = self.cluster(running=False, hosts=3, ranks=6)

@@ -301,8 +301,12 @@ void Drains::review_soon() {
 void Drains::review() {
   // A signalled host that can no longer hand its ranks on, or that nobody answers, ends as it would have anyway.
   const bool overdue = stopped_at_ != kNever && now() - stopped_at_ >= kLeavingTimeout;
-  if (reason_ == DrainReason::kSignal && (overdue || parts_.admissions.over()) && !parts_.shutdown.ending()) {
+  if (reason_ == DrainReason::kSignal && (overdue || parts_.admissions.over() || !move_) && !parts_.shutdown.ending()) {
     if (overdue || now() >= signal_deadline_) return parts_.shutdown.end_by_signal(signal_, Tell::kNobody);
+    if (!move_ && can_move()) {  // the program's next job has begun
+      is_announced_ = true;
+      return begin_move(DrainReason::kSignal);
+    }
     timer_.set(kMissingRankReview, [this] { review(); });
   }
   if (!can_move()) {
