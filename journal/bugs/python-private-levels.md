@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Open.** In part: entries that are chosen by the step's number only after `step`, or after an exchange that comes before it.
+**Open.** In part: entries that are chosen by the step's number only after `step`, or after an exchange that comes before it, or before `save`, or in a loop whose replacement skips an earlier one that left them swapped. And a field that is chosen by the array that it was made with, if no process survives.
 
 **How it showed.** With status 0, each time:
 
@@ -18,15 +18,21 @@ In the third, the two views shared one record of where they had begun, so one se
 **Fix.** The table says which entry each array began in, and whether `step` made the save.
 
 - If the program puts the arrays back where they were at such a save, before its first `step`, that call moves the values after their entries. So it does after a return to the initial state, if nothing swapped them before step 0.
-- If each level has a field that was never bound elsewhere, and those are exchanged in different steps, the restore gives each entry its very array.
+- If the restore has bound fields to each other's arrays, and the step then exchanges another of them than it did the first time, a survivor ends the job with an error. So the second program is refused, and not made right.
 - Views of the same bytes each have a record.
 
 **Rejected.** Giving every entry its very array would break a program that swaps variables of its own in step with the entries, which has always been right. Moving the values at an exchange too was built, and taken out: by reading, it would
 break one that swaps and exchanges twice to refresh both levels' ghost cells.
 
-**Tests.** `python.SwappedEntries`, of which three cases failed without the fix and two guard programs that were right, and `test_two_views_of_the_same_bytes_stay_in_place` in `python.Restores`.
+Giving each entry its very array only if fixed fields take turns made the second program right. It was undone: a tester of the fixes showed that programs which swap their own variables or views beside such entries, and had been right, were then wrong
+in silence whenever an odd step was restored.
 
-**Cost.** One more copy of such levels after a restore. A program that swaps variables of its own beside the entries, and yet chooses among fixed fields by the step's number, was right and would now be wrong. It does not reach its arrays through the state, as the manual asks.
+**Tests.** `python.SwappedEntries`, in which some cases failed without the fix and the others guard programs that were right, and `test_two_views_of_the_same_bytes_stay_in_place` in `python.Restores`.
+
+**Cost.** One more copy of such levels after a restore. A record of the fields that each of the latest 100,000 steps exchanged.
 
 **What is left, and why.** A program that calls `step` and then chooses the entries by the step's number needs each entry in its very array. One that calls `step` and then swaps the entries and its own variables needs them left alone.
 The two make the same calls with the same arrays until the restore, so it cannot serve both. `known_bug.python.ChosenAfterTheStep` shows the first, and `known_bug.python.ExchangedBeforeTheStep` an exchange between the choice and `step`. Such a program is right if the state has each level under a name that never changes.
+
+The same holds for `fa if state.u is a else fb`. Only a process that has run the restored step before can see that it exchanges another field, and it looks at the next `step`. With replacements alone, or in a job that resumes from files, the result is
+still wrong in silence: `known_bug.python.FieldByItsFirstArray`. `fa if fa.array is state.u else fb` is right.

@@ -36,9 +36,9 @@ foreach(class SkippedOnlyObject TwinsInAnotherOrder OtherWithNoShapeInATwinsPlac
   halyard_known_bug(python.${class} SOMETIMES SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/twins_test.py ${class})
 endforeach()
-halyard_known_bug(python.ChosenAfterTheStep SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/state_test.py ChosenAfterTheStep)
-halyard_known_bug(python.ExchangedBeforeTheStep SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/state_test.py ExchangedBeforeTheStep)
+foreach(class ChosenAfterTheStep ExchangedBeforeTheStep FieldByItsFirstArray)
+  halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
+                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/state_test.py ${class})
+endforeach()
 halyard_known_bug(python.CtrlCInMpi SHOWS "no exception was raised" ENV PYTHON=${HALYARD_PYTHON}
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py CtrlCInMpi)

@@ -204,9 +204,12 @@ class Restores(WithFolder):
 
 class PrivateLevels(unittest.TestCase):
     """Two levels swap in the state, and the program has other ways to them too. Step 5 is restored."""
+    BY_ITS_FIRST_ARRAY = "grid.exchange(fa if state['u'] is a else fb)"
+    AN_ERROR = "exchanges another level|Mismatch"
 
     def assert_right(self, before_the_step="pass", exchange="fa.bind(state['u']); grid.exchange(fa)", u="state['u']",
-                     new="state['new']", swap="state.update(u=state['new'], new=state['u'])", crashes=(6, 7)):
+                     new="state['new']", swap="state.update(u=state['new'], new=state['u'])", crashes=(6, 7),
+                     is_everyone_replaced=False, may_end_with=None):
         for crash in crashes:
             with self.subTest(crash), start(2, script(f"""
                 halyard.init(resilient=True)
@@ -222,15 +225,22 @@ class PrivateLevels(unittest.TestCase):
                         checkpoint.step(step)
                         checkpoint.wait()
                         halyard.world.barrier()
-                        if (halyard.rank(), halyard.incarnation(), step) == (1, 0, {crash}):
+                        if (halyard.rank(), halyard.incarnation(), step) == (1, 0, {crash}) and not {is_everyone_replaced}:
                             os._exit(9)
+                        if {is_everyone_replaced} and (first, step) == (0, {crash}):
+                            raise RuntimeError("a process that ends so hands its checkpoint over")
                         {exchange}
                         {new}[1] = {u}[0] + 2 * {u}[1] + step
                         {swap}
                 checkpoint.run(work)
                 print(state["u"][1])
-                """), restarts=1) as job:
-                self.assertEqual((job.finish(), job.lines), (0, ["24599"] * 2), "a wrong result in silence")
+                """), restarts=2 if is_everyone_replaced else 1) as job:
+                status = job.finish()
+                if status and may_end_with:
+                    self.assertRegex("".join(job.errors), may_end_with)
+                    self.assertEqual(job.lines, [])
+                    continue
+                self.assertEqual((status, job.lines), (0, ["24599"] * 2), "a wrong result in silence")
 
 
 class SwappedEntries(PrivateLevels):
@@ -244,8 +254,20 @@ class SwappedEntries(PrivateLevels):
         self.assert_right(self.BY_STEP, "grid.exchange(fields[step % 2])")
 
     def test_may_each_have_a_field_that_is_never_bound(self):
-        self.assert_right(exchange="grid.exchange(fa if state['u'] is a else fb)")
+        self.assert_right(exchange="grid.exchange(fa if fa.array is state['u'] else fb)")
         self.assert_right(exchange="grid.exchange(fields[step % 2])")
+
+    def test_a_field_may_be_bound_to_its_first_array_again(self):
+        self.assert_right(exchange=f"fa.bind(a); fb.bind(b); {self.BY_ITS_FIRST_ARRAY}", may_end_with="Mismatch")
+
+    def test_a_field_that_is_chosen_by_its_first_array_gives_no_wrong_result(self):
+        self.assert_right(exchange=self.BY_ITS_FIRST_ARRAY, may_end_with=self.AN_ERROR)
+
+    def test_such_fields_may_take_turns_while_variables_or_views_swap_with_the_entries(self):
+        swap = "own.reverse(); state.update(u=state['new'], new=state['u'])"
+        for field in "fields[step % 2]", "fa if fa.array is state['u'] else fb":
+            self.assert_right(exchange=f"grid.exchange({field})", u="own[0]", new="own[1]", swap=swap)
+        self.assert_right("own[:] = [level[:2] for level in own]", "grid.exchange(fields[step % 2])", new="own[1]", swap=swap)
 
     def test_may_be_swapped_once_before_the_first_step(self):
         self.assert_right("if step == 0: state['new'][1] = state['u'][1]; state['u'][1] = 7; state.update(u=state['new'], new=state['u'])",
@@ -268,6 +290,13 @@ class ExchangedBeforeTheStep(PrivateLevels):
 
     def test(self):
         self.assert_right(f"{SwappedEntries.BY_STEP}; fa.bind(state['u']); grid.exchange(fa)", "pass", crashes=[6])
+
+
+class FieldByItsFirstArray(PrivateLevels):
+    """An open bug: journal/bugs/python-private-levels.md."""
+
+    def test(self):
+        self.assert_right(exchange=self.BY_ITS_FIRST_ARRAY, crashes=[6], is_everyone_replaced=True, may_end_with=self.AN_ERROR)
 
 
 class SwapsWithNoSurvivor(WithFolder):

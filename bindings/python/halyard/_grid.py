@@ -179,7 +179,6 @@ class Field:
         self._binds = 0
         self._was_held = self._was_asked = False  # its present array, by the program
         self._observers: list[Callable[[Field], None]] = []  # of its exchanges
-        self._has_moved = False  # the program has bound it to other memory
         self._layout = array.shape, array.strides, array.dtype
         #: Selects the block's own cells from the field's array.
         self.owned = self._slices([0] * 3, grid.block.shape)
@@ -196,7 +195,6 @@ class Field:
             raise ValueError("the shape, strides and dtype must be {}, {} and {}".format(*self._layout))
         check(lib.halyard_grid_bind(self._grid._handle, self._index, first_element(array), 0))
         self._grid._forgotten_bind.on_bind(self)
-        self._has_moved = self._has_moved or array.ctypes.data != self._array.ctypes.data
         self._array = array
         self._binds += 1
         self._was_held = self._was_asked = False

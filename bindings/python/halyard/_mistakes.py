@@ -1,4 +1,4 @@
-"""Checks for two mistakes with time levels, which would give a wrong result in silence. Neither needs determinism."""
+"""Checks for mistakes with time levels, which would give a wrong result in silence. None needs the same values in a repeated step."""
 from __future__ import annotations
 
 import gc
@@ -140,10 +140,7 @@ class LeftOutLevel:
         if not self._outsider or self._outsider() is not array:
             self._outsider, self._carries, self._when_exchanged, self._at_restore = weakref.ref(array), False, {}, None
         elif self._carries and digest == self._at_restore != self._when_exchanged.get(self._step, digest):
-            message = f"step {self._step} exchanges an array that the restore has not given back; put every time level in the state"
-            print(f"halyard: {message}", file=sys.stderr, flush=True)
-            lib.halyard_abort(1)  # a replacement would not know, and would go on
-            raise ValueError(message)
+            _abort(f"step {self._step} exchanges an array that the restore has not given back; put every time level in the state")
         elif not self._carries and self._latest != digest == self._at_step and not any(
                 entry.shape == array.shape and _digest(entry[field.owned]) == digest for entry in entries):
             self._carries = True
@@ -157,6 +154,43 @@ class LeftOutLevel:
     def _present_digest(self, field: Field) -> int | None:
         array = self._outsider() if self._outsider else None
         return None if array is None else _digest(array[field.owned])
+
+
+class FieldOutOfTurn:
+    """Watches the step after a restore that has bound fields to each other's arrays.
+
+    A program that picks a field by the array which it once gave it then exchanges the wrong level. Only a process that has
+    run the step before can tell.
+    """
+
+    def __init__(self) -> None:
+        self._step: int | None = None
+        self._exchanged: dict[int, tuple[Field, ...]] = {}  # by step
+        self._first_time: tuple[Field, ...] = ()
+        self._moved: dict[Field, Array] = {}  # by the restore just before this step, with the arrays that it gave them
+
+    def on_step(self, step: int, moved: dict[Field, Array]) -> None:
+        if self._moved and self._step is not None and all(field._array is array for field, array in self._moved.items()):
+            then, now = self._moved.keys() & self._first_time, self._moved.keys() & self._exchanged.get(self._step, ())
+            if then and now and not then & now:
+                _abort(f"step {self._step} exchanges another level than before the restore, which has bound the fields to each "
+                       "other's arrays; choose a field by field.array, or bind it before each exchange")
+        self._step, self._moved, self._first_time = step, moved, self._exchanged.pop(step, ())
+        if len(self._exchanged) > _MOST_STEPS_REMEMBERED:
+            self._exchanged = dict(list(self._exchanged.items())[_MOST_STEPS_REMEMBERED // 2:])
+
+    def on_restore(self) -> None:
+        self._step = None
+
+    def on_exchange(self, field: Field) -> None:
+        if self._step is not None and field not in (earlier := self._exchanged.get(self._step, ())):
+            self._exchanged[self._step] = (*earlier, field)
+
+
+def _abort(message: str) -> None:
+    print(f"halyard: {message}", file=sys.stderr, flush=True)
+    lib.halyard_abort(1)  # a replacement would not know, and would go on
+    raise ValueError(message)
 
 
 def _digest(cells: Array) -> int:

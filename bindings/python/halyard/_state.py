@@ -8,8 +8,8 @@ symmetric array that it had at the save, if the state still holds that. Any othe
 that was bound to an entry at the save is bound to it again.
 
 Private arrays that have swapped stay with their present entries, since the program may swap other variables in step with
-them. There are two exceptions. Levels whose own fields take turns go back to the entries that they had at the save. And if
-the program itself puts levels back there before its next step, their values go with the entries.
+them. But if the program itself puts levels back where they were at the save, before its next step, their values go with
+the entries.
 """
 from __future__ import annotations
 
@@ -25,12 +25,12 @@ from ._arrays import Array, checked
 from ._errors import mismatch
 from ._grid import Field
 from ._library import ffi
-from ._mistakes import LeftOutLevel
+from ._mistakes import FieldOutOfTurn, LeftOutLevel
 from ._places import NOWHERE, place_of
 
 _NONE = -1
 # The mark of an entry that is in a cycle. An earlier format had only the first bit.
-_IN_CYCLE, _KEEPS_ITS_ARRAY, _AT_A_STEP, _AT_THE_START, _HOME_SHIFT = 1, 2, 4, 8, 4
+_IN_CYCLE, _AT_A_STEP, _AT_THE_START, _HOME_SHIFT = 1, 4, 8, 4
 _KEY_SHIFT = 31  # a key is a digest, above a position
 _FIELD_ROWS = 256  # the table's room for fields, which must not depend on the grids that earlier work has left open
 _ma: Any = np.ma  # which has no type hints
@@ -45,7 +45,7 @@ class State:
         self._originals: dict[tuple[int, int], list[tuple[int, Array]]] = {}  # by their memory, until they leave the state
         self._step: int | None = None
         self._began_unswapped = False  # nothing swapped the entries before step 0
-        self._exchanged_in: dict[Field, int] = {}  # the latest step
+        self._out_of_turn = FieldOutOfTurn()
         # From a restore until the next step, for each level that it left in another array than at the save: that one's first
         # entry, and the present one. And the fields that it bound to such a level, with their offsets.
         self._displaced: dict[str, tuple[int, Array]] = {}
@@ -118,19 +118,7 @@ class State:
     def _cycle_marks(self) -> list[int]:
         """0 for an entry that is in no cycle. Any other's mark says which entry its array began in."""
         homes, in_cycles = self._homes(self._spans), self._in_cycles(self._spans)
-        latest: dict[int, int] = {}  # by entry, the latest step that exchanged a field which has never left its array
-        for field in self._fields:
-            if not field._has_moved and (entry := _place(field._array, self._spans)[0]) != _NONE:
-                latest[entry] = max(latest.get(entry, _NONE), self._exchanged_in.get(field, _NONE))
-        marks = []
-        for entry, home in enumerate(homes):
-            cycle = [entry]
-            while in_cycles[entry] and homes[cycle[-1]] != entry:
-                cycle.append(homes[cycle[-1]])
-            steps = {latest.get(each) for each in cycle}
-            fields_take_turns = None not in steps and len(steps) > 1
-            marks.append(_IN_CYCLE | _KEEPS_ITS_ARRAY * fields_take_turns | home << _HOME_SHIFT if in_cycles[entry] else 0)
-        return marks
+        return [_IN_CYCLE | home << _HOME_SHIFT if is_in_cycle else 0 for home, is_in_cycle in zip(homes, in_cycles)]
 
     def _follow_displaced_levels(self) -> None:
         if not self._displaced:
@@ -152,6 +140,7 @@ class State:
                 field._move(self._entries[key], offset)
 
     def begin_step(self, step: int) -> None:
+        self._out_of_turn.on_step(step, {field: field._array for field, binds, _, _ in self._displaced_fields if field._binds == binds})
         self._follow_displaced_levels()
         self.follow(_AT_A_STEP)
         if self._step is None:
@@ -167,13 +156,14 @@ class State:
 
     def _on_exchange(self, field: Field) -> None:
         if self._pointed_at and self._followed:  # a step has begun
-            self._exchanged_in[field] = self._step or 0
+            self._out_of_turn.on_exchange(field)
             is_in_state = any(field._array is entry for entry in self._followed) or _place(field._array, self._spans)[0] != _NONE
             self._levels[field].on_exchange(field, is_in_state, self._followed)
 
     def prepare_restore(self, *, as_copies: bool) -> None:
         """Points the library at new arrays. With ``as_copies`` they hold the state, for the library to read first."""
-        self._displaced, self._displaced_fields, self._exchanged_in = {}, [], {}
+        self._displaced, self._displaced_fields = {}, []
+        self._out_of_turn.on_restore()
         if as_copies:
             self.follow(_AT_THE_START)
             parts = [np.array(part, order="K") for part in self._pointed_at]
@@ -205,12 +195,6 @@ class State:
                 for each in present, spans, places:
                     each[index], each[other] = each[other], each[index]
         marks = table[:count, 0].tolist()
-        for index, mark in enumerate(marks):
-            if mark & _KEEPS_ITS_ARRAY and mark >> _HOME_SHIFT in (homes := self._homes(spans)):
-                other, in_cycles = homes.index(mark >> _HOME_SHIFT), self._in_cycles(spans)
-                if all(in_cycles[each] and marks[each] and places[each] == wanted[each] == NOWHERE for each in (index, other)):
-                    for each in present, spans:
-                        each[index], each[other] = each[other], each[index]
         in_place = [bool(now and mark and marks[home]) for now, mark, home in zip(self._in_cycles(spans), marks, self._homes(spans))]
         for index, (first, size) in enumerate(spans):  # a new array could not stand in for a symmetric one
             is_alone = sum(start < first + size and first < start + length for start, length in spans) == 1
