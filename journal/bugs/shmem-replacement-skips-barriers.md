@@ -6,10 +6,10 @@
 
 **Cause.** A replacement skips the barriers of its set-up, until `shmemx_recover`. This program never calls that. Nor does one that recovers by `halyard_checkpoint_loop`, whose replacement read stale data after a barrier too, before its finalize failed.
 
-**Fix.** Such a barrier, or `shmem_finalize`, ends the replacement with an error, if the failure mode is the default and no loaded code imports a call that recovers. And a barrier is skipped only while the replacement has not recovered the world by any means.
+**Fix.** Such a barrier, or `shmem_finalize`, ends the replacement with an error, if the failure mode is the default and no loaded code imports a call that recovers. And a barrier is skipped only while the replacement has not recovered the world by any means. Halyard's Python package imports nothing, since it finds its calls by name. A tester of the fixes found that a Python program with an OpenSHMEM part no longer survived a crash, so one that has started Halyard itself now counts as able to recover.
 
 **Rejected.** The failure mode alone cannot decide, since a program may choose it after a barrier of its set-up.
 
-**Tests.** `test_a_replacement_in_a_program_that_never_recovers_passes_no_barrier` in `shmem.Recovery`. `test_one_that_chooses_its_failure_mode_after_a_barrier_recovers` guards the other program. `test_one_that_has_recovered_by_the_checkpoint_loop_waits_in_barriers` is the third.
+**Tests.** `test_a_replacement_in_a_program_that_never_recovers_passes_no_barrier` in `shmem.Recovery`. `test_one_that_chooses_its_failure_mode_after_a_barrier_recovers` guards the other program. `test_one_that_has_recovered_by_the_checkpoint_loop_waits_in_barriers` is the third. `python.WithOpenShmem` has the Python program.
 
-**Cost.** Such a job now fails at a crash, once its restarts are used up. If its PEs shared nothing, it used to finish by running them all again. A program that finds `shmemx_recover` by `dlsym` must choose its failure mode before its first barrier.
+**Cost.** Such a job now fails at a crash, once its restarts are used up. If its PEs shared nothing, it used to finish by running them all again. A program that finds `shmemx_recover` by `dlsym` must choose its failure mode before its first barrier. A Python program that calls `halyard.init` first and never recovers is not caught.

@@ -96,6 +96,13 @@ bool Image::is_movable() const {
   return writable_segments == 1 && !forks_unusually && !whole.contains(reinterpret_cast<const void*>(&std::malloc), 1);
 }
 
+bool runs_python() {
+  const auto extends_python = [](dl_phdr_info* object, size_t, void*) {
+    return Imports(*object).has("PyErr_Occurred") ? 1 : 0;
+  };
+  return dl_iterate_phdr(extends_python, nullptr) != 0;
+}
+
 bool program_can_recover() {
   const auto recovers = [](dl_phdr_info* object, size_t, void*) {
     static const char in_this_library = 0;

@@ -129,6 +129,9 @@ bool has_yet_to_recover(const Pe& pe) {
   return error.status == HALYARD_PEER_FAILED && error.cause == HALYARD_CAUSE_RECOVERING && error.rank == pe.rank;
 }
 
+// Halyard's Python package finds its calls by name, so no import shows them.
+bool may_recover(const Pe& pe) { return program_can_recover() || (pe.program_owns_job && runs_python()); }
+
 }  // namespace
 
 // A replacement skips the barriers of its set-up. In a program that never recovers, that would be all of them.
@@ -138,7 +141,7 @@ void barrier_all() {
   if (status == HALYARD_OK && pe.rejoining) pe.rejoining = false;  // it has recovered by Halyard's own calls
   if (!pe.rejoining || !has_yet_to_recover(pe))
     ok(status);
-  else if (exits_at_a_failure() && !program_can_recover())
+  else if (exits_at_a_failure() && !may_recover(pe))
     fatal("this process replaces a failed PE, but the program never calls shmemx_recover; run it without --restarts");
 }
 

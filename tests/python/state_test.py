@@ -1,4 +1,5 @@
 """A restore gives back exactly the state, however the program holds its arrays."""
+import os
 import unittest
 from pathlib import Path
 
@@ -200,6 +201,30 @@ class Restores(WithFolder):
             halyard.finalize()
             print(inbox.sum(), outbox.sum())
             """)), ["28.0 28.0"] * 2)
+
+
+class WithOpenShmem(unittest.TestCase):
+    def test_a_replacement_passes_the_barrier_of_its_set_up(self):
+        library = Path(os.environ["BINARIES"]).with_name("lib") / "libhalyard-shmem.so"
+        with start(2, script(f"""
+            import ctypes
+            halyard.init(resilient=True)
+            shmem = ctypes.CDLL("{library}")
+            shmem.shmem_init()
+            shmem.shmem_barrier_all()
+            state = dict(x=np.zeros(1, int))
+            checkpoint = halyard.Checkpoint(state, interval_steps=2)
+            def work(first):
+                for step in range(first, 5):
+                    checkpoint.step(step)
+                    state["x"] += halyard.world.allreduce(step)
+                    if (halyard.rank(), halyard.incarnation(), step) == (1, 0, 3):
+                        os._exit(9)
+            checkpoint.run(work)
+            print(state["x"][0])
+            halyard.finalize()
+            """), restarts=1) as job:
+            self.assertEqual((job.finish(), job.lines), (0, ["20"] * 2), job)
 
 
 class PrivateLevels(unittest.TestCase):
