@@ -10,3 +10,31 @@ The job went on when the cut healed, and no data was lost. It is no regression: 
 [The pings to witnesses](host-that-passes-no-data.md) should overrule that, but they count only if all are lost, and each of the two hosts is a witness of the other.
 
 **Test.** `known_bug.two_hosts_lose_tcp_together` shows the first wrong eviction in the simulator, on every run. The simulator has no TCP, so the test stands in for the pings of `src/detector/data_witnesses.cc`.
+
+**Two attempts,** both built and run, and neither kept.
+
+1. An end of a stall also counted as having no data route if the hosts that it had lost, as witnesses or in broken pairs, left it no majority. A host that had itself reported having no majority did not count as lost.
+2. The same, but that had to hold for 0.25 s more, and a host that had lost a rank did not count as lost either.
+
+Both passed the known bug's test. With the second, the tester's case on real processes ran on in 12 of 12 runs, and just the ranks of hosts 1 and 2 were evicted. The membership and detector tests passed with it too,
+but the simulator's seeds do not model these pings, and so say nothing about the new rule. The fault tests were not run.
+
+So each rule was compared with the present one on the same 5,600 simulated cuts of data, with the test's stand-in for the pings. The jobs had 3 to 8, or 12, hosts of two ranks, with data in a star or a chain, and a random set of hosts was cut.
+The table counts the runs in which a rank outside that set was evicted. In brackets are those that lost such a rank which the present rule keeps.
+
+| The hosts that are cut | Runs | Present rule | First attempt | Second attempt |
+|---|---|---|---|---|
+| A minority, which keep each other | 634 | 132 | 78 (0) | 78 (0) |
+| A minority, each from everyone, at once or within 1 s | 1,268 | 1 | 0 (0) | 0 (0) |
+| A minority, each from about two thirds of the hosts | 634 | 115 | 88 (4) | 92 (4) |
+| Half or more, which keep each other | 766 | 655 | 669 (152) | 669 (155) |
+| Half or more, each from everyone, at once or within 1 s | 1,532 | 268 | 370 (104) | 269 (1) |
+| Half or more, each from about two thirds of the hosts | 766 | 215 | 217 (60) | 208 (15) |
+
+In the fourth row it is mostly right that the others go, since they are the smaller side.
+
+**Why they were not kept.** The first plainly loses more healthy ranks where many hosts are cut. The second is better on the whole, but it too evicts healthy ranks that the present rule keeps, even when only a minority is at fault, and the new rule evicts whole machines.
+There was no time left for anyone else to try to break it. It is also only part of a fix: three witnesses can seldom show that a majority is lost in a larger job. In the first row it took the wrong evictions from 51 to none on five and six hosts,
+but only from 32 to 29 on seven, and it changed nothing on eight or twelve.
+
+**Left to try:** the second rule, with more witnesses once some are lost, until a majority has been reached or lost.
