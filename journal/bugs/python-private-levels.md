@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Open.** In part: entries that are chosen by the step's number only after `step`, or after an exchange that comes before it, or before `save`, or in a loop whose replacement skips an earlier one that left them swapped. And a field that is chosen by the array that it was made with, if no process survives.
+**Open.** In part: entries that are chosen by the step's number only after `step`, or after an exchange that comes before it, or in a loop whose replacement skips an earlier one that left them swapped. And a field that is chosen by the array that it was made with, if no process survives.
 
 **How it showed.** With status 0, each time:
 
@@ -18,6 +18,7 @@ In the third, the two views shared one record of where they had begun, so one se
 **Fix.** The table says which entry each array began in, and whether `step` made the save.
 
 - If the program puts the arrays back where they were at such a save, before its first `step`, that call moves the values after their entries. So it does after a return to the initial state, if nothing swapped them before step 0.
+- After a restore of what `save` made, the next `save` or `step` does the same, if it has the restored step's number and the levels' bytes have not changed. A tester of the fixes found this case; `python.SwappedAroundASave` has it.
 - If the restore has bound fields to each other's arrays, and the step then exchanges another of them than it did the first time, a survivor ends the job with an error. So the second program is refused, and not made right.
 - Views of the same bytes each have a record.
 
@@ -36,3 +37,6 @@ The two make the same calls with the same arrays until the restore, so it cannot
 
 The same holds for `fa if state.u is a else fb`. Only a process that has run the restored step before can see that it exchanges another field, and it looks at the next `step`. With replacements alone, or in a job that resumes from files, the result is
 still wrong in silence: `known_bug.python.FieldByItsFirstArray`. `fa if fa.array is state.u else fb` is right.
+
+An array is known by the entry that it had at the object's first use. A replacement that skips earlier work which left the entries swapped therefore knows them the other way round, and its values do not follow: `known_bug.python.ChosenAfterSkippedWork`.
+A tester of the fixes found that, and no fix has been tried.

@@ -22,7 +22,7 @@ function(python_program_tests file)
   list(TRANSFORM ARGN PREPEND python.)
   set_tests_properties(${ARGN} PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
 endfunction()
-python_program_tests(state_test.py Restores WithOpenShmem SwappedEntries GridsLeftOpen RandomPrograms Mistakes SwapsWithNoSurvivor)
+python_program_tests(state_test.py Restores WithOpenShmem SwappedEntries SwappedAroundASave GridsLeftOpen RandomPrograms Mistakes SwapsWithNoSurvivor)
 python_program_tests(known_bugs_test.py LikeFieldsChangePlaces)
 python_program_tests(twins_test.py Twins TwinsAmongOthers OtherInAClosedTwinsPlace)
 python_program_tests(levels_test.py SymmetricLevels ForgottenBinds)
@@ -36,7 +36,7 @@ foreach(class SkippedOnlyObject TwinsInAnotherOrder OtherWithNoShapeInATwinsPlac
   halyard_known_bug(python.${class} SOMETIMES SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/twins_test.py ${class})
 endforeach()
-foreach(class ChosenAfterTheStep ExchangedBeforeTheStep FieldByItsFirstArray)
+foreach(class ChosenAfterTheStep ChosenAfterSkippedWork ExchangedBeforeTheStep FieldByItsFirstArray)
   halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/state_test.py ${class})
 endforeach()

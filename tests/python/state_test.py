@@ -234,7 +234,7 @@ class PrivateLevels(unittest.TestCase):
 
     def assert_right(self, before_the_step="pass", exchange="fa.bind(state['u']); grid.exchange(fa)", u="state['u']",
                      new="state['new']", swap="state.update(u=state['new'], new=state['u'])", crashes=(6, 7),
-                     is_everyone_replaced=False, may_end_with=None):
+                     is_everyone_replaced=False, may_end_with=None, call="checkpoint.step(step)", set_up="pass"):
         for crash in crashes:
             with self.subTest(crash), start(2, script(f"""
                 halyard.init(resilient=True)
@@ -243,11 +243,12 @@ class PrivateLevels(unittest.TestCase):
                 fields = fa, fb = grid.add_field(a, 1), grid.add_field(b, 1)
                 grid.commit()
                 state, own = dict(u=a, new=b), [a, b]
+                {set_up}
                 checkpoint = halyard.Checkpoint(state, interval_steps=5)
                 def work(first):
                     for step in range(first, 9):
                         {before_the_step}
-                        checkpoint.step(step)
+                        {call}
                         checkpoint.wait()
                         halyard.world.barrier()
                         if (halyard.rank(), halyard.incarnation(), step) == (1, 0, {crash}) and not {is_everyone_replaced}:
@@ -301,6 +302,23 @@ class SwappedEntries(PrivateLevels):
     def test_may_follow_variables_that_swap_with_them(self):
         for exchange in "grid.exchange()", "fa.bind(own[0]); grid.exchange(fa)":
             self.assert_right(exchange=exchange, u="own[0]", new="own[1]", swap="own.reverse(); state.update(u=own[0], new=own[1])")
+
+
+class SwappedAroundASave(PrivateLevels):
+    def test_may_be_chosen_by_the_steps_number(self):
+        self.assert_right(SwappedEntries.BY_STEP, call="if step % 5 == 0: checkpoint.save(step)")
+
+    def test_a_swap_after_it_may_be_part_of_the_work(self):
+        swap = "own.reverse(); state.update(u=own[0], new=own[1])"
+        for call in "checkpoint.save(step)", "if step % 5 == 0: checkpoint.save(step)":
+            self.assert_right(exchange="grid.exchange()", u="own[0]", new="own[1]", swap=swap, call=call)
+
+
+class ChosenAfterSkippedWork(PrivateLevels):
+    """An open bug: journal/bugs/python-private-levels.md."""
+
+    def test(self):
+        self.assert_right(SwappedEntries.BY_STEP, crashes=[6], set_up="if halyard.incarnation() == 0: state.update(u=b, new=a)")
 
 
 class ChosenAfterTheStep(PrivateLevels):

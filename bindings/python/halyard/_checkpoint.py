@@ -109,7 +109,7 @@ class Checkpoint:
             self._raise_restore_error()
             if not has_work:
                 break
-            self._state.finish_restore()
+            self._state.finish_restore(first[0])
             try:
                 self._state.turns.share(self._group)
                 result, failure = work(first[0]), None
@@ -135,7 +135,7 @@ class Checkpoint:
     def save(self, step: int) -> None:
         """Copies the state now, and starts to save it in the background. Collective."""
         self._add_state()
-        self._state.follow()
+        self._state.begin_save(step)
         check(lib.halyard_checkpoint_save(self._handle, step))
 
     def wait(self) -> None:
@@ -153,7 +153,7 @@ class Checkpoint:
             step = int(result_of("uint64_t", lib.halyard_checkpoint_restore, self._handle))
         finally:
             self._raise_restore_error()
-        self._state.finish_restore()
+        self._state.finish_restore(step)
         self._state.turns.share(self._group)
         return step
 

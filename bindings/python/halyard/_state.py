@@ -30,7 +30,7 @@ from ._places import NOWHERE, place_of
 
 _NONE = -1
 # The mark of an entry that is in a cycle. An earlier format had only the first bit.
-_IN_CYCLE, _AT_A_STEP, _AT_THE_START, _HOME_SHIFT = 1, 4, 8, 4
+_IN_CYCLE, _AT_A_SAVE, _AT_A_STEP, _AT_THE_START, _HOME_SHIFT = 1, 2, 4, 8, 4
 _KEY_SHIFT = 31  # a key is a digest, above a position
 _FIELD_ROWS = 256  # the table's room for fields, which must not depend on the grids that earlier work has left open
 _ma: Any = np.ma  # which has no type hints
@@ -50,6 +50,7 @@ class State:
         # entry, and the present one. And the fields that it bound to such a level, with their offsets.
         self._displaced: dict[str, tuple[int, Array]] = {}
         self._displaced_fields: list[tuple[Field, int, str, int]] = []
+        self._restored_save: tuple[int, list[int]] | None = None  # if `save` made theirs: its step, and their digests
         self.turns = _places.Turns()
         self._pointed_at: list[Array] = []
         self._fields: list[Field] = []
@@ -120,8 +121,14 @@ class State:
         homes, in_cycles = self._homes(self._spans), self._in_cycles(self._spans)
         return [_IN_CYCLE | home << _HOME_SHIFT if is_in_cycle else 0 for home, is_in_cycle in zip(homes, in_cycles)]
 
-    def _follow_displaced_levels(self) -> None:
+    def _digests_of_displaced(self) -> list[int]:
+        return [zlib.crc32(np.asarray(array).tobytes()) for _, array in self._displaced.values()]
+
+    def _follow_displaced_levels(self, step: int) -> None:
         if not self._displaced:
+            return
+        if self._restored_save and self._restored_save != (step, self._digests_of_displaced()):  # the work has gone on
+            self._displaced, self._displaced_fields = {}, []
             return
         displaced, fields, self._displaced, self._displaced_fields = self._displaced, self._displaced_fields, {}, []
         present: list[Any] = [self._entries.get(key) for key in displaced]
@@ -139,9 +146,15 @@ class State:
             if field._binds == binds:
                 field._move(self._entries[key], offset)
 
+    def begin_save(self, step: int) -> None:
+        if self._restored_save:
+            self._follow_displaced_levels(step)
+        self.follow(_AT_A_SAVE)
+
     def begin_step(self, step: int) -> None:
-        self._out_of_turn.on_step(step, {field: field._array for field, binds, _, _ in self._displaced_fields if field._binds == binds})
-        self._follow_displaced_levels()
+        moved = {field: field._array for field, binds, _, _ in self._displaced_fields if field._binds == binds}
+        self._out_of_turn.on_step(step, {} if self._restored_save else moved)
+        self._follow_displaced_levels(step)
         self.follow(_AT_A_STEP)
         if self._step is None:
             self._began_unswapped = step == 0 and self._homes(self._spans) == list(range(len(self._spans)))
@@ -203,7 +216,7 @@ class State:
         in_place = [all(kept for kept, other in zip(in_place, blocks) if other == block) for block in blocks]
         return present, places, in_place
 
-    def finish_restore(self) -> None:
+    def finish_restore(self, step: int) -> None:
         """Gives the program the rest of what the library has restored."""
         count, (*parts, table) = len(self._layouts), self._pointed_at
         values, masks = parts[:count], iter(parts[count:])
@@ -232,10 +245,11 @@ class State:
             del self._entries[key]
         homes = self._homes([_memory(array) for array in self._present()])
         for key, mark, home, place, is_kept in zip(self._layouts, table[:count, 0].tolist(), homes, places, in_place):
-            # After any other save, a swap before the next step may be part of the work.
-            is_before_a_step = mark & _AT_A_STEP or (mark & _AT_THE_START and self._began_unswapped)
-            if is_kept and place == NOWHERE and is_before_a_step and mark >> _HOME_SHIFT != home:
+            may_be_put_back = mark & (_AT_A_STEP | _AT_A_SAVE) or (mark & _AT_THE_START and self._began_unswapped)
+            if is_kept and place == NOWHERE and may_be_put_back and mark >> _HOME_SHIFT != home:
                 self._displaced[key] = mark >> _HOME_SHIFT, self._entries[key]
+        is_from_a_save = (table[:count, 0] & _AT_A_SAVE).any()  # then a swap before the next step may be part of the work
+        self._restored_save = (step, self._digests_of_displaced()) if is_from_a_save else None
         for first, third_and_entry, offset, second in table[count:][table[count:, 1] != _NONE].tolist():
             index = third_and_entry % (1 << _KEY_SHIFT)
             key = list(self._layouts)[index]
