@@ -21,6 +21,16 @@ The machine was noisy, so the seismic rows would hide a change of a third. Earli
 
 The same comparison, after the fixes of what the testers found, gave 10% fewer steps over shared memory (9,619 against 10,679) and 3% fewer over TCP (3,080 against 3,189). The ranges overlapped, and the seismic runs varied threefold.
 
+And once more after the last of those, five times each:
+
+| With 8 ranks | 1ca4a8b | 080a234 | |
+|---|--:|--:|---|
+| `bench halo`, shared memory, steps a second | 12,857 (11,664-14,547) | 10,659 (9,633-12,025) | **17% fewer** |
+| `bench halo`, TCP, steps a second | 3,448 (3,291-3,826) | 3,294 (2,955-3,471) | 4% fewer, though the ranges overlap |
+| The seismic example, saving every 5 steps, s | 8.4 (7.8-9.2) | 9.2 (8.1-9.6) | 9% longer; the ranges overlap |
+| The same, saving every 100 steps, s | 3.7 (3.3-3.9) | 3.7 (3.4-5.7) | within the noise |
+| The same, with a crash and its recovery, s | 3.6 (3.4-4.6) | 4.2 (3.6-5.4) | 17% longer; the ranges overlap |
+
 Not timed: anything between real machines, and one unbound rank on every core. There [ranks no longer move to cores of their own](bugs/move-undoes-affinity.md), which was worth about a tenth; `--bind` wins it back.
 
     halyard bench halo -n 8 --seconds 3 --json          # and with HALYARD_PATHS=tcp
@@ -47,6 +57,11 @@ Not timed: anything between real machines, and one unbound rank on every core. T
 - In Fortran, a field such as `cells%p` [needs a pointer](bugs/fortran-component-moves-the-array.md).
 - An OpenSHMEM program that never recovers [fails at a crash](bugs/shmem-replacement-skips-barriers.md), even with `--restarts`.
 - A Python rank that exits with an error [counts as failed after 2 s](bugs/python-exit-with-an-error.md).
+- A save of symmetric memory lies between two barriers. A pipeline that cannot meet at them stalls once, and fails if its waits time out within about 0.1 s.
+- A job on several hosts with an empty directory [makes its first step up to 1.6 s later](bugs/early-spare-unheard.md).
+- With `--mixed`, ranks [move only to machines with their command](bugs/mixed-commands-moved.md). Host 0 [is not drained](bugs/drain-loses-the-input.md) once rank 0 has read an input that cannot follow it.
+- With `--restarts`, [a long stop before `halyard_init`](bugs/paused-before-the-first-init.md) uses a restart.
+- A Fortran field such as `cells%p` [needs a pointer](bugs/fortran-component-moves-the-array.md).
 
 ## Formats and protocols
 

@@ -9,8 +9,10 @@
 **Fix.** The host of rank 0 reports whether that rank has read an input of which the others have no copy, and each launcher gives the digest of its own, if that is a large file. A drain, or a move of a slow host,
 has room only if the machine that would take rank 0 has the same. Otherwise it is refused, and disturbs nothing.
 
+A tester of this fix edited the shared file after the spare had taken its digest. A drain is now also refused once host 0's file has a new time of modification.
+
 **Tests.** In `launch.Input`, the two cases whose replacement cannot have the input now demand that the drain is refused. They then send SIGTERM, and demand the same error as before.
 
 **Cost.** Each launcher whose input is a large file reads it once at the start. The drain is refused even if the program's replacements would not have read, which no launcher can know; SIGTERM still moves it.
 
-**Still open,** with `known_bug.mapped_input`. A rank that maps its input, or opens `/dev/stdin` anew, leaves the file's offset alone, and so counts as having read nothing. Counting every such file as read would refuse the drains of programs that ignore it. A guest that goes home is not asked.
+**Still open,** with `known_bug.mapped_input`. A rank that maps its input, or opens `/dev/stdin` anew, leaves the file's offset alone, and so counts as having read nothing. Counting every such file as read would refuse the drains of programs that ignore it. A guest that goes home is not asked, and a change to only the spare's own copy is not noticed.

@@ -350,6 +350,16 @@ class Input(InputTest):
     def test_a_file_that_is_too_large_to_copy_is_taken_from_a_spare_that_has_the_same(self):
         self.move_with_a_large_file(same=True)[0].wait_for(f"read {30 << 20}\n")
 
+    def test_a_drain_is_refused_if_that_file_has_changed_since_the_spare_came(self):
+        with open(large := self.folder / "large", "wb") as file:
+            file.truncate(30 << 20)
+        job = self.job("wc -c")
+        self.stepping(self.start_with_input(job, stdin=self.enterContext(open(large)))[0])
+        self.waiting_spare(*job, options=RESTARTS, streams={"stdin": self.enterContext(open(large))})
+        with open(large, "r+b") as file:
+            file.write(b"changed")
+        self.expect(self.start([HALYARD, "drain", 0], SECRET=self.secret), 1, "standard input")
+
     def test_but_not_from_one_that_has_another(self):
         self.expect(self.move_with_a_large_file(same=False), 1, "standard input")
 

@@ -19,6 +19,12 @@ bool is_null_device(const struct stat& facts) {
   return S_ISCHR(facts.st_mode) && stat("/dev/null", &null) == 0 && facts.st_rdev == null.st_rdev;
 }
 
+uint64_t written_at() {
+  struct stat facts {};
+  fstat(STDIN_FILENO, &facts);
+  return mix(facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
+}
+
 }  // namespace
 
 Input::Input(Loop& loop, const JobOptions& options, Handlers handlers)
@@ -26,6 +32,7 @@ Input::Input(Loop& loop, const JobOptions& options, Handlers handlers)
   struct stat facts {};
   fstat(STDIN_FILENO, &facts);
   if (S_ISREG(facts.st_mode)) file_offset_ = lseek(STDIN_FILENO, 0, SEEK_CUR);
+  first_written_at_ = written_at();
   is_relayed_ = is_terminal_ || (options.restarts > 0 && (S_ISFIFO(facts.st_mode) || S_ISSOCK(facts.st_mode)));
 }
 
@@ -43,8 +50,7 @@ int Input::open_for_rank_0() {
 bool Input::is_as_first_read() {
   struct stat facts {};
   if (!file_offset_ || options_.restarts == 0 || fstat(STDIN_FILENO, &facts) != 0) return true;
-  const uint64_t contents = file_bytes() <= kMostInputCopied ? digest_of_file().value_or(0)
-                                                             : mix(facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
+  const uint64_t contents = file_bytes() <= kMostInputCopied ? digest_of_file().value_or(0) : written_at();
   const uint64_t mark = mix(contents, facts.st_size);
   if (!first_mark_) first_mark_ = mark;
   return mark == *first_mark_;
@@ -109,7 +115,8 @@ uint64_t Input::digest_if_large() const {
 
 uint64_t Input::needed_elsewhere() const {
   if (copy_.kind == InputCopy::Kind::kWhole || !has_been_read()) return 0;
-  return copy_.kind == InputCopy::Kind::kDigest ? copy_.digest : ~uint64_t{0};
+  // If this file has been written since, another launcher's digest of it is out of date too.
+  return copy_.kind == InputCopy::Kind::kDigest && written_at() == first_written_at_ ? copy_.digest : ~uint64_t{0};
 }
 
 bool Input::has_been_read() const {

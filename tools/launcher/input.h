@@ -66,6 +66,7 @@ class Input {
   bool is_original_;
   std::optional<off_t> file_offset_;    // where the input stood at the start, if it is a file
   std::optional<uint64_t> first_mark_;  // of that file, when rank 0 first got it
+  uint64_t first_written_at_ = 0;
   const bool is_terminal_ = isatty(STDIN_FILENO);
   bool is_relayed_ = false;
   InputCopy copy_;
