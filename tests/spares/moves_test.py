@@ -192,6 +192,7 @@ class NoticesOfTheLastHosts(MoveTest):
         job.launchers[1].process.terminate()
         until(lambda: self.takers_of(1), lambda: f"the second takeover: {job}", 14)
         (job.folder / "unborn").unlink()
+        self.assertEqual([job.launchers[machine].wait() for machine in (0, 1)], [143, 143], job)
         self.settled()
         self.assertEqual(self.losses(), [], job)
         job.finish()
