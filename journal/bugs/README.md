@@ -8,6 +8,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
 - [A drain of host 0 ended a job whose rank 0 had read an input that could not be copied](drain-loses-the-input.md)
 - [A replacement of rank 0 read an input file that had been rewritten](input-file-rewritten.md)
+- [An exit with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
+- [A replacement in an OpenSHMEM program that never recovers passed every barrier](shmem-replacement-skips-barriers.md)
 - [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
@@ -215,11 +217,9 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A Python restore wrote into the wrong arrays](python-restore-aliases.md)
 - [Python took unfinished work, or another program's, for its own](python-run-and-program-name.md)
 - [Reading a halo's strip after finalize crashed Python](python-strips-after-finalize.md)
-- [An exit with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
 - [A component of an allocatable array, given as a field, moved the program's array or named another component](fortran-component-moves-the-array.md)
 - [A Ctrl-C that had been caught interrupted the next call](python-ctrl-c-twice.md)
 - [A Python rank lost its open files when its finalize at exit failed](python-exit-loses-files.md)
-- [A replacement in an OpenSHMEM program that never recovers passed every barrier](shmem-replacement-skips-barriers.md)
 - [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)
 - [Symmetric levels that swap were restored into other places at different ranks](python-symmetric-levels.md)
 - [Python's wait_all forgot what it had seen](python-wait-all.md)

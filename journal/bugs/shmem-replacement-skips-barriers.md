@@ -13,3 +13,6 @@
 **Tests.** `test_a_replacement_in_a_program_that_never_recovers_passes_no_barrier` in `shmem.Recovery`. `test_one_that_chooses_its_failure_mode_after_a_barrier_recovers` guards the other program. `test_one_that_has_recovered_by_the_checkpoint_loop_waits_in_barriers` is the third. `python.WithOpenShmem` has the Python program.
 
 **Cost.** Such a job now fails at a crash, once its restarts are used up. If its PEs shared nothing, it used to finish by running them all again. A program that finds `shmemx_recover` by `dlsym` must choose its failure mode before its first barrier. A Python program that calls `halyard.init` first and never recovers is not caught.
+
+**Still open,** as a tester of this fix found. After a recovery by `halyard_checkpoint_loop`, a replacement still takes a new team for a part of its set-up until its first `shmem_barrier_all`, and the job hangs. `known_bug.shmem.TeamAfterTheLoop` shows it.
+No fix was built. The barrier's cure would make a replacement that recovers first, and then repeats its set-up's splits, wait for survivors that make none.

@@ -40,5 +40,7 @@ foreach(class ChosenAfterTheStep ChosenAfterSkippedWork ExchangedBeforeTheStep F
   halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/state_test.py ${class})
 endforeach()
+halyard_known_bug(python.CodeOfAClass SOMETIMES SHOWS "the status was lost" ENV PYTHON=${HALYARD_PYTHON}
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py CodeOfAClass)
 halyard_known_bug(python.CtrlCInMpi SHOWS "no exception was raised" ENV PYTHON=${HALYARD_PYTHON}
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py CtrlCInMpi)
