@@ -18,7 +18,7 @@ In the third, the two views shared one record of where they had begun, so one se
 **Fix.** The table says which entry each array began in, and whether `step` made the save.
 
 - If the program puts the arrays back where they were at such a save, before its first `step`, that call moves the values after their entries. So it does after a return to the initial state, if nothing swapped them before step 0.
-- After a restore of what `save` made, the next `save` or `step` does the same, if it has the restored step's number and the levels' bytes have not changed. A tester of the fixes found this case; `python.SwappedAroundASave` has it.
+- After a restore of what `save` made, the next `save` does the same, if it has the restored step's number and the levels' bytes have not changed. A tester of the fixes found this case; `python.SwappedAroundASave` has it. At first a `step` did so too, and another tester found that this took a swap of the work for a putting back. So levels that are put back before a `step`, and saved by hand, are still wrong: `known_bug.python.ChosenAndSavedByHand`.
 - If the restore has bound fields to each other's arrays, and the step then exchanges another of them than it did the first time, a survivor ends the job with an error. So the second program is refused, and not made right.
 - Views of the same bytes each have a record.
 

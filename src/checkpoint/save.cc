@@ -101,7 +101,7 @@ void Save::run(Messenger& messenger) {
 // goes first, since otherwise no save would ever fit again.
 int Save::write_file(const Session& session) const {
   Directory& directory = *store_.directory;
-  if (!store_.is_mount_checked && was_unmounted_earlier(session, directory)) return ENODEV;
+  if (!store_.is_mount_checked && was_unmounted_earlier(session, directory) && !has_earlier_file()) return ENODEV;
   if (!session.is_broken()) store_.is_mount_checked = true;  // a failure cuts the question short
   const auto remove = [&](GenerationId id) {
     directory.remove(file_.run.lineage, own_directories(session), [&](const FileName& each) { return each.id == id; });
@@ -117,6 +117,18 @@ int Save::write_file(const Session& session) const {
   if (!is_full() || !directory_is_local_ || !keeps_larger_file()) return error;
   remove(older_in_directory_);
   return directory.write(file_, *generation_, shards);
+}
+
+// A directory that has been moved has this run's files, and a bare mount point has none.
+bool Save::has_earlier_file() const {
+  const Directory& directory = *store_.directory;
+  bool is_found = false;
+  capture_error([&] {
+    for (const auto& entry : std::filesystem::directory_iterator(directory.folder_of(directory.provenance().member)))
+      if (const std::optional<FileName> name = FileName::parse(entry.path().filename().string()))
+        is_found |= name->run.lineage == file_.run.lineage;
+  });
+  return is_found;
 }
 
 bool Save::keeps_larger_file() const {

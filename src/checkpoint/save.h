@@ -49,6 +49,7 @@ class Save {
   void run(Messenger& messenger);
   std::span<const uint64_t> own_directories(const Session& session) const;
   int write_file(const Session& session) const;
+  bool has_earlier_file() const;
   bool keeps_larger_file() const;
   void commit_file(const Session& session) const;
 

@@ -6,6 +6,9 @@ halyard_job_test(checkpoint.calls.alone RANKS 1 COMMAND $<TARGET_FILE:checkpoint
 halyard_job_test(checkpoint.calls.shm RANKS 11 COMMAND $<TARGET_FILE:checkpoint_job_test>)
 halyard_job_test(checkpoint.calls.impaired_tcp RANKS 4 COMMAND $<TARGET_FILE:checkpoint_job_test>
                  ENV HALYARD_PATHS=tcp HALYARD_IMPAIR=drop=0.01,dup=0.01,jitter=300us,reset=0.001)
+halyard_known_bug(checkpoint.late_timeout_beside_a_snapshot SOMETIMES SHOWS "the wait ran out late"
+                  COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 -- $<TARGET_FILE:checkpoint_job_test>
+                          --gtest_also_run_disabled_tests --gtest_filter=Checkpoint.DISABLED_AWaitRunsOut*)
 halyard_known_bug(checkpoint.levels_swapped_before_any_object SHOWS "another level was read"
                   COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 -- $<TARGET_FILE:checkpoint_job_test>
                           --gtest_also_run_disabled_tests --gtest_filter=SymmetricLevels.DISABLED_ThatSwappedBefore*)

@@ -442,6 +442,12 @@ class UnmountedDirectory(Test):
         self.assertFalse(self.files("c"), "it wrote under the mount point")
 
     def test_a_directory_that_is_moved_to_another_disk_has_not_been_unmounted(self):
+        self.move_and_crash(saves_between=True)
+
+    def test_nor_has_it_if_the_crash_comes_before_the_next_save(self):
+        self.move_and_crash(saves_between=False)
+
+    def move_and_crash(self, saves_between):
         (self.folder / "a").mkdir()
         old, new, link = self.mount(self.small_disk("old", 20 * 320_000), "a"), self.small_disk("new", 20 * 320_000), self.folder / "a/link"
         link.symlink_to(old)
@@ -453,9 +459,12 @@ class UnmountedDirectory(Test):
         subprocess.run(["cp", "-a", old / "saved", new], check=True)
         link.unlink()
         link.symlink_to(new)
+        if not saves_between:
+            job.kill(2)
         launcher.signal_all(signal.SIGCONT)
         job.await_save_after(job.newest_saved() + 100)
-        job.kill_and_await_restore(2)
+        if saves_between:
+            job.kill_and_await_restore(2)
         moved = job.newest_saved()
         job.await_save_after(moved + 100)
         job.power_off()

@@ -313,6 +313,17 @@ class SwappedAroundASave(PrivateLevels):
         for call in "checkpoint.save(step)", "if step % 5 == 0: checkpoint.save(step)":
             self.assert_right(exchange="grid.exchange()", u="own[0]", new="own[1]", swap=swap, call=call)
 
+    def test_so_it_may_if_a_step_of_the_same_number_follows(self):
+        swap = "state.update(u=state['new'], new=state['u'])"
+        self.assert_right(f"if step > 0: {swap}", swap=f"checkpoint.save(5) if step == 4 else {swap} if step == 8 else None")
+
+
+class ChosenAndSavedByHand(PrivateLevels):
+    """An open bug: journal/bugs/python-private-levels.md."""
+
+    def test(self):
+        self.assert_right(SwappedEntries.BY_STEP, crashes=[4], call="checkpoint.step(step); step == 3 and checkpoint.save(step)")
+
 
 class ChosenAfterSkippedWork(PrivateLevels):
     """An open bug: journal/bugs/python-private-levels.md."""

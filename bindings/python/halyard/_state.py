@@ -152,8 +152,10 @@ class State:
         self.follow(_AT_A_SAVE)
 
     def begin_step(self, step: int) -> None:
+        if self._restored_save:  # a swap since then may be part of the work
+            self._displaced, self._displaced_fields = {}, []
         moved = {field: field._array for field, binds, _, _ in self._displaced_fields if field._binds == binds}
-        self._out_of_turn.on_step(step, {} if self._restored_save else moved)
+        self._out_of_turn.on_step(step, moved)
         self._follow_displaced_levels(step)
         self.follow(_AT_A_STEP)
         if self._step is None:

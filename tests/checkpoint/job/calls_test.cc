@@ -574,6 +574,23 @@ TEST_F(Checkpoint, SavesInEachPassThoughNoneIsLongerThanTheInterval) {
   EXPECT_EQ(made, 10);
 }
 
+TEST_F(Checkpoint, DISABLED_AWaitRunsOutInTimeThoughTheOthersHaveComeToASave) {
+  uint64_t* word = nullptr;
+  ASSERT_OK(halyard_alloc(sizeof *word, alignof(uint64_t), reinterpret_cast<void**>(&word)));
+  *word = 0;
+  create();
+  ASSERT_OK(halyard_checkpoint_add(checkpoint_, "word", word, sizeof *word));
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
+  if (my_rank() == 0) {
+    const halyard_wait_options options{.size = sizeof options, .timeout_ns = 500'000'000};
+    const auto began = std::chrono::steady_clock::now();
+    EXPECT_STATUS(halyard_wait(word, HALYARD_EQ, 1, &options, nullptr), HALYARD_TIMED_OUT);
+    EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(2)) << "the wait ran out late";
+  }
+  EXPECT_OK(halyard_checkpoint_save(checkpoint_, 1));
+  EXPECT_OK(halyard_checkpoint_wait(checkpoint_));
+}
+
 TEST_F(Checkpoint, RefusesMisuse) {
   halyard_checkpoint other = nullptr;
   for (halyard_checkpoint_options options : std::vector<halyard_checkpoint_options>{

@@ -162,6 +162,9 @@ void hold_back_in_last_barrier(bool tidies_up, bool is_on_the_world = false) {
   std::vector<pid_t> pids(job_size());
   const halyard_status status =
       halyard_allgather(is_on_the_world ? HALYARD_WORLD : group, &own, pids.data(), sizeof own);
+  if (my_rank() == 10) {
+    EXPECT_EQ(status, HALYARD_PEER_FAILED) << "it was not held back";
+  }
   if (status == HALYARD_OK) {
     if (my_rank() == 0) kill(pids[9], SIGKILL);
     if (tidies_up || my_rank() == 9) {
