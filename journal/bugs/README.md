@@ -94,6 +94,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A reduction whose buffers overlapped in part was wrong](reduction-into-its-own-input.md)
 - [Nothing was saved if the steps began again within each interval](short-passes-never-saved.md)
 - [A notice was forgotten when the program's next job began](notice-between-jobs.md)
+- [Two groups that began in the same microsecond had one lineage](groups-share-a-lineage.md)
 - [A thread that blocked with the agent's lock cost the wrong rank](blocked-library.md)
 - [A send took away a SIGPIPE that the program had blocked](blocked-sigpipe-taken-away.md)
 - [A broadcast wrote to its root's buffer](broadcast-writes-to-root.md)

@@ -1,6 +1,7 @@
 #include "checkpoint/directory_restore.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cstdio>
 #include <fstream>
 #include <set>
@@ -197,10 +198,16 @@ void DirectoryRestore::describe_run() {
   run_.command = agreement_.sum(session_.group().members().self() == 0 ? digest_of_arguments() : 0);
 }
 
+// The time also names a lineage, and many groups begin within a few microseconds. So it is rounded up to one that is
+// the first member's own, and no process uses one twice.
 void DirectoryRestore::begin_run() {
-  run_.began = std::max(run_.began + 1, wall_clock());
+  static std::atomic<uint64_t> latest = 0;  // it orders nothing
+  run_.began = std::max({run_.began + 1, wall_clock(), latest + 1});
   for (const Catalog::File& file : catalog_.files()) run_.began = std::max(run_.began, file.name.run.began + 1);
   agreement_.maximum(run_.began);
+  const uint64_t ranks = session_.group().agent().size();
+  run_.began += (session_.group().members().rank_of(0) + ranks - run_.began % ranks) % ranks;
+  latest = run_.began;
 }
 
 // A spare's disk may hold any earlier run of the program, on input that the description does not show. So a lineage of

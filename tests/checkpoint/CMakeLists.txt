@@ -67,3 +67,7 @@ halyard_known_bug(checkpoint.slow_rebuild SHOWS "and the copy went on"
 add_executable(checkpoint_stalled_disk stalled_disk.c)
 target_link_libraries(checkpoint_stalled_disk PRIVATE halyard)
 halyard_python_tests(checkpoint files_test.py StalledDisk SparesWithoutTheSharedDirectory)
+
+add_library(coarse_clock MODULE coarse_clock.c)
+halyard_python_tests(checkpoint files_test.py GroupsThatBeganTogether)
+set_tests_properties(checkpoint.GroupsThatBeganTogether PROPERTIES LABELS unsanitized) # a sanitizer's library must be loaded first

@@ -8,7 +8,7 @@ import unittest
 
 from cases import SPARE, Case, Test
 from faults_test import LONGEST
-from harness import Job, send_signal, test_program
+from harness import Job, program, send_signal, test_program
 
 SHORT = {"directory": "saved", "every": 10, "steps": 35}
 
@@ -499,14 +499,14 @@ class RoomForThree(Test):
         self.assertEqual(sorted(path.stem[-2:] for path in self.files()), ["40", "50"])
 
 
-class FilesOfOtherGroups(Machines):
+class SwappedMachines(Machines):
     FILE = 2 * 320_000  # a member's state, and its copy of the other's
 
-    def swap_machines(self, room):
+    def swap_machines(self, room, first_environment=None):
         """Two groups resume on each other's disks, which hold so many files. Returns the old files that are left."""
         for name in "abcd":
             self.small_disk(name, int(room * self.FILE))
-        self.job(4, hosts("abcd"), groups=2, **SHORT).finish()
+        self.job(4, hosts("abcd"), environment=first_environment, groups=2, **SHORT).finish()
         old = self.files(*"abcd").keys()
         job = self.endless(4, hosts("cdab"), groups=2, ignore=1)
 
@@ -518,6 +518,13 @@ class FilesOfOtherGroups(Machines):
         job.power_off()
         return sorted(path.stem[-2:] for path in old if path.exists())
 
+
+class GroupsThatBeganTogether(SwappedMachines):
+    def test_do_not_take_each_others_files_for_their_own(self):
+        self.assertEqual(self.swap_machines(3.3, {"LD_PRELOAD": program("../lib/libcoarse_clock.so")}), [])
+
+
+class FilesOfOtherGroups(SwappedMachines):
     def test_stay_while_there_is_room(self):
         self.assertEqual(self.swap_machines(5.3), ["20"] * 4 + ["30"] * 4)
 
