@@ -64,6 +64,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A wrapped rank that called `_exit(0)` counted as dead](wrapped-quick-exit.md)
 - [One crash just after a loop ended the job, if each shot had its own grid or group](objects-between-loops.md)
 - [A save of a large state answered a failure late](snapshot-copies-gigabytes.md)
+- [After a crash, a recovery did not learn that a member had destroyed the group](recovery-misses-a-destroy.md)
 
 ## Fixed
 
@@ -72,7 +73,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A thread that was told late of a lost reply ended the checkpoint loop](loop-ends-on-a-late-report.md)
 - [A replacement joined the wrong loop unseen, if each shot made its group anew](loop-of-an-earlier-group.md)
 - [A replacement could not reach a rank that was replaced before it](outsider-replaced-earlier.md)
-- [After a crash, a recovery did not learn that a member had destroyed the group](recovery-misses-a-destroy.md)
 - [A launcher replaced no rank while the disk of its event log stalled](stalled-event-log.md)
 - [A host that had healed was blamed for the next host's cut](healed-host-is-blamed.md)
 - [With `--mixed`, a rank that moved was run with another host's command](mixed-commands-moved.md)

@@ -2,6 +2,8 @@
 
 **Found by** a tester of the core.
 
+**Open.** In part: a destroyer that seems to have finished its work is waited for until it finalizes. No known bug's test shows that.
+
 **How it showed.** One member died, and another destroyed the group and went on with other work. The rest stayed in `halyard_recover` for as long as that lasted, where they are promised `HALYARD_MISMATCH` in 1 to 2 s.
 
 **Cause.** The only sign of a destruction was a notice to the member's partners in the tree, as they were when the group was last opened. A crash takes away just such a partner.
