@@ -27,6 +27,6 @@ The earlier tester also found that the finding outlived its group, and failed th
 and has yet to make this one, which after a failure it does alone. An agent also answers only for the last 256 groups that its process has destroyed, or up to twice as many if they ran no loop.
 After a crash they also wait if the destroyer gave up just after a call in which all the others were held back, since a member that has finished does the same; or just after a loop, which can end without its last barrier.
 
-**Tests.** `collective.Destroyed.AGroupCannotBeRecovered*`, `collective.Destroyed.AGroupThat*` and `collective.Destroyed.AGroupWhose*`.
+**Tests.** `collective.Destroyed.AGroupCannotBeRecovered*`, `collective.Destroyed.AGroupThat*` and `collective.Destroyed.AGroupWhose*`. `known_bug.destroy_after_a_loop` shows what is left.
 
 **Cost.** One broadcast for a recovery that lasts over a second, and 4 KiB. Each collective call counts itself.

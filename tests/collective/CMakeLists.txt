@@ -198,6 +198,8 @@ halyard_known_bug(longer_deadlocks SHOWS "SIGALRM" ENV HALYARD_STARTUP_TIMEOUT=5
 halyard_known_bug(quiet_after_another_threads_recovery SHOWS "the quiet has passed over a lost put" ENV HALYARD_PATHS=tcp
                   COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 -- $<TARGET_FILE:collective_fault_test>
                           --gtest_filter=LostPut.FailsAQuietThoughAnotherThreadHasRecovered)
+halyard_known_bug(destroy_after_a_loop SOMETIMES SHOWS "it was not told of the destruction" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 3 --restarts 1 --
+                  $<TARGET_FILE:collective_fault_test> --gtest_filter=Destroyed.JustAfterItsLoopIsFoundBeforeTheDestroyerFinalizes)
 halyard_known_bug(skipped_and_kept_groups SOMETIMES SHOWS "paired wrongly" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=LikeGroups.AreNotPairedWronglyByAReplacementThatSkipsOneAndKeepsAnother)
 halyard_known_bug(left_out_collective SHOWS "WRONG at rank" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --

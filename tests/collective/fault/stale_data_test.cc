@@ -186,7 +186,8 @@ TEST(Destroyed, AGroupWhoseDestroyerMetTheCrashLaterFailsNoMemberThatItHeldBack)
 TEST(Destroyed, AGroupFailsNoMemberThatACrashHeldBackInTheWorld) { hold_back_in_last_barrier(false, true); }
 
 // The destroyer has worked on since its loop, so nobody can be held back in that.
-TEST(Destroyed, AGroupThatWasUsedAfterItsLoopCannotBeRecoveredAfterACrash) {
+// Rank 2 crashes after a loop, and rank 1 then destroys the group, which the others try to recover.
+void destroy_after_a_loop(bool is_used_again) {
   const uint32_t incarnation = join(&kResilient);
   const halyard_group group = make_group(ranks_from(0, job_size()), 1);
   const halyard_group others = make_group(ranks_from(0, job_size()), 2);
@@ -196,7 +197,7 @@ TEST(Destroyed, AGroupThatWasUsedAfterItsLoopCannotBeRecoveredAfterACrash) {
     halyard_status status = HALYARD_OK;
     for (uint64_t step = 0; halyard_checkpoint_loop(checkpoint, &status, &step);) status = halyard_barrier(group);
     ASSERT_OK(halyard_checkpoint_destroy(checkpoint));
-    ASSERT_OK(halyard_barrier(group));
+    ASSERT_OK(halyard_barrier(is_used_again ? group : others));
     lose(2, HALYARD_WORLD);
   }
   ASSERT_OK(recover(others));
@@ -204,11 +205,18 @@ TEST(Destroyed, AGroupThatWasUsedAfterItsLoopCannotBeRecoveredAfterACrash) {
     EXPECT_OK(halyard_group_destroy(group));
   } else {
     EXPECT_STATUS(recover(group), HALYARD_MISMATCH);
-    EXPECT_THAT(last_message(), HasSubstr("rank 1 has destroyed it"));
+    EXPECT_THAT(last_message(), HasSubstr("rank 1 has destroyed it")) << "it was not told of the destruction";
   }
-  EXPECT_OK(halyard_barrier(others));
+  if (is_used_again) {
+    EXPECT_OK(halyard_barrier(others));
+  } else if (my_rank() == 1) {
+    std::this_thread::sleep_for(5s);
+  }
   EXPECT_OK(halyard_finalize());
 }
+
+TEST(Destroyed, AGroupThatWasUsedAfterItsLoopCannotBeRecoveredAfterACrash) { destroy_after_a_loop(true); }
+TEST(Destroyed, JustAfterItsLoopIsFoundBeforeTheDestroyerFinalizes) { destroy_after_a_loop(false); }
 
 TEST(Destroyed, AGroupThatOnceFinishedALoopCannotBeRecovered) {
   join(&kResilient);
