@@ -9,7 +9,7 @@
 **Fix.** The host of rank 0 reports whether that rank has read an input of which the others have no copy, and each launcher gives the digest of its own, if that is a large file. A drain, or a move of a slow host,
 has room only if the machine that would take rank 0 has the same. Otherwise it is refused, and disturbs nothing.
 
-A tester of this fix edited the shared file after the spare had taken its digest. A drain is now also refused once host 0's file has a new time of modification.
+A tester of this fix edited the shared file after the spare had taken its digest. A drain is now also refused once host 0's file has a new time of modification, even from `touch`. An edit that keeps that time is not noticed.
 
 **Tests.** In `launch.Input`, the two cases whose replacement cannot have the input now demand that the drain is refused. They then send SIGTERM, and demand the same error as before.
 

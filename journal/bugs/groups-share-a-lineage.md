@@ -6,7 +6,7 @@
 
 **Cause.** A lineage was named by the time of day. A launcher makes room only by removing files of other lineages than the writer's, and took the other group's for its own.
 
-**Fix.** The time is rounded up to one whose remainder, by the job's size, is the first member's rank. No process uses a time twice.
+**Fix.** The time is rounded up to one whose remainder, by the job's size, is the first member's rank. A process does not use its last one again, but two threads of one first member that restore at once can still get the same: a tester saw that once in 640 objects, with no harm.
 
 **Test.** `checkpoint.GroupsThatBeganTogether`.
 

@@ -40,3 +40,5 @@ still wrong in silence: `known_bug.python.FieldByItsFirstArray`. `fa if fa.array
 
 An array is known by the entry that it had at the object's first use. A replacement that skips earlier work which left the entries swapped therefore knows them the other way round, and its values do not follow: `known_bug.python.ChosenAfterSkippedWork`.
 A tester of the fixes found that, and no fix has been tried.
+
+A tester of the fixes found that a field which is picked by its first array is also wrong beside a survivor, if `save` made the checkpoint. No fix was tried: `known_bug.python.FieldByItsFirstArrayAndSavedByHand`.

@@ -36,7 +36,8 @@ foreach(class SkippedOnlyObject TwinsInAnotherOrder OtherWithNoShapeInATwinsPlac
   halyard_known_bug(python.${class} SOMETIMES SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/twins_test.py ${class})
 endforeach()
-foreach(class ChosenAfterTheStep ChosenAfterSkippedWork ChosenAndSavedByHand ExchangedBeforeTheStep FieldByItsFirstArray)
+foreach(class ChosenAfterTheStep ChosenAfterSkippedWork ChosenAndSavedByHand ExchangedBeforeTheStep FieldByItsFirstArray
+              FieldByItsFirstArrayAndSavedByHand)
   halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/state_test.py ${class})
 endforeach()

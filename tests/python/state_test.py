@@ -318,6 +318,14 @@ class SwappedAroundASave(PrivateLevels):
         self.assert_right(f"if step > 0: {swap}", swap=f"checkpoint.save(5) if step == 4 else {swap} if step == 8 else None")
 
 
+class FieldByItsFirstArrayAndSavedByHand(PrivateLevels):
+    """An open bug: journal/bugs/python-private-levels.md."""
+
+    def test(self):
+        self.assert_right(exchange="grid.exchange(fa if state['u'] is a else fb)", crashes=[6],
+                          call="if step % 5 == 0: checkpoint.save(step)")
+
+
 class ChosenAndSavedByHand(PrivateLevels):
     """An open bug: journal/bugs/python-private-levels.md."""
 
