@@ -20,7 +20,7 @@ target_include_directories(launch_unheard_leaver PRIVATE ${PROJECT_SOURCE_DIR}/s
 target_link_libraries(launch_unheard_leaver PRIVATE halyard)
 add_subdirectory(takeover)
 
-halyard_python_tests(launch one_host_test.py Running Ending Restarting)
+halyard_python_tests(launch one_host_test.py Running Ending CloseSignals Restarting)
 halyard_python_tests(launch many_hosts_test.py Meeting Failing Replacing)
 halyard_python_tests(launch endings_test.py Statuses Patience StartUp Input Waits BatchScript)
 halyard_python_tests(launch beginnings_test.py FirstMoment SecondJob EveryHostLost ClearedEnvironment ClosedDescriptors Relayed)

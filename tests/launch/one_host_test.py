@@ -241,6 +241,20 @@ class Ending(LaunchTest):
         self.expect(job, 3, "rank 1 exited with status 3")
 
 
+class CloseSignals(LaunchTest):
+    def test_the_launcher_still_hears_of_an_exit(self):
+        jobs = [self.run_job(1, "sh", "-c", f"echo waiting; until [ -e {self.stop_file} ]; do sleep 0.1; done") for _ in range(12)]
+        for job in jobs:
+            job.wait_for("waiting")
+            for pair in range(50_000):
+                os.kill(job.process.pid, signal.SIGCHLD)
+                os.kill(job.process.pid, signal.SIGPIPE)
+                for _ in range(pair % 200):  # so that the next lands at every point of their handling
+                    pass
+        self.stop_file.touch()
+        self.expect(jobs, 0)
+
+
 class Restarting(LaunchTest):
     def stepping(self, restarts, *wrapper):
         job = self.run_job(4, *wrapper, MEMBER, "steps", self.stop_file, options=["--restarts", restarts], GRACE="0")

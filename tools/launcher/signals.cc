@@ -1,5 +1,8 @@
 #include "launcher/signals.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <atomic>
 #include <cerrno>
 #include <tuple>
@@ -11,9 +14,11 @@ namespace {
 std::atomic<int> wake_pipe{-1};
 std::atomic<uint32_t> pending{0};
 
-void note(int signal) {
+// ThreadSanitizer puts handlers off until an atomic operation or a call that it intercepts. If a handler has one of
+// those itself, the next handler can nest in it, and with GCC 12 every signal then stays blocked for good.
+__attribute__((no_sanitize("thread"))) void note(int signal) {
   const int saved = errno;
-  if (pending.fetch_or(1U << signal) == 0) std::ignore = write(wake_pipe, "", 1);
+  if (pending.fetch_or(1U << signal) == 0) std::ignore = syscall(SYS_write, wake_pipe.load(), "", 1);
   errno = saved;
 }
 
