@@ -13,5 +13,24 @@ its predecessor may have read the file after the change.
 
 **Cost.** With `--restarts`, the launcher reads up to 64 MiB of the input at each start of rank 0. A larger file is judged by its size and time of modification. A replacement cannot read a file that has grown.
 
-**Still open,** with `known_bug.input_changed_early`. A file that is changed while a process of rank 0 has yet to read it: that process reads the new bytes, as it would with no launcher, and one on another machine gets the copy from the job's start. Once host 0 is lost, nothing shows which
-bytes were read. Only giving the first process the copy too would cure it, and that would break, with no fault, a program that follows a growing file and a script that reads on where rank 0 stopped.
+## A file that was changed before rank 0 read it
+
+**How it showed.** The first process read the new bytes, as it would with no launcher. Its replacement on a spare got the copy from the job's start, in silence.
+
+**Fix.** Host 0's launcher watches the file with inotify until rank 0 has moved its offset. If a write came before that first read, it makes the copy again and sends it to every launcher. A replacement on host 0 may then read the new bytes too, where it was given up.
+A change after the read leaves the first copy alone.
+
+**Tests.** `launch.ChangedInput`. Three cases failed without the fix, and the other two show what must stay.
+
+**Cost.** One inotify instance on host 0, in a job of several hosts with `--restarts` whose input is a file that is copied. Without one to be had, the job runs as before. The launchers' message with the copy has one more byte, so they must all be of one build.
+
+**An attempt that was undone.** The first process was given the copy too. It and its replacement then agreed, both on the old bytes, but two programs went wrong with no fault. One that follows a growing file read `1` and not `1 2`.
+And after a rank had read the first of two lines, the script's next command got both.
+
+**Still open,** with `known_bug.input_changed_early`, which shows the first of these. A replacement on another machine gets an earlier copy if:
+
+- rank 0 maps the file, opens it anew or uses `pread`, so that the offset shows nothing, or finds it empty;
+- the file is changed between two of the rank's reads;
+- the change is made on another machine, and so gives no event;
+- host 0 is lost, or another host cut off, just as the second copy is sent;
+- the launcher gets another process's read, the write and the rank's read all at once, and cannot tell whose read was first.

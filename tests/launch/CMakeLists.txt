@@ -22,7 +22,7 @@ add_subdirectory(takeover)
 
 halyard_python_tests(launch one_host_test.py Running Ending CloseSignals Restarting)
 halyard_python_tests(launch many_hosts_test.py Meeting Failing Replacing)
-halyard_python_tests(launch endings_test.py Statuses Patience StartUp Input Waits BatchScript)
+halyard_python_tests(launch endings_test.py Statuses Patience StartUp Input ChangedInput Waits BatchScript)
 halyard_python_tests(launch beginnings_test.py FirstMoment SecondJob EveryHostLost ClearedEnvironment ClosedDescriptors Relayed)
 halyard_python_tests(launch unwatched_test.py InInit Wrapped Abort)
 halyard_python_tests(launch later_jobs_test.py LaterJobs)

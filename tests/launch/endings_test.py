@@ -253,20 +253,49 @@ class MappedInput(InputTest):
         self.assertIn("standard input", drain.err, "the drain was not refused")
 
 
-class InputChangedEarly(InputTest):
-    """A known bug."""
-
-    def test_a_spare_gives_what_the_predecessor_read(self):
+class ChangedInputTest(InputTest):
+    def start_and_change(self, text, before="true", after="cat"):
+        """Rank 0 runs `before` on the first contents of its input, and `after` on `text`."""
         model, gate = self.folder / "model", self.folder / "gate"
         model.write_text("1\n")
-        job = self.job(f"touch {gate}.near; until [ -e {gate} ]; do sleep 0.05; done; cat")
+        job = self.job(f"{before}; touch {gate}.near; until [ -e {gate} ]; do sleep 0.05; done; {after}")
         launchers, other = self.start_with_input(job, stdin=self.enterContext(open(model)))
         until((self.folder / "gate.near").exists, "rank 0 to start")
-        model.write_text("2\n")
+        model.write_text(text)
         gate.touch()
-        spare = self.move_rank_0(job, launchers, other)[0]
+        return job, self.stepping(launchers), other
+
+    def expect_on_a_spare(self, text, *started):
+        spare = self.move_rank_0(*started)[0]
         spare.wait_for("read ")
-        self.assertIn("read 2", spare.out, "it was given another input")
+        self.assertIn(f"read {text}\n", spare.out, "it was given another input")
+
+
+class InputChangedEarly(ChangedInputTest):
+    """A known bug."""
+
+    def test_a_spare_gives_what_the_predecessor_read_by_opening_it_anew(self):
+        self.expect_on_a_spare("2", *self.start_and_change("2\n", after="cat /dev/stdin"))
+
+
+class ChangedInput(ChangedInputTest):
+    def test_a_spare_gives_what_the_predecessor_read(self):
+        self.expect_on_a_spare("2", *self.start_and_change("2\n"))
+
+    def test_so_does_the_same_machine(self):
+        launcher = self.start_and_change("2\n")[1][0]
+        launcher.signal_rank(0, signal.SIGKILL)
+        launcher.wait_for("read 2\n", 2)
+
+    def test_a_change_after_the_reading_is_not_copied_though_others_read_it(self):
+        self.expect_on_a_spare("1", *self.start_and_change("2\n", "cat", f"cat {self.folder}/model >/dev/null"))
+
+    def test_nor_if_the_rank_had_opened_it_anew(self):
+        self.expect_on_a_spare("1", *self.start_and_change("2\n", "cat /dev/stdin", f"cat {self.folder}/model >/dev/null"))
+
+    def test_a_drain_is_refused_if_the_file_has_become_too_large_to_copy(self):
+        launchers = self.move_rank_0(*self.start_and_change("2" * (30 << 20), after="wc -c"), must_be_forced=True)
+        self.expect(launchers, 1, "standard input")
 
 
 class Input(InputTest):

@@ -41,6 +41,7 @@ int Input::open_for_rank_0() {
   pause_.cancel();
   consume_what_was_taken();
   if (is_original_ && is_relayed_) return dropped_ ? open_trap() : open_relay();
+  if (first_read_) first_read_->review();  // before the offset is set back
   if (is_original_) return is_as_first_read() ? open_file() : open_trap();
   if (copy_.kind == InputCopy::Kind::kWhole) return open_copy();
   return copy_.kind == InputCopy::Kind::kDigest && digest_of_file() == copy_.digest ? open_file() : open_trap();
@@ -58,6 +59,7 @@ bool Input::is_as_first_read() {
 
 int Input::open_file() {
   if (file_offset_) lseek(STDIN_FILENO, *file_offset_, SEEK_SET);
+  if (first_read_) first_read_->review();
   return STDIN_FILENO;
 }
 
@@ -99,6 +101,12 @@ const InputCopy& Input::make_copy() {
   if (struct stat facts{}; fstat(STDIN_FILENO, &facts) == 0 && is_null_device(facts))
     copy_.kind = InputCopy::Kind::kWhole;
   if (!file_offset_ || options_.restarts == 0) return copy_;
+  if (is_small(file_bytes())) first_read_.emplace(loop_, *file_offset_, [this] { copy_file_again(); });
+  copy_file();
+  return copy_;
+}
+
+void Input::copy_file() {
   if (const size_t size = file_bytes(); is_small(size)) {
     Bytes bytes(size);
     if (pread(STDIN_FILENO, bytes.data(), bytes.size(), *file_offset_) == std::ssize(bytes))
@@ -106,7 +114,16 @@ const InputCopy& Input::make_copy() {
   } else if (const std::optional<uint64_t> sum = digest_of_file()) {
     copy_ = {.kind = InputCopy::Kind::kDigest, .digest = *sum};
   }
-  return copy_;
+}
+
+void Input::copy_file_again() {
+  copy_ = {};
+  copy_file();
+  copy_.is_second = 1;
+  first_written_at_ = written_at();
+  first_mark_.reset();
+  is_as_first_read();  // which makes the mark again
+  handlers_.on_copied();
 }
 
 uint64_t Input::digest_if_large() const {
@@ -127,7 +144,7 @@ bool Input::has_been_read() const {
 }
 
 void Input::keep_copy(InputCopy copy) {
-  if (copy.kind > copy_.kind) copy_ = std::move(copy);
+  if (std::pair(copy.is_second, copy.kind) > std::pair(copy_.is_second, copy_.kind)) copy_ = std::move(copy);
 }
 
 size_t Input::file_bytes() const {

@@ -4,11 +4,12 @@
 // A file is read from the same place again, unless it has changed. A terminal is relayed, because a rank leads a
 // process group of its own, and only the launcher's may read there. So is a pipe in a job that replaces ranks, and what
 // was relayed is kept. So that all this also works on another machine, every launcher gets a copy of an input that is
-// small and has ended.
+// small and has ended. The copy of a file is made again if that is changed before rank 0 begins to read it.
 //
 // A pipe loses only the bytes that the rank has read, since the next command of a script may want the rest.
 #pragma once
 
+#include "launcher/first_read.h"
 #include "launcher/launch.h"
 #include "launcher/loop.h"
 #include "launcher/pipes.h"
@@ -21,7 +22,7 @@ using rendezvous::InputCopy;
 class Input {
  public:
   struct Handlers {
-    Loop::Handler on_copied;       // `copy` has become whole
+    Loop::Handler on_copied;       // `copy` has become whole, or has been made again
     Loop::Handler on_unavailable;  // rank 0 has begun to read an input that cannot be had here
   };
 
@@ -43,6 +44,8 @@ class Input {
   uint64_t needed_elsewhere() const;
 
  private:
+  void copy_file();
+  void copy_file_again();
   bool is_as_first_read();
   bool has_been_read() const;
   int open_file();
@@ -71,6 +74,7 @@ class Input {
   bool is_relayed_ = false;
   InputCopy copy_;
   Fd copy_file_;
+  std::optional<FirstRead> first_read_;
 
   Bytes relayed_;
   size_t fed_ = 0;        // how much of it is in the pipe

@@ -17,7 +17,8 @@ struct InputCopy {
   Kind kind = Kind::kUnknown;
   uint64_t digest = 0;  // of a file that is too large to copy
   Bytes bytes;
-  HALYARD_FIELDS(kind, digest, bytes)
+  uint8_t is_second = 0;  // the file was changed before rank 0 read it, so the first copy is wrong
+  HALYARD_FIELDS(kind, digest, bytes, is_second)
 };
 
 // To everyone, from a host that has stopped ranks for a move. If the rest of the job's ranks exit before those are
