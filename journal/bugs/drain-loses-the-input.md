@@ -15,4 +15,15 @@ A tester of this fix edited the shared file after the spare had taken its digest
 
 **Cost.** Each launcher whose input is a large file reads it once at the start. The drain is refused even if the program's replacements would not have read, which no launcher can know; SIGTERM still moves it.
 
-**Still open,** with `known_bug.mapped_input`. A rank that maps its input, or opens `/dev/stdin` anew, leaves the file's offset alone, and so counts as having read nothing. Counting every such file as read would refuse the drains of programs that ignore it. A guest that goes home is not asked, and a change to only the spare's own copy is not noticed.
+**Still open,** with `known_bug.mapped_input`. A rank that maps its input, or opens `/dev/stdin` anew, leaves the file's offset alone, and so counts as having read nothing. A guest that goes home is not asked, and a change to only the spare's own copy is not noticed.
+
+**Attempts.** Three other signs of a read were built, and each was run with a file of 30 MiB and a spare that lacked it. The table says what became of `halyard drain 0`, with the wrong outcomes in bold.
+
+| Rank 0 counts as having read if | It ignores the file | It ignores it, and the operator looks at it | It has mapped it, and let go | It still maps it | It opened `/dev/stdin` |
+|---|---|---|---|---|---|
+| The offset has moved, as today | Allowed | Allowed | **Allowed** | **Allowed** | **Allowed** |
+| Always | **Refused** | **Refused** | Refused | Refused | Refused |
+| `/proc/PID/maps` of a descendant of the launcher has the file | Allowed | Allowed | **Allowed** | Refused | **Allowed** |
+| inotify reports that it was opened | Allowed | **Refused** | **Allowed** | **Allowed** | Refused |
+
+All were undone. The first and the last refuse drains that work today: an event does not say who opened the file. The second misses the test's own case, and has the launcher's loop read every rank's map for each report.

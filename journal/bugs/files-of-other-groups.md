@@ -15,8 +15,18 @@ and the job ended (P94). Each further group would have added two more.
 
 So nothing goes while there is room. A later job that has only such a disk is told, as before.
 
-**Open.** A group's last file stays until the group has saved a later step, since until then it is one of the group's two newest. Removing it sooner was not tried. Until then a write on a disk with room for just three can fail, and says so. Another job's files are never removed,
+**Open.** A group's last file stays until the group has saved a later step, since until then it is one of the group's two newest. Until then a write on a disk with room for just three can fail, and says so. Another job's files are never removed,
 nor are any under other launchers.
+
+**An attempt that was undone.** A resumed group saves its restored step again at once. That save was reported to the launchers, and the old file of the same step then counted as superseded. The other group's writes all succeeded,
+and `checkpoint.FilesOfOtherGroups` passed. But the slow group was left with one checkpoint in all, and two later jobs that resume from step 30 today did not:
+
+| The later job | With the attempt |
+|---|---|
+| Has all four machines, and the slow group's new files are damaged | `HALYARD_NO_CHECKPOINT`: its work is lost |
+| Has only the slow group's first machines | Is told that the ranks went on elsewhere, and has no file left to resume from |
+
+A write that fails and says so is the lesser harm.
 
 **Tests.** `checkpoint.FilesOfOtherGroups`. Two cases failed without the fix, and the other three show what must stay. `known_bug.checkpoint.file_of_a_slow_group` shows what is open.
 

@@ -16,4 +16,16 @@ It is no checkpoint: the origin is still `HALYARD_ORIGIN_START`, nothing counts 
 **Cost.** Each loop after a process's first waits for as long as one save in memory takes, and holds one checkpoint's memory from its beginning. The first loop, and jobs with no restarts, pay nothing.
 
 **What is left, and why.** The rank may fail after the first loop and before its shards have landed, or more may be lost than they survive. The replacement then begins from its own memory, and prints a warning: `known_bug.checkpoint.failure_between_loops`.
-It cannot be an error. A program that fills the same arrays inside its body, when the step is 0, makes the same calls with the same memory, and is right. A new job that skips the first loop has no member that knows of it, and so gives no warning.
+A new job that skips the first loop has no member that knows of it, and so gives no warning.
+
+**Attempts.** Three were built, and run on the case `carried` with rank 1 killed between the loops, and on three correct variants of it. In those, the replacement *loads* the first loop's result, or the body *fills* the state at step 0, or rank 1 alone *resets* its state between the loops.
+
+| | `carried` | Loads | Fills | Resets |
+|---|---|---|---|---|
+| Today | **Wrong** | Right | Right | Right |
+| 1. An error in place of the warning | Error | **Error** | **Error** | **Error** |
+| 2. An error only if the replacement's state is all zero, and a survivor began this loop with just the bytes that the last one had made | Error | Right | **Error** | **Error** |
+| 3. If a survivor did so, and the replacement's state is that from which its predecessor began the last loop, it gets the one with which that ended | Right | Right | Right | **Wrong, with status 0** |
+
+All were undone. The first also failed six tests of independent loops, in `checkpoint.Loops`, `ShotsWithObjects` and `ShotsWithGroups`. The third kept the states in plain files on one machine, to try the rule; a real one would hold a checkpoint's memory
+after every loop, even once the object had been destroyed. No rule can serve both `carried` and *resets*: up to the restore, every process has made the same calls with the same memory in the two, and they need different states.

@@ -562,8 +562,10 @@ class FileOfASlowGroup(Machines):
         job = self.enterContext(Case(4, 4, 0, None, SHORT | {"groups": 2, "steps": 75}))
         for name, index in hosts("cdab").items():
             job.add(self.folder / name, index, every=10 if name in "cd" else 1000)
-        job.until(lambda: job.events("error") or job.newest_saved() >= 70, "the last save")
+        for launcher in job.launchers.values():
+            launcher.wait(LONGEST)
         self.assertFalse([error for _, error in job.events("error") if "cannot write" in error], "the disk stayed full")
+        job.finish()
 
 
 class StalledDisk(Test):
