@@ -118,6 +118,8 @@ class Bootstrap {
   virtual void report_taken_over(const LeftPart& /*part*/) {}
   // This process will make no more checkpoints in this job, and needs none that its predecessors have left.
   virtual void report_finalizing() {}
+  // It has restored from files and failed to write its own, so even its finalizing does not release those.
+  virtual void report_files_still_needed() {}
 
   // This process has begun to wait for a replacement. A rank that exited with status 0 is replaced
   // only after some rank has called this.

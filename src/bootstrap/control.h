@@ -47,6 +47,7 @@ struct Report {
     kTakenOver,
     kResilient,  // it has asked to set up despite failures, as a program with checkpoint objects must
     kFinalizing,
+    kFilesStillNeeded,
   };
 
   Kind kind{};

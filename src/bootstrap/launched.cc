@@ -200,6 +200,7 @@ class Launched final : public Bootstrap {
     queue_.send({.kind = Report::Kind::kTakenOver, .part = part});
   }
   void report_finalizing() override { queue_.send({.kind = Report::Kind::kFinalizing}); }
+  void report_files_still_needed() override { queue_.send({.kind = Report::Kind::kFilesStillNeeded}); }
 
   void report_awaiting_replacement() override { queue_.send({.kind = Report::Kind::kAwaitingReplacement}); }
   bool given_up(Rank rank) const override { return has_flag(rank, kGivenUp); }

@@ -123,7 +123,7 @@ std::optional<uint64_t> Checkpoint::restore() {
   is_symmetric_ = restored.is_symmetric && group_.members().size() > 1;
   if (is_symmetric_) snapshot_barrier_.begin(session, mix(group_.members().digest(), store_.memory.layout_digest()));
   usual_shard_map_ = std::make_shared<ShardMap>(session->machines(), redundancy_);
-  consent_.hand_over().on_restored(store_, *session);
+  consent_.hand_over().on_restored(store_, *session, restored.origin);
   consent_.on_restored(
       {.session = session,
        .redundancy = redundancy_,

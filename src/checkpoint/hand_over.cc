@@ -107,7 +107,7 @@ void HandOver::leave_unrestored(Bootstrap& bootstrap) {
 }
 
 // A group on one machine cannot tell whether other machines share its directory.
-void HandOver::on_restored(const Store& store, const Session& session) {
+void HandOver::on_restored(const Store& store, const Session& session, halyard_origin origin) {
   if (!agent_.bootstrap().replaces_ranks()) return;
   const bool is_local = !store.directory_is_shared || session.is_on_one_machine();
   const std::lock_guard lock(mutex_);
@@ -116,6 +116,8 @@ void HandOver::on_restored(const Store& store, const Session& session) {
   saves_at_end_.reset();
   medium_ = !store.directory ? Medium::kMemory : is_local ? Medium::kLocalDisk : Medium::kNone;
   parts_ = {Part{}, Part{store.stable}};
+  if (!has_taken_over_ && agent_.self().incarnation > 0 && is_local && origin == HALYARD_ORIGIN_DIRECTORY)
+    rests_on_old_files_ = true;
   if (!store.stable) note_taken_over();
 }
 
@@ -130,6 +132,8 @@ void HandOver::on_saved(const std::shared_ptr<const Generation>& generation, uin
   const std::lock_guard lock(mutex_);
   if (parts_[0].generation.lock() != generation) return;  // a restore has come between
   parts_ = {Part{}, parts_[0]};
+  if (rests_on_old_files_ && lineage == 0) return agent_.bootstrap().report_files_still_needed();
+  rests_on_old_files_ = false;
   note_taken_over(generation->label.id, lineage);
 }
 

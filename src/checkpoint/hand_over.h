@@ -21,7 +21,7 @@ class HandOver {
 
   // Whether it has a directory, and its group ran on this machine alone when it was made.
   bool has_only_folder() const { return !only_folder_.empty(); }
-  void on_restored(const Store& store, const Session& session);
+  void on_restored(const Store& store, const Session& session, halyard_origin origin);
   // Before the vote. The generation's snapshot and shards no longer change. It throws if it should leave them, and
   // cannot.
   void on_spread(const std::shared_ptr<const Generation>& generation);
@@ -56,6 +56,7 @@ class HandOver {
   std::array<Part, 2> parts_;          // the one that is being saved, and the latest that has been
   std::array<ExchangeNote, 2> notes_;  // the latest first
   bool has_taken_over_ = false;
+  bool rests_on_old_files_ = false;       // a replacement has restored from local disks, and has yet to save to them
   std::optional<uint64_t> saves_at_end_;  // of all the process's objects
 };
 

@@ -8,7 +8,7 @@ import unittest
 
 from cases import SPARE, Case, Test
 from faults_test import LONGEST
-from harness import Job, program, send_signal, test_program
+from harness import Job, program, send_signal, test_program, until
 
 SHORT = {"directory": "saved", "every": 10, "steps": 35}
 
@@ -566,6 +566,36 @@ class FileOfASlowGroup(Machines):
             launcher.wait(LONGEST)
         self.assertFalse([error for _, error in job.events("error") if "cannot write" in error], "the disk stayed full")
         job.finish()
+
+
+class DrainToAFullDisk(Machines):
+    """Rank 2 is a group by itself, so the drained machine has its only files."""
+
+    def drain(self, event, **more):
+        (self.small_disk("d", 4 * 320_000) / "filler").write_bytes(bytes(4 * 320_000))
+        job = self.endless(3, hosts("abc"), groups=3, stop=self.stop, **more)
+        job.await_save_after(0)
+        job.add(self.folder / "d", SPARE).wait_for("waits as a spare")
+        drain = job.start("drain", None, ["drain", "--pid", job.launchers["a"].process.pid, 2])
+        until(lambda: job.events(event), lambda: f"the failed write's report: {job}", LONGEST)
+        time.sleep(2)  # in which the drained launcher would go
+        self.assertFalse(drain.exited or job.launchers["c"].exited, "the only files are out of reach")
+        return job, drain
+
+    def test_the_machine_serves_its_files_until_a_write_succeeds(self):
+        job, drain = self.drain("ignored", ignore=1)
+        first = job.restores(2)[-1]
+        job.kill(2)
+        job.until(lambda: len(job.restores(2)) > 2, "a restore")
+        self.assertEqual(job.restores(2)[-1], first)
+        (self.folder / "d/filler").unlink()
+        self.assertEqual((drain.wait(LONGEST), job.launchers["c"].wait(LONGEST)), (0, 0), job)
+        self.assertTrue(list(self.folder.glob("d/saved/*/*.ckpt")))
+
+    def test_the_command_fails_with_a_program_that_finalizes_on_the_error(self):
+        job, drain = self.drain("error")
+        self.stop.touch()
+        self.assertNotEqual(drain.wait(LONGEST), 0, job)
 
 
 class StalledDisk(Test):

@@ -88,12 +88,13 @@ class RankProcess {
   const std::optional<MemberFailure>& member_failure() const { return member_failure_; }
 
   // What the supervisor has learnt of it.
-  std::string fault;             // completes "rank 3 ...", if the job has evicted it
-  bool cut_off = false;          // by its own account
-  bool aborting = false;         // and waiting for an answer
-  bool irreplaceable = false;    // a replacement would have the same fault
-  bool uses_files = false;       // it has named a checkpoint directory, or asked about files
-  bool named_directory = false;  // the former
+  std::string fault;              // completes "rank 3 ...", if the job has evicted it
+  bool cut_off = false;           // by its own account
+  bool aborting = false;          // and waiting for an answer
+  bool irreplaceable = false;     // a replacement would have the same fault
+  bool uses_files = false;        // it has named a checkpoint directory, or asked about files
+  bool named_directory = false;   // the former
+  bool needs_left_files = false;  // it has reported that it could not write its own
   std::optional<std::pair<JobId, Incarnation>> admitted_as;  // by its own account
   bool was_member = false;                                   // it had joined the job when it exited
   std::optional<Verdict> heard;  // another rank's failure, which may be the cause of its own

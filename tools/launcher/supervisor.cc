@@ -126,8 +126,11 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
       if (report.part.object == LeftPart::kUnknownObject && process.named_directory)
         release_machines_left_by(rank, LeftPart::kKnownFiles);
       return parts_.files.left_shards().note_taken_over(report.part);
+    case Report::Kind::kFilesStillNeeded:
+      process.needs_left_files = true;
+      return;
     case Report::Kind::kFinalizing:
-      if (const RankTable* table = parts_.admissions.rank_table())
+      if (const RankTable* table = parts_.admissions.rank_table(); table && !process.needs_left_files)
         parts_.files.left_shards().note_finalizing({rank, table->endpoints()[rank].incarnation});
       return;
     case Report::Kind::kRecovered:
