@@ -75,7 +75,7 @@ void Checkpoint::begin_loop(uint64_t earlier_loops, bool repeats_a_title) {
   if (std::exchange(has_begun_, true)) return;
   store_.history.follows_a_loop =
       has_any_loop_ended && group_.agent().bootstrap().replaces_ranks() && group_.members().size() > 1;
-  initial_.emplace(store_.memory);
+  is_initial_due_ = true;
   pointers_have_overlapped_ = store_.memory.pointers_overlap();
 }
 
@@ -192,23 +192,27 @@ void Checkpoint::fail_no_checkpoint() const {
        newest);
 }
 
+// The initial state is copied only here, when every member has come and none has gone on. What they had written to this
+// one's memory before they came is a part of it.
 bool Checkpoint::apply(halyard_origin origin) {
+  if (is_initial_due_) initial_.emplace(store_.memory);
+  const bool is_as_initial = std::exchange(is_initial_due_, false);
   const bool may_start = initial_ && (origin != HALYARD_ORIGIN_LOST || store_.options.start_again_if_lost);
   if (!store_.stable && !may_start) return false;
   const KeptMemory& memory = store_.memory;
   const bool overlap = !binding_keeps_levels() && memory.pointers_overlap();
   if (overlap && !pointers_have_overlapped_) fail_overlapping_pointers();
-  if (!store_.stable) return apply_initial_state(), true;
+  if (!store_.stable) return apply_initial_state(is_as_initial), true;
   memory.copy_from(store_.stable->state(), [&] { session_->check(); });
   if (overlap && !memory.pointers_hold(store_.stable->state())) fail_overlapping_pointers();
   return true;
 }
 
 // The snapshot is taken here, since peers may write to the memory as soon as the restore has ended.
-void Checkpoint::apply_initial_state() {
+void Checkpoint::apply_initial_state(bool is_as_initial) {
   const KeptMemory& memory = store_.memory;
   if (store_.start) return memory.copy_from(store_.start->state(), [&] { session_->check(); });
-  if (initial_) initial_->restore(memory);
+  if (initial_ && !is_as_initial) initial_->restore(memory);
   if (const Identity self = group_.agent().self();
       self.incarnation > 0 && store_.history.follows_a_loop && !has_any_loop_ended)
     std::fprintf(stderr,

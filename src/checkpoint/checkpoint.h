@@ -49,8 +49,8 @@ class Checkpoint {
   // As in halyard_checkpoint_on_restore.
   void set_restore_observer(void (*observer)()) { restore_observer_ = observer; }
 
-  // Copies the memory as it stands. From then on, a restore that finds that nothing has been saved goes back to it.
-  // The arguments are as in Store.
+  // The next restore copies the memory as it stands. A later one that finds that nothing has been saved goes back to
+  // it. The arguments are as in Store.
   void begin_loop(uint64_t earlier_loops, bool repeats_a_title);
   // Returns the step, or nothing if the memory has not been restored.
   std::optional<uint64_t> restore();
@@ -101,7 +101,7 @@ class Checkpoint {
   void await_interrupted_writes();
   void await_last_steps();
   bool apply(halyard_origin origin);
-  void apply_initial_state();
+  void apply_initial_state(bool is_as_initial);
   bool binding_keeps_levels() const;
 
   bool count_step();
@@ -135,6 +135,7 @@ class Checkpoint {
   ReplayCheck replay_;
   GenerationId watched_after_ = kNoGeneration;  // the checkpoint from whose state the watched step began
   std::optional<InitialState> initial_;
+  bool is_initial_due_ = false;
   bool pointers_have_overlapped_ = false;  // at the beginning or at a save, so the program means them to
   bool has_begun_ = false;
   bool is_closed_ = false;

@@ -218,6 +218,28 @@ void tallies() {
   if (*tally != steps) std::printf("%d WRONG tally %lu\n", rank, *tally);
 }
 
+// Rank 0 writes to the others' state while they wait for it in their loops' first calls.
+void written_before_the_loop() {
+  uint64_t* word = nullptr;
+  must(halyard_alloc(sizeof *word, 0, reinterpret_cast<void**>(&word)));
+  Loop loop;
+  must(halyard_checkpoint_add(loop.handle, "word", word, sizeof *word));
+  if (const uint64_t value = 42; rank == 0) {
+    *word = value;
+    if (incarnation == 0) {
+      std::this_thread::sleep_for(milliseconds(500));
+      for (int to = 1; to < ranks; ++to) must(halyard_put(HALYARD_DEFAULT_CONTEXT, word, &value, sizeof value, to));
+      must(halyard_quiet(HALYARD_DEFAULT_CONTEXT));
+    }
+  }
+  loop.run(5, [&](uint64_t step) {
+    if ((*word)++ != 42 + step) std::printf("%d WRONG word\n", rank);
+    const halyard_status status = halyard_barrier(HALYARD_WORLD);
+    if (rank == 0 && incarnation == 0 && step == 3) raise(SIGKILL);
+    return status;
+  });
+}
+
 // Each rank makes a step's call only when the rank before it has made that step. With `polls` no standstill shows.
 void pipeline() {
   uint64_t* words = nullptr;
@@ -465,6 +487,7 @@ int main(int argc, char** argv) {
                                                 {"slows_down", slows_down},
                                                 {"ends_early", ends_early},
                                                 {"tallies", tallies},
+                                                {"written_before_the_loop", written_before_the_loop},
                                                 {"other_thread", other_thread},
                                                 {"carried", carried},
                                                 {"pipeline", pipeline},

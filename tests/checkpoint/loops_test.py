@@ -68,6 +68,9 @@ class SymmetricState(Test):
     def test_nor_is_one_of_its_last_step_left_out(self):
         self.job(4, restarts=1, case="tallies", every=10, steps=40, quiet=1).finish()
 
+    def test_a_write_that_lands_during_the_first_call_is_in_the_initial_state(self):
+        self.job(3, restarts=1, case="written_before_the_loop", every=100).finish()
+
     def test_a_member_that_ends_early_is_still_told(self):
         job = self.job(3, case="ends_early", every=10, steps=150, symmetric=1)
         job.await_exit(120, success=False)
