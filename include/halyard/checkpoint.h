@@ -71,7 +71,9 @@ HALYARD_API halyard_status halyard_checkpoint_create(halyard_group group, const 
                                                      halyard_checkpoint* checkpoint);
 /* Destroys the object, after waiting for any checkpoint that is being saved. The files in the directory stay.
  * If a write to it has failed, and no call has reported one since the latest restore, the object is destroyed and the
- * status is HALYARD_NO_RESOURCES. halyard_finalize does the same for the objects that are left. */
+ * status is HALYARD_NO_RESOURCES. So it is the error of a save that has failed at this member. Only
+ * halyard_checkpoint_wait tells of one that another member's failure has interrupted. halyard_finalize does the same
+ * for the objects that are left. */
 HALYARD_API halyard_status halyard_checkpoint_destroy(halyard_checkpoint checkpoint);
 
 /* Adds any local memory to the state. Names and sizes may differ between members, but a member restores only what was

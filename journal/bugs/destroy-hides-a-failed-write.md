@@ -11,3 +11,16 @@
 **Test.** `checkpoint.OneDirectory`: `test_a_failed_write_that_nobody_waited_for_is_reported_when_the_object_is_destroyed`.
 
 **Cost.** None.
+
+## A last save that failed for another reason
+
+**Found by** a tester of the core.
+
+**How it showed.** The same three calls succeeded, and the next job found nothing, if the arena had no room for the shards, or the members gave different steps. No call had said that it was saved.
+
+**Fix.** If the save that the destruction waits for fails, the member that met the error returns it. The others see only a broken group.
+
+**Test.** `checkpoint.OneDirectory`: `test_so_is_a_save_of_different_steps`.
+
+**Left as it is.** A save that a member's death interrupts is not reported by the destruction; `halyard_checkpoint_wait` does that, and the header now says so. Returning `HALYARD_PEER_FAILED` was built and run.
+It failed a correct program, which saves, gets that error from a barrier, destroys the object and recovers.

@@ -88,7 +88,7 @@ halyard_status halyard_checkpoint_create(halyard_group handle, const halyard_che
     const auto made = std::make_shared<CheckpointObject>(group, checked_options(options, group));
     const auto close = [&object = made->checkpoint] {
       object.close();
-      return Process::Closed{capture_error([&] { object.report_first_disk_error(); }), object.may_hand_over()};
+      return Process::Closed{capture_error([&] { object.report_last_save(); }), object.may_hand_over()};
     };
     self.own_until_finalize(made, close);
     result = reserved.give_to<halyard_checkpoint>(*made, &group);

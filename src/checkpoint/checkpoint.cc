@@ -48,7 +48,10 @@ Checkpoint::~Checkpoint() {
 
 void Checkpoint::close() {
   if (std::exchange(is_closed_, true)) return;
+  const GenerationId unawaited = save_ ? latest_generation_ : kNoGeneration;
   stop();
+  if (unawaited != kNoGeneration && !(store_.stable && store_.stable->label.id == unawaited))
+    last_save_error_ = session_->take_error();
   interrupted_saves_.clear();
   store_.disk.await([] {});
   note_writer_.reset();
@@ -299,6 +302,12 @@ void Checkpoint::finish() {
     check_replay();  // the neighbours' records came before their parts of that poll
     finish_save();
   });
+  report_first_disk_error();
+}
+
+// The failure of a member is for the group's recovery to report, and a program may destroy the object before that.
+void Checkpoint::report_last_save() {
+  if (last_save_error_ && last_save_error_->status() != HALYARD_PEER_FAILED) throw Error(*last_save_error_);
   report_first_disk_error();
 }
 

@@ -27,9 +27,9 @@ class Checkpoint {
   // Waits for the save and the poll that are under way, since the other members need this one's part in them. After
   // that the object only keeps its checkpoint, to hand over if this process is evicted.
   void close();
-  // Throws if a write has failed, and no call has reported one since the latest restore. A program that has gone on
-  // after such an error has chosen to do without the directory.
-  void report_first_disk_error();
+  // After `close`. Throws if the save that it waited for has failed by this member's own error, or a write has, and no
+  // call has reported that.
+  void report_last_save();
   bool may_hand_over() const {
     return !store_.directory && store_.stable && group_.agent().bootstrap().replaces_ranks();
   }
@@ -119,6 +119,9 @@ class Checkpoint {
   int hosts_that_job_survives();
   void move(uint64_t step, Drain::Action action);
   void save_for_move(FunctionRef<void()> start);
+  // Throws if a write has failed, and no call has reported one since the latest restore. A program that has gone on
+  // after such an error has chosen to do without the directory.
+  void report_first_disk_error();
   void report_disk_error(DiskError error);
   void report(Milestone milestone, uint64_t step);
 
@@ -156,6 +159,7 @@ class Checkpoint {
   std::optional<uint64_t> steps_at_report_;
   std::optional<uint64_t> step_at_shortage_;  // the latest that had been saved when this member last ran out of memory
   std::optional<Error> lasting_error_;        // for the next restore to report
+  std::optional<Error> last_save_error_;
 
   Redundancy redundancy_;  // as wanted, with the room that the latest restore found
   std::shared_ptr<const ShardMap> usual_shard_map_;

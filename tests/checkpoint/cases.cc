@@ -462,7 +462,7 @@ void last_save() {
   const rlimit limit{1000, 1000};
   std::signal(SIGXFSZ, SIG_IGN);
   setrlimit(RLIMIT_FSIZE, &limit);
-  must(halyard_checkpoint_save(loop.handle, step));
+  must(halyard_checkpoint_save(loop.handle, step + rank * count("skew")));
   must(setting("destroy") ? halyard_checkpoint_destroy(loop.handle) : halyard_finalize());
 }
 

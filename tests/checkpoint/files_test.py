@@ -332,6 +332,12 @@ class OneDirectory(Test):
         for ending in {"destroy": 1}, {}:
             self.assert_fails(self.job(2, case="last_save", directory="saved", **ending), "no resources.*cannot write")
 
+    def test_so_is_a_save_of_different_steps(self):
+        for ending in {"destroy": 1}, {}:
+            job = self.job(2, case="last_save", skew=1, **ending)
+            job.await_exit(LONGEST, success=False)
+            self.assertIn("must save the same step", str(job.events("error")))
+
     def test_two_groups_cannot_share_a_name(self):
         job = self.job(4, groups=2, name="one", **SHORT)
         job.await_exit(240, success=False)
