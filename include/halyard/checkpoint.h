@@ -99,6 +99,9 @@ HALYARD_API halyard_status halyard_checkpoint_set_shape(halyard_checkpoint check
  * when it has written this member's state and before it returns at any member, and so before any member's next put.
  * A restore that a failure interrupts may call it too. It must make no call that needs another member. */
 HALYARD_API halyard_status halyard_checkpoint_on_restore(halyard_checkpoint checkpoint, void (*function)(void));
+/* For such a binding too. A loop calls `function` in the same way just before it reads the initial state. By then every
+ * member has come, and may have written to the program's arrays on its way. */
+HALYARD_API halyard_status halyard_checkpoint_on_start(halyard_checkpoint checkpoint, void (*function)(void));
 
 /* The condition of a loop whose body is the program's work. Collective. Returns 1 if the body is to run from `*step`,
  * and has then set `*status` to HALYARD_OK. The body leaves in `*status` the first error that it meets.

@@ -68,6 +68,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Fixed
 
+- [A loop's first call wiped a put that had landed while it waited](first-call-wipes-a-put.md)
 - [A drain to a spare whose disk was full lost a group's only files](drain-to-a-full-disk.md)
 - [An admission with no address crashed its readers](admission-with-no-address.md)
 - [A checkpoint's calls waited for ever for a member that had finalized](checkpoint-waits-for-a-finalizer.md)

@@ -134,6 +134,10 @@ halyard_status halyard_checkpoint_on_restore(halyard_checkpoint checkpoint, void
   return guarded([&] { object(checkpoint).checkpoint.set_restore_observer(function); });
 }
 
+halyard_status halyard_checkpoint_on_start(halyard_checkpoint checkpoint, void (*function)()) {
+  return guarded([&] { object(checkpoint).checkpoint.set_start_observer(function); });
+}
+
 int halyard_checkpoint_loop(halyard_checkpoint checkpoint, halyard_status* status, uint64_t* step) {
   std::optional<uint64_t> from;
   const halyard_status own = guarded([&] {

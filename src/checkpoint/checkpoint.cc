@@ -198,6 +198,7 @@ void Checkpoint::fail_no_checkpoint() const {
 // The initial state is copied only here, when every member has come and none has gone on. What they had written to this
 // one's memory before they came is a part of it.
 bool Checkpoint::apply(halyard_origin origin) {
+  if (is_initial_due_ && start_observer_) start_observer_();
   if (is_initial_due_) initial_.emplace(store_.memory);
   const bool is_as_initial = std::exchange(is_initial_due_, false);
   const bool may_start = initial_ && (origin != HALYARD_ORIGIN_LOST || store_.options.start_again_if_lost);

@@ -48,6 +48,8 @@ class Checkpoint {
   void add_step_observer(StepObserver observer) { step_observers_.push_back(std::move(observer)); }
   // As in halyard_checkpoint_on_restore.
   void set_restore_observer(void (*observer)()) { restore_observer_ = observer; }
+  // As in halyard_checkpoint_on_start.
+  void set_start_observer(void (*observer)()) { start_observer_ = observer; }
 
   // The next restore copies the memory as it stands. A later one that finds that nothing has been saved goes back to
   // it. The arguments are as in Store.
@@ -135,6 +137,7 @@ class Checkpoint {
   std::vector<std::function<void(const KeptMemory&)>> checks_;
   std::vector<StepObserver> step_observers_;
   void (*restore_observer_)() = nullptr;
+  void (*start_observer_)() = nullptr;
   ReplayCheck replay_;
   GenerationId watched_after_ = kNoGeneration;  // the checkpoint from whose state the watched step began
   std::optional<InitialState> initial_;

@@ -28,6 +28,32 @@ class Restores(WithFolder):
             print(shot()())
             """)), ["None"])
 
+    def test_a_put_that_lands_during_the_first_restore_is_in_the_initial_state(self):
+        self.assertEqual(self.lines_of(2, script("""
+            import time
+            halyard.init(resilient=True)
+            word = halyard.zeros(1, np.int64)
+            checkpoint = halyard.Checkpoint(dict(word=word))
+            if halyard.rank() == 0:
+                time.sleep(0.5)
+                halyard.put(word, np.array([42]), 1)
+                halyard.quiet()
+            checkpoint.run(lambda step: halyard.rank() == 1 and print(word[0]))
+            """)), ["42"])
+
+    def test_the_initial_state_outlasts_a_first_call_that_failed(self):
+        self.assertEqual(self.lines_of(1, script(f"""
+            halyard.init(resilient=True)
+            state = dict(cells=np.arange(100_000))
+            checkpoint = halyard.Checkpoint(state, directory="{self.folder}/file/saved")
+            open("{self.folder}/file", "w").close()
+            try:
+                checkpoint.run(print)
+            except halyard.Error:
+                os.unlink("{self.folder}/file")
+            checkpoint.run(lambda step: print(state["cells"].sum()))
+            """)), ["4999950000"])
+
     def test_a_like_grid_that_only_the_replacement_had_at_first_is_not_bound_to_the_state(self):
         self.assertEqual(self.lines_of(2, script("""
             halyard.init(resilient=True)

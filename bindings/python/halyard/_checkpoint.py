@@ -76,8 +76,10 @@ class Checkpoint:
         check(lib.halyard_checkpoint_set_shape(self._handle, c_string(repr(self._state.names()))))
         errors: list[BaseException] = []
         self._restore_errors = errors  # the callback must not refer to this object, or the state would outlive it
-        self._on_restore = ffi.callback("void(void)", self._state.restore_symmetric_arrays,
-                                        onerror=lambda _type, error, _traceback: errors.append(error))
+        self._on_start, self._on_restore = (
+            ffi.callback("void(void)", function, onerror=lambda _type, error, _traceback: errors.append(error))
+            for function in (self._state.copy_symmetric_arrays_again, self._state.restore_symmetric_arrays))
+        check(lib.halyard_checkpoint_on_start(self._handle, self._on_start))
         check(lib.halyard_checkpoint_on_restore(self._handle, self._on_restore))
         self._added = self._has_looped = self._is_in_work = False
 
@@ -104,8 +106,9 @@ class Checkpoint:
             lib.halyard_checkpoint_loop(self._handle, ffi.new("halyard_status*", lib.HALYARD_INTERNAL_ERROR), first)
         while True:
             self._state.prepare_restore(as_copies=not self._has_looped)  # the first call reads the initial state
-            self._has_looped = self._is_in_work = True
+            self._is_in_work = True
             has_work = lib.halyard_checkpoint_loop(self._handle, status, first)
+            self._has_looped |= bool(has_work)  # a call that has failed may not have read it
             self._raise_restore_error()
             if not has_work:
                 break

@@ -191,6 +191,12 @@ class State:
         for field, level in self._levels.items():
             level.on_restore(field)
 
+    def copy_symmetric_arrays_again(self) -> None:
+        """Runs just before the library reads the initial state, since a peer may have put into them meanwhile."""
+        for array, copy in zip(self._present(), self._pointed_at):
+            if place_of(array) != NOWHERE:
+                copy[...] = np.asarray(array)
+
     def restore_symmetric_arrays(self) -> None:
         """Runs inside the library's restore, since a peer may put into them as soon as that has ended."""
         for array, place, is_kept, value in zip(*self._plan_restore(), self._pointed_at):
