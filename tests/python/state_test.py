@@ -30,7 +30,6 @@ class Restores(WithFolder):
 
     def test_a_put_that_lands_during_the_first_restore_is_in_the_initial_state(self):
         self.assertEqual(self.lines_of(2, script("""
-            import time
             halyard.init(resilient=True)
             word = halyard.zeros(1, np.int64)
             checkpoint = halyard.Checkpoint(dict(word=word))
