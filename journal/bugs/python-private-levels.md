@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Open.** In part: entries that are chosen by the step's number only after `step`, or after an exchange that comes before it, or in a loop whose replacement skips an earlier one that left them swapped. And a field that is chosen by the array that it was made with, if no process survives.
+**Open.** In part: entries that are chosen by the step's number only after `step` or `save`, or before an exchange that precedes the call. And a field that is chosen by the array that it was made with, if no process survives.
 
 **How it showed.** With status 0, each time:
 
@@ -18,8 +18,12 @@ In the third, the two views shared one record of where they had begun, so one se
 **Fix.** The table says which entry each array began in, and whether `step` made the save.
 
 - If the program puts the arrays back where they were at such a save, before its first `step`, that call moves the values after their entries. So it does after a return to the initial state, if nothing swapped them before step 0.
-- After a restore of what `save` made, the next `save` does the same, if it has the restored step's number and the levels' bytes have not changed. A tester of the fixes found this case; `python.SwappedAroundASave` has it. At first a `step` did so too, and another tester found that this took a swap of the work for a putting back. So levels that are put back before a `step`, and saved by hand, are still wrong: `known_bug.python.ChosenAndSavedByHand`.
+- After a restore of what `save` made, the next `save` does the same, if it has the restored step's number and the levels' bytes have not changed. A tester of the fixes found this case; `python.SwappedAroundASave` has it. At first a `step` did so too, and another tester found that this took a swap of the work for a putting back.
+- A call that is repeated must see the state that it saw the first time. So if the program has only reordered the restored levels, and no byte of them has changed, their values follow the entries, wherever the arrays began.
+  That holds for the `step` or `save` that made the checkpoint, for a `step` whose entries a `save` of the same number found as it had, and for step 0 after a return to the initial state.
+  Testers of the fixes found both cases: a replacement that skips work which left the entries swapped knows the arrays the other way round, and a loop may save by hand after its `step`.
 - If the restore has bound fields to each other's arrays, and the step then exchanges another of them than it did the first time, a survivor ends the job with an error. So the second program is refused, and not made right.
+  After a `save`, which a tester of the fixes found to be left out, it compares the entries that are exchanged until the next call or the end of `run`'s work.
 - Views of the same bytes each have a record.
 
 **Rejected.** Giving every entry its very array would break a program that swaps variables of its own in step with the entries, which has always been right. Moving the values at an exchange too was built, and taken out: by reading, it would
@@ -29,16 +33,15 @@ Giving each entry its very array only if fixed fields take turns made the second
 in silence whenever an odd step was restored.
 
 **Tests.** `python.SwappedEntries`, in which some cases failed without the fix and the others guard programs that were right, and `test_two_views_of_the_same_bytes_stay_in_place` in `python.Restores`.
+`python.ChosenAfterSkippedWork`, `python.ChosenAndSavedByHand` and `python.FieldByItsFirstArrayAndSavedByHand` have the later cases. Of 8,000 random loops of one rank, not all of them valid, those fixes made 838 right and refused 26 that had been wrong. None that had been right changed.
 
-**Cost.** One more copy of such levels after a restore. A record of the fields that each of the latest 100,000 steps exchanged.
+**Cost.** One more copy of such levels after a restore. At each restore, and at the start of `run`, a CRC of each private entry that has the shape and dtype of another. A record of the fields that each of the latest 100,000 steps exchanged.
 
 **What is left, and why.** A program that calls `step` and then chooses the entries by the step's number needs each entry in its very array. One that calls `step` and then swaps the entries and its own variables needs them left alone.
-The two make the same calls with the same arrays until the restore, so it cannot serve both. `known_bug.python.ChosenAfterTheStep` shows the first, and `known_bug.python.ExchangedBeforeTheStep` an exchange between the choice and `step`. Such a program is right if the state has each level under a name that never changes.
+The two make the same calls with the same arrays until the restore, so it cannot serve both. `known_bug.python.ChosenAfterTheStep` shows the first, `known_bug.python.ChosenAfterASave` the same after a `save`, and `known_bug.python.ExchangedBeforeTheStep` an exchange between the choice and `step`. Such a program is right if the state has each level under a name that never changes.
 
 The same holds for `fa if state.u is a else fb`. Only a process that has run the restored step before can see that it exchanges another field, and it looks at the next `step`. With replacements alone, or in a job that resumes from files, the result is
 still wrong in silence: `known_bug.python.FieldByItsFirstArray`. `fa if fa.array is state.u else fb` is right.
 
-An array is known by the entry that it had at the object's first use. A replacement that skips earlier work which left the entries swapped therefore knows them the other way round, and its values do not follow: `known_bug.python.ChosenAfterSkippedWork`.
-A tester of the fixes found that, and no fix has been tried.
-
-A tester of the fixes found that a field which is picked by its first array is also wrong beside a survivor, if `save` made the checkpoint. No fix was tried: `known_bug.python.FieldByItsFirstArrayAndSavedByHand`.
+After a `save`, the survivor must have run the step as far as its swap, and the next step's exchange too unless the program repeats that `save`. A first version asked for neither. It caught more, but by reading it would refuse a right program
+that exchanges a level at each save only for its output. A loop of the program's own is not checked after its last call.

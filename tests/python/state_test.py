@@ -344,25 +344,47 @@ class SwappedAroundASave(PrivateLevels):
 
 
 class FieldByItsFirstArrayAndSavedByHand(PrivateLevels):
-    """An open bug: journal/bugs/python-private-levels.md."""
+    BY_HAND = "if step % 5 == 0: checkpoint.save(step)"
 
-    def test(self):
-        self.assert_right(exchange="grid.exchange(fa if state['u'] is a else fb)", crashes=[6],
-                          call="if step % 5 == 0: checkpoint.save(step)")
+    def test_gives_no_wrong_result(self):
+        self.assert_right(exchange=self.BY_ITS_FIRST_ARRAY, call=self.BY_HAND, may_end_with=self.AN_ERROR)
+
+    def test_an_exchange_for_an_output_at_the_save_need_not_be_repeated(self):
+        field, swap = "(fa if fa.array is state['{}'] else fb)", "state.update(u=state['new'], new=state['u'])"
+        self.assert_right(f"if step > 0: {swap}", f"grid.exchange({field.format('u')})", call="pass", crashes=[6],
+                          swap=f"(checkpoint.save(6), grid.exchange({field.format('new')})) if step == 5 else step == 8 and {swap}")
+
+    def test_is_not_refused_if_both_levels_are_exchanged(self):
+        swap = "state.update(u=state['new'], new=state['u'])"
+        self.assert_right(exchange="; ".join([self.BY_ITS_FIRST_ARRAY, swap] * 2), crashes=[6], call=self.BY_HAND)
+
+    def test_nor_are_fields_that_are_chosen_in_other_ways(self):
+        for field in "fields[step % 2]", "fa if fa.array is state['u'] else fb":
+            self.assert_right(exchange=f"grid.exchange({field})", call=self.BY_HAND)
 
 
 class ChosenAndSavedByHand(PrivateLevels):
-    """An open bug: journal/bugs/python-private-levels.md."""
-
     def test(self):
         self.assert_right(SwappedEntries.BY_STEP, crashes=[4], call="checkpoint.step(step); step == 3 and checkpoint.save(step)")
 
 
 class ChosenAfterSkippedWork(PrivateLevels):
+    def test(self):
+        self.assert_right(SwappedEntries.BY_STEP, crashes=[6], set_up="if halyard.incarnation() == 0: state.update(u=b, new=a)")
+
+    def test_with_fields_that_take_turns(self):
+        self.assert_right(SwappedEntries.BY_STEP, "grid.exchange(fields[step % 2])",
+                          set_up="if halyard.incarnation() == 0: state.update(u=b, new=a)")
+
+    def test_with_a_return_to_the_initial_state(self):
+        self.assert_right(SwappedEntries.BY_STEP, crashes=(2, 3), set_up="if halyard.incarnation() == 0: state.update(u=b, new=a)")
+
+
+class ChosenAfterASave(PrivateLevels):
     """An open bug: journal/bugs/python-private-levels.md."""
 
     def test(self):
-        self.assert_right(SwappedEntries.BY_STEP, crashes=[6], set_up="if halyard.incarnation() == 0: state.update(u=b, new=a)")
+        self.assert_right(SwappedEntries.BY_STEP, swap="step == 2 and checkpoint.save(3)", crashes=[3])
 
 
 class ChosenAfterTheStep(PrivateLevels):

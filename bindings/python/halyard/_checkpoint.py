@@ -116,6 +116,7 @@ class Checkpoint:
             try:
                 self._state.turns.share(self._group)
                 result, failure = work(first[0]), None
+                self._state.end_work()
             except Error as error:
                 status[0], failure = error.status, error
             except SystemExit as leaving:

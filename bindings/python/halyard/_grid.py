@@ -207,6 +207,9 @@ class Field:
         self._array = entry if (entry.shape, entry.strides, entry.dtype) == self._layout else np.ndarray(
             shape, dtype, np.asarray(entry).reshape(-1, order="A"), offset, strides)
 
+    def _has_moved(self) -> bool:
+        return self._grid._moved.get(self, self._array) is not self._array
+
     def regions(self) -> tuple[Slices, list[Slices]]:
         """Returns the interior, which a stencil can compute during an exchange, and the parts that must wait for it."""
         regions = ffi.new("halyard_regions*")

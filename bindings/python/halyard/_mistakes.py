@@ -9,7 +9,7 @@ import weakref
 import zlib
 from collections import Counter
 from types import FunctionType, ModuleType
-from typing import TYPE_CHECKING, Any, Sequence
+from typing import TYPE_CHECKING, Any, Mapping, Sequence
 
 import numpy as np
 
@@ -34,6 +34,7 @@ def _references(holder: Field | _Probe) -> int:
 
 _OWN_REFERENCES = _references(_Probe())
 _MOST_STEPS_REMEMBERED = 100_000
+_MOST_SAVES_REMEMBERED = 8
 _MOST_SEARCHES = 20  # in a row, since each costs about a millisecond
 _DEEPEST_SEARCH, _WIDEST_SEARCH = 4, 10_000  # in references
 
@@ -185,6 +186,64 @@ class FieldOutOfTurn:
     def on_exchange(self, field: Field) -> None:
         if self._step is not None and field not in (earlier := self._exchanged.get(self._step, ())):
             self._exchanged[self._step] = (*earlier, field)
+
+
+class EntryOutOfTurn:
+    """As :class:`FieldOutOfTurn`, after a restore of what ``save`` made. No call need mark the steps there.
+
+    So it compares the entries that are exchanged until the next call. A right program repeats one of them, unless they were
+    only for an output at the save. That is ruled out if two fields took turns in an entry, or if a swap followed them and the
+    save is repeated.
+    """
+
+    def __init__(self, entries: Mapping[str, Array]) -> None:
+        self._entries = entries
+        self._step: int | None = None  # of the latest save or restore, until a call with another number
+        self._exchanged: set[tuple[str, Field]] = set()  # since then
+        self._earlier: dict[int, set[tuple[str, Field]]] = {}  # after the latest saves
+        self._first_time: set[str] = set()
+        self._is_comparable = False
+        self._moved: dict[Field, Array] = {}  # by the restore, with the arrays that it gave them
+        self._latest: tuple[Field, list[int]] | None = None  # of those to be exchanged, and all their digests then
+
+    def on_restore(self, step: int, moved: dict[Field, Array]) -> None:
+        earlier = self._earlier.get(step, set())
+        self._step, self._exchanged, self._moved, self._latest = step, set(), moved, None
+        self._first_time = {key for key, _ in earlier}
+        self._is_comparable = len(earlier) > len(self._first_time)
+
+    def on_call(self, step: int | None, *, is_save: bool = False) -> None:
+        """``step`` is None at the end of the work."""
+        if step == self._step:
+            self._is_comparable |= is_save
+            return
+        if self._is_comparable and self._latest and self._differs():
+            _abort(f"the work from step {self._step} exchanges another level than before the restore, which has bound the fields "
+                   "to each other's arrays; choose a field by field.array, or bind it before each exchange")
+        self.stop()
+        if is_save and step is not None:
+            self._step = step
+            self._earlier = dict([*self._earlier.items(), (step, self._exchanged)][-_MOST_SAVES_REMEMBERED:])
+
+    def stop(self) -> None:
+        if all(self._entries.get(key) is field._array for key, field in self._exchanged):  # no swap has followed them
+            self._exchanged.clear()
+        self._step, self._exchanged, self._moved = None, set(), {}
+
+    def on_exchange(self, field: Field) -> None:
+        if self._step is None:
+            return
+        self._exchanged.update((key, field) for key, array in self._entries.items() if array is field._array)
+        if field in self._moved and self._differs():
+            digests = [_digest(array[each.owned]) for each, array in self._moved.items()]
+            if self._latest and self._latest[0] is not field and self._latest[1] == digests:  # it refreshes both, in any order
+                self._moved = {}
+            self._latest = field, digests
+
+    def _differs(self) -> bool:
+        now = {key for key, _ in self._exchanged}
+        is_as_restored = all(field._array is array for field, array in self._moved.items())
+        return bool(self._moved and is_as_restored and now and self._first_time) and not now & self._first_time
 
 
 def _abort(message: str) -> None:

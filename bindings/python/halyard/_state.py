@@ -9,14 +9,14 @@ that was bound to an entry at the save is bound to it again.
 
 Private arrays that have swapped stay with their present entries, since the program may swap other variables in step with
 them. But if the program itself puts levels back where they were at the save, before its next step, their values go with
-the entries.
+the entries. So they do if it only reorders them, and then repeats the call that saw the restored state.
 """
 from __future__ import annotations
 
 import numbers
 import zlib
 from collections import Counter
-from typing import Any, Iterator, MutableMapping, cast
+from typing import Any, Iterator, MutableMapping, NamedTuple, cast
 
 import numpy as np
 
@@ -25,7 +25,7 @@ from ._arrays import Array, checked
 from ._errors import mismatch
 from ._grid import Field
 from ._library import ffi
-from ._mistakes import FieldOutOfTurn, LeftOutLevel
+from ._mistakes import EntryOutOfTurn, FieldOutOfTurn, LeftOutLevel
 from ._places import NOWHERE, place_of
 
 _NONE = -1
@@ -34,6 +34,16 @@ _IN_CYCLE, _AT_A_SAVE, _AT_A_STEP, _AT_THE_START, _HOME_SHIFT = 1, 2, 4, 8, 4
 _KEY_SHIFT = 31  # a key is a digest, above a position
 _FIELD_ROWS = 256  # the table's room for fields, which must not depend on the grids that earlier work has left open
 _ma: Any = np.ma  # which has no type hints
+
+
+class _Restored(NamedTuple):
+    """The private levels that could change places, as a restore left them."""
+
+    step: int
+    occasions: int  # the calls that saw this state
+    levels: dict[str, Array]
+    digests: list[int]
+    fields: list[tuple[Field, int, str, int]]  # with their counts of binds, entries and offsets
 
 
 class State:
@@ -46,11 +56,15 @@ class State:
         self._step: int | None = None
         self._began_unswapped = False  # nothing swapped the entries before step 0
         self._out_of_turn = FieldOutOfTurn()
+        self._entry_out_of_turn = EntryOutOfTurn(entries)
         # From a restore until the next step, for each level that it left in another array than at the save: that one's first
         # entry, and the present one. And the fields that it bound to such a level, with their offsets.
         self._displaced: dict[str, tuple[int, Array]] = {}
         self._displaced_fields: list[tuple[Field, int, str, int]] = []
         self._restored_save: tuple[int, list[int]] | None = None  # if `save` made theirs: its step, and their digests
+        self._restored: _Restored | None = None  # until the next step or save
+        self._sources_at_step_0: dict[str, str] = {}  # whose initial array each level had then, if none had been written
+        self._latest_step: tuple[int, list[tuple[int, int]]] | None = None  # and the entries' memory at it
         self.turns = _places.Turns()
         self._pointed_at: list[Array] = []
         self._fields: list[Field] = []
@@ -122,12 +136,11 @@ class State:
         return [_IN_CYCLE | home << _HOME_SHIFT if is_in_cycle else 0 for home, is_in_cycle in zip(homes, in_cycles)]
 
     def _digests_of_displaced(self) -> list[int]:
-        return [zlib.crc32(np.asarray(array).tobytes()) for _, array in self._displaced.values()]
+        return [_digest(array) for _, array in self._displaced.values()]
 
     def _follow_displaced_levels(self, step: int) -> None:
-        if not self._displaced:
-            return
-        if self._restored_save and self._restored_save != (step, self._digests_of_displaced()):  # the work has gone on
+        has_gone_on = self._restored_save and self._restored_save != (step, self._digests_of_displaced())
+        if not self._displaced or has_gone_on:
             self._displaced, self._displaced_fields = {}, []
             return
         displaced, fields, self._displaced, self._displaced_fields = self._displaced, self._displaced_fields, {}, []
@@ -138,7 +151,36 @@ class State:
             return
         if sorted(map(_memory, present)) != sorted(_memory(array) for _, array in displaced.values()):
             return
-        for array, value in zip(present, [restored.copy() for _, restored in displaced.values()]):
+        self._move_levels({key: restored for key, (_, restored) in displaced.items()}, fields)
+
+    def _follow_reordered_levels(self, step: int, occasion: int) -> None:
+        """A call that is repeated must see the state that it saw the first time, whichever arrays the entries have now."""
+        restored, self._restored = self._restored, None
+        if not restored or restored.step != step:
+            return
+        levels, is_start = restored.levels, restored.occasions == _AT_THE_START and occasion == _AT_A_STEP
+        present: list[Any] = [self._entries.get(key) for key in levels]
+        if not (is_start or restored.occasions & occasion) or not all(map(_fits, present, (self._layouts[key] for key in levels))):
+            return
+        owners = {_memory(array): key for key, array in levels.items()}
+        if sorted(map(_memory, present)) != sorted(owners):
+            return
+        now = {key: owners[_memory(array)] for key, array in zip(levels, present)}
+        is_first_time = is_start and self._step is None
+        then = self._sources_at_step_0 if is_start and not is_first_time else {key: key for key in levels}
+        if now == then or now.keys() != then.keys() or list(map(_digest, levels.values())) != restored.digests:
+            return
+        if is_first_time:
+            self._sources_at_step_0 = now
+        elif all(self._layouts[key] == self._layouts[source] for key, source in [*now.items(), *then.items()]):
+            moves = {source: key for key, source in then.items() if source != now[key]}
+            self._move_levels({key: levels[source] for source, key in moves.items()},
+                              [(field, binds, moves[key], offset) for field, binds, key, offset in restored.fields if key in moves])
+            self._displaced = {}  # but a field that is still on another array than before the restore is watched
+            self._displaced_fields = [row for row in self._displaced_fields if row[0]._has_moved()]
+
+    def _move_levels(self, sources: dict[str, Array], fields: list[tuple[Field, int, str, int]]) -> None:
+        for array, value in [(self._entries[key], source.copy()) for key, source in sources.items()]:
             np.asarray(array)[...] = np.asarray(value)
             if isinstance(array, np.ma.MaskedArray):
                 _set_mask(array, _ma.getmaskarray(value))
@@ -147,11 +189,16 @@ class State:
                 field._move(self._entries[key], offset)
 
     def begin_save(self, step: int) -> None:
+        self._entry_out_of_turn.on_call(step, is_save=True)
+        self._follow_reordered_levels(step, _AT_A_SAVE)
         if self._restored_save:
             self._follow_displaced_levels(step)
-        self.follow(_AT_A_SAVE)
+        is_as_at_its_step = self._latest_step == (step, list(map(_memory, self._present())))
+        self.follow(_AT_A_SAVE | _AT_A_STEP if is_as_at_its_step else _AT_A_SAVE)
 
     def begin_step(self, step: int) -> None:
+        self._entry_out_of_turn.on_call(step)
+        self._follow_reordered_levels(step, _AT_A_STEP)
         if self._restored_save:  # a swap since then may be part of the work
             self._displaced, self._displaced_fields = {}, []
         moved = {field: field._array for field, binds, _, _ in self._displaced_fields if field._binds == binds}
@@ -160,16 +207,21 @@ class State:
         self.follow(_AT_A_STEP)
         if self._step is None:
             self._began_unswapped = step == 0 and self._homes(self._spans) == list(range(len(self._spans)))
-        self._step = step
+        self._step, self._latest_step = step, (step, self._spans)
         self.turns.on_step(self._table[:len(self._layouts), 3].tolist())
         for field, level in self._levels.items():
             level.on_step(field, step)
 
+    def end_work(self) -> None:
+        self._entry_out_of_turn.on_call(None)
+
     def close(self) -> None:
+        self._restored = None
         while self._levels:
             self._levels.popitem()[0]._observers.remove(self._on_exchange)
 
     def _on_exchange(self, field: Field) -> None:
+        self._entry_out_of_turn.on_exchange(field)
         if self._pointed_at and self._followed:  # a step has begun
             self._out_of_turn.on_exchange(field)
             is_in_state = any(field._array is entry for entry in self._followed) or _place(field._array, self._spans)[0] != _NONE
@@ -178,7 +230,9 @@ class State:
     def prepare_restore(self, *, as_copies: bool) -> None:
         """Points the library at new arrays. With ``as_copies`` they hold the state, for the library to read first."""
         self._displaced, self._displaced_fields = {}, []
+        self._restored = self._latest_step = None
         self._out_of_turn.on_restore()
+        self._entry_out_of_turn.stop()
         if as_copies:
             self.follow(_AT_THE_START)
             parts = [np.array(part, order="K") for part in self._pointed_at]
@@ -251,13 +305,7 @@ class State:
                 self._entries[key] = array
         for key in self._entries.keys() - self._layouts.keys():
             del self._entries[key]
-        homes = self._homes([_memory(array) for array in self._present()])
-        for key, mark, home, place, is_kept in zip(self._layouts, table[:count, 0].tolist(), homes, places, in_place):
-            may_be_put_back = mark & (_AT_A_STEP | _AT_A_SAVE) or (mark & _AT_THE_START and self._began_unswapped)
-            if is_kept and place == NOWHERE and may_be_put_back and mark >> _HOME_SHIFT != home:
-                self._displaced[key] = mark >> _HOME_SHIFT, self._entries[key]
-        is_from_a_save = (table[:count, 0] & _AT_A_SAVE).any()  # then a swap before the next step may be part of the work
-        self._restored_save = (step, self._digests_of_displaced()) if is_from_a_save else None
+        restored = self._note_levels(step, table[:count, 0].tolist(), [kept and at == NOWHERE for kept, at in zip(in_place, places)])
         for first, third_and_entry, offset, second in table[count:][table[count:, 1] != _NONE].tolist():
             index = third_and_entry % (1 << _KEY_SHIFT)
             key = list(self._layouts)[index]
@@ -268,9 +316,29 @@ class State:
                 raise mismatch(f"at the save, {key!r} was the array of a field that this process cannot identify; make the same "
                                "grids in every process, and close each when its work ends")
             found[0]._move(self._entries[key], offset)
+            restored.fields.append((found[0], found[0]._binds, key, offset))
             if key in self._displaced:
-                self._displaced_fields.append((found[0], found[0]._binds, key, offset))
+                self._displaced_fields.append(restored.fields[-1])
+        self._restored = restored
+        if self._restored_save:
+            self._entry_out_of_turn.on_restore(step, {field: field._array for field, *_ in self._displaced_fields})
         self.release()
+
+    def _note_levels(self, step: int, marks: list[int], are_kept: list[bool]) -> _Restored:
+        """``are_kept`` says which entries have been restored into private arrays of the program's."""
+        spans = [_memory(array) for array in self._present()]
+        blocks, layouts = [block for block, _ in _overlaps(spans)], Counter(self._layouts.values())
+        levels, occasions, sharers = {}, 0, Counter(blocks)
+        for key, mark, home, block, is_kept in zip(self._layouts, marks, self._homes(spans), blocks, are_kept):
+            occasions |= mark & (_AT_A_STEP | _AT_A_SAVE | _AT_THE_START)
+            may_be_put_back = mark & (_AT_A_STEP | _AT_A_SAVE) or (mark & _AT_THE_START and self._began_unswapped)
+            if is_kept and may_be_put_back and mark >> _HOME_SHIFT != home:
+                self._displaced[key] = mark >> _HOME_SHIFT, self._entries[key]
+            if is_kept and sharers[block] == 1 and layouts[self._layouts[key]] > 1 and self._entries[key].size:
+                levels[key] = self._entries[key]
+        # After such a save, a swap before the next step may be part of the work.
+        self._restored_save = (step, self._digests_of_displaced()) if occasions & _AT_A_SAVE else None
+        return _Restored(step, occasions, levels, list(map(_digest, levels.values())), [])
 
     def release(self) -> None:
         """Lets go of what the library was pointed at. It reads the pointers only after the next ``follow`` or restore."""
@@ -355,6 +423,10 @@ def _fits(array: Any, layout: tuple[Any, ...]) -> bool:
 
 def _same(these: list[Array], those: list[Array]) -> bool:
     return len(these) == len(those) and all(this is that for this, that in zip(these, those))
+
+
+def _digest(array: Array) -> int:
+    return zlib.crc32(np.asarray(array).reshape(-1, order="A").view(np.uint8).data)
 
 
 def _memory(array: Array) -> tuple[int, int]:
