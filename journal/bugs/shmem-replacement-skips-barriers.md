@@ -14,5 +14,9 @@
 
 **Cost.** Such a job now fails at a crash, once its restarts are used up. If its PEs shared nothing, it used to finish by running them all again. A program that finds `shmemx_recover` by `dlsym` must choose its failure mode before its first barrier. A Python program that calls `halyard.init` first and never recovers is not caught.
 
-**Still open,** as a tester of this fix found. After a recovery by `halyard_checkpoint_loop`, a replacement still takes a new team for a part of its set-up until its first `shmem_barrier_all`, and the job hangs. `known_bug.shmem.TeamAfterTheLoop` shows it.
-No fix was built. The barrier's cure would make a replacement that recovers first, and then repeats its set-up's splits, wait for survivors that make none.
+**Teams.** A tester of this fix found that after a recovery by `halyard_checkpoint_loop`, a replacement took a new team for a part of its set-up, and the job hung. The barrier's cure alone would make a replacement that recovers first, and then repeats its set-up's splits, wait for survivors that make none.
+So each PE counts its splits of the world, and a replacement that has recovered reads the counts. If no PE is ahead of it, the split is new, and it takes part. That costs it a get from each PE, once.
+`test_and_makes_a_new_team_with_the_others` failed without this, and `test_but_makes_alone_one_that_the_others_have` guards the other program.
+
+**Still open.** If the survivors have made a team that the replacement has not, as in the loop's work, its next split is taken for that one, and hangs: `known_bug.shmem.TeamInTheLoop`. The replacement's calls are just those of the guarded program.
+A split of `SHMEM_TEAM_SHARED` before the next barrier is still made alone too.

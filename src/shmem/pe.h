@@ -20,6 +20,7 @@ struct Anchor {
   uint64_t exit_barrier[32];  // a word for each round of the barrier in exit.cc
   uint64_t global_exit;       // once a PE has called shmem_global_exit: bit 32, and the status below it
   uint64_t seal;              // Flusher::start writes it, just after that word
+  uint64_t world_splits;      // how many splits of the world this PE has completed
 };
 
 struct Pe {

@@ -39,9 +39,25 @@ halyard_status join(const Child& child, Team& parent, Pe& pe) {
   return pe.rejoining ? HALYARD_OK : team.open();
 }
 
+// A replacement may have recovered by Halyard's own calls. Its split is then a new one, which the other PEs are making
+// too, unless one of them has already completed it.
+bool is_new_to_all(const Pe& pe) {
+  int met = 0;
+  uint64_t theirs = 0;
+  if (halyard_test(&pe.anchor->global_exit, HALYARD_EQ, 0, nullptr, &met, &theirs) != HALYARD_OK) return false;
+  for (int rank = 0; rank < pe.size; ++rank) {
+    const uint64_t* const splits = &pe.anchor->world_splits;
+    if (halyard_get(HALYARD_DEFAULT_CONTEXT, &theirs, splits, sizeof theirs, rank) != HALYARD_OK || theirs > *splits)
+      return false;
+  }
+  return true;
+}
+
 // Either every PE of the parent gets its children, or none does.
 int split(Team& parent, std::span<const Child> children) {
   Pe& pe = this_pe();
+  const bool is_of_world = &parent == &pe.teams.world();
+  if (pe.rejoining && is_of_world && is_new_to_all(pe)) pe.rejoining = false;
   if (!pe.rejoining && !ok(parent.open())) return 1;
 
   int32_t failed = 0;
@@ -58,6 +74,7 @@ int split(Team& parent, std::span<const Child> children) {
     pe.teams.remove(team_of(*child.handle));
     *child.handle = SHMEM_TEAM_INVALID;
   }
+  if (is_of_world && !failed) std::atomic_ref(pe.anchor->world_splits).fetch_add(1);
   return failed;
 }
 

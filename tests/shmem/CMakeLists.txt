@@ -55,8 +55,8 @@ set_tests_properties(shmem.alltoall.relayed PROPERTIES PROCESSORS 8)
 halyard_python_tests(shmem jobs_test.py Lifecycle AddressLimit Failure Recovery)
 halyard_job_test(shmem.LatePointer RANKS 2 ENV HALYARD_IMPAIR=delay=100ms COMMAND $<TARGET_FILE:shmem_late_pointer>)
 halyard_job_test(shmem.LatePointerAmongThreads RANKS 2 ENV HALYARD_IMPAIR=delay=100ms COMMAND $<TARGET_FILE:shmem_late_pointer_threads>)
-halyard_known_bug(shmem.TeamAfterTheLoop SHOWS "SIGALRM|PE [0-9]" ENV HALYARD_GRACE=0
-                  COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 -- $<TARGET_FILE:shmem_looping> team)
+halyard_known_bug(shmem.TeamInTheLoop SHOWS "SIGALRM|PE [0-9]" ENV HALYARD_GRACE=0
+                  COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 -- $<TARGET_FILE:shmem_looping> again)
 halyard_known_bug(shmem.SpreadNodeTeams SHOWS "ended with status"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/jobs_test.py SpreadNodeTeams)
 halyard_known_bug(shmem.NodePointersOnASpare SOMETIMES SHOWS "not so: shmem_ptr"

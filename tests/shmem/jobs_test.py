@@ -198,6 +198,12 @@ class Recovery(Case):
     def test_one_that_has_recovered_by_the_checkpoint_loop_waits_in_barriers(self):
         self.ends(Job(2, "looping", options=["--restarts", "1"]), 0, "replacing it")
 
+    def test_and_makes_a_new_team_with_the_others(self):
+        self.ends(Job(2, "looping", "team", options=["--restarts", "1"]), 0, "replacing it")
+
+    def test_but_makes_alone_one_that_the_others_have(self):
+        self.ends(Job(2, "looping", "once", options=["--restarts", "1"]), 0, "replacing it")
+
     def test_a_crash_during_set_up_can_be_outlived(self):
         for call in range(5):
             with self.subTest(call):
