@@ -22,5 +22,6 @@ Before Python 3.12, `sys.exit` makes no exception object unless something handle
 **Cost.** A rank that exits with an error more than 2 s before the others now counts as failed, as it does in C. `SystemExit.code` is a property while the program runs, which relies on CPython.
 Before Python 3.12, a `sys.exit` that was kept outside any module's variables before the package was imported is seen only if a `try` or a `with` lies around the call.
 
-**Still open,** as a tester of this fix found; the second fix had both right. An error is not seen if the exception's class has a `code` of its own, or if a `__del__` reads another exit's code meanwhile.
-Such an exit is taken for a good end, so the job ends late and with status 1, or hangs as above. No further fix was built. `known_bug.python.CodeOfAClass` shows the first.
+**Two more cases,** which a tester of this fix found. An error was not seen if the exception's class had a `code` of its own, which hides the property, or if a `__del__` read another exit's code meanwhile.
+Now `SystemExit`'s subclasses inherit a `__getattribute__` that sees the reading, and a reading by Python itself is kept apart from the program's. `python.CodeOfAClass` has both.
+The cost is a Python call for each attribute of such an exception. A class that has both its own `code` and its own `__getattribute__` is still not seen.

@@ -23,10 +23,11 @@ function(python_program_tests file)
   set_tests_properties(${ARGN} PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
 endfunction()
 python_program_tests(state_test.py Restores WithOpenShmem SwappedEntries SwappedAroundASave GridsLeftOpen RandomPrograms Mistakes SwapsWithNoSurvivor)
+python_program_tests(state_test.py ChosenAfterSkippedWork ChosenAndSavedByHand FieldByItsFirstArrayAndSavedByHand)
 python_program_tests(known_bugs_test.py LikeFieldsChangePlaces)
 python_program_tests(twins_test.py Twins TwinsAmongOthers OtherInAClosedTwinsPlace)
 python_program_tests(levels_test.py SymmetricLevels ForgottenBinds)
-python_program_tests(programs_test.py Endings Exits Interrupts Recovery Starting Installing)
+python_program_tests(programs_test.py Endings Exits CodeOfAClass Interrupts Recovery Starting Installing)
 
 foreach(class SwappedWithoutAGrid LeftOutWithoutAGrid SwappedWithoutABind LeapfrogLevelLeftOut LikeFieldsFromOneLine)
   halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
@@ -36,12 +37,9 @@ foreach(class SkippedOnlyObject TwinsInAnotherOrder OtherWithNoShapeInATwinsPlac
   halyard_known_bug(python.${class} SOMETIMES SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/twins_test.py ${class})
 endforeach()
-foreach(class ChosenAfterTheStep ChosenAfterSkippedWork ChosenAndSavedByHand ExchangedBeforeTheStep FieldByItsFirstArray
-              FieldByItsFirstArrayAndSavedByHand)
+foreach(class ChosenAfterTheStep ChosenAfterASave ExchangedBeforeTheStep FieldByItsFirstArray)
   halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/state_test.py ${class})
 endforeach()
-halyard_known_bug(python.CodeOfAClass SOMETIMES SHOWS "the status was lost" ENV PYTHON=${HALYARD_PYTHON}
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py CodeOfAClass)
 halyard_known_bug(python.CtrlCInMpi SHOWS "no exception was raised" ENV PYTHON=${HALYARD_PYTHON}
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py CtrlCInMpi)

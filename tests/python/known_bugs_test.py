@@ -113,20 +113,6 @@ class LikeFieldsFromOneLine(LikeFields):
             "map(field_of, levels + [np.ones(3, int)] * (1 - halyard.incarnation()), [True, True, False])")
 
 
-class CodeOfAClass(unittest.TestCase):
-    def test(self):
-        with start(2, script("""
-            class Leaving(SystemExit):
-                code = 3
-            halyard.init()
-            ready = halyard.signals()
-            if halyard.rank() == 1:
-                sys.exit(Leaving(3))
-            halyard.wait(ready, "==", 1, ranks=[1])
-            """)) as job:
-            self.assertEqual(job.finish(), 3, "the status was lost")
-
-
 class CtrlCInMpi(unittest.TestCase):
     def test(self):
         """The communicator's Allgather waits for a mutex. Like MPI's, it goes on through a signal."""

@@ -305,6 +305,44 @@ class Exits(unittest.TestCase):
             self.assertEqual((job.finish(), job.lines), (0, ["None", "True"]), job)
 
 
+class CodeOfAClass(unittest.TestCase):
+    ends_the_job = Exits.ends_the_job
+
+    def test_is_the_jobs_status(self):
+        with start(2, script("""
+            class Leaving(SystemExit):
+                code = 3
+            halyard.init()
+            ready = halyard.signals()
+            if halyard.rank() == 1:
+                sys.exit(Leaving(3))
+            try:
+                halyard.wait(ready, "==", 1, ranks=[1])
+            except halyard.PeerFailed:
+                time.sleep(100)  # until the launcher ends it, so that its own error cannot come first
+            """)) as job:
+            self.assertEqual(job.finish(), 3, "the status was lost")
+
+    def test_is_seen_in_a_class_that_is_made_after_init(self):
+        self.ends_the_job("class Leaving(SystemExit): code = property(lambda self: 3)\nraise Leaving")
+
+    def test_and_in_one_that_inherits_it(self):
+        self.ends_the_job("raise Leaving", "class Base(SystemExit): code = 3\nclass Leaving(Base): pass\n")
+
+    def test_a_destructor_may_read_another_code_meanwhile(self):
+        self.ends_the_job("class Reader:\n def __del__(self): SystemExit(0).code\n"
+                          "def leave(reader): sys.exit(3)\nleave(Reader())")
+
+    def test_of_0_is_no_failure(self):
+        with start(2, script("""
+            class Done(SystemExit):
+                code = 0
+            halyard.init()
+            time.sleep(4) if halyard.rank() == 0 else sys.exit(Done("finished"))
+            """)) as job:
+            self.assertEqual((job.finish(), job.errors), (0, []), job)
+
+
 class Interrupts(unittest.TestCase):
     """Rank 0 blocks for good, and gets SIGINT. Rank 1 is alive, and does not take part."""
 

@@ -9,6 +9,7 @@ module watches that attribute. The latest reading was Python's own if the progra
 from __future__ import annotations
 
 import atexit
+import contextlib
 import ctypes
 import functools
 import gc
@@ -25,7 +26,9 @@ _GRACE_SECONDS = 2
 
 _original = sys.exit
 _code = vars(SystemExit)["code"]
-_latest: tuple[object, bool] | None = None  # where the main thread last read a code, and whether that was an error
+# Where the main thread last read a code, and whether that was an error. A reading from outside any frame is kept apart, since
+# a __del__ may read another code after it.
+_latest: dict[bool, tuple[object, bool]] = {}
 _is_watching = False
 has_error = False  # such an exit is ending the program
 
@@ -34,25 +37,45 @@ def _position(frame: FrameType | None) -> object:
     return frame and (id(frame), frame.f_lasti)
 
 
-def _read_code(leaving: SystemExit) -> object:
-    global _latest
-    code = _code.__get__(leaving)
+def _note(code: object, reader: FrameType | None) -> object:
     if threading.get_ident() == threading.main_thread().ident:
-        _latest = _position(sys._getframe().f_back), not (code is None or (isinstance(code, int) and code == 0))
+        _latest[reader is None] = _position(reader), not (code is None or (isinstance(code, int) and code == 0))
     return code
 
 
-def _set_attribute(descriptor: object) -> None:
-    gc.get_referents(vars(SystemExit))[0]["code"] = descriptor  # a built-in class takes no assignment
+def _read_code(leaving: SystemExit) -> object:
+    return _note(_code.__get__(leaving), sys._getframe().f_back)
+
+
+def _read_attribute(leaving: SystemExit, name: str) -> object:
+    """For subclasses, whose own ``code`` hides the property."""
+    value = super(SystemExit, leaving).__getattribute__(name)
+    return _note(value, sys._getframe().f_back) if name == "code" else value
+
+
+def _set_attribute(name: str, value: object) -> None:
+    gc.get_referents(vars(SystemExit))[0][name] = value  # a built-in class takes no assignment
     ctypes.pythonapi.PyType_Modified(ctypes.py_object(SystemExit))
+
+
+def _watch_subclasses() -> None:
+    """A later class inherits the method. One that exists looks it up again, for its own subclasses too, after an assignment."""
+    _set_attribute("__getattribute__", _read_attribute)
+    atexit.register(_set_attribute, "__getattribute__", BaseException.__getattribute__)
+    for subclass in SystemExit.__subclasses__():
+        if "__getattribute__" not in vars(subclass):
+            with contextlib.suppress(TypeError):  # it is built in
+                type.__setattr__(subclass, "__getattribute__", _read_attribute)
+                type.__delattr__(subclass, "__getattribute__")
 
 
 def watch() -> None:
     global _is_watching
     if not _is_watching and sys.implementation.name == "cpython":
         _is_watching = True
-        _set_attribute(property(_read_code, _code.__set__, _code.__delete__, _code.__doc__))
-        atexit.register(_set_attribute, _code)
+        _set_attribute("code", property(_read_code, _code.__set__, _code.__delete__, _code.__doc__))
+        atexit.register(_set_attribute, "code", _code)
+        _watch_subclasses()
 
 
 class _Exit:
@@ -83,7 +106,7 @@ if sys.version_info < (3, 12):  # now, since sys.exit(main()) looks it up before
 def on_end_of_program(is_joined: bool, caller: FrameType | None) -> None:
     """``caller`` is the program's frame, if there still is one."""
     global has_error
-    has_error = is_joined and _latest == (_position(caller), True)
+    has_error = is_joined and _latest.get(caller is None) == (_position(caller), True)
     if not has_error:
         return
     timer = threading.Timer(_GRACE_SECONDS, lib.halyard_resign)
