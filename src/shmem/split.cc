@@ -28,7 +28,7 @@ struct Child {
 
 // Sets the child's handle if this PE is in it.
 halyard_status join(const Child& child, Team& parent, Pe& pe) {
-  const uint64_t tag = parent.next_child_tag();
+  const uint64_t tag = parent.next_child_tag(child.start, child.size == 1 ? 1 : child.stride, child.size);
   std::vector<int> ranks(child.size);
   for (int i = 0; i < child.size; ++i) ranks[i] = parent.rank_of(child.start + i * child.stride);
   if (std::find(ranks.begin(), ranks.end(), pe.rank) == ranks.end()) return HALYARD_OK;

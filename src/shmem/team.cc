@@ -22,10 +22,43 @@ uint64_t mix(std::initializer_list<uint64_t> values) {
   return hash;
 }
 
+// What a PE tells the others about each of its splits.
+struct Split {
+  uint64_t ranks = 0;  // a digest
+  uint64_t first_tag = 0;
+
+  bool operator==(const Split&) const = default;
+};
+
+Split describe(const Team& team) {
+  uint64_t digest = mix({kSplit});
+  for (const int rank : team.ranks()) digest = mix({digest, uint64_t(rank)});
+  return {digest, team.first_tag};
+}
+
+// `twins` have the same ranks. One whose first tag all its members have keeps that. The others are paired in the order
+// in which they were made, since a replacement's set-up makes teams that the survivors may have made again.
+void pair_twins(std::vector<Team*> twins, std::span<const Split> all, size_t per_rank) {
+  const std::vector<int>& ranks = twins.front()->ranks();
+  const uint64_t digest = describe(*twins.front()).ranks;
+  const auto splits_of = [&](int rank) { return all.subspan(rank * per_rank, per_rank); };
+  const size_t paired = std::erase_if(twins, [&](const Team* team) {
+    const Split split{digest, team->first_tag};
+    return std::ranges::all_of(ranks, [&](int rank) { return std::ranges::count(splits_of(rank), split) > 0; });
+  });
+  for (size_t place = 0; place < twins.size(); ++place) {
+    twins[place]->twin = place;
+    for (const int rank : ranks) {
+      const size_t count = std::ranges::count(splits_of(rank), digest, &Split::ranks);
+      if (count <= paired + place) twins[place]->absent_rank = rank;
+    }
+  }
+}
+
 }  // namespace
 
 Team::Team(std::vector<int> ranks, int own_rank, uint64_t tag)
-    : ranks_(std::move(ranks)), me_(pe_of(own_rank)), tag_(tag) {}
+    : first_tag(tag), ranks_(std::move(ranks)), me_(pe_of(own_rank)), tag_(tag) {}
 
 Team::~Team() {
   close();
@@ -77,14 +110,15 @@ halyard_context Team::context() {
   return context_;
 }
 
-uint64_t Team::next_child_tag() {
-  return mix({tag_, uint64_t(ranks_.front()), uint64_t(ranks_.back()), ranks_.size(), ++children_});
+uint64_t Team::next_child_tag(int start, int stride, int size) {
+  return mix(
+      {tag_, uint64_t(ranks_.front()), uint64_t(ranks_.back()), ranks_.size(), ++children_[{start, stride, size}]});
 }
 
 void Team::renew(uint64_t tag) {
   close();
   tag_ = tag;
-  children_ = 0;
+  children_.clear();
   connected_ = false;
 }
 
@@ -182,32 +216,28 @@ void Teams::destroy_contexts(const Team* team) {
 // Each member adds a term for itself and takes off the next member's, so a team that all its members have adds nothing.
 halyard_status Teams::compare() {
   const std::lock_guard lock(mutex_);
-  std::vector<uint64_t> keys;
-  std::map<std::vector<int>, uint64_t> twins;
+  std::vector<Split> own;
   uint64_t balance = 0;
   for (Team& team : splits_) {
-    uint64_t key = mix({kSplit, twins[team.ranks()]++});
-    for (const int rank : team.ranks()) key = mix({key, uint64_t(rank)});
-    keys.push_back(key);
-    balance += mix({key, uint64_t(team.me())}) - mix({key, uint64_t((team.me() + 1) % team.size())});
+    const Split& split = own.emplace_back(describe(team));
+    const auto term = [&](int pe) { return mix({split.ranks, split.first_tag, uint64_t(pe)}); };
+    balance += term(team.me()) - term((team.me() + 1) % team.size());
+    team.twin = team.first_tag;
     team.absent_rank = -1;
   }
   halyard_status status = halyard_allreduce(HALYARD_WORLD, &balance, &balance, 1, HALYARD_UINT64, HALYARD_SUM);
   if (status != HALYARD_OK || balance == 0) return status;
 
-  uint64_t most = keys.size();
+  uint64_t most = own.size();
   status = halyard_allreduce(HALYARD_WORLD, &most, &most, 1, HALYARD_UINT64, HALYARD_MAX);
   if (status != HALYARD_OK) return status;
-  keys.resize(most);
-  std::vector<uint64_t> all(most * world_->size());
-  status = halyard_allgather(HALYARD_WORLD, keys.data(), all.data(), most * sizeof(uint64_t));
+  own.resize(most);
+  std::vector<Split> all(most * world_->size());
+  status = halyard_allgather(HALYARD_WORLD, own.data(), all.data(), most * sizeof(Split));
   if (status != HALYARD_OK) return status;
-  auto key = keys.begin();
-  for (Team& team : splits_) {
-    for (const int rank : team.ranks())
-      if (std::ranges::count(std::span(all).subspan(rank * most, most), *key) == 0) team.absent_rank = rank;
-    ++key;
-  }
+  std::map<std::vector<int>, std::vector<Team*>> by_ranks;
+  for (Team& team : splits_) by_ranks[team.ranks()].push_back(&team);
+  for (const auto& [ranks, twins] : by_ranks) pair_twins(twins, all, most);
   return HALYARD_OK;
 }
 
@@ -220,8 +250,7 @@ void Teams::renew(uint64_t epoch) {
     shared_->renew(mix({kShared, epoch}));
     shared_->set_ranks(this_pe().shared_ranks, world_->me());
   }
-  std::map<std::vector<int>, uint64_t> twins;
-  for (Team& team : splits_) team.renew(mix({kSplit, epoch, twins[team.ranks()]++}));
+  for (Team& team : splits_) team.renew(mix({kSplit, epoch, team.twin}));
 }
 
 Team& team_of(shmem_team_t handle) {

@@ -40,7 +40,8 @@ class Team {
   // For the collectives' own puts, whose quiet must not wait for the program's.
   halyard_context context();
 
-  uint64_t next_child_tag();
+  // For a child with these PEs of this team.
+  uint64_t next_child_tag(int start, int stride, int size);
   // Drops the group, so that the next collective makes one under the new tag.
   void renew(uint64_t tag);
   // Only while the team has no group.
@@ -50,6 +51,9 @@ class Team {
   const Handle<Team> handle{*this};
   int num_contexts = 0;
   int absent_rank = -1;  // a member that did not have this team at the latest recovery
+  // The tag that its parent gave it, which does not depend on what was split from other teams, or destroyed.
+  const uint64_t first_tag;
+  uint64_t twin = 0;  // tells it from this PE's other splits with the same ranks, as of the latest recovery
 
  private:
   void close();
@@ -57,7 +61,7 @@ class Team {
   std::vector<int> ranks_;
   int me_;
   uint64_t tag_;
-  uint64_t children_ = 0;
+  std::map<std::tuple<int, int, int>, uint64_t> children_;  // how many there have been with each start, stride and size
   bool connected_ = false;
   std::optional<halyard_group> group_;
   halyard_context context_ = nullptr;
@@ -92,9 +96,10 @@ class Teams {
   // Visits the program's own contexts. None is being destroyed meanwhile.
   void for_each_context(const std::function<void(halyard_context)>& visit);
 
-  // Collective, in a recovery. Finds the teams that some member lacks, whose collectives would wait for it for ever.
+  // Collective, in a recovery. Finds the teams that some member lacks, whose collectives would wait for it for ever,
+  // and pairs those that have the same ranks.
   halyard_status compare();
-  // After a recovery: gives each team a tag that its members, replacements too, arrive at without talking.
+  // After `compare`: gives each team a tag that all its members arrive at, replacements too.
   void renew(uint64_t epoch);
 
  private:

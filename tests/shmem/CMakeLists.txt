@@ -6,7 +6,7 @@ endfunction()
 set(families rma atomic wait collective alltoall team heap lock thread)
 list(TRANSFORM families REPLACE ".+" "families/\\0.c" OUTPUT_VARIABLE sources)
 shmem_program(families families/main.c ${sources})
-foreach(program lifecycle victim recovering early_crash plain_crash late_mode looping node_teams idle_pointer late_pointer late_pointer_threads node_pointers)
+foreach(program lifecycle victim recovering early_crash plain_crash late_mode looping node_teams thread_teams idle_pointer late_pointer late_pointer_threads node_pointers)
   shmem_program(${program} programs/${program}.c)
 endforeach()
 

@@ -186,6 +186,11 @@ class Recovery(Case):
         self.assertNotEqual(job.status, 0)
         self.assertIn("PE 2 has not had this team since a recovery", job.output)
 
+    def test_teams_are_paired_rightly_though_a_replacements_threads_made_them_in_another_order(self):
+        for more in [], ["later"], ["again"], ["skipped"]:
+            with self.subTest(more):
+                self.ends(Job(3, "thread_teams", *more, options=["--restarts", "1"]), 0, "replacing it")
+
     def test_a_replacement_in_a_program_that_never_recovers_passes_no_barrier(self):
         job = Job(3, "plain_crash", options=["--restarts", "3"])
         self.assertNotIn("passed the barrier", job.output)
