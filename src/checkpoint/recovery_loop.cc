@@ -51,6 +51,7 @@ std::optional<uint64_t> RecoveryLoop::advance(bool body_ended_well, Recover reco
   Group& group = checkpoint_.group();
   if (body_ended_well) {
     has_work_left_ = false;
+    has_body_ended_ = true;
     if (completes_without_failure([&] { checkpoint_.finish(), have_all_ended_ = true, barrier(group); }))
       return std::nullopt;
   }
@@ -60,8 +61,8 @@ std::optional<uint64_t> RecoveryLoop::advance(bool body_ended_well, Recover reco
     group.groups().check_living_parent(group.state());  // only the program can recover that
     try {
       checkpoint_.prepare_for_recovery();
-      if (group.state().fault() && !recover({identity(), body_ended_well, have_all_ended_})) return std::nullopt;
-      if (has_ended_elsewhere(body_ended_well)) return std::nullopt;
+      if (group.state().fault() && !recover({identity(), has_body_ended_, have_all_ended_})) return std::nullopt;
+      if (has_ended_elsewhere()) return std::nullopt;
       return restore();
     } catch (const Error& error) {
       const bool member_finalized = error.status() == HALYARD_MISMATCH && error.verdict().cause == HALYARD_CAUSE_LEFT;
@@ -84,7 +85,7 @@ void RecoveryLoop::roll_back_after_late_report() {
 // Collective. A failure in a loop's last barrier lets some members through to the next loop, and holds others back.
 // Their recovery finds that out, unless the others have called halyard_recover themselves. They then end their loop
 // here, while the rest wait for them.
-bool RecoveryLoop::has_ended_elsewhere(bool body_ended_well) {
+bool RecoveryLoop::has_ended_elsewhere() {
   for (;;) {
     struct {
       Unanimous loop;
@@ -92,7 +93,7 @@ bool RecoveryLoop::has_ended_elsewhere(bool body_ended_well) {
     } words{Unanimous(identity()), have_all_ended_ ? identity() : 0};
     Agreement(checkpoint_.group(), std::nullopt).maximum(words);
     if (words.loop.holds() || words.ended == 0) return false;
-    if (body_ended_well && words.ended == identity()) return true;
+    if (has_body_ended_ && words.ended == identity()) return true;
   }
 }
 
@@ -123,7 +124,7 @@ uint64_t RecoveryLoop::restore() {
   const std::optional<uint64_t> step = checkpoint_.restore();
   if (!step) checkpoint_.fail_no_checkpoint();
   has_work_left_ = true;
-  have_all_ended_ = false;
+  has_body_ended_ = have_all_ended_ = false;
   return *step;
 }
 

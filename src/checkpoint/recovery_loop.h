@@ -23,7 +23,7 @@ class RecoveryLoop {
  private:
   std::optional<uint64_t> advance(bool body_ended_well, Recover recover);
   void roll_back_after_late_report();
-  bool has_ended_elsewhere(bool body_ended_well);
+  bool has_ended_elsewhere();
   uint64_t restore();
   bool is_work_complete() const;
   std::string title() const;
@@ -36,6 +36,8 @@ class RecoveryLoop {
   bool is_in_body_ = false;
   // The others cannot have finished. Only a replacement starts without work, since its predecessor may have done it.
   bool has_work_left_;
+  // Well, and since the latest restore. It outlasts a call that returns for the program to recover the group's parent.
+  bool has_body_ended_ = false;
   bool have_all_ended_ = false;  // this member knows that every member's body has ended well
   bool is_finished_ = false;
   uint64_t late_reports_ = 0;  // the latest Completion::late_reports that the loop has seen

@@ -27,12 +27,14 @@ target_link_libraries(checkpoint_shorten PRIVATE halyard_layers)
 halyard_python_tests(checkpoint files_test.py OtherMachines MachinesLeftBehind LateSpares OneDirectory RoomForThree OlderFormat
                      EveryLauncherSignalled EveryLauncherSignalledOnSmallDisks UnmountedDirectory FilesOfOtherGroups DrainToAFullDisk)
 halyard_python_tests(checkpoint loops_test.py Loops LaterLoops SymmetricState SymmetricPipelines TimedSymmetricPipelines ShortOfMemory
-                     Interrupted ShotsWithObjects ShotsWithGroups LikeGroups)
+                     Interrupted ShotsWithObjects ShotsWithGroups LikeGroups LoopsOfAChild)
 halyard_known_bug(checkpoint.held_back_with_threads SOMETIMES SHOWS "the second shot's end"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py ShotsWithGroupsAndThreads)
 set_tests_properties(checkpoint.ShortOfMemory PROPERTIES LABELS unsanitized) # it limits the address space
 halyard_known_bug(checkpoint.failure_between_loops SHOWS "WRONG total"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py FailureBetweenLoops)
+halyard_known_bug(checkpoint.step_waits_for_a_poll SHOWS "in vain for the last batch"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py Batches)
 halyard_known_bug(checkpoint.short_wait_beside_a_snapshot SOMETIMES SHOWS "the wait timed out"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py ShortWaitBesideASnapshot)
 halyard_known_bug(checkpoint.late_for_a_snapshot SOMETIMES SHOWS "WRONG tally"

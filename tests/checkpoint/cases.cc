@@ -324,6 +324,47 @@ void two_loops() {
   }
 }
 
+// The same on a child of the world, so a failure ends the loop, and the program recovers the world and calls it again.
+// With `recovers_child` it recovers the child too.
+void two_loops_within() {
+  const uint64_t pid = getpid();
+  std::vector<uint64_t> pids(ranks);
+  std::vector<int> all(ranks);
+  std::iota(all.begin(), all.end(), 0);
+  halyard_group group = nullptr;
+  must(halyard_group_create_within(HALYARD_WORLD, all.data(), all.size(), 0, &group));
+  for (int index = exists("ended") && incarnation > 0; index < 2; ++index) {
+    const Loop loop(group, index == 0 ? "first" : "second");
+    halyard_status status = HALYARD_OK;
+    for (uint64_t step = 0;;) {
+      while (halyard_checkpoint_loop(loop.handle, &status, &step))
+        status = halyard_allgather(group, &pid, pids.data(), sizeof pid);
+      if (status != HALYARD_PEER_FAILED) break;
+      while (status == HALYARD_PEER_FAILED) status = halyard_recover(HALYARD_WORLD);
+      must(status);
+      if (setting("recovers_child")) must(halyard_recover(group));
+    }
+    must(status);
+    if (index == 0 && rank == 0) {
+      std::ofstream(setting("ended")).flush();
+      kill(static_cast<pid_t>(pids[2]), SIGKILL);
+    }
+    must(halyard_checkpoint_destroy(loop.handle));
+  }
+}
+
+// Rank 1 works on rank 0's steps in batches of ten, none of which spans a save.
+void batches() {
+  uint64_t* made = nullptr;
+  must(halyard_alloc(sizeof *made, 0, reinterpret_cast<void**>(&made)));
+  Loop loop;
+  loop.add_state(1);
+  loop.run(200, [&](uint64_t step) {
+    if (rank == 1) return halyard_wait(made, HALYARD_GE, (step / 10 + 1) * 10, nullptr, nullptr);
+    return halyard_put_signal(HALYARD_DEFAULT_CONTEXT, made, made, 0, made, step + 1, HALYARD_SIGNAL_SET, 1);
+  });
+}
+
 // The second loop goes on from the first one's count, and a replacement skips the first. In the second, rank 1 fails at
 // the step `kill_at` until it has had `kills` replacements, or with `between` it fails before that loop.
 void carried() {
@@ -494,6 +535,8 @@ int main(int argc, char** argv) {
                                                 {"short_of_memory", short_of_memory},
                                                 {"last_save", last_save},
                                                 {"two_loops", two_loops},
+                                                {"two_loops_within", two_loops_within},
+                                                {"batches", batches},
                                                 {"prefetches", prefetches},
                                                 {"gives_up", gives_up},
                                                 {"extra_save", extra_save},

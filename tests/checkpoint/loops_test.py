@@ -41,6 +41,24 @@ class Loops(Test):
         self.assert_fails(job, "no checkpoint")
 
 
+class LoopsOfAChild(Test):
+    def finish(self, **more):
+        self.job(4, {"a": 0, "b": 1}, restarts=1, case="two_loops_within", ended=self.folder / "ended",
+                 environment={"HALYARD_PATHS": "tcp", "HALYARD_IMPAIR": "delay=20ms"}, **more).finish()
+
+    def test_one_that_is_held_back_at_the_end_leaves_when_it_is_called_again(self):
+        self.finish()
+
+    def test_so_it_does_if_the_program_has_recovered_the_child_too(self):
+        self.finish(recovers_child=1)
+
+
+class Batches(Test):
+    def test_a_step_that_saves_nothing_waits_for_no_member(self):
+        job = self.job(2, case="batches", every=100)
+        until(lambda: job.events("done"), "the last batch", 10)
+
+
 class LaterLoops(Test):
     def test_a_replacement_gets_the_state_from_which_its_predecessor_began(self):
         for machines, more in (None, {"kill_at": 0}), ({"a": 0, "b": 1}, {"kill_at": 7, "kills": 3, "directory": "saved"}):
