@@ -68,6 +68,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Fixed
 
+- [After a recovery, OpenSHMEM teams of the same PEs were taken for each other](shmem-teams-paired-by-order.md)
+- [One crash as a loop on a child group ended made the recovery repeat for ever](loop-called-again-forgets-its-end.md)
 - [A loop's first call wiped a put that had landed while it waited](first-call-wipes-a-put.md)
 - [A drain to a spare whose disk was full lost a group's only files](drain-to-a-full-disk.md)
 - [An admission with no address crashed its readers](admission-with-no-address.md)
