@@ -11,3 +11,7 @@
 **Tests.** `moves.Refusals`: `test_the_last_host_is_not_drained_with_all_the_others`. `moves.GuestsGoHome`: `test_until_then_their_drained_host_is_not_missed_by_the_tools`.
 
 **Cost.** None. The last drain must still be asked for again, and the tools still wait for such a host until their timeout.
+
+**The first test was wrong,** and failed in 3 of 24 runs on a loaded machine. It took for granted that the three requests reach the coordinator together. A host that first learns of the other two departures waits until they have moved.
+It then has the whole group, and is rightly refused for the checkpoint's sake. The test now allows that reason, unless the refusal came while the others were still held. That a lack of room gives both reasons is checked in
+`test_a_drain_whose_spare_has_gone_is_called_off_and_the_group_that_saved_goes_on`, where no timing matters.

@@ -356,9 +356,12 @@ class Refusals(MoveTest):
         time.sleep(0.5)
         send_signal(launchers, signal.SIGCONT)
         time.sleep(1)
+        # A host that learns of the other two departures before it has asked for its own waits, and is refused once they have moved.
+        has_met = any(each.exited for each in drains)
+        reason = "every other host is leaving" + "|could not be restored without its ranks" * (not has_met)
         (job.folder / "hold").unlink()
         self.assertEqual(sorted(each.wait() for each in drains), [0, 0, 1], job)
-        self.assertIn("every other host is leaving", "".join(each.out for each in drains))
+        self.assertRegex("".join(each.out for each in drains), reason)
         self.settled()
         self.finish_with_nothing_lost()
 
@@ -370,6 +373,7 @@ class Refusals(MoveTest):
         job.power_off(5)
         self.assertEqual(drain.wait(), 1, job)
         self.assertIn("no spare is free", drain.out)
+        self.assertIn("every other host is leaving", drain.out)
         (job.folder / "hold").unlink()
         self.settled()
         self.assertNotIn("interrupted", job.everything_said())
