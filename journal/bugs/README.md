@@ -5,6 +5,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
+- [Two gaps in the search of other machines for files](gaps-in-the-search.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
 - [A drain of host 0 ended a job whose rank 0 had read an input that could not be copied](drain-loses-the-input.md)
 - [A replacement of rank 0 read an input file that had been rewritten](input-file-rewritten.md)

@@ -25,7 +25,8 @@ target_link_libraries(checkpoint_cases PRIVATE halyard)
 add_executable(checkpoint_shorten shorten.cc)
 target_link_libraries(checkpoint_shorten PRIVATE halyard_layers)
 halyard_python_tests(checkpoint files_test.py OtherMachines MachinesLeftBehind LateSpares OneDirectory RoomForThree OlderFormat
-                     EveryLauncherSignalled EveryLauncherSignalledOnSmallDisks UnmountedDirectory FilesOfOtherGroups DrainToAFullDisk)
+                     EveryLauncherSignalled EveryLauncherSignalledOnSmallDisks UnmountedDirectory FilesOfOtherGroups DrainToAFullDisk
+                     BackupOnASpare)
 halyard_python_tests(checkpoint loops_test.py Loops LaterLoops SymmetricState SymmetricPipelines TimedSymmetricPipelines ShortOfMemory
                      Interrupted ShotsWithObjects ShotsWithGroups LikeGroups LoopsOfAChild)
 halyard_known_bug(checkpoint.held_back_with_threads SOMETIMES SHOWS "the second shot's end"
@@ -44,6 +45,8 @@ add_executable(checkpoint_moves_workload moves_workload.cc)
 target_link_libraries(checkpoint_moves_workload PRIVATE halyard)
 halyard_known_bug(checkpoint.absent_machines SHOWS "it resumed from an old step"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/files_test.py AbsentMachines)
+halyard_known_bug(checkpoint.other_kind_on_another_host SHOWS "it began again in silence"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/files_test.py OtherKindOnAnotherHost)
 halyard_known_bug(checkpoint.file_of_a_slow_group SOMETIMES SHOWS "the disk stayed full"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/files_test.py FileOfASlowGroup)
 

@@ -574,6 +574,26 @@ class FileOfASlowGroup(Machines):
         job.finish()
 
 
+class BackupOnASpare(Machines):
+    def test_is_not_hidden_by_damaged_files_on_another_host(self):
+        self.job(2, hosts("ab"), groups=2, **SHORT).finish()
+        shutil.copytree(self.folder / "a", self.folder / "c")
+        for path in self.files("a"):
+            os.truncate(path, 100)
+        job = self.job(2, hosts("ba") | spares("c"), restarts=1, groups=2, **SHORT)
+        job.until(lambda: job.restores(0) or job.events("error"), "a restore")
+        self.assertEqual(job.restores(0)[:1], [(30, "directory")], job)
+
+
+class OtherKindOnAnotherHost(Machines):
+    def test_is_refused(self):
+        self.job(2, hosts("ab"), groups=2, **SHORT).finish()
+        job = self.job(2, hosts("ba"), groups=2, words=1000, **SHORT)
+        job.until(lambda: job.restores(0) or job.events("error"), "a restore")
+        self.assertFalse(job.restores(0), "it began again in silence")
+        self.assertIn("ranks disagree", str(job.events("error")))
+
+
 class DrainToAFullDisk(Machines):
     """Rank 2 is a group by itself, so the drained machine has its only files."""
 

@@ -232,10 +232,8 @@ void FileService::on_list(Token from, const rendezvous::FileList& list) {
   if (listing.own_probe) return listing.own_probe(from, list.files);
   if (!list.error.empty())
     (list.is_spare ? listing.answer.warning : listing.answer.error) = decltype(FileAnswer::error)(list.error);
-  for (const RemoteFile& file : list.files) {
-    RemoteFile& known = listing.files[{file.member, std::string(file.name.view())}];
-    if (known.launcher == 0 || known.is_on_spare) known = file;
-  }
+  for (const RemoteFile& file : list.files)
+    listing.files.try_emplace({file.member, std::string(file.name.view()), file.is_on_spare}, file);
 }
 
 void FileService::review_listings() {

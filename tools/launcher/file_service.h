@@ -39,7 +39,8 @@ class FileService {
     Time began = now();
     std::map<HostIndex, Token> asked{};  // at first
     std::set<Token> answered{};
-    std::map<std::pair<int32_t, std::string>, RemoteFile> files{};  // machines that share a disk give the same
+    // By member, name and `is_on_spare`. Machines that share a disk give the same, so only one of each sort is kept.
+    std::map<std::tuple<int32_t, std::string, uint32_t>, RemoteFile> files{};
     FileAnswer answer{};
     OnList own_probe{};  // if this launcher asks for itself; there is then no socket
   };
