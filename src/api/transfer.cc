@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "api/boundary.h"
 #include "api/checks.h"
 #include "api/process.h"
@@ -56,15 +58,77 @@ void for_each_block(const halyard_strides& strides, const Visit& visit) {
             i * strides.remote_stride[0] + j * strides.remote_stride[1]);
 }
 
+// A copy goes upwards, so one within this rank would then overwrite what it has yet to read.
+bool overtakes_itself(const Agent& agent, int rank, const void* to, const void* from, size_t bytes) {
+  return to != from && reinterpret_cast<uintptr_t>(to) - reinterpret_cast<uintptr_t>(from) < bytes &&
+         rank == agent.self().rank;
+}
+
+// Whether a local block lies among the remote ones, which take up `extent` bytes from `target`.
+bool meets_itself(const Agent& agent, int rank, const void* target, size_t extent, const void* local,
+                  const halyard_strides& strides) {
+  if (rank != agent.self().rank || extent == 0) return false;
+  const uintptr_t last = reinterpret_cast<uintptr_t>(local) + strides.block_bytes - 1;
+  bool meets = false;
+  for_each_block(strides, [&](size_t offset, size_t) {
+    meets |= last + offset - reinterpret_cast<uintptr_t>(target) < extent + strides.block_bytes - 1;
+  });
+  return meets;
+}
+
+// A strided transfer's local blocks, side by side in a buffer.
+struct Packed {
+  explicit Packed(const halyard_strides& given)
+      : strides(given), bytes(given.block_bytes * given.count[0] * given.count[1]) {
+    strides.local_stride[0] = given.block_bytes;
+    strides.local_stride[1] = given.block_bytes * given.count[0];
+  }
+
+  halyard_strides strides;
+  Bytes bytes;
+};
+
+[[gnu::noinline]] void put_a_copy(Agent& agent, Context& context, Address target, ByteView source,
+                                  const Signal* signal) {
+  const Bytes copy(source.begin(), source.end());
+  agent.transfers().put(context, agent.self().rank, target, copy, signal, Buffer::kReleased);
+}
+
+void put_bytes(Agent& agent, halyard_context context, void* target, const void* source, size_t bytes, int rank,
+               const Signal* signal, Buffer buffer) {
+  Context& stream = context_of(agent, context);
+  checked_rank(agent, rank);
+  const Address address = checked_target(agent, target, source, bytes);
+  const ByteView data{static_cast<const std::byte*>(source), bytes};
+  if (overtakes_itself(agent, rank, target, source, bytes)) return put_a_copy(agent, stream, address, data, signal);
+  agent.transfers().put(stream, rank, address, data, signal, buffer);
+}
+
+void get_blocks(Agent& agent, Context& context, void* destination, Address target, const halyard_strides& strides,
+                Rank rank) {
+  const uint64_t began = agent.view().generation();
+  for_each_block(strides, [&](size_t local, size_t remote) {
+    agent.transfers().get(context, rank, target + remote,
+                          {static_cast<std::byte*>(destination) + local, strides.block_bytes}, Buffer::kAwaited);
+  });
+  agent.transfers().await_replies(context, rank, began);
+}
+
+[[gnu::noinline]] void get_by_a_copy(Agent& agent, Context& context, void* destination, Address target,
+                                     const halyard_strides& strides) {
+  Packed packed(strides);
+  get_blocks(agent, context, packed.bytes.data(), target, packed.strides, agent.self().rank);
+  const std::byte* next = packed.bytes.data();
+  for_each_block(strides, [&](size_t local, size_t) {
+    store_whole_words(static_cast<std::byte*>(destination) + local, {next, strides.block_bytes});
+    next += strides.block_bytes;
+  });
+}
+
 // Function calls are much of a small put's cost, so `flatten` inlines everything that is not marked noinline.
 [[gnu::flatten]] halyard_status put(halyard_context context, void* target, const void* source, size_t bytes, int rank,
                                     Buffer buffer) {
-  return guarded([&] {
-    Agent& agent = process().agent();
-    agent.transfers().put(context_of(agent, context), checked_rank(agent, rank),
-                          checked_target(agent, target, source, bytes), {static_cast<const std::byte*>(source), bytes},
-                          nullptr, buffer);
-  });
+  return guarded([&] { put_bytes(process().agent(), context, target, source, bytes, rank, nullptr, buffer); });
 }
 
 [[gnu::flatten]] halyard_status put_signal(halyard_context context, void* target, const void* source, size_t bytes,
@@ -74,9 +138,7 @@ void for_each_block(const halyard_strides& strides, const Visit& visit) {
     Agent& agent = process().agent();
     const Signal signal = checked_signal(agent, word, value, op);
     if (overlaps(target, bytes, word)) fail_overlap(word);
-    agent.transfers().put(context_of(agent, context), checked_rank(agent, rank),
-                          checked_target(agent, target, source, bytes), {static_cast<const std::byte*>(source), bytes},
-                          &signal, buffer);
+    put_bytes(agent, context, target, source, bytes, rank, &signal, buffer);
   });
 }
 
@@ -84,9 +146,12 @@ halyard_status get(halyard_context context, void* destination, const void* targe
                    Buffer buffer) {
   return guarded([&] {
     Agent& agent = process().agent();
-    agent.transfers().get(context_of(agent, context), checked_rank(agent, rank),
-                          checked_target(agent, target, destination, bytes),
-                          {static_cast<std::byte*>(destination), bytes}, buffer);
+    Context& stream = context_of(agent, context);
+    checked_rank(agent, rank);
+    const Address address = checked_target(agent, target, destination, bytes);
+    if (overtakes_itself(agent, rank, destination, target, bytes))
+      return get_by_a_copy(agent, stream, destination, address, {bytes, {1, 1}, {}, {}});
+    agent.transfers().get(stream, rank, address, {static_cast<std::byte*>(destination), bytes}, buffer);
   });
 }
 
@@ -154,8 +219,17 @@ halyard_status halyard_put_strided(halyard_context context, void* target, const 
         if (overlaps(static_cast<std::byte*>(target) + remote, strides->block_bytes, signal)) fail_overlap(signal);
       });
     }
-    agent.transfers().put_strided(context_of(agent, context), checked_rank(agent, rank), address,
-                                  static_cast<const std::byte*>(source), *strides, signal ? &checked : nullptr);
+    const auto put_from = [&](const std::byte* blocks, const halyard_strides& shape) {
+      agent.transfers().put_strided(context_of(agent, context), checked_rank(agent, rank), address, blocks, shape,
+                                    signal ? &checked : nullptr);
+    };
+    const auto* const first = static_cast<const std::byte*>(source);
+    if (!meets_itself(agent, rank, target, extent, source, *strides)) return put_from(first, *strides);
+    Packed packed(*strides);
+    std::byte* next = packed.bytes.data();
+    for_each_block(*strides,
+                   [&](size_t local, size_t) { next = std::copy_n(first + local, strides->block_bytes, next); });
+    put_from(packed.bytes.data(), packed.strides);
   });
 }
 
@@ -176,12 +250,9 @@ halyard_status halyard_get_strided(halyard_context context, void* destination, c
     const Address address = checked_target(agent, target, destination, extent);
     checked_rank(agent, rank);
     if (extent == 0) return;
-    const uint64_t began = agent.view().generation();
-    for_each_block(*strides, [&](size_t local, size_t remote) {
-      agent.transfers().get(stream, rank, address + remote,
-                            {static_cast<std::byte*>(destination) + local, strides->block_bytes}, Buffer::kAwaited);
-    });
-    agent.transfers().await_replies(stream, rank, began);
+    if (meets_itself(agent, rank, target, extent, destination, *strides))
+      return get_by_a_copy(agent, stream, destination, address, *strides);
+    get_blocks(agent, stream, destination, address, *strides, rank);
   });
 }
 

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "api/ring.h"
 
 namespace halyard::test {
@@ -25,6 +27,31 @@ TEST(Put, OfAnySizeAndAlignmentHasLandedWhenTheSendersQuietReturns) {
       quiet_and_sync();
       expect_only(place, previous_rank() + bytes);
       quiet_and_sync();
+    }
+  }
+}
+
+TEST(Transfer, WithTheCallersOwnRankMayOverlapItself) {
+  constexpr size_t kWords = 40'000;
+  const Symmetric<uint64_t> words(2 * kWords + 2);
+  const halyard_strides strides{8, {kWords / 2, 2}, {16, 8 * kWords}, {16, 8 * kWords}};
+  for (int call = 0; call < 6; ++call) {
+    for (const size_t up : {0, 2}) {
+      std::iota(words.begin(), words.end(), 0);
+      uint64_t* const to = &words[up];
+      const uint64_t* const from = &words[2 - up];
+      if (call < 2)
+        ASSERT_OK((call == 0 ? halyard_put : halyard_put_nbi)(kDefault, to, from, 16 * kWords, my_rank()));
+      else if (call < 4)
+        ASSERT_OK((call == 2 ? halyard_get : halyard_get_nbi)(kDefault, to, from, 16 * kWords, my_rank()));
+      else if (call == 4)
+        ASSERT_OK(halyard_put_strided(kDefault, to, from, &strides, nullptr, 0, HALYARD_SIGNAL_SET, my_rank()));
+      else
+        ASSERT_OK(halyard_get_strided(kDefault, to, from, &strides, my_rank()));
+      ASSERT_OK(halyard_quiet(kDefault));
+      size_t wrong = 0;
+      for (size_t i = 0; i < 2 * kWords; ++i) wrong += to[i] != i + (call < 4 || i % 2 == 0 ? 2 - up : up);
+      EXPECT_EQ(wrong, 0) << "call " << call << ", up " << up;
     }
   }
 }

@@ -23,6 +23,17 @@ def values(rank, shape, dtype=float):
 
 
 class Transfers(unittest.TestCase):
+    def test_one_with_the_callers_own_rank_may_overlap_itself(self):
+        box = halyard.zeros((8, 8, 8))
+        for is_put, (to, source) in itertools.product((True, False), [
+                (np.s_[1:], np.s_[:-1]), (np.s_[2::2, ::2, ::2], np.s_[:-2:2, ::2, ::2]), (np.s_[:, :, :-1], np.s_[:, :, 1:])]):
+            box[...] = wanted = values(RANK, box.shape)
+            wanted[to] = wanted[source].copy()
+            halyard.put(box[to], box[source], RANK) if is_put else halyard.get(box[source], RANK, box[to])
+            halyard.quiet()
+            equal(box, wanted)
+        halyard.free(box)
+
     def test_a_put_has_landed_when_its_signal_is_seen(self):
         for dtype, blocking in itertools.product(("float32", "int16", "complex128", "M8[s]"), (True, False)):
             inbox, signal = halyard.zeros((100, 300), dtype), halyard.signals(2)

@@ -6,6 +6,7 @@ from typing import Any, Iterable, Iterator, Literal
 
 import numpy as np
 
+from . import _job
 from ._arrays import Array, checked, first_element
 from ._errors import check, result_of
 from ._library import BYTES, WORDS, choose, ffi, from_buffer, lib
@@ -30,6 +31,11 @@ def _check_pair(remote: Array, local: Array, local_name: str, writable: bool) ->
     if remote.shape != local.shape:
         raise ValueError(f"the symmetric array has the shape {remote.shape}, but {local_name} has {local.shape}")
     return remote.flags.c_contiguous and local.flags.c_contiguous
+
+
+def _meet(remote: Array, local: Array, rank: int) -> bool:
+    """Whether one part of a transfer could overwrite another. The library sees to an overlap within one."""
+    return remote.ndim > 2 and np.may_share_memory(remote, local) and rank == _job.rank()
 
 
 def _strided_parts(remote: Array, local: Array) -> Iterator[tuple[Any, Any, Any]]:
@@ -102,6 +108,7 @@ class Context:
         update = (ffi.NULL, 0, 0) if signal is None else (
             word_of(signal, "the signal"), bits_of(value, signal, op), choose("op", op, _SIGNAL_OPS))
         if not _check_pair(target, source, "the source", writable=False):
+            source = source.copy() if _meet(target, source, rank) else source
             *earlier, last = _strided_parts(target, source)
             for far, near, strides in earlier:
                 check(lib.halyard_put_strided(self._handle, far, near, strides, ffi.NULL, 0, 0, rank))
@@ -133,6 +140,9 @@ class Context:
         if out is None:
             out = np.empty_like(checked(target, "the symmetric array"))
         if not _check_pair(target, out, "out", writable=True):
+            if _meet(target, out, rank):
+                np.asarray(out)[...] = self.get(target, rank, np.empty(out.shape, out.dtype))
+                return out
             for far, near, strides in _strided_parts(target, out):
                 check(lib.halyard_get_strided(self._handle, near, far, strides, rank))
             return out
