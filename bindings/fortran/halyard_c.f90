@@ -25,6 +25,7 @@ module halyard_c
     integer(c_size_t) :: rank_count = 0
     type(c_ptr) :: group = c_null_ptr
     integer(c_int64_t) :: timeout_ns = 0
+    integer(c_int64_t) :: is_slice = 0
   end type
 
   interface

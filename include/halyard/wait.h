@@ -46,6 +46,10 @@ typedef struct halyard_wait_options {
   size_t rank_count;
   halyard_group group; /* ...and otherwise on this group's members */
   uint64_t timeout_ns; /* 0 for none; tests ignore it */
+  /* For a binding that makes one wait out of short ones. If it is not 0, the caller will wait again after this timeout,
+   * so the members that wait for it at a save are not let go. Leave it off otherwise: they would wait until
+   * HALYARD_STARTUP_TIMEOUT. Its gain has no figure. See journal/bugs/snapshot-mixes-steps.md. */
+  uint64_t is_slice;
 } halyard_wait_options;
 
 /* Waits for a signal word. `seen`, which may be NULL, gets the value that satisfied the comparison. */

@@ -19,3 +19,7 @@ With a quiet in place of the barrier, a slow neighbour's add of the step before 
 which takes about 10 s, and the object then does without, as do later ones of that group with the same memory. A program that polls shows no standstill, and to the waiters it looks just like a member that is slow. So the wait also ends after `HALYARD_STARTUP_TIMEOUT`, for that save, and for good if it does so twice running.
 A wait with a timeout is no part of a standstill either, and with the first fix it failed, as a tester of the fixes showed (`checkpoint.TimedSymmetricPipelines`). A member whose wait has run out now lets the others go in the same way, and that wait begins again, once.
 Doing so at half of the wait mixed steps in a program whose wait would have succeeded. A wait of under a second is first given a second more. One that runs out before the others have waited for 50 ms, and said so, still fails: `known_bug.checkpoint.short_wait_beside_a_snapshot`. Each of these gives a warning, and the checkpoint can then mix steps as before: `known_bug.checkpoint.late_for_a_snapshot`. A wait that is meant to run out there therefore does so late, by up to 2.5 s or its own length, where it was in time before this fix: `known_bug.checkpoint.late_timeout_beside_a_snapshot`. Memory counts only if it was symmetric at the latest restore, and a followed pointer counts by where it led when it was added.
+
+**Waits in Python and OpenSHMEM.** A tester of the clients found that one with no timeout let the others go after a second, and the tally was 11 for 10. Both make a wait of short ones, and each looked like the program's own timeout.
+They now set `is_slice` in all but a timed wait's last, and such a wait counts as polling. `python.WaitsBesideASave` has both. The cost falls on a program of theirs whose members cannot meet at a save: it stalls for `HALYARD_STARTUP_TIMEOUT`, at up to two saves, or for its wait's timeout, where it took about a second.
+`halyard_wait_options` has grown by a word, and the shorter one is still taken.

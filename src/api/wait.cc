@@ -1,3 +1,6 @@
+#include <cstddef>
+#include <cstring>
+
 #include "api/boundary.h"
 #include "api/checks.h"
 #include "api/process.h"
@@ -22,9 +25,10 @@ class Request {
                    width_of(checked_choice(condition.type, HALYARD_WORD_I16, "a word type")));
     }
     if (!options) return;
-    if (options->size < sizeof options_)
+    if (options->size < offsetof(halyard_wait_options, is_slice))  // an older header ends there
       fail(HALYARD_INVALID_ARGUMENT, "set the options' size to sizeof(halyard_wait_options)");
-    options_ = *options;
+    std::memcpy(&options_, options, offsetof(halyard_wait_options, is_slice));
+    if (options->size >= sizeof options_) options_.is_slice = options->is_slice;
     if (options_.ranks) checked_ranks(process_.agent(), options_.ranks, options_.rank_count);
   }
 
@@ -79,7 +83,8 @@ class Request {
       return met;
     } catch (const Error& timeout) {
       // A short wait is first given a second more, in which a peer that is only slow may come.
-      if (timeout.status() == HALYARD_TIMED_OUT && checkpoint::SnapshotBarrier::is_waiting_for_caller(has_been_long)) {
+      if (timeout.status() == HALYARD_TIMED_OUT && !options_.is_slice &&
+          checkpoint::SnapshotBarrier::is_waiting_for_caller(has_been_long)) {
         limit = std::max(deadline(), now() + thresholds::kLongWait + thresholds::kLongWaitCheckPeriod);
         return wait(conditions, abort_check, limit);
       }

@@ -13,7 +13,8 @@ namespace {
 static_assert(SHMEM_CMP_EQ == HALYARD_EQ && SHMEM_CMP_NE == HALYARD_NE && SHMEM_CMP_GT == HALYARD_GT &&
               SHMEM_CMP_GE == HALYARD_GE && SHMEM_CMP_LT == HALYARD_LT && SHMEM_CMP_LE == HALYARD_LE);
 
-constexpr halyard_wait_options kLookAgain{.size = sizeof(halyard_wait_options), .timeout_ns = kLookAgainNs};
+constexpr halyard_wait_options kLookAgain{
+    .size = sizeof(halyard_wait_options), .timeout_ns = kLookAgainNs, .is_slice = 1};
 
 // `index` is set to the condition that holds.
 inline bool await(std::span<const halyard_condition> conditions, size_t& index) {

@@ -47,6 +47,12 @@ void try_every_comparison(halyard_word_type type) {
   }
 }
 
+TEST(WaitOptions, MayEndWhereAnOlderHeadersDid) {
+  const Symmetric<uint64_t> words(1);
+  const halyard_wait_options options{.size = offsetof(halyard_wait_options, is_slice), .timeout_ns = 1};
+  EXPECT_STATUS(halyard_wait(&words[0], HALYARD_EQ, 1, &options, nullptr), HALYARD_TIMED_OUT);
+}
+
 TEST(Wait, ComparesEveryTypeOfWordAsCDoes) {
   try_every_comparison<uint64_t>(HALYARD_WORD_U64);
   try_every_comparison<int64_t>(HALYARD_WORD_I64);

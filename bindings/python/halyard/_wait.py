@@ -25,7 +25,9 @@ _WORD_TYPES = {(kind, size): getattr(lib, f"HALYARD_WORD_{kind.upper()}{8 * size
 _SLICE_SECONDS = 0.1
 # When a wait gives up on ranks that have all finalized. It leaves a Ctrl-C in one of them time to be reported first.
 _ABANDONED_SECONDS = 6
-_DEFAULT_OPTIONS = sized("halyard_wait_options", timeout_ns=int(1e9 * _SLICE_SECONDS))
+# A last slice that takes so long has let go the members that waited for this one at a save. The wait then begins again, as in C.
+_RELEASE_SECONDS = 2
+_DEFAULT_OPTIONS = sized("halyard_wait_options", timeout_ns=int(1e9 * _SLICE_SECONDS), is_slice=1)
 _new, _WORD = ffi._backend.newp, ffi.typeof("uint64_t*")
 
 
@@ -61,11 +63,14 @@ def _call(function: Callable[[Any], Any], ranks: Iterable[int] | None, group: Gr
         options.rank_count = len(listed)
     left = math.inf if timeout is None else timeout
     began = time.monotonic()
-    deadline = began + left
+    deadline, again = began + left, left - _RELEASE_SECONDS / 2
     while True:
         options.timeout_ns = max(1, int(1e9 * min(left, _SLICE_SECONDS)))
+        options.is_slice, called = left > _SLICE_SECONDS, time.monotonic()
         status = function(options)
-        if status != lib.HALYARD_TIMED_OUT or (left := deadline - time.monotonic()) <= 0:
+        if not options.is_slice and again > 0 and time.monotonic() - called > _RELEASE_SECONDS:
+            deadline, again = time.monotonic() + again, 0
+        if status != lib.HALYARD_TIMED_OUT or ((left := deadline - time.monotonic()) <= 0 and not options.is_slice):
             return check(status)
         if left == math.inf:
             _require_a_writer(began, listed)
