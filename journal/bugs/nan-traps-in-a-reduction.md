@@ -11,3 +11,5 @@
 **Test.** `Allreduce.MinAndMaxOfAQuietNanAreNoInvalidOperation`.
 
 **Cost.** A few integer operations for each element, which were not measured.
+
+**In OpenSHMEM.** A tester of the clients found that its maximum and minimum still compared a NaN. They now compare only numbers, at the cost of a branch for each element. `min_and_max_propagate_a_nan_from_any_pe` in `shmem.collective` looks at the flag.

@@ -17,12 +17,24 @@ bool is_nan(T value) {
   return false;
 }
 
+// Comparing a NaN ends a program that traps invalid operations. The compiler cannot compare a `volatile` early.
+template <typename T>
+bool is_less(T a, T b) {
+  if constexpr (std::is_floating_point_v<T>) {
+    if (is_nan(a) || is_nan(b)) return false;
+    const volatile T number = a;
+    return number < b;
+  } else {
+    return a < b;
+  }
+}
+
 // A NaN at any PE is the result, as in halyard_allreduce.
 struct Max {
-  auto operator()(auto a, auto b) const { return a < b || is_nan(b) ? b : a; }
+  auto operator()(auto a, auto b) const { return is_less(a, b) || is_nan(b) ? b : a; }
 };
 struct Min {
-  auto operator()(auto a, auto b) const { return b < a || is_nan(b) ? b : a; }
+  auto operator()(auto a, auto b) const { return is_less(b, a) || is_nan(b) ? b : a; }
 };
 
 // Integers wrap around, as they do in other libraries, where signed ones would overflow.

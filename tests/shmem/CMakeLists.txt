@@ -10,6 +10,7 @@ foreach(program lifecycle victim recovering early_crash plain_crash late_mode lo
   shmem_program(${program} programs/${program}.c)
 endforeach()
 
+target_link_libraries(shmem_families PRIVATE m)
 target_link_libraries(shmem_looping PRIVATE halyard)
 
 # The counter is linked last, so the loader would start it first.

@@ -1,4 +1,5 @@
 #include <complex.h>
+#include <fenv.h>
 
 #include "family.h"
 
@@ -138,8 +139,10 @@ TEST(min_and_max_propagate_a_nan_from_any_pe) {
   static double mine, least, most;
   for (int pe = 0; pe < npes; ++pe) {
     mine = pe == shmem_my_pe() ? __builtin_nan("") : 1.0;
+    feclearexcept(FE_INVALID);
     shmem_double_min_reduce(SHMEM_TEAM_WORLD, &least, &mine, 1);
     shmem_double_max_reduce(SHMEM_TEAM_WORLD, &most, &mine, 1);
+    CHECK(!fetestexcept(FE_INVALID));
     CHECK(__builtin_isnan(least) && __builtin_isnan(most));
   }
 }
