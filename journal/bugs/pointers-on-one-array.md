@@ -15,3 +15,6 @@
 **Tests.** `Checkpoint.RefusesToRestoreTwoLevelsIntoOneArray` and `Checkpoint.RestoresPointersThatLedToOneArrayAtTheSaveToo`, in `checkpoint.calls`.
 
 **Cost.** Such a program now ends with an error at that failure. Each save sorts the pointers.
+
+**Under a Python driver.** A tester of the clients found that this check, and that of symmetric levels, were off for every object of a process that Python had started, and results were wrong in silence. They are now off only for the package's own objects, so such a program ends with the same errors as in C.
+`test_an_object_that_code_in_c_has_made_refuses_two_pointers_to_one_array` is in `python.Restores`.

@@ -235,9 +235,10 @@ void Checkpoint::add_pointer(std::string_view name, const void* pointer, size_t 
 }
 
 // The Python package gives the pointers other arrays for each restore, and then puts each level in its place itself.
+// An object that C or Fortran has made in such a process has no observer.
 bool Checkpoint::binding_keeps_levels() const {
   constexpr int kPython = 1;
-  return group_.agent().settings().compares_types == kPython;
+  return restore_observer_ != nullptr && group_.agent().settings().compares_types == kPython;
 }
 
 void Checkpoint::step(uint64_t step) {
