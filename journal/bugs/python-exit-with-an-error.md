@@ -25,3 +25,6 @@ Before Python 3.12, a `sys.exit` that was kept outside any module's variables be
 **Two more cases,** which a tester of this fix found. An error was not seen if the exception's class had a `code` of its own, which hides the property, or if a `__del__` read another exit's code meanwhile.
 Now `SystemExit`'s subclasses inherit a `__getattribute__` that sees the reading, and a reading by Python itself is kept apart from the program's. `python.CodeOfAClass` has both.
 The cost is a Python call for each attribute of such an exception. A class that has both its own `code` and its own `__getattribute__` is still not seen.
+
+**Uncaught exceptions.** A tester of the clients found that one which an extension had only printed made a good end a failure, and that an earlier `code.interact` hid a real one, so that the job hung. The package went by `sys.last_value` and `sys.ps1`, which stay set.
+It now also asks whether the exception passed through the outermost frame. `python.EarlierExceptions` has both. One that is printed with no traceback still counts as uncaught.

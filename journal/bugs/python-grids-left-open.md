@@ -24,3 +24,6 @@ It does not bind that one, since a right program could have made two other field
 **What is left.** As in C, files are refused to a job whose open grids have another set of blocks. If a skipped grid's field cannot be told from one that is needed, as when both are bound to one array, the restore raises `Mismatch`. Both are errors, and `close` cures them.
 One case is silent. The same lines made `a`, `b` and `c`, with `b` in the state, and in the replacement they made two fields, with the first in the state. If it skipped `a`, as a program with a second grid in each shot does, the first is `b`.
 If it skipped `c` and a swap, the second is. Both make the same calls from the same place, so no rule serves both, and the plain one is served. `known_bug.python.LikeFieldsFromOneLine` shows the other.
+
+**Shots on threads.** A tester of the clients ran two, each with its own group. If a replacement's threads made their grids in the other order, each restore bound the other shot's field, in silence.
+A field's kind now says whether its grid has the checkpoint's group. `test_shots_on_two_groups_keep_their_own_fields_in_whichever_order_their_threads_made_them` is in `python.Restores`. Earlier files are refused if their state had a field of another group.

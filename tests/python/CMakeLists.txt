@@ -23,11 +23,11 @@ function(python_program_tests file)
   set_tests_properties(${ARGN} PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
 endfunction()
 python_program_tests(state_test.py Restores WithOpenShmem SwappedEntries SwappedAroundASave GridsLeftOpen RandomPrograms Mistakes SwapsWithNoSurvivor)
-python_program_tests(state_test.py ChosenAfterSkippedWork ChosenAndSavedByHand FieldByItsFirstArrayAndSavedByHand)
+python_program_tests(state_test.py WaitsBesideASave ChosenAfterSkippedWork ChosenAndSavedByHand FieldByItsFirstArrayAndSavedByHand)
 python_program_tests(known_bugs_test.py LikeFieldsChangePlaces)
 python_program_tests(twins_test.py Twins TwinsAmongOthers OtherInAClosedTwinsPlace)
 python_program_tests(levels_test.py SymmetricLevels ForgottenBinds)
-python_program_tests(programs_test.py Endings Exits CodeOfAClass Interrupts Recovery Starting Installing)
+python_program_tests(programs_test.py Endings Exits CodeOfAClass EarlierExceptions Interrupts Recovery Starting Installing)
 
 foreach(class SwappedWithoutAGrid LeftOutWithoutAGrid SwappedWithoutABind LeapfrogLevelLeftOut LikeFieldsFromOneLine)
   halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}

@@ -343,6 +343,27 @@ class CodeOfAClass(unittest.TestCase):
             self.assertEqual((job.finish(), job.errors), (0, []), job)
 
 
+class EarlierExceptions(unittest.TestCase):
+    ends_the_job = Exits.ends_the_job
+
+    def test_one_that_an_extension_has_printed_is_no_failure(self):
+        with start(2, script("""
+            import ctypes
+            halyard.init()
+            if halyard.rank() == 0:
+                ctypes.pythonapi.PyRun_SimpleString(b"1 / 0")
+            """)) as job:
+            self.assertEqual(job.finish(), 0, job)
+
+    def test_an_earlier_console_hides_no_uncaught_one(self):
+        self.ends_the_job("import code, io; sys.stdin = io.StringIO(); sys.stdout = sys.stderr; code.interact(); raise OSError")
+
+    def test_one_at_the_interpreters_prompt_is_no_failure(self):
+        with start(2, ("sh", "-c", f"printf 'import halyard\\nhalyard.init()\\nhalyard.rank() or 1 / 0\\n' | {PYTHON} -i")) as job:
+            self.assertEqual(job.finish(), 0, job)
+            self.assertNotIn("halyard.finalize", "".join(job.errors))
+
+
 class Interrupts(unittest.TestCase):
     """Rank 0 blocks for good, and gets SIGINT. Rank 1 is alive, and does not take part."""
 

@@ -105,6 +105,44 @@ class Restores(WithFolder):
                 print(checkpoint.run(work))
                 """), restarts=1), ["True"] * 2)
 
+    def test_shots_on_two_groups_keep_their_own_fields_in_whichever_order_their_threads_made_them(self):
+        self.assertEqual(self.lines_of(2, script("""
+            halyard.init(resilient=True)
+            groups, fields = [halyard.Group(range(2), tag) for tag in (1, 2)], {}
+            for number in (1, 0) if halyard.incarnation() else (0, 1):
+                grid = halyard.Grid(8, group=groups[number])
+                fields[number] = grid.add_field(grid.zeros(1), 1)
+            own, other = fields[0].array, fields[1].array
+            checkpoint = halyard.Checkpoint(dict(u=own), group=groups[0])
+            def work(first):
+                if first == 0:
+                    checkpoint.save(1)
+                    checkpoint.wait()
+                    groups[0].barrier()
+                    if halyard.rank() == 1:
+                        os._exit(9)
+                    groups[0].barrier()
+            checkpoint.run(work)
+            print(fields[0].array is own, fields[1].array is other)
+            halyard.world.recover()
+            """), restarts=1), ["True True"] * 2)
+
+    def test_an_object_that_code_in_c_has_made_refuses_two_pointers_to_one_array(self):
+        self.assertEqual(self.lines_of(1, script("""
+            from halyard._library import ffi, lib
+            halyard.init(resilient=True)
+            made, step, levels = ffi.new("halyard_checkpoint*"), ffi.new("uint64_t*"), ffi.new("uint64_t[]", [1, 2])
+            pointers = ffi.new("void*[]", [levels, levels + 1])
+            lib.halyard_checkpoint_create(halyard.world._handle, ffi.NULL, made)
+            for index, name in enumerate((b"now", b"next")):
+                lib.halyard_checkpoint_add_pointer(made[0], name, pointers + index, 8)
+            lib.halyard_checkpoint_restore(made[0], step)
+            assert not lib.halyard_checkpoint_save(made[0], 1) and not lib.halyard_checkpoint_wait(made[0])
+            pointers[1] = pointers[0]
+            print(lib.halyard_checkpoint_restore(made[0], step) == lib.HALYARD_INVALID_ARGUMENT)
+            lib.halyard_checkpoint_destroy(made[0])
+            """)), ["True"])
+
     def test_a_run_that_follows_an_exception_finishes_the_work(self):
         for who in "True", "halyard.rank() == 1":
             self.assertEqual(self.lines_of(3, script(f"""
@@ -226,6 +264,49 @@ class Restores(WithFolder):
             halyard.finalize()
             print(inbox.sum(), outbox.sum())
             """)), ["28.0 28.0"] * 2)
+
+
+class WaitsBesideASave(unittest.TestCase):
+    """The package and OpenSHMEM make one wait of many short ones, whose ends must not let the members at a save go on."""
+    LIBRARY = Path(os.environ["BINARIES"]).with_name("lib") / "libhalyard-shmem.so"
+
+    def warnings(self, wait, before_the_save, after_it="pass", set_up="pass", **environment):
+        with start(3, script(f"""
+            import ctypes
+            halyard.init(resilient=True)
+            {set_up}
+            rank, done = halyard.rank(), halyard.signals()
+            checkpoint = halyard.Checkpoint(dict(tally=halyard.zeros(1)))
+            def signal(seconds):
+                time.sleep(seconds)
+                halyard.signal(done, 1, 0)
+            def work(first):
+                if rank == 0:
+                    {wait}
+                if rank == 1:
+                    {before_the_save}
+                checkpoint.save(1)
+                if rank == 1:
+                    {after_it}
+            checkpoint.run(work)
+            """), **environment) as job:
+            self.assertEqual(job.finish(), 0, job)
+            return "".join(job.errors).count("has waited in vain")
+
+    def test_one_for_a_slow_member_keeps_the_barrier(self):
+        for more in "", "ranks=[1]", "timeout=100":
+            with self.subTest(more):
+                self.assertEqual(self.warnings(f"halyard.wait(done, '==', 1, {more})", "signal(2.5)"), 0)
+
+    def test_so_does_one_in_openshmem(self):
+        wait = "shmem.shmem_uint64_wait_until(ctypes.c_void_p(done.ctypes.data), halyard._library.lib.HALYARD_EQ, ctypes.c_uint64(1))"
+        self.assertEqual(self.warnings(wait, "signal(2.5)", "pass", f"shmem = ctypes.CDLL('{self.LIBRARY}'); shmem.shmem_init()"), 0)
+
+    def test_one_for_a_member_that_is_at_the_save_still_ends(self):
+        self.assertGreater(self.warnings("halyard.wait(done, '==', 1)", "pass", "signal(0)", HALYARD_STARTUP_TIMEOUT="15s"), 0)
+
+    def test_and_has_its_whole_timeout_again(self):
+        self.assertGreater(self.warnings("halyard.wait(done, '==', 1, timeout=8)", "pass", "signal(2)"), 0)
 
 
 class WithOpenShmem(unittest.TestCase):

@@ -180,7 +180,7 @@ class Checkpoint:
         """The arrays are added at the first use, when the program has made its grids. Their names hold their types."""
         if self._added:
             return
-        parts = list(self._state.begin([field for grid in _grids for field in grid._fields]))
+        parts = list(self._state.begin([field for grid in _grids for field in grid._fields], self._group))
         self._added = True
         for name, pointer, size in parts:
             check(lib.halyard_checkpoint_add_pointer(self._handle, c_string(name), pointer, size))

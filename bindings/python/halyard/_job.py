@@ -108,7 +108,14 @@ def finalize() -> None:
 
 
 def _is_ending_with_an_error() -> bool:
-    return failing or (hasattr(sys, "last_value") and not hasattr(sys, "ps1"))
+    """Python keeps the latest exception that it has printed. That ended the program if it passed through the outermost frame."""
+    frame = getattr(getattr(sys, "last_traceback", None), "tb_frame", None)
+    if failing or not hasattr(sys, "last_value") or (frame and frame.f_back):
+        return failing
+    if not hasattr(sys, "ps1"):  # which a console leaves behind
+        return True
+    is_at_a_prompt = sys.flags.inspect or os.environ.get("PYTHONINSPECT") or sys.argv[:1] in ([], [""], ["-"])
+    return bool(frame and frame.f_code.co_name in ("<module>", "_run_module_as_main") and not is_at_a_prompt)
 
 
 def _resign_before_joining_threads(join_threads: Callable[[], None]) -> None:

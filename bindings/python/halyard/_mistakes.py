@@ -233,7 +233,7 @@ class EntryOutOfTurn:
     def on_exchange(self, field: Field) -> None:
         if self._step is None:
             return
-        self._exchanged.update((key, field) for key, array in self._entries.items() if array is field._array)
+        self._exchanged.update((key, field) for key, array in list(self._entries.items()) if array is field._array)
         if field in self._moved and self._differs():
             digests = [_digest(array[each.owned]) for each, array in self._moved.items()]
             if self._latest and self._latest[0] is not field and self._latest[1] == digests:  # it refreshes both, in any order

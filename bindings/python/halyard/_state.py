@@ -24,6 +24,7 @@ from . import _places
 from ._arrays import Array, checked
 from ._errors import mismatch
 from ._grid import Field
+from ._group import Group
 from ._library import ffi
 from ._mistakes import EntryOutOfTurn, FieldOutOfTurn, LeftOutLevel
 from ._places import NOWHERE, place_of
@@ -79,7 +80,7 @@ class State:
                  for key, (shape, order, dtype, _) in self._layouts.items()]
         return names + [f"the mask of {key}" for key, (*_, is_masked) in self._layouts.items() if is_masked]
 
-    def begin(self, fields: list[Field]) -> Iterator[tuple[str, Any, int]]:
+    def begin(self, fields: list[Field], group: Group) -> Iterator[tuple[str, Any, int]]:
         """Takes the present arrays for the originals. Yields each part's name, the address of its pointer, and its size."""
         arrays = self._present()
         self._originals = {}
@@ -93,7 +94,7 @@ class State:
         # A row for each field that is bound to an entry: its first key, its third key with the entry, its offset there, and
         # its second key.
         spans = [_memory(array) for array in arrays]
-        self._keys = _keys_of(fields, spans)
+        self._keys = _keys_of(fields, spans, group)
         bound = len(self._bound_fields(spans))
         self._table = np.zeros((len(arrays) + _FIELD_ROWS * (1 + 2 * bound // _FIELD_ROWS), 4), np.int64)
         names = self.names()
@@ -393,7 +394,7 @@ def _layout(key: str, array: Any) -> tuple[tuple[int, ...], Any, np.dtype[Any], 
     return array.shape, "C" if array.flags.c_contiguous else "F", array.dtype, isinstance(array, np.ma.MaskedArray)
 
 
-def _keys_of(fields: list[Field], spans: list[tuple[int, int]]) -> list[tuple[int, int, int]]:
+def _keys_of(fields: list[Field], spans: list[tuple[int, int]], group: Group) -> list[tuple[int, int, int]]:
     """Three keys for each field, by which another process can find it. That one may have skipped work that has ended.
 
     The first holds for a process that has as many like fields in the state, or outside it. The second, which prevails,
@@ -404,6 +405,8 @@ def _keys_of(fields: list[Field], spans: list[tuple[int, int]]) -> list[tuple[in
         return zlib.crc32(str(value).encode()) << _KEY_SHIFT
 
     kinds = [f"{[*map(int, field._grid.shape)]} {field._index} {field._layout[0]} {field._layout[2]}" for field in fields]
+    # Threads make their groups' grids in any order.
+    kinds = [kind if field._grid.group is group else f"{kind} elsewhere" for kind, field in zip(kinds, fields)]
     roles = [(kind, _place(field._array, spans)[0] != _NONE) for kind, field in zip(kinds, fields)]
     origins = [f"{kind} {field._made_at}" for kind, field in zip(kinds, fields)]
     counts, earlier, whole = Counter[object]([*roles, *origins]), Counter[object](), digest(kinds)
