@@ -10,6 +10,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A drain of host 0 ended a job whose rank 0 had read an input that could not be copied](drain-loses-the-input.md)
 - [A replacement of rank 0 read an input file that had been rewritten](input-file-rewritten.md)
 - [An exit with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
+- [Fortran's constant empty list of fields exchanges them all](fortran-empty-list.md)
 - [A replacement in an OpenSHMEM program that never recovers passed every barrier](shmem-replacement-skips-barriers.md)
 - [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
 - [An array that was left out of the checkpoint](array-left-out.md)
@@ -97,6 +98,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [`halyard why` was certain of a deadlock among waits with timeouts](timed-waits-called-a-deadlock.md)
 - [A drain ended a job in which one host had no `--restarts`](drain-beside-a-host-without-restarts.md)
 - [`oshrun` shared its variables with the program](oshrun-shares-variables.md)
+- [A put or a get within one rank smeared its first element](transfer-onto-itself.md)
 - [A reduction whose buffers overlapped in part was wrong](reduction-into-its-own-input.md)
 - [Nothing was saved if the steps began again within each interval](short-passes-never-saved.md)
 - [A notice was forgotten when the program's next job began](notice-between-jobs.md)
