@@ -71,6 +71,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Fixed
 
+- [One machine with a smaller heap failed every recovery](smaller-heap-fails-recovery.md)
 - [After a recovery, OpenSHMEM teams of the same PEs were taken for each other](shmem-teams-paired-by-order.md)
 - [One crash as a loop on a child group ended made the recovery repeat for ever](loop-called-again-forgets-its-end.md)
 - [A loop's first call wiped a put that had landed while it waited](first-call-wipes-a-put.md)

@@ -106,8 +106,9 @@ uint64_t Heap::layout() const {
   for (const auto& [offset, bytes] : allocator_.blocks())
     layout = mix(layout, offset, bytes, blocks_of_size_.at(bytes) > 1 ? twins_freed_before_.at(offset) : 0);
   const Regions& regions = world_.agent().regions();
+  // The sizes of the arena and the heap follow each machine's limits. Only an allocation needs the latter to be equal.
   for (uint32_t index = 0; index < regions.count(); ++index)
-    if (index != Address::kArena)  // its size need not be the same at every rank
+    if (index != Address::kArena && index != Address::kHeap)
       layout = mix(layout, regions.region(index).size(), Regions::misalignment(regions.region(index)));
   return layout;
 }

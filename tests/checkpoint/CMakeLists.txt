@@ -26,7 +26,7 @@ add_executable(checkpoint_shorten shorten.cc)
 target_link_libraries(checkpoint_shorten PRIVATE halyard_layers)
 halyard_python_tests(checkpoint files_test.py OtherMachines MachinesLeftBehind LateSpares OneDirectory RoomForThree OlderFormat
                      EveryLauncherSignalled EveryLauncherSignalledOnSmallDisks UnmountedDirectory FilesOfOtherGroups DrainToAFullDisk
-                     BackupOnASpare)
+                     BackupOnASpare SmallerHeap)
 halyard_python_tests(checkpoint loops_test.py Loops LaterLoops SymmetricState SymmetricPipelines TimedSymmetricPipelines ShortOfMemory
                      Interrupted ShotsWithObjects ShotsWithGroups LikeGroups LoopsOfAChild)
 halyard_known_bug(checkpoint.held_back_with_threads SOMETIMES SHOWS "the second shot's end"

@@ -119,6 +119,7 @@ void plain() {
   std::vector<int> members(ranks / count("groups", 1));
   std::iota(members.begin(), members.end(), rank - rank % static_cast<int>(members.size()));
   if (setting("groups")) must(halyard_group_create(members.data(), static_cast<int>(members.size()), 0, &group));
+  if (void* block = nullptr; setting("allocate")) must(halyard_alloc(4096, 0, &block));
   while (setting("gate") && !exists("gate")) std::this_thread::sleep_for(milliseconds(5));
   Loop loop(group);
   loop.add_state(count("words", 40'000));

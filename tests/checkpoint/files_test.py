@@ -574,6 +574,22 @@ class FileOfASlowGroup(Machines):
         job.finish()
 
 
+class SmallerHeap(Test):
+    def test_on_a_spare_does_not_stop_a_recovery(self):
+        for more in {}, {"allocate": 1}:
+            job = self.job(3, hosts("abc"), restarts=3, every=10, step_ms=2, **more)
+            job.await_save_after(0)
+            job.environment["HALYARD_HEAP_SIZE"] = "64MiB"
+            job.add(self.folder / "d", SPARE).wait_for("waits as a spare")
+            saved = job.newest_saved()
+            job.launchers.pop("b").signal_all(signal.SIGKILL)
+            job.until(lambda: len(job.restores(0)) > 1 or job.events("error"), "a restore")
+            self.assertFalse(job.events("error"))
+            self.assertGreaterEqual(job.restores(0)[-1][0], saved)
+            job.await_save_after(saved + 50)
+            job.power_off()
+
+
 class BackupOnASpare(Machines):
     def test_is_not_hidden_by_damaged_files_on_another_host(self):
         self.job(2, hosts("ab"), groups=2, **SHORT).finish()
