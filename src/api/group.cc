@@ -2,6 +2,7 @@
 
 #include "api/boundary.h"
 #include "api/process.h"
+#include "checkpoint/move_consent.h"
 #include "collective/operations.h"
 #include "collective/recover.h"
 
@@ -149,5 +150,8 @@ halyard_status halyard_recover(halyard_group group) {
 }
 
 halyard_status halyard_is_out(int* out) {
-  return guarded([&] { required(out, "out") = process().agent().view().own_eviction().has_value(); });
+  return guarded([&] {
+    required(out, "out") = process().agent().view().own_eviction().has_value();
+    if (*out) checkpoint::hand_over_if_going();  // the program may now end with no exit handlers
+  });
 }

@@ -43,10 +43,18 @@ class ConsentReporter {
  public:
   static std::shared_ptr<ConsentReporter> of_this_process(Bootstrap& bootstrap) {
     const std::lock_guard lock(living().mutex);
-    if (living().process.exchange(getpid()) == 0) std::atexit(hand_over_at_exit);
+    if (living().process.exchange(getpid()) == 0) std::atexit(hand_over_now);
     std::shared_ptr<ConsentReporter> reporter = living().reporter.lock();
     if (!reporter) living().reporter = reporter = std::make_shared<ConsentReporter>(bootstrap);
     return reporter;
+  }
+
+  // A program may exit on its eviction's error before the thread has looked.
+  static void hand_over_now() {
+    if (living().process != getpid()) return;
+    const std::lock_guard lock(living().mutex);
+    if (const std::shared_ptr<ConsentReporter> reporter = living().reporter.lock())
+      reporter->change([&] { reporter->hand_over_if_going(); });
   }
 
   explicit ConsentReporter(Bootstrap& bootstrap)
@@ -80,14 +88,6 @@ class ConsentReporter {
   static Living& living() {
     static auto* const one = new Living;
     return *one;
-  }
-
-  // A program may exit on its eviction's error before the thread has looked.
-  static void hand_over_at_exit() {
-    if (living().process != getpid()) return;
-    const std::lock_guard lock(living().mutex);
-    if (const std::shared_ptr<ConsentReporter> reporter = living().reporter.lock())
-      reporter->change([&] { reporter->hand_over_if_going(); });
   }
 
   void change(FunctionRef<void()> body) {
@@ -150,6 +150,8 @@ class ConsentReporter {
   bool is_ending_ = false;
   std::jthread thread_;
 };
+
+void hand_over_if_going() { ConsentReporter::hand_over_now(); }
 
 MoveConsent::~MoveConsent() {
   if (reporter_) reporter_->remove(*this);

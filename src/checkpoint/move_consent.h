@@ -12,6 +12,9 @@ namespace halyard::checkpoint {
 
 class ConsentReporter;
 
+// If this process is out of the job or must leave, returns only when all its objects have left their shards.
+void hand_over_if_going();
+
 // Any thread may call it.
 class MoveConsent {
  public:

@@ -60,7 +60,11 @@ halyard_known_bug(checkpoint.pointers_on_one_array SOMETIMES SHOWS "not false : 
 
 add_executable(checkpoint_evicted evicted.c)
 target_link_libraries(checkpoint_evicted PRIVATE halyard)
-halyard_python_tests(checkpoint evicted_test.py Evicted)
+halyard_python_tests(checkpoint evicted_test.py Evicted ExitOnceOut)
+add_executable(checkpoint_evicted_exit evicted_exit.c)
+target_link_libraries(checkpoint_evicted_exit PRIVATE halyard)
+halyard_known_bug(checkpoint.exit_at_an_eviction SOMETIMES SHOWS "ended: no checkpoint"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/evicted_test.py ExitAtTheError)
 
 add_executable(checkpoint_slow_copy slow_copy.c)
 target_link_libraries(checkpoint_slow_copy PRIVATE halyard Threads::Threads)

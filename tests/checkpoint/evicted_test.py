@@ -22,5 +22,24 @@ class Evicted(unittest.TestCase):
             self.assertEqual(set(re.findall(r"rank (\d) restored (.*)", job.output())), {("0", "7 right"), ("1", "7 right")}, job)
 
 
+class Exits(unittest.TestCase):
+    def expect_a_restore(self, *arguments):
+        with Job(1, 6) as job:
+            job.start(0, None, ["run", "-n", 6, "--restarts", 5, "--", test_program("checkpoint_evicted_exit"), *arguments])
+            job.await_exit(120)
+            self.assertEqual(set(re.findall(r"rank (\d) restored (.*)", job.output())),
+                             {(str(rank), "7 right") for rank in range(6)}, job.output())
+
+
+class ExitOnceOut(Exits):
+    def test_a_process_that_has_been_told_that_it_is_out_needs_no_exit_handlers(self):
+        self.expect_a_restore()
+
+
+class ExitAtTheError(Exits):
+    def test(self):
+        self.expect_a_restore("unasked")
+
+
 if __name__ == "__main__":
     unittest.main()
