@@ -223,6 +223,26 @@ TEST_F(HubTest, ASpareHearsHowTheJobEndsWhetherItCameBeforeOrDuringItButNotAfter
   EXPECT_THAT(heard<End>(22), IsEmpty());
 }
 
+TEST_F(HubTest, ASpareHearsOfTheEndFromTheOnlyHostThatHasCalledItsHub) {
+  join(1, 1, 55, 4);
+  join(20, kNoHost);
+  tell(1, Done{});
+  EXPECT_THAT(heard<Done>(20), IsEmpty());
+  tell(1, Leaving{1, "a loss"});
+  hub_.hang_up(1);
+  ASSERT_THAT(heard<Done>(20), SizeIs(1));
+  EXPECT_EQ(heard<Done>(20)[0].loss, "a loss");
+}
+
+TEST_F(HubTest, ButNotFromOneThatLeavesEarlyNorFromAnotherSpare) {
+  join(1, 1, 55, 4);
+  join(20, kNoHost);
+  join(21, kNoHost);
+  tell(21, Leaving{1, ""});
+  tell(1, Leaving{});
+  EXPECT_THAT(heard<Done>(20), IsEmpty());
+}
+
 TEST_F(HubTest, ASpareThatHasOutlivedItsJobDoesNotKeepTheNextFromStarting) {
   join(20, kNoHost, 77);
   EXPECT_NE(begin(), 77);

@@ -73,10 +73,15 @@ void Hub::handle(ConnectionId id, Message message) {
     send(id, status());
   else if (Routed* routed = std::get_if<Routed>(&message))
     route(id, *routed);
-  else if (std::holds_alternative<Leaving>(message) && in_session(id))
-    session_.left.insert(callers_.at(id).token);
+  else if (const Leaving* leaving = std::get_if<Leaving>(&message); leaving && in_session(id))
+    note_leaving(id, *leaving);
   else if (has_slot(id) || (std::holds_alternative<Loss>(message) && in_session(id)))
     std::visit([&](auto& body) { on(id, body); }, message);
+}
+
+void Hub::note_leaving(ConnectionId id, const Leaving& leaving) {
+  session_.left.insert(callers_.at(id).token);
+  if (leaving.all_done && has_slot(id)) note_all_done(session_.id, Done{leaving.loss});
 }
 
 void Hub::hang_up(ConnectionId id) {

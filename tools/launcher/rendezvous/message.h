@@ -160,9 +160,12 @@ struct Finalized {
   HALYARD_FIELDS(job)
 };
 
-// To the hub: this launcher is exiting, and needs no more news.
+// To the hub: this launcher is exiting, and needs no more news. A new hub may not have been called by every host, so
+// it is also told how the job has ended.
 struct Leaving {
-  HALYARD_FIELDS()
+  uint8_t all_done = 0;
+  std::string loss;  // as in Done
+  HALYARD_FIELDS(all_done, loss)
 };
 
 // From the hub, to launchers that asked for an index when the job was running: there is such a one for every index.

@@ -117,7 +117,7 @@ void Rendezvous::on_connected(HubClient& client) {
   if (loss_) client.send(*loss_);
   if (finalized_) client.send(*finalized_);
   if (done_) client.send(*done_);
-  if (leaving_) client.send(Leaving{});
+  if (leaving_) client.send(*leaving_);
 }
 
 void Rendezvous::on_message(HubClient& client, Message& message) {
@@ -521,10 +521,10 @@ void Rendezvous::leave() {
     while (!gone() && now() < limit) loop_.run_once(limit);
   };
   stop_reconnecting();
-  leaving_ = true;
+  leaving_ = all_done() ? Leaving{1, loss()} : Leaving{};
   earlier_job_.reset();
   if (session_ != 0 && (has_heard_end_ || all_done())) note_.remove();
-  send(Leaving{});
+  send(*leaving_);
   if (all_done()) {
     for (Server* server : servers()) server->note_all_done(session_, Done{loss()});
     linger([&] { return std::ranges::none_of(servers(), &Server::has_callers_to_tell); }, kTimeToTellCallers);

@@ -185,7 +185,7 @@ class Rendezvous final : HubClient::Owner {
   bool was_ever_done_ = false;
   bool reconnecting_ = true;
   bool cut_off_ = false;
-  bool leaving_ = false;
+  std::optional<Leaving> leaving_;
   bool advertised_ = false;
   Starting::Phase phase_ = Starting::Phase::kOver;
   Time remarked_on_cut_{};
