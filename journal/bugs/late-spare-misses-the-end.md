@@ -1,15 +1,20 @@
 # A host that came back just as the job ended missed the end, and failed a minute later
 
-**Found by** a run of the tests on an overloaded machine, where `launch.EveryHostLost` failed once.
+**Found by** two runs of the tests on an overloaded machine, in each of which `launch.EveryHostLost` failed.
 
-**How it showed.** The job ran on spares alone. A first host was started again, served the rendezvous, and said that it waited as a spare. The job then succeeded, but the late
-launcher stayed for 60 s, and exited with 1: "this spare has heard nothing of the job". It did so in 8 of 8 runs in which one holder's launcher was stopped for a moment, and the late one's calls to the backup hubs were delayed.
+**How it showed.** The job ran on spares alone. A first host was started again, and said that it waited as a spare. The job then succeeded, but the late launcher stayed for 60 s,
+and exited with 1: "this spare has heard nothing of the job". Each cause below brought that about in 8 of 8 runs, with the late launcher's system calls delayed.
 
-**Cause.** A hub says that a job is done when every holder has told it so. A new hub may have been called by only some. The holders learnt of the end from their backup hubs, which
-the late launcher had yet to call, and left.
+**Causes.**
+- A hub counted a latecomer as a spare only once it had said so itself. That message went out after the launcher had written its note in `/var/tmp`, and the job could end meanwhile.
+- A hub says that a job is done when every holder has told it so. A new hub may have been called by only some. They learnt of the end from their backup hubs, which
+  the late launcher had yet to call, and left.
 
-**Fix.** A holder that knows that every host is done says so, with the job's loss if there is one, as it leaves each hub. The same 8 runs then ended with 0.
+**Fix.** A hub counts a latecomer as a spare when it passes it the placement. A holder that knows that every host is done says so as it leaves each hub, with the job's loss if there is one.
+All 16 runs then ended as they should.
 
-**Test.** `HubTest.ASpareHearsOfTheEndFromTheOnlyHostThatHasCalledItsHub`. `launch.EveryHostLost` is unchanged.
+**Tests.** `HubTest.ALatecomerHearsOfTheEndOnceItHasBeenSentThePlacement` and `HubTest.ASpareHearsOfTheEndFromTheOnlyHostThatHasCalledItsHub`. `launch.EveryHostLost` is unchanged.
 
 **Cost.** The launchers' `Leaving` message has two more fields.
+
+**An attempt that fell short.** The second cause was mended first, and the test failed again.

@@ -243,6 +243,16 @@ TEST_F(HubTest, ButNotFromOneThatLeavesEarlyNorFromAnotherSpare) {
   EXPECT_THAT(heard<Done>(20), IsEmpty());
 }
 
+TEST_F(HubTest, ALatecomerHearsOfTheEndOnceItHasBeenSentThePlacement) {
+  begin();
+  join(7, 1);
+  join(8, 2);
+  tell(0, Routed{107, 100, 1, placement::Envelope{5, placement::Snapshot{}}});
+  for (const ConnectionId host : {0, 1, 2}) tell(host, Done{});
+  EXPECT_THAT(heard<Done>(7), SizeIs(1));
+  EXPECT_THAT(heard<Done>(8), IsEmpty());
+}
+
 TEST_F(HubTest, ASpareThatHasOutlivedItsJobDoesNotKeepTheNextFromStarting) {
   join(20, kNoHost, 77);
   EXPECT_NE(begin(), 77);

@@ -277,6 +277,16 @@ void Hub::add_spare(ConnectionId id) {
   if (in_session(id)) catch_up(id);
 }
 
+// A placement makes a spare of a latecomer. It will say so itself, but the job may end before that.
+void Hub::count_as_spare(ConnectionId id) {
+  Join& join = callers_.at(id);
+  const auto late = session_.latecomers.find(join.host);
+  if (join.session != 0 || late == session_.latecomers.end() || late->second.token != join.token) return;
+  join.host = kNoHost;
+  join.session = session_.id;
+  catch_up(id);
+}
+
 // The loser stays connected, and learns from the other launchers that it has become a spare.
 void Hub::claim_slot(ConnectionId id, const Join& join) {
   // One of the first hosts seems to come late to a hub that did not begin the job.
@@ -473,8 +483,13 @@ void Hub::route(ConnectionId id, Routed& routed) {
       if (in_session(other) && !has_slot(other)) delivery.to.push_back(other);
     return;
   }
-  if (const auto receiver = connection_of_.find(routed.to); receiver != connection_of_.end())
-    return send(receiver->second, std::move(routed));
+  if (const auto receiver = connection_of_.find(routed.to); receiver != connection_of_.end()) {
+    const auto* envelope = std::get_if<placement::Envelope>(&routed.body);
+    const bool admits = envelope && std::holds_alternative<placement::Snapshot>(envelope->body);
+    send(receiver->second, std::move(routed));
+    if (admits) count_as_spare(receiver->second);
+    return;
+  }
   if (routed.to != placement::kAnyHolder) return;
 
   // A different holder each time, since any of them may be dead or cut off.

@@ -127,6 +127,7 @@ class Hub {
   void refuse(ConnectionId id, bool final, std::string reason);
   void catch_up(ConnectionId id);
   bool is_ending() const { return session_.finished || session_.outcome.first(); }
+  void count_as_spare(ConnectionId id);
   void note_leaving(ConnectionId id, const Leaving& leaving);
   void count_silence(HostIndex host, bool someone_joins);
   bool owes_address(HostIndex host) const;
