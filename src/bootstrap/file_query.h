@@ -72,6 +72,8 @@ struct FileQuery {
     kMountDepth,
     // A file has been written there, so that number replaces all earlier ones.
     kMountDepthOfAWrite,
+    // The object `name` has saved, or has found nothing to restore, so it needs no earlier job's files; no answer.
+    kSettled,
   };
 
   // Where other machines look. A probe asks only whether ranks there would find the files by the program's own path.

@@ -35,6 +35,9 @@ struct LeftPart {
   // The `twin` of such a part, if the files are known to be there. A replacement needs them until it has named some
   // directory, whatever else it does.
   static constexpr uint32_t kKnownFiles = 1;
+  // The `twin` of a part that stands for an earlier job's files of any rank, which need not have moved. Its `object` is
+  // a digest of their name, and its `incarnation` is 0.
+  static constexpr uint32_t kOfEarlierJob = UINT32_MAX;
 
   // What it is fetched by, with no directory.
   std::string name() const { return fmt::format("{}-{:x}-{:x}", rank, object, generation); }

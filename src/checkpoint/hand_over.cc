@@ -83,6 +83,7 @@ uint64_t kind_of_object(const Store& store, const Group& group) {
 
 HandOver::HandOver(const Group& group, const Options& options) : agent_(group.agent()) {
   if (options.directory.empty()) return;
+  name_ = options.name;
   const auto machine = [&](Rank rank) { return machine_of(agent_.view().endpoint(rank)); };
   if (std::ranges::all_of(group.members().ranks(),
                           [&](Rank rank) { return machine(rank) == machine(agent_.self().rank); }))
@@ -184,6 +185,7 @@ LeftPart HandOver::name_part(GenerationId id) const {
 
 void HandOver::note_taken_over(GenerationId saved, uint64_t lineage) {
   if (std::exchange(has_taken_over_, true)) return;
+  if (!name_.empty()) announce_settled(agent_.bootstrap(), name_);
   if (twins_ && agent_.self().incarnation > 0) {
     LeftPart part = name_part(saved);
     part.lineage = lineage;

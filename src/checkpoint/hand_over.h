@@ -48,6 +48,7 @@ class HandOver {
   void stop_needing_files(GenerationId saved = kNoGeneration, uint64_t lineage = 0);
 
   Agent& agent_;
+  std::string name_;                   // of its files; empty if it has no directory
   std::filesystem::path only_folder_;  // the member's, if its group runs on this machine alone
   std::mutex mutex_;                   // guards the rest
   const Twins* twins_ = nullptr;

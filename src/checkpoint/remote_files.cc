@@ -65,6 +65,12 @@ void announce_directory(const Group& group, const Options& options, bool is_on_o
   group.agent().bootstrap().query_files(bytes_of(query));
 }
 
+void announce_settled(Bootstrap& bootstrap, std::string_view name) {
+  if (!bootstrap.replaces_ranks()) return;
+  const FileQuery query{.kind = FileQuery::Kind::kSettled, .name = FixedText<NAME_MAX + 1>(name)};
+  capture_error([&] { bootstrap.query_files(bytes_of(query)); });
+}
+
 void record_run(const Session& session, const Store& store) {
   const History& history = store.history;
   FileQuery query = query_about(store.options, FileQuery::Kind::kRecord);

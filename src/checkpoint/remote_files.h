@@ -10,6 +10,8 @@ namespace halyard::checkpoint {
 
 // Lets this machine's launcher find the directory's files for others.
 void announce_directory(const Group& group, const Options& options, bool is_on_one_machine);
+// The object of that name needs no earlier job's files any more, so no drained machine need stay for them.
+void announce_settled(Bootstrap& bootstrap, std::string_view name);
 // The object is being destroyed, so the launcher must know by itself whether a move would leave its files behind.
 void announce_finished_files(const Session& session, const Store& store);
 

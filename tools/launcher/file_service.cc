@@ -57,17 +57,22 @@ FileService::FileService(Loop& loop, const Self& self, rendezvous::Rendezvous& r
   });
 }
 
-bool FileService::on_query(const Fd& socket) {
+bool FileService::on_query(Rank rank, const Fd& socket) {
   FileQuery query;
   Bytes packet(sizeof query + self_.options.ranks * sizeof(uint32_t));
   const ssize_t bytes = recv(socket.get(), packet.data(), packet.size(), MSG_DONTWAIT);
   if (bytes < static_cast<ssize_t>(sizeof query)) return false;
   copy_bytes(ByteView(packet).first(sizeof query), writable_bytes_of(query));
-  serve(socket, query, ByteView(packet).first(bytes).subspan(sizeof query));
+  serve(rank, socket, query, ByteView(packet).first(bytes).subspan(sizeof query));
   return query.kind == FileQuery::Kind::kUse;
 }
 
-void FileService::serve(const Fd& socket, const FileQuery& query, ByteView rest) {
+void FileService::note_finalizing(Identity process) {
+  left_shards_.note_finalizing(process);
+  folder_notes_.note_finished(process.rank, {});
+}
+
+void FileService::serve(Rank rank, const Fd& socket, const FileQuery& query, ByteView rest) {
   switch (query.kind) {
     case FileQuery::Kind::kUse:
       if (query.part.rank != kNoRank)
@@ -93,7 +98,11 @@ void FileService::serve(const Fd& socket, const FileQuery& query, ByteView rest)
       searches_.push_back({keep_for_query(socket), query.part, query.job});
       return review_searches();
     case FileQuery::Kind::kFinished:
+      folder_notes_.note_finished(rank, query.name.view());
+      left_shards_.note_settled(rank, query.name.view());
       return finished_files_.note(query);
+    case FileQuery::Kind::kSettled:
+      return left_shards_.note_settled(rank, query.name.view());
     case FileQuery::Kind::kRemoveOlder:
     case FileQuery::Kind::kRemoveLast:
       return make_room(socket, query);
@@ -122,7 +131,24 @@ void FileService::probe_finished_files() {
 void FileService::stay_for_unclaimed_files(Identity process) {
   const rendezvous::FolderNotes::Files own = folder_notes_.unclaimed_files(process.rank);
   if (own.names.empty()) return;
-  const LeftPart part{.rank = process.rank, .incarnation = process.incarnation, .twin = LeftPart::kKnownFiles};
+  stay_unless_shared({.rank = process.rank, .incarnation = process.incarnation, .twin = LeftPart::kKnownFiles}, own);
+}
+
+// Only interrupted work is awaited by its name. The program may well skip what it had finished.
+void FileService::stay_for_earlier_jobs_files() {
+  for (Rank rank = 0; rank < self_.options.ranks; ++rank) {
+    const auto stay_for = [&](const rendezvous::FolderNotes::Files& files, std::string_view name) {
+      if (files.are_superseded) return;
+      if (const std::optional<LeftPart> part = left_shards_.part_of_earlier_job(rank, name))
+        stay_unless_shared(*part, files);
+    };
+    if (self_.host_of(rank) != self_.host) stay_for(folder_notes_.unclaimed_files(rank), {});
+    const rendezvous::FolderNotes::Files interrupted = folder_notes_.interrupted_files(rank);
+    stay_for(interrupted, interrupted.folder.stem().native());
+  }
+}
+
+void FileService::stay_unless_shared(const LeftPart& part, const rendezvous::FolderNotes::Files& own) {
   left_shards_.keep(part, {});
 
   const std::string suffix = own.folder.extension();

@@ -14,11 +14,14 @@ class FileService {
   FileService(Loop& loop, const Self& self, rendezvous::Rendezvous& rendezvous);
 
   // Returns whether the process has named a directory in which it keeps checkpoints.
-  bool on_query(const Fd& socket);
+  bool on_query(Rank rank, const Fd& socket);
+  void note_finalizing(Identity process);
   LeftShards& left_shards() { return left_shards_; }
   // If the notes show an earlier job's files of this process, which is leaving, it keeps a part for them. It drops that
   // once a host that stays is found to have them too.
   void stay_for_unclaimed_files(Identity process);
+  // The same for every rank of the job, wherever it runs, and for the work in which an earlier job was interrupted.
+  void stay_for_earlier_jobs_files();
   const FinishedFiles& finished_files() const { return finished_files_; }
   // Begins to find out which other machines see those, unless it has begun already.
   void probe_finished_files();
@@ -57,7 +60,8 @@ class FileService {
   };
 
   void probe(const FileQuery& query, OnList on_list);
-  void serve(const Fd& socket, const FileQuery& query, ByteView rest);
+  void stay_unless_shared(const LeftPart& part, const rendezvous::FolderNotes::Files& own);
+  void serve(Rank rank, const Fd& socket, const FileQuery& query, ByteView rest);
   void keep(const rendezvous::KeepRun& record);
   void note_superseded(const LeftPart& successor);
   void make_room(const Fd& socket, const FileQuery& query);

@@ -2,9 +2,18 @@
 
 #include <fcntl.h>
 
+#include "base/digest.h"
 #include "launcher/descriptors.h"
 
 namespace halyard::launcher {
+namespace {
+
+LeftPart files_of_earlier_job(Rank rank, std::string_view name, Incarnation incarnation) {
+  const uint64_t object = digest(std::as_bytes(std::span(name))) | 1;  // never kUnknownObject
+  return {.object = object, .rank = rank, .incarnation = incarnation, .twin = LeftPart::kOfEarlierJob};
+}
+
+}  // namespace
 
 LeftShards::LeftShards(Loop& loop, const Self& self, rendezvous::Rendezvous& rendezvous,
                        std::function<void(const LeftPart&)> on_superseded)
@@ -48,12 +57,23 @@ void LeftShards::note_taken_over(const LeftPart& part) {
 
 // Only other launchers' parts are released, since those may be staying for them.
 void LeftShards::note_finalizing(Identity process) {
+  finalizing_[process.rank] = {.rank = process.rank};
   std::vector<LeftPart> successors;
   for (const auto& [part, offer] : offers_)
     if (part.rank == process.rank && part.incarnation < process.incarnation)
       successors.push_back(
           {.object = part.object, .rank = part.rank, .incarnation = process.incarnation, .twin = part.twin});
   for (const LeftPart& successor : successors) note_taken_over(successor);
+}
+
+void LeftShards::note_settled(Rank rank, std::string_view name) {
+  note_taken_over(files_of_earlier_job(rank, name, 1));
+  note_taken_over(files_of_earlier_job(rank, {}, 1));
+}
+
+std::optional<LeftPart> LeftShards::part_of_earlier_job(Rank rank, std::string_view name) const {
+  const LeftPart part = files_of_earlier_job(rank, name, 0);
+  return successor_of(part) ? std::nullopt : std::optional(part);
 }
 
 void LeftShards::note_saved_nothing(const rendezvous::SavedNothing::Process& process) {
@@ -66,6 +86,8 @@ void LeftShards::note_saved_nothing(const rendezvous::SavedNothing::Process& pro
 }
 
 const LeftPart* LeftShards::successor_of(const LeftPart& part) const {
+  if (const auto last = finalizing_.find(part.rank); last != finalizing_.end() && part.twin == LeftPart::kOfEarlierJob)
+    return &last->second;
   const auto found = taken_over_by_.find({part.rank, part.object, part.twin});
   return found != taken_over_by_.end() && found->second.incarnation > part.incarnation ? &found->second : nullptr;
 }
@@ -129,7 +151,9 @@ bool LeftShards::has_checkpoints() const {
 }
 
 bool LeftShards::awaits_first_restore() const {
-  return std::ranges::any_of(kept_, [](const auto& kept) { return kept.first.object == LeftPart::kUnknownObject; });
+  return std::ranges::any_of(kept_, [](const auto& kept) {
+    return kept.first.object == LeftPart::kUnknownObject || kept.first.twin == LeftPart::kOfEarlierJob;
+  });
 }
 
 bool LeftShards::has_only_files() const {

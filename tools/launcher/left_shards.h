@@ -25,6 +25,11 @@ class LeftShards {
   void note_taken_over(const LeftPart& part);
   // Nor does one that has begun to finalize need anything, of any object.
   void note_finalizing(Identity process);
+  // The same for an earlier job's files of that name. The empty name stands for those that any of the rank's saves
+  // make needless.
+  void note_settled(Rank rank, std::string_view name);
+  // The part for those files, unless the rank is known to need none.
+  std::optional<LeftPart> part_of_earlier_job(Rank rank, std::string_view name) const;
   // A part that was the newest when that process began is so still, and is listed as if the process had left it.
   void note_saved_nothing(const rendezvous::SavedNothing::Process& process);
   // These ranks have been stopped without their consent.
@@ -37,7 +42,7 @@ class LeftShards {
   bool empty() const { return kept_.empty(); }
   // Whether some part is known to be of a checkpoint.
   bool has_checkpoints() const;
-  // Whether some replacement has yet to show which files, if any, it needs from this machine.
+  // Whether some rank has yet to show which files, if any, it needs from this machine.
   bool awaits_first_restore() const;
   // Whether some parts are kept, and all those are files, which outlast this launcher.
   bool has_only_files() const;
@@ -77,6 +82,7 @@ class LeftShards {
   std::map<LeftPart, Kept> kept_;
   std::map<LeftPart, Offer> offers_;
   std::map<std::tuple<Rank, uint64_t, uint32_t>, LeftPart> taken_over_by_;  // by rank, object and twin
+  std::map<Rank, LeftPart> finalizing_;
   std::set<rendezvous::SavedNothing::Process> saved_nothing_;
   std::set<Rank> vital_;
   Timer timer_;

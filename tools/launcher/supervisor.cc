@@ -120,7 +120,7 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
       return parts_.missing_ranks.note_awaiting();
     case Report::Kind::kFileQuery:
       process.uses_files = true;
-      process.named_directory |= parts_.files.on_query(attachment);
+      process.named_directory |= parts_.files.on_query(rank, attachment);
       return;
     case Report::Kind::kTakenOver:
       if (report.part.object == LeftPart::kUnknownObject && process.named_directory)
@@ -131,7 +131,7 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
       return;
     case Report::Kind::kFinalizing:
       if (const RankTable* table = parts_.admissions.rank_table(); table && !process.needs_left_files)
-        parts_.files.left_shards().note_finalizing({rank, table->endpoints()[rank].incarnation});
+        parts_.files.note_finalizing({rank, table->endpoints()[rank].incarnation});
       return;
     case Report::Kind::kRecovered:
       if (!process.uses_files) release_machines_left_by(rank);

@@ -51,6 +51,24 @@ void remove_old_notes(const Folder& folder, size_t digits) {
       unlinkat(folder.get(), name.c_str(), 0);
 }
 
+FolderNotes::Files files_in(const std::filesystem::path& folder) try {
+  using checkpoint::FileName;
+  if (folder.empty()) return {};
+  FolderNotes::Files files{folder, list_privately(folder)};
+  std::map<uint64_t, checkpoint::Position> left_at;  // by lineage
+  for (const std::string& name : files.names)
+    if (const std::optional<FileName> file = FileName::parse(name); file && file->state == FileName::State::kLeft)
+      left_at[file->run.lineage] = std::max(left_at[file->run.lineage], file->position());
+  std::erase_if(files.names, std::not_fn(checkpoint::is_named_as_checkpoint));
+  files.are_superseded = std::ranges::all_of(files.names, [&](const std::string& name) {
+    const std::optional<FileName> file = FileName::parse(name);
+    return file && file->position() <= left_at[file->run.lineage];
+  });
+  return files;
+} catch (const std::system_error&) {
+  return {};
+}
+
 }  // namespace
 
 bool Successors::are_majority() const {
@@ -125,29 +143,50 @@ FolderNotes::FolderNotes(const Self& self, const std::filesystem::path& place) :
 
 std::string FolderNotes::name_for(Rank rank) const { return fmt::format("{:016x}", mix(command_.value_or(0), rank)); }
 
+std::string FolderNotes::name_for_unfinished(Rank rank) const {
+  return fmt::format("{:016x}", mix(command_.value_or(0), rank, 1));
+}
+
+std::filesystem::path FolderNotes::read(const std::string& name) const try {
+  const Folder notes = closed_to_others(Folder::reach_own(folder_));
+  std::string folder(PATH_MAX, '\0');
+  folder.resize(require_success(static_cast<int>(readlinkat(notes.get(), name.c_str(), folder.data(), folder.size()))));
+  return folder;
+} catch (const std::system_error&) {
+  return {};
+}
+
 void FolderNotes::add(Rank rank, const std::filesystem::path& folder) try {
   const bool is_first = added_.empty();
   if (!command_ || std::exchange(added_[rank], folder) == folder) return;
+  if (!interrupted_.contains(rank)) interrupted_[rank] = read(name_for_unfinished(rank));
+  if (interrupted_[rank] == folder) interrupted_[rank].clear();
   const Folder notes = closed_to_others(Folder::make_own(folder_));
-  const std::string name = name_for(rank);
-  unlinkat(notes.get(), name.c_str(), 0);
-  require_success(symlinkat(folder.c_str(), notes.get(), name.c_str()));
-  if (is_first) remove_old_notes(notes, name.size());
+  for (const std::string& name : {name_for(rank), name_for_unfinished(rank)}) {
+    unlinkat(notes.get(), name.c_str(), 0);
+    require_success(symlinkat(folder.c_str(), notes.get(), name.c_str()));
+  }
+  if (is_first) remove_old_notes(notes, name_for(rank).size());
 } catch (const std::system_error&) {
   return;
 }
 
-FolderNotes::Files FolderNotes::unclaimed_files(Rank rank) const try {
-  if (!command_ || added_.contains(rank)) return {};
-  const Folder notes = closed_to_others(Folder::reach_own(folder_));
-  std::string folder(PATH_MAX, '\0');
-  folder.resize(
-      require_success(static_cast<int>(readlinkat(notes.get(), name_for(rank).c_str(), folder.data(), folder.size()))));
-  Files files{folder, list_privately(folder)};
-  std::erase_if(files.names, std::not_fn(checkpoint::is_named_as_checkpoint));
-  return files;
+void FolderNotes::note_finished(Rank rank, std::string_view name) try {
+  const auto added = added_.find(rank);
+  if (added == added_.end() || (!name.empty() && added->second.stem() != name)) return;
+  unlinkat(closed_to_others(Folder::reach_own(folder_)).get(), name_for_unfinished(rank).c_str(), 0);
 } catch (const std::system_error&) {
-  return {};
+  return;
+}
+
+FolderNotes::Files FolderNotes::unclaimed_files(Rank rank) const {
+  return !command_ || added_.contains(rank) ? Files{} : files_in(read(name_for(rank)));
+}
+
+FolderNotes::Files FolderNotes::interrupted_files(Rank rank) const {
+  if (!command_) return {};
+  const auto replaced = interrupted_.find(rank);
+  return files_in(replaced != interrupted_.end() ? replaced->second : read(name_for_unfinished(rank)));
 }
 
 }  // namespace halyard::launcher::rendezvous
