@@ -98,6 +98,9 @@ std::string_view refusal_for(DrainState state) {
     case DrainState::kFinished:
       return "its ranks have finished, and wait in halyard_finalize for the rest of the job; if the machine must go, "
              "send its launcher SIGTERM";
+    case DrainState::kLeftTooSoon:
+      return "its ranks have left, but its launcher has ended or fallen silent while that machine may have a group's "
+             "only checkpoint; keep the machine, and if the job fails, start it again with that machine";
     case DrainState::kUsesMpi:
       return "its ranks use MPI, which cannot take a replacement";
     default:
@@ -108,7 +111,7 @@ std::string_view refusal_for(DrainState state) {
 // These can follow an acceptance, which a launcher that has gone or is cut off would show for ever.
 bool calls_off(DrainState state) {
   return state == DrainState::kNoRoom || state == DrainState::kWouldLoseCheckpoint ||
-         state == DrainState::kStayedUnsafe || state == DrainState::kFinished;
+         state == DrainState::kStayedUnsafe || state == DrainState::kFinished || state == DrainState::kLeftTooSoon;
 }
 
 }  // namespace

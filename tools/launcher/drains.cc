@@ -34,7 +34,9 @@ Drains::Drains(Loop& loop, const Self& self, const Parts& parts)
     const auto command = commands_.find(reply.host);
     if (command == commands_.end() || command->second.number != reply.command) return;
     if (reply.state == DrainState::kHandingOver || reply.state == DrainState::kMoved) {
-      command->second.handing_over_until = reply.state == DrainState::kMoved ? Time{} : now() + kPeerSilence;
+      const Duration silence = reply.is_needed ? kSilenceOfNeededLeaver : kPeerSilence;
+      command->second.handing_over_until = reply.state == DrainState::kMoved ? Time{} : now() + silence;
+      command->second.is_needed = reply.state == DrainState::kHandingOver && reply.is_needed;
       reply.state == DrainState::kMoved ? follow_commands() : mailbox_.set_state(reply.host, reply.state);
       return;
     }
@@ -122,6 +124,7 @@ void Drains::make_move(Move::Kind kind) {
 // Only SIGTERM is a notice that leaves time for a checkpoint.
 bool Drains::leave_on(int signal) {
   if (leaving_) {
+    if (signal_ == 0) signal_ = signal;
     signal_deadline_ = std::min(signal_deadline_, now() + (signal == SIGTERM ? kPreemptionTimeout : 0s));
     stay_while_needed();
     return true;
@@ -243,16 +246,25 @@ void Drains::stay_while_needed() {
   leaving_timer_.set(kRoundInterval, [this] { stay_while_needed(); });
 }
 
+bool Drains::may_have_only_copy() const {
+  const LeftShards& left = parts_.files.left_shards();
+  return left.awaits_first_restore() || (!left.empty() && (had_only_files_ || !unsafe_.empty()));
+}
+
 void Drains::finish_leaving() {
   if (!leaving_) return;
   const auto [host, reason, deadline] = *std::exchange(leaving_, std::nullopt);
   const std::optional<Ending>& ending = parts_.shutdown.ending();
-  const DrainState state = ending && ending->exit_status != 0 ? DrainState::kNotRunning : DrainState::kMoved;
+  // It has been told to go, or else the job has ended, and not well.
+  const bool is_too_soon = !ending && may_have_only_copy() && !parts_.rendezvous.loss().empty();
+  const DrainState state = ending && ending->exit_status != 0 ? DrainState::kNotRunning
+                           : is_too_soon                      ? DrainState::kLeftTooSoon
+                                                              : DrainState::kMoved;
   tell_askers(host, state);
   if (commands_.erase(host) != 0) mailbox_.set_state(host, state);
   const std::string how = describe_departure();
   parts_.files.left_shards().withdraw_offers();
-  if (reason == DrainReason::kSignal) {
+  if (reason == DrainReason::kSignal || (is_too_soon && signal_ != 0)) {
     const std::string text = fmt::format("host {} was ended by {}; its ranks left{}", host, signal_name(signal_), how);
     parts_.shutdown.end({.kind = Ending::Kind::kAbort, .exit_status = 128 + signal_, .text = text}, Tell::kNobody);
   } else if (is_unfit_) {
@@ -281,7 +293,8 @@ std::string Drains::describe_departure() const {
 
 void Drains::tell_askers(HostIndex host, DrainState state) {
   for (const auto& [token, asker] : askers_)
-    if (asker.state == DrainState::kAccepted) parts_.rendezvous.send_to(token, DrainReply{host, state, asker.command});
+    if (asker.state == DrainState::kAccepted)
+      parts_.rendezvous.send_to(token, DrainReply{host, state, asker.command, may_have_only_copy()});
 }
 
 void Drains::note_answer(const RankProcess& process) {
@@ -506,7 +519,7 @@ void Drains::follow_commands() {
     const bool moved = self_.placement->holder(command.first).since != command.second.since;
     if (moved && now() < command.second.handing_over_until) return false;
     if (moved)
-      mailbox_.set_state(command.first, DrainState::kMoved);
+      mailbox_.set_state(command.first, command.second.is_needed ? DrainState::kLeftTooSoon : DrainState::kMoved);
     else
       request(command.first, DrainReason::kCommand, command.second.number);
     return moved;

@@ -67,6 +67,7 @@ class Drains {
     placement::Version since;  // of the holder that it is for
     uint32_t number;
     Time handing_over_until{};  // that holder may have lost its index, but its machine is still needed
+    bool is_needed = false;     // as in its latest DrainReply; silence then does not mean that it is done
   };
   // A launcher that has given up its index to end.
   struct Leaving {
@@ -98,6 +99,7 @@ class Drains {
   void stay_for_files_of(Rank rank);
   void follow_stopped_ranks();
   void stay_while_needed();
+  bool may_have_only_copy() const;
   std::string describe_departure() const;
   void end_move();
   void on_index_lost(HostIndex host);

@@ -143,6 +143,8 @@ constexpr Duration kConsentTimeout = 10s;
 // Time for the other launchers to agree that a signalled host is leaving, or has left. After that they find out from
 // its silence.
 constexpr Duration kLeavingTimeout = 3s;
+// How long `halyard drain` waits to hear again from a launcher whose machine is still needed, before it fails.
+constexpr Duration kSilenceOfNeededLeaver = 15s;
 // Rank 0's input is copied to every host if the copies come to no more than this together. So much of a pipe is kept.
 constexpr size_t kMostInputCopied = 64 * kMiB;
 // A larger file is compared with the input of the launcher that takes rank 0, which holds its loop up for the reading.

@@ -85,13 +85,15 @@ enum class DrainState : uint8_t {
   kUsesMpi,
   kHandingOver,  // the ranks have gone, and the launcher still has shards that their replacements may need
   kFinished,
+  kLeftTooSoon,  // the launcher has ended or fallen silent while its machine may have had a group's only checkpoint
 };
 
 struct DrainReply {
   HostIndex host = 0;
   DrainState state{};
   uint32_t command = 0;
-  HALYARD_FIELDS(host, state, command)
+  uint8_t is_needed = 0;  // with kHandingOver: a checkpoint may be lost if the machine goes now
+  HALYARD_FIELDS(host, state, command, is_needed)
 };
 
 // To everyone, from a host that leaves: the first incarnations of these ranks never kept a checkpoint. A group that is
