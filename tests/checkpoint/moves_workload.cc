@@ -7,7 +7,9 @@
 //   slow=FILE      while it exists, the steps of group 1 take `slow_ms`
 //   hold=FILE      while it exists, group 1 makes no steps
 //   gate=FILE      until it exists, the ranks stay between halyard_init and their set-up
+//   late=1         only group 1 stays at the gate
 //   later=FILE     a second object in $DISK, which is restored and saved once the file exists, by each rank alone
+//   next=FILE      once it exists, a group of one makes, restores and saves a second object in $DISK, and keeps it
 //   unborn=FILE    while it exists, a new process stays before halyard_init
 //   recover=1      a replacement recovers its group before it comes to the gate, and so before it makes its objects
 //   first_step_ms  the time from each restore until the first step
@@ -77,7 +79,7 @@ class Workload {
     if (std::ssize(members) < ranks) must(halyard_group_create(members.data(), members.size(), 0, &group_));
     if (number("recover") != 0 && incarnation > 0) must(halyard_recover(group_));
     if (number("recover") != 0 && incarnation > 0) std::printf("%d has recovered\n", rank);
-    if (number("recover") != 0) await_gate();
+    if (number("recover") != 0 || (number("late") != 0 && group_number_ == 1)) await_gate();
     const halyard_checkpoint_options options{.size = sizeof options,
                                              .directory = std::getenv("DISK"),
                                              .interval_steps = number("every", 10),
@@ -137,7 +139,18 @@ class Workload {
     return status == HALYARD_OK ? status : halyard_checkpoint_save(table_, 1);
   }
 
+  void begin_next_work() {
+    const halyard_checkpoint_options named{.size = sizeof named, .directory = std::getenv("DISK"), .name = "next"};
+    uint64_t step = 0;
+    must(halyard_checkpoint_create(group_, &named, &next_));
+    halyard_checkpoint_restore(next_, &step);
+    const char* origin = origin_of(next_);
+    must(halyard_checkpoint_save(next_, 1));
+    std::printf("%d next %s\n", rank, origin);
+  }
+
   halyard_status make_step(int32_t& stops) {
+    if (!next_ && exists("next")) begin_next_work();
     if (uint64_t step = 0; later_ && exists("later")) {
       must(halyard_recover(alone_));
       halyard_checkpoint_restore(later_, &step);
@@ -171,6 +184,7 @@ class Workload {
   halyard_checkpoint checkpoint_ = nullptr;
   halyard_checkpoint table_ = nullptr;
   halyard_checkpoint later_ = nullptr;
+  halyard_checkpoint next_ = nullptr;
   std::vector<uint64_t> state_ = std::vector<uint64_t>(number("bytes", 8000) / 8);
   uint64_t table_word_ = 0;
   uint64_t step_ = 0;
@@ -192,7 +206,7 @@ int main(int argc, char** argv) {
   must(halyard_size(&ranks));
   must(halyard_incarnation(&incarnation));
   std::printf("%d has joined\n", rank);
-  if (number("recover") == 0) await_gate();
+  if (number("recover") == 0 && number("late") == 0) await_gate();
   must(Workload(ranks, incarnation).run(incarnation));
   std::printf("%d done\n", rank);
   must(halyard_finalize());

@@ -17,7 +17,8 @@ set(move_tests GuestsGoHome SlowGroups Notices NoticesOfTheLastHosts UnfitSpares
                DrainsOfFinishedGroups NoticeOfAFinishedGroup NoticeOfAFinishedGroupsFiles NoticesOfAFinishedGroupsHosts
                NoticesOfAFinishedGroupsDisks NoticesThatGainNothingByHaste NoticesOfAFinishedGroupWithASharedDirectory
                NoticeOfAOneHostGroupWithASharedDirectory NoticeOfTheFilesOfAnObjectThatIsNotTheLast
-               NoticesOfTheDisksOfAnObjectThatIsNotTheLast DrainOfTheSameCommand)
+               NoticesOfTheDisksOfAnObjectThatIsNotTheLast DrainOfTheSameCommand
+               DrainOfAnEarlierJobsFiles DrainsThatAreCutShort)
 halyard_python_tests(moves moves_test.py ${move_tests})
 set(hand_over_tests FailuresInMoves LastRanksInMoves WholeGroups ReplacementsInTheirSetUp Pauses)
 halyard_python_tests(moves hand_over_test.py ${hand_over_tests})

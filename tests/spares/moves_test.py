@@ -760,6 +760,116 @@ class DrainOfTheSameCommand(ResumptionTest):
         self.assertEqual((drain.wait(), self.job.launchers[2].wait()), (0, 0), self.job)
 
 
+class DrainOfAnEarlierJobsFiles(ResumptionTest):
+    """Each rank is a group by itself, and both jobs have the same command."""
+
+    def cluster(self, **keywords):
+        job = super().cluster(**keywords)
+        self.latest.unlink(missing_ok=True)
+        self.latest.symlink_to(job.folder)
+        job.stop_file = self.latest / "stop"
+        return job
+
+    def run_first_job(self, is_interrupted):
+        NOTES.mkdir(mode=0o700, exist_ok=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", "none", NOTES], check=True)
+        self.latest = Path(self.enterContext(tempfile.TemporaryDirectory())) / "latest"
+        self.arguments = ("shape=021", "late=1", f"gate={self.latest}/gate", f"next={self.latest}/next")
+        self.disks = self.lasting_disks()
+        job = self.start(3, 3, *self.arguments, prefix=self.disks, stepping=False)
+        (job.folder / "gate").touch()
+        job.await_stepping()
+        (job.folder / "next").touch()
+        job.await_matches(r"(?m)^\d next", 3)
+        if not is_interrupted:
+            return job.finish()
+        job.signal(signal.SIGSTOP, 0, 1, 2)
+        job.signal(signal.SIGKILL, 0, 1, 2)
+        for launcher in job.launchers.values():
+            launcher.wait()
+
+    def resume_on(self, *disks):
+        """Rank 2 stays in its set-up."""
+        job = self.start(3, 3, *self.arguments, prefix=lambda machine: self.disks((*disks, 3, 4, 5)[machine]),
+                         stepping=False, spares=[5])
+        job.launchers[1].wait_for("1 saved")
+        return job
+
+    def expect_drain_to_wait_for(self, file, rank, outcome):
+        job, drain = self.job, self.begin_drain(1)
+        job.launchers[5].wait_for("1 saved")
+        time.sleep(2)
+        self.assertFalse(drain.exited or job.launchers[1].exited, f"the machine was let go while it was needed: {job}")
+        (job.folder / file).touch()
+        self.assertEqual(job.await_matches(rf"(?m)^{rank} {outcome} (\w+)", 1), ["directory"], job)
+        self.assertEqual((drain.wait(), job.launchers[1].wait()), (0, 0), job)
+
+    def test_waits_for_a_group_on_another_host_that_has_yet_to_read_them(self):
+        self.run_first_job(is_interrupted=False)
+        self.resume_on(0, 2, 1)
+        self.expect_drain_to_wait_for("gate", 2, r"restored \d+")
+
+    def test_waits_until_a_rank_has_come_to_the_work_in_which_it_was_interrupted(self):
+        self.run_first_job(is_interrupted=True)
+        self.resume_on(0, 1, 2)
+        self.expect_drain_to_wait_for("next", 1, "next")
+
+    def test_waits_neither_for_finished_work_nor_for_a_group_that_has_read_them(self):
+        self.run_first_job(is_interrupted=False)
+        job = self.resume_on(0, 2, 1)
+        (job.folder / "gate").touch()
+        job.await_stepping()
+        self.drain(1)
+        self.finish_with_nothing_lost()
+
+    def test_returns_once_the_rank_finalizes_without_that_work(self):
+        self.run_first_job(is_interrupted=True)
+        job = self.resume_on(0, 1, 2)
+        drain = self.begin_drain(1)
+        job.launchers[5].wait_for("1 saved")
+        job.stop_file.touch()
+        self.assertEqual((drain.wait(), job.launchers[1].wait()), (0, 0), job)
+
+
+class DrainsThatAreCutShort(MoveTest):
+    """The drained machine has its group's only files, and the replacements wait at their gate."""
+
+    def drain_from_host_0(self):
+        job = self.start(3, 6, "shape=001122", "gate={}/gate", spares=[5], local_disks=True, stepping=False)
+        (job.folder / "gate").touch()
+        job.await_stepping()
+        (job.folder / "gate").unlink()
+        drain = Started([job.halyard, "drain", 2, "--pid", job.launchers[0].process.pid], job.environment,
+                        job.folder / "drain.log")
+        self.addCleanup(drain.close)
+        job.await_matches("has joined", 8)
+        job.launchers[2].wait_for("no longer host 2")
+        return job, drain
+
+    def test_a_pause_of_the_drained_launcher_is_not_taken_for_its_end(self):
+        job, drain = self.drain_from_host_0()
+        job.launchers[2].process.send_signal(signal.SIGSTOP)
+        time.sleep(3)
+        job.launchers[2].process.send_signal(signal.SIGCONT)
+        self.assertFalse(drain.exited, f"{drain.out}{job}")
+        (job.folder / "gate").touch()
+        self.assertEqual((drain.wait(), job.launchers[2].wait()), (0, 0), job)
+        self.settled()
+        self.finish_with_nothing_lost()
+
+    def test_a_signal_that_ends_it_fails_the_command(self):
+        job, drain = self.drain_from_host_0()
+        job.launchers[2].process.send_signal(signal.SIGHUP)
+        self.assertEqual((drain.wait(), job.launchers[2].wait()), (1, 128 + signal.SIGHUP), f"{drain.out}{job}")
+        self.assertIn("keep the machine", drain.out)
+
+    def test_so_does_its_death(self):
+        job, drain = self.drain_from_host_0()
+        job.launchers[2].process.kill()
+        self.assertEqual(drain.wait(), 1, f"{drain.out}{job}")
+        self.assertIn("keep the machine", drain.out)
+
+
 class DrainBeforeARecovery(ResumptionTest):
     """The earlier job had other arguments."""
 
