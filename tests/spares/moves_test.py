@@ -209,6 +209,22 @@ class NoticesOfTheLastHosts(MoveTest):
         job.finish()
 
 
+class NoticeAfterFinalize(MoveTest):
+    def test_the_ranks_have_the_rest_of_it_in_which_to_exit(self):
+        job = self.cluster(running=False, hosts=3, ranks=3)
+        go = job.folder / "go"
+        job.program = ["sh", "-c", f'"$@" && echo finalized && until [ -e {go} ]; do sleep 0.05; done && echo written',
+                       "wrapper", *job.program]
+        job.start_all().await_stepping()
+        job.stop_file.touch()
+        job.await_matches("finalized", 3)
+        job.launchers[1].process.terminate()
+        job.launchers[1].wait_for("SIGTERM")
+        go.touch()
+        self.assertEqual([launcher.wait() for launcher in job.launchers.values()], [0] * 3, job)
+        self.assertIn("written", job.launchers[1].out)
+
+
 class NoticeBetweenJobs(MoveTest):
     def test_it_still_holds_in_the_programs_next_job(self):
         job = self.cluster(running=False, hosts=3, ranks=6)

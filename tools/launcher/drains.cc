@@ -129,7 +129,10 @@ bool Drains::leave_on(int signal) {
     stay_while_needed();
     return true;
   }
-  if (!can_move()) return false;
+  const bool are_finishing = signal == SIGTERM && self_.options.hosts > 1 && parts_.admissions.moves_ranks() &&
+                             parts_.admissions.over() && !parts_.ranks.empty() && !parts_.shutdown.ending() &&
+                             !parts_.pmi.is_used();
+  if (!can_move() && !are_finishing) return false;
   if (parts_.pmi.is_used()) {
     parts_.shutdown.end_by_signal(signal, Tell::kEveryHost);
     return true;
