@@ -886,6 +886,42 @@ class DrainsThatAreCutShort(MoveTest):
         self.assertIn("keep the machine", drain.out)
 
 
+class MovesAfterACrash(MoveTest):
+    """A whole group has crashed, and its replacements wait at their gate. Only its hosts' own disks have its files."""
+
+    def crash(self, hosts, shape, *ranks, spares):
+        job = self.start(hosts, 6, f"shape={shape}", "gate={}/gate", spares=spares, local_disks=True, stepping=False)
+        (job.folder / "gate").touch()
+        job.await_stepping()
+        (job.folder / "gate").unlink()
+        job.kill(*ranks)
+        job.await_matches("has joined", 8)
+        job.forget_events()
+        return job
+
+    def expect_restore(self):
+        job = self.job
+        job.await_matches("has joined", 10)
+        time.sleep(1)
+        (job.folder / "gate").touch()
+        outcome = until(lambda: re.search(r"(?m)^[45] (restored \d+ \w+|error.*)", job.events()), lambda: f"a restore: {job}")
+        self.assertRegex(outcome[1], "^restored .* directory", job)
+
+    def test_a_host_with_notice_stays_for_the_files(self):
+        job = self.crash(3, "001122", 4, 5, spares=[5])
+        job.launchers[2].process.terminate()
+        self.expect_restore()
+        self.assertEqual(job.launchers[2].wait(), 143, job)
+
+    def test_so_do_two_that_are_drained(self):
+        job = self.crash(6, "001122", 4, 5, spares=[6, 7])
+        first = self.begin_drain(4)
+        job.await_matches("has joined", 9)
+        second = self.begin_drain(5)
+        self.expect_restore()
+        self.assertEqual((first.wait(), second.wait()), (0, 0), job)
+
+
 class DrainBeforeARecovery(ResumptionTest):
     """The earlier job had other arguments."""
 

@@ -490,6 +490,8 @@ void Drains::follow_stopped_ranks() {
 bool Drains::note_exit(const RankProcess& process) {
   const Rank rank = process.rank();
   if (process.has_checkpointed()) std::erase(founders_, rank);
+  // Until its replacement has restored, no process can say whether the rank's files are only here.
+  if (process.named_directory && !process.has_handed_over()) restored_.erase(rank);
   if (!can_move()) return false;
   if (std::ranges::count(stopping_, rank) == 0) {
     if (!move_ || reason_ != DrainReason::kSignal) return false;

@@ -111,7 +111,7 @@ class Drains {
   uint32_t question_id_ = kNoMove;
   bool is_resilient_ = false;
   bool is_unfit_ = false;    // the present move is that of `leave_as_unfit`
-  std::set<Rank> restored_;  // some process of each has restored a checkpoint object here
+  std::set<Rank> restored_;  // a process of each has restored here, and none with files has failed since
   std::set<Rank> bound_;     // as in Move::Parts
   std::optional<Move> move_;
   bool is_committed_ = false;
