@@ -53,6 +53,8 @@ set_tests_properties(launch.StalledEventLog PROPERTIES LABELS unsanitized) # a s
 
 halyard_known_bug(first_hosts_return SHOWS "they did not get the job's status"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/beginnings_test.py FirstHostsReturn)
+halyard_known_bug(drain_as_the_job_finalizes SOMETIMES SHOWS "the drain has failed the job"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/endings_test.py DrainAsTheJobFinalizes)
 halyard_known_bug(mapped_input SHOWS "the drain was not refused" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/endings_test.py MappedInput)
 halyard_known_bug(input_changed_early SHOWS "it was given another input"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/endings_test.py InputChangedEarly)

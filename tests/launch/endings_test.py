@@ -238,6 +238,25 @@ class InputTest(EndingsTest):
         return [spare, *launchers[1:]]
 
 
+class DrainAsTheJobFinalizes(EndingsTest):
+    """A known bug. Host 1's ranks have no checkpoints, and wait in halyard_finalize. The delay widens the window."""
+
+    def test_it_does_not_fail_the_job(self):
+        job = 3, 12, "sh", "-c", (f'[ $((HALYARD_RANK / 4)) = 0 ] && stop={self.stop_file} || stop=/; '
+                                  f'{MEMBER} groups $stop && sleep 1')
+        launchers = self.hosts(*job, options=RESTARTS, IMPAIR="delay=200ms")
+        self.waiting_spare(*job, options=RESTARTS, IMPAIR="delay=200ms")
+        for launcher in launchers[1:]:
+            launcher.wait_for("has finished", 4)
+        time.sleep(4)  # a move waits for a process that is younger
+        self.stop_file.touch()
+        time.sleep(1.8)  # about nine delays
+        self.start([HALYARD, "drain", 1, "--pid", launchers[1].process.pid])
+        patience = time.monotonic() + 30
+        until(lambda: launchers[0].exited or time.monotonic() > patience, "the job's end")
+        self.assertNotRegex(launchers[0].err, "lost host.* 1", "the drain has failed the job")
+
+
 class MappedInput(InputTest):
     """A known bug."""
 
