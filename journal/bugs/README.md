@@ -18,6 +18,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A replacement began a later loop without the earlier one's result](later-loop-starts-wrong.md)
 - [A checkpoint of symmetric memory mixed two steps](snapshot-mixes-steps.md)
 - [A drain during a long set-up left an earlier job's files behind](drain-in-set-up.md)
+- [A drain that crosses the end of `halyard_finalize` fails the job](drain-as-the-job-finalizes.md)
 - [A drain took away an earlier job's files that a rank had yet to ask for](drain-takes-an-earlier-jobs-files.md)
 - [An error named a rank that lived on](error-names-a-healthy-rank.md)
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
@@ -79,6 +80,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A loop's first call wiped a put that had landed while it waited](first-call-wipes-a-put.md)
 - [A drain to a spare whose disk was full lost a group's only files](drain-to-a-full-disk.md)
 - [`halyard drain` succeeded while the machine still had a group's only files](drained-too-soon.md)
+- [A move just after a whole group had crashed left its only files behind](move-after-a-crash.md)
 - [A notice just after `halyard_finalize` failed the job](notice-after-finalize.md)
 - [An admission with no address crashed its readers](admission-with-no-address.md)
 - [A checkpoint's calls waited for ever for a member that had finalized](checkpoint-waits-for-a-finalizer.md)
