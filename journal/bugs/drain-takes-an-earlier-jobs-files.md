@@ -22,8 +22,8 @@ Finished work is not awaited by its name, since the program may skip it, and the
 **Cost.** Such a drain lasts until the rank has come to those files; its ranks have moved by then, and the command says what it waits for. If the resumed job never takes up the interrupted work, or gives it to another rank, that is until the first rank finalizes.
 A notice may use all of its 25 s. There is one more link for each such rank in `/var/tmp`, and one more message to the launcher for each object.
 
-**What is left.** These were not run, and no fix for them was built. A group can still start afresh if the drained machine has no note of its files:
+**What is left.** No fix for these was built, and only the first was run. A group can still start afresh if the drained machine has no note of its files:
 
-- They were written by another command or from another working directory, or `/var/tmp` was cleaned. [That cannot be decided](drain-in-set-up.md), and `known_bug.drain_in_set_up` shows the same lack.
+- They were written by another command or from another working directory, or `/var/tmp` was cleaned. [That cannot be decided](drain-in-set-up.md) from the disk. `known_bug.drain_of_another_commands_files` shows it.
 - The group was on several machines, and all of those are drained before it restores.
 - They are of work that the earlier job had finished and this one does again, other than the rank's first. Or a job in between was interrupted too, before it came to them.

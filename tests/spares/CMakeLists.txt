@@ -27,5 +27,7 @@ list(TRANSFORM move_tests PREPEND moves.)
 set_tests_properties(${move_tests} PROPERTIES SKIP_RETURN_CODE 77)
 halyard_known_bug(drain_in_set_up SOMETIMES SHOWS "the group was moved away from its files"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainBeforeARecovery)
+halyard_known_bug(drain_of_another_commands_files SOMETIMES SHOWS "the files were taken away"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainOfAnotherCommandsFiles)
 halyard_known_bug(notice_of_a_destroyed_checkpoint SOMETIMES SHOWS "finished work fails the job"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py NoticeOfADestroyedCheckpoint)

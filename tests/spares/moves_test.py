@@ -922,6 +922,20 @@ class MovesAfterACrash(MoveTest):
         self.assertEqual((first.wait(), second.wait()), (0, 0), job)
 
 
+class DrainOfAnotherCommandsFiles(ResumptionTest):
+    """A known bug. Host 2 has the files of the group on host 1, and the earlier job had other arguments."""
+
+    def test_the_group_still_finds_them(self):
+        job = self.resume(lambda machine: {1: 2, 2: 1}.get(machine, machine), spares=[5], more=["late=1"])
+        job.launchers[2].wait_for("4 saved")
+        self.begin_drain(2)
+        patience = time.monotonic() + 30
+        until(lambda: job.launchers[2].exited or time.monotonic() > patience, "the drain")
+        (job.folder / "gate").touch()
+        self.assertRegex(job.await_matches(r"(?m)^[23] (restored \d+ \w+|error.*)", 1)[0], "^restored .* directory",
+                         "the files were taken away")
+
+
 class DrainBeforeARecovery(ResumptionTest):
     """The earlier job had other arguments."""
 
