@@ -17,6 +17,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
 - [A replacement began a later loop without the earlier one's result](later-loop-starts-wrong.md)
 - [A checkpoint of symmetric memory mixed two steps](snapshot-mixes-steps.md)
+- [One crash just after a loop ends the job, if the next loop's group has another list](next-loop-has-another-list.md)
+- [An inner loop that runs again after a failure is refused](inner-loop-runs-again.md)
 - [A drain during a long set-up left an earlier job's files behind](drain-in-set-up.md)
 - [A drain that crosses the end of `halyard_finalize` fails the job](drain-as-the-job-finalizes.md)
 - [A drain took away an earlier job's files that a rank had yet to ask for](drain-takes-an-earlier-jobs-files.md)

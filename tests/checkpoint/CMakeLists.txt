@@ -80,3 +80,10 @@ halyard_python_tests(checkpoint files_test.py StalledDisk SparesWithoutTheShared
 add_library(coarse_clock MODULE coarse_clock.c)
 halyard_python_tests(checkpoint files_test.py GroupsThatBeganTogether)
 set_tests_properties(checkpoint.GroupsThatBeganTogether PROPERTIES LABELS unsanitized) # a sanitizer's library must be loaded first
+
+add_executable(checkpoint_edges edges.c)
+target_link_libraries(checkpoint_edges PRIVATE halyard)
+halyard_known_bug(checkpoint.next_loop_with_another_list SOMETIMES SHOWS "the second loop did not end"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/edges_test.py NextLoopWithAnotherList)
+halyard_known_bug(checkpoint.inner_loop_that_runs_again SOMETIMES SHOWS "the shots did not end"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/edges_test.py InnerLoopThatRunsAgain)
