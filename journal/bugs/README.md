@@ -61,6 +61,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [The seismic example took a model in time for one in depth](seismic-model-in-time.md)
 - [Forks that crashed once the static variables had moved](shmem-forks.md)
 - [Replacements made other teams than the survivors had, and the job hung](shmem-teams-differ.md)
+- [An OpenSHMEM replacement still passed every barrier, if failures were returned or Fortran was linked](shmem-never-recovers.md)
+- [The checkpoint loop's recovery left OpenSHMEM's locks held and its teams broken](shmem-after-the-loops-recovery.md)
 - [A library that gets no processor time is waited for](starved-library.md)
 - [Time levels that swap were restored into the wrong roles](swapped-levels.md)
 - [Hosts that return behind a cut start a second job](two-jobs-behind-a-cut.md)

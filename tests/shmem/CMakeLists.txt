@@ -63,3 +63,11 @@ halyard_known_bug(shmem.SpreadNodeTeams SHOWS "ended with status"
 halyard_known_bug(shmem.NodePointersOnASpare SOMETIMES SHOWS "not so: shmem_ptr"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/jobs_test.py NodePointersOnASpare)
 set_tests_properties(shmem.AddressLimit PROPERTIES LABELS unsanitized) # a sanitizer needs terabytes of address space
+
+shmem_program(never_recovers programs/never_recovers.c)
+shmem_program(lock_in_a_loop programs/lock_in_a_loop.c)
+target_link_libraries(shmem_lock_in_a_loop PRIVATE halyard)
+foreach(class NeverRecovers LockInALoop)
+  halyard_known_bug(shmem.${class} SOMETIMES SHOWS "the bug has shown"
+                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py ${class})
+endforeach()
