@@ -18,7 +18,7 @@ set(move_tests GuestsGoHome SlowGroups Notices NoticesOfTheLastHosts UnfitSpares
                NoticesOfAFinishedGroupsDisks NoticesThatGainNothingByHaste NoticesOfAFinishedGroupWithASharedDirectory
                NoticeOfAOneHostGroupWithASharedDirectory NoticeOfTheFilesOfAnObjectThatIsNotTheLast
                NoticesOfTheDisksOfAnObjectThatIsNotTheLast DrainOfTheSameCommand
-               DrainOfAnEarlierJobsFiles DrainsThatAreCutShort NoticeAfterFinalize MovesAfterACrash)
+               DrainOfAnEarlierJobsFiles DrainsThatAreCutShort NoticeAfterFinalize MovesAfterACrash SparesWhoseRanksCannotJoin)
 halyard_python_tests(moves moves_test.py ${move_tests})
 set(hand_over_tests FailuresInMoves LastRanksInMoves WholeGroups ReplacementsInTheirSetUp Pauses)
 halyard_python_tests(moves hand_over_test.py ${hand_over_tests})

@@ -277,6 +277,36 @@ class UnfitSpares(MoveTest):
         job.finish()
 
 
+class SparesWhoseRanksCannotJoin(MoveTest):
+    def start_without_a_spare(self):
+        job = self.cluster(running=False, hosts=3, ranks=3, MOVE_SLOW_HOSTS="off")
+        job.program = ["sh", "-c", '[ -z "$DESCRIPTORS" ] || ulimit -n "$DESCRIPTORS"; exec "$@"', "wrapper",
+                       test_program("checkpoint_moves_workload"), f"stop={job.stop_file}"]
+        job.start_all().await_stepping()
+        return job
+
+    def assert_guests_go_on_after_a_drain(self, job):
+        spare = job.start_spare(5)
+        spare.wait_for("waits as a spare")
+        until(lambda: len(job.network[5].connections()) >= 3, lambda: f"the spare to join: {job}")
+        self.begin_drain(1)
+        spare.wait_for("have gone elsewhere")
+        self.assertEqual(spare.wait(), 1, job)
+        self.settled()
+        self.assertEqual([line for line in self.losses() if "ulimit -n" not in line], [], job)
+        job.finish()
+
+    def test_one_leaves_if_they_fail_inside_init(self):
+        job = self.start_without_a_spare()
+        job.environment["DESCRIPTORS"] = "12"
+        self.assert_guests_go_on_after_a_drain(job)
+
+    def test_or_if_they_wait_there_though_the_launcher_is_answered(self):
+        job = self.start_without_a_spare()
+        job.network.drop(f"ip daddr {job.network[5].address} meta l4proto udp")
+        self.assert_guests_go_on_after_a_drain(job)
+
+
 class Refusals(MoveTest):
     def test_a_group_on_one_host_is_not_drained_if_it_has_no_directory(self):
         self.start(3, 6, "shape=001122", spares=[5])

@@ -200,8 +200,27 @@ void Drains::note_joining() {
   const bool small = self_.options.hosts <= kMostHostsOnSmallNetwork;
   joining_timer_.set(small ? kJoiningTimeout : kJoiningTimeoutOnLargeNetwork, [this] {
     if (!can_move() || parts_.admissions.any_member() || parts_.ranks.empty()) return;
+    leave_if_no_rank_can_join();
     yield_to_spare();
     note_joining();
+  });
+}
+
+void Drains::note_joined() {
+  has_had_member_ = true;
+  joining_timer_.cancel();
+}
+
+// A spare whose launcher is answered at once, while none of its ranks has ever been, is not merely cut off for now.
+void Drains::leave_if_no_rank_can_join() {
+  const Duration patience = std::max(self_.settings.startup_timeout / kPartsOfStartUpForSpareToJoin, kJoiningTimeout);
+  const auto has_waited = [&](const auto& entry) {
+    return entry.second.reached_init() && now() - entry.second.started_at() > patience;
+  };
+  if (!self_.came_as_spare || has_had_member_ || !std::ranges::all_of(parts_.ranks.processes(), has_waited)) return;
+  parts_.placement.ask(placement::Question::Kind::kStillHolder, [this, asked_at = now()](bool yes) {
+    const bool was_in_touch = std::exchange(was_answered_, yes && now() - asked_at < kPeerSilence);
+    if (was_in_touch && was_answered_ && !has_had_member_) leave_as_unfit();
   });
 }
 

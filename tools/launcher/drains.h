@@ -45,7 +45,8 @@ class Drains {
   void note_eviction(const Eviction& eviction);
   // The program may have checkpoint objects, even if it has shown none yet.
   void note_resilient() { is_resilient_ = true; }
-  void note_joined() { joining_timer_.cancel(); }
+  void note_joined();
+  bool has_had_member() const { return has_had_member_; }
 
   // This launcher belongs to a job, so `halyard drain` can find it.
   void begin();
@@ -89,6 +90,7 @@ class Drains {
   void begin_move(DrainReason reason);
   void begin_move_of_guests();
   void act_on_notice(int signal);
+  void leave_if_no_rank_can_join();
   void review_soon();
   void make_move(Move::Kind kind);
   void advance_move();
@@ -114,6 +116,8 @@ class Drains {
   std::set<Rank> restored_;  // a process of each has restored here, and none with files has failed since
   std::set<Rank> bound_;     // as in Move::Parts
   std::optional<Move> move_;
+  bool has_had_member_ = false;
+  bool was_answered_ = false;  // at once, when it last asked while no rank here could join
   bool is_committed_ = false;
   bool is_announced_ = false;
   bool is_offered_ = true;  // what the latest move's ranks have left

@@ -431,7 +431,8 @@ void Supervisor::replace(Rank rank, const Failure& failure) {
   parts_.restarts.replace(rank, failure);
   const Restarts::History* history = parts_.restarts.history_of(rank);
   if (!history || history->attempts < kAttemptsBeforeYielding) return;
-  const bool is_unfit = self_.came_as_spare && !failure.reached_init && !parts_.admissions.any_member() &&
+  const bool may_be_at_fault = !failure.reached_init || !parts_.drains.has_had_member();
+  const bool is_unfit = self_.came_as_spare && may_be_at_fault && !parts_.admissions.any_member() &&
                         now() - history->began > self_.settings.startup_timeout / kPartsOfStartUpForUnfitSpare;
   is_unfit ? parts_.drains.leave_as_unfit() : parts_.drains.yield_to_spare();
 }

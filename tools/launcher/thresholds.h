@@ -160,6 +160,8 @@ constexpr Duration kTimeForEarlySpares = 2s;
 // For how long, as a part of the start-up timeout, a spare goes on trying a program that does not reach halyard_init,
 // while the other hosts could run its ranks.
 constexpr int kPartsOfStartUpForUnfitSpare = 6;
+// Likewise, for how long it lets its first ranks wait inside halyard_init.
+constexpr int kPartsOfStartUpForSpareToJoin = 3;
 constexpr Duration kFileListTimeout = 10s;
 // How long a launcher's offer of left shards is counted on, if it is not repeated.
 constexpr Duration kOfferLifetime = 5s;
