@@ -46,6 +46,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Replacements that skipped a checkpoint object got its state in the next one like it](like-objects-change-places.md)
 - [A rank that has no descriptor for a second leaves the job](no-descriptor-for-a-path.md)
 - [A job ends if a host is lost while no rank is left to notice](no-rank-left.md)
+- [Two moves of one index while a rank was paused left no rank in the job](two-moves-in-a-pause.md)
 - [Without userfaultfd, a stopped writer costs itself or its target](no-userfaultfd.md)
 - [A process whose clock stood still acts after its lease has run out](pause-that-stops-the-clock.md)
 - [Behind a full link, pings show a cut late, or show one that is not there](pings-behind-a-full-link.md)

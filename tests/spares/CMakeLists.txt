@@ -31,3 +31,5 @@ halyard_known_bug(drain_of_another_commands_files SOMETIMES SHOWS "the files wer
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainOfAnotherCommandsFiles)
 halyard_known_bug(notice_of_a_destroyed_checkpoint SOMETIMES SHOWS "finished work fails the job"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py NoticeOfADestroyedCheckpoint)
+halyard_known_bug(two_moves_in_a_pause SOMETIMES SHOWS "OpenBug"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/stalled_jobs_test.py TwoMovesInAPause)
