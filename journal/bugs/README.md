@@ -5,6 +5,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
+- [With step numbers that count down, old files on local disks are restored in silence](steps-that-count-down.md)
+- [A job ends with status 0, though a crash has interrupted its last save](death-in-the-last-save.md)
 - [Two gaps in the search of other machines for files](gaps-in-the-search.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
 - [A drain of host 0 ended a job whose rank 0 had read an input that could not be copied](drain-loses-the-input.md)

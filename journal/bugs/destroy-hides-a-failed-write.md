@@ -22,5 +22,4 @@
 
 **Test.** `checkpoint.OneDirectory`: `test_so_is_a_save_of_different_steps`.
 
-**Left as it is.** A save that a member's death interrupts is not reported by the destruction; `halyard_checkpoint_wait` does that, and the header now says so. Returning `HALYARD_PEER_FAILED` was built and run.
-It failed a correct program, which saves, gets that error from a barrier, destroys the object and recovers.
+A save that a member's death interrupts [is still not reported](death-in-the-last-save.md) by the destruction.

@@ -65,6 +65,7 @@ class Loop {
   void run(uint64_t steps, const std::function<halyard_status(uint64_t)>& work) {
     halyard_status status = HALYARD_OK;
     for (uint64_t step = 0; halyard_checkpoint_loop(handle, &status, &step);) {
+      step = number_of(step);
       static constexpr std::array kOrigins{"start", "memory", "directory", "lost"};
       if (std::ranges::count(state_, word_at(step)) != std::ssize(state_)) std::printf("%d WRONG state\n", rank);
       std::printf("%d restored %lu %s %u\n", rank, step, kOrigins.at(info().origin), incarnation);
@@ -97,14 +98,20 @@ class Loop {
  private:
   static uint64_t word_at(uint64_t step) { return (step * 1000 + rank) * 1000 + count("input"); }
 
+  // With `down_from`, the library is given numbers that count down after the first. This is its own inverse.
+  static uint64_t number_of(uint64_t step) {
+    return setting("down_from") && step > 0 ? count("down_from") - step : step;
+  }
+
   halyard_status checkpoint(uint64_t step) {
-    halyard_status status = halyard_checkpoint_step(handle, step);
+    halyard_status status = halyard_checkpoint_step(handle, number_of(step));
     if (status == HALYARD_NO_RESOURCES && setting("ignore")) {
       std::printf("%d ignored %s\n", rank, halyard_last_error()->message);
       status = HALYARD_OK;
     }
     if (const halyard_checkpoint_info now = info(); std::exchange(saves_, now.saves) != now.saves)
-      std::printf("%d saved %lu %d %d %d\n", rank, now.saved_step, now.hosts_lost, now.ranks_lost, now.in_directory);
+      std::printf("%d saved %lu %d %d %d\n", rank, number_of(now.saved_step), now.hosts_lost, now.ranks_lost,
+                  now.in_directory);
     return status;
   }
 
@@ -508,6 +515,19 @@ void last_save() {
   must(setting("destroy") ? halyard_checkpoint_destroy(loop.handle) : halyard_finalize());
 }
 
+// Rank 1 is killed just after the call of the only save. Its replacement finds that the others have left.
+void dies_in_last_save() {
+  Loop loop;
+  loop.add_state(1'000'000);
+  if (incarnation > 0) return void(halyard_recover(HALYARD_WORLD));
+  uint64_t step = 0;
+  halyard_checkpoint_restore(loop.handle, &step);
+  must(halyard_barrier(HALYARD_WORLD));
+  must(halyard_checkpoint_save(loop.handle, 1));
+  if (rank == 1 && setting("dies")) raise(SIGKILL);
+  must(halyard_checkpoint_destroy(loop.handle));
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -535,6 +555,7 @@ int main(int argc, char** argv) {
                                                 {"pipeline", pipeline},
                                                 {"short_of_memory", short_of_memory},
                                                 {"last_save", last_save},
+                                                {"dies_in_last_save", dies_in_last_save},
                                                 {"two_loops", two_loops},
                                                 {"two_loops_within", two_loops_within},
                                                 {"batches", batches},
