@@ -78,6 +78,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [After a crash, a recovery did not learn that a member had destroyed the group](recovery-misses-a-destroy.md)
 - [A checkpoint's step waits for the other members, though it saves nothing](step-waits-for-a-poll.md)
 - [An evicted process that ended with no exit handlers took its shards with it](exit-at-an-eviction.md)
+- [A notice while the whole network was down ended the job](notice-in-an-outage.md)
 
 ## Fixed
 

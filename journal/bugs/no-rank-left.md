@@ -5,6 +5,8 @@
 **Open.** The last part of K96. Every rank of the other hosts crashes, within about 3 s of a host's loss. Their replacements are never admitted, no spare takes the host, and the job ends with status 1. Nothing wrong is computed,
 and no checkpoint in memory could have outlived that anyway.
 
+It takes no crash if the whole network is down for some seconds, or most hosts are paused, which puts every rank out. A host that is lost then, or just after, ends the job too, and with it the shards that those ranks have left with their launchers.
+
 **Why.** Only a member can admit a replacement or give a verdict, and there is none. Replacements start the job afresh only if every rank was seen to exit. The lost host's may be alive behind a cut, and
 [still act as the job](../../docs/membership.md#one-side), since exits do not count against them.
 

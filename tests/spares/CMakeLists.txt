@@ -33,3 +33,5 @@ halyard_known_bug(notice_of_a_destroyed_checkpoint SOMETIMES SHOWS "finished wor
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py NoticeOfADestroyedCheckpoint)
 halyard_known_bug(two_moves_in_a_pause SOMETIMES SHOWS "OpenBug"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/stalled_jobs_test.py TwoMovesInAPause)
+halyard_known_bug(notice_in_an_outage SOMETIMES SHOWS "no replacement was admitted"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/hand_over_test.py NoticeInAnOutage)

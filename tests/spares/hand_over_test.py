@@ -1,11 +1,12 @@
 """A process that is moved or evicted leaves its shards with its launcher, so that it is none of a checkpoint's losses."""
+import contextlib
 import re
 import signal
 import time
 import unittest
 
 import spares_test
-from harness import Network, enter_private_namespaces, send_signal, until
+from harness import Network, TimedOut, enter_private_namespaces, send_signal, until
 from moves_test import MoveTest
 
 
@@ -180,6 +181,24 @@ class Pauses(HandOverTest):
         self.expect_restore(1, "memory")
         self.settled()
         job.finish()
+
+
+class NoticeInAnOutage(HandOverTest):
+    """A known bug."""
+
+    def test_the_job_goes_on_after_a_host_has_had_notice_while_the_whole_network_was_down(self):
+        job = self.cluster(running=False, hosts=5, ranks=5).start_all(spares=[5])
+        with contextlib.suppress(TimedOut):  # a starved job shows nothing
+            job.await_matches(r"(?m)^\d saved ", 10, 8)
+            job.network.drop("ether type ip")
+            time.sleep(0.5)
+            job.launchers[3].process.terminate()
+            time.sleep(4.5)
+            job.forget_events()
+            job.network.heal()
+            with contextlib.suppress(TimedOut):
+                until(lambda: " restored " in job.events(), "a restore", 12)
+            self.assertIn(" restored ", job.events(), "no replacement was admitted")
 
 
 if __name__ == "__main__":
