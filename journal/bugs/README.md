@@ -79,6 +79,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A checkpoint's step waits for the other members, though it saves nothing](step-waits-for-a-poll.md)
 - [An evicted process that ended with no exit handlers took its shards with it](exit-at-an-eviction.md)
 - [A notice while the whole network was down ended the job](notice-in-an-outage.md)
+- [A spare that took over just as the job started afresh never found the other ranks](notice-as-the-job-starts-afresh.md)
 
 ## Fixed
 

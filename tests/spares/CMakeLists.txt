@@ -35,3 +35,5 @@ halyard_known_bug(two_moves_in_a_pause SOMETIMES SHOWS "OpenBug"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/stalled_jobs_test.py TwoMovesInAPause)
 halyard_known_bug(notice_in_an_outage SOMETIMES SHOWS "no replacement was admitted"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/hand_over_test.py NoticeInAnOutage)
+halyard_known_bug(notice_as_the_job_starts_afresh SOMETIMES SHOWS "rank never joined"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/hand_over_test.py NoticeAsTheJobStartsAfresh)

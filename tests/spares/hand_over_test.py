@@ -6,7 +6,7 @@ import time
 import unittest
 
 import spares_test
-from harness import Network, TimedOut, enter_private_namespaces, send_signal, until
+from harness import Network, TimedOut, enter_private_namespaces, send_signal, test_program, until
 from moves_test import MoveTest
 
 
@@ -199,6 +199,28 @@ class NoticeInAnOutage(HandOverTest):
             with contextlib.suppress(TimedOut):
                 until(lambda: " restored " in job.events(), "a restore", 12)
             self.assertIn(" restored ", job.events(), "no replacement was admitted")
+
+
+class NoticeAsTheJobStartsAfresh(HandOverTest):
+    """A known bug."""
+
+    def test_the_rank_of_a_spare_that_takes_over_just_then_finds_the_other_replacements(self):
+        job = self.cluster(running=False, hosts=5, ranks=5)
+        job.program = [test_program("checkpoint_moves_workload"), f"stop={job.stop_file}", f"gate={job.folder}/gate"]
+        self.open_gate()
+        job.start_all(spares=[5])
+        with contextlib.suppress(TimedOut):  # a starved job shows nothing
+            job.await_matches(r"(?m)^\d saved ", 5, 8)
+            job.forget_events()
+            pids = [pid for rank in range(5) for pid in job.launchers[rank].pids_of(rank)]
+            send_signal(pids, signal.SIGSTOP)
+            send_signal(pids, signal.SIGKILL)
+            time.sleep(1.3)  # the replacements join after 1.4 s
+            job.launchers[3].process.terminate()
+            job.await_matches("in place of host 3", 1, 5)
+            with contextlib.suppress(TimedOut):
+                until(lambda: "has joined" in job.launchers[5].out, "the spare's rank", 8)
+            self.assertIn("has joined", job.launchers[5].out, "the spare's rank never joined")
 
 
 if __name__ == "__main__":
