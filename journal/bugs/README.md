@@ -11,7 +11,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
 - [A drain of host 0 ended a job whose rank 0 had read an input that could not be copied](drain-loses-the-input.md)
 - [A replacement of rank 0 read an input file that had been rewritten](input-file-rewritten.md)
-- [An exit with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
 - [Fortran's constant empty list of fields exchanges them all](fortran-empty-list.md)
 - [A replacement in an OpenSHMEM program that never recovers passed every barrier](shmem-replacement-skips-barriers.md)
 - [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
@@ -83,6 +82,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Fixed
 
+- [An exit with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
 - [One machine with a smaller heap failed every recovery](smaller-heap-fails-recovery.md)
 - [After a recovery, OpenSHMEM teams of the same PEs were taken for each other](shmem-teams-paired-by-order.md)
 - [One crash as a loop on a child group ended made the recovery repeat for ever](loop-called-again-forgets-its-end.md)

@@ -1,6 +1,6 @@
 # A drain that crosses the end of `halyard_finalize` fails the job
 
-**Found by** a tester of the launchers, with the script `x-ops-6`.
+**Found by** a tester of the launchers.
 
 **Open.**
 

@@ -1,6 +1,6 @@
 # A drain took away an earlier job's files that a rank had yet to ask for
 
-**Found by** a tester of the launchers, with the scripts `x-ops-3` and `x-ops-4`.
+**Found by** a tester of the launchers.
 
 **Open.** In part: where the machine has no note of those files.
 
@@ -17,7 +17,7 @@ its own launcher when an object with a directory has first saved or found nothin
 A second note names the folder of the work that a rank has not finished. It goes when the object is destroyed or the rank finalizes. If the next job finds one, a leaver stays until that rank has saved an object of that very name.
 Finished work is not awaited by its name, since the program may skip it, and the drain would then last as long as the job.
 
-**Test.** `moves.DrainOfAnEarlierJobsFiles`. Two of its cases failed without the fix. The other two show that the drain still returns. Both scripts now resume.
+**Test.** `moves.DrainOfAnEarlierJobsFiles`. Two of its cases failed without the fix. The other two show that the drain still returns. Both of the tester's jobs now resume.
 
 **Cost.** Such a drain lasts until the rank has come to those files; its ranks have moved by then, and the command says what it waits for. If the resumed job never takes up the interrupted work, or gives it to another rank, that is until the first rank finalizes.
 A notice may use all of its 25 s. There is one more link for each such rank in `/var/tmp`, and one more message to the launcher for each object.

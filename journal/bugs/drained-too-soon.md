@@ -1,6 +1,6 @@
 # `halyard drain` succeeded while the machine still had a group's only files
 
-**Found by** a tester of the launchers, with the script `x-ops-2`.
+**Found by** a tester of the launchers.
 
 **How it showed.** A group on one host with a local directory was drained, and its replacement was in its set-up. If the drained launcher paused or was cut off for 2.5 s, the command on another host said that the host was drained, and an operator
 who then switched it off lost the checkpoint. If that launcher got `SIGHUP`, it said so itself and exited with 0, and the group got `HALYARD_NO_CHECKPOINT`.

@@ -3,7 +3,7 @@
 **Found by** the developers, who had listed it by `1ca4a8b`.
 
 **Open.** The last part of K96. Every rank of the other hosts crashes, within about 3 s of a host's loss. Their replacements are never admitted, no spare takes the host, and the job ends with status 1. Nothing wrong is computed,
-and no checkpoint in memory could have outlived that anyway.
+and no checkpoint in memory could have outlived those crashes.
 
 It takes no crash if the whole network is down for some seconds, or most hosts are paused, which puts every rank out. A host that is lost then, or just after, ends the job too, and with it the shards that those ranks have left with their launchers.
 

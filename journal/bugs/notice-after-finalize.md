@@ -1,6 +1,6 @@
 # A notice just after `halyard_finalize` failed the job
 
-**Found by** a tester of the launchers, with the script `x-ops-5`.
+**Found by** a tester of the launchers.
 
 **How it showed.** In a job with restarts, the ranks wrote their results after `halyard_finalize`. `SIGTERM` to one launcher was passed on at once, so one result was never written and the others exited with 1.
 A notice that came a moment before the call let them finish.
