@@ -80,6 +80,7 @@ void Checkpoint::begin_loop(uint64_t earlier_loops, bool repeats_a_title) {
       has_any_loop_ended && group_.agent().bootstrap().replaces_ranks() && group_.members().size() > 1;
   is_initial_due_ = true;
   pointers_have_overlapped_ = store_.memory.pointers_overlap();
+  if (group_.is_unjoined()) initial_.emplace(store_.memory);
 }
 
 std::optional<uint64_t> Checkpoint::restore() {
@@ -195,9 +196,11 @@ void Checkpoint::fail_no_checkpoint() const {
        newest);
 }
 
-// The initial state is copied only here, when every member has come and none has gone on. What they had written to this
-// one's memory before they came is a part of it.
+// The initial state is copied here, when every member has come and none has gone on. What they had written to this
+// one's memory before they came is a part of it. But survivors that come from the loop's body may have written a lost
+// step's data, so a replacement then keeps the copy that it made at its first call.
 bool Checkpoint::apply(halyard_origin origin) {
+  if (initial_ && store_.history.has_restored) is_initial_due_ = false;
   if (is_initial_due_ && start_observer_) start_observer_();
   if (is_initial_due_) initial_.emplace(store_.memory);
   const bool is_as_initial = std::exchange(is_initial_due_, false);

@@ -248,6 +248,36 @@ void written_before_the_loop() {
   });
 }
 
+// Rank 0 adds to rank 1's kept tally in each step. In the one in which rank 1 fails, it first recovers another group,
+// so that its add reaches the replacement, and waits until that one is in its loop's first call.
+void written_in_a_lost_step() {
+  uint64_t* tally = nullptr;
+  must(halyard_alloc(sizeof *tally, 0, reinterpret_cast<void**>(&tally)));
+  const std::array both{0, 1};
+  halyard_group other = nullptr;
+  must(halyard_group_create(both.data(), 2, 1, &other));
+  Loop loop;
+  must(halyard_checkpoint_add(loop.handle, "tally", tally, sizeof *tally));
+  if (incarnation > 0) must(halyard_recover(other));
+  bool has_failed = incarnation > 0;
+  loop.run(4, [&](uint64_t step) {
+    if (step == 1 && !std::exchange(has_failed, true)) {
+      halyard_barrier(other);
+      if (rank == 1) raise(SIGKILL);
+      halyard_barrier(other);
+      must(halyard_recover(other));
+      const halyard_wait_options options{.size = sizeof options, .ranks = &both[1], .rank_count = 1};
+      halyard_wait(tally, HALYARD_EQ, 1, &options, nullptr);
+      if (halyard_last_error()->cause != HALYARD_CAUSE_RECOVERING) std::printf("%d WRONG cause\n", rank);
+    }
+    if (rank == 0)
+      must(halyard_atomic(HALYARD_DEFAULT_CONTEXT, HALYARD_ATOMIC_ADD, tally, sizeof *tally, 1, 0, nullptr, 1));
+    const halyard_status status = halyard_quiet(HALYARD_DEFAULT_CONTEXT);
+    return status != HALYARD_OK ? status : halyard_barrier(HALYARD_WORLD);
+  });
+  if (rank == 1 && *tally != 4) std::printf("%d WRONG tally %lu\n", rank, *tally);
+}
+
 // Each rank makes a step's call only when the rank before it has made that step. With `polls` no standstill shows.
 void pipeline() {
   uint64_t* words = nullptr;
@@ -550,6 +580,7 @@ int main(int argc, char** argv) {
                                                 {"ends_early", ends_early},
                                                 {"tallies", tallies},
                                                 {"written_before_the_loop", written_before_the_loop},
+                                                {"written_in_a_lost_step", written_in_a_lost_step},
                                                 {"other_thread", other_thread},
                                                 {"carried", carried},
                                                 {"pipeline", pipeline},

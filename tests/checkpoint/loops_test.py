@@ -89,6 +89,9 @@ class SymmetricState(Test):
     def test_a_write_that_lands_during_the_first_call_is_in_the_initial_state(self):
         self.job(3, restarts=1, case="written_before_the_loop", every=100).finish()
 
+    def test_but_not_one_that_a_survivor_makes_in_a_step_that_is_lost(self):
+        self.job(2, restarts=1, case="written_in_a_lost_step", every=100).finish()
+
     def test_a_member_that_ends_early_is_still_told(self):
         job = self.job(3, case="ends_early", every=10, steps=150, symmetric=1)
         job.await_exit(120, success=False)
