@@ -26,4 +26,7 @@ One case is silent. The same lines made `a`, `b` and `c`, with `b` in the state,
 If it skipped `c` and a swap, the second is. Both make the same calls from the same place, so no rule serves both, and the plain one is served. `known_bug.python.LikeFieldsFromOneLine` shows the other.
 
 **Shots on threads.** A tester of the clients ran two, each with its own group. If a replacement's threads made their grids in the other order, each restore bound the other shot's field, in silence.
-A field's kind now says whether its grid has the checkpoint's group. `test_shots_on_two_groups_keep_their_own_fields_in_whichever_order_their_threads_made_them` is in `python.Restores`. Earlier files are refused if their state had a field of another group.
+A field's kind now says whether its grid has the checkpoint's group. `test_shots_on_two_groups_keep_their_own_fields_in_whichever_order_their_threads_made_them` is in `python.Restores`.
+
+A tester of the fixes found that this changed the saved keys, so that an earlier directory was refused if its state had a field of another group. A saved key that names no field is now looked up as the earlier format made it, and is taken if the whole list of fields is alike.
+`test_a_directory_of_the_format_that_ignored_the_fields_groups_is_restored` failed without that. Such a directory is still refused by a job that has another list of fields than the one that saved it.

@@ -23,3 +23,6 @@ Doing so at half of the wait mixed steps in a program whose wait would have succ
 **Waits in Python and OpenSHMEM.** A tester of the clients found that one with no timeout let the others go after a second, and the tally was 11 for 10. Both make a wait of short ones, and each looked like the program's own timeout.
 They now set `is_slice` in all but a timed wait's last, and such a wait counts as polling. `python.WaitsBesideASave` has both. The cost falls on a program of theirs whose members cannot meet at a save: it stalls for `HALYARD_STARTUP_TIMEOUT`, at up to two saves, or for its wait's timeout, where it took about a second.
 `halyard_wait_options` has grown by a word, and the shorter one is still taken.
+
+A tester of the fixes found a regression from that: Python's `wait_all` with a timeout raised `TimedOut` just after it had let the others go, in a pipeline that had worked. It waits for one word at a time, and kept a deadline of its own that nothing renewed.
+The whole timeout now begins again, for whichever word it was waiting. `python.WaitForSeveralWords` failed in both its cases without that.

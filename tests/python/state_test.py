@@ -53,6 +53,38 @@ class Restores(WithFolder):
             checkpoint.run(lambda step: print(state["cells"].sum()))
             """)), ["4999950000"])
 
+    def test_so_it_does_if_a_restore_follows(self):
+        self.assertEqual(self.lines_of(1, script(f"""
+            halyard.init(resilient=True)
+            state = dict(cells=np.arange(100_000))
+            checkpoint = halyard.Checkpoint(state, directory="{self.folder}/file/saved")
+            open("{self.folder}/file", "w").close()
+            try:
+                checkpoint.run(print)
+            except halyard.Error:
+                os.unlink("{self.folder}/file")
+            for _ in range(2):
+                print(checkpoint.restore(), state.pop("cells").sum())
+            """)), ["0 4999950000"] * 2)
+
+    def test_a_directory_of_the_format_that_ignored_the_fields_groups_is_restored(self):
+        for is_older, line in (True, "0 False"), (False, "1 True"):
+            self.assertEqual(self.lines_of(1, script(f"""
+                halyard.init(resilient=True)
+                grid = halyard.Grid(8, group=halyard.Group([0], 1))
+                field, keys_of = grid.add_field(grid.zeros(1), 1), halyard._state._keys_of
+                if {is_older}:
+                    halyard._state._keys_of = lambda fields, spans, _: keys_of(fields, spans, grid.group)
+                checkpoint = halyard.Checkpoint(dict(u=field.array), directory="{self.folder}")
+                def work(first):
+                    print(first, field.array.all(), flush=True)
+                    if first == 0:
+                        field.array[:] = 1
+                        checkpoint.save(1)
+                        checkpoint.wait()
+                checkpoint.run(work)
+                """)), [line])
+
     def test_a_like_grid_that_only_the_replacement_had_at_first_is_not_bound_to_the_state(self):
         self.assertEqual(self.lines_of(2, script("""
             halyard.init(resilient=True)
@@ -266,7 +298,7 @@ class Restores(WithFolder):
             """)), ["28.0 28.0"] * 2)
 
 
-class WaitsBesideASave(unittest.TestCase):
+class WaitTest(unittest.TestCase):
     """The package and OpenSHMEM make one wait of many short ones, whose ends must not let the members at a save go on."""
     LIBRARY = Path(os.environ["BINARIES"]).with_name("lib") / "libhalyard-shmem.so"
 
@@ -293,6 +325,8 @@ class WaitsBesideASave(unittest.TestCase):
             self.assertEqual(job.finish(), 0, job)
             return "".join(job.errors).count("has waited in vain")
 
+
+class WaitsBesideASave(WaitTest):
     def test_one_for_a_slow_member_keeps_the_barrier(self):
         for more in "", "ranks=[1]", "timeout=100":
             with self.subTest(more):
@@ -307,6 +341,14 @@ class WaitsBesideASave(unittest.TestCase):
 
     def test_and_has_its_whole_timeout_again(self):
         self.assertGreater(self.warnings("halyard.wait(done, '==', 1, timeout=8)", "pass", "signal(2)"), 0)
+
+
+class WaitForSeveralWords(WaitTest):
+    def test_has_its_whole_timeout_again_whether_or_not_the_first_came_before(self):
+        wait = "halyard.wait_all([(done, '>=', 1), (more, '==', 1)], timeout=8)"
+        for before, after in ("pass", "signal(0); time.sleep(2)"), ("signal(5)", "time.sleep(4)"):
+            with self.subTest(before):
+                self.assertGreater(self.warnings(wait, before, f"{after}; halyard.signal(more, 1, 0)", "more = halyard.signals()"), 0)
 
 
 class WithOpenShmem(unittest.TestCase):

@@ -81,7 +81,7 @@ class Checkpoint:
             for function in (self._state.copy_symmetric_arrays_again, self._state.restore_symmetric_arrays))
         check(lib.halyard_checkpoint_on_start(self._handle, self._on_start))
         check(lib.halyard_checkpoint_on_restore(self._handle, self._on_restore))
-        self._added = self._has_looped = self._is_in_work = False
+        self._added = self._has_looped = self._is_start_unread = self._is_in_work = False
 
     def close(self) -> None:
         """Destroys the object. Its files stay."""
@@ -109,6 +109,7 @@ class Checkpoint:
             self._is_in_work = True
             has_work = lib.halyard_checkpoint_loop(self._handle, status, first)
             self._has_looped |= bool(has_work)  # a call that has failed may not have read it
+            self._is_start_unread = not self._has_looped
             self._raise_restore_error()
             if not has_work:
                 break
@@ -152,9 +153,10 @@ class Checkpoint:
         Collective. Call it before the first save, and after each :meth:`Group.recover`.
         """
         self._add_state()
-        self._state.prepare_restore(as_copies=False)
+        self._state.prepare_restore(as_copies=self._is_start_unread)
         try:
             step = int(result_of("uint64_t", lib.halyard_checkpoint_restore, self._handle))
+            self._is_start_unread = False
         finally:
             self._raise_restore_error()
         self._state.finish_restore(step)

@@ -70,6 +70,7 @@ class State:
         self._pointed_at: list[Array] = []
         self._fields: list[Field] = []
         self._keys: list[tuple[int, int, int]] = []  # by which the table names them
+        self._older_keys: list[tuple[int, int, int]] = []  # as in an earlier format, which ignored the fields' groups
         self._levels: dict[Field, LeftOutLevel] = {}
         self._bindings: list[int] = []  # how often each field had been bound at the latest `follow`
         self._require_distinct(self._present())
@@ -94,7 +95,7 @@ class State:
         # A row for each field that is bound to an entry: its first key, its third key with the entry, its offset there, and
         # its second key.
         spans = [_memory(array) for array in arrays]
-        self._keys = _keys_of(fields, spans, group)
+        self._keys, self._older_keys = _keys_of(fields, spans, group), _keys_of(fields, spans, None)
         bound = len(self._bound_fields(spans))
         self._table = np.zeros((len(arrays) + _FIELD_ROWS * (1 + 2 * bound // _FIELD_ROWS), 4), np.int64)
         names = self.names()
@@ -310,9 +311,11 @@ class State:
         for first, third_and_entry, offset, second in table[count:][table[count:, 1] != _NONE].tolist():
             index = third_and_entry % (1 << _KEY_SHIFT)
             key = list(self._layouts)[index]
-            found = ([field for field, keys in zip(self._fields, self._keys) if keys[1] == second] or
-                     [field for field, keys in zip(self._fields, self._keys) if keys[0] == first])
-            from_its_line = [field for field, keys in zip(self._fields, self._keys) if keys[2] == third_and_entry - index]
+            is_known = any(keys[0] == first or keys[1] == second for keys in self._keys)
+            is_older = not is_known and any(keys[1] == second for keys in self._older_keys)
+            named = list(zip(self._fields, self._older_keys if is_older else self._keys))
+            found = [field for field, keys in named if keys[1] == second] or [field for field, keys in named if keys[0] == first]
+            from_its_line = [field for field, keys in named if keys[2] == third_and_entry - index]
             if len(found) != 1 or from_its_line not in ([], found):
                 raise mismatch(f"at the save, {key!r} was the array of a field that this process cannot identify; make the same "
                                "grids in every process, and close each when its work ends")
@@ -394,7 +397,7 @@ def _layout(key: str, array: Any) -> tuple[tuple[int, ...], Any, np.dtype[Any], 
     return array.shape, "C" if array.flags.c_contiguous else "F", array.dtype, isinstance(array, np.ma.MaskedArray)
 
 
-def _keys_of(fields: list[Field], spans: list[tuple[int, int]], group: Group) -> list[tuple[int, int, int]]:
+def _keys_of(fields: list[Field], spans: list[tuple[int, int]], group: Group | None) -> list[tuple[int, int, int]]:
     """Three keys for each field, by which another process can find it. That one may have skipped work that has ended.
 
     The first holds for a process that has as many like fields in the state, or outside it. The second, which prevails,
@@ -406,7 +409,7 @@ def _keys_of(fields: list[Field], spans: list[tuple[int, int]], group: Group) ->
 
     kinds = [f"{[*map(int, field._grid.shape)]} {field._index} {field._layout[0]} {field._layout[2]}" for field in fields]
     # Threads make their groups' grids in any order.
-    kinds = [kind if field._grid.group is group else f"{kind} elsewhere" for kind, field in zip(kinds, fields)]
+    kinds = [kind if group is None or field._grid.group is group else f"{kind} elsewhere" for kind, field in zip(kinds, fields)]
     roles = [(kind, _place(field._array, spans)[0] != _NONE) for kind, field in zip(kinds, fields)]
     origins = [f"{kind} {field._made_at}" for kind, field in zip(kinds, fields)]
     counts, earlier, whole = Counter[object]([*roles, *origins]), Counter[object](), digest(kinds)

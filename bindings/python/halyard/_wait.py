@@ -49,8 +49,9 @@ def _require_a_writer(began: float, listed: list[int] | None = None) -> None:
         raise error
 
 
-def _call(function: Callable[[Any], Any], ranks: Iterable[int] | None, group: Group, timeout: float | None) -> None:
-    """Calls `function` with wait options, again after each slice of the timeout."""
+def _call(function: Callable[[Any], Any], ranks: Iterable[int] | None, group: Group, timeout: float | None,
+          spent: float = 0) -> None:
+    """Calls `function` with wait options, again after each slice of the timeout, of which `spent` has passed already."""
     if ranks is None and group is world and timeout is None:
         began = None
         while (status := function(_DEFAULT_OPTIONS)) == lib.HALYARD_TIMED_OUT:
@@ -61,9 +62,9 @@ def _call(function: Callable[[Any], Any], ranks: Iterable[int] | None, group: Gr
     if listed is not None:
         options.ranks = kept = ffi.new("int[]", listed or 1)  # noqa: F841, it owns the memory
         options.rank_count = len(listed)
-    left = math.inf if timeout is None else timeout
+    left = math.inf if timeout is None else timeout - spent
     began = time.monotonic()
-    deadline, again = began + left, left - _RELEASE_SECONDS / 2
+    deadline, again = began + left, left + spent - _RELEASE_SECONDS / 2
     while True:
         options.timeout_ns = max(1, int(1e9 * min(left, _SLICE_SECONDS)))
         options.is_slice, called = left > _SLICE_SECONDS, time.monotonic()
@@ -103,13 +104,15 @@ def wait_all(conditions: Sequence[Condition], *, ranks: Iterable[int] | None = N
              timeout: float | None = None) -> None:
     """Waits until each ``(word, compare, value)`` has been seen to hold."""
     listed, index, ranks = _conditions(conditions), ffi.new("size_t*"), None if ranks is None else list(ranks)
-    deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+    began = time.monotonic()
     if not conditions:
         _call(lambda options: lib.halyard_wait_all(listed, 0, options), ranks, group, timeout)
     # One call of the library's would forget, at the end of each slice, which conditions it had seen.
     for left in range(len(listed), 0, -1):
-        _call(lambda options: lib.halyard_wait_any(listed, left, options, index), ranks, group, deadline - time.monotonic())
+        _call(lambda options: lib.halyard_wait_any(listed, left, options, index), ranks, group, timeout, time.monotonic() - began)
         listed[index[0]] = listed[left - 1]
+        if timeout and time.monotonic() - began > timeout + _RELEASE_SECONDS / 2:  # that wait has begun again
+            began += timeout + _RELEASE_SECONDS / 2
 
 
 def test(word: Array, compare: Compare, value: int, *, ranks: Iterable[int] | None = None, group: Group = world) -> bool:
