@@ -22,7 +22,7 @@ A change after the read leaves the first copy alone.
 
 **Tests.** `launch.ChangedInput`. Three cases failed without the fix, and the other two show what must stay.
 
-**Cost.** One inotify instance on host 0, in a job of several hosts with `--restarts` whose input is a file that is copied. Without one to be had, the job runs as before. The launchers' message with the copy has one more byte, so they must all be of one build.
+**Cost.** One inotify instance on host 0, in a job of several hosts with `--restarts` whose input is a file that is copied. Without one to be had, the job runs as before. The launchers' message with the copy has one more byte, so [the handshake has a new version](late-spare-misses-the-end.md).
 
 **An attempt that was undone.** The first process was given the copy too. It and its replacement then agreed, both on the old bytes, but two programs went wrong with no fault. One that follows a growing file read `1` and not `1 2`.
 And after a rank had read the first of two lines, the script's next command got both.

@@ -18,3 +18,6 @@ All 16 runs then ended as they should.
 **Cost.** The launchers' `Leaving` message has two more fields.
 
 **An attempt that fell short.** The second cause was mended first, and the test failed again.
+
+**A regression,** found by a tester of the fixes. This message and [the input's copy](input-file-rewritten.md) had changed, but the handshake's version had not. A spare of the build before was admitted, and a drain to it ended the job after 60 s and lost its checkpoint in memory.
+The version is now 4, so that spare is refused, and ranks and tools must be of the new build too. `test_so_is_one_whose_messages_for_the_input_and_for_leaving_were_shorter` in `launch.Meeting` failed without that.

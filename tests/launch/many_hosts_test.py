@@ -219,21 +219,24 @@ class Meeting(LaunchTest):
         self.expect([first, self.host(1, 2, 2, MEMBER, rendezvous=relay.address)], 0)
         self.assertGreaterEqual(len(relay.sent), 2)
 
-    def test_a_launcher_of_another_version_is_named_as_the_reason_for_waiting(self):
+    def test_a_launcher_of_another_version_is_named_as_the_reason_for_waiting(self, version=2):
         first = self.host(0, 2, 2, MEMBER, STARTUP_TIMEOUT="3s")
         self.listening()
 
         def call_as_the_old_version():
             with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", self.port)) as old:
-                old.sendall(struct.pack("<4sBB", b"HLYD", 2, 3).ljust(64, b"\0"))
+                old.sendall(struct.pack("<4sBB", b"HLYD", version, 3).ljust(64, b"\0"))
             return first.exited
         until(call_as_the_old_version, "the launcher to give up")
         self.assertIn("its version of Halyard differs", first.err)
 
+    def test_so_is_one_whose_messages_for_the_input_and_for_leaving_were_shorter(self):
+        self.test_a_launcher_of_another_version_is_named_as_the_reason_for_waiting(version=3)
+
     def test_a_stranger_learns_nothing_that_depends_on_the_secret(self):
         self.host(0, 2, 2, MEMBER)
         self.listening()
-        for version in 1, 2, 3:
+        for version in 1, 2, 3, 4:
             hello = struct.pack("<4sBB", b"HLYD", version, 3).ljust(32, b"\0") + os.urandom(32)
             with socket.create_connection(("127.0.0.1", self.port)) as stranger, contextlib.suppress(ConnectionError):
                 stranger.sendall(hello)
