@@ -34,3 +34,7 @@ And after a rank had read the first of two lines, the script's next command got 
 - the change is made on another machine, and so gives no event;
 - host 0 is lost, or another host cut off, just as the second copy is sent;
 - the launcher gets another process's read, the write and the rank's read all at once, and cannot tell whose read was first.
+
+**A regression,** found by a tester of the fixes. Rank 0 read its input and left the offset alone, by rewinding or through `/dev/stdin`. The file changed, and the rank read it again. Its replacement on host 0 got the new bytes both times, in silence, where it had been given up.
+The launcher now remembers a read that was not its own and came before a write, and host 0 then gives up such a replacement again. So it does if the reader was only an editor, as it did before the fix. A replacement on another machine gets the second copy.
+The test is `test_but_not_if_the_rank_had_read_the_old_bytes_too`.

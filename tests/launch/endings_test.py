@@ -306,6 +306,13 @@ class ChangedInput(ChangedInputTest):
         launcher.signal_rank(0, signal.SIGKILL)
         launcher.wait_for("read 2\n", 2)
 
+    def test_but_not_if_the_rank_had_read_the_old_bytes_too(self):
+        launchers = self.start_and_change("2\n", "cat /dev/stdin")[1]
+        launchers[0].signal_rank(0, signal.SIGKILL)
+        until(lambda: launchers[0].exited or launchers[0].out.count("read ") > 1, "the replacement's read")
+        self.assertEqual(launchers[0].out.count("read "), 1, "it was given another input")
+        self.expect(launchers, 1, "rank 0 needs the job's standard input")
+
     def test_a_change_after_the_reading_is_not_copied_though_others_read_it(self):
         self.expect_on_a_spare("1", *self.start_and_change("2\n", "cat", f"cat {self.folder}/model >/dev/null"))
 

@@ -28,12 +28,20 @@ void FirstRead::review() {
   if (was_read_ && was_written_before_ && !was_written_after_) on_changed_file_();
 }
 
+void FirstRead::review_own_reads() {
+  const bool was_known = was_ever_read_by_another_;
+  review();
+  were_old_bytes_read_ &= was_known;
+  was_ever_read_by_another_ = was_known;
+}
+
 // The events of one file have no names. There is a limit, since another process may never cease to make more.
 void FirstRead::take_events() {
   constexpr int kMostEvents = 1024;
   inotify_event event{};
   for (int taken = 0; taken < kMostEvents && read(events_.get(), &event, sizeof event) > 0; ++taken) {
-    if (event.mask & IN_ACCESS) was_read_ = true;
+    if (event.mask & IN_ACCESS) was_read_ = was_ever_read_by_another_ = true;
+    if (event.mask & IN_MODIFY) were_old_bytes_read_ = was_ever_read_by_another_;
     if (event.mask & IN_MODIFY) (was_read_ ? was_written_after_ : was_written_before_) = true;
   }
 }

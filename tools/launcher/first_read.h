@@ -13,8 +13,11 @@ class FirstRead {
   // `on_changed_file` runs at most once: when the input has left `offset`, if it was written before that and not since.
   FirstRead(Loop& loop, off_t offset, Loop::Handler on_changed_file);
 
-  // The launcher calls this after its own reads, so that they are not taken for the rank's.
   void review();
+  // So that they are not taken for the rank's. No process of rank 0 may run meanwhile.
+  void review_own_reads();
+  // Some other process read the file before a write. It may have been the rank, which then has seen both contents.
+  bool were_old_bytes_read() const { return were_old_bytes_read_; }
 
  private:
   void take_events();
@@ -25,6 +28,8 @@ class FirstRead {
   int subscription_ = -1;
   std::optional<FdWatch> watch_;
   bool was_read_ = false;  // by any process, since the offset was last seen unmoved
+  bool was_ever_read_by_another_ = false;
+  bool were_old_bytes_read_ = false;
   bool was_written_before_ = false;
   bool was_written_after_ = false;
 };

@@ -59,7 +59,7 @@ bool Input::is_as_first_read() {
 
 int Input::open_file() {
   if (file_offset_) lseek(STDIN_FILENO, *file_offset_, SEEK_SET);
-  if (first_read_) first_read_->review();
+  if (first_read_) first_read_->review_own_reads();
   return STDIN_FILENO;
 }
 
@@ -103,6 +103,7 @@ const InputCopy& Input::make_copy() {
   if (!file_offset_ || options_.restarts == 0) return copy_;
   if (is_small(file_bytes())) first_read_.emplace(loop_, *file_offset_, [this] { copy_file_again(); });
   copy_file();
+  if (first_read_) first_read_->review_own_reads();
   return copy_;
 }
 
@@ -121,7 +122,7 @@ void Input::copy_file_again() {
   copy_file();
   copy_.is_second = 1;
   first_written_at_ = written_at();
-  first_mark_.reset();
+  if (!first_read_->were_old_bytes_read()) first_mark_.reset();
   is_as_first_read();  // which makes the mark again
   handlers_.on_copied();
 }
