@@ -16,3 +16,6 @@ A first fix used the tags only if they agreed for all the teams of one list. It 
 
 **Cost.** 16 bytes for each team, and not 8, in the recovery's all-gather, which now also runs if a team has been made again. Two programs that break [the rules](../../docs/openshmem.md) were paired rightly by their order, and no longer are:
 one whose replacement leaves out a split with the same parent and PEs as later ones, and one that keeps a team from after the set-up in use beside an older one of those PEs, and has exchanged their roles.
+
+A tester of the fixes ran the first of those: its sums were 101 and 101, for 2 and 200, with status 0. The fix stays, since the old bug gave such sums to programs that keep the rules.
+The tester's cure, to mix the number of living twins into the tag, was not built. That number can differ among the PEs while another thread destroys a team.
