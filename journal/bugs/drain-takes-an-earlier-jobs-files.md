@@ -22,6 +22,10 @@ Finished work is not awaited by its name, since the program may skip it, and the
 **Cost.** Such a drain lasts until the rank has come to those files; its ranks have moved by then, and the command says what it waits for. If the resumed job never takes up the interrupted work, or gives it to another rank, that is until the first rank finalizes.
 A notice may use all of its 25 s. There is one more link for each such rank in `/var/tmp`, and one more message to the launcher for each object.
 
+**A regression,** found by a tester of the fixes. A launcher was lost in one shot, and its machine came back to the same job as a spare. When that was drained, many shots later, it took its note for an earlier job's, and waited until the job's end for a shot that was long finished.
+The note now has the job's number, and a job does not wait by name for its own. `moves.DrainOfAMachineThatCameBack` failed without that.
+The tester also ran a resumed job that gave the interrupted shots to other ranks. Its drain waits, as the cost above says, and that stays: to let the machine go once the rank has finished other work would lose the files of a program that comes to them later.
+
 **What is left.** No fix for these was built, and only the first was run. A group can still start afresh if the drained machine has no note of its files:
 
 - They were written by another command or from another working directory, or `/var/tmp` was cleaned. [That cannot be decided](drain-in-set-up.md) from the disk. `known_bug.drain_of_another_commands_files` shows it.

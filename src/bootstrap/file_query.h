@@ -87,7 +87,7 @@ struct FileQuery {
   RemoteFile file;
   RunRecord run;
   LeftPart part;
-  JobId job = 0;  // for kListLeft
+  JobId job = 0;  // for kUse and kListLeft
 };
 
 // It carries a file in memory, unless it has an error.

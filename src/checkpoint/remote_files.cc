@@ -61,6 +61,7 @@ void announce_directory(const Group& group, const Options& options, bool is_on_o
   if (options.directory.empty()) return;
   FileQuery query = query_about(options, FileQuery::Kind::kUse);
   query.file.member = group.members().self();
+  query.job = group.agent().job_id();
   if (is_on_one_machine) query.part.rank = group.agent().self().rank;
   group.agent().bootstrap().query_files(bytes_of(query));
 }

@@ -17,7 +17,7 @@ set(move_tests GuestsGoHome SlowGroups Notices NoticesOfTheLastHosts UnfitSpares
                DrainsOfFinishedGroups NoticeOfAFinishedGroup NoticeOfAFinishedGroupsFiles NoticesOfAFinishedGroupsHosts
                NoticesOfAFinishedGroupsDisks NoticesThatGainNothingByHaste NoticesOfAFinishedGroupWithASharedDirectory
                NoticeOfAOneHostGroupWithASharedDirectory NoticeOfTheFilesOfAnObjectThatIsNotTheLast
-               NoticesOfTheDisksOfAnObjectThatIsNotTheLast DrainOfTheSameCommand
+               NoticesOfTheDisksOfAnObjectThatIsNotTheLast DrainOfTheSameCommand DrainOfAMachineThatCameBack
                DrainOfAnEarlierJobsFiles DrainsThatAreCutShort NoticeAfterFinalize MovesAfterACrash SparesWhoseRanksCannotJoin)
 halyard_python_tests(moves moves_test.py ${move_tests})
 set(hand_over_tests FailuresInMoves LastRanksInMoves WholeGroups ReplacementsInTheirSetUp Pauses)

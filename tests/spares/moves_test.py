@@ -877,6 +877,29 @@ class DrainOfAnEarlierJobsFiles(ResumptionTest):
         self.assertEqual((drain.wait(), job.launchers[1].wait()), (0, 0), job)
 
 
+class DrainOfAMachineThatCameBack(ResumptionTest):
+    def test_does_not_wait_for_work_that_this_very_job_has_left_there(self):
+        NOTES.mkdir(mode=0o700, exist_ok=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", "none", NOTES], check=True)
+        job = self.start(3, 3, "shape=012", "start_again=1", "next={}/next", prefix=(disks := self.lasting_disks()))
+        (job.folder / "next").touch()
+        job.await_matches(r"(?m)^\d next", 3)
+        until(lambda: list(Path(disks(1)[-1]).rglob("next*/*.ckpt")), "the second object's file")
+        (job.folder / "next").unlink()
+        job.signal(signal.SIGSTOP, 1)
+        job.signal(signal.SIGKILL, 1)
+        job.launchers[1].wait()
+        job.prefix = disks(1)
+        job.start_spare(5).wait_for("1 saved")
+        job.prefix = disks(6)
+        job.start_spare(6)
+        until(lambda: len(job.network[6].connections()) >= 3, lambda: f"the spare to join: {job}")
+        drain = self.begin_drain(1)
+        job.launchers[6].wait_for("1 saved")
+        until(lambda: drain.exited, lambda: f"the drain to return: {drain.out}", 30)
+        self.assertEqual((drain.wait(), job.launchers[5].wait()), (0, 0), job)
+
+
 class DrainsThatAreCutShort(MoveTest):
     """The drained machine has its group's only files, and the replacements wait at their gate."""
 

@@ -481,7 +481,8 @@ void Drains::follow_stopped_ranks() {
     if (!restored_.contains(rank)) stay_for_files_of(rank);
     parts_.files.stay_for_unclaimed_files({rank, parts_.admissions.rank_table()->endpoints()[rank].incarnation});
   }
-  if (is_leaving) parts_.files.stay_for_earlier_jobs_files();
+  if (const RankTable* table = parts_.admissions.rank_table(); is_leaving && table)
+    parts_.files.stay_for_earlier_jobs_files(table->job());
   if (!std::exchange(is_offered_, true)) {
     parts_.files.left_shards().offer_to_everyone();
     parts_.rendezvous.send_to(placement::kEveryone, parts_.admissions.seen_exits(stopping_));

@@ -76,7 +76,7 @@ void FileService::serve(Rank rank, const Fd& socket, const FileQuery& query, Byt
   switch (query.kind) {
     case FileQuery::Kind::kUse:
       if (query.part.rank != kNoRank)
-        folder_notes_.add(query.part.rank,
+        folder_notes_.add(query.job, query.part.rank,
                           checkpoint_folder(query.directory.view(), query.name.view(), query.file.member));
       return server_.note_directory(query.directory.view());
     case FileQuery::Kind::kList:
@@ -135,7 +135,7 @@ void FileService::stay_for_unclaimed_files(Identity process) {
 }
 
 // Only interrupted work is awaited by its name. The program may well skip what it had finished.
-void FileService::stay_for_earlier_jobs_files() {
+void FileService::stay_for_earlier_jobs_files(JobId job) {
   for (Rank rank = 0; rank < self_.options.ranks; ++rank) {
     const auto stay_for = [&](const rendezvous::FolderNotes::Files& files, std::string_view name) {
       if (files.are_superseded) return;
@@ -143,7 +143,7 @@ void FileService::stay_for_earlier_jobs_files() {
         stay_unless_shared(*part, files);
     };
     if (self_.host_of(rank) != self_.host) stay_for(folder_notes_.unclaimed_files(rank), {});
-    const rendezvous::FolderNotes::Files interrupted = folder_notes_.interrupted_files(rank);
+    const rendezvous::FolderNotes::Files interrupted = folder_notes_.interrupted_files(job, rank);
     stay_for(interrupted, interrupted.folder.stem().native());
   }
 }

@@ -21,7 +21,7 @@ class FileService {
   // once a host that stays is found to have them too.
   void stay_for_unclaimed_files(Identity process);
   // The same for every rank of the job, wherever it runs, and for the work in which an earlier job was interrupted.
-  void stay_for_earlier_jobs_files();
+  void stay_for_earlier_jobs_files(JobId job);
   const FinishedFiles& finished_files() const { return finished_files_; }
   // Begins to find out which other machines see those, unless it has begun already.
   void probe_finished_files();

@@ -156,16 +156,24 @@ std::filesystem::path FolderNotes::read(const std::string& name) const try {
   return {};
 }
 
-void FolderNotes::add(Rank rank, const std::filesystem::path& folder) try {
+// A note of this very job was left by a launcher that was lost. The rank has gone on without those files.
+std::filesystem::path FolderNotes::read_unfinished(JobId job, Rank rank) const {
+  const std::filesystem::path note = read(name_for_unfinished(rank));
+  return note.filename() == std::to_string(job) ? std::filesystem::path() : note.parent_path();
+}
+
+void FolderNotes::add(JobId job, Rank rank, const std::filesystem::path& folder) try {
   const bool is_first = added_.empty();
   if (!command_ || std::exchange(added_[rank], folder) == folder) return;
-  if (!interrupted_.contains(rank)) interrupted_[rank] = read(name_for_unfinished(rank));
+  if (!interrupted_.contains(rank)) interrupted_[rank] = read_unfinished(job, rank);
   if (interrupted_[rank] == folder) interrupted_[rank].clear();
   const Folder notes = closed_to_others(Folder::make_own(folder_));
-  for (const std::string& name : {name_for(rank), name_for_unfinished(rank)}) {
+  const auto link = [&](const std::string& name, const std::filesystem::path& target) {
     unlinkat(notes.get(), name.c_str(), 0);
-    require_success(symlinkat(folder.c_str(), notes.get(), name.c_str()));
-  }
+    require_success(symlinkat(target.c_str(), notes.get(), name.c_str()));
+  };
+  link(name_for(rank), folder);
+  link(name_for_unfinished(rank), folder / std::to_string(job));
   if (is_first) remove_old_notes(notes, name_for(rank).size());
 } catch (const std::system_error&) {
   return;
@@ -183,10 +191,10 @@ FolderNotes::Files FolderNotes::unclaimed_files(Rank rank) const {
   return !command_ || added_.contains(rank) ? Files{} : files_in(read(name_for(rank)));
 }
 
-FolderNotes::Files FolderNotes::interrupted_files(Rank rank) const {
+FolderNotes::Files FolderNotes::interrupted_files(JobId job, Rank rank) const {
   if (!command_) return {};
   const auto replaced = interrupted_.find(rank);
-  return files_in(replaced != interrupted_.end() ? replaced->second : read(name_for_unfinished(rank)));
+  return files_in(replaced != interrupted_.end() ? replaced->second : read_unfinished(job, rank));
 }
 
 }  // namespace halyard::launcher::rendezvous

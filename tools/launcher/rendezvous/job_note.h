@@ -55,12 +55,13 @@ class JobNote {
 
 // Until a process names its checkpoint directory, nothing else shows that a move would take it away from an earlier
 // job's files. Each note is a link to the folder that a rank last named, if its group ran on this machine alone.
-// A second link is there until that work is finished, so the next job knows where this one was interrupted.
+// A second link is there until that work is finished, so the next job knows where this one was interrupted. It has
+// the job's number after the folder.
 class FolderNotes {
  public:
   explicit FolderNotes(const Self& self, const std::filesystem::path& place = "/var/tmp");
 
-  void add(Rank rank, const std::filesystem::path& folder);
+  void add(JobId job, Rank rank, const std::filesystem::path& folder);
   // The rank has destroyed its object of that name or, if the name is empty, has begun to finalize.
   void note_finished(Rank rank, std::string_view name);
   // The checkpoints that this rank of an earlier job has left here, unless it has named such a folder in this one.
@@ -71,13 +72,14 @@ class FolderNotes {
   };
   Files unclaimed_files(Rank rank) const;
   // Those of the work in which it was interrupted, unless it has named that very folder in this job.
-  Files interrupted_files(Rank rank) const;
+  Files interrupted_files(JobId job, Rank rank) const;
 
  private:
   std::string name_for(Rank rank) const;
   std::string name_for_unfinished(Rank rank) const;
   // Empty if there is no such note.
   std::filesystem::path read(const std::string& name) const;
+  std::filesystem::path read_unfinished(JobId job, Rank rank) const;
 
   std::filesystem::path folder_;
   std::optional<uint64_t> command_;  // empty if no rank can be moved, or each host has its own command
