@@ -79,6 +79,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [An evicted process that ended with no exit handlers took its shards with it](exit-at-an-eviction.md)
 - [A notice while the whole network was down ended the job](notice-in-an-outage.md)
 - [A spare that took over just as the job started afresh never found the other ranks](notice-as-the-job-starts-afresh.md)
+- [A spare whose ranks could not join ended a job that would have lived without it](spare-whose-ranks-cannot-join.md)
 
 ## Fixed
 
@@ -308,4 +309,3 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A job resumed from an old step, though both of its machines had a note](note-beside-an-unmarked-file.md)
 - [A launcher that was built with ThreadSanitizer stopped hearing signals, and never exited](deaf-launcher-under-thread-sanitizer.md)
 - [A host that came back just as the job ended missed the end, and failed a minute later](late-spare-misses-the-end.md)
-- [A spare whose ranks could not join ended a job that would have lived without it](spare-whose-ranks-cannot-join.md)

@@ -18,7 +18,8 @@ set(move_tests GuestsGoHome SlowGroups Notices NoticesOfTheLastHosts UnfitSpares
                NoticesOfAFinishedGroupsDisks NoticesThatGainNothingByHaste NoticesOfAFinishedGroupWithASharedDirectory
                NoticeOfAOneHostGroupWithASharedDirectory NoticeOfTheFilesOfAnObjectThatIsNotTheLast
                NoticesOfTheDisksOfAnObjectThatIsNotTheLast DrainOfTheSameCommand DrainOfAMachineThatCameBack
-               DrainOfAnEarlierJobsFiles DrainsThatAreCutShort NoticeAfterFinalize MovesAfterACrash SparesWhoseRanksCannotJoin)
+               DrainOfAnEarlierJobsFiles DrainsThatAreCutShort NoticeAfterFinalize MovesAfterACrash SparesWhoseRanksCannotJoin
+               HalfOfTheJobOnASpareThatIsDeafForAWhile)
 halyard_python_tests(moves moves_test.py ${move_tests})
 set(hand_over_tests FailuresInMoves LastRanksInMoves WholeGroups ReplacementsInTheirSetUp Pauses)
 halyard_python_tests(moves hand_over_test.py ${hand_over_tests})
@@ -31,6 +32,8 @@ halyard_known_bug(drain_of_another_commands_files SOMETIMES SHOWS "the files wer
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainOfAnotherCommandsFiles)
 halyard_known_bug(notice_of_a_destroyed_checkpoint SOMETIMES SHOWS "finished work fails the job"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py NoticeOfADestroyedCheckpoint)
+halyard_known_bug(half_of_the_job_on_a_deaf_spare SHOWS "the spare has ended the job"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py HalfOfTheJobOnADeafSpare)
 halyard_known_bug(two_moves_in_a_pause SOMETIMES SHOWS "OpenBug"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/stalled_jobs_test.py TwoMovesInAPause)
 halyard_known_bug(notice_in_an_outage SOMETIMES SHOWS "no replacement was admitted"

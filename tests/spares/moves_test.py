@@ -277,6 +277,35 @@ class UnfitSpares(MoveTest):
         job.finish()
 
 
+class HalfOfTheJobOnADeafSpareTest(MoveTest):
+    def drain_to_it(self, **settings):
+        job = self.start(2, 2, **settings)
+        job.start_spare(5).wait_for("waits as a spare")
+        job.network.drop(f"ip daddr {job.network[5].address} meta l4proto udp")
+        self.begin_drain(1)
+        job.launchers[5].wait_for("in place of host 1")
+        return job
+
+
+class HalfOfTheJobOnASpareThatIsDeafForAWhile(HalfOfTheJobOnADeafSpareTest):
+    def test_it_stays(self):
+        job = self.drain_to_it()
+        time.sleep(36)  # a spare of a larger job would have left by now
+        job.network.heal()
+        self.settled()
+        self.assertEqual([line for line in self.losses() if "[peer failed]" not in line], [], job)
+        job.finish()
+
+
+class HalfOfTheJobOnADeafSpare(HalfOfTheJobOnADeafSpareTest):
+    """A known bug."""
+
+    def test_the_other_host_runs_every_rank(self):
+        job = self.drain_to_it(STARTUP_TIMEOUT="24s")
+        until(lambda: job.launchers[0].exited or job.ranks_on(0) == [0, 1], lambda: f"an outcome: {job}")
+        self.assertFalse(job.launchers[0].exited, "the spare has ended the job")
+
+
 class SparesWhoseRanksCannotJoin(MoveTest):
     def start_without_a_spare(self):
         job = self.cluster(running=False, hosts=3, ranks=3, MOVE_SLOW_HOSTS="off")

@@ -218,6 +218,12 @@ void Drains::leave_if_no_rank_can_join() {
     return entry.second.reached_init() && now() - entry.second.started_at() > patience;
   };
   if (!self_.came_as_spare || has_had_member_ || !std::ranges::all_of(parts_.ranks.processes(), has_waited)) return;
+  // The others may have let these ranks in, unknown to this launcher, and only a majority could then put them out.
+  // Any host that has changed hands may be in the same plight.
+  Rank settled = 0;
+  for (Rank rank = 0; rank < self_.options.ranks; ++rank)
+    settled += self_.placement->holder(self_.host_of(rank)).since == placement::kFirstVersion;
+  if (2 * settled <= self_.options.ranks) return;
   parts_.placement.ask(placement::Question::Kind::kStillHolder, [this, asked_at = now()](bool yes) {
     const bool was_in_touch = std::exchange(was_answered_, yes && now() - asked_at < kPeerSilence);
     if (was_in_touch && was_answered_ && !has_had_member_) leave_as_unfit();
