@@ -16,6 +16,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
+- [A lost step's write became part of a replacement's initial state](write-before-a-replacements-loop.md)
 - [A replacement began a later loop without the earlier one's result](later-loop-starts-wrong.md)
 - [A checkpoint of symmetric memory mixed two steps](snapshot-mixes-steps.md)
 - [One crash just after a loop ends the job, if the next loop's group has another list](next-loop-has-another-list.md)

@@ -18,5 +18,5 @@ Another there calls a loop again whose first call had failed before the copy.
 
 - A survivor that was still in the loop's body added to a replacement that waited in its first call, and the add of that lost step became part of the initial state: a tally was 5 for 4. Its writes reach the replacement once any other group has recovered with it.
   A replacement that has yet to recover the loop's group now copies its memory at the call too, as it did before the fix, and keeps that copy if the survivors have restored before. The test is `test_but_not_one_that_a_survivor_makes_in_a_step_that_is_lost` in `checkpoint.SymmetricState`.
-  The copy does not help if such a write lands even before the replacement's first call.
+  The copy does not help if such a write lands even [before the replacement's first call](write-before-a-replacements-loop.md).
 - In Python, `restore` after a first `run` that had failed gave the state uninitialised memory. The copy was still due, and the library had been pointed at empty arrays. It is now given copies until it has read them. The test is `test_so_it_does_if_a_restore_follows` in `python.Restores`.

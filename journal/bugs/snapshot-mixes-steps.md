@@ -21,7 +21,8 @@ A wait with a timeout is no part of a standstill either, and with the first fix 
 Doing so at half of the wait mixed steps in a program whose wait would have succeeded. A wait of under a second is first given a second more. One that runs out before the others have waited for 50 ms, and said so, still fails: `known_bug.checkpoint.short_wait_beside_a_snapshot`. Each of these gives a warning, and the checkpoint can then mix steps as before: `known_bug.checkpoint.late_for_a_snapshot`. A wait that is meant to run out there therefore does so late, by up to 2.5 s or its own length, where it was in time before this fix: `known_bug.checkpoint.late_timeout_beside_a_snapshot`. Memory counts only if it was symmetric at the latest restore, and a followed pointer counts by where it led when it was added.
 
 **Waits in Python and OpenSHMEM.** A tester of the clients found that one with no timeout let the others go after a second, and the tally was 11 for 10. Both make a wait of short ones, and each looked like the program's own timeout.
-They now set `is_slice` in all but a timed wait's last, and such a wait counts as polling. `python.WaitsBesideASave` has both. The cost falls on a program of theirs whose members cannot meet at a save: it stalls for `HALYARD_STARTUP_TIMEOUT`, at up to two saves, or for its wait's timeout, where it took about a second.
+They now set `is_slice` in all but a timed wait's last, and such a wait counts as polling. `python.WaitsBesideASave` has both. The cost falls on a program of theirs whose members cannot meet at a save: it stalls for `HALYARD_STARTUP_TIMEOUT`, or for its wait's timeout, where it took about a second.
+It does so at each such save, until two come in a row. A tester of the fixes ran a program in which every other one of 8 saves was such a save, with that setting at 15 s: it took 64 s, and 9 s before.
 `halyard_wait_options` has grown by a word, and the shorter one is still taken.
 
 A tester of the fixes found a regression from that: Python's `wait_all` with a timeout raised `TimedOut` just after it had let the others go, in a pipeline that had worked. It waits for one word at a time, and kept a deadline of its own that nothing renewed.

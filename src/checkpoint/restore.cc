@@ -27,6 +27,17 @@ bool is_symmetric(const KeptMemory& memory, const Regions& regions) {
   return false;
 }
 
+// Once such a group has recovered, a member that is still in the loop's body can write to a replacement that has yet to
+// come to the loop. The world does not count, since every group's loop would pay for it.
+bool overlaps_another_group(Group& group) {
+  const Rank self = group.agent().self().rank;
+  return std::ranges::any_of(group.groups().living_groups(), [&](const std::shared_ptr<Group>& other) {
+    return other.get() != &group && other.get() != &group.groups().world() &&
+           std::ranges::any_of(other->members().ranks(),
+                               [&](Rank rank) { return rank != self && group.members().contains(rank); });
+  });
+}
+
 class Restore {
  public:
   Restore(Store& store, Session& session, std::optional<Error> earlier_error)
@@ -47,6 +58,7 @@ class Restore {
     uint64_t twin = 0;  // as proposed
     uint64_t wants_to_move = 0;
     uint64_t is_symmetric = 0;
+    uint64_t overlaps_another_group = 0;
     uint64_t is_outside_loop = 0;
     uint64_t has_start = 0;
     uint64_t largest_state = 0;
@@ -92,7 +104,9 @@ Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> 
       history.has_saved && !history.has_restored && !store_.directory && summary.proposals.complement_of_oldest == 0;
   const halyard_origin origin = find_checkpoint(may_be_left ? propose_left_parts() : summary.proposals);
   if (store_.directory) tidy_directory(store_, session_, agreement_, is_survivor_);
-  store_.shares_start = origin == HALYARD_ORIGIN_START && history.follows_a_loop && !summary.is_outside_loop;
+  const bool own_start_may_be_wrong =
+      history.follows_a_loop || (summary.is_symmetric && summary.overlaps_another_group);
+  store_.shares_start = origin == HALYARD_ORIGIN_START && own_start_may_be_wrong && !summary.is_outside_loop;
   if (store_.shares_start && summary.has_start) recover_start();
   agreement_.attempt([&] {
     store_.symmetric_levels.compare(summary.levels, !summary.history.has_restored);
@@ -118,6 +132,7 @@ Restore::Summary Restore::open_session(const Timings& timings) {
       .twin = store_.twins.proposed_number(),
       .wants_to_move = group_.agent().bootstrap().move_requested(),
       .is_symmetric = is_symmetric(store_.memory, group_.agent().regions()),
+      .overlaps_another_group = group_.agent().bootstrap().replaces_ranks() && overlaps_another_group(group_),
       .is_outside_loop = !store_.is_in_loop,
       .has_start = store_.start != nullptr,
       .largest_state = store_.memory.bytes(),

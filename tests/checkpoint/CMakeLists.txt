@@ -36,6 +36,8 @@ halyard_known_bug(checkpoint.failure_between_loops SHOWS "WRONG total"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py FailureBetweenLoops)
 halyard_known_bug(checkpoint.step_waits_for_a_poll SHOWS "in vain for the last batch"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py Batches)
+halyard_known_bug(checkpoint.write_before_a_replacements_loop SHOWS "WRONG tally 5"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py WriteBeforeAReplacementsLoop)
 halyard_known_bug(checkpoint.short_wait_beside_a_snapshot SOMETIMES SHOWS "the wait timed out"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py ShortWaitBesideASnapshot)
 halyard_known_bug(checkpoint.late_for_a_snapshot SOMETIMES SHOWS "WRONG tally"

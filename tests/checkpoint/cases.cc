@@ -249,16 +249,20 @@ void written_before_the_loop() {
 }
 
 // Rank 0 adds to rank 1's kept tally in each step. In the one in which rank 1 fails, it first recovers another group,
-// so that its add reaches the replacement, and waits until that one is in its loop's first call.
+// so that its add reaches the replacement, and waits until that one is in its loop's first call. With `early` it is
+// the replacement that waits, before that call, for the add. With `world` the other group is the world.
 void written_in_a_lost_step() {
   uint64_t* tally = nullptr;
   must(halyard_alloc(sizeof *tally, 0, reinterpret_cast<void**>(&tally)));
   const std::array both{0, 1};
   halyard_group other = nullptr;
   must(halyard_group_create(both.data(), 2, 1, &other));
-  Loop loop;
+  const halyard_group own = setting("world") ? std::exchange(other, HALYARD_WORLD) : HALYARD_WORLD;
+  Loop loop(own);
   must(halyard_checkpoint_add(loop.handle, "tally", tally, sizeof *tally));
   if (incarnation > 0) must(halyard_recover(other));
+  const halyard_wait_options within{.size = sizeof within, .group = other};
+  if (incarnation > 0 && setting("early")) must(halyard_wait(tally, HALYARD_EQ, 1, &within, nullptr));
   bool has_failed = incarnation > 0;
   loop.run(4, [&](uint64_t step) {
     if (step == 1 && !std::exchange(has_failed, true)) {
@@ -267,13 +271,15 @@ void written_in_a_lost_step() {
       halyard_barrier(other);
       must(halyard_recover(other));
       const halyard_wait_options options{.size = sizeof options, .ranks = &both[1], .rank_count = 1};
-      halyard_wait(tally, HALYARD_EQ, 1, &options, nullptr);
-      if (halyard_last_error()->cause != HALYARD_CAUSE_RECOVERING) std::printf("%d WRONG cause\n", rank);
+      if (!setting("early")) {
+        halyard_wait(tally, HALYARD_EQ, 1, &options, nullptr);
+        if (halyard_last_error()->cause != HALYARD_CAUSE_RECOVERING) std::printf("%d WRONG cause\n", rank);
+      }
     }
     if (rank == 0)
       must(halyard_atomic(HALYARD_DEFAULT_CONTEXT, HALYARD_ATOMIC_ADD, tally, sizeof *tally, 1, 0, nullptr, 1));
     const halyard_status status = halyard_quiet(HALYARD_DEFAULT_CONTEXT);
-    return status != HALYARD_OK ? status : halyard_barrier(HALYARD_WORLD);
+    return status != HALYARD_OK ? status : halyard_barrier(own);
   });
   if (rank == 1 && *tally != 4) std::printf("%d WRONG tally %lu\n", rank, *tally);
 }

@@ -78,6 +78,13 @@ class FailureBetweenLoops(Test):
         self.job(4, restarts=1, case="carried", every=100, between=1).finish()
 
 
+class WriteBeforeAReplacementsLoop(Test):
+    """A known bug."""
+
+    def test(self):
+        self.job(2, restarts=1, case="written_in_a_lost_step", every=100, early=1, world=1).finish()
+
+
 class SymmetricState(Test):
     def test_no_write_of_a_neighbours_next_step_is_saved(self):
         for more in {}, {"by_pointer": 1}:
@@ -91,6 +98,10 @@ class SymmetricState(Test):
 
     def test_but_not_one_that_a_survivor_makes_in_a_step_that_is_lost(self):
         self.job(2, restarts=1, case="written_in_a_lost_step", every=100).finish()
+        self.job(2, restarts=1, case="written_in_a_lost_step", every=100, world=1).finish()
+
+    def test_nor_if_it_lands_before_the_replacements_first_call(self):
+        self.job(2, restarts=1, case="written_in_a_lost_step", every=100, early=1).finish()
 
     def test_a_member_that_ends_early_is_still_told(self):
         job = self.job(3, case="ends_early", every=10, steps=150, symmetric=1)
