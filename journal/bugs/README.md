@@ -81,10 +81,10 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A notice while the whole network was down ended the job](notice-in-an-outage.md)
 - [A spare that took over just as the job started afresh never found the other ranks](notice-as-the-job-starts-afresh.md)
 - [A spare whose ranks could not join ended a job that would have lived without it](spare-whose-ranks-cannot-join.md)
+- [An exit with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
 
 ## Fixed
 
-- [An exit with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
 - [One machine with a smaller heap failed every recovery](smaller-heap-fails-recovery.md)
 - [After a recovery, OpenSHMEM teams of the same PEs were taken for each other](shmem-teams-paired-by-order.md)
 - [One crash as a loop on a child group ended made the recovery repeat for ever](loop-called-again-forgets-its-end.md)

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the launchers.
 
-**Open.** In part: where the machine has no note of those files.
+**Open.** In part: where the machine has no note of those files. And a drain waits for interrupted work that its rank never takes up.
 
 **How it showed.** With no fault, a group on one host with a local directory began again at step 0, with no warning, after `halyard drain` had returned 0.
 
@@ -25,6 +25,7 @@ A notice may use all of its 25 s. There is one more link for each such rank in `
 **A regression,** found by a tester of the fixes. A launcher was lost in one shot, and its machine came back to the same job as a spare. When that was drained, many shots later, it took its note for an earlier job's, and waited until the job's end for a shot that was long finished.
 The note now has the job's number, and a job does not wait by name for its own. `moves.DrainOfAMachineThatCameBack` failed without that.
 The tester also ran a resumed job that gave the interrupted shots to other ranks. Its drain waits, as the cost above says, and that stays: to let the machine go once the rank has finished other work would lose the files of a program that comes to them later.
+`known_bug.drain_beside_work_that_is_not_resumed` shows the wait, with a rank that finishes other work and never comes to the interrupted one.
 
 **What is left.** No fix for these was built, and only the first was run. A group can still start afresh if the drained machine has no note of its files:
 

@@ -2,6 +2,8 @@
 
 **Found by** a tester of the clients.
 
+**Open.** In part: four rare endings are still misread.
+
 **How it showed.** The ranks of a ring waited for each other's signals, and one called `sys.exit("bad input")`. Nobody got an error, and the job never ended. So it was with `raise SystemExit(1)` and the built-in `exit`.
 
 **Cause.** An exit handler cannot see the status, so the rank finalized, and waited for the rest. A wait fails only when every other rank has finalized, and those that were left waited for each other.
@@ -28,3 +30,6 @@ The cost is a Python call for each attribute of such an exception. A class that 
 
 **Uncaught exceptions.** A tester of the clients found that one which an extension had only printed made a good end a failure, and that an earlier `code.interact` hid a real one, so that the job hung. The package went by `sys.last_value` and `sys.ps1`, which stay set.
 It now also asks whether the exception passed through the outermost frame. `python.EarlierExceptions` has both. One that is printed with no traceback still counts as uncaught.
+
+**What is left.** The three endings above, and an uncaught exception whose `sys.excepthook` has a second one printed through `PyRun_SimpleString`. The second replaces `sys.last_traceback`, and did not pass through the outermost frame, so the rank finalizes and the others are not told.
+No fix for these was built. `known_bug.python.MisreadEndings` shows this one, and the class with its own `code` and `__getattribute__`.

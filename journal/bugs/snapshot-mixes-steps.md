@@ -2,7 +2,7 @@
 
 **Found by** a tester of the core.
 
-**Open.** In part: members that cannot meet at a save go on without that, with a warning.
+**Open.** In part: members that cannot meet at a save go on without that, with a warning. In Python and OpenSHMEM they first stall.
 
 **How it showed.** Each step added to a neighbour's kept symmetric array, and ended with a barrier. After one kill the tally was 1,001 for 1,000, with status 0. It did so in 11 of 31 runs, and always if one rank was 2 ms late.
 
@@ -23,6 +23,7 @@ Doing so at half of the wait mixed steps in a program whose wait would have succ
 **Waits in Python and OpenSHMEM.** A tester of the clients found that one with no timeout let the others go after a second, and the tally was 11 for 10. Both make a wait of short ones, and each looked like the program's own timeout.
 They now set `is_slice` in all but a timed wait's last, and such a wait counts as polling. `python.WaitsBesideASave` has both. The cost falls on a program of theirs whose members cannot meet at a save: it stalls for `HALYARD_STARTUP_TIMEOUT`, or for its wait's timeout, where it took about a second.
 It does so at each such save, until two come in a row. A tester of the fixes ran a program in which every other one of 8 saves was such a save, with that setting at 15 s: it took 64 s, and 9 s before.
+`known_bug.python.UntimedWaitBesideASave` shows one such stall.
 `halyard_wait_options` has grown by a word, and the shorter one is still taken.
 
 A tester of the fixes found a regression from that: Python's `wait_all` with a timeout raised `TimedOut` just after it had let the others go, in a pipeline that had worked. It waits for one word at a time, and kept a deadline of its own that nothing renewed.

@@ -41,5 +41,9 @@ foreach(class ChosenAfterTheStep ChosenAfterASave ExchangedBeforeTheStep FieldBy
   halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/state_test.py ${class})
 endforeach()
+foreach(class UntimedWaitBesideASave MisreadEndings)
+  halyard_known_bug(python.${class} SOMETIMES SHOWS "the bug has shown" ENV PYTHON=${HALYARD_PYTHON}
+                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py ${class})
+endforeach()
 halyard_known_bug(python.CtrlCInMpi SHOWS "no exception was raised" ENV PYTHON=${HALYARD_PYTHON}
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py CtrlCInMpi)

@@ -136,5 +136,59 @@ class CtrlCInMpi(unittest.TestCase):
             self.assertEqual(job.lines, ["cleaned up"], "no exception was raised")
 
 
+class ShownByTheProgram(unittest.TestCase):
+    def lines_of(self, ranks, text, **environment):
+        try:
+            with start(ranks, script(text), **environment) as job:
+                job.finish()
+                return job.lines
+        except AssertionError as error:
+            self.skipTest(f"the job did not come as far as the bug: {error}")
+
+
+class UntimedWaitBesideASave(ShownByTheProgram):
+    def test(self):
+        """Rank 0 signals only after its save. A wait in C is let go at the standstill, in about 10 s."""
+        self.assertNotIn("stalled", self.lines_of(2, """
+            halyard.init(resilient=True)
+            done = halyard.signals()
+            checkpoint = halyard.Checkpoint(dict(tally=halyard.zeros(1)))
+            def work(first):
+                if halyard.rank() == 1:
+                    began = time.monotonic()
+                    halyard.wait(done, "==", 1)
+                    print("stalled" if time.monotonic() - began > 18 else "went on")
+                checkpoint.save(1)
+                if halyard.rank() == 0:
+                    halyard.signal(done, 1, 1)
+            checkpoint.run(work)
+            """, HALYARD_STARTUP_TIMEOUT="20s"), "the bug has shown")
+
+
+class MisreadEndings(ShownByTheProgram):
+    def assert_is_a_failure(self, ending):
+        """The others wait for each other, so a rank that merely finalizes does not end their waits."""
+        self.assertNotIn("not told", self.lines_of(3, f"""
+            import ctypes
+            halyard.init()
+            never = halyard.signals()
+            halyard.world.barrier()
+            if halyard.rank() == 1:
+                exec({ending!r})
+            try:
+                halyard.wait(never, "==", 1, timeout=6)
+            except halyard.TimedOut:
+                print("not told")
+            """), "the bug has shown")
+
+    def test_an_exit_whose_class_has_its_own_code_and_getattribute(self):
+        self.assert_is_a_failure("class Leaving(SystemExit): code, __getattribute__ = 3, lambda *call: object.__getattribute__(*call)\n"
+                                 "raise Leaving")
+
+    def test_an_exception_whose_hook_has_another_printed(self):
+        self.assert_is_a_failure("def hook(*_): sys.excepthook = sys.__excepthook__; ctypes.pythonapi.PyRun_SimpleString(b'1 / 0')\n"
+                                 "sys.excepthook = hook; raise OSError")
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -30,6 +30,8 @@ halyard_known_bug(drain_in_set_up SOMETIMES SHOWS "the group was moved away from
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainBeforeARecovery)
 halyard_known_bug(drain_of_another_commands_files SOMETIMES SHOWS "the files were taken away"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainOfAnotherCommandsFiles)
+halyard_known_bug(drain_beside_work_that_is_not_resumed SOMETIMES SHOWS "the drain still waits"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainBesideWorkThatIsNotResumed)
 halyard_known_bug(notice_of_a_destroyed_checkpoint SOMETIMES SHOWS "finished work fails the job"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py NoticeOfADestroyedCheckpoint)
 halyard_known_bug(half_of_the_job_on_a_deaf_spare SHOWS "the spare has ended the job"

@@ -835,7 +835,7 @@ class DrainOfTheSameCommand(ResumptionTest):
         self.assertEqual((drain.wait(), self.job.launchers[2].wait()), (0, 0), self.job)
 
 
-class DrainOfAnEarlierJobsFiles(ResumptionTest):
+class EarlierJobTest(ResumptionTest):
     """Each rank is a group by itself, and both jobs have the same command."""
 
     def cluster(self, **keywords):
@@ -870,6 +870,8 @@ class DrainOfAnEarlierJobsFiles(ResumptionTest):
         job.launchers[1].wait_for("1 saved")
         return job
 
+
+class DrainOfAnEarlierJobsFiles(EarlierJobTest):
     def expect_drain_to_wait_for(self, file, rank, outcome):
         job, drain = self.job, self.begin_drain(1)
         job.launchers[5].wait_for("1 saved")
@@ -904,6 +906,27 @@ class DrainOfAnEarlierJobsFiles(ResumptionTest):
         job.launchers[5].wait_for("1 saved")
         job.stop_file.touch()
         self.assertEqual((drain.wait(), job.launchers[1].wait()), (0, 0), job)
+
+
+class DrainBesideWorkThatIsNotResumed(EarlierJobTest):
+    """A known bug. Rank 1 finishes other work, and never comes to the interrupted one, as when that has gone to another rank."""
+
+    def start(self, *arguments, **keywords):
+        return super().start(*arguments, f"later={self.latest}/later", **keywords)
+
+    def test_returns_before_the_job_ends(self):
+        try:
+            self.run_first_job(is_interrupted=True)
+            job = self.resume_on(0, 1, 2)
+            drain = self.begin_drain(1)
+            job.launchers[5].wait_for("1 saved")
+            (job.folder / "later").touch()
+            job.launchers[5].wait_for("1 later")
+        except AssertionError as error:
+            self.skipTest(f"the job did not come as far as the bug: {error}")
+        patience = time.monotonic() + 10
+        until(lambda: drain.exited or time.monotonic() > patience, "the drain")
+        self.assertTrue(drain.exited, f"the drain still waits: {drain.out}")
 
 
 class DrainOfAMachineThatCameBack(ResumptionTest):
