@@ -5,7 +5,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
-- [With step numbers that count down, old files on local disks are restored in silence](steps-that-count-down.md)
 - [A job ends with status 0, though a crash has interrupted its last save](death-in-the-last-save.md)
 - [Two gaps in the search of other machines for files](gaps-in-the-search.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
@@ -310,3 +309,4 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A job resumed from an old step, though both of its machines had a note](note-beside-an-unmarked-file.md)
 - [A launcher that was built with ThreadSanitizer stopped hearing signals, and never exited](deaf-launcher-under-thread-sanitizer.md)
 - [A host that came back just as the job ended missed the end, and failed a minute later](late-spare-misses-the-end.md)
+- [With step numbers that count down, old files on local disks were restored in silence](steps-that-count-down.md)

@@ -1,10 +1,8 @@
-# With step numbers that count down, old files on local disks are restored in silence
+# With step numbers that count down, old files on local disks were restored in silence
 
 **Found by** a tester of the core, by reading. A developer reproduced it.
 
-**Open.** No fix has been tried.
-
-**How it shows.** A program gives the checkpoint step numbers that fall, as a pass backwards in time might, and has a directory on each machine's own disk. Counting the steps that it has made:
+**How it showed.** A program gives the checkpoint step numbers that fall, as a pass backwards in time might, and has a directory on each machine's own disk. Counting the steps that it has made:
 
 | What happens | With numbers that fall | With numbers that rise |
 |---|---|---|
@@ -13,11 +11,12 @@
 
 There is no warning (P80, P88, P156). The state is a true one of that older step, so the steps between are made again.
 
-**Cause.** Whether a file is out of date is decided by its *progress*: its step, plus an offset that `History::name_next_file` raises just enough to keep the progress from falling. While the numbers fall, every file has the same progress.
-So a replacement sees nothing newer in what the launchers have kept, and no launcher writes [a note](files-on-absent-machines.md). By reading, the same holds for a program that saves by hand under one number.
+**Cause.** Whether a file is out of date is decided by its *progress*: its step, plus an offset that `History::name_next_file` raised just enough to keep the progress from falling. While the numbers fell, every file had the same progress.
+So a replacement saw nothing newer in what the launchers had kept, and no launcher wrote [a note](files-on-absent-machines.md).
 
-**To avoid it,** give the count of the steps made, and work the time out from that. Or share the directory.
+**Fix.** The progress grows by as much as the step number has fallen. A save under the same number keeps its progress, since a restore saves the same state again.
+So a program that saves different states by hand under one number is not helped: nothing tells those from one state.
 
-**Left to try.** Raising the offset by one more, so that every save of a new state has a greater progress. A restore's save of the same state must keep its own.
+**Test.** `checkpoint.StepsThatCountDown`, with both cases. It was an expected failure.
 
-**Test.** `known_bug.checkpoint.steps_that_count_down`, with both cases.
+**Cost.** None. File names keep their form.

@@ -35,6 +35,10 @@ inline uint64_t digest_of(const Options& options) {
 // What the group has done so far. A restore merges the members' histories by taking the maximum of each field, which
 // is how a replacement learns it.
 struct History {
+  // So that no sum overflows, whatever the steps are called.
+  static constexpr uint64_t kMostProgress = uint64_t{1} << 63;
+  static constexpr uint64_t kMostGain = uint64_t{1} << 20;
+
   uint64_t knows_past = 0;      // some member has had the object since before its first save
   uint64_t has_restored = 0;    // in this job
   uint64_t has_saved = 0;       // in this job, or in one whose files it found
@@ -56,7 +60,11 @@ struct History {
     progress = its_progress;
   }
   FileName name_next_file(const Label& label) {
-    if (label.step < progress) step_offset = std::max(step_offset, progress - label.step);
+    // A step number that has fallen by so much has gone on by as much, as in a pass backwards in time.
+    if (label.step < progress && progress - label.step > step_offset) {
+      const uint64_t fallen = progress - label.step - step_offset;
+      step_offset = progress - label.step + (progress < kMostProgress ? std::min(fallen, kMostGain) : 0);
+    }
     return {run, label.id, label.step + step_offset, label.step};
   }
 };

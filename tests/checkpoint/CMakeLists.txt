@@ -90,7 +90,6 @@ halyard_known_bug(checkpoint.next_loop_with_another_list SOMETIMES SHOWS "the se
 halyard_known_bug(checkpoint.inner_loop_that_runs_again SOMETIMES SHOWS "the shots did not end"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/edges_test.py InnerLoopThatRunsAgain)
 
-halyard_known_bug(checkpoint.steps_that_count_down SOMETIMES SHOWS "the bug has shown"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py StepsThatCountDown)
+halyard_python_tests(checkpoint files_test.py StepsThatCountDown)
 halyard_known_bug(checkpoint.death_in_the_last_save SOMETIMES SHOWS "the bug has shown"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py DeathInTheLastSave)

@@ -229,6 +229,37 @@ class MachinesLeftBehind(Machines):
         self.assert_last_rank_is_told("abc")
 
 
+class StepsThatCountDown(Machines):
+    NUMBERS = {"down_from": 10**9}
+
+    def test_a_group_of_replacements_is_told_if_a_spare_has_only_an_old_step(self):
+        job = self.endless(3, hosts("abc"), groups=3, start_again=1, **self.NUMBERS)
+        job.until(lambda: list(self.folder.glob("c/saved/*/*.ckpt")), "a save")
+        pid = job.pid_of(2)
+        send_signal([pid], signal.SIGSTOP)
+        subprocess.run(["cp", "-a", self.folder / "c", self.folder / "old"])
+        send_signal([pid], signal.SIGKILL)
+        job.until(lambda: len(job.restores(2)) == 2, "a restore")
+        later = job.restores(2)[-1][0] + 100
+        job.until(lambda: any(rank == 2 and int(text.split()[0]) > later for rank, text in job.events("saved")), "later saves")
+        job.add(self.folder / "old", SPARE).wait_for("waits as a spare")
+        job.launchers.pop("c").signal_all(signal.SIGKILL)
+        job.until(lambda: len(job.restores(2)) == 3, "a restore")
+        self.assertEqual(job.restores(2)[-1], (0, "lost"))
+
+    def test_a_new_job_is_told_by_spares_from_whose_files_another_has_resumed(self):
+        job = self.endless(2, hosts("ab"), **self.NUMBERS)
+        job.await_save_after(0)
+        job.power_off()
+        job = self.endless(2, spares("ab") | hosts("cd"), **self.NUMBERS)
+        job.until(lambda: all(list(self.folder.glob(f"{disk}/saved/*/*.left")) for disk in "ab"), "the notes")
+        job.power_off()
+        job = self.endless(2, hosts("ab"), **self.NUMBERS)
+        job.until(lambda: job.restores(0) or job.events("error"), "a restore")
+        self.assertFalse(job.restores(0), "it resumed from an old step")
+        self.assertIn("where the ranks left", str(job.events("error")))
+
+
 class LateSpares(Machines):
     def test_a_new_job_waits_for_them_if_its_newest_checkpoint_lacks_a_file(self):
         saved = self.run_on_spares("abc", "def", signal.SIGKILL)
