@@ -31,6 +31,9 @@ And once more after the last of those, five times each:
 | The same, saving every 100 steps, s | 3.7 (3.3-3.9) | 3.7 (3.4-5.7) | within the noise |
 | The same, with a crash and its recovery, s | 3.6 (3.4-4.6) | 4.2 (3.6-5.4) | 17% longer; the ranges overlap |
 
+At the very end, the halo over shared memory was timed again, five times for 5 s each: 9,451 steps a second (9,006-10,641) against 12,954 (10,609-14,920), which is **27% fewer**.
+Whether the last fixes or the noise account for the difference from 17% was not found out.
+
 Not timed: anything between real machines, and one unbound rank on every core. There [ranks no longer move to cores of their own](bugs/move-undoes-affinity.md), which was worth about a tenth; `--bind` wins it back.
 
     halyard bench halo -n 8 --seconds 3 --json          # and with HALYARD_PATHS=tcp

@@ -81,6 +81,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A spare that took over just as the job started afresh never found the other ranks](notice-as-the-job-starts-afresh.md)
 - [A spare whose ranks could not join ended a job that would have lived without it](spare-whose-ranks-cannot-join.md)
 - [An exit with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
+- [With step numbers that count down, old files on local disks were restored in silence](steps-that-count-down.md)
 
 ## Fixed
 
@@ -309,4 +310,3 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A job resumed from an old step, though both of its machines had a note](note-beside-an-unmarked-file.md)
 - [A launcher that was built with ThreadSanitizer stopped hearing signals, and never exited](deaf-launcher-under-thread-sanitizer.md)
 - [A host that came back just as the job ended missed the end, and failed a minute later](late-spare-misses-the-end.md)
-- [With step numbers that count down, old files on local disks were restored in silence](steps-that-count-down.md)

@@ -17,6 +17,11 @@ So a replacement saw nothing newer in what the launchers had kept, and no launch
 **Fix.** The progress grows by as much as the step number has fallen. A save under the same number keeps its progress, since a restore saves the same state again.
 So a program that saves different states by hand under one number is not helped: nothing tells those from one state.
 
-**Test.** `checkpoint.StepsThatCountDown`, with both cases. It was an expected failure.
+A tester of the fix found an older case: with numbers just under 2^64, as negative ones become, the sum wrapped after a rollback, and an older step was restored in 6 of 235 jobs.
+It now stops at the largest number, and none of 280 jobs showed it.
+
+**Open** from 2^63 upwards, where the progress has no room to grow as the numbers fall: `known_bug.checkpoint.negative_steps_that_fall`. Counting it from a run's first step has not been tried.
+
+**Tests.** `checkpoint.StepsThatCountDown`, with both cases, which was an expected failure, and the unit tests of `History`.
 
 **Cost.** None. File names keep their form.

@@ -13,7 +13,7 @@ Meanwhile a survivor that was still in that loop's body added to the replacement
 
 **Test.** `test_nor_if_it_lands_before_the_replacements_first_call` in `checkpoint.SymmetricState`. It failed in 10 of 10 runs without the fix.
 
-**Cost.** With `--restarts`, such a loop's first call takes as long as one save in memory, and as much memory. The restore's summary has one more word.
+**Cost.** With `--restarts`, such a loop's first call takes as long as one save in memory, and as much memory, even if the loop never saves. So one that ran with a small `HALYARD_ARENA_SIZE` may now be told to raise it. The restore's summary has one more word.
 
 **What is left.** The loop is on another group, and the program recovers the world while a member is still in the body: `known_bug.checkpoint.write_before_a_replacements_loop`.
 By reading, the same holds if the other group is made only after the loop has begun, or if the initial state's shards have not landed or are lost.

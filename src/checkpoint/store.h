@@ -65,7 +65,7 @@ struct History {
       const uint64_t fallen = progress - label.step - step_offset;
       step_offset = progress - label.step + (progress < kMostProgress ? std::min(fallen, kMostGain) : 0);
     }
-    return {run, label.id, label.step + step_offset, label.step};
+    return {run, label.id, label.step + std::min(step_offset, UINT64_MAX - label.step), label.step};
   }
 };
 
