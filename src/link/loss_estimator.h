@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "link/loss_sampler.h"
 #include "link/thresholds.h"
 
 namespace halyard {
@@ -16,6 +17,9 @@ class LossEstimator {
   using Level = uint8_t;
 
   void add(uint64_t packets, uint64_t lost, Time now);
+  // A TCP path's losses are only inferred: a needless retransmission looks the same if its report goes missing, as one
+  // does when data overtakes it. So while the estimate is of no loss, they are held back until there are enough.
+  void add_sample(const LossSampler::Counts& counts, Duration min_round_trip, Time now);
   void on_report(Level level, Time now) {
     if (level > level_ + 1) raise_to_report(level, now);
   }
@@ -37,6 +41,8 @@ class LossEstimator {
 
   double packets_ = 0;
   double lost_ = 0;
+  double held_back_ = 0;
+  double disorder_ = 0;
   double reported_rate_ = 0;
   Time decayed_at_{};
 

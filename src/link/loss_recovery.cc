@@ -39,10 +39,10 @@ void LossRecovery::on_sent(const Fragment& fragment, Time now) {
 void LossRecovery::sample(PathId path, Time now) {
   const PathStats stats = transport_.stats(path);
   PathState& state = paths_[path];
-  const auto [packets, lost] = state.sampler.sample(stats);
-  shared_.loss.add(packets, lost, now);
+  const LossSampler::Counts counts = state.sampler.sample(stats);
+  shared_.loss.add_sample(counts, stats.min_round_trip, now);
   const auto fragments = static_cast<double>(std::exchange(state.fragments_since_sample, 0));
-  packets_per_fragment_ = static_cast<double>(packets) / fragments;
+  packets_per_fragment_ = static_cast<double>(counts.packets) / fragments;
   rtt_.set_minimum(stats.min_round_trip);
   state.sample_at = now + timeouts().loss_sample();
 }

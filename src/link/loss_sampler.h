@@ -15,8 +15,9 @@ namespace halyard {
 class LossSampler {
  public:
   struct Counts {
-    uint64_t packets;
-    uint64_t lost;
+    uint64_t packets = 0;
+    uint64_t lost = 0;
+    uint64_t disorder = 0;  // packets that came twice or were overtaken
   };
 
   // Samples must be several round trips apart.
@@ -26,20 +27,22 @@ class LossSampler {
     const uint32_t fresh = stats.retransmissions - std::exchange(retransmissions_, stats.retransmissions);
     const uint32_t duplicates = stats.duplicates - std::exchange(duplicates_, stats.duplicates);
     const bool moved = std::exchange(bytes_acked_, stats.bytes_acked) != stats.bytes_acked;
-    if (std::exchange(reorderings_, stats.reorderings) != stats.reorderings) {
+    const uint32_t reorderings = stats.reorderings - std::exchange(reorderings_, stats.reorderings);
+    const uint64_t disorder = uint64_t{duplicates} + reorderings;
+    if (reorderings != 0) {
       const uint64_t explained = 2 * uint64_t{duplicates};
       const uint64_t excess = doubtful_ - std::min(doubtful_, explained);
       const uint64_t lost = moved && excess >= kLeastLossesDespiteReordering ? excess : 0;
       doubtful_ += std::exchange(unconfirmed_, 0) + fresh;
       doubtful_ -= std::min(doubtful_, explained + lost);
-      return {packets, lost};
+      return {packets, lost, disorder};
     }
     doubtful_ -= std::min<uint64_t>(doubtful_, 2 * uint64_t{duplicates});
 
     const uint64_t lost = moved ? unconfirmed_ - std::min<uint64_t>(unconfirmed_, duplicates) : 0;
     unconfirmed_ += fresh;
     unconfirmed_ -= std::min<uint64_t>(unconfirmed_, duplicates + lost);
-    return {packets, lost};
+    return {packets, lost, disorder};
   }
 
  private:

@@ -58,6 +58,10 @@ constexpr Duration kLossMemory = 1500ms;
 constexpr Duration kLossDecayPeriod = 10ms;
 // Fewer recent packets count as this many, so that one early loss does not look like a high rate.
 constexpr double kMinLossSamplePackets = 500;
+// So many recent retransmissions must stay unexplained before a near peer's path makes a process believe in loss, since
+// a false belief draws ten probes a step there. A far peer's needs one. Either needs two more for each packet that came
+// twice or was overtaken. A link that lost nothing left 1 with no such sign, and 11 beside 7 duplicates.
+constexpr double kLeastLossesToNearPeer = 4;
 // On a path that reorders packets, so many retransmissions must stay unexplained to count as losses. Reordering alone
 // left 3 of 83.
 constexpr uint64_t kLeastLossesDespiteReordering = 32;

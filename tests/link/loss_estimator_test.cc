@@ -8,6 +8,8 @@
 namespace halyard {
 namespace {
 
+constexpr Duration kNear = 20us;
+
 class LossEstimate : public testing::Test {
  protected:
   // Sends 1,000 packets a second, and loses one in `period` of them, or none if that is 0.
@@ -42,6 +44,38 @@ TEST_F(LossEstimate, OneEarlyLossIsNotHeavyLoss) {
   loss.add(2, 1, now);
   EXPECT_TRUE(loss.any());
   EXPECT_FALSE(loss.heavy());
+}
+
+TEST_F(LossEstimate, DoesNotBeginWithAFewRetransmissionsWhoseReportsMayHaveGoneMissing) {
+  for (int second = 0; second < 60; ++second, now += 1s) {
+    loss.add_sample({.packets = 1000, .lost = 1}, kNear, now);
+    EXPECT_FALSE(loss.any());
+  }
+}
+
+TEST_F(LossEstimate, BeginsWithOneRetransmissionToAFarPeer) {
+  loss.add_sample({.packets = 1000, .lost = 1}, 2ms, now);
+  EXPECT_TRUE(loss.any());
+}
+
+TEST_F(LossEstimate, NeedsMoreRetransmissionsToBeginWhereAnotherPathHasShownDisorder) {
+  loss.add_sample({.packets = 100, .disorder = 7}, kNear, now);
+  loss.add_sample({.packets = 1000, .lost = 11}, kNear, now);
+  EXPECT_FALSE(loss.any());
+  loss.add_sample({.packets = 1000, .lost = 11}, kNear, now);
+  EXPECT_DOUBLE_EQ(loss.rate(), 22.0 / 2100);
+}
+
+TEST_F(LossEstimate, BeginsThoughDisorderNeverEnds) {
+  for (const Time end = now + 500ms; now < end; now += 10ms)
+    loss.add_sample({.packets = 100, .lost = 1, .disorder = 50}, kNear, now);
+  EXPECT_TRUE(loss.heavy());
+}
+
+TEST_F(LossEstimate, CountsEachRetransmissionOnceItHasBegun) {
+  loss.add_sample({.packets = 1000, .lost = 4}, kNear, now);
+  loss.add_sample({.lost = 1, .disorder = 100}, kNear, now);
+  EXPECT_DOUBLE_EQ(loss.rate(), 5.0 / 1000);
 }
 
 TEST_F(LossEstimate, TwoProcessesDoNotKeepEachOthersReportsAlive) {
@@ -109,6 +143,11 @@ TEST_F(LossSamples, AreNotCancelledByEarlierDuplicatesThatTheNetworkMade) {
   after(0, 100);
   after(1, 0);
   EXPECT_EQ(after(0, 0), 1U);
+}
+
+TEST_F(LossSamples, CountNewDuplicatesAndReorderingsAsDisorder) {
+  EXPECT_EQ(sampler.sample({.duplicates = 2}).disorder, 2U);
+  EXPECT_EQ(sampler.sample({.duplicates = 3, .reorderings = 4}).disorder, 5U);
 }
 
 TEST_F(LossSamples, AllowForTotalsThatWrap) {
