@@ -56,6 +56,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A quiet passes over a lost put once another thread has recovered](quiet-after-another-threads-recovery.md)
 - [A Python checkpoint depended on every grid that had not been closed](python-grids-left-open.md)
 - [A Python restore left swapped private levels in other arrays than at the save](python-private-levels.md)
+- [Python exchanged the values of levels that the program had just filled again](python-levels-filled-again.md)
 - [A patient first contact waits for 60 s across a cut](recovery-across-a-cut.md)
 - [A group that one member refused to make was taken for its next](refused-creation.md)
 - [An exchange that one member refused, and did not repeat, shifted the rest](refused-exchange.md)
@@ -85,6 +86,9 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Fixed
 
+- [Python restored symmetric levels into other places when the heap had another size](python-places-in-another-heap.md)
+- [A Python state with levels and views of them was restored wrongly](python-views-of-levels.md)
+- [One retransmission whose report went missing was taken for loss](one-missing-report-is-loss.md)
 - [One machine with a smaller heap failed every recovery](smaller-heap-fails-recovery.md)
 - [After a recovery, OpenSHMEM teams of the same PEs were taken for each other](shmem-teams-paired-by-order.md)
 - [One crash as a loop on a child group ended made the recovery repeat for ever](loop-called-again-forgets-its-end.md)

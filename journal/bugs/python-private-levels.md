@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Open.** In part: entries that are chosen by the step's number only after `step` or `save`, or before an exchange that precedes the call. And a field that is chosen by the array that it was made with, if no process survives.
+**Open.** In part: entries that are chosen by the step's number only after `step` or `save`, or before an exchange or a read that precedes the call, or in a job that resumes from files of 05ac8a8. And a field that is chosen by the array that it was made with, if no process survives.
 
 **How it showed.** With status 0, each time:
 
@@ -40,7 +40,12 @@ in silence whenever an odd step was restored.
 **What is left, and why.** A program that calls `step` and then chooses the entries by the step's number needs each entry in its very array. One that calls `step` and then swaps the entries and its own variables needs them left alone.
 The two make the same calls with the same arrays until the restore, so it cannot serve both. `known_bug.python.ChosenAfterTheStep` shows the first, `known_bug.python.ChosenAfterASave` the same after a `save`, and `known_bug.python.ExchangedBeforeTheStep` an exchange between the choice and `step`. Such a program is right if the state has each level under a name that never changes.
 
-The same holds for `fa if state.u is a else fb`. Only a process that has run the restored step before can see that it exchanges another field, and it looks at the next `step`. With replacements alone, or in a job that resumes from files, the result is
+A read between the choice and `step` finds the other level for the same reason: `known_bug.python.ReadBeforeTheStep`, from a tester of the clients. If the value only goes into another entry, that call could put the saved one back. This has not been tried.
+
+A file of 05ac8a8 does not say whether `step` or `save` made it, and after a `save` a swap may be part of the work. So its values are never moved, and a choice by the step's number is as wrong as it was then:
+`known_bug.python.ChosenAfterAnOlderSave`, from a tester of the operator's tools. An error would also stop the right programs that swap there.
+
+A restore cannot serve `fa if state.u is a else fb` either. Only a process that has run the restored step before can see that it exchanges another field, and it looks at the next `step`. With replacements alone, or in a job that resumes from files, the result is
 still wrong in silence: `known_bug.python.FieldByItsFirstArray`. `fa if fa.array is state.u else fb` is right.
 
 After a `save`, the survivor must have run the step as far as its swap, and the next step's exchange too unless the program repeats that `save`. A first version asked for neither. It caught more, but by reading it would refuse a right program

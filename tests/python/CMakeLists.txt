@@ -24,9 +24,10 @@ function(python_program_tests file)
 endfunction()
 python_program_tests(state_test.py Restores WithOpenShmem SwappedEntries SwappedAroundASave GridsLeftOpen RandomPrograms Mistakes SwapsWithNoSurvivor)
 python_program_tests(state_test.py WaitsBesideASave WaitForSeveralWords ChosenAfterSkippedWork ChosenAndSavedByHand FieldByItsFirstArrayAndSavedByHand)
+python_program_tests(state_test.py FilledAgain InOneArray)
 python_program_tests(known_bugs_test.py LikeFieldsChangePlaces)
 python_program_tests(twins_test.py Twins TwinsAmongOthers OtherInAClosedTwinsPlace)
-python_program_tests(levels_test.py SymmetricLevels ForgottenBinds)
+python_program_tests(levels_test.py SymmetricLevels SymmetricLevelsInTheState ForgottenBinds)
 python_program_tests(programs_test.py Endings Exits CodeOfAClass EarlierExceptions Interrupts Recovery Starting Installing)
 
 foreach(class SwappedWithoutAGrid LeftOutWithoutAGrid SwappedWithoutABind LeapfrogLevelLeftOut LikeFieldsFromOneLine)
@@ -37,7 +38,8 @@ foreach(class SkippedOnlyObject TwinsInAnotherOrder OtherWithNoShapeInATwinsPlac
   halyard_known_bug(python.${class} SOMETIMES SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/twins_test.py ${class})
 endforeach()
-foreach(class ChosenAfterTheStep ChosenAfterASave ExchangedBeforeTheStep FieldByItsFirstArray)
+foreach(class ChosenAfterTheStep ChosenAfterASave ExchangedBeforeTheStep FieldByItsFirstArray
+              ReadBeforeTheStep PartlyFilledAtTheStart ChosenAfterAnOlderSave)
   halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/state_test.py ${class})
 endforeach()

@@ -1,7 +1,8 @@
 """Mistakes with time levels end in an error, and the right programs that are most like them do not."""
+import itertools
 import unittest
 
-from programs_test import script, start
+from programs_test import WithFolder, script, start
 
 
 class Case(unittest.TestCase):
@@ -72,6 +73,53 @@ class SymmetricLevels(Case):
         self.assertEqual(self.after_a_failure(
             "state['u'] = state['u'] + 1; halyard.world.barrier(); halyard.put(first_array, state['u'], 1 - rank); "
             "halyard.world.barrier(); state['u'] = first_array.copy()", crash=2), ["12"] * 2)
+
+
+class SymmetricLevelsInTheState(WithFolder):
+    """Each step puts into the peer's next level. Step 5 is saved, and rank 1 is killed once, before or after a swap."""
+    SMALL_HEAP = "os.environ['HALYARD_HEAP_SIZE'] = '64MiB'"
+
+    def run_job(self, crash, *, before_init="pass", set_up="pass", more="pass", last=12, **options):
+        with start(2, script(f"""
+            {before_init}
+            halyard.init(resilient=True)
+            {set_up}
+            state = dict(u=halyard.zeros((1, 1), int), new=halyard.zeros((1, 1), int))
+            {more}
+            checkpoint = halyard.Checkpoint(state, interval_steps=5, **{options})
+            def work(first):
+                for step in range(first, {last}):
+                    checkpoint.step(step)
+                    checkpoint.wait()
+                    halyard.world.barrier()
+                    if (halyard.rank(), halyard.incarnation(), step) == (1, 0, {crash}):
+                        os._exit(9)
+                    halyard.put(state["new"], state["u"] + 1, 1 - halyard.rank())
+                    halyard.world.barrier()
+                    state.update(u=state["new"], new=state["u"])
+                    if "flat_u" in state:
+                        state.update(flat_u=state["flat_new"], flat_new=state["flat_u"])
+            checkpoint.run(work)
+            print(state["u"][0, 0])
+            """), restarts=1) as job:
+            self.assertEqual((job.finish(), job.lines), (0, [str(last)] * 2), job)
+
+    def test_may_each_have_a_view_there_too(self):
+        for crash in 6, 7:
+            self.run_job(crash, more="state.update(flat_u=state['u'].reshape(-1), flat_new=state['new'].reshape(-1))")
+
+    def test_a_replacement_may_have_a_smaller_heap(self):
+        for crash in 6, 7:
+            begun = str(self.folder / str(crash))
+            self.run_job(crash, before_init=f"if os.path.exists({begun!r}): {self.SMALL_HEAP}",
+                         more=f"open({begun!r}, 'w').close()")
+
+    def test_a_job_that_resumes_may_have_put_them_elsewhere(self):
+        changes = dict(before_init=self.SMALL_HEAP), dict(set_up="other = halyard.zeros(1000)")
+        for number, (crash, change) in enumerate(itertools.product((6, 7), changes)):
+            directory = str(self.folder / str(number))
+            self.run_job(None, last=6, directory=directory)
+            self.run_job(crash, directory=directory, **change)
 
 
 class ForgottenBinds(Case):

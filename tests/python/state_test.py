@@ -486,6 +486,33 @@ class FieldByItsFirstArrayAndSavedByHand(PrivateLevels):
             self.assert_right(exchange=f"grid.exchange({field})", call=self.BY_HAND)
 
 
+class FilledAgain(PrivateLevels):
+    """Before a step, the work gives the entries certain arrays, and writes what they held there the first time."""
+
+    def fill(self, step, value, new="state['new'][1] = 0"):
+        return f"if step == {step}: {SwappedEntries.BY_STEP}; state['u'][1] = {value}; {new}"
+
+    def test_at_the_first_step(self):
+        for new in "state['new'][1] = 0", "pass":
+            self.assert_right(self.fill(0, 1, new), crashes=(2, 3))
+
+    def test_in_part_though_the_initial_levels_differ_elsewhere(self):
+        self.assert_right(self.fill(0, 1), set_up="a[:] = 0, 0, 7", crashes=(2, 3))
+
+    def test_at_a_step_that_is_saved(self):
+        for new in "state['new'][1] = 0", "pass":
+            self.assert_right(self.fill(5, 301, new))
+
+    def test_with_fields_that_take_turns(self):
+        self.assert_right(self.fill(5, 301), "grid.exchange(fields[step % 2])")
+
+
+class InOneArray(PrivateLevels):
+    def test_that_the_state_has_too(self):
+        for entries in "u=both[0], new=both[1], both=both", "both=both, u=both[0], new=both[1]":
+            self.assert_right(set_up=f"both = np.array(levels); state = dict({entries})")
+
+
 class ChosenAndSavedByHand(PrivateLevels):
     def test(self):
         self.assert_right(SwappedEntries.BY_STEP, crashes=[4], call="checkpoint.step(step); step == 3 and checkpoint.save(step)")
@@ -522,6 +549,29 @@ class ExchangedBeforeTheStep(PrivateLevels):
 
     def test(self):
         self.assert_right(f"{SwappedEntries.BY_STEP}; fa.bind(state['u']); grid.exchange(fa)", "pass", crashes=[6])
+
+
+class ReadBeforeTheStep(PrivateLevels):
+    """An open bug, on the same page."""
+
+    def test(self):
+        self.assert_right(f"{SwappedEntries.BY_STEP}; now = state['u'][1]", "pass", u="[now, now]", crashes=[6])
+
+
+class PartlyFilledAtTheStart(PrivateLevels):
+    """An open bug: journal/bugs/python-levels-filled-again.md. The work writes what the other level began with."""
+
+    def test(self):
+        self.assert_right("if step == 0: state.update(u=a, new=b); a[1] = 1", set_up="a[:] = 0, 0, 7; b[1] = 1", crashes=[3])
+
+
+class ChosenAfterAnOlderSave(PrivateLevels):
+    """An open bug: journal/bugs/python-private-levels.md. The first processes mark the entries as the earlier format did."""
+    OLDER_MARKS = ("if halyard.incarnation() == 0: halyard._state._AT_A_STEP = 0; "
+                   "halyard._state.State._cycle_marks = lambda _: [1, 1]")
+
+    def test(self):
+        self.assert_right(SwappedEntries.BY_STEP, crashes=[6], is_everyone_replaced=True, set_up=self.OLDER_MARKS)
 
 
 class FieldByItsFirstArray(PrivateLevels):

@@ -23,7 +23,7 @@ def zeros(shape: Shape, dtype: DTypeLike = float) -> Array:
     with CollectiveArguments(lib.halyard_alloc, 0, 0, ffi.NULL):
         size = max(1, bytes_for(shape, dtype))
     pointer = result_of("void*", lib.halyard_alloc, size, 0)
-    _places.add_block(_address(pointer))
+    _places.add_block(_address(pointer), is_in_heap=True)
     return view(pointer, shape, dtype)
 
 

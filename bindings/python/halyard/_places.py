@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 
 NOWHERE = -1
 _OFFSET_BITS, _REGION_NUMBERS = 44, 1 << 19
+_USUAL_HEAP_BYTES = 8 << 30
 
 # A place is a region's number and an offset. A replacement may leave out blocks that were freed, and earlier jobs, so
 # neither may depend on those.
@@ -37,8 +38,8 @@ def begin_job() -> None:
     out_of_turn.clear()
 
 
-def add_block(first: int) -> None:
-    _find_region(first)
+def add_block(first: int, *, is_in_heap: bool = False) -> None:
+    _find_region(first, is_in_heap)
     _blocks.add(_place_at(first))
 
 
@@ -65,8 +66,11 @@ def _place_at(address: int) -> int:
                 NOWHERE)
 
 
-def _find_region(address: int) -> None:
-    """A region's number follows from its size, and among those of one size from their order."""
+def _find_region(address: int, is_heap: bool = False) -> None:
+    """A region's number follows from its size, and among those of one size from their order.
+
+    The heap's size may differ between ranks, so it is always taken for the usual one.
+    """
     def is_symmetric(before: int, after: int) -> bool:
         return bool(lib.halyard_is_symmetric(ffi.cast("void*", address - before), before + after) == lib.HALYARD_OK)
 
@@ -76,7 +80,7 @@ def _find_region(address: int) -> None:
     for bit in (1 << power for power in reversed(range(_OFFSET_BITS))):
         before += bit if before + bit <= address and is_symmetric(before + bit, 1) else 0
         after += bit if is_symmetric(0, after + bit) else 0
-    number = zlib.crc32(str(before + after).encode()) % _REGION_NUMBERS
+    number = zlib.crc32(str(_USUAL_HEAP_BYTES if is_heap else before + after).encode()) % _REGION_NUMBERS
     while number in _regions:
         number = (number + 1) % _REGION_NUMBERS
     _regions[number] = range(address - before, address + after)

@@ -59,12 +59,15 @@ class State:
         self._out_of_turn = FieldOutOfTurn()
         self._entry_out_of_turn = EntryOutOfTurn(entries)
         # From a restore until the next step, for each level that it left in another array than at the save: that one's first
-        # entry, and the present one. And the fields that it bound to such a level, with their offsets.
-        self._displaced: dict[str, tuple[int, Array]] = {}
+        # entry, the present one, and a copy of what was restored. And the fields that it bound to such a level, with their offsets.
+        self._displaced: dict[str, tuple[int, Array, Array]] = {}
+        self._is_back_at_the_start = False
         self._displaced_fields: list[tuple[Field, int, str, int]] = []
         self._restored_save: tuple[int, list[int]] | None = None  # if `save` made theirs: its step, and their digests
         self._restored: _Restored | None = None  # until the next step or save
         self._sources_at_step_0: dict[str, str] = {}  # whose initial array each level had then, if none had been written
+        self._digests_at_step_0: dict[str, int] = {}  # of the levels, if it found them unswapped
+        self._first_places: list[int] = []  # of the originals
         self._latest_step: tuple[int, list[tuple[int, int]]] | None = None  # and the entries' memory at it
         self.turns = _places.Turns()
         self._pointed_at: list[Array] = []
@@ -88,6 +91,7 @@ class State:
         for index, array in enumerate(arrays):
             self._originals.setdefault(_memory(array), []).append((index, array))
             _places.adopt(array)
+        self._first_places = [place_of(array) for array in arrays]
         self._fields, self._levels = fields, {field: LeftOutLevel() for field in fields}
         for field in fields:
             field._observers.append(self._on_exchange)
@@ -138,7 +142,7 @@ class State:
         return [_IN_CYCLE | home << _HOME_SHIFT if is_in_cycle else 0 for home, is_in_cycle in zip(homes, in_cycles)]
 
     def _digests_of_displaced(self) -> list[int]:
-        return [_digest(array) for _, array in self._displaced.values()]
+        return [_digest(array) for _, array, _ in self._displaced.values()]
 
     def _follow_displaced_levels(self, step: int) -> None:
         has_gone_on = self._restored_save and self._restored_save != (step, self._digests_of_displaced())
@@ -149,11 +153,17 @@ class State:
         present: list[Any] = [self._entries.get(key) for key in displaced]
         if not all(_fits(array, self._layouts[key]) for key, array in zip(displaced, present)):
             return
-        if not all(home in dict(self._originals.get(_memory(array), [])) for (home, _), array in zip(displaced.values(), present)):
+        if not all(home in dict(self._originals.get(_memory(array), [])) for (home, *_), array in zip(displaced.values(), present)):
             return
-        if sorted(map(_memory, present)) != sorted(_memory(array) for _, array in displaced.values()):
+        if sorted(map(_memory, present)) != sorted(_memory(array) for _, array, _ in displaced.values()):
             return
-        self._move_levels({key: restored for key, (_, restored) in displaced.items()}, fields)
+        # The program may have filled the entries again, and so have written over the restored values.
+        sources = {key: copy for key, (*_, copy) in displaced.items()}
+        if self._is_back_at_the_start:  # which came before the fill, so that must stay
+            earlier = {_memory(array): copy for _, array, copy in displaced.values()}
+            sources = {key: _with_changes(sources[key], earlier[_memory(array)], array) for key, array in zip(displaced, present)
+                       if _digest(array) != self._digests_at_step_0.get(key)}
+        self._move_levels(sources, fields)
 
     def _follow_reordered_levels(self, step: int, occasion: int) -> None:
         """A call that is repeated must see the state that it saw the first time, whichever arrays the entries have now."""
@@ -209,6 +219,10 @@ class State:
         self.follow(_AT_A_STEP)
         if self._step is None:
             self._began_unswapped = step == 0 and self._homes(self._spans) == list(range(len(self._spans)))
+            if self._began_unswapped:
+                layouts = Counter(self._layouts.values())
+                self._digests_at_step_0 = {key: _digest(self._entries[key])
+                                           for key, layout in self._layouts.items() if layouts[layout] > 1}
         self._step, self._latest_step = step, (step, self._spans)
         self.turns.on_step(self._table[:len(self._layouts), 3].tolist())
         for field, level in self._levels.items():
@@ -266,9 +280,11 @@ class State:
         present: list[Any] = [self._entries.get(key) for key in self._layouts]
         spans = [_memory(array) if _fits(array, layout) else (0, _NONE) for array, layout in zip(present, self._layouts.values())]
         places = [NOWHERE if size == _NONE else place_of(array) for array, (_, size) in zip(present, spans)]
-        wanted = table[:count, 3].tolist()
+        wanted = self._wanted_places(table[:count])
         for index, (place, layout) in enumerate(zip(wanted, self._layouts.values())):
-            if place not in (NOWHERE, places[index]) and place in places and _fits(present[other := places.index(place)], layout):
+            # A view may begin at the same place as its array.
+            others = (other for other, at in enumerate(places) if at == place != wanted[other] and _fits(present[other], layout))
+            if place not in (NOWHERE, places[index]) and (other := next(others, None)) is not None:
                 for each in present, spans, places:
                     each[index], each[other] = each[other], each[index]
         marks = table[:count, 0].tolist()
@@ -280,34 +296,45 @@ class State:
         in_place = [all(kept for kept, other in zip(in_place, blocks) if other == block) for block in blocks]
         return present, places, in_place
 
+    def _wanted_places(self, rows: Array) -> list[int]:
+        """The entries' places at the save. If this job has put like levels elsewhere, each goes by the entry that it began in."""
+        saved = [(layout, place, self._first_places[mark >> _HOME_SHIFT] if mark and place != NOWHERE else NOWHERE)
+                 for layout, (mark, _, _, place) in zip(self._layouts.values(), rows.tolist())]
+        moved = {layout for layout, place, first in saved if first != NOWHERE and place not in self._first_places}
+        return [first if layout in moved and first != NOWHERE else place for layout, place, first in saved]
+
     def finish_restore(self, step: int) -> None:
         """Gives the program the rest of what the library has restored."""
         count, (*parts, table) = len(self._layouts), self._pointed_at
         values, masks = parts[:count], iter(parts[count:])
         present, places, in_place = self._plan_restore()
-        wanted = table[:count, 3].tolist()
+        wanted = self._wanted_places(table[:count])
         _rejoin(values, table[:count, 1:3].tolist())
         for then, now, value, is_kept in zip(wanted, places, values, in_place):
             if not is_kept:
                 self.turns.on_private_array(then, now, value.nbytes)
 
+        # An array that holds several levels comes before them, since they may have changed places in it.
+        for index in sorted(range(count), key=lambda index: -values[index].nbytes):
+            if in_place[index] and places[index] == NOWHERE:
+                np.asarray(present[index])[...] = values[index]
         for index, (key, (*_, is_masked)) in enumerate(self._layouts.items()):
-            array = present[index] if in_place[index] else values[index]
             if in_place[index]:
-                if places[index] == NOWHERE:
-                    np.asarray(array)[...] = values[index]
+                array = present[index]
             elif is_masked:
-                old = present[index] if _fits(present[index], self._layouts[key]) else _ma.array(array)
-                array = _ma.MaskedArray(array, fill_value=old.fill_value, hard_mask=old.hardmask)
+                old = present[index] if _fits(present[index], self._layouts[key]) else _ma.array(values[index])
+                array = _ma.MaskedArray(values[index], fill_value=old.fill_value, hard_mask=old.hardmask)
             else:
-                array = _as_class(array, self._classes[key], present[index] if _fits(present[index], self._layouts[key]) else None)
+                old = present[index] if _fits(present[index], self._layouts[key]) else None
+                array = _as_class(values[index], self._classes[key], old)
             if is_masked:
                 _set_mask(array, next(masks))
             if self._entries.get(key) is not array:  # the mapping may be read-only
                 self._entries[key] = array
         for key in self._entries.keys() - self._layouts.keys():
             del self._entries[key]
-        restored = self._note_levels(step, table[:count, 0].tolist(), [kept and at == NOWHERE for kept, at in zip(in_place, places)])
+        are_kept = [kept and at == NOWHERE for kept, at in zip(in_place, places)]
+        restored = self._note_levels(step, table[:count, 0].tolist(), are_kept, values)
         for first, third_and_entry, offset, second in table[count:][table[count:, 1] != _NONE].tolist():
             index = third_and_entry % (1 << _KEY_SHIFT)
             key = list(self._layouts)[index]
@@ -328,18 +355,20 @@ class State:
             self._entry_out_of_turn.on_restore(step, {field: field._array for field, *_ in self._displaced_fields})
         self.release()
 
-    def _note_levels(self, step: int, marks: list[int], are_kept: list[bool]) -> _Restored:
+    def _note_levels(self, step: int, marks: list[int], are_kept: list[bool], values: list[Array]) -> _Restored:
         """``are_kept`` says which entries have been restored into private arrays of the program's."""
         spans = [_memory(array) for array in self._present()]
         blocks, layouts = [block for block, _ in _overlaps(spans)], Counter(self._layouts.values())
         levels, occasions, sharers = {}, 0, Counter(blocks)
-        for key, mark, home, block, is_kept in zip(self._layouts, marks, self._homes(spans), blocks, are_kept):
+        for key, mark, home, block, is_kept, value in zip(self._layouts, marks, self._homes(spans), blocks, are_kept, values):
             occasions |= mark & (_AT_A_STEP | _AT_A_SAVE | _AT_THE_START)
             may_be_put_back = mark & (_AT_A_STEP | _AT_A_SAVE) or (mark & _AT_THE_START and self._began_unswapped)
             if is_kept and may_be_put_back and mark >> _HOME_SHIFT != home:
-                self._displaced[key] = mark >> _HOME_SHIFT, self._entries[key]
+                entry = self._entries[key]
+                self._displaced[key] = mark >> _HOME_SHIFT, entry, entry.copy("K") if isinstance(entry, np.ma.MaskedArray) else value
             if is_kept and sharers[block] == 1 and layouts[self._layouts[key]] > 1 and self._entries[key].size:
                 levels[key] = self._entries[key]
+        self._is_back_at_the_start = occasions == _AT_THE_START
         # After such a save, a swap before the next step may be part of the work.
         self._restored_save = (step, self._digests_of_displaced()) if occasions & _AT_A_SAVE else None
         return _Restored(step, occasions, levels, list(map(_digest, levels.values())), [])
@@ -431,8 +460,21 @@ def _same(these: list[Array], those: list[Array]) -> bool:
     return len(these) == len(those) and all(this is that for this, that in zip(these, those))
 
 
+def _bytes_of(array: Array) -> Array:
+    return np.asarray(array).reshape(-1, order="A").view(np.uint8)
+
+
 def _digest(array: Array) -> int:
-    return zlib.crc32(np.asarray(array).reshape(-1, order="A").view(np.uint8).data)
+    return zlib.crc32(_bytes_of(array).data)
+
+
+def _with_changes(base: Array, then: Array, now: Array) -> Array:
+    """A copy of ``base``, with each element in which ``now`` differs from ``then``."""
+    merged = base.copy("K")
+    to, before, after = (_bytes_of(array).reshape(-1, now.itemsize) for array in (merged, then, now))
+    changed = (before != after).any(axis=1)
+    to[changed] = after[changed]
+    return merged
 
 
 def _memory(array: Array) -> tuple[int, int]:
