@@ -134,6 +134,7 @@ std::optional<uint64_t> Checkpoint::restore() {
        .usual = usual_shard_map_,
        .restored = store_.stable ? store_.stable->label.id : kNoGeneration,
        .has_shared_directory = store_.directory && store_.directory_is_shared,
+       .has_local_directory = store_.directory && !store_.directory_is_shared,
        .is_seen_elsewhere = [session, &options = store_.options] { return is_seen_elsewhere(*session, options); },
        .is_in_directory = store_.stable && store_.stable->label.id == store_.history.in_directory,
        .is_stepped = store_.history.is_stepped != 0,

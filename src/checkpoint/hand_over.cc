@@ -117,8 +117,14 @@ void HandOver::on_restored(const Store& store, const Session& session, halyard_o
   saves_at_end_.reset();
   medium_ = !store.directory ? Medium::kMemory : is_local ? Medium::kLocalDisk : Medium::kNone;
   parts_ = {Part{}, Part{store.stable}};
-  if (!has_taken_over_ && agent_.self().incarnation > 0 && is_local && origin == HALYARD_ORIGIN_DIRECTORY)
-    rests_on_old_files_ = true;
+  if (!has_taken_over_ && agent_.self().incarnation > 0 && medium_ == Medium::kLocalDisk) {
+    // The files may only have been out of reach. A later job can have them, if their machine is kept.
+    const bool has_failed = origin == HALYARD_ORIGIN_LOST && !store.options.start_again_if_lost;
+    const GenerationId written = store.history.in_directory;
+    const bool writes_fail = store.stable && written != kNoGeneration && store.stable->label.id != written;
+    rests_on_old_files_ |= origin == HALYARD_ORIGIN_DIRECTORY || has_failed || writes_fail;
+    if (has_failed) return agent_.bootstrap().report_files_still_needed();
+  }
   if (!store.stable) note_taken_over();
 }
 

@@ -57,7 +57,7 @@ class HandOver {
   std::array<Part, 2> parts_;          // the one that is being saved, and the latest that has been
   std::array<ExchangeNote, 2> notes_;  // the latest first
   bool has_taken_over_ = false;
-  bool rests_on_old_files_ = false;       // a replacement has restored from local disks, and has yet to save to them
+  bool rests_on_old_files_ = false;       // a replacement needs what is on local disks, and has yet to save to them
   std::optional<uint64_t> saves_at_end_;  // of all the process's objects
 };
 

@@ -254,6 +254,8 @@ void MoveConsent::find_out_if_shared() {
 std::optional<MoveSafety> MoveConsent::judge(const MoveQuestion& question, bool can_save) {
   const Session& session = *start_.session;
   if (question.id == kNoMove) {
+    // No new machine gets a file while any member's writes fail, so the group depends on the old ones.
+    if (start_.has_local_directory && write_failed_) return MoveSafety::kNever;
     if (!session.is_on_one_machine() || (is_shared_ == true && !write_failed_)) return MoveSafety::kSafe;
     return is_shared_ == false || write_failed_ ? MoveSafety::kNever : MoveSafety::kAfterSave;
   }

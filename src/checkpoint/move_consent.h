@@ -25,7 +25,8 @@ class MoveConsent {
     std::shared_ptr<const ShardMap> usual;  // for the saves that are not a drain's
     GenerationId restored = kNoGeneration;
     bool has_shared_directory = false;        // among the members, which proves nothing if they are on one machine
-    std::function<bool()> is_seen_elsewhere;  // asks the other machines about that case, and may take seconds
+    bool has_local_directory = false;         // one that they do not share
+    std::function<bool()> is_seen_elsewhere;  // asks whether other machines share it, and may take seconds
     bool is_in_directory = false;             // the restored checkpoint is
     bool is_stepped = false;                  // the group has called halyard_checkpoint_step on this object
     bool is_in_loop = false;                  // so it is likely to, very soon

@@ -1,4 +1,5 @@
 """Nothing that the launchers choose to do makes a saved checkpoint unrestorable. The program is checkpoint/moves_workload.cc."""
+import contextlib
 import re
 import shutil
 import signal
@@ -65,6 +66,12 @@ class MoveTest(spares_test.ClusterTest):
         self.assertIn(reason, result.stdout)
         self.job.await_stepping()
         self.assertNotRegex(self.job.everything_said(), "interrupted|draining")
+
+
+def has_pipe_open(pid):
+    with contextlib.suppress(OSError):
+        return any(int(each.name) > 2 and each.is_fifo() for each in Path(f"/proc/{pid}/fd").iterdir())
+    return False
 
 
 class GuestsGoHome(MoveTest):
@@ -991,6 +998,97 @@ class DrainsThatAreCutShort(MoveTest):
         self.assertIn("keep the machine", drain.out)
 
 
+class DrainedMachinesOutOfReach(MoveTest):
+    """As above. The replacements restore while the drained launcher is stopped."""
+    drain_from_host_0 = DrainsThatAreCutShort.drain_from_host_0
+
+    def stop_drained_launcher(self):
+        job, _ = self.drain_from_host_0()
+        job.forget_events()
+        job.launchers[2].process.send_signal(signal.SIGSTOP)
+        self.addCleanup(job.launchers[2].process.send_signal, signal.SIGCONT)
+        (job.folder / "gate").touch()
+        return job
+
+    def test_a_restore_waits_for_longer_than_an_offer_stands(self):
+        job = self.stop_drained_launcher()
+        time.sleep(7)
+        job.launchers[2].process.send_signal(signal.SIGCONT)
+        self.assertRegex(self.first_outcome(), "^restored .* directory", job)
+        self.assertEqual(job.launchers[2].wait(), 0, job)
+
+    def test_a_restore_that_has_failed_does_not_let_the_machine_go(self):
+        job = self.stop_drained_launcher()
+        self.assertRegex(self.first_outcome(), "^error .no checkpoint", job)
+        job.launchers[2].process.send_signal(signal.SIGCONT)
+        time.sleep(3)  # in which the drained launcher would go
+        self.assertFalse(job.launchers[2].exited, f"the machine was let go while it was needed: {job}")
+
+    def first_outcome(self):
+        return until(lambda: re.search(r"(?m)^[45] (restored \d+ \w+|error.*)", self.job.events()),
+                     lambda: f"a restore: {self.job}", 90)[1]
+
+
+class HostsLostBeforeTheyHandOver(MoveTest):
+    """Host 2 has the only files of its group, whose replacements cannot restore before they pass their gate."""
+
+    def hold_group(self):
+        """Its steps become slow, so that the drain must wait for a checkpoint."""
+        job = self.start(3, 6, "shape=000011", "gate={}/gate", "slow={}/slow", "slow_ms=600000", spares=[5],
+                         local_disks=True, stepping=False)
+        (job.folder / "gate").touch()
+        job.await_stepping()
+        (job.folder / "gate").unlink()
+        (job.folder / "slow").touch()
+        return job
+
+    def drain_from_host_0(self):
+        drain = Started([self.job.halyard, "drain", 2, "--pid", self.job.launchers[0].process.pid], self.job.environment,
+                        self.job.folder / "drain.log")
+        self.addCleanup(drain.close)
+        return drain
+
+    def test_the_command_fails_if_the_host_had_accepted(self):
+        job, drain = self.hold_group(), self.drain_from_host_0()
+        drain.wait_for("will move its ranks")
+        job.power_off(2)
+        self.assertEqual(drain.wait(), 1, f"{drain.out}{job}")
+        self.assertIn("keep the machine", drain.out)
+
+    def test_so_it_does_if_the_host_had_not_answered(self):
+        job = self.hold_group()
+        job.launchers[2].process.send_signal(signal.SIGSTOP)
+        job.signal(signal.SIGSTOP, 5)  # so that the index cannot change hands before the command is given
+        drain = self.drain_from_host_0()
+        until(lambda: drain.exited or has_pipe_open(drain.process.pid), "the command to be given")
+        job.signal(signal.SIGCONT, 5)
+        job.power_off(2)
+        self.assertEqual(drain.wait(), 1, f"{drain.out}{job}")
+
+
+class DrainsBesideAFullDisk(MoveTest):
+    def test_a_host_of_a_wider_group_keeps_its_files_until_a_write_succeeds(self):
+        job = self.start(2, 4, "ignore_full_disk=1", spares=[5], local_disks=True)
+        filler = Path(f"/proc/{job.launchers[0].process.pid}/root{job.folder}/disk/filler")
+        remount = ["nsenter", "--mount", "--target", str(job.launchers[0].process.pid), "mount", "-o"]
+        subprocess.run([*remount, "remount,size=1m", job.folder / "disk"], check=True)
+        with open(filler, "wb", buffering=0) as file:
+            def fill():
+                with contextlib.suppress(OSError):
+                    file.write(bytes(2**20))
+                return re.search(r"(?m)^2 saved \d+ \d+ \d+ 0$", job.everything_said())
+            until(fill, lambda: f"a failed write: {job}")
+        job.await_stepping()
+        drain = self.begin_drain(1)
+        job.launchers[5].wait_for("2 saved")
+        job.await_stepping()
+        time.sleep(2)  # in which the drained launcher would go
+        if not re.search(r"(?m)^2 saved \d+ \d+ \d+ 1$", job.launchers[5].out):
+            self.assertFalse(drain.exited or job.launchers[1].exited, f"the machine was let go while it was needed: {job}")
+        filler.unlink()
+        self.assertEqual((drain.wait(), job.launchers[1].wait()), (0, 0), job)
+
+
 class MovesAfterACrash(MoveTest):
     """A whole group has crashed, and its replacements wait at their gate. Only its hosts' own disks have its files."""
 
@@ -1039,6 +1137,21 @@ class DrainOfAnotherCommandsFiles(ResumptionTest):
         (job.folder / "gate").touch()
         self.assertRegex(job.await_matches(r"(?m)^[23] (restored \d+ \w+|error.*)", 1)[0], "^restored .* directory",
                          "the files were taken away")
+
+
+class HostWithFilesLostInSetUp(ResumptionTest):
+    """A known bug. Host 2 has the files of the group on host 1, and is replaced before that group asks for them."""
+
+    def test_the_group_does_not_start_afresh_in_silence(self):
+        try:
+            job = self.resume(lambda machine: {1: 2, 2: 1}.get(machine, machine), spares=[5])
+            job.power_off(2)
+            job.launchers[5].wait_for("4 has joined")
+            (job.folder / "gate").touch()
+            outcome = job.await_matches(r"(?m)^[23] (restored \d+ \w+|error.*)", 1)[0]
+        except AssertionError as error:
+            self.skipTest(f"the job did not come as far as the bug: {error}")
+        self.assertTrue(outcome != "restored 0 start" or "warning" in job.launchers[1].out, "it began again in silence")
 
 
 class DrainBeforeARecovery(ResumptionTest):

@@ -101,6 +101,9 @@ std::string_view refusal_for(DrainState state) {
     case DrainState::kLeftTooSoon:
       return "its ranks have left, but its launcher has ended or fallen silent while that machine may have a group's "
              "only checkpoint; keep the machine, and if the job fails, start it again with that machine";
+    case DrainState::kNoAnswer:
+      return "it lost its index before it had answered, and that machine may have a group's only checkpoint; keep the "
+             "machine, and if the job fails, start it again with that machine";
     case DrainState::kUsesMpi:
       return "its ranks use MPI, which cannot take a replacement";
     default:

@@ -33,13 +33,16 @@ Drains::Drains(Loop& loop, const Self& self, const Parts& parts)
   parts.rendezvous.subscribe<DrainReply>([this](Token /*from*/, DrainReply& reply) {
     const auto command = commands_.find(reply.host);
     if (command == commands_.end() || command->second.number != reply.command) return;
+    command->second.is_answered = true;
     if (reply.state == DrainState::kHandingOver || reply.state == DrainState::kMoved) {
       const Duration silence = reply.is_needed ? kSilenceOfNeededLeaver : kPeerSilence;
       command->second.handing_over_until = reply.state == DrainState::kMoved ? Time{} : now() + silence;
       command->second.is_needed = reply.state == DrainState::kHandingOver && reply.is_needed;
+      command->second.has_stopped = true;
       reply.state == DrainState::kMoved ? follow_commands() : mailbox_.set_state(reply.host, reply.state);
       return;
     }
+    if (!command->second.has_stopped) command->second.is_needed = reply.is_needed != 0;
     mailbox_.set_state(reply.host, reply.state);
     if (reply.state != DrainState::kAccepted) commands_.erase(reply.host);
   });
@@ -74,18 +77,25 @@ void Drains::on_request(Token from, const DrainRequest& request) {
     // A move that is asked about again has not been refused at once, and may have to wait for others.
     const DrainState said =
         state == DrainState::kAsked && now() - asker.since > kPeerSilence ? DrainState::kAccepted : state;
-    if (said != DrainState::kAsked) parts_.rendezvous.send_to(from, DrainReply{host_, said, request.command});
+    if (said != DrainState::kAsked) answer(from, said, request.command);
   }
   if (state != DrainState::kAsked && state != DrainState::kAccepted) return;
   if (reason_ == DrainReason::kSignal || (reason_ && request.reason != DrainReason::kCommand)) return;
   if (reason_ != request.reason) begin_move(request.reason);
 }
 
+// This host may be lost before it can say more, and its ranks are then replaced just as if they had moved.
+void Drains::answer(Token asker, DrainState state, uint32_t command) {
+  const bool is_needed = state == DrainState::kAccepted && !bound_.empty();
+  has_said_needed_ |= is_needed;
+  parts_.rendezvous.send_to(asker, DrainReply{host_, state, command, is_needed});
+}
+
 void Drains::answer_askers(DrainState state) {
   for (auto& [token, asker] : askers_) {
     if (asker.state != DrainState::kAsked && asker.state != DrainState::kAccepted) continue;
     asker.state = state;
-    parts_.rendezvous.send_to(token, DrainReply{host_, state, asker.command});
+    answer(token, state, asker.command);
   }
 }
 
@@ -495,7 +505,7 @@ void Drains::follow_stopped_ranks() {
   }
   if (is_leaving) {
     stopped_at_ = now();
-    if (!parts_.files.left_shards().empty()) tell_askers(host_, DrainState::kHandingOver);
+    if (has_said_needed_ || !parts_.files.left_shards().empty()) tell_askers(host_, DrainState::kHandingOver);
     if (!founders_.empty())
       parts_.rendezvous.send_to(placement::kEveryone,
                                 rendezvous::LeftBeforeCheckpoints{parts_.admissions.rank_table()->job(), founders_});
@@ -546,16 +556,25 @@ void Drains::on_command(HostIndex host) {
 }
 
 void Drains::follow_commands() {
-  std::erase_if(commands_, [&](const auto& command) {
-    const bool moved = self_.placement->holder(command.first).since != command.second.since;
-    if (moved && now() < command.second.handing_over_until) return false;
-    if (moved)
-      mailbox_.set_state(command.first, command.second.is_needed ? DrainState::kLeftTooSoon : DrainState::kMoved);
-    else
-      request(command.first, DrainReason::kCommand, command.second.number);
-    return moved;
-  });
+  for (auto each = commands_.begin(); each != commands_.end();)
+    each = follow_command(each->first, each->second) ? commands_.erase(each) : std::next(each);
   if (!commands_.empty()) command_timer_.set(kStandbyInterval, [this] { follow_commands(); });
+}
+
+bool Drains::follow_command(HostIndex host, Command& command) {
+  if (self_.placement->holder(host).since == command.since) {
+    request(host, DrainReason::kCommand, command.number);
+    return false;
+  }
+  command.moved_at = std::min(command.moved_at, now());
+  const DrainState state = command.is_needed     ? DrainState::kLeftTooSoon
+                           : command.is_answered ? DrainState::kMoved
+                                                 : DrainState::kNoAnswer;
+  // The news of the change may have overtaken the holder's replies.
+  if (state != DrainState::kMoved && now() - command.moved_at < kPeerSilence) return false;
+  if (now() < command.handing_over_until) return false;
+  mailbox_.set_state(host, state);
+  return true;
 }
 
 }  // namespace halyard::launcher

@@ -69,6 +69,9 @@ class Drains {
     uint32_t number;
     Time handing_over_until{};  // that holder may have lost its index, but its machine is still needed
     bool is_needed = false;     // as in its latest DrainReply; silence then does not mean that it is done
+    bool is_answered = false;
+    bool has_stopped = false;  // that holder has said that its ranks have
+    Time moved_at = kNever;    // when the index was first seen in other hands
   };
   // A launcher that has given up its index to end.
   struct Leaving {
@@ -87,6 +90,7 @@ class Drains {
   void on_request(Token from, const rendezvous::DrainRequest& request);
   void on_command(HostIndex host);
   void follow_commands();
+  bool follow_command(HostIndex host, Command& command);  // returns whether it has ended
   void begin_move(DrainReason reason);
   void begin_move_of_guests();
   void act_on_notice(int signal);
@@ -94,6 +98,7 @@ class Drains {
   void review_soon();
   void make_move(Move::Kind kind);
   void advance_move();
+  void answer(Token asker, rendezvous::DrainState state, uint32_t command);
   void tell_askers(HostIndex host, rendezvous::DrainState state);
   void answer_askers(rendezvous::DrainState state);
   void refuse(rendezvous::DrainState state);
@@ -125,6 +130,7 @@ class Drains {
   std::vector<uint32_t> unsafe_;  // ranks that a notice has stopped without their consent
   bool were_all_asked_ = false;
   bool had_only_files_ = false;       // some may have consented only because this launcher stays
+  bool has_said_needed_ = false;      // in accepting a command
   bool is_unsafe_kept_ = false;       // they have all left their parts
   Time hand_over_deadline_ = kNever;  // while the ranks are doing so
   std::optional<Leaving> leaving_;

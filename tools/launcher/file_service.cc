@@ -274,9 +274,10 @@ bool FileService::ask_again_or_answer(Listing& listing) {
   const std::vector<HostIndex> hosts = unanswered(listing);
   const bool awaits_spares =
       listing.answer.may_grow && (waited < kTimeForSpares || (listing.files.empty() && now() < early_spares_due_));
-  const bool awaits_leavers = std::ranges::any_of(left_shards_.keepers_of_files(), [&](Token keeper) {
+  const auto is_silent_leaver = [&](Token keeper) {
     return !listing.answered.contains(keeper) && self_.placement && !self_.placement->index_of(keeper);
-  });
+  };
+  const bool awaits_leavers = std::ranges::any_of(left_shards_.keepers_of_files(), is_silent_leaver);
   if (awaits_spares || ((awaits_leavers || !hosts.empty()) && waited < kFileListTimeout)) {
     if (awaits_spares || awaits_leavers) rendezvous_.send_to(placement::kEverySpare, listing.request);
     for (const HostIndex host : hosts) rendezvous_.send_to(self_.placement->holder(host).token, listing.request);
@@ -288,7 +289,10 @@ bool FileService::ask_again_or_answer(Listing& listing) {
                                                      name_some("host", silent, silent.size()),
                                                      listing.request.location.directory));
   };
-  if (!hosts.empty()) listing.answer.silence = describe(hosts);
+  if (!hosts.empty())
+    listing.answer.silence = describe(hosts);
+  else if (std::ranges::any_of(left_shards_.awaited_keepers(), is_silent_leaver))
+    listing.answer.silence = decltype(FileAnswer::silence)("a drained machine did not say which checkpoints it has");
   std::vector<HostIndex> lost;
   for (const auto& [host, token] : listing.asked)
     if (!listing.answered.contains(token) && !self_.placement->index_of(token)) lost.push_back(host);

@@ -132,7 +132,8 @@ void LeftShards::offer() {
 
 void LeftShards::on_offer(Token from, const rendezvous::OfferParts& offer) {
   std::erase_if(offers_, [&](const auto& each) {
-    return !each.second.stands() || (offer.parts.empty() && each.second.launcher == from);
+    const bool has_lapsed = !each.second.stands() && !is_awaited(each.first, each.second);
+    return has_lapsed || (offer.parts.empty() && each.second.launcher == from);
   });
   rendezvous::ReleaseParts release;
   for (const LeftPart& part : offer.parts) {
@@ -198,6 +199,23 @@ std::set<Token> LeftShards::keepers_of_files() const {
   std::set<Token> keepers;
   for (const auto& [part, offer] : offers_)
     if (part.generation == LeftPart::kOnDisk && offer.stands()) keepers.insert(offer.launcher);
+  return keepers;
+}
+
+// Only the launcher that runs a rank is offered its parts again and again. The wait ends well before a restore would
+// fail for the silence, since a machine that has had notice may be gone for good.
+bool LeftShards::is_awaited(const LeftPart& part, const Offer& offer) const {
+  if (part.generation != LeftPart::kOnDisk || part.object == LeftPart::kUnknownObject ||
+      part.twin == LeftPart::kOfEarlierJob)
+    return false;
+  return self_.placement && self_.host_of(part.rank) == self_.host &&
+         now() - offer.heard_at < std::min<Duration>(kSilenceOfNeededLeaver, self_.settings.startup_timeout / 2);
+}
+
+std::set<Token> LeftShards::awaited_keepers() const {
+  std::set<Token> keepers;
+  for (const auto& [part, offer] : offers_)
+    if (is_awaited(part, offer)) keepers.insert(offer.launcher);
   return keepers;
 }
 

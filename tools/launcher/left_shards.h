@@ -57,6 +57,8 @@ class LeftShards {
   bool are_offers_fresh(const LeftPart& like, Time since) const;
   // The other launchers that stay for the sake of their machines' files.
   std::set<Token> keepers_of_files() const;
+  // Those that have a checkpoint's files for a rank of this host, and may be beyond a cut if their offers have lapsed.
+  std::set<Token> awaited_keepers() const;
 
  private:
   struct Kept {
@@ -71,6 +73,7 @@ class LeftShards {
     bool stands() const { return now() - heard_at < kOfferLifetime; }
   };
 
+  bool is_awaited(const LeftPart& part, const Offer& offer) const;
   void offer();
   void on_offer(Token from, const rendezvous::OfferParts& offer);
   void add_to(rendezvous::OfferParts& offer, const LeftPart& part) const;

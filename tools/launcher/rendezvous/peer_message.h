@@ -86,13 +86,14 @@ enum class DrainState : uint8_t {
   kHandingOver,  // the ranks have gone, and the launcher still has shards that their replacements may need
   kFinished,
   kLeftTooSoon,  // the launcher has ended or fallen silent while its machine may have had a group's only checkpoint
+  kNoAnswer,     // the index has changed hands before its holder had answered; never sent
 };
 
 struct DrainReply {
   HostIndex host = 0;
   DrainState state{};
   uint32_t command = 0;
-  uint8_t is_needed = 0;  // with kHandingOver: a checkpoint may be lost if the machine goes now
+  uint8_t is_needed = 0;  // with kAccepted or kHandingOver: a checkpoint may be lost if the machine goes now
   HALYARD_FIELDS(host, state, command, is_needed)
 };
 
