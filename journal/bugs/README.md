@@ -5,6 +5,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
+- [A resumed group starts afresh in silence if the host with its files is lost in the set-up](host-with-files-lost-in-set-up.md)
 - [A job ends with status 0, though a crash has interrupted its last save](death-in-the-last-save.md)
 - [Two gaps in the search of other machines for files](gaps-in-the-search.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
@@ -95,6 +96,9 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A loop's first call wiped a put that had landed while it waited](first-call-wipes-a-put.md)
 - [A drain to a spare whose disk was full lost a group's only files](drain-to-a-full-disk.md)
 - [`halyard drain` succeeded while the machine still had a group's only files](drained-too-soon.md)
+- [A short cut of a drained machine lost its group, and the drain succeeded](drained-machine-out-of-reach.md)
+- [`halyard drain` succeeded for a host that was lost before it had handed over](drain-of-a-lost-host.md)
+- [While one member's disk was full, drains took away the files of a group on several hosts](drains-beside-a-full-disk.md)
 - [A move just after a whole group had crashed left its only files behind](move-after-a-crash.md)
 - [A notice just after `halyard_finalize` failed the job](notice-after-finalize.md)
 - [An admission with no address crashed its readers](admission-with-no-address.md)
