@@ -50,6 +50,3 @@ still wrong in silence: `known_bug.python.FieldByItsFirstArray`. `fa if fa.array
 
 After a `save`, the survivor must have run the step as far as its swap, and the next step's exchange too unless the program repeats that `save`. A first version asked for neither. It caught more, but by reading it would refuse a right program
 that exchanges a level at each save only for its output. A loop of the program's own is not checked after its last call.
-
-**Older files.** A checkpoint that was written before this fix does not say which entry each array began in. So the first program, resumed from such a file of an odd step, is still wrong in silence.
-A tester of the operator's tools showed that with files of 05ac8a8. No fix has been tried, and no test shows it. Start such a job afresh.
