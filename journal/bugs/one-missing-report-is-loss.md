@@ -11,6 +11,6 @@ Traces of the counters had one unexplained retransmission with no such sign, and
 
 **Failed attempt.** Four for every peer. With a round trip of 2 ms and packets of 60,000 bytes, 1% of loss was then not noticed within a second, and two tests of `link` failed.
 
-**Tests.** Five cases of `LossEstimate`, in `link`. `faults.rate_limited`, unchanged, then passed 400 of 400 runs.
+**Tests.** Five cases of `LossEstimate`, in `link`. `faults.rate_limited`, unchanged, then passed 800 of 800 runs. In the last 200 the old code ran beside it as often, and failed 10 times.
 
 **Cost.** Loss to a near peer is not noticed below about three packets a second, and each such loss waits for the longer probe timeout. That costs speed only.

@@ -24,7 +24,7 @@ function(python_program_tests file)
 endfunction()
 python_program_tests(state_test.py Restores WithOpenShmem SwappedEntries SwappedAroundASave GridsLeftOpen RandomPrograms Mistakes SwapsWithNoSurvivor)
 python_program_tests(state_test.py WaitsBesideASave WaitForSeveralWords ChosenAfterSkippedWork ChosenAndSavedByHand FieldByItsFirstArrayAndSavedByHand)
-python_program_tests(state_test.py FilledAgain InOneArray)
+python_program_tests(state_test.py FilledAgain WrittenBeforeTheChoice InOneArray)
 python_program_tests(known_bugs_test.py LikeFieldsChangePlaces)
 python_program_tests(twins_test.py Twins TwinsAmongOthers OtherInAClosedTwinsPlace)
 python_program_tests(levels_test.py SymmetricLevels SymmetricLevelsInTheState ForgottenBinds)
@@ -39,7 +39,7 @@ foreach(class SkippedOnlyObject TwinsInAnotherOrder OtherWithNoShapeInATwinsPlac
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/twins_test.py ${class})
 endforeach()
 foreach(class ChosenAfterTheStep ChosenAfterASave ExchangedBeforeTheStep FieldByItsFirstArray
-              ReadBeforeTheStep PartlyFilledAtTheStart ChosenAfterAnOlderSave)
+              ReadBeforeTheStep PartlyFilledAtTheStart WrittenLikeTheOtherLevel ChosenAfterAnOlderSave)
   halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/state_test.py ${class})
 endforeach()

@@ -507,6 +507,47 @@ class FilledAgain(PrivateLevels):
         self.assert_right(self.fill(5, 301), "grid.exchange(fields[step % 2])")
 
 
+class WrittenBeforeTheChoice(unittest.TestCase):
+    """The work writes to an entry before its loop chooses the entries by the step's number. Step 5 is saved."""
+
+    def assert_prints(self, wanted, crash, levels="np.zeros(2, int), np.zeros(2, int)", write="pass"):
+        with start(2, script(f"""
+            halyard.init(resilient=True)
+            levels = {levels}
+            state, entries = dict(u=levels[0], new=levels[1]), []
+            checkpoint = halyard.Checkpoint(state, interval_steps=5)
+            def work(first):
+                entries.append(first)
+                {write}
+                for step in range(first, 9):
+                    state.update(u=levels[step % 2], new=levels[1 - step % 2])
+                    checkpoint.step(step)
+                    checkpoint.wait()
+                    halyard.world.barrier()
+                    if (halyard.rank(), halyard.incarnation(), step) == (1, 0, {crash}):
+                        os._exit(9)
+                    halyard.world.barrier()
+                    state["new"][0] = 2 * state["u"].sum()
+                    state.update(u=state["new"], new=state["u"])
+            checkpoint.run(work)
+            print(state["u"][0])
+            """), restarts=1) as job:
+            self.assertEqual((job.finish(), job.lines), (0, [str(wanted)] * 2), f"a wrong result in silence: {job}")
+
+    def test_an_initial_condition_stays_in_it(self):
+        self.assert_prints(512, 3, write="if first == 0: state['u'][0] = 1")
+
+    def test_though_it_differs_from_that_of_the_first_time(self):
+        self.assert_prints(1024, 3, write="if first == 0: state['u'][0] = len(entries) + halyard.incarnation()")
+
+    def test_so_does_a_change_after_a_restore(self):
+        for crash in 6, 7:
+            self.assert_prints(16, crash, write="if first == 5: state['u'][0] = 1")
+
+    def test_levels_may_differ_only_in_their_masks(self):
+        self.assert_prints(852, 3, levels="np.ma.array([1, 1], mask=[0, 1]), np.ma.array([1, 1], mask=[0, 0])")
+
+
 class InOneArray(PrivateLevels):
     def test_that_the_state_has_too(self):
         for entries in "u=both[0], new=both[1], both=both", "both=both, u=both[0], new=both[1]":
@@ -572,6 +613,13 @@ class ChosenAfterAnOlderSave(PrivateLevels):
 
     def test(self):
         self.assert_right(SwappedEntries.BY_STEP, crashes=[6], is_everyone_replaced=True, set_up=self.OLDER_MARKS)
+
+
+class WrittenLikeTheOtherLevel(unittest.TestCase):
+    """An open bug: journal/bugs/python-levels-filled-again.md. At step 5, the levels hold 32 and 16."""
+
+    def test(self):
+        WrittenBeforeTheChoice.assert_prints(self, 256, 6, write="state['u'][0] = 16 if first else 1")
 
 
 class FieldByItsFirstArray(PrivateLevels):

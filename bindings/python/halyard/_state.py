@@ -66,7 +66,7 @@ class State:
         self._restored_save: tuple[int, list[int]] | None = None  # if `save` made theirs: its step, and their digests
         self._restored: _Restored | None = None  # until the next step or save
         self._sources_at_step_0: dict[str, str] = {}  # whose initial array each level had then, if none had been written
-        self._digests_at_step_0: dict[str, int] = {}  # of the levels, if it found them unswapped
+        self._digests_at_step_0: dict[str, tuple[int, int]] = {}  # of the levels, if it found them unswapped
         self._first_places: list[int] = []  # of the originals
         self._latest_step: tuple[int, list[tuple[int, int]]] | None = None  # and the entries' memory at it
         self.turns = _places.Turns()
@@ -157,13 +157,21 @@ class State:
             return
         if sorted(map(_memory, present)) != sorted(_memory(array) for _, array, _ in displaced.values()):
             return
-        # The program may have filled the entries again, and so have written over the restored values.
-        sources = {key: copy for key, (*_, copy) in displaced.items()}
-        if self._is_back_at_the_start:  # which came before the fill, so that must stay
-            earlier = {_memory(array): copy for _, array, copy in displaced.values()}
-            sources = {key: _with_changes(sources[key], earlier[_memory(array)], array) for key, array in zip(displaced, present)
-                       if _digest(array) != self._digests_at_step_0.get(key)}
-        self._move_levels(sources, fields)
+        self._move_levels(self._values_to_move(displaced), fields)
+
+    def _values_to_move(self, displaced: dict[str, tuple[int, Array, Array]]) -> dict[str, Array]:
+        """Each is what the entry's former array holds, unless the program has filled the entries again since it put them back."""
+        restored_to = {_memory(former): copy for _, former, copy in displaced.values()}
+        meant_for = {_memory(self._entries[key]): copy for key, (*_, copy) in displaced.items()}
+        values = {}
+        for key, (_, former, copy) in displaced.items():
+            if self._is_back_at_the_start:  # which came before the fill
+                present = self._entries[key]
+                choices = former, present, _with_changes(copy, restored_to[_memory(present)], present)
+                values[key] = next((each for each in choices if _whole_digest(each) == self._digests_at_step_0.get(key)), former)
+            else:  # a fill has given the former array the saved values of its new entry
+                values[key] = _with_changes(copy, meant_for[_memory(former)], former)
+        return values
 
     def _follow_reordered_levels(self, step: int, occasion: int) -> None:
         """A call that is repeated must see the state that it saw the first time, whichever arrays the entries have now."""
@@ -221,7 +229,7 @@ class State:
             self._began_unswapped = step == 0 and self._homes(self._spans) == list(range(len(self._spans)))
             if self._began_unswapped:
                 layouts = Counter(self._layouts.values())
-                self._digests_at_step_0 = {key: _digest(self._entries[key])
+                self._digests_at_step_0 = {key: _whole_digest(self._entries[key])
                                            for key, layout in self._layouts.items() if layouts[layout] > 1}
         self._step, self._latest_step = step, (step, self._spans)
         self.turns.on_step(self._table[:len(self._layouts), 3].tolist())
@@ -364,8 +372,7 @@ class State:
             occasions |= mark & (_AT_A_STEP | _AT_A_SAVE | _AT_THE_START)
             may_be_put_back = mark & (_AT_A_STEP | _AT_A_SAVE) or (mark & _AT_THE_START and self._began_unswapped)
             if is_kept and may_be_put_back and mark >> _HOME_SHIFT != home:
-                entry = self._entries[key]
-                self._displaced[key] = mark >> _HOME_SHIFT, entry, entry.copy("K") if isinstance(entry, np.ma.MaskedArray) else value
+                self._displaced[key] = mark >> _HOME_SHIFT, self._entries[key], value
             if is_kept and sharers[block] == 1 and layouts[self._layouts[key]] > 1 and self._entries[key].size:
                 levels[key] = self._entries[key]
         self._is_back_at_the_start = occasions == _AT_THE_START
@@ -468,12 +475,16 @@ def _digest(array: Array) -> int:
     return zlib.crc32(_bytes_of(array).data)
 
 
+def _whole_digest(array: Array) -> tuple[int, int]:
+    return _digest(array), _digest(np.ascontiguousarray(_ma.getmaskarray(array))) if isinstance(array, np.ma.MaskedArray) else 0
+
+
 def _with_changes(base: Array, then: Array, now: Array) -> Array:
-    """A copy of ``base``, with each element in which ``now`` differs from ``then``."""
-    merged = base.copy("K")
-    to, before, after = (_bytes_of(array).reshape(-1, now.itemsize) for array in (merged, then, now))
-    changed = (before != after).any(axis=1)
-    to[changed] = after[changed]
+    """A copy of ``now``, which has the element of ``base`` wherever it does not differ from ``then``."""
+    merged = now.copy("K")
+    to, before, instead = (_bytes_of(array).reshape(-1, now.itemsize) for array in (merged, then, base))
+    same = (to == before).all(axis=1)
+    to[same] = instead[same]
     return merged
 
 
