@@ -1065,6 +1065,15 @@ class HostsLostBeforeTheyHandOver(MoveTest):
         job.power_off(2)
         self.assertEqual(drain.wait(), 1, f"{drain.out}{job}")
 
+    def test_so_it_does_if_only_the_host_itself_has_heard_it_behind_a_cut(self):
+        job = self.hold_group()
+        job.signal(signal.SIGSTOP, 5)
+        job.network[2].plug(False)
+        drain = self.begin_drain(2)
+        until(lambda: drain.exited or has_pipe_open(drain.process.pid), "the command to be given")
+        job.signal(signal.SIGCONT, 5)
+        self.assertEqual(drain.wait(40), 1, f"{drain.out}{job}")
+
 
 class DrainsBesideAFullDisk(MoveTest):
     def test_a_host_of_a_wider_group_keeps_its_files_until_a_write_succeeds(self):

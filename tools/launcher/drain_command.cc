@@ -112,7 +112,8 @@ std::string_view refusal_for(DrainState state) {
 }
 
 // These can follow an acceptance, which a launcher that has gone or is cut off would show for ever.
-bool calls_off(DrainState state) {
+bool calls_off(DrainState state, bool has_moved) {
+  if (state == DrainState::kNoAnswer) return !has_moved;  // or else the holder has answered another launcher
   return state == DrainState::kNoRoom || state == DrainState::kWouldLoseCheckpoint ||
          state == DrainState::kStayedUnsafe || state == DrainState::kFinished || state == DrainState::kLeftTooSoon;
 }
@@ -153,7 +154,7 @@ void drain(const DrainOptions& options) {
     std::fflush(stdout);
     for (const Mailbox& mailbox : mailboxes)
       if (const std::string_view refusal = refusal_for(mailbox.header().state(host));
-          !refusal.empty() && (calls_off(mailbox.header().state(host)) || !is_under_way))
+          !refusal.empty() && (calls_off(mailbox.header().state(host), has_moved) || !is_under_way))
         fail(HALYARD_LAUNCH_FAILED, "cannot drain host {}: {}", host, refusal);
     if (exits.empty()) fail(HALYARD_LAUNCH_FAILED, "the job ended on this machine before host {} was drained", host);
     if (!accepted && now() - asked_at > kDrainAnswerTimeout)
