@@ -5,7 +5,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
-- [A resumed group starts afresh in silence if the host with its files is lost in the set-up](host-with-files-lost-in-set-up.md)
+- [A resumed group starts afresh, with only a warning, if the host with its files is lost in the set-up](host-with-files-lost-in-set-up.md)
 - [A job ends with status 0, though a crash has interrupted its last save](death-in-the-last-save.md)
 - [Two gaps in the search of other machines for files](gaps-in-the-search.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)

@@ -9,7 +9,7 @@ that those disks have, with a warning. The newer files are not harmed, and a lat
 its level, and must resume. Nothing can be written in advance either, since both jobs are the same until then. Only a machine that saw the group go on could tell them apart, and none is there.
 It needs the disks of the last old hosts to hold a checkpoint that can be restored by themselves, so the spares that ran beside them must be within its level. If they are more, as when six hosts crash one by one,
 every member gets `HALYARD_NO_CHECKPOINT`. Refusing the rest would break the promise that a job resumes with two empty disks.
-A host that is lost while the job starts is as absent as those spares, and is named in a warning, [unless it was replaced before the group looked](host-with-files-lost-in-set-up.md).
+A host that is lost while the job starts is as absent as those spares, and is named in a warning, [though if it was replaced before the group looked, only when nothing is found](host-with-files-lost-in-set-up.md).
 
 **What that argument did not cover.** These resumed from an old step in silence too, and are fixed.
 

@@ -95,6 +95,7 @@ struct FileAnswer {
   FixedText<400> error;
   FixedText<400> warning;  // a list may lack a machine's files
   FixedText<400> silence;  // it does, and that machine's host is still in the job
+  FixedText<400> absence;  // the hosts whose first machines have left the job, perhaps before they were asked
   uint32_t may_grow = 0;   // a spare can still join
 };
 

@@ -60,6 +60,7 @@ bool Catalog::list_elsewhere() {
   RemoteList list;
   if (self_ == 0) agreement_.attempt([&] { list = list_remote_files(session_, store_.options); });
   silence_ = list.silence;
+  absence_ = list.absence;
   std::array<uint64_t, 3> words{list.files.size(), list.may_grow, !silence_.empty()};
   agreement_.maximum(words);
   may_grow_ = words[1] != 0;

@@ -30,6 +30,8 @@ class Catalog {
   bool look_beyond_shared_directory();
   bool has_other_format_on_spare() const { return has_other_format_on_spare_; }
   bool may_grow() const { return may_grow_; }
+  // At the first member, names the hosts whose first machines had left the job at the last listing. Otherwise empty.
+  const std::string& absence() const { return absence_; }
 
   std::span<const File> files() const { return files_; }
   // Collective. Returns the name of the file that has the greatest key, among those that `key_of` gives one.
@@ -65,6 +67,7 @@ class Catalog {
   bool may_grow_ = false;
   bool lacks_a_host_ = false;
   bool has_other_format_on_spare_ = false;
+  std::string absence_;
   std::string silence_;  // at the first member, which
 };
 

@@ -74,6 +74,7 @@ class DirectoryRestore {
   void begin_run();
   void choose_lineage();
   void mention_files_passed_over();
+  void mention_absent_machines() const;
   void check_rank_notes(Outcome outcome);
   Outcome restore_newest();
   bool restore_an_earlier_one();
@@ -118,6 +119,7 @@ bool DirectoryRestore::run() {
   if (!has_lineage_) check_rank_notes(outcome);
   if (outcome == Outcome::kRestored) return true;
   if (outcome == Outcome::kNothingSaved) {
+    if (!has_lineage_) mention_absent_machines();
     history_.run = run_;
     return false;
   }
@@ -139,6 +141,15 @@ bool DirectoryRestore::run() {
   history_.run = run_;
   history_.has_saved = 1;
   return false;
+}
+
+// It cannot refuse, since the machines that remain look just the same in a job that has nothing to resume.
+void DirectoryRestore::mention_absent_machines() const {
+  if (catalog_.absence().empty()) return;
+  warn(
+      fmt::format("rank {}'s group starts afresh, with no checkpoint in {}, but this job no longer has {} as it began; "
+                  "if an earlier job's files are there, stop this one and start it again with every machine",
+                  session_.group().members().rank_of(0), store_.options.directory.c_str(), catalog_.absence()));
 }
 
 DirectoryRestore::Outcome DirectoryRestore::restore_with_late_spares() {

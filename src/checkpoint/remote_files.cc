@@ -165,7 +165,8 @@ RemoteList list_remote_files(const Session& session, const Options& options, Fil
   if (!socket) return {};
   Fd contents;
   const FileAnswer answer = await_answer(session, socket, contents);
-  return {records_in<RemoteFile>(contents), answer.may_grow != 0, std::string(answer.silence.view())};
+  return {records_in<RemoteFile>(contents), answer.may_grow != 0, std::string(answer.silence.view()),
+          std::string(answer.absence.view())};
 }
 
 bool is_seen_elsewhere(const Session& session, const Options& options) {

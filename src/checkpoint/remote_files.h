@@ -34,6 +34,7 @@ struct RemoteList {
   std::vector<RemoteFile> files;
   bool may_grow = false;  // a spare can still join
   std::string silence;    // as in FileAnswer
+  std::string absence;    // likewise
 };
 
 // These throw HALYARD_NO_RESOURCES if a machine cannot read its files.

@@ -19,7 +19,8 @@ set(move_tests GuestsGoHome SlowGroups Notices NoticesOfTheLastHosts UnfitSpares
                NoticeOfAOneHostGroupWithASharedDirectory NoticeOfTheFilesOfAnObjectThatIsNotTheLast
                NoticesOfTheDisksOfAnObjectThatIsNotTheLast DrainOfTheSameCommand DrainOfAMachineThatCameBack
                DrainOfAnEarlierJobsFiles DrainsThatAreCutShort NoticeAfterFinalize MovesAfterACrash SparesWhoseRanksCannotJoin
-               HalfOfTheJobOnASpareThatIsDeafForAWhile DrainedMachinesOutOfReach HostsLostBeforeTheyHandOver DrainsBesideAFullDisk)
+               HalfOfTheJobOnASpareThatIsDeafForAWhile DrainedMachinesOutOfReach HostsLostBeforeTheyHandOver DrainsBesideAFullDisk
+               HostsLostInSetUp)
 halyard_python_tests(moves moves_test.py ${move_tests})
 set(hand_over_tests FailuresInMoves LastRanksInMoves WholeGroups ReplacementsInTheirSetUp Pauses)
 halyard_python_tests(moves hand_over_test.py ${hand_over_tests})
@@ -30,7 +31,7 @@ halyard_known_bug(drain_in_set_up SOMETIMES SHOWS "the group was moved away from
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainBeforeARecovery)
 halyard_known_bug(drain_of_another_commands_files SOMETIMES SHOWS "the files were taken away"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainOfAnotherCommandsFiles)
-halyard_known_bug(host_with_files_lost_in_set_up SOMETIMES SHOWS "it began again in silence"
+halyard_known_bug(host_with_files_lost_in_set_up SOMETIMES SHOWS "the program was not told"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py HostWithFilesLostInSetUp)
 halyard_known_bug(drain_beside_work_that_is_not_resumed SOMETIMES SHOWS "the drain still waits"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainBesideWorkThatIsNotResumed)

@@ -1148,10 +1148,32 @@ class DrainOfAnotherCommandsFiles(ResumptionTest):
                          "the files were taken away")
 
 
+class HostsLostInSetUp(ResumptionTest):
+    """Host 2 is replaced before the group on host 1 asks for its files."""
+
+    def first_outcome_after_the_loss(self, disk_of):
+        job = self.resume(disk_of, spares=[5])
+        job.power_off(2)
+        job.launchers[5].wait_for("4 has joined")
+        (job.folder / "gate").touch()
+        return job.await_matches(r"(?m)^[23] (restored \d+ \w+|error.*)", 1)[0]
+
+    def test_a_group_whose_files_it_had_does_not_start_afresh_in_silence(self):
+        self.first_outcome_after_the_loss(lambda machine: {1: 2, 2: 1}.get(machine, machine))
+        self.job.launchers[1].wait_for("warning: rank 2's group starts afresh")
+
+    def test_a_group_that_finds_its_files_is_not_warned(self):
+        self.assertRegex(self.first_outcome_after_the_loss(lambda machine: machine), "^restored .* directory", self.job)
+        self.assertNotIn("rank 2's group starts afresh", self.job.everything_said())
+
+    def test_a_job_with_nothing_to_resume_runs(self):
+        self.assertEqual(self.first_outcome_after_the_loss(lambda machine: machine + 10), "restored 0 start", self.job)
+
+
 class HostWithFilesLostInSetUp(ResumptionTest):
     """A known bug. Host 2 has the files of the group on host 1, and is replaced before that group asks for them."""
 
-    def test_the_group_does_not_start_afresh_in_silence(self):
+    def test_the_program_is_told(self):
         try:
             job = self.resume(lambda machine: {1: 2, 2: 1}.get(machine, machine), spares=[5])
             job.power_off(2)
@@ -1160,7 +1182,7 @@ class HostWithFilesLostInSetUp(ResumptionTest):
             outcome = job.await_matches(r"(?m)^[23] (restored \d+ \w+|error.*)", 1)[0]
         except AssertionError as error:
             self.skipTest(f"the job did not come as far as the bug: {error}")
-        self.assertTrue(outcome != "restored 0 start" or "warning" in job.launchers[1].out, "it began again in silence")
+        self.assertNotEqual(outcome, "restored 0 start", "the program was not told")
 
 
 class DrainBeforeARecovery(ResumptionTest):

@@ -33,6 +33,14 @@ void send_contents(const Fd& socket, const FileAnswer& answer, ByteView bytes) {
   send_answer(socket, answer, contents);
 }
 
+// Empty if every index still has the holder that began the job.
+std::string name_changed_hosts(const placement::Placement& placement) {
+  std::vector<HostIndex> hosts;
+  for (HostIndex host = 0; host < placement.host_count(); ++host)
+    if (placement.holder(host).since > placement::kFirstVersion) hosts.push_back(host);
+  return hosts.empty() ? std::string() : name_some("host", hosts, hosts.size());
+}
+
 }  // namespace
 
 FileService::FileService(Loop& loop, const Self& self, rendezvous::Rendezvous& rendezvous)
@@ -297,6 +305,7 @@ bool FileService::ask_again_or_answer(Listing& listing) {
   for (const auto& [host, token] : listing.asked)
     if (!listing.answered.contains(token) && !self_.placement->index_of(token)) lost.push_back(host);
   if (!lost.empty()) listing.answer.warning = describe(lost);
+  if (self_.placement) listing.answer.absence = decltype(FileAnswer::absence)(name_changed_hosts(*self_.placement));
   Bytes files;
   for (const auto& [key, file] : listing.files) std::ranges::copy(bytes_of(file), std::back_inserter(files));
   send_contents(listing.socket, listing.answer, files);
