@@ -22,5 +22,5 @@ Taking every write for one that came after the putting back. A tester of the fix
 `known_bug.python.PartlyFilledAtTheStart`. A second copy of the levels, taken at step 0 and kept until the first save, would cure it. This has not been tried.
 A fill with other bits each time, such as random ones, matches no digest. Nothing shows whether it came before the putting back or after, so it is taken to have come before.
 
-The fix brings in one case. A program may change a level after a restore and before the choice. If it gives an element the very value that the other level has there, that write is undone: `known_bug.python.WrittenLikeTheOtherLevel`.
+The fix brings in two cases. Work that sets another initial condition on its second try, before the choice, loses it if the first try's was just what the other level holds. Such work cannot be repeated, and has no test. And a program may change a level after a restore and before the choice. If it gives an element the very value that the other level has there, that write is undone: `known_bug.python.WrittenLikeTheOtherLevel`.
 It cannot be told from a fill, and is much the rarer, since a restored step is meant to be repeated as it was.

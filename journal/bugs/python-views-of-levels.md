@@ -11,8 +11,10 @@
 
 **Cause.** The restore looked for a view's place only at the first entry that began there, which had another shape. And it wrote the entries in the state's order, so the whole array went over its halves.
 
-**Fix.** It takes the first entry at that place which fits. It writes larger entries first.
+**Fix.** It takes the first entry at that place which fits. Levels that lie in a later entry get back the places in it that they had at the save.
+
+**Failed attempt.** Writing larger entries first. A tester of the fix showed that the halves of `levels` were then exchanged, in a program that chose them by the step's number and had been right.
 
 **Tests.** `python.InOneArray`, and the first case of `python.SymmetricLevelsInTheState`. Both failed without the fix.
 
-**Cost.** None. Private levels stay with their entries, [as always](python-private-levels.md), so the halves of `levels` may have changed places.
+**Cost.** None. If `levels` comes first in the state, the other two stay with their arrays, [as private levels do](python-private-levels.md), so its halves may have changed places.

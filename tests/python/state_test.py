@@ -544,6 +544,10 @@ class WrittenBeforeTheChoice(unittest.TestCase):
         for crash in 6, 7:
             self.assert_prints(16, crash, write="if first == 5: state['u'][0] = 1")
 
+    def test_levels_may_be_of_a_class_with_its_own_copy(self):
+        level = "type('Level', (np.ndarray,), dict(copy=lambda self: np.array(self)))"
+        self.assert_prints(512, 3, levels=f"[np.array(each).view({level}) for each in ([1, 0], [0, 0])]")
+
     def test_levels_may_differ_only_in_their_masks(self):
         self.assert_prints(852, 3, levels="np.ma.array([1, 1], mask=[0, 1]), np.ma.array([1, 1], mask=[0, 0])")
 
@@ -552,6 +556,15 @@ class InOneArray(PrivateLevels):
     def test_that_the_state_has_too(self):
         for entries in "u=both[0], new=both[1], both=both", "both=both, u=both[0], new=both[1]":
             self.assert_right(set_up=f"both = np.array(levels); state = dict({entries})")
+
+    def test_that_comes_last_is_as_it_was_saved(self):
+        self.assert_right(exchange=f"{SwappedEntries.BY_STEP}; fa.bind(state['u']); grid.exchange(fa)",
+                          set_up="levels = np.array(levels); state = dict(u=levels[0], new=levels[1], both=levels)")
+
+    def test_that_comes_first_leaves_them_with_variables_that_swap_too(self):
+        self.assert_right(exchange="fa.bind(own[0]); grid.exchange(fa)", u="own[0]", new="own[1]",
+                          swap="own.reverse(); state.update(u=own[0], new=own[1])",
+                          set_up="both = np.array(levels); own = list(both); state = dict(both=both, u=own[0], new=own[1])")
 
 
 class ChosenAndSavedByHand(PrivateLevels):

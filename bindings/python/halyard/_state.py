@@ -295,6 +295,7 @@ class State:
             if place not in (NOWHERE, places[index]) and (other := next(others, None)) is not None:
                 for each in present, spans, places:
                     each[index], each[other] = each[other], each[index]
+        self._put_back_inside_later_entries(table[:count, 1:3].tolist(), present, spans, places)
         marks = table[:count, 0].tolist()
         in_place = [bool(now and mark and marks[home]) for now, mark, home in zip(self._in_cycles(spans), marks, self._homes(spans))]
         for index, (first, size) in enumerate(spans):  # a new array could not stand in for a symmetric one
@@ -303,6 +304,21 @@ class State:
         blocks = [int(block) for block in table[:count, 1]]
         in_place = [all(kept for kept, other in zip(in_place, blocks) if other == block) for block in blocks]
         return present, places, in_place
+
+    def _put_back_inside_later_entries(self, then: list[list[int]], present: list[Any], spans: list[tuple[int, int]],
+                                       places: list[int]) -> None:
+        """An entry is written over the earlier ones that lie in it, so they must be where they were in it at the save."""
+        for index, layout in enumerate(self._layouts.values()):
+            block, offset = then[index]
+            overlapping = [other for other, (its_block, _) in enumerate(then) if its_block == block]
+            if not any(other > index and spans[other][1] > spans[index][1] for other in overlapping):
+                continue
+            now = _overlaps(spans)
+            others = (other for other in overlapping if now[other] == (now[index][0], offset) and then[other][1] != offset
+                      and _fits(present[other], layout))
+            if now[index][1] != offset and (other := next(others, None)) is not None:
+                for each in present, spans, places:
+                    each[index], each[other] = each[other], each[index]
 
     def _wanted_places(self, rows: Array) -> list[int]:
         """The entries' places at the save. If this job has put like levels elsewhere, each goes by the entry that it began in."""
@@ -322,13 +338,11 @@ class State:
             if not is_kept:
                 self.turns.on_private_array(then, now, value.nbytes)
 
-        # An array that holds several levels comes before them, since they may have changed places in it.
-        for index in sorted(range(count), key=lambda index: -values[index].nbytes):
-            if in_place[index] and places[index] == NOWHERE:
-                np.asarray(present[index])[...] = values[index]
         for index, (key, (*_, is_masked)) in enumerate(self._layouts.items()):
             if in_place[index]:
                 array = present[index]
+                if places[index] == NOWHERE:
+                    np.asarray(array)[...] = values[index]
             elif is_masked:
                 old = present[index] if _fits(present[index], self._layouts[key]) else _ma.array(values[index])
                 array = _ma.MaskedArray(values[index], fill_value=old.fill_value, hard_mask=old.hardmask)
@@ -481,7 +495,7 @@ def _whole_digest(array: Array) -> tuple[int, int]:
 
 def _with_changes(base: Array, then: Array, now: Array) -> Array:
     """A copy of ``now``, which has the element of ``base`` wherever it does not differ from ``then``."""
-    merged = now.copy("K")
+    merged = now.copy("K") if isinstance(now, np.ma.MaskedArray) else np.array(now, order="K")
     to, before, instead = (_bytes_of(array).reshape(-1, now.itemsize) for array in (merged, then, base))
     same = (to == before).all(axis=1)
     to[same] = instead[same]
