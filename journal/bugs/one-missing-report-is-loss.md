@@ -14,3 +14,4 @@ Traces of the counters had one unexplained retransmission with no such sign, and
 **Tests.** Five cases of `LossEstimate`, in `link`. `faults.rate_limited`, unchanged, then passed 800 of 800 runs. In the last 200 the old code ran beside it as often, and failed 10 times.
 
 **Cost.** Loss to a near peer is not noticed below about three packets a second, and each such loss waits for the longer probe timeout. That costs speed only.
+With 5% of loss and five small steps a second, the slowest step took 97 to 215 ms, against 5 to 76 ms. The answer to a failure was as quick as before, with up to 30% of loss.

@@ -495,7 +495,7 @@ def _whole_digest(array: Array) -> tuple[int, int]:
 
 def _with_changes(base: Array, then: Array, now: Array) -> Array:
     """A copy of ``now``, which has the element of ``base`` wherever it does not differ from ``then``."""
-    merged = now.copy("K") if isinstance(now, np.ma.MaskedArray) else np.array(now, order="K")
+    merged: Array = now.copy("K") if isinstance(now, np.ma.MaskedArray) else np.array(now, order="K")
     to, before, instead = (_bytes_of(array).reshape(-1, now.itemsize) for array in (merged, then, base))
     same = (to == before).all(axis=1)
     to[same] = instead[same]
