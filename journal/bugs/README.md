@@ -58,6 +58,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A Python checkpoint depended on every grid that had not been closed](python-grids-left-open.md)
 - [A Python restore left swapped private levels in other arrays than at the save](python-private-levels.md)
 - [Python exchanged the values of levels that the program had just filled again](python-levels-filled-again.md)
+- [A second `halyard drain` of a cut-off host waits for it](second-drain-of-a-cut-off-host.md)
 - [A patient first contact waits for 60 s across a cut](recovery-across-a-cut.md)
 - [A group that one member refused to make was taken for its next](refused-creation.md)
 - [An exchange that one member refused, and did not repeat, shifted the rest](refused-exchange.md)

@@ -33,6 +33,8 @@ halyard_known_bug(drain_of_another_commands_files SOMETIMES SHOWS "the files wer
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainOfAnotherCommandsFiles)
 halyard_known_bug(host_with_files_lost_in_set_up SOMETIMES SHOWS "the program was not told"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py HostWithFilesLostInSetUp)
+halyard_known_bug(second_drain_of_a_cut_off_host SOMETIMES SHOWS "the second drain still waits"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py SecondDrainOfACutOffHost)
 halyard_known_bug(drain_beside_work_that_is_not_resumed SOMETIMES SHOWS "the drain still waits"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainBesideWorkThatIsNotResumed)
 halyard_known_bug(notice_of_a_destroyed_checkpoint SOMETIMES SHOWS "finished work fails the job"

@@ -1075,6 +1075,21 @@ class HostsLostBeforeTheyHandOver(MoveTest):
         self.assertEqual(drain.wait(40), 1, f"{drain.out}{job}")
 
 
+class SecondDrainOfACutOffHost(MoveTest):
+    """A known bug. The command reaches every launcher, and there is no spare."""
+
+    def test_it_fails_as_the_first_did(self):
+        try:
+            self.start(3, 6).network[2].plug(False)
+            self.assertEqual(self.begin_drain(2).wait(20), 1)
+        except AssertionError as error:
+            self.skipTest(f"the job did not come as far as the bug: {error}")
+        again = self.begin_drain(2)
+        with contextlib.suppress(AssertionError):
+            again.wait(10)
+        self.assertTrue(again.exited, "the second drain still waits")
+
+
 class DrainsBesideAFullDisk(MoveTest):
     def test_a_host_of_a_wider_group_keeps_its_files_until_a_write_succeeds(self):
         job = self.start(2, 4, "ignore_full_disk=1", spares=[5], local_disks=True)
