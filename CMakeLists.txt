@@ -1,8 +1,8 @@
 cmake_minimum_required(VERSION 3.22)
-project(halyard VERSION 0.1.0 LANGUAGES C CXX)
+project(halyard VERSION 0.2.0 LANGUAGES C CXX)
 
 option(HALYARD_TESTS "Build the tests" ON)
-option(HALYARD_EXAMPLES "Build halyard-seismic, which needs libpng and segyio" ON)
+option(HALYARD_EXAMPLES "Build halyard-seismic and halyard-rtm, which need libpng and segyio" ON)
 option(HALYARD_WITH_LIBURING "Send a step's strips in one system call, if liburing is found" ON)
 option(HALYARD_WITH_PMIX "Start under Open MPI's mpirun and srun --mpi=pmix, if PMIx is found" ON)
 option(HALYARD_UNITY_BUILD "Compile the files of each folder in batches" ON)

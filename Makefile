@@ -4,9 +4,12 @@ PREFIX ?= /usr/local
 JOBS ?= $(shell nproc)
 CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
+# Finished builds whose tests `make test` runs as well.
+OTHER_BUILDS ?=
 SOURCES = $(shell git ls-files '*.c' '*.cc' '*.h')
+PYTHON_SOURCES = $(sort $(shell git ls-files '*.py'; git grep -lE '^.!/usr/bin/(env )?python3$$' -- ':!*.md'))
 
-.PHONY: all setup demo test-programs test test-quick install docs deb release format check-format tidy clean
+.PHONY: all setup demo test-programs test test-quick install docs deb release format check-format lint tidy clean
 
 all: setup
 	@cmake -S . -B $(BUILD) -G Ninja -DHALYARD_TESTS=OFF $(CMAKE_FLAGS) >/dev/null
@@ -30,13 +33,11 @@ test-programs:
 
 test: test-programs
 	@rm -rf $(BUILD)/known-bugs
-	@ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure $(CTEST_FLAGS)
+	@scripts/run-tests $(BUILD) $(OTHER_BUILDS) --cores $(JOBS) $(CTEST_FLAGS)
 	@cat $(BUILD)/known-bugs/* 2>/dev/null || true
 
-# grep chooses the tests, because CTest's own regular expressions may have only nine pairs of parentheses.
 test-quick: test-programs
-	@names=$$(ctest --test-dir $(BUILD) -N | sed -n 's/^ *Test *#[0-9]*: //p' | grep -Exf tests/quick-tier.txt | paste -sd '|'); \
-	  ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error -R "^($$names)\$$" $(CTEST_FLAGS)
+	@scripts/run-tests $(BUILD) --only tests/quick-tier.txt --cores $(JOBS) $(CTEST_FLAGS)
 
 install: all
 	@mkdir -p $(DESTDIR)$(PREFIX) 2>/dev/null && test -w $(DESTDIR)$(PREFIX) || \
@@ -60,6 +61,9 @@ format:
 
 check-format:
 	@clang-format --dry-run --Werror $(SOURCES)
+
+lint:
+	@flake8 $(PYTHON_SOURCES)
 
 tidy:
 	@# clang-tidy must see each file by itself, and cannot read GCC's precompiled headers.

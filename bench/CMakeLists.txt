@@ -10,3 +10,6 @@ endif()
 add_executable(grid-packing EXCLUDE_FROM_ALL grid_packing.cc)
 target_link_libraries(grid-packing PRIVATE halyard fmt::fmt)
 target_compile_options(grid-packing PRIVATE -O3 -fopenmp-simd $<$<CXX_COMPILER_ID:GNU>:-fno-tree-loop-distribute-patterns>)
+
+add_executable(codec-bench EXCLUDE_FROM_ALL codec.cc)
+target_link_libraries(codec-bench PRIVATE halyard_bench)

@@ -30,9 +30,9 @@ inboxes, signals = halyard.zeros((2, STRIPS, WORDS)), halyard.signals(2)
 sides = [(list(inboxes[side]), signals[side:side + 1]) for side in (0, 1)]
 
 
-def grid_step(step):
+def grid_step(step, *arrays):
     u[GHOST, GHOST, GHOST] = step
-    grid.start()
+    grid.start(*arrays)
     grid.wait()
     assert u[GHOST + CELLS, GHOST, GHOST] == step
 
@@ -59,6 +59,7 @@ def put_step(step):
 
 for name, in_python, in_c, arguments in (
         ("grid", grid_step, c.grid_steps, [grid._handle, pointer(u)]),
+        ("grid, given the array", lambda step: grid_step(step, u), c.grid_steps, [grid._handle, pointer(u)]),
         ("halo", halo_step, c.halo_steps, [halo._handle, pointer(strip)]),
         ("puts", put_step, c.put_steps, [pointer(inboxes), pointer(signals), pointer(strip), peer])):
     times = []

@@ -91,9 +91,9 @@ Box own_block(const Box& grid, MPI_Comm cartesian) {
   return block;
 }
 
-// Cuts a slab as thick as the stencil's reach off one side of `box`, or all that is left, and returns it.
-Box peel(Box& box, int side) {
-  const int axis = side / 2, thickness = std::min(kReach, box.length(axis));
+// Cuts a slab off one side of `box`, or all that is left, and returns it.
+Box peel(Box& box, int side, int cells) {
+  const int axis = side / 2, thickness = std::min(cells, box.length(axis));
   Box slab = box;
   if (side % 2)
     slab.low[axis] = box.high[axis] -= thickness;
@@ -112,13 +112,15 @@ class MpiSolver {
       const int neighbour = neighbours[side % 2];
       if (neighbour == MPI_PROC_NULL) continue;
       Box whole = block_;
-      const Box source = peel(whole, side);
+      const Box source = peel(whole, side, kReach);
       const int count = static_cast<int>(source.cells());
-      Face& face = faces_.emplace_back(Face{source, block_.outside(side, kReach), peel(interior_, side),
-                                            std::vector<float>(count), std::vector<float>(count)});
+      Face& face = faces_.emplace_back(
+          Face{source, block_.outside(side, kReach), std::vector<float>(count), std::vector<float>(count)});
       MPI_Send_init(face.out.data(), count, MPI_FLOAT, neighbour, side, cartesian, &sends_.emplace_back());
       MPI_Recv_init(face.in.data(), count, MPI_FLOAT, neighbour, side ^ 1, cartesian, &receives_.emplace_back());
+      boundary_.push_back(peel(interior_, side, side / 2 == 2 ? kShortestRow : kReach));
     }
+    if (interior_.length(2) < std::min(kShortestRow, block_.length(2))) interior_ = {}, boundary_ = {block_};
   }
   MpiSolver(const MpiSolver&) = delete;
   ~MpiSolver() {
@@ -143,7 +145,7 @@ class MpiSolver {
       if (missing > 0) missing -= unpack_arrivals(step);
     }
     while (missing > 0 && (missing -= unpack_arrivals(step)) > 0) sched_yield();
-    for (const Face& face : faces_) wave_.advance(face.boundary, step);
+    for (const Box& part : boundary_) wave_.advance(part, step);
     wave_.finish(step);
   }
 
@@ -151,9 +153,8 @@ class MpiSolver {
 
  private:
   struct Face {
-    Box source;    // the cells that the neighbour needs
-    Box ghosts;    // those that it sends
-    Box boundary;  // this face's share of the cells that must wait for ghost cells
+    Box source;  // the cells that the neighbour needs
+    Box ghosts;  // those that it sends
     std::vector<float> out;
     std::vector<float> in;
   };
@@ -191,6 +192,7 @@ class MpiSolver {
 
   const Box block_;
   Box interior_;
+  std::vector<Box> boundary_;  // the cells that wait for ghost cells, in the boxes of halyard_grid_vector_regions
   Wave wave_;
   std::vector<Face> faces_;
   std::vector<MPI_Request> sends_;
@@ -198,13 +200,16 @@ class MpiSolver {
   std::array<MPI_Status, kSides> statuses_{};
 };
 
-void run(const Survey& survey, int rank, int ranks) {
+void run(const Options& survey, int rank, int ranks) {
   if (survey.shots > 1 || survey.exchange_every > 1 || !survey.crashes.empty() || !survey.image_file.empty() ||
       !survey.traces_file.empty())
     fail("the MPI twin has no --shots, --exchange-every, --crash, --image or --traces");
   const Box grid = survey.grid();
   const std::optional<Point> shape = least_area(grid, ranks, [&](Point blocks) {
-    return std::ranges::all_of(Point{0, 1, 2}, [&](int axis) { return grid.length(axis) / blocks[axis] >= kReach; });
+    return std::ranges::all_of(Point{0, 1, 2}, [&](int axis) {
+      return grid.length(axis) / blocks[axis] >= kReach &&
+             (survey.blocks[axis] == 0 || survey.blocks[axis] == blocks[axis]);
+    });
   });
   if (!shape) fail("the grid is too small for {} ranks", ranks);
   if (rank == 0) fmt::print("{}", describe(survey, *shape));
@@ -231,7 +236,7 @@ int main(int argc, char** argv) try {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
   std::string help;
-  const std::optional<seismic::Survey> survey = seismic::read_survey(argc, argv, ranks, help);
+  const std::optional<seismic::Options> survey = seismic::read_options(argc, argv, ranks, help);
   if (survey) seismic::run(*survey, rank, ranks);
   if (rank == 0) fmt::print("{}", help);
   // Over UCX's TCP transport, MPICH 4.0 often hangs in MPI_Finalize: some ranks wait in the launcher's barrier while

@@ -10,14 +10,12 @@ file(GLOB fortran_modules CONFIGURE_DEPENDS fortran/halyard*.[fF]90)
 file(GLOB fortran_helpers CONFIGURE_DEPENDS fortran/*.c)
 add_library(halyard_fortran SHARED ${fortran_modules} ${fortran_helpers})
 target_link_libraries(halyard_fortran PUBLIC halyard PRIVATE ${CMAKE_DL_LIBS})
-target_include_directories(halyard_fortran INTERFACE $<BUILD_INTERFACE:${modules}>)
+target_include_directories(halyard_fortran INTERFACE $<BUILD_INTERFACE:${modules}> PRIVATE ${PROJECT_SOURCE_DIR}/src)
 # Raise this when a module procedure goes, or its arguments change: even an optional one is passed. The file's name has it
 # too, or an installation would replace the library behind the old link.
-set(fortran_abi 1)
+set(fortran_abi 2)
 set_target_properties(halyard_fortran PROPERTIES OUTPUT_NAME halyard-fortran EXPORT_NAME fortran
                       Fortran_MODULE_DIRECTORY ${modules} VERSION ${fortran_abi}.${PROJECT_VERSION} SOVERSION ${fortran_abi})
-include(fortran/overlap.cmake)
-halyard_try_overlapping_generics(halyard_fortran)
 
 # An array's descriptor is the Fortran compiler's own, so its header is too, whichever compiler builds the C.
 find_path(fortran_binding_folder ISO_Fortran_binding.h HINTS ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES}

@@ -1,7 +1,9 @@
 # The library's layers, lowest first. A layer may include only from itself and from those before it.
-set(HALYARD_LAYERS base wire link membership codec memory path bootstrap status detector agent collective halo checkpoint api)
+set(HALYARD_LAYERS base wire link membership codec memory path bootstrap status detector archive agent collective halo checkpoint api)
 # The same for the folders of tools/. They may also include the layers below `agent`. Their ranks use only halyard.h.
-set(HALYARD_TOOLS common inspect launcher bench check cli)
+set(HALYARD_TOOLS common inspect launcher bench check files rehearsal cli)
+# The same for the folders of tools/launcher/. The files beside those folders may include from them all.
+set(HALYARD_LAUNCHER_LAYERS core process mesh relay record store)
 
 # Run as a script, this file enforces that order.
 if(CMAKE_SCRIPT_MODE_FILE)
@@ -45,6 +47,19 @@ if(CMAKE_SCRIPT_MODE_FILE)
   foreach(tool ${HALYARD_TOOLS})
     list(APPEND below_tools ${tool})
     check_includes(tools/${tool} "${below_tools}")
+  endforeach()
+
+  foreach(layer ${HALYARD_LAUNCHER_LAYERS})
+    list(APPEND launcher_layers ${layer})
+    file(GLOB_RECURSE files RELATIVE ${SOURCE} ${SOURCE}/tools/launcher/${layer}/*)
+    foreach(file ${files})
+      file(STRINGS ${SOURCE}/${file} lines REGEX "^#include \"launcher/")
+      foreach(line ${lines})
+        if(NOT (line MATCHES "launcher/([a-z_]+)/" AND CMAKE_MATCH_1 IN_LIST launcher_layers))
+          message(SEND_ERROR "${file}: ${line} is of a higher layer")
+        endif()
+      endforeach()
+    endforeach()
   endforeach()
 else()
   add_custom_target(layers ALL COMMAND ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR} -P ${CMAKE_CURRENT_LIST_FILE}

@@ -7,9 +7,9 @@
  *   symmetric    of memory: allocated or registered by every rank, so that a local address names it at any rank
  *   landed       of a write: stored in the target's memory
  *   quiet        a wait until earlier operations have landed, as in OpenSHMEM
- *   replacement  a process that the launcher starts in place of a failed one, which is its predecessor
+ *   incarnation  one start of the job's ranks; under --restarts, a failure ends it and the next begins
  *   fenced off   of a failed process: none of its writes can land any more
- *   broken       of a group: a member has failed, and calls on it fail until halyard_recover
+ *   broken       of a group: a member has failed, and calls on it fail from then on
  *   strip        the bytes that a halo exchange sends to one neighbour at one step */
 #ifndef HALYARD_H
 #define HALYARD_H

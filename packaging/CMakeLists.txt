@@ -45,7 +45,7 @@ endif()
 # find_package(halyard) gives halyard::halyard and halyard::shmem.
 set(package ${CMAKE_INSTALL_LIBDIR}/cmake/halyard)
 install(EXPORT halyard NAMESPACE halyard:: FILE halyard-targets.cmake DESTINATION ${package})
-write_basic_package_version_file(${staged}/halyard-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(${staged}/halyard-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES halyard-config.cmake ${staged}/halyard-config-version.cmake DESTINATION ${package})
 
 configure_file(modulefile.in ${staged}/modulefile @ONLY)
@@ -56,10 +56,11 @@ set(top ${PROJECT_SOURCE_DIR})
 install(FILES ${top}/LICENSE ${top}/README.md ${top}/CHANGELOG.md TYPE DOC)
 install(DIRECTORY ${top}/docs ${top}/examples TYPE DOC PATTERN site EXCLUDE PATTERN __pycache__ EXCLUDE
         PATTERN CMakeLists.txt EXCLUDE)
-install(DIRECTORY slurm kubernetes container DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples USE_SOURCE_PERMISSIONS)
+install(DIRECTORY slurm kubernetes container cloud DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples USE_SOURCE_PERMISSIONS)
 install(FILES ${top}/bindings/fortran/heat.f90 DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples/fortran)
 # A .mod file serves only the compiler that wrote it, so users of another one need the source.
 install(DIRECTORY ${top}/bindings/fortran DESTINATION ${CMAKE_INSTALL_DATADIR}/halyard PATTERN heat.f90 EXCLUDE)
+install(FILES ${top}/src/api/binding_calls.h DESTINATION ${CMAKE_INSTALL_DATADIR}/halyard/fortran/api)
 install(FILES fortran-source.cmake DESTINATION ${CMAKE_INSTALL_DATADIR}/halyard/fortran RENAME CMakeLists.txt)
 
 # The man pages are made by running the programs, which a cross build cannot do.
@@ -68,7 +69,8 @@ if(help2man AND NOT HALYARD_SANITIZE AND NOT CMAKE_CROSSCOMPILING)
   set(pages ${PROJECT_BINARY_DIR}/man/man1)
   add_custom_command(OUTPUT ${pages}/halyard.1
                      COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/manpages ${PROJECT_BINARY_DIR}/bin ${PROJECT_VERSION} ${pages}
-                     DEPENDS manpages halyard_command $<TARGET_NAME_IF_EXISTS:halyard-seismic>)
+                     DEPENDS manpages halyard_command $<TARGET_NAME_IF_EXISTS:halyard-seismic>
+                             $<TARGET_NAME_IF_EXISTS:halyard-rtm>)
   add_custom_target(manpages ALL DEPENDS ${pages}/halyard.1)
   install(DIRECTORY ${pages} TYPE MAN)
 endif()

@@ -13,8 +13,6 @@ add_library(halyard_fortran SHARED ${sources})
 set_target_properties(halyard_fortran PROPERTIES OUTPUT_NAME halyard-fortran)
 target_link_libraries(halyard_fortran PUBLIC halyard::halyard PRIVATE ${CMAKE_DL_LIBS})
 target_include_directories(halyard_fortran BEFORE PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
-include(overlap.cmake)
-halyard_try_overlapping_generics(halyard_fortran)
 
 # An array's descriptor is the Fortran compiler's own, so its header is too, whichever compiler builds the C.
 find_path(fortran_binding_folder ISO_Fortran_binding.h HINTS ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES}

@@ -11,7 +11,7 @@ target_compile_definitions(halyard_objects PUBLIC HALYARD_VERSION="${PROJECT_VER
 # system's xxHash is not instrumented.
 if(HALYARD_SANITIZE STREQUAL thread)
   target_link_libraries(halyard_objects PUBLIC xxhash)
-  set_source_files_properties(halo/box_copy.cc PROPERTIES SKIP_PRECOMPILE_HEADERS ON COMPILE_OPTIONS -fno-sanitize=thread)
+  set_source_files_properties(base/box_copy.cc PROPERTIES SKIP_PRECOMPILE_HEADERS ON COMPILE_OPTIONS -fno-sanitize=thread)
 else()
   target_compile_definitions(halyard_objects PUBLIC XXH_INLINE_ALL)
 endif()

@@ -20,33 +20,48 @@ static CFI_index_t next_block(const Layout* array, CFI_index_t* at) {
   return distance;
 }
 
-int require_no_component(const Layout* array, size_t element_bytes, const TypeTable* allocating_type) {
-  CFI_index_t at[CFI_MAX_RANK] = {0}, offset = 0;
-  for (size_t done = 0; done < array->bytes; done += array->block_bytes, offset += next_block(array, at)) {
-    for (size_t element = 0; element < array->block_bytes; element += element_bytes) {
-      const char* value = array->base + offset + element;
-      if (holds_array_descriptor(value, element_bytes)) return refuse_component();
-      const int status = allocating_type ? require_nothing_allocated(value, allocating_type) : HALYARD_OK;
-      if (status) return status;
-    }
-  }
-  return HALYARD_OK;
+// The start of it, as it has been laid out since version 8.
+struct GfortranDescriptor {
+  void* base;
+  size_t offset, element_bytes;
+  int32_t version;
+  int8_t rank, type;
+  int16_t attribute;
+  size_t span;  // the size of the things that the strides count
+};
+
+bool is_part_of_each_element(const CFI_cdesc_t* array, const GfortranDescriptor* own) {
+  return own && own->base && array->rank > 0 && own->span > array->elem_len;
 }
 
-static int refuse_polymorphic(void) {
-  return refuse(BAD_ARRAY, "the type of a polymorphic array is not known; pass it from inside SELECT TYPE");
+static void* identity(void* address) { return address; }
+
+typedef void* Identity(void*);
+Identity* halyard_fortran_identity(void) { return identity; }
+
+enum { TYPE_BITS = 16 };  // of a descriptor's type; the element's size goes above them
+enum { BYTES = 1 << TYPE_BITS | CFI_type_struct };
+
+// A string's length is left out, so that strings may be cut into other lengths.
+static TypeCode type_of(const CFI_cdesc_t* array) {
+  const size_t bytes = array->type == CFI_type_char ? 1 : array->elem_len;
+  return (TypeCode)bytes << TYPE_BITS | (uint16_t)array->type;
 }
 
-int read_destination(const CFI_cdesc_t* array, Layout* layout) {
-  *layout = (Layout){.base = array->base_addr, .bytes = array->elem_len, .block_bytes = array->elem_len};
-  if (array->type == CFI_type_other) return refuse_polymorphic();
+int read_layout(const CFI_cdesc_t* array, const size_t* bytes, Layout* layout) {
+  const TypeCode type = bytes ? BYTES : type_of(array);
+  *layout = (Layout){.base = array->base_addr, .type = type, .bytes = array->elem_len, .block_bytes = array->elem_len};
+  if (array->type == CFI_type_other)
+    return refuse(BAD_ARRAY, "the type of a polymorphic variable is not known; pass it from inside SELECT TYPE");
+  if (array->rank == 0 && array->type == CFI_type_cptr)
+    return refuse(BAD_ARRAY, "gfortran passes a scalar c_ptr as what it points to; put it in an array of one element");
   // The last extent of an assumed-size array, such as a(*), is -1. gfortran says the same of an empty a(5:3).
   if (array->rank > 0 && array->dim[array->rank - 1].extent == -1)
     return refuse(BAD_ARRAY, "the size of an assumed-size array is not known; pass a section, such as a(1:n)");
   for (int i = 0; i < array->rank; i++) {
     const CFI_dim_t dimension = array->dim[i];
     if (dimension.extent <= 0) {
-      *layout = (Layout){.base = array->base_addr};
+      *layout = (Layout){.base = array->base_addr, .type = type};
       break;
     }
     layout->bytes *= dimension.extent;
@@ -59,28 +74,14 @@ int read_destination(const CFI_cdesc_t* array, Layout* layout) {
     }
   }
   if (layout->bytes != 0 && !layout->base) return refuse(BAD_ARRAY, "an array is not allocated, or not associated");
-  if (layout->bytes == 0) return HALYARD_OK;
-  const Description* description = description_of(array);
-  if (description && description->elements == MISPLACED)
-    return refuse(BAD_ARRAY, "a part of each element is not contiguous; add the whole array to the checkpoint");
-  if (description && description->elements == CUT_SHORT) return refuse_polymorphic();
-  // A type with an allocatable component is never unset.
-  if (array->type != CFI_type_struct || !description || !description->allocating_type) return HALYARD_OK;
-  return require_no_component(layout, array->elem_len, description->allocating_type);
-}
-
-int require_no_descriptor(const CFI_cdesc_t* array, const Layout* layout) {
-  return array->type == CFI_type_struct ? require_no_component(layout, array->elem_len, NULL) : HALYARD_OK;
-}
-
-int read_layout(const CFI_cdesc_t* array, Layout* layout) {
-  const int status = read_destination(array, layout);
-  return status ? status : require_no_descriptor(array, layout);
+  if (!bytes || *bytes == layout->bytes) return HALYARD_OK;
+  return refuse(BAD_ARRAY,
+                "a variable has %zu bytes where the call's count says %zu; count the whole of it, and pass a "
+                "polymorphic one from inside SELECT TYPE",
+                layout->bytes, *bytes);
 }
 
 int read_string(const CFI_cdesc_t* text, char** copy) {
-  if (text && (text->type != CFI_type_char || text->rank != 0))
-    return refuse(HALYARD_INVALID_ARGUMENT, "a name must be one string");
   const char* letters = text ? text->base_addr : NULL;
   size_t length = letters ? text->elem_len : 0;
   while (length > 0 && letters[length - 1] == ' ') length--;
@@ -105,7 +106,7 @@ void unpack(const Layout* array, const char* packed) {
     memcpy(array->base + offset, packed + done, array->block_bytes);
 }
 
-static bool is_contiguous(const Layout* array) { return array->dimensions == 0 || array->bytes == 0; }
+bool is_contiguous(const Layout* array) { return array->dimensions == 0 || array->bytes == 0; }
 
 int make_contiguous(const Layout* array, char** packed) {
   *packed = is_contiguous(array) ? array->base : malloc(array->bytes);
@@ -121,29 +122,20 @@ void release_contiguous(const Layout* array, char* packed, bool changed) {
   free(packed);
 }
 
-enum { TYPE_BITS = 16 };  // of a descriptor's type; the element's size goes above them
-
-// A string's length is left out, so that strings may be cut into other lengths. To a class(*) dummy, c_ptr is just a
-// derived type.
-TypeCode type_of(const CFI_cdesc_t* array) {
-  const size_t bytes = array->type == CFI_type_char ? 1 : array->elem_len;
-  return (TypeCode)bytes << TYPE_BITS | (uint16_t)(array->type == CFI_type_cptr ? CFI_type_struct : array->type);
-}
-
 typedef struct {
   char text[64];
 } TypeName;
 
 static TypeName name_of(TypeCode code) {
+  if (code == BYTES) return (TypeName){"plain bytes"};
   const int type = (int16_t)code;
   const char* family =
       type == CFI_type_float || type == CFI_type_double                   ? "reals"
       : type == CFI_type_float_Complex || type == CFI_type_double_Complex ? "complex numbers"
       : type == CFI_type_int8_t || type == CFI_type_int16_t || type == CFI_type_int32_t || type == CFI_type_int64_t
           ? "integers"
-      : type == CFI_type_char   ? "characters"
-      : type == CFI_type_struct ? "derived types"
-                                : "elements of another type";
+      : type == CFI_type_char ? "characters"
+                              : "elements of another type";
   TypeName name;
   snprintf(name.text, sizeof name.text, "%lld-byte %s", (long long)(code >> TYPE_BITS), family);
   return name;

@@ -1,6 +1,4 @@
 // Turns the Fortran module's arguments into the grid object's descriptions.
-#include "grids.h"
-
 #include <halyard.h>
 #include <stdlib.h>
 #include <string.h>
@@ -17,7 +15,8 @@ typedef struct {
 } ArrayShape;
 
 typedef struct {
-  int dimensions, fields;
+  int dimensions, fields, member;
+  int64_t cells[AXES];
   ArrayShape shapes[];  // by field
 } GridNotes;
 
@@ -42,7 +41,7 @@ static int read_integers(const CFI_cdesc_t* given, const char* name, size_t most
   if (given->type != CFI_type_int32_t && given->type != CFI_type_int64_t)
     return refuse(BAD_ARRAY, "%s must be integers of kind 4 or 8", name);
   Layout layout;
-  const int status = read_layout(given, &layout);
+  const int status = read_layout(given, NULL, &layout);
   if (status) return status;
   *count = layout.bytes / given->elem_len;
   if (*count > most) return refuse(BAD_ARRAY, "%s has %zu elements, and may have %zu at most", name, *count, most);
@@ -86,8 +85,10 @@ int halyard_fortran_grid_create(halyard_group group, halyard_grid_options* optio
   free(lengths);
   GridNotes* notes = NULL;
   if (!status) status = make_room(*grid, 0, &notes);
-  if (!status) *notes = (GridNotes){.dimensions = options->dimensions};
-  return status;
+  if (status) return status;
+  *notes = (GridNotes){.dimensions = options->dimensions};
+  memcpy(notes->cells, options->cells, sizeof notes->cells);
+  return halyard_group_member(group, &notes->member);
 }
 
 int halyard_fortran_grid_destroy(halyard_grid grid) {
@@ -104,17 +105,20 @@ static int field_type_of(const CFI_cdesc_t* array) {
          : type == CFI_type_int8_t         ? HALYARD_FIELD_INT8
          : type == CFI_type_int16_t        ? HALYARD_FIELD_INT16
          : type == CFI_type_int32_t        ? HALYARD_FIELD_INT32
-         : type == CFI_type_int64_t        ? HALYARD_FIELD_INT64
-                                           : 0;
+                                           : HALYARD_FIELD_INT64;
 }
 
 // An array may have one more dimension than the grid. That is its first, and it holds each cell's components.
-static int read_shape(const CFI_cdesc_t* array, int dimensions, ArrayShape* shape) {
+static int read_shape(const CFI_cdesc_t* array, const GfortranDescriptor* own, int dimensions, ArrayShape* shape) {
+  if (is_part_of_each_element(array, own))
+    return refuse(
+        BAD_ARRAY,
+        "gfortran may misplace a part of each element, such as cells%%p or z%%im; set a pointer, v => cells%%p, "
+        "and give v to halyard_grid_add_part or halyard_grid_bind_part");
   Layout layout;
-  const int status = read_layout(array, &layout);
+  const int status = read_layout(array, NULL, &layout);
   if (status) return status;
   *shape = (ArrayShape){.type = field_type_of(array), .components = 1};
-  if (!shape->type) return refuse(BAD_ARRAY, "a field holds integers, or reals or complex numbers of kind 4 or 8");
   const int extra = array->rank - dimensions;
   if (extra != 0 && extra != 1)
     return refuse(BAD_ARRAY, "an array of rank %d cannot be a field of a %d-D grid", (int)array->rank, dimensions);
@@ -176,14 +180,15 @@ static int read_origin(const CFI_cdesc_t* lower_bounds, const halyard_block* blo
   return HALYARD_OK;
 }
 
-static int add_field(halyard_grid grid, const CFI_cdesc_t* array, const CFI_cdesc_t* ghost,
-                     const CFI_cdesc_t* lower_bounds, const char* name, int fill, int* number) {
+static int add_field(halyard_grid grid, const CFI_cdesc_t* array, const GfortranDescriptor* own,
+                     const CFI_cdesc_t* ghost, const CFI_cdesc_t* lower_bounds, const char* name, int fill,
+                     int* number) {
   halyard_block block;
   GridNotes* notes = NULL;
   ArrayShape shape;
   int status = find_grid(grid, &block, &notes);
   if (!status) status = make_room(grid, notes->fields + 1, &notes);
-  if (!status) status = read_shape(array, notes->dimensions, &shape);
+  if (!status) status = read_shape(array, own, notes->dimensions, &shape);
   if (status) return status;
   halyard_field field = {.size = sizeof field,
                          .name = name,
@@ -202,7 +207,7 @@ static int add_field(halyard_grid grid, const CFI_cdesc_t* array, const CFI_cdes
   return HALYARD_OK;
 }
 
-static int bind_field(halyard_grid grid, int field, const CFI_cdesc_t* array) {
+static int bind_field(halyard_grid grid, int field, const CFI_cdesc_t* array, const GfortranDescriptor* own) {
   halyard_block block;
   GridNotes* notes = NULL;
   ArrayShape shape;
@@ -210,31 +215,97 @@ static int bind_field(halyard_grid grid, int field, const CFI_cdesc_t* array) {
   if (status) return status;
   if (field < 1 || field > notes->fields)
     return refuse(HALYARD_INVALID_ARGUMENT, "the grid has no such field; fields count from 1");
-  status = read_shape(array, notes->dimensions, &shape);
+  status = read_shape(array, own, notes->dimensions, &shape);
   if (status) return status;
   if (memcmp(&shape, &notes->shapes[field - 1], sizeof shape) != 0)
     return refuse(BAD_ARRAY, "a field can only be bound to an array with the type, shape and strides of its first");
   return halyard_grid_bind(grid, field - 1, array->base_addr, 0);
 }
 
-void halyard_fortran_grid_add_field(const halyard_grid* grid, const CFI_cdesc_t* array, const CFI_cdesc_t* ghost,
-                                    const CFI_cdesc_t* name, const int* fill, const CFI_cdesc_t* lower_bounds,
-                                    int* field, int* stat) {
-  char* text = NULL;
-  int status = read_string(name, &text);
-  if (!status) status = add_field(*grid, array, ghost, lower_bounds, text, fill ? *fill : HALYARD_FILL_FACES, field);
-  free(text);
-  halyard_fortran_report(status, stat);
+void halyard_fortran_grid_add_field(const halyard_grid* grid, const CFI_cdesc_t* array, const GfortranDescriptor* own,
+                                    const CFI_cdesc_t* ghost, const char* name, const int* fill,
+                                    const CFI_cdesc_t* lower_bounds, int* field, int* stat) {
+  halyard_fortran_report(
+      add_field(*grid, array, own, ghost, lower_bounds, name, fill ? *fill : HALYARD_FILL_FACES, field), stat);
 }
 
-void halyard_fortran_grid_bind(const halyard_grid* grid, int field, const CFI_cdesc_t* array, int* stat) {
-  halyard_fortran_report(bind_field(*grid, field, array), stat);
+void halyard_fortran_grid_bind(const halyard_grid* grid, int field, const CFI_cdesc_t* array,
+                               const GfortranDescriptor* own, int* stat) {
+  halyard_fortran_report(bind_field(*grid, field, array, own), stat);
 }
 
-void halyard_fortran_grid_bind_any(const halyard_grid* grid, const CFI_cdesc_t* field, const CFI_cdesc_t* array,
-                                   int* stat) {
-  if (field->rank == 0 && field->type == CFI_type_int)
-    halyard_fortran_grid_bind(grid, *(const int*)field->base_addr, array, stat);
+// The library sees only the size of the root's array.
+static int check_whole(const GridNotes* notes, int field, const CFI_cdesc_t* whole) {
+  if (!whole) return refuse(BAD_ARRAY, "the root must give the whole array");
+  const ArrayShape* shape = &notes->shapes[field];
+  const int extra = whole->rank - notes->dimensions;
+  bool fits = field_type_of(whole) == shape->type &&
+              (shape->type != HALYARD_FIELD_INT64 || whole->type == CFI_type_int64_t) && (extra == 0 || extra == 1);
+  for (int axis = 0; fits && axis < notes->dimensions; axis++)
+    fits = whole->dim[extra + axis].extent == notes->cells[axis];
+  return fits ? HALYARD_OK
+              : refuse(BAD_ARRAY, "the whole array must have the field's type and kind, and the grid's shape");
+}
+
+static int move_whole(halyard_grid grid, int field, const CFI_cdesc_t* whole, int root, bool is_gather) {
+  halyard_block block;
+  GridNotes* notes = NULL;
+  Layout array = {0};
+  char* packed = NULL;
+  int status = find_grid(grid, &block, &notes);
+  if (!status && notes->member == root && field >= 0 && field < notes->fields) {
+    status = check_whole(notes, field, whole);
+    if (!status) status = read_layout(whole, NULL, &array);
+    if (!status) status = make_contiguous(&array, &packed);
+  }
+  if (status) field = -1;  // which the library refuses too, and so breaks the group
+  const int moved = is_gather ? halyard_grid_gather(grid, field, packed, array.bytes, root)
+                              : halyard_grid_scatter(grid, field, packed, array.bytes, root);
+  release_contiguous(&array, packed, is_gather);
+  return status ? status : moved;
+}
+
+void halyard_fortran_grid_scatter(const halyard_grid* grid, int field, const CFI_cdesc_t* whole, int root, int* stat) {
+  halyard_fortran_report(move_whole(*grid, field > 0 ? field - 1 : -1, whole, root, false), stat);
+}
+
+void halyard_fortran_grid_gather(const halyard_grid* grid, int field, const CFI_cdesc_t* whole, int root, int* stat) {
+  halyard_fortran_report(move_whole(*grid, field > 0 ? field - 1 : -1, whole, root, true), stat);
+}
+
+// Gives the fields as C counts them. The caller frees `indices`, which is not NULL even if the list is empty.
+static int read_fields(const CFI_cdesc_t* fields, int** indices, size_t* count) {
+  if (!fields->base_addr)
+    return refuse(BAD_ARRAY,
+                  "the list of fields is [integer ::] or is not allocated, and gfortran does not say which; "
+                  "leave it out to mean all the fields, or give a variable of size 0 to mean none");
+  *count = fields->dim[0].extent > 0 ? fields->dim[0].extent : 0;
+  *indices = calloc(*count + 1, sizeof **indices);
+  if (!*indices) return refuse(HALYARD_NO_RESOURCES, "there is no memory for a list of fields");
+  for (CFI_index_t i = 0; i < fields->dim[0].extent; i++) {
+    const int number = *(const int*)((const char*)fields->base_addr + i * fields->dim[0].sm);
+    (*indices)[i] = number > 0 ? number - 1 : -1;
+  }
+  return HALYARD_OK;
+}
+
+static int start(halyard_grid grid, const CFI_cdesc_t* fields) {
+  int* indices = NULL;
+  size_t count = 0;
+  int status = fields ? read_fields(fields, &indices, &count) : HALYARD_OK;
+  if (status)
+    halyard_grid_start(grid, NULL, 1);  // refused too, which breaks the grid
   else
-    halyard_fortran_report(refuse(HALYARD_INVALID_ARGUMENT, "a field's number must be one default integer"), stat);
+    status = halyard_grid_start(grid, indices, count);
+  free(indices);
+  return status;
+}
+
+void halyard_fortran_grid_start(const halyard_grid* grid, const CFI_cdesc_t* fields, int* stat) {
+  halyard_fortran_report(start(*grid, fields), stat);
+}
+
+void halyard_fortran_grid_exchange(const halyard_grid* grid, const CFI_cdesc_t* fields, int* stat) {
+  const int status = start(*grid, fields);
+  halyard_fortran_report(status ? status : (int)halyard_grid_wait(*grid), stat);
 }

@@ -6,6 +6,7 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "api/binding_calls.h"
 #include "arrays.h"
 #include "errors.h"
 #include "notes.h"
@@ -31,7 +32,7 @@ int halyard_fortran_halo_create(halyard_group group, const halyard_edge* edges, 
                                 size_t count, halyard_halo* halo) {
   halyard_edge* longer = calloc(count + 1, sizeof *longer);
   if (!longer) {
-    halyard_halo_create(group, NULL, 0, NULL);  // refused too, so the library knows that this rank may be a call behind
+    halyard_halo_create(group, NULL, 0, NULL);  // refused too, which breaks the group
     return refuse(HALYARD_NO_RESOURCES, "there is no memory for a list of %zu edges", count);
   }
   for (size_t i = 0; i < count; i++) {
@@ -48,8 +49,7 @@ int halyard_fortran_halo_create(halyard_group group, const halyard_edge* edges, 
                 halyard_last_error()->message, sizeof(TypeCode));
 }
 
-static int require_declared_type(const CFI_cdesc_t* data, halyard_strip_type declared) {
-  const CFI_type_t type = data->type;
+static int require_declared_type(int type, halyard_strip_type declared) {
   if (declared == HALYARD_STRIP_FLOAT && type != CFI_type_float && type != CFI_type_float_Complex)
     return refuse(BAD_ARRAY, "an edge of HALYARD_STRIP_FLOAT takes reals or complex numbers of kind 4");
   if (declared == HALYARD_STRIP_DOUBLE && type != CFI_type_double && type != CFI_type_double_Complex)
@@ -63,49 +63,52 @@ int halyard_fortran_halo_destroy(halyard_halo halo) {
 }
 
 // The library has accepted `halo` and `edge`.
-static int read_strip(halyard_halo halo, int edge, const CFI_cdesc_t* data, EdgeNote* note, Layout* array) {
+static int read_strip(halyard_halo halo, int edge, const CFI_cdesc_t* data, const size_t* bytes, EdgeNote* note,
+                      Layout* array) {
   const EdgeNote* notes = notes_of(halo);
   if (!notes) return refuse(HALYARD_INVALID_ARGUMENT, "the halo object could not be made");
   *note = notes[edge - 1];
-  const int status = read_destination(data, array);
-  return status ? status : require_declared_type(data, note->type);
+  const int status = read_layout(data, bytes, array);
+  return status ? status : require_declared_type(bytes ? CFI_type_other : data->type, note->type);
 }
 
-static int pack_strip(halyard_halo halo, int edge, const CFI_cdesc_t* data) {
+static int pack_strip(halyard_halo halo, int edge, const CFI_cdesc_t* data, const size_t* bytes) {
   void* strip = NULL;
   EdgeNote note = {0};
   Layout array = {0};
-  int status = halyard_halo_outbox(halo, (size_t)edge - 1, &strip);
-  if (!status) status = read_strip(halo, edge, data, &note, &array);
-  if (!status) status = require_no_descriptor(data, &array);
+  int status = halyard_private_halo_outbox(halo, (size_t)edge - 1, NULL);
+  if (!status) status = read_strip(halo, edge, data, bytes, &note, &array);
   if (!status) status = require_bytes(&array, note.edge.send_bytes);
   if (status || array.bytes == 0 || note.edge.member == HALYARD_NO_MEMBER) return status;
+  status = halyard_private_halo_outbox(halo, (size_t)edge - 1, &strip);  // which gives up the last strip
+  if (status) return status;
   pack(&array, strip);
-  const TypeCode type = type_of(data);
-  if (note.type == HALYARD_STRIP_BYTES) memcpy((char*)strip + array.bytes, &type, sizeof type);
+  if (note.type == HALYARD_STRIP_BYTES) memcpy((char*)strip + array.bytes, &array.type, sizeof array.type);
   return HALYARD_OK;
 }
 
 // With no neighbour the array keeps its values, as it does in a receive from MPI_PROC_NULL.
-static int unpack_strip(halyard_halo halo, int edge, const CFI_cdesc_t* data) {
+static int unpack_strip(halyard_halo halo, int edge, const CFI_cdesc_t* data, const size_t* bytes) {
   const void* strip = NULL;
   EdgeNote note = {0};
   Layout array = {0};
-  int status = halyard_halo_inbox(halo, (size_t)edge - 1, &strip);
-  if (!status) status = read_strip(halo, edge, data, &note, &array);
+  int status = halyard_private_halo_inbox(halo, (size_t)edge - 1, &strip);
+  if (!status) status = read_strip(halo, edge, data, bytes, &note, &array);
   if (!status) status = require_bytes(&array, note.edge.receive_bytes);
   if (status || array.bytes == 0 || note.edge.member == HALYARD_NO_MEMBER) return status;
   TypeCode sent = 0;  // and still 0 if the neighbour has never packed this edge
   if (note.type == HALYARD_STRIP_BYTES) memcpy(&sent, (const char*)strip + array.bytes, sizeof sent);
-  if (sent != 0) status = require_type(type_of(data), "be unpacked from a strip of", sent);
+  if (sent != 0) status = require_type(array.type, "be unpacked from a strip of", sent);
   if (!status) unpack(&array, strip);
   return status;
 }
 
-void halyard_fortran_halo_pack(const halyard_halo* halo, int edge, const CFI_cdesc_t* data, int* stat) {
-  halyard_fortran_report(pack_strip(*halo, edge, data), stat);
+void halyard_fortran_halo_pack(const halyard_halo* halo, int edge, const CFI_cdesc_t* data, int* stat,
+                               const size_t* bytes) {
+  halyard_fortran_report(pack_strip(*halo, edge, data, bytes), stat);
 }
 
-void halyard_fortran_halo_unpack(const halyard_halo* halo, int edge, const CFI_cdesc_t* data, int* stat) {
-  halyard_fortran_report(unpack_strip(*halo, edge, data), stat);
+void halyard_fortran_halo_unpack(const halyard_halo* halo, int edge, const CFI_cdesc_t* data, int* stat,
+                                 const size_t* bytes) {
+  halyard_fortran_report(unpack_strip(*halo, edge, data, bytes), stat);
 }

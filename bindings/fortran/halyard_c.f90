@@ -17,6 +17,8 @@ module halyard_c
     integer(c_size_t) :: variables_bytes = 0
     integer(c_int) :: set_up_despite_failure = 0
     integer(c_int64_t) :: keep_memory = 0, compares_types = 2
+    integer(c_int32_t) :: call_path(4) = 0
+    integer(c_int64_t) :: will_rejoin = 0
   end type
 
   type, bind(c) :: wait_options
@@ -37,6 +39,9 @@ module halyard_c
       import
       integer(c_int), value :: communicator
       type(init_options), intent(inout) :: options
+    end function
+    integer(c_int) function c_rejoin() bind(c, name='halyard_rejoin')
+      import
     end function
     integer(c_int) function c_finalize() bind(c, name='halyard_finalize')
       import
@@ -66,12 +71,6 @@ module halyard_c
       import
       integer(c_int), value :: rank
       integer(c_int), intent(out) :: host
-    end function
-    integer(c_int) function c_alloc(count, element_bytes, memory) bind(c, name='halyard_fortran_alloc')
-      import
-      integer(c_int64_t), value :: count
-      integer(c_size_t), value :: element_bytes
-      type(c_ptr), intent(out) :: memory
     end function
     integer(c_int) function c_atomic(context, op, word, width, operand, expected, fetched, rank) &
         bind(c, name='halyard_atomic')
@@ -120,10 +119,6 @@ module halyard_c
       integer(c_int), intent(out) :: member
     end function
     integer(c_int) function c_barrier(group) bind(c, name='halyard_barrier')
-      import
-      type(c_ptr), value :: group
-    end function
-    integer(c_int) function c_recover(group) bind(c, name='halyard_recover')
       import
       type(c_ptr), value :: group
     end function

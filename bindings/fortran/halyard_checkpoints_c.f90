@@ -1,6 +1,7 @@
-! halyard/checkpoint.h and checkpoints.c, as Fortran sees them. Programs use the module `halyard` instead.
+! halyard/checkpoint.h, as Fortran sees it. Programs use the module `halyard` instead.
 module halyard_checkpoints_c
   use, intrinsic :: iso_c_binding
+  use halyard_grids_c, only: c_box
   implicit none
 
   type, bind(c) :: checkpoint_options
@@ -28,27 +29,36 @@ module halyard_checkpoints_c
       type(c_ptr), intent(inout) :: checkpoint
     end function
 
-    integer(c_int) function c_checkpoint_destroy(checkpoint) bind(c, name='halyard_fortran_checkpoint_destroy')
+    integer(c_int) function c_checkpoint_destroy(checkpoint) bind(c, name='halyard_checkpoint_destroy')
       import
       type(c_ptr), value :: checkpoint
-    end function
-
-    integer(c_int) function c_checkpoint_check(checkpoint) bind(c, name='halyard_fortran_checkpoint_check')
-      import
-      type(c_ptr), value :: checkpoint
-    end function
-
-    integer(c_int) function c_checkpoint_add_pointer(checkpoint, name, array, descriptor) &
-        bind(c, name='halyard_fortran_checkpoint_add_pointer')
-      import
-      type(c_ptr), value :: checkpoint, descriptor
-      character(*, c_char), intent(in) :: name
-      type(*), intent(inout), target :: array(..)
     end function
 
     integer(c_int) function c_checkpoint_add_grid(checkpoint, grid) bind(c, name='halyard_checkpoint_add_grid')
       import
       type(c_ptr), value :: checkpoint, grid
+    end function
+
+    integer(c_int) function c_checkpoint_mark_field(checkpoint, name, grid, field) bind(c, name='halyard_checkpoint_mark_field')
+      import
+      type(c_ptr), value :: checkpoint, grid
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: field
+    end function
+
+    integer(c_int) function c_checkpoint_mark_cells(checkpoint, name, grid, boxes, count, value_bytes, rows) &
+        bind(c, name='halyard_checkpoint_mark_cells')
+      import
+      type(c_ptr), value :: checkpoint, grid
+      character(kind=c_char), intent(in) :: name(*)
+      type(c_box), intent(in) :: boxes(*)
+      integer(c_size_t), value :: count, value_bytes, rows
+    end function
+
+    integer(c_int) function c_checkpoint_mark_alike(checkpoint, name) bind(c, name='halyard_checkpoint_mark_alike')
+      import
+      type(c_ptr), value :: checkpoint
+      character(kind=c_char), intent(in) :: name(*)
     end function
 
     integer(c_int) function c_checkpoint_loop(checkpoint, status, step) bind(c, name='halyard_checkpoint_loop')
@@ -58,7 +68,7 @@ module halyard_checkpoints_c
       integer(c_int64_t), intent(inout) :: step
     end function
 
-    integer(c_int) function c_checkpoint_step(checkpoint, step) bind(c, name='halyard_fortran_checkpoint_step')
+    integer(c_int) function c_checkpoint_step(checkpoint, step) bind(c, name='halyard_checkpoint_step')
       import
       type(c_ptr), value :: checkpoint
       integer(c_int64_t), value :: step
@@ -70,7 +80,7 @@ module halyard_checkpoints_c
       integer(c_int64_t), intent(inout) :: step
     end function
 
-    integer(c_int) function c_checkpoint_save(checkpoint, step) bind(c, name='halyard_fortran_checkpoint_save')
+    integer(c_int) function c_checkpoint_save(checkpoint, step) bind(c, name='halyard_checkpoint_save')
       import
       type(c_ptr), value :: checkpoint
       integer(c_int64_t), value :: step

@@ -9,7 +9,8 @@ module halyard_grids
 
   public :: halyard_grid_create, halyard_grid_destroy, halyard_grid_block, halyard_grid_commit
   public :: halyard_grid_start, halyard_grid_wait, halyard_grid_test, halyard_grid_exchange
-  public :: halyard_grid_regions, grid_handle
+  public :: halyard_grid_regions, halyard_grid_vector_regions, grid_handle
+  public :: halyard_grid_scatter, halyard_grid_gather, halyard_grid_read_npy, halyard_grid_write_npy
 
   integer, parameter, public :: HALYARD_PLACE_BY_HOST = 0, HALYARD_PLACE_LAST_FASTEST = 1, &
                                 HALYARD_PLACE_FIRST_FASTEST = 2
@@ -39,6 +40,42 @@ module halyard_grids
   ! A third argument by position, and nothing after it, could be a `stat`. It would be taken for the member.
   interface halyard_grid_block
     module procedure halyard_grid_block, block_by_position
+  end interface
+
+  ! Without `fields`, they exchange all of them. They go straight to C, since gfortran's PRESENT is false for [integer ::].
+  interface
+    subroutine halyard_grid_start(grid, fields, stat) bind(c, name='halyard_fortran_grid_start')
+      import
+      type(halyard_grid), intent(in) :: grid
+      integer(c_int), intent(in), optional :: fields(:)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+
+    subroutine halyard_grid_exchange(grid, fields, stat) bind(c, name='halyard_fortran_grid_exchange')
+      import
+      type(halyard_grid), intent(in) :: grid
+      integer(c_int), intent(in), optional :: fields(:)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+  end interface
+
+  ! Only the root needs `whole`. Elsewhere it may be left out, or be empty.
+  interface
+    subroutine halyard_grid_scatter(grid, field, whole, root, stat) bind(c, name='halyard_fortran_grid_scatter')
+      import
+      type(halyard_grid), intent(in) :: grid
+      integer(c_int), value :: field, root
+      type(*), intent(in), optional :: whole(..)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+
+    subroutine halyard_grid_gather(grid, field, whole, root, stat) bind(c, name='halyard_fortran_grid_gather')
+      import
+      type(halyard_grid), intent(in) :: grid
+      integer(c_int), value :: field, root
+      type(*), intent(inout), optional :: whole(..)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
   end interface
 
 contains
@@ -122,14 +159,6 @@ contains
     call report(c_grid_commit(grid%handle), stat)
   end subroutine
 
-  ! Without `fields`, it exchanges all of them.
-  subroutine halyard_grid_start(grid, fields, stat)
-    type(halyard_grid), intent(in) :: grid
-    integer, intent(in), optional :: fields(:)
-    integer, intent(out), optional :: stat
-    call report(start_status(grid, fields), stat)
-  end subroutine
-
   subroutine halyard_grid_wait(grid, stat)
     type(halyard_grid), intent(in) :: grid
     integer, intent(out), optional :: stat
@@ -146,14 +175,20 @@ contains
     done = flag /= 0
   end subroutine
 
-  subroutine halyard_grid_exchange(grid, fields, stat)
+  subroutine halyard_grid_read_npy(grid, field, path, stat)
     type(halyard_grid), intent(in) :: grid
-    integer, intent(in), optional :: fields(:)
+    integer, intent(in) :: field
+    character(*), intent(in) :: path
     integer, intent(out), optional :: stat
-    integer :: status
-    status = start_status(grid, fields)
-    if (status == HALYARD_OK) status = c_grid_wait(grid%handle)
-    call report(status, stat)
+    call report(c_grid_read_npy(grid%handle, field - 1, trim(path)//c_null_char), stat)
+  end subroutine
+
+  subroutine halyard_grid_write_npy(grid, field, path, stat)
+    type(halyard_grid), intent(in) :: grid
+    integer, intent(in) :: field
+    character(*), intent(in) :: path
+    integer, intent(out), optional :: stat
+    call report(c_grid_write_npy(grid%handle, field - 1, trim(path)//c_null_char), stat)
   end subroutine
 
   subroutine halyard_grid_regions(grid, interior, boundary, fields, stat)
@@ -162,12 +197,22 @@ contains
     type(halyard_box), allocatable, intent(out) :: boundary(:)
     integer, intent(in), optional :: fields(:)
     integer, intent(out), optional :: stat
+    call halyard_grid_vector_regions(grid, 1, interior, boundary, fields, stat)
+  end subroutine
+
+  subroutine halyard_grid_vector_regions(grid, row_cells, interior, boundary, fields, stat)
+    type(halyard_grid), intent(in) :: grid
+    integer, intent(in) :: row_cells
+    type(halyard_box), intent(out) :: interior
+    type(halyard_box), allocatable, intent(out) :: boundary(:)
+    integer, intent(in), optional :: fields(:)
+    integer, intent(out), optional :: stat
     type(c_regions) :: found
     integer :: status, i
-    if (present(fields)) then
-      status = c_grid_regions(grid%handle, [fields - 1, 0], size(fields, kind=c_size_t), found)
+    if (present(fields)) then  ! the extra 0 keeps an empty list from being passed as NULL, which means every field
+      status = c_grid_regions(grid%handle, [fields - 1, 0], size(fields, kind=c_size_t), row_cells, found)
     else
-      status = c_grid_regions(grid%handle, count=0_c_size_t, regions=found)
+      status = c_grid_regions(grid%handle, count=0_c_size_t, row_cells=row_cells, regions=found)
     end if
     if (status == HALYARD_OK) then
       interior = halyard_box(found%interior%low + 1, found%interior%high)
@@ -180,17 +225,6 @@ contains
   type(c_ptr) function grid_handle(grid)
     type(halyard_grid), intent(in) :: grid
     grid_handle = grid%handle
-  end function
-
-  ! The extra 0 keeps an empty list from being passed as NULL, which would mean every field.
-  integer function start_status(grid, fields)
-    type(halyard_grid), intent(in) :: grid
-    integer, intent(in), optional :: fields(:)
-    if (present(fields)) then
-      start_status = c_grid_start(grid%handle, [fields - 1, 0], size(fields, kind=c_size_t))
-    else
-      start_status = c_grid_start(grid%handle, count=0_c_size_t)
-    end if
   end function
 
   logical function has_size(found, wanted, message, stat)

@@ -60,12 +60,6 @@ module halyard_grids_c
       import
       type(c_ptr), value :: grid
     end function
-    integer(c_int) function c_grid_start(grid, fields, count) bind(c, name='halyard_grid_start')
-      import
-      type(c_ptr), value :: grid
-      integer(c_int), intent(in), optional :: fields(*)
-      integer(c_size_t), value :: count
-    end function
     integer(c_int) function c_grid_wait(grid) bind(c, name='halyard_grid_wait')
       import
       type(c_ptr), value :: grid
@@ -75,11 +69,25 @@ module halyard_grids_c
       type(c_ptr), value :: grid
       integer(c_int), intent(inout) :: done
     end function
-    integer(c_int) function c_grid_regions(grid, fields, count, regions) bind(c, name='halyard_grid_regions')
+    integer(c_int) function c_grid_read_npy(grid, field, path) bind(c, name='halyard_grid_read_npy')
+      import
+      type(c_ptr), value :: grid
+      integer(c_int), value :: field
+      character(kind=c_char), intent(in) :: path(*)
+    end function
+    integer(c_int) function c_grid_write_npy(grid, field, path) bind(c, name='halyard_grid_write_npy')
+      import
+      type(c_ptr), value :: grid
+      integer(c_int), value :: field
+      character(kind=c_char), intent(in) :: path(*)
+    end function
+    integer(c_int) function c_grid_regions(grid, fields, count, row_cells, regions) &
+        bind(c, name='halyard_grid_vector_regions')
       import
       type(c_ptr), value :: grid
       integer(c_int), intent(in), optional :: fields(*)
       integer(c_size_t), value :: count
+      integer(c_int), value :: row_cells
       type(c_regions), intent(out) :: regions
     end function
   end interface

@@ -6,21 +6,22 @@ module halyard_job
   private
 
   public :: halyard_init, halyard_finalize, halyard_abort, halyard_rank, halyard_size, halyard_incarnation
-  public :: halyard_init_resilient, halyard_host_of, halyard_current_host_of, halyard_is_out
+  public :: halyard_init_resilient, halyard_rejoin, halyard_host_of, halyard_current_host_of, halyard_is_out
 
 contains
 
   ! With `communicator`, the job is that MPI communicator's processes, with the same ranks. From mpi_f08, pass its
   ! MPI_VAL. `heap_bytes` overrides HALYARD_HEAP_SIZE.
-  subroutine halyard_init(set_up_despite_failure, stat, communicator, heap_bytes)
-    logical, intent(in), optional :: set_up_despite_failure
+  subroutine halyard_init(set_up_despite_failure, stat, communicator, heap_bytes, will_rejoin)
+    logical, intent(in), optional :: set_up_despite_failure, will_rejoin
     integer, intent(out), optional :: stat
     integer, intent(in), optional :: communicator
     integer(c_int64_t), intent(in), optional :: heap_bytes
     type(init_options) :: options
     integer :: status
     options%size = c_sizeof(options)
-    ! Off by default: halyard/job.h says what it gains and costs, from journal/failure-in-set-up.md.
+    ! Both are off by default: halyard/job.h says what they gain and cost, from journal/checkpoint-loop.md.
+    if (present(will_rejoin)) options%will_rejoin = merge(1, 0, will_rejoin)
     if (present(set_up_despite_failure)) options%set_up_despite_failure = merge(1, 0, set_up_despite_failure)
     if (present(heap_bytes)) options%heap_bytes = heap_bytes
     status = HALYARD_OK
@@ -29,11 +30,17 @@ contains
     call report(status, stat)
   end subroutine
 
-  ! For a program that recovers from failures, so that one during set-up does not end the job.
-  subroutine halyard_init_resilient(stat, heap_bytes)
+  ! For a program with checkpoints. It leaves SIGTERM to the launcher, and so lives to save when its machine shuts down.
+  subroutine halyard_init_resilient(stat, heap_bytes, will_rejoin)
+    logical, intent(in), optional :: will_rejoin
     integer, intent(out), optional :: stat
     integer(c_int64_t), intent(in), optional :: heap_bytes
-    call halyard_init(.true., stat, heap_bytes=heap_bytes)
+    call halyard_init(.true., stat, heap_bytes=heap_bytes, will_rejoin=will_rejoin)
+  end subroutine
+
+  subroutine halyard_rejoin(stat)
+    integer, intent(out), optional :: stat
+    call report(c_rejoin(), stat)
   end subroutine
 
   subroutine halyard_finalize(stat)

@@ -13,7 +13,7 @@ module halyard_statuses
   integer, parameter, public :: HALYARD_BAD_ARRAY = -1  ! an array of the wrong size, type or layout
   integer, parameter, public :: HALYARD_CAUSE_NONE = 0, HALYARD_CAUSE_EXITED = 1, HALYARD_CAUSE_SILENT = 2, &
                                 HALYARD_CAUSE_PAUSED = 3, HALYARD_CAUSE_UNREACHABLE = 4, &
-                                HALYARD_CAUSE_NO_MAJORITY = 5, HALYARD_CAUSE_LEFT = 6, HALYARD_CAUSE_RECOVERING = 7, &
+                                HALYARD_CAUSE_NO_MAJORITY = 5, HALYARD_CAUSE_LEFT = 6, HALYARD_CAUSE_OWN_ERROR = 7, &
                                 HALYARD_CAUSE_UNCONFIRMED = 8
 
 contains

@@ -1,13 +1,12 @@
-! Puts, gets, atomics and waits, on the default context.
+! Atomics, waits and the other calls on symmetric memory that are alike for every type. They use the default context.
 module halyard_transfers
   use halyard_c
-  use halyard_descriptions
   use halyard_statuses
   use halyard_groups
   implicit none
   private
 
-  public :: halyard_put, halyard_put_signal, halyard_get, halyard_atomic, halyard_fence, halyard_quiet, halyard_wait
+  public :: halyard_free, halyard_atomic, halyard_fence, halyard_quiet, halyard_wait
 
   integer, parameter, public :: HALYARD_SIGNAL_SET = 0, HALYARD_SIGNAL_ADD = 1
   integer, parameter, public :: HALYARD_ATOMIC_SET = 0, HALYARD_ATOMIC_ADD = 1, HALYARD_ATOMIC_AND = 2, &
@@ -17,48 +16,14 @@ module halyard_transfers
                                 HALYARD_LE = 5
 
   interface
-    integer(c_int) function c_put(target, source, signal, value, op, rank) bind(c, name='halyard_fortran_put')
+    subroutine halyard_free(array, stat) bind(c, name='halyard_fortran_free')
       import
-      type(description), intent(in) :: target, source
-      type(c_ptr), value :: signal
-      integer(c_int64_t), value :: value
-      integer(c_int), value :: op, rank
-    end function
-
-    integer(c_int) function c_get(destination, target, rank) bind(c, name='halyard_fortran_get')
-      import
-      type(description), intent(in) :: destination, target
-      integer(c_int), value :: rank
-    end function
+      type(*), intent(in), target :: array(..)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
   end interface
 
 contains
-
-  subroutine halyard_put(target, source, rank, stat)
-    type(*), intent(inout), target :: target(..)
-    type(*), intent(in), target :: source(..)
-    integer, intent(in) :: rank
-    integer, intent(out), optional :: stat
-    call report(c_put(described(target), described(source), c_null_ptr, 0_c_int64_t, HALYARD_SIGNAL_SET, rank), stat)
-  end subroutine
-
-  subroutine halyard_put_signal(target, source, signal, value, op, rank, stat)
-    type(*), intent(inout), target :: target(..)
-    type(*), intent(in), target :: source(..)
-    integer(c_int64_t), intent(inout), target :: signal
-    integer(c_int64_t), intent(in) :: value
-    integer, intent(in) :: op, rank
-    integer, intent(out), optional :: stat
-    call report(c_put(described(target), described(source), c_loc(signal), value, op, rank), stat)
-  end subroutine
-
-  subroutine halyard_get(destination, target, rank, stat)
-    type(*), intent(inout), target :: destination(..)
-    type(*), intent(in), target :: target(..)
-    integer, intent(in) :: rank
-    integer, intent(out), optional :: stat
-    call report(c_get(described(destination), described(target), rank), stat)
-  end subroutine
 
   subroutine halyard_atomic(op, word, operand, rank, expected, fetched, stat)
     integer, intent(in) :: op, rank

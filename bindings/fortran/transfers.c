@@ -11,10 +11,9 @@ typedef struct {
   char* packed;
 } Transfer;
 
-static int prepare(Transfer* transfer, const CFI_cdesc_t* remote, const CFI_cdesc_t* local, const char* verb) {
-  int status = read_layout(remote, &transfer->remote);
-  if (!status) status = read_destination(local, &transfer->local);
-  if (!status) status = require_type(type_of(local), verb, type_of(remote));
+static int prepare(Transfer* transfer, const CFI_cdesc_t* remote, const CFI_cdesc_t* local, const size_t* bytes) {
+  int status = read_layout(remote, bytes, &transfer->remote);
+  if (!status) status = read_layout(local, bytes, &transfer->local);
   if (!status) status = require_bytes(&transfer->local, transfer->remote.bytes);
   if (status) return status;
 
@@ -31,47 +30,54 @@ static int prepare(Transfer* transfer, const CFI_cdesc_t* remote, const CFI_cdes
   return make_contiguous(&transfer->local, &transfer->packed);
 }
 
-int halyard_fortran_put(const CFI_cdesc_t* target, const CFI_cdesc_t* source, uint64_t* signal, uint64_t value, int op,
-                        int rank) {
-  Transfer put;
-  int status = prepare(&put, target, source, "be put into one of");
-  if (status) return status;
-  if ((status = require_no_descriptor(source, &put.local))) {
-    release_contiguous(&put.local, put.packed, false);
-    return status;
-  }
+static int send(const Transfer* put, uint64_t* signal, uint64_t value, int op, int rank) {
   const halyard_context context = HALYARD_DEFAULT_CONTEXT;
-  if (put.remote.dimensions > 0)
-    status = halyard_put_strided(context, put.remote.base, put.packed, &put.strides, signal, value, op, rank);
-  else if (signal)
-    status = halyard_put_signal(context, put.remote.base, put.packed, put.local.bytes, signal, value, op, rank);
-  else
-    status = halyard_put(context, put.remote.base, put.packed, put.local.bytes, rank);
-  release_contiguous(&put.local, put.packed, false);
-  return status;
+  if (put->remote.dimensions > 0)
+    return halyard_put_strided(context, put->remote.base, put->packed, &put->strides, signal, value, op, rank);
+  return signal ? halyard_put_signal(context, put->remote.base, put->packed, put->local.bytes, signal, value, op, rank)
+                : halyard_put(context, put->remote.base, put->packed, put->local.bytes, rank);
 }
 
-int halyard_fortran_get(const CFI_cdesc_t* destination, const CFI_cdesc_t* target, int rank) {
+void halyard_fortran_put(const CFI_cdesc_t* target, const CFI_cdesc_t* source, uint64_t* signal, uint64_t value, int op,
+                         int rank, int* stat, const size_t* bytes) {
+  Transfer put;
+  int status = prepare(&put, target, source, bytes);
+  if (!status) {
+    status = send(&put, signal, value, op, rank);
+    release_contiguous(&put.local, put.packed, false);
+  }
+  halyard_fortran_report(status, stat);
+}
+
+void halyard_fortran_get(const CFI_cdesc_t* destination, const CFI_cdesc_t* target, int rank, int* stat,
+                         const size_t* bytes) {
   Transfer get;
-  int status = prepare(&get, target, destination, "be filled from one of");
-  if (status) return status;
-  const halyard_context context = HALYARD_DEFAULT_CONTEXT;
-  status = get.remote.dimensions > 0 ? halyard_get_strided(context, get.packed, get.remote.base, &get.strides, rank)
-                                     : halyard_get(context, get.packed, get.remote.base, get.local.bytes, rank);
-  release_contiguous(&get.local, get.packed, true);
-  return status;
+  int status = prepare(&get, target, destination, bytes);
+  if (!status) {
+    const halyard_context context = HALYARD_DEFAULT_CONTEXT;
+    status = get.remote.dimensions > 0 ? halyard_get_strided(context, get.packed, get.remote.base, &get.strides, rank)
+                                       : halyard_get(context, get.packed, get.remote.base, get.local.bytes, rank);
+    release_contiguous(&get.local, get.packed, true);
+  }
+  halyard_fortran_report(status, stat);
 }
 
 void halyard_fortran_free(const CFI_cdesc_t* array, int* stat) {
   halyard_fortran_report(halyard_free(array->base_addr), stat);
 }
 
-int halyard_fortran_alloc(int64_t count, size_t element_bytes, void** memory) {
+static int allocate(int64_t count, size_t element_bytes, void** memory) {
   size_t bytes = 0;
   if (count < 0 || __builtin_mul_overflow(count, element_bytes, &bytes)) {
-    halyard_alloc(0, 0, NULL);  // refused too, so the library knows that this rank may be a call behind
+    halyard_alloc(0, 0, NULL);  // refused too, which breaks the group
     return refuse(HALYARD_INVALID_ARGUMENT, "an array cannot have %lld elements of %zu bytes", (long long)count,
                   element_bytes);
   }
   return halyard_alloc(bytes, 0, memory);
+}
+
+void* halyard_fortran_alloc(int64_t count, int element_bits, int* stat) {
+  void* memory = NULL;
+  halyard_fortran_report(allocate(count, element_bits / 8, &memory), stat);
+  return memory;
 }

@@ -1,5 +1,5 @@
-# The package is pure Python over cffi, so building it needs no Python. Two files are added to its sources:
-# halyard.cdef, the preprocessed C API, and library.path, the way from the package to the shared library.
+# The package is Python over cffi, so building it needs no Python. Three files are added to its sources: halyard.cdef, the
+# preprocessed C API; library.path, the way from the package to the shared library; and at-exit.so.
 set(package ${PROJECT_BINARY_DIR}/python/halyard)
 file(MAKE_DIRECTORY ${package})
 file(GLOB sources CONFIGURE_DEPENDS halyard/*.py halyard/py.typed)
@@ -16,7 +16,11 @@ add_custom_command(OUTPUT ${package}/halyard.cdef
                    COMMAND ${CMAKE_C_COMPILER} -E -P -imacros stddef.h -imacros stdint.h "-D__attribute__(x)="
                            -I${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/include/halyard.h -o ${package}/halyard.cdef
                    DEPENDS ${PROJECT_SOURCE_DIR}/include/halyard.h ${headers} VERBATIM)
-add_custom_target(halyard_python ALL DEPENDS ${package}/halyard.cdef halyard)
+add_library(halyard_python_at_exit MODULE at_exit.c)
+target_include_directories(halyard_python_at_exit PRIVATE ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(halyard_python_at_exit PRIVATE Threads::Threads)
+set_target_properties(halyard_python_at_exit PROPERTIES PREFIX "" OUTPUT_NAME at-exit LIBRARY_OUTPUT_DIRECTORY ${package})
+add_custom_target(halyard_python ALL DEPENDS ${package}/halyard.cdef halyard halyard_python_at_exit)
 
 # The interpreter that the tests use, and whose search path decides where the package is installed.
 function(has_numpy_and_cffi result interpreter)

@@ -3,7 +3,6 @@
     halyard run -n 4 --restarts 1 -- python3 wave2d.py --crash 2
 """
 import argparse, os, signal, struct, zlib
-from types import SimpleNamespace
 
 import numpy as np
 import halyard
@@ -19,10 +18,10 @@ row, column = np.ogrid[grid.block.slices]  # the global indices of this rank's c
 courant = np.where((row - 150) ** 2 + (column - 250) ** 2 < 70 ** 2, 0.35, 0.5).astype(np.float32)
 source = (row == 150) & (column == 90)
 
-state = SimpleNamespace(now=grid.zeros(ghost=1, dtype=np.float32), before=grid.zeros(ghost=1, dtype=np.float32))
-pressure = grid.add_field(state.now, ghost=1)
+levels = halyard.Levels(grid.zeros(ghost=1, dtype=np.float32), grid.zeros(ghost=1, dtype=np.float32))
+pressure = grid.add_field(levels, ghost=1)
 grid.commit()
-checkpoint = halyard.Checkpoint(state, interval_steps=50)
+checkpoint = halyard.Checkpoint({"pressure": levels}, interval_steps=50)
 
 
 def write_png(path, field):
@@ -44,14 +43,11 @@ def simulate(first_step):
         checkpoint.step(step)
         if (halyard.rank(), halyard.incarnation(), step) == (options.crash, 0, options.steps // 2 + 20):
             os.kill(os.getpid(), signal.SIGKILL)
-        u, own = state.now, pressure.owned
-        pressure.bind(u)
-        grid.exchange()
+        u, own = levels[step], pressure.owned
+        grid.exchange(u)
         laplacian = u[2:, 1:-1] + u[:-2, 1:-1] + u[1:-1, 2:] + u[1:-1, :-2] - 4 * u[own]
-        state.before[own] = 2 * u[own] - state.before[own] + courant ** 2 * laplacian + source * np.sin(step / 6)
-        state.now, state.before = state.before, state.now
-    pressure.bind(state.now)
-    whole = pressure.gather()
+        levels[step + 1][own] = 2 * u[own] - levels[step - 1][own] + courant ** 2 * laplacian + source * np.sin(step / 6)
+    whole = pressure.gather(levels[options.steps], root=0)
     if halyard.rank() == 0:
         write_png("wave.png", whole)
         print(f"wrote wave.png, checksum {zlib.crc32(whole):08x}")

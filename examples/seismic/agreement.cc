@@ -5,8 +5,8 @@
 namespace seismic {
 namespace {
 
-uint64_t greatest(halyard_group group, uint64_t value) {
-  must(halyard_allreduce(group, &value, &value, 1, HALYARD_UINT64, HALYARD_MAX));
+uint64_t greatest(uint64_t value) {
+  must(halyard_allreduce(HALYARD_WORLD, &value, &value, 1, HALYARD_UINT64, HALYARD_MAX));
   return value;
 }
 
@@ -22,46 +22,38 @@ std::string describe_rank(int rank) {
 
 }  // namespace
 
-void check_same_survey(halyard_group group, uint64_t digest) {
-  std::array<uint64_t, 2> extremes{digest, ~digest};  // one maximum finds both, since max(~x) is ~min(x)
-  must(halyard_allreduce(group, extremes.data(), extremes.data(), 2, HALYARD_UINT64, HALYARD_MAX));
-  if (extremes[0] == ~extremes[1]) return;
+Readings compare_readings(bool objects, uint64_t digest) {
+  int objector = 0;
+  must(objects ? halyard_rank(&objector) : halyard_size(&objector));
+  std::array<uint64_t, 3> most{~static_cast<uint64_t>(objector), ~digest, digest};  // max(~x) is ~min(x)
+  must(halyard_allreduce(HALYARD_WORLD, most.data(), most.data(), most.size(), HALYARD_UINT64, HALYARD_MAX));
+  return {static_cast<int>(~most[0]), ~most[1], most[2]};
+}
+
+void check_same_survey(const Readings& readings, uint64_t digest) {
+  if (readings.least_digest == readings.greatest_digest) return;
 
   int rank = 0;
   must(halyard_rank(&rank));
-  const int one = greatest(group, digest == extremes[0] ? rank : 0);
-  const int other = greatest(group, digest == extremes[0] ? 0 : rank);
+  const int one = greatest(digest == readings.greatest_digest ? rank : 0);
+  const int other = greatest(digest == readings.greatest_digest ? 0 : rank);
   disagree(describe_rank(std::min(one, other)) + " and " + describe_rank(std::max(one, other)));
 }
 
-Agreement::Agreement(const Survey& survey, const Team& team, bool confirmed) : survey_(survey), team_(team) {
-  void* memory = nullptr;
-  must(halyard_alloc(sizeof *confirmed_, 0, &memory));
-  confirmed_ = static_cast<uint64_t*>(memory);
-  if (confirmed) *confirmed_ = survey.digest;
-}
-
-void Agreement::check() {
-  check_same_survey(team_.group, survey_.digest);
-  // If the whole team has been replaced, its members agree with each other whatever they have read.
-  if (greatest(team_.group, *confirmed_) == 0) {
-    const uint64_t elsewhere = greatest(team_.group, team_.member == 0 ? ask_other_shots() : 0);
-    if (elsewhere != 0 && elsewhere != survey_.digest)
-      disagree(describe_rank(team_.rank_of(0)) + " and the other shots");
+void check_same_as_before(uint64_t digest) {
+  static uint64_t first = digest;
+  const halyard_checkpoint_options options{.size = sizeof options, .name = "survey", .program = "halyard-seismic"};
+  halyard_checkpoint checkpoint = nullptr;  // it is never destroyed, or the hosts would forget it
+  must(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint));
+  must(halyard_checkpoint_add(checkpoint, "digest", &first, sizeof first));
+  uint64_t step = 0;
+  if (const halyard_status status = halyard_checkpoint_restore(checkpoint, &step); status == HALYARD_NO_CHECKPOINT) {
+    must(halyard_checkpoint_save(checkpoint, 0));
+    must(halyard_checkpoint_wait(checkpoint));
+  } else {
+    must(status);
   }
-  *confirmed_ = survey_.digest;
-}
-
-// Returns the digest that some other shot has confirmed, or 0 if none can say.
-uint64_t Agreement::ask_other_shots() const {
-  uint64_t digest = 0;
-  for (int shot = 0; shot < survey_.shots && digest == 0; ++shot) {
-    if (shot == team_.shot) continue;
-    const halyard_status status = halyard_atomic(HALYARD_DEFAULT_CONTEXT, HALYARD_ATOMIC_READ, confirmed_,
-                                                 sizeof digest, 0, 0, &digest, shot * team_.size);
-    if (status != HALYARD_PEER_FAILED) must(status);
-  }
-  return digest;
+  if (first != digest) disagree("this start and an earlier one");
 }
 
 }  // namespace seismic

@@ -4,29 +4,24 @@
 
 #include <cstdint>
 
-#include "survey.h"
-#include "team.h"
+#include "errors.h"
 
 namespace seismic {
 
-// Throws Disagreement at every member unless all have the same digest. Collective over the group.
-void check_same_survey(halyard_group group, uint64_t digest);
-
-// The check that a team makes each time that it starts or has recovered, since a replacement reads the model afresh.
-class Agreement {
- public:
-  // Collective over the job. `confirmed` says that the whole job has just passed check_same_survey.
-  Agreement(const Survey& survey, const Team& team, bool confirmed);
-
-  // Collective over the team.
-  void check();
-
- private:
-  uint64_t ask_other_shots() const;
-
-  const Survey& survey_;
-  const Team& team_;
-  uint64_t* confirmed_ = nullptr;  // symmetric: this rank's digest once it has passed a check, and 0 until then
+// What the ranks made of their inputs.
+struct Readings {
+  int objector;  // the lowest rank that refused them, or the job's size
+  uint64_t least_digest, greatest_digest;
 };
+
+// Collective over the job. Every restart waits for it, so it is one reduction.
+Readings compare_readings(bool objects, uint64_t digest);
+
+// Throws Disagreement at every rank unless all gave the same digest. Collective over the job.
+void check_same_survey(const Readings& readings, uint64_t digest);
+
+// A restart reads the input files again, and they may have changed. So the first start saves its digest in a checkpoint
+// of its own, and later ones throw Disagreement unless theirs is the same. Collective over the job.
+void check_same_as_before(uint64_t digest);
 
 }  // namespace seismic

@@ -5,13 +5,13 @@
 
 #include <chrono>
 
-#include "survey.h"
+#include "options.h"
 
 namespace seismic {
 
 class Stopwatch {
  public:
-  explicit Stopwatch(const Survey& survey) : survey_(survey) {}
+  explicit Stopwatch(const Options& survey) : survey_(survey) {}
 
   void begin_step(int step) {
     if (running() || survey_.time_from < 0 || step < survey_.time_from) return;
@@ -27,7 +27,7 @@ class Stopwatch {
   }
 
  private:
-  const Survey& survey_;
+  const Options& survey_;
   int first_step_ = -1;
   std::chrono::steady_clock::time_point began_;
 };

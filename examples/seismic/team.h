@@ -1,4 +1,4 @@
-// The ranks that run one shot. They are a group of their own, so a failure among them concerns nobody else.
+// The ranks that run one shot. Unless they are the whole job, they are a group of their own.
 #pragma once
 
 #include <vector>
@@ -9,6 +9,7 @@ namespace seismic {
 
 struct Team {
   Team(int rank, int job_size, int shots) : size(job_size / shots), shot(rank / size), member(rank % size) {
+    if (shots == 1) return;
     std::vector<int> ranks(size);
     for (int each = 0; each < size; ++each) ranks[each] = rank_of(each);
     must(halyard_group_create(ranks.data(), ranks.size(), 0, &group));
@@ -19,7 +20,7 @@ struct Team {
   int size;
   int shot;
   int member;
-  halyard_group group = nullptr;
+  halyard_group group = HALYARD_WORLD;
 };
 
 }  // namespace seismic

@@ -12,8 +12,8 @@
  *     if (status == HALYARD_OK) status = write_results();
  *   }
  *
- * A checkpoint is kept in the memory of the group's other hosts, and also in a directory if one is given. One thread at
- * a time may use an object. docs/checkpoints.md is the guide, and docs/semantics.md states the guarantee, under
+ * A checkpoint is kept by the job's hosts under `halyard run`, and also in a directory if one is given. One thread at
+ * a time may use an object. docs/failure.md is the guide, and docs/semantics.md states the guarantee, under
  * "Saved". */
 #ifndef HALYARD_CHECKPOINT_H
 #define HALYARD_CHECKPOINT_H
@@ -30,18 +30,19 @@ typedef struct halyard_checkpoint_s* halyard_checkpoint;
 typedef enum halyard_redundancy {
   HALYARD_REDUNDANCY_DEFAULT = 0,
   HALYARD_REDUNDANCY_COPIES,      /* one whole copy for each host that may be lost */
-  HALYARD_REDUNDANCY_ERASURE_CODE /* up to four data shards, and `hosts_lost` - 1 parity shards */
+  HALYARD_REDUNDANCY_ERASURE_CODE /* data shards and parity shards, as many as suit the job's size */
 } halyard_redundancy;
 
 /* Zero the structure, set `size`, then set what you need. Every member gives the same values. The strings are
  * copied. */
 typedef struct halyard_checkpoint_options {
   size_t size; /* sizeof(halyard_checkpoint_options) */
-  /* If not NULL, each checkpoint is also written here, and a new job resumes from the newest whole one. The hosts may
-   * share the directory, or each have one of its own under this path. It is made if it is missing. */
+  /* If not NULL, each checkpoint is also written here, and a new job resumes from the newest whole one. All members
+   * must share it; for the hosts' own disks use halyard run --checkpoint-dir. It is made if it is missing. */
   const char* directory;
-  /* Tells apart the objects that share a directory. The default is made from the rank of the group's first member.
-   * A name that another object is using in that directory is refused, and so is a finished loop's for the next. */
+  /* An object is known by its program, task, members, name and description, and by the step of each loop in whose body
+   * it was made. A second object that is known alike is refused at its first restore, even if the first has been
+   * destroyed. In one directory the names must differ too. The default is made from the first member's rank. */
   const char* name;
   /* Whatever must be equal for a checkpoint to be valid, such as "model 9f3c, 64x64x64 cells". Members that differ in
    * it, and files that differ in it, are refused with HALYARD_MISMATCH. */
@@ -51,29 +52,26 @@ typedef struct halyard_checkpoint_options {
   /* Save whenever the step is a multiple of this. With 0 the library chooses, from what a checkpoint costs and how
    * often failures come. */
   uint64_t interval_steps;
-  /* The expected time between failures in the group, from which the library chooses the interval. It lowers this
-   * estimate if failures come more often. 0 means 600. */
+  /* The expected time between failures in the job, from which the library chooses the interval. It lowers this
+   * estimate if failures come more often. 0 means 600, and less at first on more than 36 hosts. */
   double seconds_between_failures;
   halyard_redundancy redundancy;
-  /* How many hosts may be lost at once, from 1 to 4. 0 means 2. A group on too few hosts tolerates fewer. */
+  /* How many hosts may be lost at once, from 1 to 4. With 0 the library chooses. A small job tolerates fewer. */
   int hosts_lost;
   /* If this is not 0 and a checkpoint is lost beyond repair, the loop goes back to the initial state instead of ending
-   * with HALYARD_NO_CHECKPOINT. The library then keeps a copy of that state, apart from pages of zeros.
-   * The job then finishes with nobody's help; that gain was not measured. It is off by default because of that copy,
-   * and because all the work is repeated. Turn it on for a short job that nobody watches. No journal entry covers
-   * the option; journal/checkpoint-protocol.md describes the copy. */
+   * with HALYARD_NO_CHECKPOINT.
+   * The job then finishes with nobody's help; that gain was not measured. It is off by default because all the work is
+   * repeated. Turn it on for a short job that nobody watches. See journal/checkpoint-loop.md. */
   int start_again_if_lost;
 } halyard_checkpoint_options;
 
-/* Creating and adding need no other member, and work in a broken group. `options` may be NULL. If ranks can be
- * replaced, the job must have been joined by halyard_init_resilient. */
+/* Creating and adding need no other member, and work in a broken group. `options` may be NULL. */
 HALYARD_API halyard_status halyard_checkpoint_create(halyard_group group, const halyard_checkpoint_options* options,
                                                      halyard_checkpoint* checkpoint);
-/* Destroys the object, after waiting for any checkpoint that is being saved. The files in the directory stay.
- * If a write to it has failed, and no call has reported one since the latest restore, the object is destroyed and the
- * status is HALYARD_NO_RESOURCES. So it is the error of a save that has failed at this member. Only
- * halyard_checkpoint_wait tells of one that another member's failure has interrupted. halyard_finalize does the same
- * for the objects that are left. */
+/* Destroys the object, after waiting for any checkpoint that is being saved. The files in the directory stay. The hosts
+ * forget the checkpoint, so after a restart its work runs again; they keep it if a rank has failed, or the loop has not
+ * finished. If a save has failed, and no call has reported one, the object is destroyed and that error is returned.
+ * halyard_finalize does the same for the objects that are left, but the hosts keep their checkpoints to the end. */
 HALYARD_API halyard_status halyard_checkpoint_destroy(halyard_checkpoint checkpoint);
 
 /* Adds any local memory to the state. Names and sizes may differ between members, but a member restores only what was
@@ -81,60 +79,76 @@ HALYARD_API halyard_status halyard_checkpoint_destroy(halyard_checkpoint checkpo
 HALYARD_API halyard_status halyard_checkpoint_add(halyard_checkpoint checkpoint, const char* name, void* memory,
                                                   size_t bytes);
 /* As halyard_checkpoint_add, for arrays that swap roles from step to step. `pointer` is the address of a pointer
- * variable, which is read at each save and restore. Finish each swap before any call that can fail: a restore refuses
- * pointers that have come to lead to one array. Choose symmetric arrays that peers read or write by the step's number:
- * once a restore has found the members' pointers to differ, a put, get or atomic that names one fails. */
+ * variable, which is read at each save and restore. A restore refuses pointers that lead to one array, if what was
+ * saved for them differs. */
 HALYARD_API halyard_status halyard_checkpoint_add_pointer(halyard_checkpoint checkpoint, const char* name,
                                                           const void* pointer, size_t bytes);
-/* Adds the array to which each of the grid's fields is bound now, and notes which block they hold, so that files from a
- * job with another decomposition or placement are refused. If time levels rotate, add the other levels too, and choose
- * among them by the step's number. A field that is bound to memory which was never added makes the next save fail. The
- * loop fails if a step exchanges other levels after a restore than it did before. */
+/* Adds the array to which each of the grid's fields is bound now, with its place in the whole grid. If time levels
+ * rotate, add the other levels too, and choose among them by the step's number. A field that is bound to memory which
+ * was never added makes the next save fail. */
 HALYARD_API halyard_status halyard_checkpoint_add_grid(halyard_checkpoint checkpoint, halyard_grid grid);
-/* For a binding that adds an object's memory only at its first use. It calls this at once after making each object,
- * with a text that is equal for objects whose memory will be alike. If every member is replaced, one such object then
- * does not get the state of another because the replacements have made a third in another place. */
-HALYARD_API halyard_status halyard_checkpoint_set_shape(halyard_checkpoint checkpoint, const char* shape);
-/* For a binding that restores into copies of the program's arrays. A restore calls `function` on the caller's thread,
- * when it has written this member's state and before it returns at any member, and so before any member's next put.
- * A restore that a failure interrupts may call it too. It must make no call that needs another member. */
-HALYARD_API halyard_status halyard_checkpoint_on_restore(halyard_checkpoint checkpoint, void (*function)(void));
-/* For such a binding too. A loop calls `function` in the same way just before it reads the initial state. By then every
- * member has come, and may have written to the program's arrays on its way. */
-HALYARD_API halyard_status halyard_checkpoint_on_start(halyard_checkpoint checkpoint, void (*function)(void));
+
+/* A job resumes on other numbers of ranks and hosts if all its state is grids' fields, or has been marked by these
+ * calls. Otherwise such a restore fails with HALYARD_MISMATCH, and names the entry. `name` is as given to
+ * halyard_checkpoint_add or halyard_checkpoint_add_pointer. Several marks for one entry describe its bytes in turn, and
+ * must cover them all. docs/fields.md is the guide.
+ *
+ * The first is for an array that is laid out as the grid's field, such as another time level. */
+HALYARD_API halyard_status halyard_checkpoint_mark_field(halyard_checkpoint checkpoint, const char* name,
+                                                         halyard_grid grid, int field);
+/* For values that belong to some cells, such as receivers' traces. The bytes are `rows` rows. Each has `value_bytes`
+ * for every cell of each box in turn, in the grid's order. The boxes are in global indices. A cell may come more than
+ * once. Values of cells outside the caller's block are padding, and must be all one value. */
+HALYARD_API halyard_status halyard_checkpoint_mark_cells(halyard_checkpoint checkpoint, const char* name,
+                                                         halyard_grid grid, const halyard_box* boxes, size_t count,
+                                                         size_t value_bytes, size_t rows);
+/* For bytes that every member holds alike, such as the time. A restore on other blocks fails if they did not. */
+HALYARD_API halyard_status halyard_checkpoint_mark_alike(halyard_checkpoint checkpoint, const char* name);
+
+/* For a large array that changes little, such as one of stored wavefields. A save then copies it only where
+ * halyard_checkpoint_changed has said. `name` is as given to halyard_checkpoint_add. Call it before the loop begins. */
+HALYARD_API halyard_status halyard_checkpoint_track(halyard_checkpoint checkpoint, const char* name);
+/* Says that these bytes of a tracked array have been written. Call it after each write, and before the next
+ * halyard_checkpoint_step or halyard_checkpoint_save. The initial state and a restored one need no call.
+ *
+ * A change that is not named may be missing after a restore. Each save samples a thousandth of the rest, and
+ * fails with HALYARD_INVALID_ARGUMENT if that differs, which breaks the group. It can overlook a small change. */
+HALYARD_API halyard_status halyard_checkpoint_changed(halyard_checkpoint checkpoint, const void* memory, size_t bytes);
 
 /* The condition of a loop whose body is the program's work. Collective. Returns 1 if the body is to run from `*step`,
  * and has then set `*status` to HALYARD_OK. The body leaves in `*status` the first error that it meets.
  *
  * The first call resumes from a checkpoint if there is one. Otherwise it gives step 0, and takes the memory as it
- * stands for the initial state. After HALYARD_PEER_FAILED it recovers the group, restores the state, and returns 1. It
+ * stands for the initial state. Any loop but the process's first saves that state before it goes on. The second call
  * returns 0 when every member's body has succeeded, with HALYARD_OK in `*status`, or when the work cannot go on, with
  * the reason in `*status`.
  *
- * Write the results inside the body: a replacement that comes after the others have finished never enters it. */
+ * Under halyard run --restarts it does not return once a rank has failed. It flushes the C and Fortran streams, and
+ * ends the process with status 75 and no exit handlers. Every rank then starts again from the top. */
 HALYARD_API int halyard_checkpoint_loop(halyard_checkpoint checkpoint, halyard_status* status, uint64_t* step);
 
 /* Every member calls this before each step, when its memory holds the state from which `step` is computed. If a
- * checkpoint is due it copies that state, and the saving goes on in the background. If a host is being drained, which
- * moves its ranks to other hosts, the call saves at once, and returns HALYARD_PEER_FAILED when that host's ranks have
- * gone, or HALYARD_OK if the drain is called off. The first call must be for the step that the loop or the restore
- * gave. If any member keeps symmetric memory, no member copies until all have made the call, or returns until all have
- * copied. So it is with halyard_checkpoint_save.
+ * checkpoint is due it copies that state, and the saving goes on in the background. If ranks are to move to other
+ * hosts, the call saves and stands still. It returns HALYARD_PEER_FAILED when they are to start again, or HALYARD_OK if
+ * the move is called off. The first call must be for the step that the loop or the restore gave.
  *
- * HALYARD_NO_RESOURCES at every member means that an earlier checkpoint could not be written to the directory. It was
- * saved in memory, the older files are whole, and the program may go on. At one member it means a lack of memory, and
- * the group is broken. */
+ * If any member keeps symmetric memory, no member copies until all have made the call, or returns until all have
+ * copied. A save at which they cannot meet is skipped, with a warning. So it is with halyard_checkpoint_save.
+ *
+ * HALYARD_NO_RESOURCES at every member means that the checkpoint before could not be written to the directory, or kept
+ * by the hosts. The older ones are whole, and the program may go on. At one member it means a lack of memory, and the
+ * group is broken. */
 HALYARD_API halyard_status halyard_checkpoint_step(halyard_checkpoint checkpoint, uint64_t step);
 
 /* The parts of halyard_checkpoint_loop and halyard_checkpoint_step, for a program with a loop of its own. All three are
  * collective.
  *
- * Call halyard_checkpoint_restore once before the first save, and after each halyard_recover. It gives every member
- * the same step. If there is none, every member gets HALYARD_NO_CHECKPOINT, and its memory is unchanged. */
+ * Call halyard_checkpoint_restore before the first save. It gives every member the same step. If there is none, every
+ * member gets HALYARD_NO_CHECKPOINT, and its memory is unchanged. After HALYARD_PEER_FAILED, exit or rejoin. */
 HALYARD_API halyard_status halyard_checkpoint_restore(halyard_checkpoint checkpoint, uint64_t* step);
 /* Waits for the previous checkpoint to be saved, copies the state, and starts to save it in the background. */
 HALYARD_API halyard_status halyard_checkpoint_save(halyard_checkpoint checkpoint, uint64_t step);
-/* Returns when the latest checkpoint has been saved by every member. */
+/* Returns when the latest checkpoint has been saved by every member, or HALYARD_TIMED_OUT if it was skipped. */
 HALYARD_API halyard_status halyard_checkpoint_wait(halyard_checkpoint checkpoint);
 
 /* Where the state came from at the latest restore. It is the same at every member. */

@@ -7,8 +7,7 @@
  * index, in C order and in Fortran order alike. Side 0 is an axis's low end, and side 1 its high end. Entries for
  * axes that the grid does not have must be zero.
  *
- * A committed grid is one of its group's halo objects: a replacement repeats the set-up, and halyard_recover resets
- * it. One thread at a time may use a grid. */
+ * A committed grid is one of its group's halo objects. One thread at a time may use a grid. */
 #ifndef HALYARD_GRID_H
 #define HALYARD_GRID_H
 
@@ -53,7 +52,7 @@ typedef struct halyard_grid_options {
   const int* members;
 } halyard_grid_options;
 
-/* Cuts the grid into blocks. It needs no communication, and gives a replacement its predecessor's block. */
+/* Cuts the grid into blocks. It needs no communication, and gives a rank the same block in every incarnation. */
 HALYARD_API halyard_status halyard_grid_create(halyard_group group, const halyard_grid_options* options,
                                                halyard_grid* grid);
 /* Collective over the group if the grid was committed. The object is gone whatever the status. */
@@ -129,7 +128,7 @@ HALYARD_API halyard_status halyard_grid_bind(halyard_grid grid, int field, void*
  *
  * The block's own cells have been copied when it returns, and may then be changed. Do not read or write the ghost
  * cells until the exchange is complete. Ghost cells that lie beyond an open end, along any axis, are never written.
- * A refused start may be repeated as halyard_halo_start may, with the block's cells unchanged. */
+ * A refused start or wait breaks the grid for good, as in halyard_halo_start. So do lists of fields that differ. */
 HALYARD_API halyard_status halyard_grid_start(halyard_grid grid, const int* fields, size_t count);
 /* Completes the exchange. If it fails, the ghost cells may hold old values or new ones. */
 HALYARD_API halyard_status halyard_grid_wait(halyard_grid grid);
@@ -138,6 +137,19 @@ HALYARD_API halyard_status halyard_grid_wait(halyard_grid grid);
 HALYARD_API halyard_status halyard_grid_test(halyard_grid grid, int* done);
 /* halyard_grid_start, and then halyard_grid_wait. */
 HALYARD_API halyard_status halyard_grid_exchange(halyard_grid grid, const int* fields, size_t count);
+
+/* These four move a whole field, without ghost cells, to or from the arrays that it is bound to. They are collective,
+ * and the grid need not be committed. `whole` is a dense array of all the cells in the grid's order, and `bytes` is its
+ * size. Only the member `root` needs them. */
+HALYARD_API halyard_status halyard_grid_scatter(halyard_grid grid, int field, const void* whole, size_t bytes,
+                                                int root);
+HALYARD_API halyard_status halyard_grid_gather(halyard_grid grid, int field, void* whole, size_t bytes, int root);
+/* The file is NumPy's, with the grid's shape, and a last axis for the components if there are several. Only member 0
+ * opens it, and holds 2 MiB at a time. Any order of axes and bytes is read, but another type or shape is refused. A
+ * file that is written replaces an older one only once it is whole. An error about the file comes at every member, and
+ * leaves the group usable. */
+HALYARD_API halyard_status halyard_grid_read_npy(halyard_grid grid, int field, const char* path);
+HALYARD_API halyard_status halyard_grid_write_npy(halyard_grid grid, int field, const char* path);
 
 /* The cells with low[axis] <= index < high[axis], where index 0 is the block's first cell. */
 typedef struct halyard_box {
@@ -156,6 +168,11 @@ typedef struct halyard_regions {
  * as their ghost widths can compute the interior during that exchange, and the boundary after it. */
 HALYARD_API halyard_status halyard_grid_regions(halyard_grid grid, const int* fields, size_t count,
                                                 halyard_regions* regions);
+/* The same for vector code, which is slow on short rows. A row is a box's cells along the contiguous axis. The slabs
+ * at that axis's ends are thickened to a multiple of `row_cells`, which is at least 1. If they leave the interior with
+ * rows shorter than `row_cells`, the interior is empty, and the whole block is the one box of the boundary. */
+HALYARD_API halyard_status halyard_grid_vector_regions(halyard_grid grid, const int* fields, size_t count,
+                                                       int row_cells, halyard_regions* regions);
 
 HALYARD_END
 

@@ -2,6 +2,10 @@
  *
  *   fill each outbox;  halyard_halo_start;  compute;  halyard_halo_wait;  read each inbox
  *
+ * or, with fewer copies:
+ *
+ *   halyard_halo_start_with(pack);  compute;  halyard_halo_wait_with(unpack)
+ *
  * Its calls fail if any member of the group has failed, not only a neighbour. One thread at a time may use an
  * object. */
 #ifndef HALYARD_HALO_H
@@ -52,9 +56,9 @@ HALYARD_API halyard_status halyard_halo_destroy(halyard_halo halo);
 /* Where to write the strip that the next start sends along `edge`. It is the same memory at every step, and keeps its
  * contents. So a program may ask once, as with MPI's persistent requests, or after each wait. */
 HALYARD_API halyard_status halyard_halo_outbox(halyard_halo halo, size_t edge, void** strip);
-/* Begins a step: sends every outbox to its neighbour, and does not wait for the neighbours' strips. A member may
- * repeat a refused start alone, with the outboxes unchanged. If it goes on with other strips it has missed a step: the
- * waits at both ends of its edges fail, unless the neighbour has missed one too, and the group must be recovered. */
+/* Begins a step: sends every outbox to its neighbour, and does not wait for the neighbours' strips. A start or a
+ * wait that is refused breaks the object for good: this member's later exchanges return HALYARD_MISMATCH, and so do
+ * the others' once they need a step that it has not started. */
 HALYARD_API halyard_status halyard_halo_start(halyard_halo halo);
 /* Returns when every neighbour's strip of this step has arrived. It returns HALYARD_MISMATCH if a neighbour has
  * destroyed the object, or called halyard_finalize, without starting this step. */
@@ -66,13 +70,30 @@ HALYARD_API halyard_status halyard_halo_test(halyard_halo halo, int* done);
 /* The strip that the latest wait received along `edge`. It may be read until the next start. It is the same memory at
  * every step, so a program may keep the pointer. */
 HALYARD_API halyard_status halyard_halo_inbox(halyard_halo halo, size_t edge, const void** strip);
+
+/* These three are halyard_halo_start, _wait and _test, but they lend the object's own buffers to a function of yours,
+ * in place of the outboxes and inboxes. That saves up to one copy of each strip at each end. A start of either kind
+ * goes with a wait or a test of either kind.
+ *
+ * The function is called on the calling thread, once for each strip that is not empty, of each edge that has a
+ * neighbour, in an order that the library chooses. `strip` is aligned to 16 bytes, and must not be used after the
+ * function has returned. The function may not call halyard_finalize or use any halo object.
+ *
+ * `pack` writes the whole strip, whose earlier contents mean nothing. `unpack` gets each strip once, when all have
+ * arrived, and halyard_halo_inbox is then refused for that step. If the call fails, it may have got only some. */
+typedef void (*halyard_pack)(size_t edge, void* strip, size_t bytes, void* argument);
+typedef void (*halyard_unpack)(size_t edge, const void* strip, size_t bytes, void* argument);
+HALYARD_API halyard_status halyard_halo_start_with(halyard_halo halo, halyard_pack pack, void* argument);
+HALYARD_API halyard_status halyard_halo_wait_with(halyard_halo halo, halyard_unpack unpack, void* argument);
+HALYARD_API halyard_status halyard_halo_test_with(halyard_halo halo, halyard_unpack unpack, void* argument, int* done);
+
 /* Returns when the strips that this member has sent have landed. The exchange never needs it, and halyard_quiet does
  * not cover them. */
 HALYARD_API halyard_status halyard_halo_quiet(halyard_halo halo);
 
 /* Proposes a place on a 3-D grid for each member, such that neighbours share a host where they can. Zeros in `shape`
  * are filled in. members[x + shape[0] * (y + shape[1] * z)] is set to the member at (x, y, z), so `members` must have
- * room for the whole group. It needs no communication, and gives every member, and every replacement, the same
+ * room for the whole group. It needs no communication, and gives every member, and every incarnation, the same
  * answer. */
 HALYARD_API halyard_status halyard_grid_propose(halyard_group group, int shape[3], int* members);
 

@@ -7,8 +7,8 @@
 HALYARD_BEGIN
 
 /* Allocates from the symmetric heap. Collective over the job, with equal arguments everywhere. The memory is zero
- * before any peer can write to it; but see set_up_despite_failure in job.h. `alignment` is a power of two up to 1 GiB,
- * or 0 for a cache line. */
+ * before any peer can write to it. `alignment` is a power of two up to 1 GiB, or 0 for a cache line. Heaps may differ
+ * in size. If any has no room, every rank gets HALYARD_HEAP_FULL. */
 HALYARD_API halyard_status halyard_alloc(size_t bytes, size_t alignment, void** memory);
 
 /* Frees memory from halyard_alloc. Collective over the job. It first completes every rank's writes on the default

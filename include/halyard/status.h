@@ -18,7 +18,7 @@ HALYARD_BEGIN
 
 typedef enum halyard_status {
   HALYARD_OK = 0,
-  HALYARD_PEER_FAILED,      /* a rank that the call involves has failed; it recurs until halyard_recover */
+  HALYARD_PEER_FAILED,      /* a rank that the call involves has failed; it is never cleared */
   HALYARD_TIMED_OUT,        /* the caller's timeout, or the start-up deadline, passed */
   HALYARD_INVALID_ARGUMENT, /* the call changed nothing */
   HALYARD_HEAP_FULL,        /* the symmetric heap has no room; raise HALYARD_HEAP_SIZE */
@@ -31,17 +31,16 @@ typedef enum halyard_status {
   HALYARD_NO_CHECKPOINT /* there is no whole checkpoint to restore */
 } halyard_status;
 
-/* Why a call returned HALYARD_PEER_FAILED, or why halyard_recover could not replace a rank. "It" is the rank
- * that halyard_error names. */
+/* Why a call returned HALYARD_PEER_FAILED. "It" is the rank that halyard_error names. */
 typedef enum halyard_cause {
   HALYARD_CAUSE_NONE = 0,
   HALYARD_CAUSE_EXITED,      /* its own host saw it exit or crash */
   HALYARD_CAUSE_SILENT,      /* the ranks that monitor it agree that its heartbeats have stopped */
   HALYARD_CAUSE_PAUSED,      /* it found that it had been paused for too long */
-  HALYARD_CAUSE_UNREACHABLE, /* it and another rank could not reach each other, and it was the one evicted */
+  HALYARD_CAUSE_UNREACHABLE, /* it was evicted: it and another rank could not reach each other, or it is moving */
   HALYARD_CAUSE_NO_MAJORITY, /* this process is cut off from most of the job, the named rank included */
   HALYARD_CAUSE_LEFT,        /* it has finalized */
-  HALYARD_CAUSE_RECOVERING,  /* it has entered halyard_recover for the group, and waits for this process to do so */
+  HALYARD_CAUSE_OWN_ERROR,   /* it is alive, but an error of its own has broken the group */
   HALYARD_CAUSE_UNCONFIRMED  /* either it or this process is out of the job, and the answer could not wait to say which
                               */
 } halyard_cause;

@@ -15,7 +15,7 @@ typedef struct halyard_context_s* halyard_context;
 #define HALYARD_DEFAULT_CONTEXT ((halyard_context)0)
 
 HALYARD_API halyard_status halyard_context_create(halyard_context* context);
-/* Quiets the context, and destroys it whatever the status. If that quiet fails, only halyard_recover can wait for the
+/* Quiets the context, and destroys it whatever the status. If that quiet fails, only halyard_finalize can wait for the
  * writes that it leaves under way. Any later use of the handle returns HALYARD_INVALID_ARGUMENT. */
 HALYARD_API halyard_status halyard_context_destroy(halyard_context context);
 
@@ -82,10 +82,9 @@ HALYARD_API halyard_status halyard_fence(halyard_context context);
  * A quiet that returns HALYARD_PEER_FAILED promises no completion, and waits only 100 ms for a slow living rank. The
  * library has nevertheless finished with the local buffers, and never touches them again:
  * - Puts and atomics to living ranks are sent from the library's own copies, and land once, in the order that their
- *   fences set. halyard_quiet_ranks on those ranks, or halyard_recover, waits for them.
- * - The destinations of _nbi gets and atomics may hold any mixture of old and new. If a reply had not come, each
- *   other thread's next quiet of this context and rank fails too, until the thread that asked for it has been told.
- * A reply that a rank's failure has cost is reported in that way too, even after another thread's halyard_recover. */
+ *   fences set. halyard_quiet_ranks on those ranks waits for them.
+ * - The destinations of _nbi gets and atomics may hold any mixture of old and new. If a reply had not come, every
+ *   later quiet of this context and rank fails too, on any thread. */
 HALYARD_API halyard_status halyard_quiet(halyard_context context);
 
 /* As halyard_quiet, for operations with these ranks only. */

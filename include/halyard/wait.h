@@ -36,10 +36,9 @@ typedef struct halyard_condition {
 
 /* Zero the structure, set `size`, then set what you need. NULL options mean: depend on every rank, and never time out.
  * A wait or test returns HALYARD_PEER_FAILED if a rank that it depends on has failed, even if its condition holds.
- * One that stays unsatisfied does so too if a listed rank is in halyard_recover for a group of the caller's. A wait
- * with no timeout returns HALYARD_MISMATCH once every other rank that it depends on has called halyard_finalize, unless
- * it depends on its own rank as well and the process has other threads. One with a timeout times out as usual, but
- * before long with the cause HALYARD_CAUSE_LEFT, whatever threads there are. */
+ * A wait with no timeout returns HALYARD_MISMATCH once every other rank that it depends on has called halyard_finalize,
+ * unless it depends on its own rank as well and the process has other threads. One with a timeout times out as usual,
+ * but before long with the cause HALYARD_CAUSE_LEFT, whatever threads there are. */
 typedef struct halyard_wait_options {
   size_t size;      /* sizeof(halyard_wait_options) */
   const int* ranks; /* if not NULL, the wait depends on these ranks of the job... */
@@ -48,7 +47,10 @@ typedef struct halyard_wait_options {
   uint64_t timeout_ns; /* 0 for none; tests ignore it */
   /* For a binding that makes one wait out of short ones. If it is not 0, the caller will wait again after this timeout,
    * so the members that wait for it at a save are not let go. Leave it off otherwise: they would wait until
-   * HALYARD_STARTUP_TIMEOUT. Its gain has no figure. See journal/bugs/snapshot-mixes-steps.md. */
+   * HALYARD_STARTUP_TIMEOUT. Its gain has no figure. See journal/bugs/snapshot-mixes-steps.md.
+   * A value above 1 is a number that each slice of one wait shares with no other's. It says that the wait has no
+   * timeout, and that nothing else in the process can write. Such a wait counts in a standstill of the job, and then
+   * returns HALYARD_MISMATCH if a rank that it depends on has called halyard_finalize. */
   uint64_t is_slice;
 } halyard_wait_options;
 

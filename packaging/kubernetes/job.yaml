@@ -1,4 +1,4 @@
-# A Halyard job of 16 ranks on 4 pods. docs/kubernetes.md explains it, and says what has and has not been tried.
+# A Halyard job of 16 ranks on 4 pods. docs/schedulers.md explains it, and says what has and has not been tried.
 #
 #   head -c 24 /dev/urandom | base64 | sed 's/.*/s|REPLACE-ME|&|/' | sed -f - job.yaml | kubectl apply -f -
 apiVersion: v1
@@ -28,6 +28,9 @@ spec:
   completions: 4
   parallelism: 4
   backoffLimit: 8  # pods that may be replaced
+  successPolicy:  # the others may finish a lost pod's work before its replacement is scheduled
+    rules:
+      - succeededCount: 1
   template:
     spec:
       subdomain: wave
@@ -57,6 +60,7 @@ spec:
             - --host-index=$(HOST_INDEX)
             - --rendezvous=wave-0.wave:7000,wave-1.wave:7000,wave-2.wave:7000
             - --restarts=32
+            - --drained-status=143
             - --
             - halyard-seismic
           env:

@@ -4,7 +4,7 @@
 #   sbatch --nodes=18 --cpus-per-task=4 job.sbatch halyard-seismic --checkpoint-dir checkpoints
 #
 # The arguments are the program, which must resume from its own checkpoint directory. Submit it from a folder that all
-# nodes share. docs/slurm.md explains each line.
+# nodes share. docs/schedulers.md explains it.
 #
 #SBATCH --job-name=halyard
 #SBATCH --nodes=4
@@ -16,7 +16,7 @@
 set -u
 spares=${SPARES:-1}                                  # nodes that stand by
 ranks_per_node=${RANKS_PER_NODE:-${SLURM_CPUS_PER_TASK:-1}}
-restarts=${RESTARTS:-$((8 * ranks_per_node))}        # replacements that each node may start
+restarts=${RESTARTS:-$((8 * ranks_per_node))}        # in a row, with no new checkpoint
 requeues=${REQUEUES:-5}
 hosts=$((SLURM_JOB_NUM_NODES - spares))
 [ "$hosts" -ge 1 ] || { echo "SPARES=$spares leaves none of the $SLURM_JOB_NUM_NODES nodes for the job"; exit 1; }
@@ -38,13 +38,17 @@ trap 'requeue "the time limit is near"' USR1
 
 # srun reports a failure if any node was lost, even when the job finished without it, and a drained launcher exits with 0
 # though the job may fail later. So a launcher whose event log says that the job has succeeded leaves a file.
+# Slurm signals only the task itself, so that passes a notice on.
 # With --hosts 1 each task would be a job of its own, so the others stay idle.
 export JOB_SUCCEEDED=$PWD/.halyard-$SLURM_JOB_ID JOB_HOSTS=$hosts
 rm -f "$JOB_SUCCEEDED"
 trap 'rm -f "$JOB_SUCCEEDED"' EXIT
 task='[ "$JOB_HOSTS" -gt 1 ] || [ "$SLURM_PROCID" = 0 ] || exit 0
       events=$(mktemp) || exit
-      halyard run --event-log "$events" "$@"; status=$?
+      exec 3<&0
+      halyard run --event-log "$events" "$@" <&3 3<&- &
+      trap "kill -TERM $!; again=1" TERM
+      while again=; wait $!; status=$?; [ "$again" ]; do :; done
       grep -q "^[0-9.]* succeeded$" "$events" && touch "$JOB_SUCCEEDED"
       rm -f "$events"; exit $status'
 # srun runs in the background, because bash takes a trap only between commands.

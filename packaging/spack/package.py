@@ -10,7 +10,7 @@ class Halyard(CMakePackage):
 
     version("@VERSION@", sha256="@SHA256@")
 
-    variant("pmix", default=True, description="Start under Open MPI's mpirun and srun --mpi=pmix")
+    variant("pmix", default=True, description="Start Open MPI programs, and start under mpirun and srun --mpi=pmix")
     variant("uring", default=True, description="Send a step's strips in one system call")
     variant("python", default=False, description="Make the Python package importable")
 
@@ -27,11 +27,12 @@ class Halyard(CMakePackage):
 
     depends_on("fmt@9:")
     depends_on("hwloc@2:")
+    depends_on("libmicrohttpd@0.9.71:")
     depends_on("libsodium")
     depends_on("isa-l")
     depends_on("highway@1:")
     depends_on("liburing@2.2:", when="+uring")
-    depends_on("pmix", when="+pmix")
+    depends_on("pmix@4.2:", when="+pmix")
 
     with when("+python"):
         depends_on("python@3.9:", type="run")

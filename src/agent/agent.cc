@@ -31,13 +31,13 @@ void Agent::start() {
 
   FailureDetector& detector = core_.detector.emplace(settings(), core_.job, endpoint,
                                                      std::move(core_.listeners.datagrams), counters(), fencing_);
-  fencing_.on_admitted(detector.join(now() + settings().startup_timeout));
+  detector.join(now() + settings().startup_timeout);
 
   const auto on_granted = [this](Identity owner, const Fd& file, uint32_t guard) { routes_.map(owner, file, guard); };
   progress_.start({settings(), core_.job, self(), core_.listeners, core_.segment_file,
                    core_.mapping_handle.descriptor(), regions(), view_, fencing_.guard_table(), messages_.mailbox(),
                    detector, progress_.poller(), counters(), core_.recorder, on_granted});
-  core_.recorder.note_joined(self().incarnation);
+  core_.recorder.note_joined(world_incarnation);
   bootstrap().report_joined(self().rank, endpoint);
 }
 

@@ -6,7 +6,7 @@
 //   FrameSender  queues an operation on a link, and waits for the window or the reply
 //   Transfers    puts, gets and atomics
 //   Waits        waits for words in this process's memory
-//   Messages     control messages for setting up and recovering
+//   Messages     control messages for setting up, and for checkpoints
 //   Fencing      applies the failure detector's verdicts, and is the only writer of the membership view
 //
 // Each part uses only those above it. Any thread may call any of them, and they report failure by throwing an Error.
@@ -28,9 +28,9 @@ class Agent {
   Identity self() const { return core_.self; }
   JobId job_id() const { return core_.job.id; }
   Rank size() const { return core_.job.size(); }
-  // Where the rank's newest known incarnation runs. This changes when a replacement starts on another host.
+  // Where the rank runs in this incarnation.
   HostIndex host_of(Rank rank) const { return view_.endpoint(rank).host; }
-  // Where the rank started. Every process gets the same answer at all times, so shared layouts are built from this.
+  // Where it was first placed. Every incarnation gets the same answer, so shared layouts are built from this.
   HostIndex home_of(Rank rank) const { return core_.job.endpoints[rank].home(); }
   const Settings& settings() const { return core_.settings; }
   Bootstrap& bootstrap() const { return *core_.bootstrap; }

@@ -5,12 +5,6 @@
 namespace halyard {
 namespace {
 
-// Null if that incarnation has failed, since its connection has then been dropped.
-Connection* connection_to(Progress::Locked& locked, Identity peer) {
-  Connection* connection = locked.network().find(peer.rank);
-  return connection && connection->peer() == peer ? connection : nullptr;
-}
-
 // What `part` throws. An error's message takes memory, and a caller whose buffers are in use must not be left for that.
 std::optional<Error> error_from(FunctionRef<void()> part) {
   try {
@@ -75,63 +69,37 @@ void Completion::destroy_context(Context& context, AbortCheck abort_check) {
   slot_of(context.stream()).reset();
 }
 
-void Completion::quiet(Context& context, AbortCheck abort_check, Asker asker) {
+void Completion::quiet(Context& context, AbortCheck abort_check) {
   working_set_.end_round();
   const auto check_used_ranks = [&] {
-    try {
-      view_.check([&](Rank rank) {
-        return context.touched(rank) || context.lost(rank) || context.unsettled_.concerns_this_thread(rank);
-      });
-    } catch (const Error& error) {
-      if (asker == Asker::kProgram) context.unsettled_.note_told(error.verdict().process.rank);
-      throw;
-    }
+    view_.check([&](Rank rank) { return context.touched(rank) || context.lost(rank); });
   };
   const auto anyone = [](Rank) { return true; };
-  reporting_lost_replies(context, anyone, [&] {
-    std::optional<Identity> lost;
-    if (context.has_sent_frames()) lost = flush_or_detach(context, anyone, [&] { check_used_ranks(), abort_check(); });
-    std::atomic_thread_fence(std::memory_order_seq_cst);  // completes the direct stores
-    if (view_.generation() != 0) {
-      const Progress::Guard guard(progress_);
-      check_used_ranks();
-    }
-    if (lost) view_.check(*lost);  // even if another thread has acknowledged that failure meanwhile
-  });
+  if (context.has_sent_frames()) flush_or_detach(context, anyone, [&] { check_used_ranks(), abort_check(); });
+  std::atomic_thread_fence(std::memory_order_seq_cst);  // completes the direct stores
+  if (view_.generation() != 0) {
+    const Progress::Guard guard(progress_);
+    check_used_ranks();
+  }
+  require_replies(context, anyone);
   if (!context.untouch_all()) progress_.assist();  // programs repeat an empty quiet while they poll
 }
 
 void Completion::quiet_ranks(Context& context, RankFilter chosen, AbortCheck abort_check) {
   working_set_.end_round();
-  const auto check_chosen = [&, began = view_.generation()] {
-    view_.check(chosen);
-    view_.check_since(began, chosen);
-  };
-  reporting_lost_replies(context, chosen, [&] {
-    if (context.has_sent_frames()) flush_or_detach(context, chosen, [&] { check_chosen(), abort_check(); });
-    std::atomic_thread_fence(std::memory_order_seq_cst);
-    check_chosen();
-  });
+  if (context.has_sent_frames()) flush_or_detach(context, chosen, [&] { view_.check(chosen), abort_check(); });
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  view_.check(chosen);
+  require_replies(context, chosen);
 }
 
-// Runs a quiet of the chosen ranks, and fails it if this thread has yet to be told that one of their replies is lost.
-template <typename Quiet>
-void Completion::reporting_lost_replies(Context& context, RankFilter chosen, const Quiet& quiet) {
-  try {
-    quiet();
-    progress_.confirm_membership();
-    if (view_.generation() == 0) return;
-    const Progress::Guard guard(progress_);
-    if (const std::optional<Error> untold = context.lost_replies_.take_untold(chosen)) {
-      ++late_reports_;
-      throw Error(*untold);
-    }
-  } catch (const Error&) {
-    const FairLock::Priority priority;
-    const Progress::Guard guard(progress_);
-    context.lost_replies_.note_told(chosen);
-    throw;
-  }
+// The end of a quiet that would otherwise succeed.
+void Completion::require_replies(const Context& context, RankFilter chosen) {
+  progress_.confirm_membership();
+  if (view_.generation() == 0) return;
+  const Progress::Guard guard(progress_);
+  for (const auto& [rank, failure] : context.cancelled_)
+    if (chosen(rank)) throw Error(failure);
 }
 
 void Completion::free_buffers(Context& context, AbortCheck abort_check) {
@@ -161,47 +129,16 @@ void Completion::flush_messages(RankFilter chosen, Time deadline) {
   error_from([&] { wait(flush, kNoAbortCheck, deadline); });
 }
 
-void Completion::note_lost(Progress::Locked& locked, const Verdict& verdict) {
-  const Rank rank = verdict.process.rank;
+void Completion::note_lost(Progress::Locked& locked, Rank rank) {
   const Connection* connection = locked.has_network() ? locked.network().find(rank) : nullptr;
   if (!connection) return;
   const SendQueue& queue = connection->link().send_queue();
-  const Error failure = view_.error_for(verdict);
   for (const auto& stream : queue.streams()) {
     if (stream->id < kFirstContextStream || stream->unfinished == 0) continue;
     Context* context = stream->id == kFirstContextStream ? &default_context_ : slot_of(stream->id).get();
     HALYARD_ASSERT(context);  // a context outlives its operations, even once it has been destroyed
     context->note_lost(rank);
-    queue.for_each_requester(*stream, [&](OwnerThread owner) { context->lost_replies_.add(owner, rank, failure); });
   }
-}
-
-void Completion::forget_failure(Progress::Locked& /*locked*/, Rank rank) {
-  const auto forget = [&](Context& context) {
-    context.untouch(rank);
-    context.forget_lost(rank);
-    context.unsettled_.forget(rank);
-    context.lost_replies_.note_told([&](Rank lost) { return lost == rank; });
-  };
-  for_each_context(forget);
-}
-
-void Completion::settle_reported_failures() {
-  const Progress::Guard guard(progress_);
-  for_each_context([](Context& context) {
-    context.unsettled_.settle([&](Rank rank) {
-      const bool was_used = context.touched(rank) || context.lost(rank);
-      context.untouch(rank);
-      context.forget_lost(rank);
-      return was_used;
-    });
-  });
-}
-
-void Completion::for_each_context(FunctionRef<void(Context&)> visit) {
-  visit(default_context_);
-  for (const auto& context : contexts_)
-    if (context) visit(*context);
 }
 
 // Notes how far the chosen streams have got, and asks their peers to acknowledge at once. Operations that other threads
@@ -215,7 +152,7 @@ Completion::PendingFlush Completion::start_flush(FunctionRef<bool(StreamId, Rank
     for (const auto& stream : queue.streams()) {
       if (stream->unfinished == 0 || !chosen(stream->id, connection.peer().rank)) continue;
       connection.on_quiet(stream->id, present);  // first, since it issues the puts that were being combined
-      flush.points.push_back({connection.peer(), stream->id, queue.next_operation_id()});
+      flush.points.push_back({connection.peer().rank, stream->id, queue.next_operation_id()});
       guard.network().used(connection);
     }
   };
@@ -233,17 +170,15 @@ void Completion::wait(PendingFlush& flush, AbortCheck abort_check, Time deadline
   std::vector<FlushPoint>& points = flush.points;
   if (points.empty()) return;
   const auto reached = [&](Progress::Locked& locked, const FlushPoint& point) {
-    if (const Connection* connection = connection_to(locked, point.peer))
-      return connection->link().send_queue().complete_before(point.stream, point.end);
-    flush.lost = point.peer;
-    return true;
+    const Connection* connection = locked.network().find(point.peer);
+    return !connection || connection->link().send_queue().complete_before(point.stream, point.end);
   };
-  Rank awaited = points.back().peer.rank;  // for the status page
+  Rank awaited = points.back().peer;  // for the status page
   uint64_t checked_generation = 0;
   const auto done = [&](Progress::Locked& locked) {
     while (!points.empty() && reached(locked, points.back())) points.pop_back();
     if (points.empty()) return true;
-    awaited = points.back().peer.rank;
+    awaited = points.back().peer;
     if (const uint64_t generation = view_.generation(); std::exchange(checked_generation, generation) != generation) {
       abort_check();
       flush.began_after_failure = kNever;  // no failure so far concerns this call
@@ -254,8 +189,8 @@ void Completion::wait(PendingFlush& flush, AbortCheck abort_check, Time deadline
 }
 
 // Flushes, unless `abort_check` throws. That error is passed on as soon as the caller's buffers are free, so that a
-// slow peer does not delay the report of a failed one. Returns a peer that failed during the flush, if any did.
-std::optional<Identity> Completion::flush_or_detach(Context& context, RankFilter chosen, AbortCheck abort_check) {
+// slow peer does not delay the report of a failed one.
+void Completion::flush_or_detach(Context& context, RankFilter chosen, AbortCheck abort_check) {
   std::optional<FairLock::Priority> priority;  // from when the call is known to fail
   if (view_.generation() != 0 && error_from(abort_check)) priority.emplace();
   PendingFlush flush =
@@ -265,7 +200,6 @@ std::optional<Identity> Completion::flush_or_detach(Context& context, RankFilter
     detach(context, flush, *failure);
     throw Error(*failure);
   }
-  return flush.lost;
 }
 
 // Waits briefly for live peers to acknowledge, counted from the failure or from the start of the flush, whichever is
@@ -279,8 +213,8 @@ void Completion::detach(Context& context, PendingFlush& flush, const Error& fail
   try {
     progress_.run_in_slices(thresholds::kLongestLockHold, [&](Progress::Locked& locked) {
       const FlushPoint& point = flush.points.back();
-      const auto note = [&](OwnerThread owner) { context.lost_replies_.add(owner, point.peer.rank, failure); };
-      Connection* connection = connection_to(locked, point.peer);
+      const auto note = [&](CancelTag) { context.cancelled_.try_emplace(point.peer, failure); };
+      Connection* connection = locked.network().find(point.peer);
       if (!connection || connection->detach(point.stream, point.end, copies, note)) flush.points.pop_back();
       return flush.points.empty();
     });

@@ -74,14 +74,19 @@ void Connection::require_answer(Time now) {
 }
 
 void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
-  if (hello.from.rank == shared_.self) {
-    --connecting_;
-    connect_at_ = now;
+  const bool relayed = is_through_relay(hello.purpose);
+  const bool own_call = hello.from.rank == shared_.self;
+  if (own_call) --(relayed ? relay_connecting_ : connecting_);
+  if (relayed) {
+    relay_opened_at_ = now;
+  } else {
+    failed_connects_ = 0;
+    if (own_call) connect_at_ = now;
   }
-  failed_connects_ = 0;
   opening_ = wants_untuned_path_ = false;
-  // Both ends compute the same order: the lower rank's paths first, and among those the earliest.
-  const uint32_t order = uint32_t{hello.from.rank > hello.to.rank} << 16 | hello.ordinal;
+  // Both ends compute the same order: direct paths first, among those the lower rank's, and then the earliest.
+  const uint32_t order =
+      (relayed ? kRelayedOrder : 0) | uint32_t{hello.from.rank > hello.to.rank} << 16 | hello.ordinal;
   const uint64_t salt =
       (uint64_t{order} << 47) ^ (static_cast<uint64_t>(shared_.self) << 34) ^ (static_cast<uint64_t>(rank_) << 21);
   paths_.add(Path(std::move(socket), tcp, shared_.settings, salt, shared_.path_shared.staging), order, link_,
@@ -90,7 +95,11 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
   if (shared_.link_shared.loss.heavy()) paths_.tune_for_loss();
 }
 
-void Connection::on_connect_failed(Time now) {
+void Connection::on_connect_failed(const Hello& hello, Time now) {
+  if (is_through_relay(hello.purpose)) {
+    --relay_connecting_;
+    return;
+  }
   --connecting_;
   connect_at_ = now + backed_off(thresholds::kReconnectAfterRefusal, failed_connects_);
 }
@@ -106,11 +115,13 @@ void Connection::review_paths(Time now) {
     size_t better = 0;
     for (const PathId other : paths_.open())
       better += !link_.paths().is_suspect(other) && paths_.order(other) < paths_.order(path);
-    const bool spare = better >= wanted_paths_ && paths_.last_used(path) < now - thresholds::kPathIdleTimeout;
+    const size_t enough = link_.paths().is_relayed(path) ? 1 : wanted_paths_;
+    const bool spare = better >= enough && paths_.last_used(path) < now - thresholds::kPathIdleTimeout;
     // Closing a path that is only slow would lose the part of a fragment that it has carried, and so would the next.
     const Time useless_since = std::max(link_.paths().suspect_since(path), paths_.last_carried(path, link_));
     if (spare || useless_since < now - thresholds::kPathIdleTimeout) paths_.close(path, link_);
   }
+  leave_relays(now);
 
   wants_untuned_path_ = false;
   if (shared_.link_shared.loss.heavy())
@@ -135,6 +146,23 @@ void Connection::replace_tuned_paths() {
     for (const PathId path : tuned) paths_.close(path, link_);
 }
 
+// A relayed path takes what the direct ones have no room for, so under load it would never be idle.
+void Connection::leave_relays(Time now) {
+  const Time lately = now - thresholds::kReviewPeriod;
+  if (now < relay_opened_at_ + thresholds::kPathIdleTimeout || stuck_since() < lately) return;
+  bool works = false;
+  for (const PathId path : direct_paths()) works |= !link_.paths().is_suspect(path) && paths_.last_used(path) >= lately;
+  for (const PathId path : paths_.open())
+    if (works && link_.paths().is_relayed(path)) paths_.close(path, link_);
+}
+
+PathMask Connection::direct_paths() const {
+  PathMask direct;
+  for (const PathId path : paths_.open())
+    if (!link_.paths().is_relayed(path)) direct.add(path);
+  return direct;
+}
+
 void Connection::service(Time now) {
   end_combining(now);
   if (holds_batch()) batching_.on_batch_sent(shared_.burst, held_since_, now);
@@ -144,16 +172,20 @@ void Connection::service(Time now) {
   while (paths_.flush(link_, now));
   wants_path_ = wants_path(now);
   if (wants_path_ && connect_at_ <= now) start_connect(now);
+  // A relay is no way round this host's own full link.
+  relay_connect_at_ = lacks_path() && !throttled_ ? std::min(relay_connect_at_, now + thresholds::kRelayAfter) : kNever;
+  if (relay_connect_at_ <= now) start_relayed_connect(now);
 }
 
 Time Connection::due() const {
   const Time batch = holds_batch() ? held_since_ + thresholds::kLongestBatchHold : kNever;
-  return std::min({link_.due(), paths_.due(), batch, wants_path_ ? connect_at_ : kNever});
+  return std::min({link_.due(), paths_.due(), batch, wants_path_ ? connect_at_ : kNever, relay_connect_at_});
 }
 
 Time Connection::host_last_heard(Time now) const {
-  Time latest{};
-  for (const PathId path : paths_.open()) latest = std::max(latest, now - paths_.host_silence(path));
+  const PathMask direct = direct_paths();
+  Time latest = direct == paths_.open() && relay_opened_at_ < stuck_since() ? last_heard() : Time();
+  for (const PathId path : direct) latest = std::max(latest, now - paths_.host_silence(path));
   return latest;
 }
 
@@ -176,15 +208,19 @@ bool Connection::throttle(bool on) {
   return true;
 }
 
+bool Connection::lacks_path() const {
+  return paths_.count() == 0 ? opening_ || link_.in_flight() : link_.in_flight() && link_.recovery().needs_new_path();
+}
+
 // A closed path is replaced only when there is something to send, so either end may close idle ones. Only the lower
 // rank opens spare paths, or both ends would.
 bool Connection::wants_path(Time now) const {
   if (connecting_ >= thresholds::kMaxConnecting) return false;
-  if (paths_.count() == 0) return opening_ || link_.in_flight();
-  if (link_.in_flight() && link_.recovery().needs_new_path()) return true;
-  if (now - last_used() >= thresholds::kPathIdleTimeout) return false;
-  if (wants_untuned_path_ && connecting_ == 0) return true;
-  return shared_.self < rank_ && paths_.count() + connecting_ < wanted_paths_;
+  if (lacks_path()) return true;
+  if (paths_.count() == 0 || now - last_used() >= thresholds::kPathIdleTimeout) return false;
+  const size_t direct = relay_opened_at_ == kLongAgo ? paths_.count() : direct_paths().count();
+  if ((wants_untuned_path_ || direct == 0) && connecting_ == 0) return true;
+  return shared_.self < rank_ && direct + connecting_ < wanted_paths_;
 }
 
 void Connection::start_connect(Time now) {
@@ -206,6 +242,12 @@ void Connection::start_connect(Time now) {
   ++failed_connects_;
 }
 
+void Connection::start_relayed_connect(Time now) {
+  relay_connect_at_ = now + thresholds::kRelayAfter;
+  if (failed_connects_ == 0 || relay_connecting_ >= thresholds::kMaxConnecting) return;
+  relay_connecting_ += shared_.owner.start_relayed_connect(*this, relay_connects_++);
+}
+
 void Connection::on_ready(int descriptor, uint32_t events) {
   if (!link_.in_flight()) unacked_since_ = shared_.poll_began;  // what is read may draw a reply
   paths_.on_ready(descriptor, events, link_, shared_.poll_began);
@@ -219,6 +261,10 @@ void Connection::store(std::byte* to, ByteView from) { store_whole_words(to, fro
 
 void Connection::scatter(std::byte* to, size_t stride, ByteView from, size_t block_bytes) {
   store_blocks(to, from.data(), {from.size() / block_bytes, block_bytes, stride, block_bytes});
+}
+
+void Connection::gather(ByteSpan to, const std::byte* from, size_t stride, size_t block_bytes) {
+  store_blocks(to.data(), from, {to.size() / block_bytes, block_bytes, block_bytes, stride});
 }
 
 uint64_t Connection::update(std::byte* word, const Header& header) {

@@ -20,6 +20,8 @@ class Connection final : private Poller::Handler, private Target {
   class Owner {
    public:
     virtual ConnectResult start_connect(const Connection& connection, uint16_t ordinal) = 0;
+    // Returns whether it has started a call. It need not, as when there is no relay or the peer is only busy.
+    virtual bool start_relayed_connect(const Connection& /*connection*/, uint16_t /*ordinal*/) { return false; }
     virtual void needs_service(Connection& connection) = 0;
 
    protected:
@@ -53,7 +55,7 @@ class Connection final : private Poller::Handler, private Target {
   void list_dirty(std::vector<Path*>& paths) { paths_.list_dirty(paths); }
   void flush(Time now);
   void on_quiet(StreamId stream, Time now);
-  bool detach(StreamId stream, OperationId end, SourceCopies& copies, FunctionRef<void(OwnerThread)> on_cancelled) {
+  bool detach(StreamId stream, OperationId end, SourceCopies& copies, FunctionRef<void(CancelTag)> on_cancelled) {
     return link_.detach(stream, end, copies, on_cancelled);
   }
   // Opens a path although there is nothing to send yet.
@@ -62,7 +64,7 @@ class Connection final : private Poller::Handler, private Target {
   void require_answer(Time now);
 
   void on_path(const Hello& hello, Fd socket, bool tcp, Time now);
-  void on_connect_failed(Time now);
+  void on_connect_failed(const Hello& hello, Time now);
   void close_paths();
   // Called periodically. Closes paths that have long been suspect and spare ones that have long been idle, and keeps
   // the others' TCP options in step with the loss estimate.
@@ -80,7 +82,8 @@ class Connection final : private Poller::Handler, private Target {
   Time silent_since() const { return std::max(stuck_since(), last_heard()); }
   // Since when the oldest fragment has been unacknowledged, whatever else the peer has sent meanwhile.
   Time stuck_since() const { return link_.in_flight() ? unacked_since_ : kNever; }
-  // When the peer's kernel last acknowledged anything, which shows that the network works.
+  // When the peer or its kernel was last heard directly, which shows that the network works. Through a relay only
+  // progress counts, since nothing shows why it fails to come.
   Time host_last_heard(Time now) const;
   // Whether TCP's retransmit timer has fired on some path, and the retransmission is still unacknowledged.
   bool timing_out() const;
@@ -99,6 +102,7 @@ class Connection final : private Poller::Handler, private Target {
   }
   void store(std::byte* to, ByteView from) override;
   void scatter(std::byte* to, size_t stride, ByteView from, size_t block_bytes) override;
+  void gather(ByteSpan to, const std::byte* from, size_t stride, size_t block_bytes) override;
   uint64_t update(std::byte* word, const Header& header) override;
   bool has_room_for_message() const override { return shared_.mailbox.has_room(); }
   void deliver(uint64_t tag, ByteView body) override { shared_.mailbox.add(peer(), tag, body); }
@@ -107,8 +111,12 @@ class Connection final : private Poller::Handler, private Target {
   void flush_combined(Time now);
   void end_combining(Time now);
   void replace_tuned_paths();
+  void leave_relays(Time now);
+  PathMask direct_paths() const;
+  bool lacks_path() const;
   bool wants_path(Time now) const;
   void start_connect(Time now);
+  void start_relayed_connect(Time now);
 
   const Shared& shared_;
   Rank rank_;
@@ -127,10 +135,18 @@ class Connection final : private Poller::Handler, private Target {
   bool throttled_ = false;
   bool wants_path_ = false;
   bool wants_untuned_path_ = false;  // loss has ended, and every usable path is still tuned for it
+
+  // Direct calls.
   size_t connecting_ = 0;
   uint16_t connects_ = 0;
   int failed_connects_ = 0;  // since the last that succeeded
   Time connect_at_{};
+
+  // Calls through relays.
+  size_t relay_connecting_ = 0;
+  uint16_t relay_connects_ = 0;
+  Time relay_connect_at_ = kNever;
+  Time relay_opened_at_ = kLongAgo;  // the latest such path
 };
 
 }  // namespace halyard

@@ -2,10 +2,11 @@
 
 #include <atomic>
 #include <bit>
+#include <map>
 #include <vector>
 
-#include "agent/lost_replies.h"
-#include "agent/unsettled_ranks.h"
+#include "base/error.h"
+#include "base/function_ref.h"
 #include "base/ids.h"
 #include "link/operation.h"
 
@@ -56,17 +57,17 @@ class Context {
   // lock; the membership view orders that after the change.
   void note_lost(Rank rank) { lost_[rank / 64].fetch_or(bit(rank), std::memory_order_relaxed); }
   bool lost(Rank rank) const { return lost_[rank / 64].load(std::memory_order_relaxed) & bit(rank); }
-  void forget_lost(Rank rank) { lost_[rank / 64].fetch_and(~bit(rank), std::memory_order_relaxed); }
 
   StreamId stream_;
   std::atomic<Epoch> epoch_{0};
   std::atomic<bool> sent_frames_{false};
   std::vector<std::atomic<uint64_t>> touched_;
   std::vector<std::atomic<uint64_t>> lost_;
-  UnsettledRanks unsettled_;
 
-  // Completion uses these two, with the lock of Progress held.
-  LostReplies lost_replies_;
+  // Completion uses the rest, with the lock of Progress held.
+  // The living ranks whose replies a failed quiet has cancelled, and why it failed. The destinations were not filled,
+  // so no later quiet that covers such a rank may succeed, on any thread.
+  std::map<Rank, Error> cancelled_;
   bool destroyed_ = false;  // but its stream cannot be reused until its operations have finished
 };
 

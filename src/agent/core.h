@@ -33,7 +33,7 @@ struct Core {
   Job job;
   Recorder recorder;
   Counters& counters = recorder.counters();
-  Identity self;
+  const Identity self;
   LocalPeer own_memory;                     // the target of this process's operations on itself
   std::optional<FailureDetector> detector;  // started once the parts that it calls exist
 };

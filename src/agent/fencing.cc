@@ -3,20 +3,12 @@
 #include <algorithm>
 #include <utility>
 
-#include "agent/thresholds.h"
-
 namespace halyard {
-
-void Fencing::on_admitted(Incarnation incarnation) {
-  const Progress::Guard guard(progress_);
-  core_.listeners.endpoint.incarnation = core_.self.incarnation = incarnation;
-  if (core_.job.replacement) view_.record(core_.self.rank, core_.endpoint());
-}
 
 void Fencing::on_verdict(const Verdict& verdict) {
   core_.recorder.note_verdict(verdict, false);
   core_.bootstrap->report_verdict(verdict);
-  if (verdict.process.rank == core_.job.rank) return;  // the verdict is about this process's predecessor
+  if (verdict.process.rank == core_.job.rank) return;  // a job of one rank has ended
   if (verdict.cause == HALYARD_CAUSE_UNCONFIRMED) {
     if (!unconfirmed_.insert(verdict.process).second) return;  // it is fenced already
   } else if (verdict.cause != HALYARD_CAUSE_LEFT && unconfirmed_.erase(verdict.process) > 0) {
@@ -45,26 +37,12 @@ void Fencing::after_verdicts() {
 
 void Fencing::record(Progress::Locked& locked, const Verdict& verdict) {
   const Rank rank = verdict.process.rank;
-  if (view_.peer_status(rank).incarnation <= verdict.process.incarnation) {
-    completion_.note_lost(locked, verdict);
-    LocalPeer* peer = disconnect(locked, rank);
-    if (peer && verdict.cause != HALYARD_CAUSE_LEFT) peer->release_in_background();
-  }
+  completion_.note_lost(locked, rank);
+  LocalPeer* peer = disconnect(locked, rank);
+  if (peer && verdict.cause != HALYARD_CAUSE_LEFT) peer->release_in_background();
   view_.record(verdict);
-  if (view_.peer_status(rank).failure) routes_.set_blocked(locked, rank, true);
+  routes_.block(locked, rank);
   core_.counters.verdicts.add();
-}
-
-void Fencing::on_joined(Rank rank, const Endpoint& endpoint) {
-  core_.bootstrap->report_joined(rank, endpoint);
-  const FairLock::Priority priority(FailureDetector::carry_on);
-  Progress::Guard guard(progress_);
-  if (rank == core_.job.rank) return;
-  core_.recorder.note_host(endpoint);
-  if (view_.endpoint(rank) != endpoint) disconnect(guard, rank);
-  guard.complete_or_resign([&] { view_.record(rank, endpoint); });
-  routes_.on_replaced(guard, rank, endpoint);
-  progress_.wake_everyone();
 }
 
 void Fencing::on_excluded(const Verdict& reason) {
@@ -79,32 +57,6 @@ void Fencing::on_excluded(const Verdict& reason) {
 void Fencing::on_epoch_broadcast(const EpochBroadcast& broadcast) {
   view_.record(broadcast);
   progress_.wake_everyone();
-  answer_if_asked(broadcast.topic);
-}
-
-void Fencing::answer_when_asked(uint64_t question, uint64_t answer, uint64_t round) {
-  {
-    const std::lock_guard lock(answers_mutex_);
-    if (answers_.size() == thresholds::kStandingAnswers) answers_.erase(answers_.begin());
-    answers_.push_back({question, answer, round});
-  }
-  if (view_.latest_epoch(question)) answer_if_asked(question);
-}
-
-void Fencing::withdraw_answer(uint64_t question) {
-  const std::lock_guard lock(answers_mutex_);
-  std::erase_if(answers_, [&](const StandingAnswer& each) { return each.question == question; });
-}
-
-void Fencing::answer_if_asked(uint64_t question) {
-  std::unique_lock lock(answers_mutex_);
-  const auto found = std::ranges::find(answers_, question, &StandingAnswer::question);
-  if (found == answers_.end()) return;
-  const uint64_t answer = found->answer;
-  const uint64_t round = found->round;
-  answers_.erase(found);
-  lock.unlock();
-  if (!view_.latest_epoch(answer)) broadcast_epoch(answer, round);
 }
 
 void Fencing::broadcast_epoch(uint64_t topic, uint64_t round) {
@@ -129,13 +81,6 @@ void Fencing::on_out_of_memory() {
   resign(guard, out_of_memory_error());
 }
 
-void Fencing::acknowledge_failure(Identity replacement) {
-  Progress::Guard guard(progress_);
-  if (!view_.peer_status(replacement.rank).failure || !view_.acknowledge_failure(replacement)) return;
-  completion_.forget_failure(guard, replacement.rank);
-  routes_.set_blocked(guard, replacement.rank, false);
-}
-
 void Fencing::resign(Progress::Locked& locked, const Error& reason) {
   stop(locked, reason);
   core_.detector->resign();
@@ -151,7 +96,7 @@ LocalPeer* Fencing::disconnect(Progress::Locked& locked, Rank rank) {
 
 void Fencing::stop(Progress::Locked& locked, const Error& reason) {
   for (Rank rank = 0; rank < core_.job.size(); ++rank) {
-    routes_.set_blocked(locked, rank, true);
+    routes_.block(locked, rank);
     LocalPeer* peer = rank != core_.job.rank ? disconnect(locked, rank) : nullptr;
     if (peer && peer->is_in_use()) peer->release_in_background();  // which frees a thread that the peer has blocked
   }

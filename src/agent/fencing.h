@@ -1,9 +1,8 @@
 // Applies what the failure detector reports, and is the only writer of the membership view. It fences a failed process
-// first and records the verdict afterwards, so once any call has reported a failure, nothing more from that incarnation
+// first and records the verdict afterwards, so once any call has reported a failure, nothing more from that process
 // can land here.
 #pragma once
 
-#include <mutex>
 #include <set>
 #include <vector>
 
@@ -22,22 +21,13 @@ class Fencing final : public FailureDetector::Listener {
         routes_(routes),
         guard_table_(core.segment, core.segment_file) {}
 
-  // Lets operations reach `replacement`, and stops quiets from reporting its predecessor's failure. It does nothing if
-  // the replacement has failed too.
-  void acknowledge_failure(Identity replacement);
   // Tells every process, this one included, that `topic` has reached `round`.
   void broadcast_epoch(uint64_t topic, uint64_t round);
-  // Once `question` has a broadcast, now or later, this process makes one on `answer`, though the program makes no
-  // call. Only the latest thresholds::kStandingAnswers are kept.
-  void answer_when_asked(uint64_t question, uint64_t answer, uint64_t round = 1);
-  void withdraw_answer(uint64_t question);
   // No local peer's direct store lands here after this.
   void revoke_all() { guard_table_.revoke_all(); }
 
   // For the network, which gives each local peer a writer guard.
   GuardTable& guard_table() { return guard_table_; }
-  // The failure detector has joined the job, in which this process is that incarnation of its rank.
-  void on_admitted(Incarnation incarnation);
   // This process cannot go on. Every call throws `reason` from now on, and the other ranks are told that it has failed.
   void resign(Progress::Locked& locked, const Error& reason);
   // Resigns, with no need for memory. The lock must not be held.
@@ -48,13 +38,15 @@ class Fencing final : public FailureDetector::Listener {
  private:
   void on_verdict(const Verdict& verdict) override;
   void after_verdicts() override;
-  void on_joined(Rank rank, const Endpoint& endpoint) override;
   LockHold lock_hold() override { return progress_.lock_hold(); }
   void on_excluded(const Verdict& reason) override;
   void on_epoch_broadcast(const EpochBroadcast& broadcast) override;
   void on_eviction(const Eviction& eviction) override { core_.bootstrap->report_eviction(eviction); }
+  void on_congestion() override { core_.bootstrap->report({.kind = Report::Kind::kCongested}, {}); }
+  void on_mtu_mismatch(Rank peer) override {
+    core_.bootstrap->report({.kind = Report::Kind::kMtuMismatch, .rank = peer}, {});
+  }
 
-  void answer_if_asked(uint64_t question);
   void record(Progress::Locked& locked, const Verdict& verdict);
   LocalPeer* disconnect(Progress::Locked& locked, Rank rank);
   void stop(Progress::Locked& locked, const Error& reason);
@@ -67,14 +59,6 @@ class Fencing final : public FailureDetector::Listener {
   GuardTable guard_table_;
   std::vector<Verdict> revoked_;    // and not yet recorded; only the detector's thread uses it
   std::set<Identity> unconfirmed_;  // fenced ahead of their verdicts; only the detector's thread uses it
-
-  struct StandingAnswer {
-    uint64_t question;
-    uint64_t answer;
-    uint64_t round;
-  };
-  std::mutex answers_mutex_;
-  std::vector<StandingAnswer> answers_;  // oldest first
 };
 
 }  // namespace halyard

@@ -11,10 +11,9 @@ bool has_room(const Stream& stream) {
 
 }  // namespace
 
-void FrameSender::send(Context& context, Rank rank, Operation operation, Until until, std::optional<uint64_t> began) {
+void FrameSender::send(Context& context, Rank rank, Operation operation, Until until) {
   Progress::Guard guard(progress_);
   prepare(guard, context, rank, operation);
-  if (began) view_.check_since(*began, [&](Rank failed) { return failed == rank; });
   issue(guard, guard.network().connection(rank), context.stream(), operation, until);
 }
 
@@ -41,11 +40,11 @@ void FrameSender::issue(Progress::Guard& guard, Connection& connection, StreamId
     if (queue.admitted(stream, id) || (until == Until::kQueued && has_room(*queue.find(stream)))) return;
     core_.counters.window_stalls.add();
   }
-  const Identity peer = connection.peer();
+  const Rank peer = connection.peer().rank;
   guard.unlock();
   const Activity activity = until == Until::kAnswered ? Activity::kReply : Activity::kWindow;
-  progress_.await({activity, {&peer.rank, 1}}, [&](Progress::Locked&) {
-    view_.check(peer);  // throws if the connection, and so `queue`, has been dropped
+  progress_.await({activity, {&peer, 1}}, [&](Progress::Locked&) {
+    view_.check_rank(peer);  // throws if the connection, and so `queue`, has been dropped
     return until == Until::kAnswered ? queue.answered(stream, id) : queue.admitted(stream, id);
   });
   progress_.confirm_membership();

@@ -1,8 +1,6 @@
 // Queues operations on links, and makes the caller wait for room in the send window or for the reply.
 #pragma once
 
-#include <optional>
-
 #include "agent/routes.h"
 
 namespace halyard {
@@ -19,10 +17,7 @@ class FrameSender {
   FrameSender(Core& core, const MembershipView& view, Progress& progress, Routes& routes)
       : core_(core), view_(view), progress_(progress), routes_(routes) {}
 
-  // A call that sends several operations passes the generation of the membership view from before the first as `began`,
-  // so that it cannot send some to one incarnation and the rest to its replacement.
-  [[gnu::noinline]] void send(Context& context, Rank rank, Operation operation, Until until,
-                              std::optional<uint64_t> began = {});
+  [[gnu::noinline]] void send(Context& context, Rank rank, Operation operation, Until until);
   // Checks that the rank may be sent to, and stamps the operation with the context's fence epoch.
   void prepare(Progress::Locked& locked, Context& context, Rank rank, Operation& operation);
   // The rest of `send`. If it has to wait, it unlocks the guard.

@@ -59,6 +59,9 @@ class LocalPeer {
     if (wait_queue_.any()) wake_some(doorbell, after_poll);
   }
 
+  // Whether `wake` has anything to do after a write. The caller is inside the writer guard.
+  bool has_sleeper_to_wake() const { return wait_queue_.any() && has_due_sleeper(); }
+
   // For what must be read from the peer's memory outside its writer guard. Once that is closed, `read` is not run.
   template <typename Read>
   void read_if_open(const Read& read) const {
@@ -81,7 +84,7 @@ class LocalPeer {
   // Whether a thread of the library may be touching the peer's memory.
   bool is_in_use() const { return writer_guard_.occupied() || readers_ != 0; }
 
-  // After `detach`: frees the peer's addresses and pages, which its replacement may need. That can take seconds, so it
+  // After `detach`: frees the peer's addresses and pages. That can take seconds, so it
   // has a thread.
   void release_in_background() {
     releasing_ = true;
@@ -114,15 +117,20 @@ class LocalPeer {
     mapped_->unblock(*own_handle_);
   }
 
+  bool is_due(const WakeCondition& wake_on, bool after_poll) const {
+    if (wake_on.kind != WakeCondition::Kind::kWord) return after_poll || wake_on.kind == WakeCondition::Kind::kAnyWrite;
+    const std::byte* word = locate(wake_on.address, width_of(wake_on.condition.type));
+    return word && satisfies(peek_word(word, wake_on.condition.type), wake_on.condition);
+  }
+  [[gnu::noinline]] bool has_due_sleeper() const {
+    bool found = false;
+    (void)wait_queue_.wake([&](const WakeCondition& wake_on) { return found |= is_due(wake_on, false), false; });
+    return found;
+  }
   [[gnu::noinline]] void wake_some(const Doorbell& doorbell, bool after_poll) const {
-    const auto is_due = [&](const WakeCondition& wake_on) {
-      if (wake_on.kind != WakeCondition::Kind::kWord)
-        return after_poll || wake_on.kind == WakeCondition::Kind::kAnyWrite;
-      const std::byte* word = locate(wake_on.address, width_of(wake_on.condition.type));
-      return word && satisfies(peek_word(word, wake_on.condition.type), wake_on.condition);
-    };
     read_if_open([&] {
-      if (wait_queue_.wake(is_due)) doorbell.ring(token_);
+      if (wait_queue_.wake([&](const WakeCondition& wake_on) { return is_due(wake_on, after_poll); }))
+        doorbell.ring(token_);
     });
   }
 

@@ -10,7 +10,7 @@ void Messages::send(Identity to, uint64_t tag, ByteView body) {
                             .at_once = true,
                             .ordered = true};
   Progress::Guard guard(progress_);
-  view_.check(to);
+  view_.check_rank(to.rank);
   Connection& connection = guard.network().connection(to.rank, routes_.first_contact_deadlines());
   sender_.issue(guard, connection, kMessageStream, operation, Until::kQueued);
 }

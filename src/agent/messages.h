@@ -1,5 +1,5 @@
-// Small control messages, for setting up and recovering groups. They need no symmetric memory, and reach a replacement
-// whose predecessor's failure is unacknowledged. Those from one process arrive exactly once, and in order.
+// Small control messages, for set-up calls and checkpoints. They need no symmetric memory. Those from one process
+// arrive exactly once, and in order.
 #pragma once
 
 #include <optional>
@@ -16,7 +16,7 @@ class Messages {
   Messages(Core& core, const MembershipView& view, Progress& progress, const Routes& routes, FrameSender& sender)
       : core_(core), view_(view), progress_(progress), routes_(routes), sender_(sender) {}
 
-  // Throws if that incarnation has failed.
+  // Throws if that process has failed.
   void send(Identity to, uint64_t tag, ByteView body);
   // The oldest message with that sender and tag, if one has arrived.
   std::optional<Bytes> take(Identity from, uint64_t tag);

@@ -6,6 +6,7 @@
 #include "agent/fair_lock.h"
 #include "agent/thresholds.h"
 #include "detector/thresholds.h"
+#include "membership/relays.h"
 
 namespace halyard {
 namespace {
@@ -214,8 +215,7 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
   const Time owed = std::max(since, grace.whatever_the_cause - timeout);
   const bool connect_timing_out = std::exchange(entry.connect_timing_out, false);
   if (timeout > Duration::zero() && owed < now - thresholds::ping_after(timeout))
-    backlogs.push_back({connection.peer(), connection.endpoint(), owed,
-                        std::max(connection.last_heard(), connection.host_last_heard(now)),
+    backlogs.push_back({connection.peer(), connection.endpoint(), owed, connection.host_last_heard(now),
                         connect_timing_out || connection.timing_out(),
                         connection.has_waited_for_ack(thresholds::ping_after(timeout), now), grace.on_a_slow_route});
   if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
@@ -243,6 +243,29 @@ Connection::ConnectResult Network::start_connect(const Connection& connection, u
   connection_manager_.start_connect(std::move(socket), !is_local(connection.endpoint()), connection.peer(),
                                     Purpose::kFrames, ordinal);
   return Connection::ConnectResult::kStarted;
+}
+
+bool Network::start_relayed_connect(const Connection& connection, uint16_t ordinal) {
+  const Rank peer = connection.peer().rank;
+  const HostIndex own_host = setup_.view.endpoint(setup_.self.rank).host;
+  if (connection.endpoint().host == own_host || path_shared_.open_paths >= max_paths_ ||
+      !connection_manager_.can_connect() ||
+      connection_manager_.only_awaits_process(peer, now() - thresholds::kReconnectAfterNoAnswer / 2))
+    return false;
+  if (!placement_) placement_.emplace(setup_.job.endpoints, setup_.self.rank);
+  const std::vector<const Endpoint*> relays = relays_between(*placement_, own_host, connection.endpoint().host);
+  if (relays.empty()) return false;
+  // The two ends begin with different relays, so one that is paused delays neither.
+  const Endpoint& relay = *relays[(ordinal + size_t{setup_.self.rank > peer}) % relays.size()];
+  Fd socket;
+  try {
+    socket = connect_tcp(relay.addresses[0], relay.status_port);
+  } catch (const Error&) {
+    return false;  // the direct calls meet the same shortage, and report it
+  }
+  if (!socket) return false;
+  connection_manager_.start_connect(std::move(socket), true, connection.peer(), Purpose::kRelay, ordinal);
+  return true;
 }
 
 void Network::attach(Identity owner) {
@@ -330,7 +353,7 @@ void Network::on_connect_failed(const Hello& hello) {
   if (hello.purpose == Purpose::kAttach) {
     attaching_.erase(hello.to.rank);
   } else if (Connection* failed = find(hello.to.rank)) {
-    failed->on_connect_failed(now());
+    failed->on_connect_failed(hello, now());
     needs_service(*failed);
   }
 }

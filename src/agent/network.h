@@ -9,6 +9,7 @@
 #include "agent/connection.h"
 #include "agent/membership_view.h"
 #include "agent/sparse_array.h"
+#include "membership/view.h"
 #include "memory/guard_table.h"
 #include "path/connection_manager.h"
 #include "path/interfaces.h"
@@ -102,6 +103,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   };
 
   Connection::ConnectResult start_connect(const Connection& connection, uint16_t ordinal) override;
+  bool start_relayed_connect(const Connection& connection, uint16_t ordinal) override;
   void needs_service(Connection& connection) override;
   void on_path(const Hello& hello, Fd& socket, bool tcp) override;
   std::optional<uint32_t> on_attach(Identity writer, pid_t pid) override;
@@ -131,6 +133,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   ConnectionManager connection_manager_;
   bool had_backlogs_ = false;  // in the last report to the failure detector
   SendBatch send_batch_;
+  std::optional<View> placement_;  // once a relay has been needed
 
   SparseArray<std::unique_ptr<Entry>> entries_;  // by rank
   std::vector<Entry*> active_;

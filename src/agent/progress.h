@@ -19,7 +19,7 @@ class Progress final : private Loop::Work {
    public:
     Locked(const Locked&) = delete;
 
-    // False only while a replacement is joining, when it already receives verdicts about earlier failures.
+    // False only during start-up, when a verdict may come before the network has been made.
     bool has_network() const { return progress_.network_.has_value(); }
     Network& network() const { return *progress_.network_; }
     // Call one of these after using the network, so that its timers run and the replies are read. The second also

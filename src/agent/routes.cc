@@ -106,7 +106,11 @@ bool Routes::is_large_network() const {
 }
 
 ContactDeadlines Routes::first_contact_deadlines() const {
-  return {now() + (starting_up_ ? core_.settings.startup_timeout : core_.settings.first_contact_timeout), cold_until_};
+  const Time soon = now() + core_.settings.first_contact_timeout;
+  if (!starting_up_) return {soon, cold_until_};
+  // The cut that caused a restart may still stand, and the launchers can move one end only once it has been named.
+  const Time late = now() + core_.settings.startup_timeout;
+  return {core_.job.is_restart ? soon : late, late};
 }
 
 // Returns when each rank's segment is mapped or, unless `segments_only`, a path to it is open.
@@ -117,13 +121,13 @@ void Routes::reach(std::span<const Rank> ranks, bool segments_only, AbortCheck a
   std::vector<Identity> missing;
   for (const Rank rank : ranks) {
     if (rank == core_.self.rank) continue;
-    missing.push_back({rank, view_.peer_status(rank).incarnation});
+    missing.push_back({rank});
     if (!segments_only) core_.detector->monitor_data_peer(missing.back(), true, grace.latest());
   }
   const auto needs_segment = [&](Identity peer) { return segments_only || routes_[peer.rank].direct; };
   const auto all_reached = [&](Progress::Locked& locked) {
     std::erase_if(missing, [&](Identity peer) {
-      view_.check(peer);
+      view_.check_rank(peer.rank);
       if (needs_segment(peer)) return routes_[peer.rank].mapped || routes_[peer.rank].unmappable;
       const Connection* connection = locked.network().find(peer.rank);
       return connection && connection->path_count() != 0;
@@ -227,11 +231,6 @@ LocalPeer* Routes::unmap(Progress::Locked& /*locked*/, Rank rank) {
   LocalPeer* peer = routes_[rank].mapped.exchange(nullptr);
   if (peer) peer->detach();
   return peer;
-}
-
-void Routes::on_replaced(Progress::Locked& /*locked*/, Rank rank, const Endpoint& replacement) {
-  routes_[rank].unmappable = false;
-  routes_[rank].direct = allows_direct(replacement);
 }
 
 }  // namespace halyard

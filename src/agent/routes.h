@@ -27,8 +27,7 @@ class Routes {
   Routes(Core& core, const MembershipView& view, Progress& progress, Completion& completion);
 
   // Opens a path to each rank, or maps its segment, within the start-up timeout, and has the failure detector observe
-  // it from then on. Like a message, this reaches a replacement whose predecessor's failure is unacknowledged. It
-  // throws if one of the ranks fails, or if it has to wait and `abort_check` throws.
+  // it from then on. It throws if one of the ranks fails, or if it has to wait and `abort_check` throws.
   void connect(std::span<const Rank> ranks, AbortCheck abort_check = kNoAbortCheck,
                ContactGrace grace = ContactGrace::kPatient, Need need = Need::kOwn);
   // Until this, other ranks may still be starting, and every first contact is patient.
@@ -52,9 +51,11 @@ class Routes {
   // The local peer that holds both addresses, or null if the operation must go as frames. `signal` may be null. It
   // takes no lock in the usual case.
   LocalPeer* route(Context& context, Rank rank, Address target, const Address* signal = nullptr);
+  // Whether puts to the rank's segment are direct stores.
+  bool is_direct(Rank rank) { return rank == core_.self.rank || routes_[rank].direct; }
   // If a local buffer for frames lies in a local peer's segment, notes that in its writer guard and returns that peer.
   [[gnu::noinline]] LocalPeer* note_buffer(const void* buffer);
-  // Call this before sending frames to `rank`. It throws if the rank's failure is unacknowledged.
+  // Call this before sending frames to `rank`. It throws if the rank has failed.
   void note_frames(Progress::Locked& locked, Rank rank);
 
   // With the lock held: `owner` has sent its segment's file, and the index of this process's writer guard in it. If
@@ -62,9 +63,8 @@ class Routes {
   void map(Identity owner, const Fd& segment_file, uint32_t guard);
   // Detaches from the rank's segment, if it is mapped. Returns the local peer, which stays valid, or null.
   LocalPeer* unmap(Progress::Locked& locked, Rank rank);
-  void on_replaced(Progress::Locked& locked, Rank rank, const Endpoint& replacement);
-  // While a rank is blocked, every operation on it checks the membership view first.
-  void set_blocked(Progress::Locked& /*locked*/, Rank rank, bool blocked) { routes_[rank].blocked = blocked; }
+  // From now on, every operation on the rank checks the membership view first.
+  void block(Progress::Locked& /*locked*/, Rank rank) { routes_[rank].blocked = true; }
 
  private:
   // These are written with the lock held, and read without it.
@@ -72,7 +72,7 @@ class Routes {
     std::atomic<LocalPeer*> mapped{nullptr};
     std::atomic<bool> direct{false};      // the rank shares this host, and the settings allow direct stores
     std::atomic<bool> unmappable{false};  // there was no address space for its segment, so it is reached by frames
-    std::atomic<bool> blocked{false};     // its failure is unacknowledged, or this process has stopped
+    std::atomic<bool> blocked{false};     // it has failed, or this process has stopped
     std::atomic<bool> framed{false};      // frames to it may be in flight, which a direct store must not overtake
   };
 

@@ -119,6 +119,9 @@ constexpr Duration kReconnectAfterNoAnswer = 100ms;  // the kernel would repeat 
 constexpr Duration kLongestReconnectDelay = 400ms;
 // Unfinished connects to one peer. With the delays above they last until the kernel repeats the first one's SYN.
 constexpr size_t kMaxConnecting = 4;
+// A peer that has needed a new path for this long is called through a relay, and then through the next as often. Two
+// direct calls have gone unanswered by then.
+constexpr Duration kRelayAfter = 2 * kReconnectAfterNoAnswer;
 // A shortage of descriptors that closing idle paths has not cured in this long is reported as an error.
 constexpr Duration kDescriptorShortageTimeout = 1s;
 // A network link counts as overloaded when this many stuck connections overflow its queue. Fewer may have met random
@@ -142,9 +145,5 @@ constexpr size_t kMaxDelayedReadBytes = 96 * kKiB;
 constexpr size_t kMinPacketBytesToDelayRead = 4 * kKiB;
 // Reads from one path in one poll, so that one busy peer cannot starve the others.
 constexpr int kMaxReadsPerPoll = 8;
-
-// A process can still say that it has destroyed a group, and ended its loop, for half as many groups as this. Each
-// broadcast is compared with them all.
-constexpr size_t kStandingAnswers = 512;
 
 }  // namespace halyard::thresholds

@@ -90,6 +90,10 @@ size_t remote_offset(const halyard_strides& strides, size_t i, size_t j) {
   return i * strides.remote_stride[0] + j * strides.remote_stride[1];
 }
 
+size_t remote_extent(const halyard_strides& strides) {
+  return remote_offset(strides, strides.count[0] - 1, strides.count[1] - 1) + strides.block_bytes;
+}
+
 void fill_holes_under_blocks(const LocalPeer& peer, const std::byte* target, const halyard_strides& strides) {
   for (size_t j = 0; j < strides.count[1]; ++j)
     for (size_t i = 0; i < strides.count[0]; ++i)
@@ -116,10 +120,23 @@ void Transfers::inside_guard(LocalPeer& peer, const Access& access) {
   progress_.confirm_membership();
 }
 
+// WaitQueue requires a full barrier between the writes and the wake-up, which updating a word is already.
+template <typename Access>
+void Transfers::write_directly(LocalPeer& peer, size_t bytes, bool updates_word, const Access& access) {
+  bool must_wake = false;
+  inside_guard(peer, [&] {
+    access();
+    if (!updates_word) std::atomic_thread_fence(std::memory_order_seq_cst);
+    must_wake = peer.has_sleeper_to_wake();
+  });
+  if (must_wake) peer.wake(progress_.doorbell(), false);
+  core_.recorder.count_direct_write(bytes);
+}
+
 // A closed guard means that either the peer or this process has been declared failed, and the verdict is on its way.
 void Transfers::await_verdict(Identity peer) {
   const auto throw_at_verdict = [&](Progress::Locked&) {
-    view_.check(peer);
+    view_.check_rank(peer.rank);
     return false;
   };
   for (;;) progress_.await({Activity::kVerdict, {&peer.rank, 1}}, throw_at_verdict);
@@ -131,14 +148,6 @@ void Transfers::prepare_buffer(const void* buffer) {
   if (peer && !peer->writer_guard().is_open()) await_verdict(peer->identity());
 }
 
-void Transfers::after_direct_put(LocalPeer& peer, const Signal* signal, size_t bytes) {
-  // WaitQueue requires a full barrier between the writes and the wake-up. Updating a signal is one already.
-  if (!signal) std::atomic_thread_fence(std::memory_order_seq_cst);
-  peer.wake(progress_.doorbell(), false);
-  core_.counters.direct_writes.add();
-  core_.counters.direct_bytes.add(bytes);
-}
-
 void Transfers::put(Context& context, Rank rank, Address target, ByteView source, const Signal* signal, Buffer buffer) {
   core_.recorder.note_put(rank, target, source.size(), word_of(signal));
   context.touch(rank);
@@ -146,12 +155,11 @@ void Transfers::put(Context& context, Rank rank, Address target, ByteView source
   if (!peer) return put_as_frames(context, rank, target, source, signal, buffer);
   std::byte* to = locate_for_writing(*peer, target, source.size());
   std::byte* word = signal ? locate_for_writing(*peer, signal->word, 8) : nullptr;
-  inside_guard(*peer, [&] {
+  write_directly(*peer, source.size(), signal, [&] {
     const auto copy = [&](bool stream) { copy_in_slices(*peer, to, source, stream); };
     working_set_.store_outgrows_cache(to, source.size()) ? copy(true) : peer->trial().run(source.size(), copy, now);
     apply_signal(*peer, word, signal);
   });
-  after_direct_put(*peer, signal, source.size());
 }
 
 Operation Transfers::framed_put(Address target, ByteView source, const Signal* signal, Buffer buffer) {
@@ -213,17 +221,15 @@ void Transfers::put_strided(Context& context, Rank rank, Address target, const s
   LocalPeer* peer = routes_.route(context, rank, target, word_of(signal));
   if (!peer) return put_strided_as_frames(context, rank, target, source, strides, signal);
 
-  const size_t extent = remote_offset(strides, strides.count[0] - 1, strides.count[1] - 1) + strides.block_bytes;
-  std::byte* to = locate_in(*peer, target, extent);
+  std::byte* to = locate_in(*peer, target, remote_extent(strides));
   if (peer->is_sparse(to)) fill_holes_under_blocks(*peer, to, strides);
   std::byte* word = signal ? locate_for_writing(*peer, signal->word, 8) : nullptr;
-  inside_guard(*peer, [&] {
+  write_directly(*peer, bytes, signal, [&] {
     for (size_t j = 0; j < strides.count[1]; ++j)
       copy_blocks_in_slices(*peer, to + remote_offset(strides, 0, j), local_block(source, strides, 0, j).data(),
                             {strides.count[0], strides.block_bytes, strides.remote_stride[0], strides.local_stride[0]});
     apply_signal(*peer, word, signal);
   });
-  after_direct_put(*peer, signal, bytes);
 }
 
 // Packs the blocks of each row into scatter frames. A block that would fill such a frame goes as a plain write.
@@ -232,7 +238,6 @@ void Transfers::put_strided_as_frames(Context& context, Rank rank, Address targe
   prepare_buffer(source);
   const size_t block = strides.block_bytes;
   const size_t blocks_per_frame = std::max<size_t>(1, thresholds::kScatterFrameBytes / block);
-  const uint64_t began = view_.generation();
   Bytes packed;
   for (size_t j = 0; j < strides.count[1]; ++j) {
     for (size_t first = 0; first < strides.count[0]; first += blocks_per_frame) {
@@ -249,11 +254,10 @@ void Transfers::put_strided_as_frames(Context& context, Rank rank, Address targe
                             .extra = strides.remote_stride[0]};
         operation.source = packed;
       }
-      sender_.send(context, rank, operation, Until::kAdmitted, began);
+      sender_.send(context, rank, operation, Until::kAdmitted);
     }
   }
-  if (signal)
-    sender_.send(context, rank, {.header = write_header({}, signal), .ordered = true}, Until::kAdmitted, began);
+  if (signal) sender_.send(context, rank, {.header = write_header({}, signal), .ordered = true}, Until::kAdmitted);
 }
 
 // A call that waits for its reply leaves nothing for a quiet to report, unless it fails.
@@ -266,31 +270,76 @@ void Transfers::get(Context& context, Rank rank, Address target, ByteSpan destin
   }
   if (destination.empty()) return view_.check_rank(rank);
   prepare_buffer(destination.data());
-  const uint64_t began = view_.generation();
   const bool blocking = buffer == Buffer::kReleased;
   const bool one_blocking_request = blocking && destination.size() <= kMaxPayload;
-  for (size_t done = 0; done < destination.size(); done += kMaxPayload) {
-    const ByteSpan part = destination.subspan(done, std::min<size_t>(kMaxPayload, destination.size() - done));
-    sender_.send(context, rank,
-                 {.header = {.kind = FrameKind::kGet, .address = (target + done).bits(), .operand = part.size()},
-                  .destination = part,
-                  .owner_thread = buffer == Buffer::kBorrowed ? this_owner_thread() : 0},
-                 one_blocking_request ? Until::kAnswered : Until::kQueued);
-  }
-  if (blocking && !one_blocking_request) await_replies(context, rank, began);
+  request(context, rank, target, destination, buffer, one_blocking_request ? Until::kAnswered : Until::kQueued);
+  if (blocking && !one_blocking_request) await_replies(context, rank);
 } catch (...) {
   context.touch(rank);
   throw;
 }
 
-void Transfers::await_replies(Context& context, Rank rank, uint64_t began) try {
-  if (context.has_sent_frames()) completion_.flush(context, rank);
-  progress_.confirm_membership();
-  view_.check_rank(rank);
-  view_.check_since(began, [&](Rank failed) { return failed == rank; });
+void Transfers::request(Context& context, Rank rank, Address target, ByteSpan destination, Buffer buffer, Until until) {
+  for (size_t done = 0; done < destination.size(); done += kMaxPayload) {
+    const ByteSpan part = destination.subspan(done, std::min<size_t>(kMaxPayload, destination.size() - done));
+    sender_.send(context, rank,
+                 {.header = {.kind = FrameKind::kGet, .address = (target + done).bits(), .operand = part.size()},
+                  .destination = part,
+                  .cancel_tag = buffer == Buffer::kBorrowed},
+                 until);
+  }
+}
+
+void Transfers::get_strided(Context& context, Rank rank, Address target, std::byte* destination,
+                            const halyard_strides& strides) try {
+  core_.recorder.note_get(rank, target, strides.block_bytes * strides.count[0] * strides.count[1]);
+  LocalPeer* peer = routes_.route(context, rank, target);
+  if (!peer) return get_strided_as_frames(context, rank, target, destination, strides);
+  const std::byte* from = locate_in(*peer, target, remote_extent(strides));
+  inside_guard(*peer, [&] {
+    for (size_t j = 0; j < strides.count[1]; ++j)
+      copy_blocks_in_slices(*peer, destination + j * strides.local_stride[1], from + remote_offset(strides, 0, j),
+                            {strides.count[0], strides.block_bytes, strides.local_stride[0], strides.remote_stride[0]});
+  });
 } catch (...) {
   context.touch(rank);
   throw;
+}
+
+// The target packs the blocks of each row into its replies. A block that would nearly fill one goes as a plain get.
+void Transfers::get_strided_as_frames(Context& context, Rank rank, Address target, std::byte* destination,
+                                      const halyard_strides& strides) {
+  prepare_buffer(destination);
+  const size_t block = strides.block_bytes;
+  const size_t row_bytes = block * strides.count[0];
+  const size_t blocks_per_frame = std::max<size_t>(1, kMaxGather / block);
+  const bool unpacks = blocks_per_frame > 1 && strides.local_stride[0] != block;
+  const auto packed = std::make_unique_for_overwrite<std::byte[]>(unpacks ? row_bytes * strides.count[1] : 0);
+  for (size_t j = 0; j < strides.count[1]; ++j) {
+    for (size_t first = 0; first < strides.count[0]; first += blocks_per_frame) {
+      const Address from = target + remote_offset(strides, first, j);
+      const ByteSpan part(unpacks ? &packed[j * row_bytes + first * block]
+                                  : destination + first * strides.local_stride[0] + j * strides.local_stride[1],
+                          std::min(blocks_per_frame, strides.count[0] - first) * block);
+      const Header gather{.kind = FrameKind::kGet,
+                          .address = from.bits(),
+                          .word = block,
+                          .operand = part.size(),
+                          .extra = strides.remote_stride[0]};
+      part.size() == block ? request(context, rank, from, part, Buffer::kReleased, Until::kQueued)
+                           : sender_.send(context, rank, {.header = gather, .destination = part}, Until::kQueued);
+    }
+  }
+  await_replies(context, rank);
+  for (size_t j = 0; unpacks && j < strides.count[1]; ++j)
+    store_blocks(destination + j * strides.local_stride[1], &packed[j * row_bytes],
+                 {strides.count[0], block, strides.local_stride[0], block});
+}
+
+void Transfers::await_replies(Context& context, Rank rank) {
+  completion_.flush(context, rank);
+  progress_.confirm_membership();
+  view_.check_rank(rank);
 }
 
 void Transfers::atomic(Context& context, Rank rank, const Atomic& atomic, void* fetched, Buffer buffer) try {
@@ -300,10 +349,10 @@ void Transfers::atomic(Context& context, Rank rank, const Atomic& atomic, void* 
   if (LocalPeer* peer = routes_.route(context, rank, atomic.word)) {
     std::byte* word = locate_for_writing(*peer, atomic.word, atomic.width);
     uint64_t old = 0;
-    inside_guard(*peer, [&] { old = update_word(word, atomic.width, atomic.op, atomic.operand, atomic.expected); });
+    write_directly(*peer, 0, true,
+                   [&] { old = update_word(word, atomic.width, atomic.op, atomic.operand, atomic.expected); });
     if (fetched) std::memcpy(fetched, &old, atomic.width);
-    if (atomic.op != HALYARD_ATOMIC_READ) peer->wake(progress_.doorbell(), false);
-    return core_.counters.direct_writes.add();
+    return;
   }
   const Header header{.kind = FrameKind::kWrite,
                       .flags = fetched ? Header::kFetch : uint8_t{0},
@@ -315,7 +364,7 @@ void Transfers::atomic(Context& context, Rank rank, const Atomic& atomic, void* 
   prepare_buffer(fetched);
   Operation operation{.header = header};
   if (fetched) operation.destination = {static_cast<std::byte*>(fetched), atomic.width};
-  if (fetched && buffer == Buffer::kBorrowed) operation.owner_thread = this_owner_thread();
+  operation.cancel_tag = fetched && buffer == Buffer::kBorrowed;
   sender_.send(context, rank, operation, fetched && buffer == Buffer::kReleased ? Until::kAnswered : Until::kQueued);
 } catch (...) {
   context.touch(rank);

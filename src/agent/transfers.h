@@ -27,7 +27,6 @@ enum class Buffer {
   kReleased,  // when the call returns
   kCopied,    // the same, but the call does not wait for a full window; for the library's own few, short puts
   kBorrowed,  // at the next quiet
-  kAwaited,   // at `await_replies`, which must follow; for the parts of one blocking get
 };
 
 struct BorrowedPut {
@@ -59,9 +58,8 @@ class Transfers {
                    const Signal* signal);
 
   void get(Context& context, Rank rank, Address target, ByteSpan destination, Buffer buffer);
-  // Ends a blocking get of several parts. `began` is the generation of the membership view from before the first part.
-  // Unlike a quiet, it fails only if that rank has failed.
-  void await_replies(Context& context, Rank rank, uint64_t began);
+  // It blocks. No count may be zero.
+  void get_strided(Context& context, Rank rank, Address target, std::byte* destination, const halyard_strides& strides);
 
   // `fetched` receives the word's old value, unless it is null.
   void atomic(Context& context, Rank rank, const Atomic& atomic, void* fetched, Buffer buffer);
@@ -69,8 +67,9 @@ class Transfers {
  private:
   template <typename Access>
   void inside_guard(LocalPeer& peer, const Access& access);
+  template <typename Access>
+  void write_directly(LocalPeer& peer, size_t bytes, bool updates_word, const Access& access);
   void prepare_buffer(const void* buffer);
-  void after_direct_put(LocalPeer& peer, const Signal* signal, size_t bytes);
   [[noreturn, gnu::noinline]] void await_verdict(Identity peer);
 
   Operation framed_put(Address target, ByteView source, const Signal* signal, Buffer buffer);
@@ -78,6 +77,11 @@ class Transfers {
                                        const Signal* signal, Buffer buffer);
   void put_strided_as_frames(Context& context, Rank rank, Address target, const std::byte* source,
                              const halyard_strides& strides, const Signal* signal);
+  void get_strided_as_frames(Context& context, Rank rank, Address target, std::byte* destination,
+                             const halyard_strides& strides);
+  void request(Context& context, Rank rank, Address target, ByteSpan destination, Buffer buffer, Until until);
+  // Ends a blocking get of several parts. Unlike a quiet, it fails only if that rank has failed.
+  void await_replies(Context& context, Rank rank);
 
   Core& core_;
   const MembershipView& view_;

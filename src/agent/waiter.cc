@@ -50,14 +50,14 @@ class Waiter::Wait {
 
   // A leader restarts the hand-off delay when it leaves. So it must have looked for events, or a loop of waits that
   // local peers end during a yield would keep everything out.
-  bool run(Time deadline, IdleWork idle_work) {
-    const bool satisfied = wait_until(deadline, idle_work);
+  bool run(Time deadline) {
+    const bool satisfied = wait_until(deadline);
     if (leading() && !looked_) poll_as_leader(now(), true);
     return satisfied;
   }
 
  private:
-  bool wait_until(Time deadline, IdleWork idle_work) {
+  bool wait_until(Time deadline) {
     plan();
     for (;; last_clock_ = now()) {
       wait_recorder_.tick(last_clock_);
@@ -65,7 +65,7 @@ class Waiter::Wait {
       if (!leading() && (wake_on_.kind == WakeCondition::Kind::kAgent || waiter_.frames_are_flowing(last_clock_)))
         leader_.emplace(waiter_.loop_);
       // A sleep looks for events itself, but a wait that is at its deadline will not sleep.
-      const bool busy = leading() && poll(idle_work || last_clock_ < sleep_at_ || last_clock_ >= deadline);
+      const bool busy = leading() && poll(last_clock_ < sleep_at_ || last_clock_ >= deadline);
       if (over()) return true;
       if (last_clock_ >= deadline) {
         spin_state.sleep_at = sleep_at_;
@@ -74,9 +74,7 @@ class Waiter::Wait {
         return false;
       }
       if (busy && last_clock_ < sleep_at_) continue;
-      if (idle_work) {
-        if (!(*idle_work)()) idle_work.reset();
-      } else if (last_clock_ < yield_at_) {
+      if (last_clock_ < yield_at_) {
         if (!leading() && spin()) return true;
       } else if (last_clock_ < sleep_at_) {
         yield();
@@ -107,14 +105,14 @@ class Waiter::Wait {
   bool follows_closely() const { return began_ - spin_state.left_at < thresholds::kLongAbsence; }
   Duration waited() const { return last_clock_ - began_ + (follows_closely() ? earlier_ : 0s); }
 
-  // A poll that sends a fragment has usually answered a get or an atomic. The peer's next request tends to follow one
-  // round trip later, so the thread stays awake for that long, however long it has waited.
+  // A poll that sends something has usually answered a get, an atomic or a quiet. The peer's next request tends to
+  // follow one round trip later, so the thread stays awake for that long, however long it has waited.
   bool poll(bool look) {
     looked_ |= look;
-    const uint64_t sent = waiter_.counters_.fragments_sent.get();
+    const auto answers = [&] { return waiter_.counters_.fragments_sent.get() + waiter_.counters_.acks.get(); };
+    const uint64_t earlier = answers();
     if (!poll_as_leader(last_clock_, look)) return false;
-    if (waiter_.counters_.fragments_sent.get() != sent && !waiter_.rationed_)
-      sleep_at_ = std::max(sleep_at_, now() + thresholds::kSpinForFrames);
+    if (answers() != earlier && !waiter_.rationed_) sleep_at_ = std::max(sleep_at_, now() + thresholds::kSpinForFrames);
     return true;
   }
 
@@ -196,12 +194,11 @@ class Waiter::Wait {
 };
 
 bool Waiter::wait(const WakeCondition& wake_on, FunctionRef<bool()> done, AbortCheck abort_check,
-                  WaitRecorder& wait_recorder, Time deadline, IdleWork idle_work) {
+                  WaitRecorder& wait_recorder, Time deadline) {
   send_batches();
   const uint64_t generation = view_.generation();
   if (generation != 0) abort_check();
-  const bool satisfied =
-      done() || Wait(*this, wake_on, done, abort_check, wait_recorder, generation).run(deadline, idle_work);
+  const bool satisfied = done() || Wait(*this, wake_on, done, abort_check, wait_recorder, generation).run(deadline);
   if (satisfied) confirm_membership(abort_check);
   return satisfied;
 }

@@ -16,9 +16,6 @@ namespace halyard {
 // not at all while that view's generation is zero.
 using AbortCheck = FunctionRef<void()>;
 inline constexpr auto kNoAbortCheck = [] {};
-// Does a piece of work that the waiting thread would otherwise do later. Returns false if there was none left. The
-// thread keeps the event loop meanwhile, so that the background thread is not woken.
-using IdleWork = std::optional<FunctionRef<bool()>>;
 
 class Waiter {
  public:
@@ -35,7 +32,7 @@ class Waiter {
 
   // Returns false at the deadline. Once `done` has returned true it is not called again.
   bool wait(const WakeCondition& wake_on, FunctionRef<bool()> done, AbortCheck abort_check, WaitRecorder& wait_recorder,
-            Time deadline, IdleWork idle_work = {});
+            Time deadline);
   // For a wait or a test that is about to succeed. A process that wakes from a long pause may have been replaced, and
   // its failure detector may not have run yet.
   void confirm_membership(AbortCheck abort_check) const {

@@ -39,7 +39,7 @@ inline std::optional<Waits::Met> Waits::first_met(std::span<const halyard_condit
 }
 
 Waits::Met Waits::wait_any(std::span<const halyard_condition> conditions, AbortCheck abort_check,
-                           const WaitReason& reason, Time deadline, IdleWork idle_work) {
+                           const WaitReason& reason, Time deadline) {
   working_set_.end_round();
   WakeCondition wake{WakeCondition::Kind::kAnyWrite};
   if (conditions.size() == 1)
@@ -48,7 +48,7 @@ Waits::Met Waits::wait_any(std::span<const halyard_condition> conditions, AbortC
   std::optional<Met> met;
   const auto done = [&] { return (met = first_met(conditions)).has_value(); };
   WaitRecorder wait_recorder(core_.recorder, core_.regions, reason, conditions);
-  if (!progress_.waiter().wait(wake, done, abort_check, wait_recorder, deadline, idle_work))
+  if (!progress_.waiter().wait(wake, done, abort_check, wait_recorder, deadline))
     fail(HALYARD_TIMED_OUT, "the wait timed out");
   return *met;
 }

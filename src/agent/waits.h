@@ -23,7 +23,7 @@ class Waits {
 
   // Returns the first of the conditions that holds. Throws HALYARD_TIMED_OUT at the deadline.
   Met wait_any(std::span<const halyard_condition> conditions, AbortCheck abort_check, const WaitReason& reason,
-               Time deadline = kNever, IdleWork idle_work = {});
+               Time deadline = kNever);
   std::optional<Met> test_any(std::span<const halyard_condition> conditions, AbortCheck abort_check,
                               const WaitReason& reason);
   // Waits for `done`, which is tried with no lock held after each message and each change to the membership view.

@@ -8,8 +8,7 @@
 #include "api/checks.h"
 #include "api/process.h"
 #include "checkpoint/grid_fields.h"
-#include "checkpoint/recovery_loop.h"
-#include "collective/recover.h"
+#include "checkpoint/loop.h"
 
 using namespace halyard;
 using namespace halyard::checkpoint;
@@ -25,11 +24,16 @@ std::set<std::string> describe_blocks() {
 }
 
 struct CheckpointObject {
-  CheckpointObject(Group& group, Options options)
-      : checkpoint(group, std::move(options), describe_blocks, process().groups().has_caught_up()) {}
+  CheckpointObject(Registry& registry, Group& group, Options options)
+      : checkpoint(registry, group, std::move(options), describe_blocks), loop(registry.identities, checkpoint) {}
+
+  void close(bool is_destroyed_by_program) {
+    using enum Checkpoint::Work;
+    checkpoint.close(loop.is_unfinished() ? kUnfinished : is_destroyed_by_program ? kDoneAndDestroyed : kDone);
+  }
 
   Checkpoint checkpoint;
-  RecoveryLoop loop{checkpoint};
+  checkpoint::Loop loop;
 };
 
 }  // namespace
@@ -57,18 +61,22 @@ Options checked_options(const halyard_checkpoint_options* pointer, const Group& 
   if (std::isnan(seconds) || seconds < 0 || seconds > 1e9)
     fail(HALYARD_INVALID_ARGUMENT, "seconds_between_failures is {}, but must be from 0 to 1e9", seconds);
 
+  const auto redundancy = checked_choice(given.redundancy, HALYARD_REDUNDANCY_ERASURE_CODE, "a halyard_redundancy");
   Options options{
       .directory = given.directory ? std::filesystem::absolute(given.directory) : std::filesystem::path(),
-      .directory_was_relative = given.directory && *given.directory != '/',
       .name = given.name ? given.name : fmt::format("group-{}", group.members().rank_of(0)),
       .description = given.description ? given.description : "",
       .program = given.program ? given.program : program_invocation_short_name,
+      .place = process().checkpoints().identities.place_here(group.agent().settings().task),
       .interval_steps = given.interval_steps,
-      .time_between_failures = seconds > 0 ? Duration(std::llround(seconds * 1e9)) : kDefaultTimeBetweenFailures,
-      .start_again_if_lost = given.start_again_if_lost != 0};
-  if (checked_choice(given.redundancy, HALYARD_REDUNDANCY_ERASURE_CODE, "a halyard_redundancy"))
-    options.redundancy.kind = given.redundancy;
-  if (given.hosts_lost != 0) options.redundancy.hosts_lost = given.hosts_lost;
+      .time_between_failures = seconds > 0 ? std::optional(Duration(std::llround(seconds * 1e9))) : std::nullopt,
+      .redundancy = static_cast<uint16_t>(redundancy),
+      .hosts_lost = static_cast<uint16_t>(given.hosts_lost),
+      .start_again_if_lost = given.start_again_if_lost != 0,
+      .is_named = given.name != nullptr};
+  if (const std::string& scratch = group.agent().settings().rehearsal; given.directory && !scratch.empty())
+    options.directory =
+        archive::RehearsalFolder(scratch).checkpoints() / std::to_string(options.identity(group.members().digest()));
   return options;
 }
 
@@ -80,17 +88,9 @@ halyard_status halyard_checkpoint_create(halyard_group handle, const halyard_che
     Process& self = process();
     Group& group = self.group(handle);
     halyard_checkpoint& result = required(checkpoint, "checkpoint");
-    if (replaces_ranks(self.agent()) && !self.agent().settings().set_up_despite_failure)
-      fail(HALYARD_INVALID_ARGUMENT,
-           "call halyard_init_resilient in place of halyard_init (in Python, init(resilient=True)), or a failure "
-           "during set-up would end the job");
     NewHandle reserved;
-    const auto made = std::make_shared<CheckpointObject>(group, checked_options(options, group));
-    const auto close = [&object = made->checkpoint] {
-      object.close();
-      return Process::Closed{capture_error([&] { object.report_last_save(); }), object.may_hand_over()};
-    };
-    self.own_until_finalize(made, close);
+    const auto made = std::make_shared<CheckpointObject>(self.checkpoints(), group, checked_options(options, group));
+    self.own_until_finalize(made, std::bind_front(&CheckpointObject::close, made.get()));
     result = reserved.give_to<halyard_checkpoint>(*made, &group);
   });
 }
@@ -107,7 +107,6 @@ halyard_status halyard_checkpoint_add(halyard_checkpoint checkpoint, const char*
   return guarded([&] {
     KeptMemory& kept = object(checkpoint).checkpoint.memory_to_add_to();
     kept.add(&required(name, "name"), {items(static_cast<std::byte*>(memory), bytes, "memory")});
-    object(checkpoint).checkpoint.note_added();
   });
 }
 
@@ -115,9 +114,8 @@ halyard_status halyard_checkpoint_add_pointer(halyard_checkpoint checkpoint, con
                                               size_t bytes) {
   return guarded([&] {
     object(checkpoint)
-        .checkpoint.add_pointer(&required(name, "name"), &required(static_cast<const std::byte*>(pointer), "pointer"),
-                                bytes);
-    object(checkpoint).checkpoint.note_added();
+        .checkpoint.memory_to_add_to()
+        .add_pointer(&required(name, "name"), &required(static_cast<const std::byte*>(pointer), "pointer"), bytes);
   });
 }
 
@@ -126,16 +124,36 @@ halyard_status halyard_checkpoint_add_grid(halyard_checkpoint handle, halyard_gr
       [&] { add_grid(object(handle).checkpoint, [grid]() -> const Grid& { return object_of<Grid>(grid); }); });
 }
 
-halyard_status halyard_checkpoint_set_shape(halyard_checkpoint checkpoint, const char* shape) {
-  return guarded([&] { object(checkpoint).checkpoint.set_shape(&required(shape, "shape")); });
+halyard_status halyard_checkpoint_mark_field(halyard_checkpoint checkpoint, const char* name, halyard_grid grid,
+                                             int field) {
+  return guarded([&] {
+    Checkpoint& marked = object(checkpoint).checkpoint;
+    mark_field(marked, &required(name, "name"), object_of<Grid>(grid), field);
+  });
 }
 
-halyard_status halyard_checkpoint_on_restore(halyard_checkpoint checkpoint, void (*function)()) {
-  return guarded([&] { object(checkpoint).checkpoint.set_restore_observer(function); });
+halyard_status halyard_checkpoint_mark_cells(halyard_checkpoint checkpoint, const char* name, halyard_grid grid,
+                                             const halyard_box* boxes, size_t count, size_t value_bytes, size_t rows) {
+  return guarded([&] {
+    Checkpoint& marked = object(checkpoint).checkpoint;
+    mark_cells(marked, &required(name, "name"), object_of<Grid>(grid), items(boxes, count, "boxes"), value_bytes, rows);
+  });
 }
 
-halyard_status halyard_checkpoint_on_start(halyard_checkpoint checkpoint, void (*function)()) {
-  return guarded([&] { object(checkpoint).checkpoint.set_start_observer(function); });
+halyard_status halyard_checkpoint_mark_alike(halyard_checkpoint checkpoint, const char* name) {
+  return guarded([&] {
+    object(checkpoint).checkpoint.memory_to_add_to().mark(&required(name, "name"), {archive::Section::Kind::kAlike});
+  });
+}
+
+halyard_status halyard_checkpoint_track(halyard_checkpoint checkpoint, const char* name) {
+  return guarded([&] { object(checkpoint).checkpoint.memory_to_add_to().track(&required(name, "name")); });
+}
+
+halyard_status halyard_checkpoint_changed(halyard_checkpoint checkpoint, const void* memory, size_t bytes) {
+  return guarded([&] {
+    object(checkpoint).checkpoint.note_change(items(static_cast<const std::byte*>(memory), bytes, "memory"));
+  });
 }
 
 int halyard_checkpoint_loop(halyard_checkpoint checkpoint, halyard_status* status, uint64_t* step) {
@@ -146,12 +164,10 @@ int halyard_checkpoint_loop(halyard_checkpoint checkpoint, halyard_status* statu
     int outcome = 0;
     static_assert(sizeof outcome == sizeof *status);
     std::memcpy(&outcome, &required(status, "status"), sizeof outcome);
-    from = looping.loop.next(outcome, [&](LoopProgress loop) {
-      return recover(process().groups(), looping.checkpoint.group(), process().heap(), loop);
-    });
-    if (outcome == HALYARD_OK) *status = HALYARD_OK;
-    if (from) result = *from;
-    if (!from && outcome == HALYARD_OK) process().groups().note_caught_up();
+    from = looping.loop.next(outcome);
+    if (!from) return;
+    *status = HALYARD_OK;
+    result = *from;
   });
   if (own != HALYARD_OK && status) *status = own;
   return from.has_value();
@@ -163,12 +179,9 @@ halyard_status halyard_checkpoint_step(halyard_checkpoint checkpoint, uint64_t s
 
 halyard_status halyard_checkpoint_restore(halyard_checkpoint checkpoint, uint64_t* step) {
   return guarded([&] {
-    Checkpoint& restoring =
-        process().object_for<CheckpointObject>(CollectiveCall::kCheckpointRestore, checkpoint).checkpoint;
-    restoring.group().check_arguments(CollectiveCall::kCheckpointRestore, [&] { required(step, "step"); });
-    const std::optional<uint64_t> restored = restoring.restore();
-    if (!restored) restoring.fail_no_checkpoint();
-    *step = *restored;
+    Checkpoint& restoring = process().object_for<CheckpointObject>(checkpoint).checkpoint;
+    restoring.group().check_arguments([&] { required(step, "step"); });
+    *step = restoring.restore(Checkpoint::Use::kByHand);
   });
 }
 

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <cstring>
 
+#include "api/binding_calls.h"
 #include "api/boundary.h"
 #include "api/checks.h"
 #include "api/process.h"
+#include "halo/whole_field.h"
 
 using namespace halyard;
 
@@ -43,6 +45,31 @@ Grid& start(halyard_grid handle, const int* fields, size_t count) {
   return grid;
 }
 
+enum Move { kScatter, kGather, kReadNpy, kWriteNpy };
+
+halyard_status move_field(halyard_grid handle, int index, int call, const void* other, size_t bytes, int root,
+                          void* array = nullptr, const char* type = nullptr) {
+  return guarded([&] {
+    const Grid& grid = process().object_for<Grid>(handle);
+    const Members& members = grid.group().members();
+    const auto field = [&] { return WholeField(grid, index, array, type); };
+    grid.group().check_arguments([&] {
+      const size_t needed = field().bytes();
+      members.require(root, "the root");
+      if (members.self() != root) return;
+      required(static_cast<const char*>(other), call < kReadNpy ? "the root's whole array" : "path");
+      if (call < kReadNpy && bytes != needed)
+        fail(HALYARD_INVALID_ARGUMENT, "the whole of {} has {} bytes, and the root's array has {}",
+             grid.field(index).label(), needed, bytes);
+    });
+    const halyard_order order = type ? HALYARD_ORDER_C : grid.decomposition().order();
+    if (call == kScatter) field().scatter(static_cast<const std::byte*>(other), order, root);
+    if (call == kGather) field().gather(static_cast<std::byte*>(const_cast<void*>(other)), order, root);
+    if (call == kReadNpy) field().read_npy(static_cast<const char*>(other));
+    if (call == kWriteNpy) field().write_npy(static_cast<const char*>(other));
+  });
+}
+
 }  // namespace
 
 halyard_status halyard_grid_create(halyard_group handle, const halyard_grid_options* given, halyard_grid* grid) {
@@ -66,8 +93,7 @@ halyard_status halyard_grid_destroy(halyard_grid grid) {
   return guarded([&] {
     Process::Grids& grids = process().grids();
     std::unique_lock lock(grids.mutex);
-    const auto place = std::ranges::find(grids.living, &process().object_for<Grid>(CollectiveCall::kHaloDestroy, grid),
-                                         &std::shared_ptr<Grid>::get);
+    const auto place = std::ranges::find(grids.living, &object(grid), &std::shared_ptr<Grid>::get);
     const std::shared_ptr<Grid> destroyed = std::move(*place);
     grids.living.erase(place);
     retire_handle(grid);
@@ -99,7 +125,7 @@ halyard_status halyard_grid_add_field(halyard_grid handle, const halyard_field* 
 }
 
 halyard_status halyard_grid_commit(halyard_grid grid) {
-  return guarded([&] { process().object_for<Grid>(CollectiveCall::kHaloCreate, grid).commit(); });
+  return guarded([&] { process().object_for<Grid>(grid).commit(); });
 }
 
 halyard_status halyard_grid_bind(halyard_grid grid, int field, void* data, size_t bytes) {
@@ -126,6 +152,32 @@ halyard_status halyard_grid_exchange(halyard_grid handle, const int* fields, siz
   return guarded([&] { start(handle, fields, count).wait(); });
 }
 
+halyard_status halyard_grid_scatter(halyard_grid grid, int field, const void* whole, size_t bytes, int root) {
+  return move_field(grid, field, kScatter, whole, bytes, root);
+}
+
+halyard_status halyard_grid_gather(halyard_grid grid, int field, void* whole, size_t bytes, int root) {
+  return move_field(grid, field, kGather, whole, bytes, root);
+}
+
+halyard_status halyard_grid_read_npy(halyard_grid grid, int field, const char* path) {
+  return move_field(grid, field, kReadNpy, path, 0, 0);
+}
+
+halyard_status halyard_grid_write_npy(halyard_grid grid, int field, const char* path) {
+  return move_field(grid, field, kWriteNpy, path, 0, 0);
+}
+
+halyard_status halyard_private_grid_move(halyard_grid grid, int field, int call, void* array, const char* type,
+                                         const void* other, size_t bytes, int root) {
+  return move_field(grid, field, call, other, bytes, root, array, type);
+}
+
 halyard_status halyard_grid_regions(halyard_grid grid, const int* fields, size_t count, halyard_regions* regions) {
-  return guarded([&] { required(regions, "regions") = object(grid).regions(field_list(fields, count)); });
+  return guarded([&] { required(regions, "regions") = object(grid).regions(field_list(fields, count), 1); });
+}
+
+halyard_status halyard_grid_vector_regions(halyard_grid grid, const int* fields, size_t count, int row_cells,
+                                           halyard_regions* regions) {
+  return guarded([&] { required(regions, "regions") = object(grid).regions(field_list(fields, count), row_cells); });
 }

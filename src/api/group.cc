@@ -1,10 +1,9 @@
 #include "halyard/group.h"
 
+#include "api/binding_calls.h"
 #include "api/boundary.h"
 #include "api/process.h"
-#include "checkpoint/move_consent.h"
 #include "collective/operations.h"
-#include "collective/recover.h"
 
 using namespace halyard;
 
@@ -19,14 +18,14 @@ std::span<Byte> buffer(Void* memory, size_t count, size_t item_bytes, const char
   return items(static_cast<Byte*>(memory), bytes, name);
 }
 
-void reduce(halyard_group handle, const CollectiveCall& call, FunctionRef<Reduction()> checked_reduction,
-            const void* mine, void* result, size_t count) {
-  Group& group = process().group_for(call.kind, handle);
+bool reduce(halyard_group handle, const CollectiveCall& call, FunctionRef<Reduction()> checked_reduction,
+            const void* mine, void* result, size_t count, bool is_exact_sum = false) {
+  Group& group = process().group_for(handle);
   Reduction reduction{};
   ByteView given;
   ByteSpan wanted;
   Bytes copy;
-  group.check_arguments(call.kind, [&] {
+  group.check_arguments([&] {
     reduction = checked_reduction();
     given = buffer<const std::byte>(mine, count, reduction.element_bytes, "mine");
     wanted = buffer<std::byte>(result, count, reduction.element_bytes, "result");
@@ -37,21 +36,38 @@ void reduce(halyard_group handle, const CollectiveCall& call, FunctionRef<Reduct
       given = copy;
     }
   });
-  allreduce(group, call, reduction, given, wanted);
+  if (is_exact_sum && sum_may_overflow(call.arguments[1], given, group.members().size()))
+    reduction.notes |= ArgumentCheck::kSumMayOverflow;
+  const bool is_reduced = allreduce(group, call, reduction, given, wanted);
+  if (is_reduced || call.type != 0) return is_reduced;
+  group.state().break_for_mistake();
+  fail(HALYARD_MISMATCH, "another member made this call through the Python package, and its sum may overflow");
+}
+
+halyard_status guarded_with_types(uint64_t* differing_types, FunctionRef<void()> body) {
+  return guarded([&] {
+    try {
+      body();
+    } catch (const TypeMismatch& mismatch) {
+      if (differing_types) std::ranges::copy(mismatch.types, differing_types);
+      throw;
+    }
+  });
 }
 
 void create(std::optional<halyard_group> within, const int* ranks, size_t count, uint64_t tag, halyard_group* group) {
   Groups& groups = process().groups();
-  const GroupState* parent = nullptr;
-  std::span<const int> list;
   std::optional<NewHandle> reserved;
-  groups.refused_creations().check_arguments(tag, group, [&] {
-    if (within) parent = &process().group(*within).state();
+  try {
+    const std::shared_ptr<const GroupState> parent = within ? process().group(*within).shared_state() : nullptr;
     required(group, "group");
-    list = items(ranks, count, "ranks");
+    const std::span<const int> list = items(ranks, count, "ranks");
     reserved.emplace();
-  });
-  *group = reserved->give_to<halyard_group>(groups.create({list.begin(), list.end()}, tag, parent, group));
+    *group = reserved->give_to<halyard_group>(groups.create({list.begin(), list.end()}, tag, parent));
+  } catch (const Error& error) {
+    if (!reserved || error.status() == HALYARD_INVALID_ARGUMENT) groups.note_refusal();
+    throw;
+  }
 }
 
 }  // namespace
@@ -71,7 +87,8 @@ halyard_status halyard_group_destroy(halyard_group handle) {
     if (!handle) fail(HALYARD_INVALID_ARGUMENT, "HALYARD_WORLD cannot be destroyed");
     if (const HandleKind* child = handle_table().child_of(&group))
       fail(HALYARD_INVALID_ARGUMENT, "destroy the group's {}s first", child->name);
-    process().destroy_group(handle);
+    retire_handle(handle);
+    process().groups().destroy(&group);
   });
 }
 
@@ -92,35 +109,45 @@ halyard_status halyard_group_rank_of(halyard_group group, int member, int* rank)
 }
 
 halyard_status halyard_sync(halyard_group group) {
-  return guarded([&] { process().group_for(CollectiveCall::kSync, group).agree({CollectiveCall::kSync}); });
+  return guarded([&] { process().group_for(group).agree({CollectiveCall::kSync}); });
 }
 
 halyard_status halyard_barrier(halyard_group group) {
-  return guarded([&] { barrier(process().group_for(CollectiveCall::kBarrier, group)); });
+  return guarded([&] { barrier(process().group_for(group)); });
 }
 
 halyard_status halyard_broadcast(halyard_group handle, void* data, size_t bytes, int root) {
-  return guarded([&] {
-    Group& group = process().group_for(CollectiveCall::kBroadcast, handle);
+  return halyard_private_broadcast(handle, data, bytes, root, 0, nullptr);
+}
+
+halyard_status halyard_private_broadcast(halyard_group handle, void* data, size_t bytes, int root, uint64_t type,
+                                         uint64_t* differing_types) {
+  return guarded_with_types(differing_types, [&] {
+    Group& group = process().group_for(handle);
     ByteSpan given;
-    group.check_arguments(CollectiveCall::kBroadcast, [&] {
+    group.check_arguments([&] {
       group.members().require(root, "the root");
       given = buffer<std::byte>(data, 1, bytes, "data");
     });
-    broadcast(group, given, root);
+    broadcast(group, given, root, type);
   });
 }
 
 halyard_status halyard_allgather(halyard_group handle, const void* mine, void* all, size_t bytes) {
-  return guarded([&] {
-    Group& group = process().group_for(CollectiveCall::kAllgather, handle);
+  return halyard_private_allgather(handle, mine, all, bytes, 0, nullptr);
+}
+
+halyard_status halyard_private_allgather(halyard_group handle, const void* mine, void* all, size_t bytes, uint64_t type,
+                                         uint64_t* differing_types) {
+  return guarded_with_types(differing_types, [&] {
+    Group& group = process().group_for(handle);
     ByteView given;
     ByteSpan wanted;
-    group.check_arguments(CollectiveCall::kAllgather, [&] {
+    group.check_arguments([&] {
       given = buffer<const std::byte>(mine, 1, bytes, "mine");
       wanted = buffer<std::byte>(all, group.members().size(), bytes, "all");
     });
-    allgather(group, given, wanted);
+    allgather(group, given, wanted, type);
   });
 }
 
@@ -130,28 +157,26 @@ halyard_status halyard_allreduce_with(halyard_group handle, const void* mine, vo
   const auto checked_reduction = [&] {
     required(combine, "combine");
     if (element_bytes == 0) fail(HALYARD_INVALID_ARGUMENT, "element_bytes must not be 0");
-    return Reduction{element_bytes, combine, argument};
+    return Reduction{element_bytes, combine, argument, ArgumentCheck::kFoldsItsOwnWay};
   };
   return guarded([&] { reduce(handle, call, checked_reduction, mine, result, count); });
 }
 
 halyard_status halyard_allreduce(halyard_group handle, const void* mine, void* result, size_t count,
                                  halyard_datatype type, halyard_reduction reduction) {
-  const CollectiveCall call{CollectiveCall::kAllreduce, {count, type, reduction}};
-  const auto checked_reduction = [&] { return built_in_reduction(call.arguments[1], call.arguments[2]); };
-  return guarded([&] { reduce(handle, call, checked_reduction, mine, result, count); });
+  return static_cast<halyard_status>(halyard_private_allreduce(handle, mine, result, count, type, reduction, 0, false));
 }
 
-halyard_status halyard_recover(halyard_group group) {
-  return guarded([&] {
-    Process& self = process();
-    recover(self.groups(), self.group(group), self.heap());
-  });
+int halyard_private_allreduce(halyard_group handle, const void* mine, void* result, size_t count, unsigned datatype,
+                              unsigned reduction, uint64_t type, int is_exact_sum) {
+  const CollectiveCall call{CollectiveCall::kAllreduce, {count, datatype, reduction}, type};
+  const auto checked_reduction = [&] { return built_in_reduction(datatype, reduction); };
+  bool is_reduced = true;
+  const int status =
+      guarded([&] { is_reduced = reduce(handle, call, checked_reduction, mine, result, count, is_exact_sum); });
+  return is_reduced ? status : -1;
 }
 
 halyard_status halyard_is_out(int* out) {
-  return guarded([&] {
-    required(out, "out") = process().agent().view().own_eviction().has_value();
-    if (*out) checkpoint::hand_over_if_going();  // the program may now end with no exit handlers
-  });
+  return guarded([&] { required(out, "out") = process().agent().view().own_eviction().has_value(); });
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/binding_calls.h"
 #include "api/boundary.h"
 #include "api/checks.h"
 #include "api/process.h"
@@ -17,7 +18,40 @@ namespace {
 
 Halo& object(halyard_halo handle) {
   process();  // after halyard_finalize the error is HALYARD_NOT_STARTED
+  require_no_strip_lent();
   return object_of<Halo>(handle);
+}
+
+// A start, wait or test that is refused breaks the object.
+Halo& for_exchange(Halo& halo, bool has_function = true) try {
+  require_no_strip_lent();
+  if (!has_function) fail(HALYARD_INVALID_ARGUMENT, "the function that packs or unpacks must not be NULL");
+  return halo;
+} catch (const Error&) {
+  halo.break_for_good();
+  throw;
+}
+
+Halo& to_start(halyard_halo handle, bool has_function = true) {
+  return for_exchange(process().object_to_start<Halo>(handle), has_function);
+}
+
+Halo& to_complete(halyard_halo handle, bool has_function = true) {
+  process();
+  return for_exchange(object_of<Halo>(handle), has_function);
+}
+
+// Makes a Halo::Pack or a Halo::Unpack of the program's function.
+template <typename Function>
+auto lending_to(Function function, void* argument) {
+  return [=](size_t edge, size_t /*section*/, auto strip) {
+    struct Loan {
+      Loan() { is_strip_lent = true; }
+      Loan(const Loan&) = delete;
+      ~Loan() { is_strip_lent = false; }
+    } const loan;
+    function(edge, strip.data(), strip.size(), argument);
+  };
 }
 
 // `types` is empty if every edge holds bytes.
@@ -35,10 +69,10 @@ std::vector<HaloEdge> halo_edges(std::span<const halyard_edge> edges, std::span<
 }
 
 void create_halo(halyard_group handle, FunctionRef<std::vector<HaloEdge>()> checked_edges, halyard_halo* halo) {
-  Group& group = process().group_for(CollectiveCall::kHaloCreate, handle);
+  Group& group = process().group_for(handle);
   std::vector<HaloEdge> edges;
   std::optional<NewHandle> reserved;
-  group.check_arguments(CollectiveCall::kHaloCreate, [&] {
+  group.check_arguments([&] {
     required(halo, "halo");
     edges = checked_edges();
     reserved.emplace();
@@ -61,29 +95,50 @@ halyard_status halyard_halo_create_typed(halyard_group handle, const halyard_edg
 
 halyard_status halyard_halo_destroy(halyard_halo halo) {
   return guarded([&] {
-    Halo& destroyed = process().object_for<Halo>(CollectiveCall::kHaloDestroy, halo);
+    Halo& destroyed = object(halo);
     retire_handle(halo);
     Halo::destroy(destroyed);
   });
 }
 
 halyard_status halyard_halo_outbox(halyard_halo halo, size_t edge, void** strip) {
-  return guarded([&] { required(strip, "strip") = object(halo).program_outbox(edge); });
+  return guarded([&] { required(strip, "strip") = object(halo).outbox(edge, Use::kForGood); });
+}
+
+halyard_status halyard_private_halo_outbox(halyard_halo halo, size_t edge, void** strip) {
+  return guarded(
+      [&] { strip ? void(*strip = object(halo).outbox(edge, Use::kAtOnce)) : object(halo).require_outbox(edge); });
 }
 
 halyard_status halyard_halo_start(halyard_halo halo) {
-  return guarded([&] { process().object_to_start<Halo>(halo).start(); });
+  return guarded([&] { to_start(halo).start(); });
+}
+
+halyard_status halyard_halo_start_with(halyard_halo halo, halyard_pack pack, void* argument) {
+  return guarded([&] { to_start(halo, pack != nullptr).start(lending_to(pack, argument)); });
 }
 
 halyard_status halyard_halo_wait(halyard_halo halo) {
-  return guarded([&] { object(halo).wait(); });
+  return guarded([&] { to_complete(halo).wait(std::nullopt); });
+}
+
+halyard_status halyard_halo_wait_with(halyard_halo halo, halyard_unpack unpack, void* argument) {
+  return guarded([&] { to_complete(halo, unpack != nullptr).wait(Halo::Unpack(lending_to(unpack, argument))); });
 }
 
 halyard_status halyard_halo_test(halyard_halo halo, int* done) {
   return guarded([&] {
     int& result = required(done, "done");
     result = 0;
-    result = object(halo).test();
+    result = to_complete(halo).test(std::nullopt);
+  });
+}
+
+halyard_status halyard_halo_test_with(halyard_halo halo, halyard_unpack unpack, void* argument, int* done) {
+  return guarded([&] {
+    int& result = required(done, "done");
+    result = 0;
+    result = to_complete(halo, unpack != nullptr).test(Halo::Unpack(lending_to(unpack, argument)));
   });
 }
 
@@ -92,7 +147,11 @@ halyard_status halyard_halo_quiet(halyard_halo halo) {
 }
 
 halyard_status halyard_halo_inbox(halyard_halo halo, size_t edge, const void** strip) {
-  return guarded([&] { required(strip, "strip") = object(halo).program_inbox(edge); });
+  return guarded([&] { required(strip, "strip") = object(halo).inbox(edge, Use::kForGood); });
+}
+
+halyard_status halyard_private_halo_inbox(halyard_halo halo, size_t edge, const void** strip) {
+  return guarded([&] { *strip = object(halo).inbox(edge, Use::kAtOnce); });
 }
 
 halyard_status halyard_grid_propose(halyard_group handle, int shape[3], int* members) {

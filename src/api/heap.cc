@@ -1,7 +1,6 @@
 // The calls of halyard/memory.h that allocate, free and register symmetric memory.
 #include "api/boundary.h"
 #include "api/process.h"
-#include "checkpoint/symmetric_levels.h"
 #include "halyard/memory.h"
 
 using namespace halyard;
@@ -9,9 +8,8 @@ using namespace halyard;
 halyard_status halyard_alloc(size_t bytes, size_t alignment, void** memory) {
   return guarded([&] {
     Process& self = process();
-    self.groups().world().check_arguments(CollectiveCall::kAlloc, [&] { required(memory, "memory"); });
+    self.groups().world().check_arguments([&] { required(memory, "memory"); });
     *memory = self.heap().allocate(bytes, alignment);
-    checkpoint::SymmetricLevels::forget(*memory, bytes);
   });
 }
 
@@ -27,8 +25,7 @@ halyard_status halyard_register(void* memory, size_t bytes) {
   return guarded([&] {
     Process& self = process();
     ByteSpan region;
-    self.groups().world().check_arguments(CollectiveCall::kRegister,
-                                          [&] { region = items(static_cast<std::byte*>(memory), bytes, "memory"); });
+    self.groups().world().check_arguments([&] { region = items(static_cast<std::byte*>(memory), bytes, "memory"); });
     self.heap().add_region(region);
   });
 }

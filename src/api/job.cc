@@ -2,7 +2,6 @@
 #include "api/checks.h"
 #include "api/process.h"
 #include "base/text.h"
-#include "checkpoint/symmetric_levels.h"
 #include "halyard/memory.h"
 
 using namespace halyard;
@@ -20,7 +19,7 @@ halyard_status halyard_size(int* ranks) {
 }
 
 halyard_status halyard_incarnation(uint32_t* incarnation) {
-  return guarded([&] { required(incarnation, "incarnation") = process().agent().self().incarnation; });
+  return guarded([&] { required(incarnation, "incarnation") = (process(), world_incarnation.load()); });
 }
 
 halyard_status halyard_host_of(int rank, int* host) {
@@ -74,9 +73,7 @@ halyard_status halyard_pointer_to(const void* memory, int rank, void** pointer) 
   return guarded([&] {
     Agent& agent = process().agent();
     void*& result = required(pointer, "pointer");
-    checkpoint::SymmetricLevels::note_named(memory, 1);
     result = agent.routes().pointer_to(checked_rank(agent, rank), agent.regions().symmetric_address_of(memory, 1));
-    if (result && static_cast<Rank>(rank) != agent.self().rank) checkpoint::SymmetricLevels::note_pointer(memory);
   });
 }
 

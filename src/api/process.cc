@@ -9,11 +9,8 @@
 
 #include "api/boundary.h"
 #include "base/start_up.h"
-#include "checkpoint/symmetric_levels.h"
 #include "collective/finalize_barrier.h"
 #include "collective/grace_period.h"
-#include "collective/recover.h"
-#include "halo/halo.h"
 
 namespace halyard {
 namespace {
@@ -24,7 +21,8 @@ std::mutex reach_mutex;
 Agent* reachable_agent = nullptr;
 bool is_starting = false;
 std::atomic<bool> finalized{false};
-bool forked_from_rank = false;  // written only in a new child, which has one thread
+std::optional<halyard_init_options> options_to_rejoin_with;  // guarded by `lifetime`
+bool forked_from_rank = false;                               // written only in a new child, which has one thread
 
 // A child has none of the library's threads, and shares its parent's sockets and heap. A call would hang, or would act
 // for the parent. If `lifetime` is held, a thread of the parent was joining or leaving, and nothing will unlock it.
@@ -75,6 +73,39 @@ struct Starting {
   }
 };
 
+// The caller holds `lifetime`.
+void join(const halyard_init_options& options, bool is_rejoining) {
+  std::optional<Starting> starting(std::in_place);
+  reserve_standard_descriptors();
+  Settings settings = Settings::from_environment();
+  if (options.heap_bytes > 0) settings.heap_bytes = options.heap_bytes;
+  settings.leaves_sigterm = options.set_up_despite_failure != 0;
+  settings.will_rejoin = options.will_rejoin != 0;
+  settings.is_rejoining = is_rejoining;
+  settings.keep_memory = options.keep_memory != 0;
+  settings.compares_types = static_cast<int>(std::min<uint64_t>(options.compares_types, 3));
+  ByteSpan variables = items(static_cast<std::byte*>(options.variables), options.variables_bytes, "variables");
+  if (!settings.use_shm || !settings.share_variables) variables = {};
+  Fd heap = Segment::make_file({SharedData::pages_around(variables).size(), settings.arena_bytes, settings.heap_bytes});
+  // The variables can be moved only while there is one thread, and the bootstrap may start more.
+  const SharedData shared_data = Segment::make_shared_data(variables, heap);
+  std::unique_ptr<Bootstrap> bootstrap = Bootstrap::open(settings, &options);
+  auto joined = std::make_unique<Process>(std::move(settings), std::move(heap), shared_data, std::move(bootstrap));
+  starting.reset();
+  if (is_start_up_abandoned()) joined->agent().resign();
+  joined->agent().bootstrap().report({.kind = Report::Kind::kInitialized}, {});
+  running_process.store(joined.release(), std::memory_order_release);
+}
+
+// Takes the process out of the program's reach, lets it `leave`, and destroys it. The caller holds `lifetime`.
+void end_process(FunctionRef<void(Process&)> leave) {
+  const std::unique_ptr<Process, void (*)(Process*)> leaving(&process(), destroy_unless_in_use);
+  const Reachable reachable(leaving->agent());
+  running_process = nullptr;
+  handle_table().clear();
+  leave(*leaving);
+}
+
 }  // namespace
 
 std::atomic<Process*> running_process{nullptr};
@@ -106,11 +137,11 @@ Process::Process(Settings settings, Fd heap, const SharedData& shared_data, std:
     : agent_(std::move(settings), std::move(heap), shared_data, std::move(bootstrap)),
       groups_(agent_),
       heap_(groups_.world()) {
-  if (agent_.self() == Identity{0, 0} && !finalized) agent_.settings().warn_of_misspellings();
+  if (agent_.self().rank == 0 && world_incarnation == 0 && !finalized) agent_.settings().warn_of_misspellings();
   try {
     // This process has joined by now, so a failure is for its next call to report.
     completes_without_failure([&] {
-      groups_.world().agree({CollectiveCall::kInit, {agent_.settings().set_up_despite_failure}});
+      groups_.world().agree({CollectiveCall::kInit, {agent_.settings().leaves_sigterm}});
     });
   } catch (const Error& error) {
     if (error.status() == HALYARD_MISMATCH)
@@ -122,33 +153,7 @@ Process::Process(Settings settings, Fd heap, const SharedData& shared_data, std:
   starting_.reset();
 }
 
-// A destroyed group's handle can stand only for a group that the same ranks have made again.
-Group& Process::group_for(CollectiveCall::Kind kind, halyard_group handle) {
-  try {
-    return group(handle);
-  } catch (const Error&) {
-    const std::lock_guard lock(destroyed_mutex_);
-    const auto found = std::ranges::find(destroyed_groups_, handle, [](const auto& entry) { return entry.first; });
-    groups_.note_left_out(kind, found == destroyed_groups_.end() ? nullptr : found->second.get());
-    throw;
-  }
-}
-
-void Process::note_unnamed_start() const { Halo::note_unnamed_start(groups_); }
-
-void Process::destroy_group(halyard_group handle) {
-  constexpr size_t kRemembered = 64;
-  Group& destroyed = group(handle);
-  {
-    const std::lock_guard lock(destroyed_mutex_);
-    destroyed_groups_.emplace_back(handle, destroyed.state().shared_members());
-    if (destroyed_groups_.size() > kRemembered) destroyed_groups_.pop_front();
-  }
-  retire_handle(handle);
-  groups_.destroy(&destroyed);
-}
-
-void Process::own_until_finalize(std::shared_ptr<void> object, std::function<Closed()> close) {
+void Process::own_until_finalize(std::shared_ptr<void> object, Close close) {
   const std::lock_guard lock(owned_mutex_);
   const void* const key = object.get();
   owned_.emplace(key, Owned{std::move(object), std::move(close)});
@@ -158,20 +163,15 @@ void Process::destroy_owned(const void* object) {
   std::unique_lock lock(owned_mutex_);
   const auto entry = owned_.extract(object);
   lock.unlock();  // closing may wait
-  if (!entry) return;
-  if (const std::exception_ptr error = entry.mapped().close().error) std::rethrow_exception(error);
+  if (entry) entry.mapped().close(true);
 }
 
 void Process::leave() {
-  std::map<const void*, Owned> kept = std::exchange(owned_, {});
   std::exception_ptr error;
-  std::erase_if(kept, [&](const auto& each) {
-    const Closed closed = each.second.close();
-    if (!error) error = closed.error;
-    return !closed.outlasts_barrier;
-  });
+  for (const auto& each : std::exchange(owned_, {}))
+    if (const std::exception_ptr own = capture_error([&] { each.second.close(false); }); !error) error = own;
   try {
-    finalize_barrier(groups_, replaces_ranks(agent_));
+    checkpoints_.moves.while_finalizing(agent_, [&] { finalize_barrier(groups_); });
   } catch (...) {
     // Local peers may still be running, and the shared variables outlive the library, so their direct writes must stop.
     agent_.fencing().revoke_all();
@@ -189,28 +189,28 @@ halyard_status halyard_init(const halyard_init_options* given) {
     fail_if_forked();
     const std::lock_guard lock(lifetime);
     if (running_process) fail(HALYARD_INVALID_ARGUMENT, "halyard_init has already been called");
-    std::optional<Starting> starting(std::in_place);
-    reserve_standard_descriptors();
-    checkpoint::SymmetricLevels::forget_all();
-
     const halyard_init_options options = given ? complete(*given) : halyard_init_options{sizeof(options)};
-    Settings settings = Settings::from_environment();
-    if (options.heap_bytes > 0) settings.heap_bytes = options.heap_bytes;
-    settings.set_up_despite_failure = options.set_up_despite_failure != 0;
-    settings.keep_memory = options.keep_memory != 0;
-    settings.compares_types = static_cast<int>(std::min<uint64_t>(options.compares_types, 3));
-    settings.call_path = std::to_array(options.call_path);
-    ByteSpan variables = items(static_cast<std::byte*>(options.variables), options.variables_bytes, "variables");
-    if (!settings.use_shm || !settings.share_variables) variables = {};
-    Fd heap =
-        Segment::make_file({SharedData::pages_around(variables).size(), settings.arena_bytes, settings.heap_bytes});
-    // The variables can be moved only while there is one thread, and the bootstrap may start more.
-    const SharedData shared_data = Segment::make_shared_data(variables, heap);
-    std::unique_ptr<Bootstrap> bootstrap = Bootstrap::open(settings, &options);
-    auto joined = std::make_unique<Process>(std::move(settings), std::move(heap), shared_data, std::move(bootstrap));
-    starting.reset();
-    if (is_start_up_abandoned()) joined->agent().resign();
-    running_process.store(joined.release(), std::memory_order_release);
+    options_to_rejoin_with = options.will_rejoin != 0 ? std::optional(options) : std::nullopt;
+    join(options, false);
+  });
+}
+
+halyard_status halyard_rejoin() {
+  return guarded([] {
+    fail_if_forked();
+    require_no_strip_lent();
+    const std::lock_guard lock(lifetime);
+    if (!options_to_rejoin_with) {
+      process();
+      fail(HALYARD_INVALID_ARGUMENT, "set will_rejoin in halyard_init_options, or no launcher waits for this process");
+    }
+    if (running_process && !process().agent().bootstrap().launch().restarts)
+      fail(HALYARD_LAUNCH_FAILED, "{}", kRestartsNeeded);
+    if (running_process) end_process([](Process& leaving) { leaving.agent().resign(); });
+    // A start that fails is one more incarnation.
+    const halyard_init_options options = *options_to_rejoin_with;
+    while (!completes_without_failure([&] { join(options, true); }))
+      if (is_start_up_abandoned()) fail(HALYARD_PEER_FAILED, "this process has resigned from the job");
   });
 }
 
@@ -237,12 +237,11 @@ halyard_status halyard_resign() {
 halyard_status halyard_finalize() {
   return guarded([] {
     fail_if_forked();
+    require_no_strip_lent();
     const std::lock_guard lock(lifetime);
-    const std::unique_ptr<Process, void (*)(Process*)> leaving(&process(), destroy_unless_in_use);
-    const Reachable reachable(leaving->agent());
+    process();
     finalized = true;
-    running_process = nullptr;
-    handle_table().clear();
-    leaving->leave();
+    options_to_rejoin_with.reset();
+    end_process([](Process& leaving) { leaving.leave(); });
   });
 }

@@ -2,12 +2,12 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <map>
 #include <mutex>
 
 #include "agent/agent.h"
 #include "api/handles.h"
+#include "checkpoint/checkpoint.h"
 #include "collective/groups.h"
 #include "collective/heap.h"
 
@@ -35,28 +35,28 @@ class Process {
   Agent& agent() { return agent_; }
   Groups& groups() { return groups_; }
   Heap& heap() { return heap_; }
+  checkpoint::Registry& checkpoints() { return checkpoints_; }
   // A null handle is HALYARD_WORLD.
   Group& group(halyard_group handle) { return handle ? object_of<Group>(handle) : groups_.world(); }
-  // The same for the handle of a collective call, which is left out if the handle names nothing.
-  Group& group_for(CollectiveCall::Kind kind, halyard_group handle);
-  void destroy_group(halyard_group handle);
+  // For the handle of a collective call. One that names nothing may have been meant for any group, and breaks them all.
   template <typename Object>
-  Object& object_for(CollectiveCall::Kind kind, const void* handle) {
+  Object& object_for(const void* handle) {
     try {
       return object_of<Object>(handle);
     } catch (const Error&) {
-      groups_.note_left_out(kind);
+      groups_.note_refusal();
       throw;
     }
   }
+  Group& group_for(halyard_group handle) { return handle ? object_for<Group>(handle) : groups_.world(); }
 
-  // The same for the handle of a start.
+  // The same for the handle of a start, for which a neighbour on any group may be waiting.
   template <typename Object>
   Object& object_to_start(const void* handle) {
     try {
       return object_of<Object>(handle);
     } catch (const Error&) {
-      note_unnamed_start();
+      for (const auto& group : groups_.living_groups()) group->state().break_for_mistake();
       throw;
     }
   }
@@ -70,29 +70,23 @@ class Process {
 
   // For an object that has threads of its own. If the program does not destroy it, `leave` calls `close` first of all.
   // Both `leave` and `destroy_owned` throw its error once all their work is done.
-  struct Closed {
-    std::exception_ptr error;
-    bool outlasts_barrier;  // otherwise `leave` destroys the object at once
-  };
-  void own_until_finalize(std::shared_ptr<void> object, std::function<Closed()> close);
+  using Close = std::function<void(bool is_destroyed_by_program)>;
+  void own_until_finalize(std::shared_ptr<void> object, Close close);
   void destroy_owned(const void* object);
 
   void leave();
 
  private:
-  void note_unnamed_start() const;
-
   Agent agent_;
   std::optional<Reachable> starting_{std::in_place, agent_};  // before the world's group, which waits for connections
   Groups groups_;
   Heap heap_;
   Grids grids_;
-  std::mutex destroyed_mutex_;
-  std::deque<std::pair<halyard_group, std::shared_ptr<const Members>>> destroyed_groups_;  // the latest few
+  checkpoint::Registry checkpoints_;
   std::mutex owned_mutex_;
   struct Owned {
     std::shared_ptr<void> object;
-    std::function<Closed()> close;
+    Close close;
   };
   std::map<const void*, Owned> owned_;
 };
@@ -103,6 +97,15 @@ extern std::atomic<Process*> running_process;
 // Throws in a child process that a rank has forked.
 void fail_if_forked();
 [[noreturn]] void fail_not_started();
+
+// Set while this thread runs a function of the program's, to which a halo object has lent a strip.
+[[gnu::tls_model("initial-exec")]] inline constinit thread_local bool is_strip_lent = false;
+inline void require_no_strip_lent() {
+  if (is_strip_lent) [[unlikely]]
+    fail(HALYARD_INVALID_ARGUMENT,
+         "a function that packs or unpacks a strip may not use a halo object, or leave the job; make this call after "
+         "it has returned");
+}
 
 inline Process& process() {
   Process* const running = running_process.load(std::memory_order_acquire);  // pairs with halyard_init's store

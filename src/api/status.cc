@@ -16,7 +16,8 @@ thread_local LastError last;
 
 halyard_status record(halyard_status status, std::string_view message, const Verdict& verdict = {}) {
   last.text[message.copy(last.text.data(), last.text.size() - 1)] = '\0';
-  last.error = {status, verdict.cause, verdict.process.rank, verdict.process.incarnation, last.text.data()};
+  const Rank rank = verdict.process.rank;
+  last.error = {status, verdict.cause, rank, rank == kNoRank ? 0 : world_incarnation.load(), last.text.data()};
   return status;
 }
 

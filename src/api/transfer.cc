@@ -1,9 +1,9 @@
 #include <algorithm>
 
+#include "api/binding_calls.h"
 #include "api/boundary.h"
 #include "api/checks.h"
 #include "api/process.h"
-#include "checkpoint/symmetric_levels.h"
 
 using namespace halyard;
 
@@ -20,7 +20,6 @@ Context& context_of(Agent& agent, halyard_context handle) {
 Address checked_target(Agent& agent, const void* target, const void* local, size_t bytes) {
   if (bytes == 0) return {};
   required(static_cast<const std::byte*>(local), "the local buffer");
-  checkpoint::SymmetricLevels::note_named(target, bytes);
   return agent.regions().symmetric_address_of(target, bytes);
 }
 
@@ -33,7 +32,6 @@ bool overlaps(const void* data, size_t bytes, const uint64_t* word) {
 }
 
 Signal checked_signal(Agent& agent, const uint64_t* word, uint64_t value, const halyard_signal_op& op) {
-  checkpoint::SymmetricLevels::note_named(word, sizeof *word);
   return {checked_word(agent, word, 8), value, checked_choice(op, HALYARD_SIGNAL_ADD, "a signal operation")};
 }
 
@@ -48,6 +46,12 @@ size_t remote_extent(const halyard_strides& strides) {
       fail(HALYARD_INVALID_ARGUMENT, "the strides reach past the end of memory");
   }
   return extent;
+}
+
+// Blocks are moved a row at a time, so a single column becomes a row.
+halyard_strides in_long_rows(const halyard_strides& given) {
+  if (given.count[0] != 1) return given;
+  return {given.block_bytes, {given.count[1], 1}, {given.local_stride[1], 0}, {given.remote_stride[1], 0}};
 }
 
 template <typename Visit>
@@ -104,20 +108,10 @@ void put_bytes(Agent& agent, halyard_context context, void* target, const void* 
   agent.transfers().put(stream, rank, address, data, signal, buffer);
 }
 
-void get_blocks(Agent& agent, Context& context, void* destination, Address target, const halyard_strides& strides,
-                Rank rank) {
-  const uint64_t began = agent.view().generation();
-  for_each_block(strides, [&](size_t local, size_t remote) {
-    agent.transfers().get(context, rank, target + remote,
-                          {static_cast<std::byte*>(destination) + local, strides.block_bytes}, Buffer::kAwaited);
-  });
-  agent.transfers().await_replies(context, rank, began);
-}
-
 [[gnu::noinline]] void get_by_a_copy(Agent& agent, Context& context, void* destination, Address target,
                                      const halyard_strides& strides) {
   Packed packed(strides);
-  get_blocks(agent, context, packed.bytes.data(), target, packed.strides, agent.self().rank);
+  agent.transfers().get_strided(context, agent.self().rank, target, packed.bytes.data(), packed.strides);
   const std::byte* next = packed.bytes.data();
   for_each_block(strides, [&](size_t local, size_t) {
     store_whole_words(static_cast<std::byte*>(destination) + local, {next, strides.block_bytes});
@@ -160,7 +154,6 @@ halyard_status get(halyard_context context, void* destination, const void* targe
   return guarded([&] {
     Agent& agent = process().agent();
     if (width != 4 && width != 8) fail(HALYARD_INVALID_ARGUMENT, "an atomic word has 4 or 8 bytes, not {}", width);
-    checkpoint::SymmetricLevels::note_named(word, width);
     const Atomic request{checked_choice(op, HALYARD_ATOMIC_READ, "an atomic operation"),
                          checked_word(agent, word, width), width, operand, expected};
     agent.transfers().atomic(context_of(agent, context), checked_rank(agent, rank), request, fetched, buffer);
@@ -224,7 +217,7 @@ halyard_status halyard_put_strided(halyard_context context, void* target, const 
                                     signal ? &checked : nullptr);
     };
     const auto* const first = static_cast<const std::byte*>(source);
-    if (!meets_itself(agent, rank, target, extent, source, *strides)) return put_from(first, *strides);
+    if (!meets_itself(agent, rank, target, extent, source, *strides)) return put_from(first, in_long_rows(*strides));
     Packed packed(*strides);
     std::byte* next = packed.bytes.data();
     for_each_block(*strides,
@@ -252,7 +245,7 @@ halyard_status halyard_get_strided(halyard_context context, void* destination, c
     if (extent == 0) return;
     if (meets_itself(agent, rank, target, extent, destination, *strides))
       return get_by_a_copy(agent, stream, destination, address, *strides);
-    get_blocks(agent, stream, destination, address, *strides, rank);
+    agent.transfers().get_strided(stream, rank, address, static_cast<std::byte*>(destination), in_long_rows(*strides));
   });
 }
 
@@ -276,8 +269,14 @@ halyard_status halyard_fence(halyard_context context) {
 halyard_status halyard_quiet(halyard_context context) {
   return guarded([&] {
     Agent& agent = process().agent();
-    agent.completion().quiet(context_of(agent, context), kNoAbortCheck, Completion::Asker::kProgram);
+    agent.completion().quiet(context_of(agent, context));
   });
+}
+
+int halyard_private_quiet_at_once(halyard_context context) {
+  bool may_wait = false;
+  const int status = guarded([&] { may_wait = context_of(process().agent(), context).has_sent_frames(); });
+  return status != HALYARD_OK ? status : may_wait ? -1 : halyard_quiet(context);
 }
 
 halyard_status halyard_quiet_ranks(halyard_context context, const int* ranks, size_t count) {

@@ -6,7 +6,6 @@
 #include "api/process.h"
 #include "api/retries.h"
 #include "base/program_threads.h"
-#include "checkpoint/snapshot_barrier.h"
 #include "collective/deadlock.h"
 #include "collective/peer_states.h"
 
@@ -32,15 +31,13 @@ class Request {
     if (options_.ranks) checked_ranks(process_.agent(), options_.ranks, options_.rank_count);
   }
 
-  // The check that aborts the wait when a rank or group that it depends on has failed.
+  // The check that aborts the wait when a rank or group that it depends on has failed, or the incarnation has.
   auto abort_check() const {
-    return
-        [this, on_group = process_.group(options_.group).abort_check(), began = process_.agent().view().generation()] {
-          if (!options_.ranks) return on_group();
-          const auto is_listed = [&](Rank rank) { return contains({options_.ranks, options_.rank_count}, rank); };
-          process_.agent().view().check(is_listed);
-          process_.agent().view().check_since(began, is_listed);
-        };
+    return [this, on_group = process_.group(options_.group).abort_check()] {
+      if (!options_.ranks) return on_group();
+      const Agent& agent = process_.agent();
+      agent.view().check([&](Rank rank) { return contains(listed(), rank) || agent.bootstrap().launch().is_closed(); });
+    };
   }
 
   Waits::Met wait_any() const {
@@ -62,15 +59,13 @@ class Request {
   }
 
  private:
-  Waits::Met wait(std::span<const halyard_condition> conditions, AbortCheck abort_check, Time& limit) const {
+  Waits::Met wait(std::span<const halyard_condition> conditions, AbortCheck abort_check, Time& limit,
+                  Time first_limit = kNever) const {
     const auto wait_until = [&](Time until) {
       return process_.agent().waits().wait_any(conditions, abort_check, reason(Activity::kWait), until);
     };
-    bool has_been_long = false;
     const auto check = [&](Time began) {
-      require_none_recovering(process_.groups(), listed());
       if (limit == kNever) process_.groups().standstill().includes(Standstill::Wait::kForAWord, began);
-      has_been_long = true;
       const std::optional<Error> error = abandoned(HALYARD_MISMATCH);
       if (!error || limit != kNever || now() - began < thresholds::kAbandonedWait) return;
       if (is_being_debugged(process_.agent())) return;
@@ -82,16 +77,16 @@ class Request {
       if (has_news()) Retries(conditions.front(), listed()).note_satisfied();
       return met;
     } catch (const Error& timeout) {
-      // A short wait is first given a second more, in which a peer that is only slow may come.
-      if (timeout.status() == HALYARD_TIMED_OUT && !options_.is_slice &&
-          checkpoint::SnapshotBarrier::is_waiting_for_caller(has_been_long)) {
-        limit = std::max(deadline(), now() + thresholds::kLongWait + thresholds::kLongWaitCheckPeriod);
-        return wait(conditions, abort_check, limit);
+      if (timeout.status() == HALYARD_TIMED_OUT && options_.is_slice > 1) stand_still_between_slices();
+      if (timeout.status() == HALYARD_TIMED_OUT && !options_.is_slice && limit != kNever) {
+        const Duration allowed(options_.timeout_ns);
+        first_limit = std::min(first_limit, limit);
+        if (const auto later = process_.checkpoints().barriers.extend_wait(first_limit - allowed, allowed))
+          return wait(conditions, abort_check, limit = *later, first_limit);
       }
       if (timeout.status() != HALYARD_TIMED_OUT || !has_news()) throw;
       std::optional<Error> error;
       Retries(conditions.front(), listed()).note_unsatisfied(Duration(options_.timeout_ns), [&] {
-        require_none_recovering(process_.groups(), listed());
         error = abandoned(HALYARD_TIMED_OUT);
       });
       if (!error) throw;
@@ -101,18 +96,27 @@ class Request {
     }
   }
 
-  std::optional<Waits::Met> test(std::span<const halyard_condition> conditions) const {
-    const auto met = process_.agent().waits().test_any(conditions, abort_check(), reason(Activity::kPoll));
-    if (!options_.ranks || conditions.empty() || !has_news()) return met;
-    const Retries retries(conditions.front(), listed());
-    if (met)
-      retries.note_satisfied();
-    else
-      retries.note_unsatisfied({}, [&] { require_none_recovering(process_.groups(), listed()); });
-    return met;
+  void stand_still_between_slices() const {
+    thread_local uint64_t number = 0;
+    thread_local Time began;
+    if (std::exchange(number, options_.is_slice) != options_.is_slice) began = now();
+    Agent& agent = process_.agent();
+    const std::span<const Rank> writers = options_.ranks ? listed() : process_.group(options_.group).members().ranks();
+    const auto leaver = std::ranges::find_if(writers, [&](Rank rank) { return is_finalizing(agent, rank); });
+    using enum Standstill::Wait;
+    if (process_.groups().standstill().includes(leaver == writers.end() ? kAlone : kAloneForALeaver, began))
+      throw Error({{*leaver}, HALYARD_CAUSE_LEFT},
+                  fmt::format("this wait can never be satisfied, because rank {} has called halyard_finalize, and "
+                              "every other rank is waiting too",
+                              *leaver),
+                  HALYARD_MISMATCH);
   }
 
-  // Until the membership view has changed, no peer is known to recover or to finalize.
+  std::optional<Waits::Met> test(std::span<const halyard_condition> conditions) const {
+    return process_.agent().waits().test_any(conditions, abort_check(), reason(Activity::kPoll));
+  }
+
+  // Until the membership view has changed, no peer is known to finalize.
   bool has_news() const { return process_.agent().view().generation() != 0; }
 
   std::optional<Error> abandoned(halyard_status status) const {

@@ -14,7 +14,7 @@ namespace {
 
 std::mutex callers_mutex;
 Caller* first_caller = nullptr;
-uint64_t callers = 0;
+unsigned callers_listed = 0;
 
 void unlist_caller(void* caller) {
   const std::lock_guard lock(callers_mutex);
@@ -36,12 +36,8 @@ void list_this_caller() {
   const std::lock_guard lock(callers_mutex);
   this_caller.next = std::exchange(first_caller, &this_caller);
   this_caller.is_listed = true;
-  if (std::exchange(this_caller.thread, gettid()) == 0) this_caller.ordinal = callers++;
-}
-
-uint64_t callers_so_far() {
-  const std::lock_guard lock(callers_mutex);
-  return callers;
+  this_caller.number = callers_listed++;
+  this_caller.thread = gettid();
 }
 
 bool is_another_thread_inside_a_call() {

@@ -5,7 +5,6 @@
 #include <sys/types.h>
 
 #include <atomic>
-#include <cstdint>
 
 namespace halyard {
 
@@ -14,14 +13,12 @@ struct Caller {
   std::atomic<int> depth{0};  // only its own thread writes it
   bool is_listed = false;
   pid_t thread = 0;
-  uint64_t ordinal = 0;  // how many threads had made a call before its first
+  unsigned number = 0;  // in the order of their first calls
   Caller* next = nullptr;
 };
 [[gnu::tls_model("initial-exec")]] inline constinit thread_local Caller this_caller;
 
 void list_this_caller();
-// The ordinal that the next thread will get.
-uint64_t callers_so_far();
 
 class InsideCall {
  public:

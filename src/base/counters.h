@@ -34,6 +34,10 @@ namespace halyard {
   X(waits, "waits that were not satisfied at once")                                     \
   X(sleeps, "times that a wait went to sleep")                                          \
   X(waited_ns, "time spent in waits, apart from the very short ones")                   \
+  X(step, "the step that a checkpoint object was last given")                           \
+  X(steps, "times that a checkpoint object was given another step than that")           \
+  X(saved_step, "the step of the latest checkpoint that this process has seen saved")   \
+  X(saved_ns, "the monotonic clock when it saw that")                                   \
   X(verdicts, "failures that this process has learnt of")                               \
   X(clock_ns, "the monotonic clock when this process last noted it, as it does at every heartbeat")
 

@@ -15,7 +15,7 @@ struct Endpoint {
   uint32_t pid = 0;            // meaningful on that host only
   uint16_t stream_port = 0;    // TCP, for paths
   uint16_t datagram_port = 0;  // UDP, for the failure detector
-  uint64_t token = 0;          // random: names the process's local sockets, and tells two joiners for one rank apart
+  uint64_t token = 0;          // random: names the process's local sockets
   AddressList addresses;
   uint16_t status_port = 0;    // TCP, at the first address: where its launcher answers halyard top and why; or 0
   uint16_t home_plus_one = 0;  // see `home`; zero if the rank runs under the index that it started with

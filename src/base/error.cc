@@ -26,13 +26,13 @@ std::string_view describe(halyard_cause cause) {
     case HALYARD_CAUSE_PAUSED:
       return "was paused for too long";
     case HALYARD_CAUSE_UNREACHABLE:
-      return "was evicted because another rank could not reach it";
+      return "was evicted because it is being moved, or another rank could not reach it";
     case HALYARD_CAUSE_NO_MAJORITY:
       return "is silent, and this process cannot reach a majority of the job";
     case HALYARD_CAUSE_LEFT:
       return "has left the job";
-    case HALYARD_CAUSE_RECOVERING:
-      return "is recovering the group";
+    case HALYARD_CAUSE_OWN_ERROR:
+      return "has met an error of its own, which has broken the group";
     case HALYARD_CAUSE_UNCONFIRMED:
       return "went silent, or else the rank that reports this is cut off";
     case HALYARD_CAUSE_NONE:
@@ -43,7 +43,7 @@ std::string_view describe(halyard_cause cause) {
 
 Error::Error(const Verdict& verdict)
     : std::runtime_error(fmt::format("peer failed: rank {} (incarnation {}) {}", verdict.process.rank,
-                                     verdict.process.incarnation, describe(verdict.cause))),
+                                     world_incarnation.load(), describe(verdict.cause))),
       status_(HALYARD_PEER_FAILED),
       verdict_(verdict) {}
 

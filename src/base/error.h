@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <atomic>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -46,6 +47,9 @@ class Error : public std::runtime_error {
   halyard_status status_;
   Verdict verdict_;
 };
+
+// What halyard_incarnation gives, and errors name. Inside the library each incarnation is a job of its own.
+inline constinit std::atomic<Incarnation> world_incarnation{0};
 
 // Made when the library is loaded. A copy shares its text, and so needs no memory.
 const Error& out_of_memory_error();

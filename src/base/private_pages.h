@@ -14,6 +14,15 @@ class PrivatePages {
  public:
   PrivatePages() = default;
   explicit PrivatePages(size_t bytes) : pages_(map(bytes), Unmap{bytes}) {}
+  // For memory that is swept again and again. As near as may be to `bytes` of it is on huge pages, if the kernel has
+  // any. The size is a whole number of those, since the kernel then aligns it.
+  static PrivatePages huge(size_t bytes) {
+    constexpr size_t kHugePage = 2 * kMiB;
+    if (bytes < kHugePage / 2) return PrivatePages(bytes);
+    PrivatePages pages(round_up(bytes, kHugePage));
+    madvise(pages.data(), (bytes + kHugePage / 2) / kHugePage * kHugePage, MADV_HUGEPAGE);
+    return pages;
+  }
 
   explicit operator bool() const { return pages_ != nullptr; }
   std::byte* data() const { return pages_.get(); }

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <cstdlib>
 #include <fstream>
@@ -53,6 +54,21 @@ bool is_parked(pid_t thread) {
   return (number(kOperation) & FUTEX_PRIVATE_FLAG) != 0 || is_in_private_memory(number(kAddress));
 }
 
+std::atomic<pid_t> process_that_disregards;
+
+// Ignoring the signal would be inherited by every child.
+void disregard(int number) {
+  if (getpid() == process_that_disregards) return;
+  std::signal(number, SIG_DFL);
+  std::raise(number);
+}
+
+sighandler_t handler_of(int number) {
+  struct sigaction action {};
+  sigaction(number, nullptr, &action);
+  return action.sa_handler;
+}
+
 }  // namespace
 
 // A listing can miss a thread while others end. The kernel's count cannot, and those in both listings were counted.
@@ -75,23 +91,6 @@ std::optional<uint64_t> switches_if_parked(pid_t thread) {
   return is_parked(thread) && switches() == before ? before : std::nullopt;
 }
 
-// One thread could wake another that has been looked at, and then park. So they are all looked at twice.
-bool are_other_threads_idle() {
-  using Parked = std::vector<std::pair<pid_t, uint64_t>>;
-  const auto look = []() -> std::optional<Parked> {
-    const std::optional<std::vector<pid_t>> threads = program_threads();
-    if (!threads) return std::nullopt;
-    Parked parked;
-    for (const pid_t thread : *threads) {
-      const std::optional<uint64_t> switches = thread == gettid() ? std::nullopt : switches_if_parked(thread);
-      if (switches && !is_inside_a_call(thread)) parked.emplace_back(thread, *switches);
-    }
-    return threads->size() <= parked.size() + 1 + kSanitizerThreads ? std::optional(parked) : std::nullopt;
-  };
-  const std::optional<Parked> first = look();
-  return first && first == look();
-}
-
 // Sanitizers and Fortran's runtime handle the signals that dump core, and the C library has some below SIGRTMIN.
 bool handles_signals() {
   uint64_t handled = status_number(getpid(), "SigCgt", 16).value_or(UINT64_MAX);
@@ -99,7 +98,13 @@ bool handles_signals() {
   for (const int signal : {SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS})
     leave_out(signal);
   for (int signal = SIGSYS + 1; signal < SIGRTMIN; ++signal) leave_out(signal);
+  if (handler_of(SIGTERM) == disregard) leave_out(SIGTERM);
   return handled != 0;
+}
+
+void disregard_sigterm() {
+  process_that_disregards = getpid();
+  if (handler_of(SIGTERM) == SIG_DFL) std::signal(SIGTERM, disregard);
 }
 
 }  // namespace halyard

@@ -19,10 +19,9 @@ bool has_one_program_thread();
 // it has stopped running. While that number stays the same, it has not run.
 std::optional<uint64_t> switches_if_parked(pid_t thread);
 
-// Whether the program can do nothing until the calling thread goes on: every other is parked, outside the library.
-bool are_other_threads_idle();
-
 // Whether the program handles a signal that is not a fault's. A handler can store to a word, or wake a thread.
 bool handles_signals();
+// Makes SIGTERM do nothing in this process, unless the program has chosen what it does. That counts as no handler.
+void disregard_sigterm();
 
 }  // namespace halyard

@@ -89,12 +89,14 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.io_uring = parse_switch(text); }},
     {"HALYARD_MOVE_SLOW_HOSTS", "on", "move the ranks of a machine that holds the job back, when a spare is free",
      [](Settings& s, Text text) { s.move_slow_hosts = parse_switch(text); }},
+    {"HALYARD_RELAY", "on",
+     "let this host's launcher carry the traffic of two other hosts that cannot reach each other", nullptr},
     {"HALYARD_COMPRESS", "auto",
      "lossless compression of strips of floats and doubles: auto where it makes steps faster, on over every TCP path, "
      "or off",
      parse_compress},
     {"HALYARD_CHECKPOINT_WINDOW", "4MiB",
-     "the bytes of a checkpoint that a rank may have in flight; fewer delay each step less, but more steps",
+     "the bytes of a rank's checkpoint that may be in flight; fewer delay each step less, but more steps",
      [](Settings& s, Text text) { s.checkpoint_window_bytes = std::max(parse_size(text), 4 * kKiB); }},
     {"HALYARD_COMPRESS_MEMORY", "256MiB",
      "the most that a rank spends on compression histories; larger strips get shorter histories, and then none",
@@ -139,8 +141,7 @@ constexpr SettingInfo kTable[] = {
      "if longer than the failure timeout, how long a peer may take to answer at first, whatever holds it up",
      [](Settings& s, Text text) { s.first_contact_timeout = parse_duration(text); }},
     {"HALYARD_STARTUP_TIMEOUT", "60s",
-     "the deadline for start-up, for opening paths in set-up calls, for a new group to meet, and for a replacement to "
-     "come",
+     "the deadline for start-up, for opening paths in set-up calls, and for a new group to meet",
      [](Settings& s, Text text) { s.startup_timeout = parse_duration(text); }},
     {"HALYARD_REJOIN_TIMEOUT", "900s",
      "how long a launcher that is cut off from a job with restarts keeps trying to return to it, as a spare",
@@ -155,13 +156,6 @@ constexpr SettingInfo kTable[] = {
               kShortestSecret);
        s.secret = text;
      }},
-    // Lets ranks be moved in a program's later jobs, and replaced in those that one loop starts; that gain has no
-    // figure. Off because a name is the program's word that its replacements skip the jobs that have ended, and a sum
-    // mixes two jobs if they do not. Set it before each halyard_init of a program that does skip them. See
-    // journal/bugs/replacement-in-a-later-job.md.
-    {"HALYARD_JOB_NAME", "",
-     "names each of the jobs that one program runs in turn, and says that its replacements skip those that have ended",
-     [](Settings& s, Text text) { s.job_name = text; }},
     // Shows what the ranks did just before a failure, the one that crashed too; neither gain nor cost was measured. Off
     // because a job promises to leave nothing behind. Turn it on to study a failure. See journal/status-page.md.
     {"HALYARD_TRACE", "", "a file in which the launcher writes its ranks' recent operations at the first failure",
@@ -170,6 +164,13 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.status_port = parse_integer(text, 0, UINT16_MAX); }},
     {"HALYARD_WARNED_OF", "", "set by the launcher: the misspelt settings that it has already warned of", nullptr},
     {"HALYARD_RANK", "", "set by the launcher in each process", nullptr},
+    {"HALYARD_TASK", "", "set by the launcher in a job of tasks: the task's number, by which its checkpoints are known",
+     [](Settings& s, Text text) {
+       if (!text.empty()) s.task = parse_integer(text, 0, UINT32_MAX);
+     }},
+    {"HALYARD_TASKS", "", "set by the launcher in a job of tasks: how many there are", nullptr},
+    {"HALYARD_REHEARSAL", "", "set by the launcher under --rehearse: the folder for the run's notes and checkpoints",
+     [](Settings& s, Text text) { s.rehearsal = text; }},
     {"HALYARD_LAUNCHER_FD", "", "set by the launcher: the socket on which a rank talks to it", nullptr},
 };
 

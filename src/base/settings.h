@@ -1,7 +1,6 @@
 // Every HALYARD_* variable. One table in settings.cc gives their parsing, defaults and help.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -64,13 +63,16 @@ struct Settings {
   Duration rejoin_timeout{};
   Duration grace{};
   std::string secret;
-  std::string job_name;
   std::string trace_file;
   uint16_t status_port{};
-  bool set_up_despite_failure{};        // only the program can ask for it
-  bool keep_memory{};                   // the same
-  int compares_types{};                 // the same
-  std::array<uint32_t, 4> call_path{};  // the same
+  std::optional<uint64_t> task;
+  std::string rehearsal;
+  // Only the program can ask for these five.
+  bool leaves_sigterm{};
+  bool will_rejoin{};
+  bool is_rejoining{};
+  bool keep_memory{};
+  int compares_types{};
   std::vector<Misspelling> misspellings;
 
   // `variables` are NAME=VALUE, as in `environ`. Throws on a malformed value. Unknown names are ignored.

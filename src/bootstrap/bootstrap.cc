@@ -28,6 +28,12 @@ class Alone final : public Allgather {
   void gather(ByteView mine, ByteSpan all, Time /*deadline*/) override { std::ranges::copy(mine, all.begin()); }
 };
 
+// Our own launcher serves PMIx only for the sake of MPI.
+bool has_foreign_pmix() {
+  const char* name = std::getenv("PMIX_NAMESPACE");
+  return std::getenv("PMIX_RANK") && !(name && std::string_view(name).starts_with(kOwnPmixPrefix));
+}
+
 // The allgather that the caller gave to halyard_init. No deadline can be imposed on it.
 class Callback final : public Allgather {
  public:
@@ -47,7 +53,7 @@ class Callback final : public Allgather {
   // As with MPI_Abort, the launcher ends the processes outside the communicator too.
   void abort(int exit_status) override try {
     if (pmi_socket_) return abort_through_pmi(pmi_socket_, exit_status);
-    if (std::getenv("PMIX_RANK")) pmix_session()->abort(exit_status);
+    if (has_foreign_pmix()) pmix_session()->abort(exit_status);
   } catch (const Error&) {
     return;  // the others see the caller's exit
   }
@@ -108,23 +114,30 @@ bool has_inherited_pmi_variables() {
   return kIsInherited;
 }
 
-bool has_started_open_mpi() {
+bool has_started_open_mpi_alone() {
   const std::unique_ptr<void, int (*)(void*)> library(dlopen("libmpi.so.40", RTLD_LAZY | RTLD_NOLOAD), dlclose);
-  void* initialized = library ? dlsym(library.get(), "MPI_Initialized") : nullptr;
-  int answer = 0;
-  if (initialized) reinterpret_cast<int (*)(int*)>(initialized)(&answer);
-  return answer != 0;
+  if (!library) return false;
+  const auto ask = [&](const char* name, auto... arguments) {
+    int answer = 0;
+    if (void* call = dlsym(library.get(), name))
+      reinterpret_cast<int (*)(decltype(arguments)..., int*)>(call)(arguments..., &answer);
+    return answer;
+  };
+  // A program that names MPI_COMM_WORLD has the only copy of it that is in use.
+  void* world = dlsym(RTLD_DEFAULT, "ompi_mpi_comm_world");
+  if (!world) world = dlsym(library.get(), "ompi_mpi_comm_world");
+  return world && ask("MPI_Initialized") != 0 && ask("MPI_Finalized") == 0 && ask("MPI_Comm_size", world) == 1;
 }
 
-// Not every version falls into the trap of launcher/open_mpi.h. A rank may have started mpirun or srun, though.
+// That happens if a wrapper drops the variables that lead it to our launcher. A rank may have started mpirun, though.
 void refuse_open_mpi_singleton(const halyard_init_options* options) {
   const char* ranks = std::getenv("PMI_SIZE");
   if (!std::getenv("HALYARD_LAUNCHER_FD") || !ranks || ranks == std::string_view("1")) return;
   if (std::getenv("OMPI_COMM_WORLD_SIZE") || (options && options->allgather && options->ranks > 1)) return;
-  if (has_started_open_mpi())
+  if (has_started_open_mpi_alone())
     fail(HALYARD_LAUNCH_FAILED,
-         "this program uses Open MPI, which halyard run cannot start, so MPI_COMM_WORLD has one rank in place of {}; "
-         "start it with mpirun or srun --mpi=pmix",
+         "Open MPI has not found halyard run, so MPI_COMM_WORLD has one rank in place of {}; a wrapper must pass on "
+         "the variables OMPI_MCA_* and PMIX_*",
          ranks);
 }
 
@@ -166,11 +179,13 @@ void fail_overdue() {
 
 std::unique_ptr<Bootstrap> Bootstrap::open(const Settings& settings, const halyard_init_options* options) {
   refuse_open_mpi_singleton(options);
+  if (settings.is_rejoining && (!std::getenv("HALYARD_LAUNCHER_FD") || (options && options->allgather)))
+    fail(HALYARD_LAUNCH_FAILED, "{}", kRestartsNeeded);
   if (options && options->allgather) return open_gathered(settings, std::make_shared<Callback>(*options));
   if (std::getenv("HALYARD_LAUNCHER_FD")) return open_launched(settings, launcher_variable("HALYARD_LAUNCHER_FD"));
   if (std::getenv("PMI_FD") && !has_inherited_pmi_variables())
     return open_gathered(settings, pmi_session(now() + settings.startup_timeout));
-  if (std::getenv("PMIX_RANK")) {
+  if (has_foreign_pmix()) {
     // The variable may be left from a step of one task, inside which another launcher has started several.
     if (pmix_session()->size() == 1 && !std::getenv("OMPI_COMM_WORLD_SIZE")) refuse_other_launchers(true);
     return open_gathered(settings, pmix_session());

@@ -11,9 +11,8 @@
 #include "base/error.h"
 #include "base/handles.h"
 #include "base/settings.h"
-#include "bootstrap/left_part.h"
-#include "bootstrap/milestone.h"
-#include "bootstrap/move.h"
+#include "bootstrap/control.h"
+#include "bootstrap/launcher_page.h"
 #include "halyard/job.h"
 #include "path/secret.h"
 
@@ -24,14 +23,9 @@ struct Job {
   JobId id = 0;
   Rank rank = 0;
   Secret secret;
-  // One endpoint for each rank, with `host` filled in, valid while the Bootstrap lives. A replacement's may be out of
-  // date: it uses them only as the first addresses at which to look for live processes.
+  // One endpoint for each rank, with `host` filled in, valid while the Bootstrap lives.
   std::span<const Endpoint> endpoints;
-  // The job was already running. Membership then settles this process's incarnation.
-  bool replacement = false;
-  // The predecessor, if this host's launcher saw it exit. Replacing it then needs no majority.
-  std::optional<Incarnation> seen_exit;
-  // Where this process runs. A replacement can be on a spare, or on a host that has ranks of its own.
+  // Where this process runs.
   struct Machine {
     HostIndex host = 0;
     uint32_t launcher_id = 0;
@@ -39,6 +33,7 @@ struct Job {
   std::optional<Machine> machine;  // if empty, as in `endpoints[rank]`
   // If set, it says whether the launcher has just stopped and continued the whole job. Valid while the Bootstrap lives.
   std::function<bool()> was_suspended;
+  bool is_restart = false;  // an earlier incarnation has failed
 
   // Returns `mine` with the fields filled in that say where this process runs.
   Endpoint locate(Endpoint mine = {}) const {
@@ -66,8 +61,28 @@ constexpr std::string_view kSecretNeeded =
     "a job on several hosts needs a secret: make one with `head -c 24 /dev/urandom | base64`, and set HALYARD_SECRET "
     "to it on every host";
 
+constexpr std::string_view kRestartsNeeded = "this job has no next incarnation; start it with halyard run --restarts";
+
+// What is known of the job beyond this incarnation.
+struct Launch {
+  JobId job = 0;                       // the same in every incarnation
+  const LauncherPage* page = nullptr;  // only under `halyard run`
+  bool restarts = false;
+  uint32_t failures = 0;
+  uint32_t restarts_in_a_row = 0;
+  uint32_t hosts = 1;
+  Time began = now();  // the world's first start
+
+  bool has_store() const { return page != nullptr; }
+  uint64_t move() const { return page ? page->move.load() : 0; }
+  // Without restarts, groups that have lost nobody go on.
+  bool is_closed() const { return restarts && page->closed != 0; }
+};
+
 class Bootstrap {
  public:
+  using Kind = Report::Kind;
+
   // Chooses the caller's allgather, our launcher, PMI-1, PMIx or a job of one. `options` may be null.
   static std::unique_ptr<Bootstrap> open(const Settings& settings, const halyard_init_options* options);
   virtual ~Bootstrap() = default;
@@ -76,66 +91,29 @@ class Bootstrap {
   virtual AddressList addresses() = 0;
   // Gives this process's endpoint, whose host and incarnation are ignored, and waits for everyone's.
   virtual Job exchange(const Endpoint& mine, Time deadline) = 0;
-  // Whether a rank that fails may be replaced. Known once the endpoints have been swapped.
-  virtual bool replaces_ranks() const { return false; }
+  // These two may be called from any thread, and never throw.
+  virtual void report(const Report& report, const Fd& attachment) = 0;
+  virtual void abort(int exit_status) = 0;
 
-  // Reports to the launcher. These may be called from any thread, and never throw.
-  virtual void report_joined(Rank /*rank*/, const Endpoint& /*endpoint*/) {}  // itself, or a replacement
-  virtual void report_page(const Fd& /*status_page*/) {}
-  virtual void report_verdict(const Verdict& /*verdict*/) {}
-  virtual void report_eviction(const Eviction& /*eviction*/) {}
-  virtual void report_evicted(const Verdict& /*reason*/) {}
-  virtual void report_finalized() {}
-  virtual void report_milestone(Milestone /*milestone*/, uint64_t /*step*/) {}
-  virtual void abort(int /*exit_status*/) {}
+  // Known once the endpoints have been swapped.
+  const Launch& launch() const { return launch_; }
 
-  // Moving ranks to another machine without losing a checkpoint or a step. These too may be called from any thread.
-  // A launcher waits for answers only from the processes that have said that they keep checkpoints.
-  virtual void report_checkpointing(bool /*keeps_checkpoints*/) {}
-  // The move that the launcher has in mind, if this process is part of one.
-  virtual MoveQuestion move_question() const { return {}; }
-  virtual void report_move_answer(const MoveAnswer& /*answer*/) {}
-  // Whether this process's groups are to save for that move and stand still. It costs one atomic load. The launcher
-  // never stops a process for a request that it has withdrawn.
-  virtual bool move_requested() const { return false; }
-  // Whether this rank's first incarnation is known to have been moved before it had kept any checkpoint.
-  virtual bool left_before_checkpoints() const { return false; }
+  void report_joined(Rank rank, const Endpoint& at) {
+    report({.kind = Kind::kJoined, .rank = rank, .endpoint = at}, {});
+  }
+  void report_page(const Fd& status_page) { report({.kind = Kind::kPage}, status_page); }
+  void report_verdict(const Verdict& verdict) {
+    if (verdict.cause != HALYARD_CAUSE_LEFT) report({.kind = Kind::kVerdict, .verdict = verdict}, {});
+  }
+  void report_eviction(const Eviction& eviction) { report({.kind = Kind::kEviction, .eviction = eviction}, {}); }
+  void report_evicted(const Verdict& reason) { report({.kind = Kind::kEvicted, .verdict = reason}, {}); }
+  void report_finalized() { report({.kind = Kind::kFinalized}, {}); }
+  void report_milestone(Milestone milestone, uint64_t step) {
+    report({.kind = Kind::kMilestone, .milestone = milestone, .step = step}, {});
+  }
 
-  // Whether this process's machine joined the job as a spare.
-  virtual bool is_on_spare() const { return false; }
-  // Whether the launcher can read the checkpoint files of the job's other machines.
-  virtual bool serves_files() const { return false; }
-  // Gives the launcher a FileQuery, and returns the socket on which its answer comes. With no launcher it is empty.
-  virtual Fd query_files(ByteView /*query*/) { return {}; }
-
-  // See checkpoint/hand_over.h. The launcher gives an evicted process time for the first, until the second.
-  virtual void report_packing_shards() {}
-  virtual void leave_shards(const LeftPart& /*part*/, const Fd& /*file*/) {}
-  // The launcher will stop this process for a move, as soon as it has reported that it has left all its parts.
-  virtual bool hand_over_requested() const { return false; }
-  virtual void report_handed_over() {}
-  // What earlier incarnations have left of that object is no longer needed.
-  virtual void report_taken_over(const LeftPart& /*part*/) {}
-  // This process will make no more checkpoints in this job, and needs none that its predecessors have left.
-  virtual void report_finalizing() {}
-  // It has restored from files and failed to write its own, so even its finalizing does not release those.
-  virtual void report_files_still_needed() {}
-
-  // This process has begun to wait for a replacement. A rank that exited with status 0 is replaced
-  // only after some rank has called this.
-  virtual void report_awaiting_replacement() {}
-  // Whether the launchers have stopped trying to replace `rank`.
-  virtual bool given_up(Rank /*rank*/) const { return false; }
-  // Whether the launchers know of a rank that has come through the last barrier. The ranks may not have heard from it.
-  virtual bool job_finalized() const { return false; }
-  // This process has been told that a rank that it needs will never come. Its exit then ends no other group.
-  virtual void report_dependency_lost() {}
-  // This process is making a group that is smaller than the job, so the job may have work that outlives a lost rank.
-  virtual void report_subgroup() {}
-  // A recovery has succeeded, or has waited out the start-up timeout for a connection to a living member. From these
-  // the launcher learns whether replacing the rank again is of any use.
-  virtual void report_recovered() {}
-  virtual void report_group_unreachable() {}
+ protected:
+  Launch launch_;
 };
 
 }  // namespace halyard

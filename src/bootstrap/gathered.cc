@@ -77,6 +77,7 @@ class Gathered final : public Bootstrap {
       passphrase_ = first_line_of(fmt::format("/proc/{}/fd/{}", first.pid, first.secret_file));
     // The secret is never empty. A rank that could not get rank 0's has its own, and the exchange tells every rank so.
     if (passphrase_.empty()) passphrase_ = random_passphrase();
+    launch_.hosts = hosts.size();
     addresses_ = hosts.size() == 1 ? AddressList{loopback_address()} : select_addresses(settings);
   }
 
@@ -100,6 +101,7 @@ class Gathered final : public Bootstrap {
     }
     Job job{.id = job_id_of(endpoints_), .rank = allgather_->rank(), .secret = secret, .endpoints = endpoints_};
     check_ip_version(job, mine);
+    launch_.job = job.id;
     return job;
   }
 
@@ -109,7 +111,8 @@ class Gathered final : public Bootstrap {
   }
 
   // The launcher's session must end at exit, even if this object is kept for a thread that is still inside a call.
-  void report_finalized() override {
+  void report(const Report& report, const Fd& /*attachment*/) override {
+    if (report.kind != Kind::kFinalized) return;
     const std::lock_guard lock(ending_mutex_);
     allgather_.reset();
   }

@@ -13,6 +13,7 @@
 #include <cstdlib>
 
 #include "base/proc.h"
+#include "base/program_threads.h"
 #include "bootstrap/abort_notice.h"
 #include "bootstrap/control.h"
 #include "bootstrap/report_queue.h"
@@ -85,15 +86,16 @@ void flush_output_at_each_line() {
 class Launched final : public Bootstrap {
  public:
   Launched(const Settings& settings, int control)
-      : secret_(settings.secret),
-        control_(borrow(control)),
-        failure_timeout_(settings.failure_timeout),
-        job_key_(job_key_of_caller(settings)) {
+      : secret_(settings.secret), control_(borrow(control)), failure_timeout_(settings.failure_timeout) {
     if (settings.secret.empty())
       fail(HALYARD_BAD_SETTING,
            "HALYARD_SECRET was lost between the launcher and this rank; its wrapper must pass it on");
-    report_reliably({.kind = Report::Kind::kStarting, .endpoint = {.pid = static_cast<uint32_t>(getpid())}});
-    if (settings.set_up_despite_failure) report_reliably({.kind = Report::Kind::kResilient});
+    // A machine's shutdown signals every process, and the ranks must outlive that until they have saved.
+    if (settings.leaves_sigterm) disregard_sigterm();
+    if (settings.is_rejoining) report({.kind = Kind::kRejoining}, {});
+    report({.kind = Kind::kStarting, .endpoint = {.pid = static_cast<uint32_t>(getpid())}}, {});
+    if (settings.leaves_sigterm) report({.kind = Kind::kResilient}, {});
+    if (settings.will_rejoin) report({.kind = Kind::kWillRejoin}, {});
     report_exit_status_later(control);
     flush_output_at_each_line();
     addresses_ = select_addresses(settings);
@@ -103,144 +105,55 @@ class Launched final : public Bootstrap {
   AddressList addresses() override { return addresses_; }
 
   Job exchange(const Endpoint& mine, Time deadline) override {
-    const Fd self = pidfd_if_wrapped(control_);
-    report_reliably({.kind = Report::Kind::kEndpoint,
-                     .endpoint = mine,
-                     .failure_timeout_ms = static_cast<uint32_t>(failure_timeout_ / 1ms),
-                     .job_key = job_key_},
-                    self ? &self : nullptr);
+    const auto timeout_ms = static_cast<uint32_t>(failure_timeout_ / 1ms);
+    report({.kind = Kind::kEndpoint, .endpoint = mine, .failure_timeout_ms = timeout_ms}, pidfd_if_wrapped(control_));
     const Welcome welcome = await_welcome(deadline);
-    Job job{.id = welcome.job, .rank = welcome.rank, .secret = secret_, .replacement = welcome.replacement != 0};
-    job.endpoints = endpoints();
-    job_ = job.id;
-    if (welcome.saw_exit) job.seen_exit = welcome.seen_exit;
+    launch_ = {.job = welcome.lasting_job,
+               .page = reinterpret_cast<const LauncherPage*>(page_.data()),
+               .restarts = welcome.restarts != 0,
+               .failures = welcome.failures,
+               .restarts_in_a_row = welcome.restarts_in_a_row,
+               .hosts = std::max(welcome.hosts, 1U),
+               .began = now() - std::chrono::seconds(welcome.seconds_run)};
+    world_incarnation = welcome.incarnation;
+    job_ = welcome.job;
+    rank_ = welcome.rank;
+    Job job{.id = job_, .rank = rank_, .secret = secret_, .endpoints = endpoints()};
     if (welcome.launcher_id != 0) job.machine = {welcome.host, welcome.launcher_id};
-    job.was_suspended = [this] { return has_flag(rank_, kJobSuspended); };
-    replaces_ranks_ = welcome.replaces_ranks != 0;
-    is_on_spare_ = welcome.is_on_spare != 0;
+    job.was_suspended = [page = launch_.page] { return page->suspended != 0; };
+    job.is_restart = welcome.failures > 0;
     check_ip_version(job, mine);
     return job;
   }
 
-  bool replaces_ranks() const override { return replaces_ranks_; }
-
-  // These are queued, since the failure detector must not wait for a stopped launcher.
-  void report_joined(Rank rank, const Endpoint& endpoint) override {
-    if (rank == rank_) incarnation_ = endpoint.incarnation;
-    queue_.send({.kind = Report::Kind::kJoined, .rank = rank, .endpoint = endpoint});
-  }
-  void report_verdict(const Verdict& verdict) override {
-    if (verdict.cause != HALYARD_CAUSE_LEFT) queue_.send({.kind = Report::Kind::kVerdict, .verdict = verdict});
-  }
-  void report_eviction(const Eviction& eviction) override {
-    queue_.send({.kind = Report::Kind::kEviction, .eviction = eviction});
-  }
-  void report_milestone(Milestone milestone, uint64_t step) override {
-    queue_.send({.kind = Report::Kind::kMilestone, .milestone = milestone, .step = step});
+  // The failure detector must not wait for a stopped launcher. Only a report that an exit may follow is waited for.
+  void report(const Report& report, const Fd& attachment) override {
+    const Kind kind = report.kind;
+    if (kind == Kind::kEvicted) is_evicted_ = true;
+    queue_.send(report, attachment);
+    if (kind == Kind::kEvicted || kind == Kind::kFinalized || kind == Kind::kAbort || kind == Kind::kExiting)
+      queue_.flush(now() + kLauncherTimeout);
   }
 
-  void report_page(const Fd& page) override { report_reliably({.kind = Report::Kind::kPage}, &page); }
-  void report_evicted(const Verdict& reason) override {
-    is_evicted_ = true;
-    report_reliably({.kind = Report::Kind::kEvicted, .verdict = reason});
-  }
-  void report_finalized() override { report_reliably({.kind = Report::Kind::kFinalized}); }
-
-  // A launcher that heard of this process's exit first would replace the ranks that fail because of it.
+  // A launcher that heard of this process's exit first would start the ranks again.
   void abort(int exit_status) override {
-    report_reliably({.kind = Report::Kind::kAbort, .exit_status = exit_status});
+    report({.kind = Kind::kAbort, .exit_status = exit_status}, {});
     const Time deadline = now() + kForAnAbortToSpread;
-    if (!replaces_ranks_ || await_socket(control_.get(), POLLIN, now() + kBeforeTellingOthers)) return;
+    if (!launch_.restarts || await_socket(control_.get(), POLLIN, now() + kBeforeTellingOthers)) return;
     // Only this host's launcher can say that the job has succeeded, since it has this process's output.
     if (exit_status != 0 && !is_evicted_)
-      send_abort_notice({job_, {rank_, incarnation_}, exit_status}, secret_, endpoints(), deadline);
+      send_abort_notice({job_, {rank_, 0}, exit_status}, secret_, endpoints(), deadline);
     await_socket(control_.get(), POLLIN, deadline);
   }
-
-  void report_checkpointing(bool keeps_checkpoints) override {
-    report_reliably({.kind = keeps_checkpoints ? Report::Kind::kCheckpointing : Report::Kind::kNotCheckpointing});
-  }
-  bool move_requested() const override { return has_flag(rank_, kAskedToMove); }
-  bool left_before_checkpoints() const override { return has_flag(rank_, kLeftBeforeCheckpoints); }
-  MoveQuestion move_question() const override {
-    if (flags_.size() == 0) return {};
-    const auto& id = *reinterpret_cast<const MoveQuestionId*>(flags_.data());
-    for (;;) {
-      MoveQuestion question{.id = id.load(std::memory_order_acquire)};
-      if (question.id == kNoMove || !has_flag(rank_, kListedToMove)) return {};
-      question.launcher_stays = has_flag(rank_, kLauncherStays);
-      for (Rank rank = 0; kRankFlagsOffset + rank < flags_.size(); ++rank)
-        if (has_flag(rank, kListedToMove)) question.leavers.push_back(rank);
-      if (id.load(std::memory_order_acquire) == question.id) return question;
-    }
-  }
-  void report_move_answer(const MoveAnswer& answer) override {
-    queue_.send({.kind = Report::Kind::kMoveAnswer, .move_answer = answer});
-  }
-
-  bool is_on_spare() const override { return is_on_spare_; }
-  bool serves_files() const override { return true; }
-  Fd query_files(ByteView query) override {
-    std::array<int, 2> ends{};
-    if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) fail_errno("make a pair of sockets");
-    Fd ours(ends[0]);
-    const Fd theirs(ends[1]);
-    if (!send_packet(ours, query)) fail_errno("ask the launcher for checkpoint files");
-    send_with({.kind = Report::Kind::kFileQuery}, theirs);
-    return ours;
-  }
-
-  void report_packing_shards() override { send_with({.kind = Report::Kind::kPackingShards}, {}); }
-  void leave_shards(const LeftPart& part, const Fd& file) override {
-    send_with({.kind = Report::Kind::kLeftShards, .part = part}, file);
-  }
-  bool hand_over_requested() const override { return has_flag(rank_, kToHandOver); }
-  void report_handed_over() override { send_with({.kind = Report::Kind::kHandedOver}, {}); }
-  void report_taken_over(const LeftPart& part) override {
-    queue_.send({.kind = Report::Kind::kTakenOver, .part = part});
-  }
-  void report_finalizing() override { queue_.send({.kind = Report::Kind::kFinalizing}); }
-  void report_files_still_needed() override { queue_.send({.kind = Report::Kind::kFilesStillNeeded}); }
-
-  void report_awaiting_replacement() override { queue_.send({.kind = Report::Kind::kAwaitingReplacement}); }
-  bool given_up(Rank rank) const override { return has_flag(rank, kGivenUp); }
-  bool job_finalized() const override { return has_flag(0, kJobFinalized); }
-  void report_dependency_lost() override { report_reliably({.kind = Report::Kind::kDependencyLost}); }
-  void report_subgroup() override { report_reliably({.kind = Report::Kind::kInSubgroup}); }
-  void report_recovered() override { report_reliably({.kind = Report::Kind::kRecovered}); }
-  void report_group_unreachable() override { report_reliably({.kind = Report::Kind::kGroupUnreachable}); }
 
  private:
   std::span<const Endpoint> endpoints() const {
     return {reinterpret_cast<const Endpoint*>(table_.data()), table_.size() / sizeof(Endpoint)};
   }
 
-  // Passes the queue, which cannot hold a descriptor.
-  void send_with(const Report& report, const Fd& attachment) const {
-    const Time deadline = now() + kLauncherTimeout;
-    while (!send_packet(control_, bytes_of(report), attachment ? &attachment : nullptr) && errno == EAGAIN &&
-           await_socket(control_.get(), POLLOUT, deadline))
-      continue;
-  }
-
-  // The load pairs with the launcher's stores, so a rank that is asked to move sees the whole list.
-  bool has_flag(Rank rank, uint8_t flag) const {
-    return rank >= 0 && kRankFlagsOffset + rank < flags_.size() &&
-           (reinterpret_cast<const RankFlags*>(flags_.data() + kRankFlagsOffset)[rank].load(std::memory_order_acquire) &
-            flag) != 0;
-  }
-
-  void report_reliably(const Report& report, const Fd* attachment = nullptr) {
-    if (attachment && send_packet(control_, bytes_of(report), attachment)) return;
-    const Time deadline = now() + kLauncherTimeout;
-    while (!send_packet(control_, bytes_of(report)) && errno == EAGAIN &&
-           await_socket(control_.get(), POLLOUT, deadline))
-      continue;
-  }
-
   Welcome await_welcome(Time deadline) {
     if (!await_answer_in_start_up(control_.get(), deadline)) {
-      report_reliably({.kind = Report::Kind::kOverdue});
+      report({.kind = Kind::kOverdue}, {});
       if (!await_socket(control_.get(), POLLIN, now() + kLauncherTimeout))
         fail(HALYARD_TIMED_OUT,
              "the launcher did not answer within HALYARD_STARTUP_TIMEOUT; it may be stopped, or of another version");
@@ -255,12 +168,11 @@ class Launched final : public Bootstrap {
     if (!table) fail(HALYARD_NO_RESOURCES, "no descriptor is free for the table of ranks; raise ulimit -n");
     table_ = Mapping(table, Mapping::Access::kRead);
     table = {};
-    Fd flags;
+    Fd page;
     if (!await_socket(control_.get(), POLLIN, std::max(deadline, now() + kLauncherTimeout)) ||
-        !receive_packet(control_, writable_bytes_of(welcome), flags) || !flags)
+        !receive_packet(control_, writable_bytes_of(welcome), page) || !page)
       fail(HALYARD_LAUNCH_FAILED, "the launcher has gone, or belongs to another version of Halyard");
-    flags_ = Mapping(flags, Mapping::Access::kRead);
-    rank_ = welcome.rank;
+    page_ = Mapping(page, Mapping::Access::kRead);
     return welcome;
   }
 
@@ -269,15 +181,11 @@ class Launched final : public Bootstrap {
   Fd control_;
   ReportQueue queue_{control_};
   Duration failure_timeout_;
-  JobKey job_key_;
   Mapping table_;
-  Mapping flags_;
+  Mapping page_;
   JobId job_ = 0;
   Rank rank_ = kNoRank;
-  std::atomic<Incarnation> incarnation_ = 0;
   std::atomic<bool> is_evicted_ = false;
-  bool replaces_ranks_ = false;
-  bool is_on_spare_ = false;
 };
 
 }  // namespace

@@ -1,4 +1,5 @@
 // A client of PMI-1, which MPICH's mpiexec and Slurm's --mpi=pmi2 serve on an inherited socket.
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sodium.h>
@@ -35,7 +36,7 @@ class Pmi final : public Allgather {
     store_ = ask("cmd=get_my_kvsname", "my_kvsname", deadline).field("kvsname");
   }
 
-  ~Pmi() override {
+  void finalize() {
     if (getpid() != owner_ || !tell("cmd=finalize")) return;
     await_socket(socket_.get(), POLLIN, now() + 1s);
     char answer[64];  // left unread, it would turn our close into a reset
@@ -93,6 +94,20 @@ class Pmi final : public Allgather {
   unsigned round_ = 0;
 };
 
+bool has_initialized_mpi() {
+  const auto initialized = reinterpret_cast<int (*)(int*)>(dlsym(RTLD_DEFAULT, "MPI_Initialized"));
+  int answer = 0;
+  return initialized && initialized(&answer) == 0 && answer != 0;
+}
+
+Pmi* open_pmi = nullptr;  // never destroyed
+
+// A process has one session, and the launcher closes the socket at the first "finalize". If MPI uses it, MPI ends it,
+// which MPICH 5 does in an exit handler. This runs after all of those, for an MPI whose symbols are hidden.
+[[gnu::destructor]] void finalize_pmi() {
+  if (open_pmi && !has_initialized_mpi()) open_pmi->finalize();
+}
+
 }  // namespace
 
 Fd copy_pmi_socket() try {
@@ -107,8 +122,8 @@ void abort_through_pmi(const Fd& socket, int exit_status) {
 }
 
 std::shared_ptr<Allgather> pmi_session(Time deadline) {
-  static const auto session = std::make_shared<Pmi>(deadline);
-  return session;
+  if (!open_pmi) open_pmi = new Pmi(deadline);  // only one thread at a time is in halyard_init
+  return {open_pmi, [](Pmi*) {}};
 }
 
 }  // namespace halyard

@@ -1,5 +1,6 @@
 #include "bootstrap/report_queue.h"
 
+#include <fcntl.h>
 #include <poll.h>
 
 #include <cerrno>
@@ -19,11 +20,12 @@ ReportQueue::~ReportQueue() {
   is_closing_ = true;
 }
 
-void ReportQueue::send(const Report& report) {
+void ReportQueue::send(const Report& report, const Fd& attachment) {
   const std::lock_guard lock(mutex_);
+  if (send_what_fits() && try_to_send(report, attachment)) return;
   try {
-    backlog_.push_back(report);
-    if (is_draining_ || send_what_fits()) return;
+    backlog_.emplace_back(report, attachment ? Fd(fcntl(attachment.get(), F_DUPFD_CLOEXEC, 0)) : Fd());
+    if (is_draining_) return;
     drainer_ = start_thread("halyard-report", [this] { drain(); });
     is_draining_ = true;
   } catch (const std::exception&) {
@@ -31,11 +33,24 @@ void ReportQueue::send(const Report& report) {
   }
 }
 
-// Any error but a full socket means that the launcher has gone.
+void ReportQueue::flush(Time deadline) {
+  do {
+    const std::lock_guard lock(mutex_);
+    if (send_what_fits()) return;
+  } while (await_socket(control_.get(), POLLOUT, deadline));
+}
+
+// Returns false if the socket is full. A report goes without a descriptor that cannot be passed, and any other error
+// means that the launcher has gone.
+bool ReportQueue::try_to_send(const Report& report, const Fd& attachment) const {
+  if (attachment && send_packet(control_, bytes_of(report), &attachment)) return true;
+  if (attachment && errno == EAGAIN) return false;
+  return send_packet(control_, bytes_of(report)) || errno != EAGAIN;
+}
+
 bool ReportQueue::send_what_fits() {
-  for (; !backlog_.empty(); backlog_.pop_front())
-    if (!send_packet(control_, bytes_of(backlog_.front())) && errno == EAGAIN) return false;
-  return true;
+  while (!backlog_.empty() && try_to_send(backlog_.front().first, backlog_.front().second)) backlog_.pop_front();
+  return backlog_.empty();
 }
 
 void ReportQueue::drain() {

@@ -17,23 +17,7 @@ void reduce_words(Group& group, std::span<uint64_t> words, halyard_reduction red
 }  // namespace
 
 void Agreement::attempt(FunctionRef<void()> work) {
-  try {
-    work();
-  } catch (const std::exception&) {
-    if (!error_) error_ = current_error();
-  }
-}
-
-void Agreement::maximum_of_each(std::span<uint64_t> words) { reduce(words, HALYARD_MAX); }
-
-std::vector<bool> Agreement::gather_flags(bool flag) {
-  const Members& members = group_.members();
-  std::vector<uint64_t> bitmap((members.size() + 63) / 64);
-  bitmap[members.self() / 64] = uint64_t{flag} << members.self() % 64;
-  reduce(bitmap, HALYARD_SUM);
-  std::vector<bool> flags(members.size());
-  for (Member member = 0; member < members.size(); ++member) flags[member] = bitmap[member / 64] >> member % 64 & 1;
-  return flags;
+  if (!error_) error_ = error_of(work);
 }
 
 // The barrier may fail because of such an exit, but by then every member has entered it.
@@ -41,10 +25,10 @@ void Agreement::wait_until_all_know() {
   completes_without_failure([&] { barrier(group_); });
 }
 
-void Agreement::reduce(std::span<uint64_t> words, halyard_reduction reduction) {
+void Agreement::maximum_of_each(std::span<uint64_t> words) {
   std::vector<uint64_t> with_error(words.begin(), words.end());
   with_error.push_back(error_.has_value());
-  reduce_words(group_, with_error, reduction);
+  reduce_words(group_, with_error, HALYARD_MAX);
   if (with_error.back() != 0) throw_everywhere();
   std::copy_n(with_error.begin(), words.size(), words.begin());
 }
@@ -65,8 +49,7 @@ void Agreement::throw_everywhere() {
   broadcast(group_, writable_bytes_of(shared), root);
   wait_until_all_know();
   const Rank rank = group_.members().rank_of(root);
-  throw Error(shared.status, fmt::format("at rank {}, {}", rank, shared.message.data()),
-              {rank, group_.agent().view().peer_status(rank).incarnation});
+  throw Error(shared.status, fmt::format("at rank {}, {}", rank, shared.message.data()), {rank});
 }
 
 }  // namespace halyard::checkpoint

@@ -8,7 +8,7 @@ namespace halyard::checkpoint {
 
 class Agreement {
  public:
-  Agreement(Group& group, std::optional<Error> error) : group_(group), error_(std::move(error)) {}
+  explicit Agreement(Group& group, std::optional<Error> error = {}) : group_(group), error_(std::move(error)) {}
 
   // Runs work that needs no other member, and keeps its error for the next collective step.
   void attempt(FunctionRef<void()> work);
@@ -19,15 +19,11 @@ class Agreement {
     maximum_of_each(Messenger::words_of(words));
   }
   void maximum_of_each(std::span<uint64_t> words);
-  uint64_t sum(uint64_t word) { return reduce({&word, 1}, HALYARD_SUM), word; }
-  // Returns every member's flag, by member.
-  std::vector<bool> gather_flags(bool flag);
   // Call it before a result that is likely to make the program exit. A member that exited at once could otherwise take
   // the result with it, and the rest would report only that exit.
   void wait_until_all_know();
 
  private:
-  void reduce(std::span<uint64_t> words, halyard_reduction reduction);
   [[noreturn]] void throw_everywhere();
 
   Group& group_;

@@ -1,44 +1,41 @@
 #include "checkpoint/grid_fields.h"
 
-#include <cinttypes>
-#include <cstdio>
-
-#include "checkpoint/rotation.h"
-
 namespace halyard::checkpoint {
 namespace {
 
-// For when ReplayCheck has nothing to compare with, as when a job was killed in the step after a save. A broken
-// rotation is a warning and not an error, since a correct program may change its scheme at that very step.
-void watch_rotations(Checkpoint& checkpoint, const std::function<const Grid&()>& find_grid) {
-  KeptMemory& memory = checkpoint.memory_to_add_to();
-  const auto rotations = std::make_shared<std::vector<Rotation>>(find_grid().fields().size());
-  memory.add("the fields' latest bindings", {std::as_writable_bytes(std::span(*rotations))});
-  checkpoint.add_step_observer([find_grid, rotations, &memory](uint64_t step, uint64_t steps_since_restore) {
-    if (steps_since_restore == 0) return;  // the fields are still bound as they were before the restore
-    const Grid& grid = find_grid();
-    for (size_t index = 0; index < rotations->size(); ++index) {
-      const Field& field = grid.fields()[index];
-      const std::optional<size_t> offset = memory.fixed_offset_of(field.data());
-      const uint64_t array = offset ? *offset + 1 : UINT64_MAX;
-      Rotation& rotation = (*rotations)[index];
-      if (steps_since_restore == 1 && rotation.is_broken_by(array))
-        std::fprintf(
-            stderr,
-            "halyard: warning: after the restore of step %" PRIu64
-            ", %s is bound to another time level than its rotation "
-            "calls for at rank %d, so the result is probably wrong; a checkpoint does not restore pointers, so "
-            "choose the levels by the step's number\n",
-            step - 1, field.label().c_str(), grid.group().agent().self().rank);
-      rotation.record(array);
-    }
-  });
+archive::FieldShape shape_of(const Grid& grid, halyard_field_type type, int components) {
+  const halyard_block block = grid.block_of(grid.group().members().self());
+  return {.type = type,
+          .components = components,
+          .dimensions = grid.decomposition().dimensions(),
+          .grid_cells = grid.decomposition().cells(),
+          .first = std::to_array(block.first),
+          .cells = std::to_array(block.cells)};
+}
+
+archive::FieldShape shape_of(const Grid& grid, const Field& field) {
+  archive::FieldShape shape = shape_of(grid, field.type(), field.components());
+  shape.axes = field.axes_by_stride();
+  shape.extent = field.extent();
+  shape.origin = field.origin();
+  for (int axis = 0; axis < kAxes; ++axis) shape.ghost.at(axis) = {field.ghost(axis, 0), field.ghost(axis, 1)};
+  return shape;
+}
+
+bool has_other_members(const Checkpoint& checkpoint, const Grid& grid) {
+  return !std::ranges::is_permutation(grid.group().members().ranks(), checkpoint.group().members().ranks());
+}
+
+void mark_on_grid(Checkpoint& checkpoint, std::string_view name, const Grid& grid, archive::Section section) {
+  if (has_other_members(checkpoint, grid))
+    fail(HALYARD_INVALID_ARGUMENT, "'{}' cannot be marked, since the grid's members are not the checkpoint's", name);
+  checkpoint.memory_to_add_to().mark(name, std::move(section));
 }
 
 }  // namespace
 
-// The arrays are those of this moment, not those bound at each save. A replacement's fields are bound as they were at
-// set-up, so restoring by the binding would put a rotated time level into the wrong array.
+// The arrays are those of this moment, not those bound at each save. After a restart the fields are bound as they were
+// at set-up, so restoring by the binding would put a rotated time level into the wrong array.
 void add_grid(Checkpoint& checkpoint, const std::function<const Grid&()>& find_grid) {
   const Grid& grid = find_grid();
   KeptMemory& memory = checkpoint.memory_to_add_to();
@@ -48,7 +45,8 @@ void add_grid(Checkpoint& checkpoint, const std::function<const Grid&()>& find_g
   const halyard_block block = grid.block_of(grid.group().members().self());
   const std::string place = fmt::format("of the block at {},{},{} in layout {:016x}", block.first[0], block.first[1],
                                         block.first[2], grid.block_digest());
-  for (const Field& field : grid.fields()) memory.add(field.label() + " " + place, field.memory());
+  for (const Field& field : grid.fields())
+    memory.add(field.label() + " " + place, field.memory(), shape_of(grid, field), has_other_members(checkpoint, grid));
 
   checkpoint.add_check([find_grid](const KeptMemory& kept) {
     for (const Field& field : find_grid().fields())
@@ -56,14 +54,40 @@ void add_grid(Checkpoint& checkpoint, const std::function<const Grid&()>& find_g
         fail(HALYARD_INVALID_ARGUMENT,
              "{} is bound to an array that the checkpoint does not keep; add every time level", field.label());
   });
-  watch_rotations(checkpoint, find_grid);
-  checkpoint.note_added();
+}
+
+void mark_field(Checkpoint& checkpoint, std::string_view name, const Grid& grid, int index) {
+  const Field& field = grid.field(index);
+  if (field.memory().size() != 1)
+    fail(HALYARD_INVALID_ARGUMENT, "'{}' cannot be laid out as {}, whose array is not contiguous", name, field.label());
+  mark_on_grid(checkpoint, name, grid, {archive::Section::Kind::kField, field.array_bytes(), shape_of(grid, field)});
+}
+
+void mark_cells(Checkpoint& checkpoint, std::string_view name, const Grid& grid, std::span<const halyard_box> boxes,
+                size_t value_bytes, size_t rows) {
+  const auto components = static_cast<int>(value_bytes <= INT32_MAX ? value_bytes : 0);
+  archive::Section section{archive::Section::Kind::kCells, 0, shape_of(grid, HALYARD_FIELD_INT8, components)};
+  section.shape.axes = grid.decomposition().axis_order();
+  for (const halyard_box& given : boxes) {
+    CellBox box{{}, {1, 1, 1}};
+    uint64_t bytes = value_bytes * rows;  // if it overflows, the section is not sound
+    for (int axis = 0; axis < section.shape.dimensions; ++axis) {
+      box.low[axis] = given.low[axis], box.high[axis] = given.high[axis];
+      bytes *= static_cast<uint64_t>(given.high[axis]) - static_cast<uint64_t>(given.low[axis]);
+    }
+    if (bytes != 0) section.boxes.push_back(box);
+    section.bytes += bytes;
+  }
+  if (!section.is_sound())
+    fail(HALYARD_INVALID_ARGUMENT, "'{}' cannot be marked: a box ends before it begins, or a size is out of range",
+         name);
+  mark_on_grid(checkpoint, name, grid, std::move(section));
 }
 
 std::string describe_block(const Grid& grid) {
   const halyard_block block = grid.block_of(grid.group().members().self());
-  return fmt::format("a grid's block of {}x{}x{} cells at {},{},{} (0 bytes)", block.cells[0], block.cells[1],
-                     block.cells[2], block.first[0], block.first[1], block.first[2]);
+  return fmt::format("a grid's block of {}x{}x{} cells at {},{},{}", block.cells[0], block.cells[1], block.cells[2],
+                     block.first[0], block.first[1], block.first[2]);
 }
 
 }  // namespace halyard::checkpoint

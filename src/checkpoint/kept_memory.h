@@ -1,83 +1,80 @@
 // The program's memory that makes up one member's state.
 #pragma once
 
-#include <optional>
-#include <string>
 #include <vector>
 
-#include "base/bytes.h"
+#include "archive/part.h"
 #include "base/function_ref.h"
+#include "checkpoint/field_codec.h"
+#include "checkpoint/tracked_memory.h"
 
 namespace halyard::checkpoint {
 
 class KeptMemory {
  public:
-  // The parts of an array that is not contiguous are added as several `spans` under one name.
-  void add(std::string_view name, const std::vector<ByteSpan>& spans);
+  // The pieces of an array that is not contiguous are added as several `spans` under one name. A field's are of one
+  // size.
+  void add(std::string_view name, std::vector<ByteSpan> spans, std::optional<archive::FieldShape> field = {},
+           bool is_of_other_group = false);
   // `pointer` is the address of a pointer variable, which is read at each copy.
   void add_pointer(std::string_view name, const void* pointer, size_t bytes);
+  // From now on that entry is copied only where a change has been noted.
+  void track(std::string_view name);
+  // Says what the entry's next bytes are. A section that is held alike takes all the rest.
+  void mark(std::string_view name, archive::Section section);
+  // Throws if an entry's marks end before it does.
+  void require_whole_marks() const;
+  // Throws unless `range` lies within a tracked entry.
+  void note_change(ByteView range);
+  // No earlier copy can be relied on any more.
+  void note_change_of_all();
 
-  size_t bytes() const { return bytes_; }
-  // The names and sizes in the order in which they are packed, as in "u (4096 bytes), v (512 bytes)".
-  std::string layout() const;
-  uint64_t layout_digest() const;
-  // The layout so far, in a form that another object's can be compared with while more may still be added.
-  struct Outline {
-    size_t fixed_length = 0;
-    size_t pointers_length = 0;
-    uint64_t digest = 0;
-  };
-  Outline outline() const { return outline(fixed_layout_.size(), pointers_layout_.size()); }
-  bool begins_as(const Outline& other) const;
-  // Throws HALYARD_MISMATCH unless a state of that size and layout is one of this memory.
-  void require_fit(uint64_t bytes, uint64_t layout_digest) const;
+  // In the order in which they are packed.
+  std::vector<archive::Entry> entries() const;
   bool contains(const std::byte* address) const;
-  // Whether some part overlaps `memory`. One that follows a pointer counts where it was when it was added.
-  bool began_in(ByteSpan memory) const;
-  // Where `address` lies in the packed state, if it is kept. It is empty too if any part follows a pointer, since the
-  // place of an address then changes from step to step.
-  std::optional<size_t> fixed_offset_of(const std::byte* address) const;
+  // Whether some entry overlaps `memory`. One that follows a pointer counts where it is now, and where it was added.
+  bool overlaps(ByteView memory) const;
 
-  // Each copies the first `bytes()` of `packed`. `check` runs between the slices of a long copy, and may end it.
-  void copy_to(ByteSpan packed, FunctionRef<void()> check) const;
-  void copy_from(ByteView packed, FunctionRef<void()> check) const;
-
-  // Where each part is now.
-  std::vector<ByteSpan> spans() const;
-  // How many of those, which are the last, follow pointers.
-  size_t pointers() const;
-  // Whether two of the arrays to which the pointers lead now overlap, and whether all hold their parts of `packed`.
-  bool pointers_overlap() const;
-  bool pointers_hold(ByteView packed) const;
+  // `check` runs between the slices of a long copy, and may end it.
+  void copy_to(ByteSpan state, Generation& its_generation, FunctionRef<void()> check);
+  // As `copy_to`, but the fields that can be compressed are, and follow the rest. Returns how much of `state` that has
+  // taken, which is less than all, or nothing if it would not be. A copy of one kind cannot be updated by the other.
+  std::optional<size_t> compress_to(ByteSpan state, Generation& its_generation, FunctionRef<void()> check);
+  // Takes either kind. Throws if two pointers lead to one array, which cannot hold what was saved for both.
+  void copy_from(ByteView state, FunctionRef<void()> check);
+  // Gives a state that has been cut anew what the memory now has in its gaps.
+  void fill_gaps(ByteSpan state) const;
+  // One for each entry. An array that a pointer has been seen to lead to is compared by that role alone, since a
+  // restart may rightly give it another. Its own digest is then 0.
+  std::vector<uint64_t> digests();
 
  private:
-  struct Part {
-    ByteSpan memory;
-    const void* pointer = nullptr;  // if it is set, it says where `memory` begins
+  struct Kept {
+    archive::Entry entry;
+    std::vector<ByteSpan> spans;
+    const void* pointer = nullptr;  // if it is set, it says where the one span begins now
+    std::optional<TrackedMemory> tracked{};
+    bool has_had_role = false;
+    std::optional<FieldCodec> codec{};
+    uint64_t coded_digest = 0;  // of its latest compressed copy
+    bool is_unchanged = false;  // in that copy
   };
 
-  Outline outline(size_t fixed_length, size_t pointers_length) const;
-  void describe(std::string& layout, std::string_view name, size_t bytes);
+  enum class Entries : uint8_t { kAll, kUncompressed };
+
+  Kept& named(std::string_view name, const char* verb);
+  size_t bytes_of_entries(Entries which) const;
+  void copy_entries(Entries which, ByteSpan state, Generation& its_generation, FunctionRef<void()> check);
+  void decompress(ByteView state, FunctionRef<void()> check);
+  void for_each_span(Entries which, FunctionRef<void(ByteSpan span, const Kept& kept)> visit) const;
+  void for_each_slice(Entries which, FunctionRef<void()> check,
+                      FunctionRef<void(ByteSpan slice, size_t offset, const Kept& kept)> visit) const;
 
   // Those that follow pointers come last, and so are restored last. A pointer may lead to an array that is also kept by
   // its address, such as a grid's field, and that array must then get the contents of the pointer's role.
-  std::vector<Part> parts_;
-  size_t bytes_ = 0;
-  std::string fixed_layout_;
-  std::string pointers_layout_;
-};
-
-[[noreturn]] void fail_overlapping_pointers();
-
-// A copy of the state at step 0. It leaves out the pages that are all zero, as most of an initial state often is.
-class InitialState {
- public:
-  explicit InitialState(const KeptMemory& memory);
-  void restore(const KeptMemory& memory) const;
-
- private:
-  std::vector<bool> is_zero_;  // by page
-  Bytes other_pages_;
+  std::vector<Kept> kept_;
+  std::vector<uint32_t> coded_;  // the indices of those that have a codec, in the order of the next compressed copy
+  Generation generation_ = 1;    // of the next copy
 };
 
 }  // namespace halyard::checkpoint

@@ -1,192 +1,173 @@
 #include "checkpoint/session.h"
 
 #include <algorithm>
-#include <thread>
+#include <cstdio>
+#include <cstring>
 
 #include "base/digest.h"
 #include "base/threads.h"
 #include "checkpoint/thresholds.h"
-#include "collective/long_wait.h"
-#include "collective/peer_states.h"
 
 namespace halyard::checkpoint {
 
-Session::Session(Group& group, Context& context) : group_(group), context_(context), check_(group.abort_check()) {
-  const std::optional<Incarnations> incarnations = group.state().incarnations();
-  check();
-  incarnations_ = incarnations.value_or(Incarnations());
+void Session::check() const {
+  try {
+    group_.check();
+  } catch (const Error&) {
+    if (!has_failed_) throw;
+  }
+  if (has_failed_ && error_) throw Error(*error_);
+  if (launch().is_closed())
+    halyard::fail(HALYARD_PEER_FAILED, "incarnation {} has ended, since a rank has failed or is being moved",
+                  world_incarnation.load());
 }
-
-void Session::open(uint32_t token, std::vector<uint64_t> machines) {
-  token_ = token;
-  machines_ = std::move(machines);
-}
-
-void Session::discard_messages() const {
-  std::array<uint64_t, static_cast<size_t>(Topic::kCount)> tags{};
-  for (size_t topic = 0; topic < tags.size(); ++topic) tags[topic] = tag(static_cast<Topic>(topic));
-  group_.agent().messages().discard([&](Identity, uint64_t tag) { return std::ranges::count(tags, tag) != 0; });
-}
-
-uint64_t Session::tag(Topic topic) const { return mix(group_.state().id(), token_, topic); }
 
 bool Session::is_broken() const {
-  try {
-    check();
-    return false;
-  } catch (const Error&) {
-    return true;
-  }
+  return error_of([&] { check(); }).has_value();
 }
 
 void Session::fail(const Error& error) {
   if (is_broken()) return;
-  {
-    const std::lock_guard lock(mutex_);
-    if (!error_) error_ = error;
-  }
-  group_.state().request_recovery();
+  std::call_once(failing_, [&] { error_ = error; });
+  has_failed_ = true;
+  error.status() == HALYARD_MISMATCH ? group_.state().break_for_mistake() : group_.state().break_after_own_error();
 }
 
-std::optional<Error> Session::take_error() {
-  const std::lock_guard lock(mutex_);
-  return std::exchange(error_, std::nullopt);
+void Session::warn(std::string_view text) const {
+  if (group_.members().self() == 0)
+    std::fprintf(stderr, "halyard: warning: %.*s\n", static_cast<int>(text.size()), text.data());
 }
 
-void Messenger::send(Member to, Topic topic, ByteView body) {
-  session_.check();
-  agent_.messages().send(session_.identity(to), session_.tag(topic), body);
+bool is_incarnation_over(const Agent& agent) {
+  const auto is_failure = [](const Verdict& verdict) { return verdict.cause != HALYARD_CAUSE_LEFT; };
+  return agent.bootstrap().launch().is_closed() || !agent.view().is_current(agent.self()) ||
+         std::ranges::any_of(agent.view().verdicts(), is_failure);
 }
 
-void Messenger::receive(Member sender, Topic topic, ByteSpan body) {
-  const Identity from = session_.identity(sender);
-  const uint64_t tag = session_.tag(topic);
-  std::optional<Bytes> message;
-  const auto arrived = [&] { return (message = agent_.messages().take(from, tag)).has_value(); };
-  const auto wait = [&](Time until) {
-    agent_.waits().wait_for(
-        arrived, [&] { session_.check(); }, {Activity::kCollective, {&from.rank, 1}}, until);
-  };
-  // A process ends its checkpoints' threads before it says that it is finalizing.
-  const auto require_not_finalizing = [&](Time) {
-    if (!find_abandoned(session_.group(), {&from.rank, 1}, HALYARD_MISMATCH)) return;
-    throw Error(HALYARD_MISMATCH,
-                fmt::format("rank {} called halyard_finalize, so this checkpoint call can never end; members must make "
-                            "the same checkpoint calls",
-                            from.rank),
-                from);
-  };
-  if (!sleep_until_message(arrived)) wait_with_checks(wait, require_not_finalizing);
-  if (!message || message->size() != body.size())
-    halyard::fail(HALYARD_MISMATCH, "rank {} is out of step: members must make the same checkpoint calls", from.rank);
-  std::ranges::copy(*message, body.begin());
-}
-
-void Messenger::write(Member to, Address address, ByteView data, std::span<const ByteRange> ranges) {
-  const auto check = [&] { session_.check(); };
-  Context& context = session_.context();
-  const auto complete = [&] {
-    if (!sleep_until([&] { return agent_.completion().is_complete(context); }))
-      agent_.completion().quiet(context, check);
-  };
-  try {
-    size_t room = 0;  // in the window
-    for (const ByteRange range : ranges) {
-      for (size_t at = range.offset, end = at + range.bytes; at < end;) {
-        if (room == 0) {
-          complete();
-          room = urgent_ ? kUrgentWindow : agent_.settings().checkpoint_window_bytes;
-        }
-        check();
-        const ByteView part = data.subspan(at, std::min(room, end - at));
-        agent_.transfers().put(context, session_.identity(to).rank, address + at, part, nullptr, Buffer::kBorrowed);
-        at += part.size();
-        room -= part.size();
-      }
-    }
-    complete();
-    check();  // operations with a failed rank also count as complete, so look for a failure
-  } catch (...) {
-    agent_.completion().free_buffers(context, check);
-    throw;
-  }
-}
-
-void Messenger::reduce(Topic topic, std::span<uint64_t> words, uint64_t (*combine)(uint64_t, uint64_t)) {
-  const Members& members = session_.group().members();
-  const Tree& tree = members.tree();
-  const ByteSpan body = std::as_writable_bytes(words);
-  std::vector<uint64_t> theirs(words.size());
-  for (const Tree::Branch child : tree.children()) {
-    receive(tree.top(child), topic, std::as_writable_bytes(std::span(theirs)));
-    std::ranges::transform(words, theirs, words.begin(), combine);
-  }
-  if (const std::optional<Member> parent = tree.parent()) {
-    send(*parent, topic, body);
-    receive(*parent, topic, body);
-  }
-  for (const Tree::Branch child : tree.children()) send(tree.top(child), topic, body);
-}
+Messenger::Messenger(Session& session, Topic topic)
+    : session_(session), agent_(session.agent()), tag_(mix(session.identity(), topic)) {}
 
 void Messenger::set_urgent(bool urgent) {
-  urgent_ = urgent;
-  if (urgent) agent_.messages().mailbox().arrivals().add();  // wakes the thread, so that it notices
+  if (!urgent_.exchange(urgent) && urgent) agent_.messages().mailbox().arrivals().add();  // which wakes the thread
 }
 
-bool Messenger::sleep_until_message(FunctionRef<bool()> arrived) const {
+void Messenger::collect(Bytes& bytes, Merge merge) {
+  const Tree& tree = session_.group().members().tree();
+  for (const Tree::Branch child : tree.children()) merge(bytes, receive(tree.top(child)));
+  if (const std::optional<Member> parent = tree.parent()) send(*parent, bytes);
+}
+
+void Messenger::spread(Bytes& bytes) {
+  const Tree& tree = session_.group().members().tree();
+  if (const std::optional<Member> parent = tree.parent()) bytes = receive(*parent);
+  for (const Tree::Branch child : tree.children()) send(tree.top(child), bytes);
+}
+
+void Messenger::maximum_of_each(std::span<uint64_t> words, size_t sums) {
+  const ByteSpan mine = std::as_writable_bytes(words);
+  const auto merge = [&](Bytes& own, ByteView theirs) {
+    HALYARD_ASSERT(theirs.size() == mine.size());
+    for (size_t index = 0; index < words.size(); ++index) {
+      uint64_t word = 0;
+      std::memcpy(&word, &theirs[index * sizeof word], sizeof word);
+      words[index] = index < sums ? words[index] + word : std::max(words[index], word);
+    }
+    std::ranges::copy(mine, own.begin());
+  };
+  Bytes bytes(mine.begin(), mine.end());
+  collect(bytes, merge);
+  spread(bytes);
+  HALYARD_ASSERT(bytes.size() == mine.size());
+  copy_bytes(bytes, mine);
+}
+
+// A body goes in pieces, of which only the last is short.
+void Messenger::send(Member to, ByteView body) {
+  session_.check();
+  for (;; body = body.subspan(Messages::kMaxBytes)) {
+    agent_.messages().send({session_.group().members().rank_of(to)}, tag_,
+                           body.first(std::min(body.size(), Messages::kMaxBytes)));
+    if (body.size() < Messages::kMaxBytes) return;
+  }
+}
+
+Bytes Messenger::receive(Member sender) {
+  for (Bytes body;;) {
+    const Bytes piece = receive_piece({session_.group().members().rank_of(sender)});
+    body.insert(body.end(), piece.begin(), piece.end());
+    if (piece.size() < Messages::kMaxBytes) return body;
+  }
+}
+
+Bytes Messenger::receive_piece(Identity from) {
+  std::optional<Bytes> piece;
+  const auto arrived = [&] { return piece || (piece = agent_.messages().take(from, tag_)); };
   ArrivalCount& arrivals = agent_.messages().mailbox().arrivals();
   for (uint64_t seen = arrivals.read(); !arrived(); seen = arrivals.read()) {
-    if (urgent_) return false;
     session_.check();
-    arrivals.sleep(seen, kFailureCheckPeriod);
-  }
-  return true;
-}
-
-bool Messenger::sleep_until(FunctionRef<bool()> done) const {
-  for (Duration pause = kShortestPause; !done(); pause = std::min(2 * pause, kLongestPause)) {
-    if (urgent_) return false;
-    session_.check();
-    std::this_thread::sleep_for(pause);
-  }
-  return true;
-}
-
-BackgroundTask::BackgroundTask(std::shared_ptr<Session> session, const char* name, std::function<void(Messenger&)> body)
-    : session_(std::move(session)), messenger_(*session_, false) {
-  thread_ = start_thread(name, [this, body = std::move(body)] {
-    try {
-      body(messenger_);
-      promise_.set_value();
-    } catch (const std::exception&) {
-      session_->group().agent().fencing().resign_if_out_of_memory([&] { session_->fail(current_error()); });
-      promise_.set_exception(std::current_exception());
+    if (!urgent_) {
+      arrivals.sleep(seen, kFailureCheckPeriod);
+      continue;
     }
+    try {
+      agent_.waits().wait_for(
+          arrived, [&] { session_.check(); }, {Activity::kCollective, {&from.rank, 1}}, now() + kPollPeriod);
+    } catch (const Error& error) {
+      if (error.status() != HALYARD_TIMED_OUT) throw;
+    }
+  }
+  return std::move(piece).value_or(Bytes());
+}
+
+void Event::set() {
+  const std::lock_guard lock(mutex_);
+  is_set_ = true;
+  changed_.notify_all();
+}
+
+void Event::wait() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] { return is_set(); });
+}
+
+bool Event::wait_for(Duration time) {
+  std::unique_lock lock(mutex_);
+  return changed_.wait_for(lock, time, [&] { return is_set(); });
+}
+
+BackgroundTask::BackgroundTask(Messenger& messenger, const char* name, std::function<void()> body)
+    : messenger_(messenger) {
+  messenger.set_urgent(false);
+  thread_ = start_thread(name, [this, &session = messenger.session(), body = std::move(body)] {
+    if (const std::optional<Error> error = error_of(body)) {
+      error_ = std::make_exception_ptr(*error);
+      session.agent().fencing().resign_if_out_of_memory([&] { session.fail(*error); });
+    }
+    done_.set();
   });
 }
 
 void BackgroundTask::wait() {
-  if (!is_done()) messenger_.set_urgent(true);
-  while (done_.wait_for(kFailureCheckPeriod) != std::future_status::ready) session_->check();
-  done_.get();
+  if (!done_.is_set()) messenger_.set_urgent(true);
+  while (!done_.wait_for(kPromptCheckPeriod)) messenger_.session().check();
+  if (error_) std::rethrow_exception(error_);
 }
 
-void BackgroundTask::wait_for(Duration time) {
+void BackgroundTask::join() {
   messenger_.set_urgent(true);
-  for (const Time end = now() + time; now() < end && !session_->is_broken();)
-    if (done_.wait_for(kFailureCheckPeriod) == std::future_status::ready) break;
-  messenger_.set_urgent(false);
+  if (thread_.joinable()) thread_.join();
 }
 
-Error current_error() {
+std::optional<Error> error_of(FunctionRef<void()> body) {
   try {
-    throw;
+    body();
+    return std::nullopt;
   } catch (const Error& error) {
     return error;
   } catch (const std::bad_alloc&) {
     return out_of_memory_error();
   } catch (const std::exception& error) {
-    return {HALYARD_NO_RESOURCES, error.what()};
+    return Error(HALYARD_NO_RESOURCES, error.what());
   }
 }
 

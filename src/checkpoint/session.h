@@ -1,107 +1,88 @@
-// A checkpoint object's communication, from one restore until the group next breaks.
-//
-// It uses control messages and a context of its own, and never the group's collective channels. So a background thread
-// can communicate while the program makes collective calls.
+// A checkpoint object's communication. It uses control messages, and never the group's collective channels. So a
+// background thread can communicate while the program makes collective calls.
 #pragma once
 
 #include <algorithm>
 #include <atomic>
+#include <condition_variable>
 #include <functional>
-#include <future>
 #include <mutex>
 #include <thread>
 
-#include "checkpoint/changes.h"
+#include "base/digest.h"
 #include "checkpoint/unanimous.h"
 #include "collective/group.h"
 
 namespace halyard::checkpoint {
 
-// Messages of one topic between two members stay in order, and topics are independent of each other.
-enum class Topic : uint64_t {
-  kPoll,
-  kEvenDeadline,
-  kOddDeadline,
-  kLeavers,
-  kOffer,
-  kAddress,
-  kLanded,
-  kAbandoned,
-  kVote,
-  kExchanged,
-  kBeforeCopy,
-  kAfterCopy,
-  kCount
-};
-
 class Session {
  public:
-  // Throws if the group is broken.
-  Session(Group& group, Context& context);
-
-  // `token` is the same at every member, and new for each session. `machines` has each member's.
-  void open(uint32_t token, std::vector<uint64_t> machines);
-  // Drops the messages that a failure left unread.
-  void discard_messages() const;
+  // No other object of this incarnation has that `identity`.
+  Session(Group& group, uint64_t identity) : group_(group), identity_(identity) {}
 
   Group& group() const { return group_; }
-  Context& context() const { return context_; }
-  uint32_t token() const { return token_; }
-  std::span<const uint64_t> machines() const { return machines_; }
-  bool is_on_one_machine() const { return std::ranges::count(machines_, machines_[0]) == std::ssize(machines_); }
-  Identity identity(Member member) const { return incarnations_.identity(group_.members().rank_of(member)); }
-  uint64_t tag(Topic topic) const;
+  Agent& agent() const { return group_.agent(); }
+  const Launch& launch() const { return agent().bootstrap().launch(); }
+  uint64_t identity() const { return identity_; }
+  // Whether its members are all the job's ranks, in their order.
+  bool is_whole_job() const {
+    return group_.members().size() == agent().size() && std::ranges::is_sorted(group_.members().ranks());
+  }
+  // What the hosts' stores know the object by. For the whole job's that is the same whatever its size, though older
+  // files have it under the identity that a smaller group would have.
+  uint64_t stored_identity() const { return stored_identity_; }
+  uint64_t former_stored_identity() const { return former_stored_identity_; }
+  // `program` is a digest of the first member's, and `of_any_members` is the identity without the members.
+  void set_program(uint64_t program, uint64_t of_any_members) {
+    former_stored_identity_ = mix(identity_, program);
+    stored_identity_ = is_whole_job() ? mix(of_any_members, program) : former_stored_identity_;
+  }
 
-  // Throws if the group has broken since the session began, even if it has recovered again.
-  void check() const { check_(); }
+  // Throws if the group has broken, or the incarnation is closed. An error that was given to `fail` comes first.
+  void check() const;
   bool is_broken() const;
-
+  bool has_own_error() const { return has_failed_; }
   // For an error that is no peer's failure. It breaks the group, or the other members would wait for this one for ever.
   void fail(const Error& error);
-  // Returns the first error that was given to `fail`, and forgets it.
-  std::optional<Error> take_error();
-
-  // The shards of the exchange that is under way, or was interrupted. Only the thread that makes it changes them.
-  struct Unlanded {
-    std::vector<Member> to;    // each has been offered one
-    std::vector<Member> from;  // each has been given an address
-  };
-  Unlanded& unlanded() { return unlanded_; }
+  // Prints a warning, at the first member only.
+  void warn(std::string_view text) const;
 
  private:
   Group& group_;
-  Context& context_;
-  const std::function<void()> check_;
-  Incarnations incarnations_;
-  uint32_t token_ = 0;
-  std::vector<uint64_t> machines_;
-  Unlanded unlanded_;
-  std::mutex mutex_;
+  const uint64_t identity_;
+  uint64_t stored_identity_ = 0;
+  uint64_t former_stored_identity_ = 0;
+  std::once_flag failing_;
   std::optional<Error> error_;
+  std::atomic<bool> has_failed_ = false;  // set after `error_`
 };
 
-// One thread's use of a session. In the background it waits by sleeping, so that it never takes the event loop or a
-// core from the exchange. It becomes urgent when the program is waiting for it, and then waits as any call does.
+// Whether any rank has failed, this one included, or the launchers have ended the incarnation for a move.
+bool is_incarnation_over(const Agent& agent);
+
+// Messages of one topic between two members stay in order, and topics are independent of each other.
+enum class Topic : uint64_t { kPoll, kSave };
+
+// One background thread's use of a session. It waits by sleeping, so that it never takes the event loop or a core from
+// the exchange. It becomes urgent while the program is waiting for it, and then waits as any call does.
 class Messenger {
  public:
-  Messenger(Session& session, bool urgent) : session_(session), agent_(session.group().agent()), urgent_(urgent) {}
+  Messenger(Session& session, Topic topic);
 
   Session& session() const { return session_; }
   void set_urgent(bool urgent);
 
-  void send(Member to, Topic topic, ByteView body);
-  void receive(Member sender, Topic topic, ByteSpan body);
-  // Returns when those ranges of `data` have landed. Whether or not it throws, the library has finished with `data`.
-  void write(Member to, Address address, ByteView data, std::span<const ByteRange> ranges);
-
-  // An all-reduce on the group's tree.
-  void reduce(Topic topic, std::span<uint64_t> words, uint64_t (*combine)(uint64_t, uint64_t));
+  // Collective. Merges the members' `bytes` on their way up the group's tree, so that its top has the whole.
+  using Merge = FunctionRef<void(Bytes& own, ByteView childs)>;
+  void collect(Bytes& bytes, Merge merge);
+  // Collective. Gives every member the top's `bytes`.
+  void spread(Bytes& bytes);
+  // `Words` is a uint64_t, or a struct or array of them. The first `sums` are added up instead.
   template <typename Words>
-  void maximum(Topic topic, Words& words) {
-    reduce(topic, words_of(words), [](uint64_t a, uint64_t b) { return std::max(a, b); });
+  void maximum(Words& words, size_t sums = 0) {
+    maximum_of_each(words_of(words), sums);
   }
 
-  // A struct that has only uint64_t fields, as an array.
   template <typename Words>
   static std::span<uint64_t> words_of(Words& words) {
     static_assert(std::has_unique_object_representations_v<Words> && alignof(Words) == alignof(uint64_t));
@@ -109,36 +90,50 @@ class Messenger {
   }
 
  private:
-  // These return false if it became urgent before the condition held. Only a message's arrival can wake the sleeping
-  // thread.
-  bool sleep_until_message(FunctionRef<bool()> arrived) const;
-  bool sleep_until(FunctionRef<bool()> done) const;
+  void maximum_of_each(std::span<uint64_t> words, size_t sums);
+  void send(Member to, ByteView body);
+  Bytes receive(Member sender);
+  Bytes receive_piece(Identity from);
 
   Session& session_;
   Agent& agent_;
-  std::atomic<bool> urgent_;
+  const uint64_t tag_;
+  std::atomic<bool> urgent_ = false;
 };
 
-// A thread that runs `body` once. If that throws for any reason but a peer's failure, the session fails.
-class BackgroundTask {
+// Something that happens once, and that threads wait for.
+class Event {
  public:
-  BackgroundTask(std::shared_ptr<Session> session, const char* name, std::function<void(Messenger&)> body);
-
-  bool is_done() const { return done_.wait_for(0s) == std::future_status::ready; }
-  // Throws what the body threw. It also throws as soon as the session breaks, though the thread may still be running.
+  void set();
   void wait();
-  // Waits as `wait` does, but for at most `time`, and never throws.
-  void wait_for(Duration time);
+  bool wait_for(Duration time);
+  bool is_set() const { return is_set_; }
 
  private:
-  const std::shared_ptr<Session> session_;
-  Messenger messenger_;
-  std::promise<void> promise_;
-  const std::shared_future<void> done_ = promise_.get_future();
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::atomic<bool> is_set_ = false;
+};
+
+// A thread that runs `body` once. If that throws, the session breaks.
+class BackgroundTask {
+ public:
+  BackgroundTask(Messenger& messenger, const char* name, std::function<void()> body);
+
+  bool has_succeeded() const { return done_.is_set() && !error_; }
+  // Throws as soon as the session breaks, though the thread may still be running.
+  void wait();
+  // Waits for the thread, as the destructor does.
+  void join();
+
+ private:
+  Messenger& messenger_;
+  std::exception_ptr error_;
+  Event done_;
   std::jthread thread_;  // last, so that it is joined first
 };
 
-// The exception that is being handled, as the Error that the C API would report for it.
-Error current_error();
+// Runs `body`, and returns what it threw, as the Error that the C API would report for it.
+std::optional<Error> error_of(FunctionRef<void()> body);
 
 }  // namespace halyard::checkpoint

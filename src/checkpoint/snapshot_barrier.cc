@@ -1,127 +1,116 @@
 #include "checkpoint/snapshot_barrier.h"
 
-#include <cstdio>
-#include <map>
-#include <set>
-
 #include "checkpoint/thresholds.h"
-#include "collective/deadlock.h"
+#include "collective/groups.h"
 
 namespace halyard::checkpoint {
-namespace {
 
-constexpr uint64_t kEverySnapshot = UINT64_MAX;
-
-struct Barriers {
-  struct Open {
-    std::shared_ptr<const Session> session;
-    std::thread::id caller;  // of the latest restore or snapshot
-    uint64_t snapshots = 0;
-    uint64_t waited_again_for = 0;  // that snapshot, which only one wait may do
-  };
-
-  std::mutex mutex;
-  std::map<const SnapshotBarrier*, Open> open;
-  std::set<uint64_t> kinds_given_up;
-};
-
-// It is never destroyed, since a program may finalize in an exit handler.
-Barriers& barriers() {
-  static auto* const all = new Barriers;
-  return *all;
+std::optional<Time> SnapshotBarriers::extend_wait(Time began, Duration timeout) {
+  const std::lock_guard lock(mutex_);
+  std::optional<Time> deadline;
+  for (SnapshotBarrier* barrier : all_) deadline = std::max(deadline, barrier->extend_wait(began, timeout));
+  return deadline;
 }
 
-GossipTopic topic_of(const Session& session, Gossip subject) {
-  return {session.group().agent(), subject, session.tag(Topic::kBeforeCopy)};
+SnapshotBarrier::SnapshotBarrier(SnapshotBarriers& barriers, Messenger& messenger, uint64_t kind,
+                                 std::function<bool()> is_due_next)
+    : barriers_(barriers),
+      messenger_(messenger),
+      kind_(kind),
+      is_due_next_(std::move(is_due_next)),
+      awaited_(messenger.session().agent(), Gossip::kSnapshotIsAwaited, messenger.session().identity()),
+      given_up_(messenger.session().agent(), Gossip::kSnapshotIsNotAwaited, messenger.session().identity()) {
+  const std::lock_guard lock(barriers_.mutex_);
+  barriers_.misses_.try_emplace(kind_);
+  barriers_.all_.insert(this);
 }
 
-// Without a proof it may be a member which is only slow, so it counts for good only at two snapshots in a row.
-void release(const Session& session, uint64_t snapshot, bool is_proved) {
-  const GossipTopic released = topic_of(session, Gossip::kSnapshotIsNotAwaited);
-  const uint64_t latest = released.number();
-  if (latest >= snapshot) return;
-  released.raise_to(is_proved || (latest != 0 && latest + 1 == snapshot) ? kEverySnapshot : snapshot);
-  std::fprintf(stderr,
-               "halyard: warning: at rank %d, a save has waited in vain for every member to come to it, and goes on; "
-               "the checkpoint is whole only if no member writes to another's kept memory between their calls\n",
-               session.group().agent().self().rank);
+SnapshotBarrier::~SnapshotBarrier() {
+  const std::lock_guard lock(barriers_.mutex_);
+  barriers_.all_.erase(this);
 }
 
-bool is_given_up(uint64_t kind, bool is_so_now) {
-  const std::lock_guard lock(barriers().mutex);
-  if (is_so_now) barriers().kinds_given_up.insert(kind);
-  return barriers().kinds_given_up.contains(kind);
+void SnapshotBarrier::prepare() {
+  meeting_ = std::make_unique<Meeting>();
+  const std::lock_guard lock(barriers_.mutex_);
+  caller_ = std::this_thread::get_id();
+  ++number_;
 }
 
-}  // namespace
-
-SnapshotBarrier::~SnapshotBarrier() { reset(); }
-
-void SnapshotBarrier::begin(const std::shared_ptr<Session>& session, uint64_t kind) {
-  kind_ = kind | 1;  // 0 stands for none
-  const std::lock_guard lock(barriers().mutex);
-  barriers().open[this] = {session, std::this_thread::get_id(), snapshots_};
+SnapshotBarrier::Outcome SnapshotBarrier::meet() {
+  uint64_t nothing = 0;
+  messenger_.maximum(nothing);
+  meeting_->all_came.set();
+  meeting_->copied.wait();
+  messenger_.maximum(nothing);
+  meeting_->all_copied.set();
+  meeting_->left.wait();
+  messenger_.session().check();
+  return meeting_->outcome;
 }
 
-void SnapshotBarrier::around(const std::shared_ptr<Session>& session, FunctionRef<void()> copy) {
-  ++snapshots_;
-  begin(session, kind_);
-  meet(session, Topic::kBeforeCopy, before_);
-  copy();
-  meet(session, Topic::kAfterCopy, after_);
-}
-
-// A standstill of the job proves that the wait is in vain. A program that polls never shows one, so the timeout ends it
-// too.
-void SnapshotBarrier::meet(const std::shared_ptr<Session>& session, Topic topic,
-                           std::unique_ptr<BackgroundTask>& task) {
-  if (task) task->wait();
-  task = std::make_unique<BackgroundTask>(session, "halyard-copy", [topic](Messenger& messenger) {
-    uint64_t nothing = 0;
-    messenger.maximum(topic, nothing);
-  });
-  Group& group = session->group();
-  const GossipTopic released = topic_of(*session, Gossip::kSnapshotIsNotAwaited);
+void SnapshotBarrier::around(bool may_rest, FunctionRef<void(bool)> copy) {
+  std::unique_lock lock(barriers_.mutex_);
+  const SnapshotBarriers::Misses misses = barriers_.misses_.at(kind_);
+  lock.unlock();
   const Time began = now();
-  const Time deadline = began + group.agent().settings().startup_timeout;
-  for (;;) {
-    const uint64_t latest = released.number();
-    if (is_given_up(kind_, latest == kEverySnapshot)) return released.raise_to(kEverySnapshot);  // for a replacement
-    if (latest >= snapshots_) return;
-    task->wait_for(kFailureCheckPeriod);
-    if (task->is_done()) return task->wait();
-    session->check();
-    if (now() - began >= kLongSnapshotWait) topic_of(*session, Gossip::kSnapshotIsAwaited).raise_to(snapshots_);
-    const bool is_proved = group.groups().standstill().includes(Standstill::Wait::kInCreation, began, deadline);
-    if (is_proved || now() >= deadline) release(*session, snapshots_, is_proved);
-  }
+  const bool rests = may_rest && began < misses.rests_until;
+  const Duration patience = misses.patience(messenger_.session().agent().settings().startup_timeout);
+
+  messenger_.set_urgent(true);
+  const std::optional<Error> error = error_of([&] {
+    const bool have_all_come = !rests && await(meeting_->all_came, patience);
+    copy(have_all_come);
+    meeting_->copied.set();
+    const bool is_met = have_all_come && await(meeting_->all_copied, patience);
+    meeting_->outcome = {!is_met, is_met || rests ? 0 : static_cast<uint64_t>((now() - began).count())};
+  });
+  // The other thread is let go only once it can no longer vote for a copy that has failed.
+  if (error) capture_error([&] { messenger_.session().fail(*error); });
+  messenger_.set_urgent(false);
+  meeting_->copied.set();
+  meeting_->left.set();
+  if (error) throw Error(*error);
 }
 
-bool SnapshotBarrier::is_waiting_for_caller(bool releases) {
-  bool has_released = false;
-  const std::lock_guard lock(barriers().mutex);
-  for (auto& [barrier, open] : barriers().open) {
-    if (open.caller != std::this_thread::get_id() || open.session->is_broken()) continue;
-    const uint64_t awaited = topic_of(*open.session, Gossip::kSnapshotIsAwaited).number();
-    if (awaited <= std::max(open.snapshots, open.waited_again_for)) continue;
-    if (!releases) return true;
-    open.waited_again_for = awaited;
-    release(*open.session, awaited, false);
-    has_released = true;
+// A standstill of the job proves that the wait is in vain. A program that polls never shows one, hence the patience.
+bool SnapshotBarrier::await(Event& event, Duration patience) {
+  Standstill& standstill = messenger_.session().group().groups().standstill();
+  const Time began = now();
+  const Time deadline = began + patience;
+  for (Time next_look = began + kLongSnapshotWait; !event.wait_for(kPromptCheckPeriod);) {
+    messenger_.session().check();
+    if (given_up_.number() >= number_) return false;
+    if (now() < next_look) continue;
+    next_look = now() + kLongSnapshotWait;
+    awaited_.raise_to(number_);
+    if (standstill.includes(Standstill::Wait::kInCreation, began, deadline) || now() >= deadline) {
+      given_up_.raise_to(number_);
+      return false;
+    }
   }
-  return has_released;
+  return true;
 }
 
-void SnapshotBarrier::reset() {
-  for (std::unique_ptr<BackgroundTask>* task : {&before_, &after_}) {
-    if (*task) capture_error([&] { (*task)->wait(); });
-    task->reset();
+void SnapshotBarrier::learn(const Outcome& outcome) {
+  const std::lock_guard lock(barriers_.mutex_);
+  SnapshotBarriers::Misses& misses = barriers_.misses_.at(kind_);
+  if (!outcome.is_missed) misses = {};
+  if (outcome.wasted != 0 && ++misses.in_a_row > 1)
+    misses.rests_until = now() + kRestAfterMissedBarrier * Duration(outcome.wasted);
+}
+
+// A short wait is first made a long one, in which a peer that is only slow may come.
+std::optional<Time> SnapshotBarrier::extend_wait(Time began, Duration timeout) {
+  const uint64_t next = number_ + 1;
+  if (caller_ != std::this_thread::get_id() || let_go_ == next) return std::nullopt;
+  if (awaited_.number() < next) {
+    if (!is_due_next_() || std::exchange(listened_for_, next) == next) return std::nullopt;
+    return now() + kTimeToHearOfSnapshot;
   }
-  if (std::exchange(kind_, 0) != 0) {
-    const std::lock_guard lock(barriers().mutex);
-    barriers().open.erase(this);
-  }
-  snapshots_ = 0;
+  if (const Time end = began + barriers_.misses_.at(kind_).patience(thresholds::kLongWait); now() < end) return end;
+  given_up_.raise_to(let_go_ = next);
+  return now() + std::max(timeout, kTimeToHearOfSnapshot);
 }
 
 }  // namespace halyard::checkpoint

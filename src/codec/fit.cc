@@ -1,6 +1,7 @@
-// A residual costs about the logarithm of its size relative to its value. Ordinary least squares would instead attend
-// only to the few largest residuals, at a wavefront or a source. So this is one step of iteratively reweighted least
-// squares for the Cauchy loss, which starts from the weights that the previous fit left.
+// A residual costs about the logarithm of its size. Ordinary least squares would instead attend only to the few largest
+// residuals, at a wavefront or a source. So each sample counts in units of the residuals around it, and each fit is one
+// step of iteratively reweighted least squares. It solves for the change in the weights, which keeps it accurate for
+// doubles too.
 #include "codec/fit.h"
 
 #include <algorithm>
@@ -9,118 +10,122 @@
 namespace halyard::codec {
 namespace {
 
-// The loss is quadratic for residuals up to this many times the typical one, and logarithmic beyond.
-constexpr double kOutlierFactor = 4;
 // The normal equations of a signal with few frequencies are singular. Their diagonal is raised by this share of itself
 // for the sake of rounding, and by a ridge, which keeps weights on differences far smaller than the residuals
-// unchanged. The ridges are in units of the typical residual squared, and are tried in turn until the weights are
-// within bounds.
+// unchanged. The ridges are tried in turn until the weights are within bounds.
 constexpr double kRoundingRidge = 1e-14;
 constexpr std::array kRidges{1e-2, 1e1, 1e4};
-// Weights below this give coefficients that the format can hold.
-constexpr double kLargestWeight = 7;
 
-// How much the earlier fits count beside a new one. In a standing wave all places move in step, so one strip alone
-// allows many predictions that are exact for it and wrong for the next.
-constexpr double kMemory = 0.5;
+// How much the earlier fits count beside a new one. More suits standing waves, and less suits a first arrival.
+constexpr double kMemory = 0.125;
 
-using Weights = Fit::Weights;
-using Row = Fit::Row;
+using Row = Batch::value_type;
 
-// Returns false for a sample that is all zeros.
-bool make_row(Sample sample, const Weights& weights, size_t order, Row& row) {
-  const double magnitude = std::abs(sample[0]) + std::abs(sample[1]) + std::abs(sample[order]);
-  if (magnitude == 0) return false;
-  const double scale = 1 / magnitude;
-  row = {};
-  double residual = sample[0];
-  for (size_t k = 0; k < order; ++k) {
-    row[k] = sample[1] * scale;
-    residual -= weights[k] * sample[1];
-    for (size_t age = 1; age + k < order; ++age) sample[age] -= sample[age + 1];
-  }
-  row[kMaxDepth] = residual * scale;
-  return true;
+// In separate sums, which the compiler may keep in vectors.
+double dot(const Row& a, const Row& b) {
+  std::array<double, 8> sums{};
+#pragma GCC unroll 32
+  for (size_t at = 0; at < kBatchValues; ++at) sums[at % 8] += a[at] * b[at];
+  return ((sums[0] + sums[2]) + (sums[4] + sums[6])) + ((sums[1] + sums[3]) + (sums[5] + sums[7]));
 }
 
-// The geometric mean of the residuals that are not zero, to within a factor of two.
-double typical_residual(std::span<const Row> rows) {
-  int sum = 0, count = 0;
-  for (const Row& row : rows) {
-    const int exponent = std::bit_cast<uint64_t>(row[kMaxDepth]) >> 52 & 0x7ff;
-    if (exponent != 0) sum += exponent - 1023, ++count;
-  }
-  return count == 0 ? 0 : std::ldexp(1, sum / count);
-}
-
-// Solves the normal equations, whose right-hand side is the last column, by Gaussian elimination. They are symmetric
-// and positive definite, so they need no pivoting.
-Weights solve(Fit::Equations equations, size_t order, double ridge) {
+// Gaussian elimination. The equations are symmetric and positive definite, so they need no pivoting.
+Fit::Equations eliminate(Fit::Equations equations, size_t order, double ridge) {
   for (size_t k = 0; k < order; ++k) equations[k][k] = equations[k][k] * (1 + kRoundingRidge) + ridge;
   for (size_t pivot = 0; pivot < order; ++pivot) {
-    for (size_t other = 0; other < order; ++other) {
-      if (other == pivot) continue;
-      const double factor = equations[other][pivot] / equations[pivot][pivot];
-      for (size_t column = 0; column <= kMaxDepth; ++column)
-        equations[other][column] -= factor * equations[pivot][column];
+    for (size_t row = pivot + 1; row < order; ++row) {
+      const double factor = equations[pivot][row] / equations[pivot][pivot];
+      for (size_t column = row; column <= order; ++column) equations[row][column] -= factor * equations[pivot][column];
     }
   }
-  Weights solution{};
-  for (size_t k = 0; k < order; ++k) solution[k] = equations[k][kMaxDepth] / equations[k][k];
-  return solution;
+  return equations;
+}
+
+// Difference k, for k from 2, is the sum over i of (-1)^i * C(k - 2, i) * (d[i] - d[i + 1]).
+Weights to_format(const Fit::Vector& weights, size_t order) {
+  Weights result{{weights[0] - 1, weights[1]}, order};
+  for (size_t k = 2; k < order; ++k) {
+    double binomial = 1;
+    for (size_t i = 0; i + 2 <= k; ++i) {
+      result.values[i + 2] += weights[k] * binomial;
+      binomial = -binomial * static_cast<double>(k - 2 - i) / static_cast<double>(i + 1);
+    }
+  }
+  return result;
 }
 
 }  // namespace
 
 void Fit::set_order(size_t order) {
-  if (order == 1) weights_ = {1};
+  if (order < order_) {
+    weights_ = solve(order).value_or(Vector{1});
+    std::fill(equations_.begin() + order, equations_.end(), Equations::value_type{});
+  }
+  for (auto& row : equations_) std::fill(row.begin() + std::min(order, order_), row.end(), 0);
   order_ = order;
-  earlier_ = {};
 }
 
-void Fit::refine(std::span<const Sample> samples) {
-  std::array<Row, kMaxSamples> storage;
-  size_t count = 0;
-  for (const Sample& sample : samples) count += make_row(sample, weights_, order_, storage[count]);
-  const std::span<const Row> rows(storage.data(), count);
-  const double typical = typical_residual(rows), bound = kOutlierFactor * typical;
-  if (count < 2 * order_ || bound == 0) return;
+double Fit::add(Batch& batch) {
+  Row residuals = batch[0], shorter_residuals = batch[0];
+  std::array<Row, kMaxDepth + 1> rows;
+  for (size_t k = 0; k < order_; ++k) {
+    rows[k] = batch[1];
+    for (size_t at = 0; at < kBatchValues; ++at) residuals[at] -= weights_[k] * rows[k][at];
+    for (size_t at = 0; at < kBatchValues; ++at) shorter_residuals[at] -= shorter_[k] * rows[k][at];
+    for (size_t age = 1; age + k < order_; ++age)
+      for (size_t at = 0; at < kBatchValues; ++at) batch[age][at] -= batch[age + 1][at];
+  }
+  rows[order_] = residuals;
 
-  // The present weights solve the earlier equations, so those have no right-hand side.
-  // After a jump in the data they come from far larger residuals, and must count for that much less.
-  const double memory = kMemory * std::min(1.0, typical * typical / (earlier_typical_ * earlier_typical_));
-  Equations equations{};
+  Row importance;
+  double bits_saved = 0;
+  for (size_t run = 0; run < kBatchValues; run += kRunValues) {
+    double nearby = 0, shorter_nearby = 0;
+    for (size_t at = run; at < run + kRunValues; ++at) {
+      const double rounding = precision_ * (std::abs(batch[0][at]) + std::abs(rows[order_ - 1][at]));
+      nearby += rounding + std::abs(residuals[at]);
+      shorter_nearby += rounding + std::abs(shorter_residuals[at]);
+    }
+    if (const double bits = std::log2(shorter_nearby / nearby); std::isfinite(bits)) bits_saved += bits;
+    for (size_t at = run; at < run + kRunValues; ++at)
+      importance[at] = nearby > 1e-300 ? 1 / (nearby / kRunValues + std::abs(residuals[at]) / 2) : 0;
+  }
+  for (size_t k = 0; k <= order_; ++k)
+    for (size_t at = 0; at < kBatchValues; ++at) rows[k][at] *= importance[at];
   for (size_t k = 0; k < order_; ++k)
-    for (size_t column = 0; column < order_; ++column) equations[k][column] = memory * earlier_[k][column];
-  for (const Row& row : rows) {
-    const double relative = row[kMaxDepth] / bound, importance = 1 / (1 + relative * relative);
-    for (size_t k = 0; k < order_; ++k)
-      for (size_t column = 0; column <= kMaxDepth; ++column) equations[k][column] += importance * row[k] * row[column];
-  }
-  for (const double ridge : kRidges) {
-    Weights refined = solve(equations, order_, ridge * typical * typical);
-    for (size_t k = 0; k < order_; ++k) refined[k] += weights_[k];
-    // The comparison is false for a NaN too.
-    if (std::ranges::all_of(refined, [](double weight) { return std::abs(weight) < kLargestWeight; })) {
-      weights_ = refined;
-      earlier_ = equations;
-      earlier_typical_ = typical;
-      return;
-    }
+    for (size_t column = k; column <= order_; ++column) equations_[k][column] += dot(rows[k], rows[column]);
+  return bits_saved * kRunValues / kBatchValues;
+}
+
+void Fit::refine() {
+  const std::optional<Vector> refined = solve(order_);
+  shorter_ = solve(order_ - std::min<size_t>(order_, 2)).value_or(Vector{});
+  weights_ = refined.value_or(weights_);
+  if (!refined) equations_ = {};
+  for (auto& row : equations_) {
+    row[order_] = 0;  // the new weights solve these equations
+    for (double& sum : row) sum *= kMemory;
   }
 }
 
-// Difference k, for k from 1, is the sum over i of (-1)^i * C(k - 1, i) * (h[i] - h[i + 1]).
-std::array<double, kMaxDepth> Fit::coefficients() const {
-  std::array<double, kMaxDepth> coefficients{weights_[0] - 1};
-  for (size_t k = 1; k < order_; ++k) {
-    double binomial = 1;
-    for (size_t i = 0; i < k; ++i) {
-      coefficients[i + 1] += weights_[k] * binomial;
-      binomial *= -static_cast<double>(k - 1 - i) / static_cast<double>(i + 1);
+// Fits the first `order` weights, with the others at zero.
+std::optional<Fit::Vector> Fit::solve(size_t order) const {
+  for (const double ridge : kRidges) {
+    const Equations upper = eliminate(equations_, order_, ridge);
+    Vector refined{};
+    for (size_t k = order; k-- > 0;) {
+      double change = upper[k][order_];
+      for (size_t column = k + 1; column < order_; ++column)
+        change -= upper[k][column] * (refined[column] - weights_[column]);
+      refined[k] = weights_[k] + change / upper[k][k];
     }
+    // The comparison is false for a NaN too.
+    const auto is_bounded = [](double weight) { return std::abs(weight) < kLargestWeight; };
+    if (std::ranges::all_of(to_format(refined, order).values, is_bounded)) return refined;
   }
-  return coefficients;
+  return std::nullopt;
 }
+
+Weights Fit::weights() const { return to_format(weights_, order_); }
 
 }  // namespace halyard::codec

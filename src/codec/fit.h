@@ -1,39 +1,47 @@
-// Chooses the coefficients of the prediction. Only the encoder does this, so it need not be reproducible.
+// Chooses the weights of the prediction. Only the encoder does this, so it need not be reproducible.
 #pragma once
 
 #include <array>
-#include <span>
 
-#include "codec/format.h"
+#include "codec/kernels.h"
 
 namespace halyard::codec {
 
-// The values at one place of a strip: the value to predict, and then its history, newest first.
-using Sample = std::array<double, kMaxDepth + 1>;
-constexpr size_t kMaxSamples = 128;
+// Samples come in runs of neighbouring values.
+constexpr size_t kRunValues = 4, kBatchValues = 32;
+// Row 0 has the values to predict, and the other rows their history, newest first. Samples of zeros count for nothing.
+using Batch = std::array<std::array<double, kBatchValues>, kMaxDepth + 1>;
 
-// The fit works with weights on the backward differences of the history, where difference 0 is the newest value. Those
-// are far less correlated than the values themselves. With all the weights at 1 it would extrapolate a polynomial.
+// The fit works with the backward differences of the history, where difference 0 is the newest value. Those are far
+// less correlated than the values themselves. With all their weights at 1 it would extrapolate a polynomial.
 class Fit {
  public:
-  // Lets the prediction use the last `order` strips. An order of 1 starts afresh. Any other must be one more than
-  // before, and keeps the present weights.
-  void set_order(size_t order);
-  // Improves the weights, so that the residuals need few bits. They stay as they are if the samples say too little.
-  void refine(std::span<const Sample> samples);
-  // The prediction, as the coefficients that format.h describes.
-  std::array<double, kMaxDepth> coefficients() const;
+  // `precision` is the relative size of the values' last place.
+  explicit Fit(double precision) : precision_(precision) {}
 
-  using Weights = std::array<double, kMaxDepth>;
-  // The backward differences of a sample's history, and then its residual. Or one of the normal equations.
-  using Row = std::array<double, kMaxDepth + 1>;
-  using Equations = std::array<Row, kMaxDepth>;
+  // How many strips the prediction uses.
+  size_t order() const { return order_; }
+  // A higher order keeps the weights, and a lower one refits them.
+  void set_order(size_t order);
+  // Overwrites the batch. Returns about how many bits of each of its values the two oldest strips save.
+  double add(Batch& batch);
+  // Improves the weights, so that the residuals need few bits. They stay as they are if the samples say too little.
+  void refine();
+  // The prediction, in the form that format.h describes.
+  Weights weights() const;
+
+  using Vector = std::array<double, kMaxDepth>;
+  // The upper triangle of the normal equations, and then their right-hand side.
+  using Equations = std::array<std::array<double, kMaxDepth + 1>, kMaxDepth>;
 
  private:
+  std::optional<Vector> solve(size_t order) const;
+
+  double precision_;
   size_t order_ = 0;
-  Weights weights_{};
-  Equations earlier_{};         // the normal equations of earlier fits, which still count at a lower weight
-  double earlier_typical_ = 1;  // the typical residual just before the latest of those fits
+  Vector weights_{1};
+  Vector shorter_{};  // the best weights without the two oldest strips
+  Equations equations_{};
 };
 
 }  // namespace halyard::codec

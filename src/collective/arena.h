@@ -2,7 +2,6 @@
 // sends the addresses to the peers that will write there.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <list>
 #include <memory>
@@ -18,9 +17,6 @@ namespace halyard {
 class alignas(kCacheLine) SignalCounter {
  public:
   halyard_condition at_least(uint64_t count) const { return {&word_, count, HALYARD_GE, HALYARD_WORD_U64}; }
-  // Call this only while no signal to it is in flight. A peer signals only after it has received the address, so that
-  // message orders the reset before the next signal.
-  void reset() { std::atomic_ref(word_).store(0, std::memory_order_relaxed); }
 
  private:
   uint64_t word_;

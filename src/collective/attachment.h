@@ -1,7 +1,9 @@
-// An object that is built on a group and that each recovery of the group must reopen, such as a halo object.
+// An object that is built on a group and has steps of its own, such as a halo object.
 #pragma once
 
-#include "collective/control_exchange.h"
+#include <span>
+
+#include "base/ids.h"
 
 namespace halyard {
 
@@ -9,9 +11,6 @@ class Attachment {
  public:
   virtual ~Attachment() = default;
 
-  // Resets the object and exchanges addresses with the other members. Every member opens the group's attachments in
-  // the order of their creation. No earlier write to the object can still land.
-  virtual void open(ControlExchange& control) = 0;
   // Called as this process enters halyard_finalize. It must not wait for the other members' programs.
   virtual void on_finalize() {}
   // Throws HALYARD_MISMATCH if another member has begun a step that this one has not. It is for a member that has made
@@ -20,7 +19,7 @@ class Attachment {
 
   // How far this member has got, for finding deadlocks. A neighbour cannot finish a step that this one has not started.
   struct Steps {
-    uint64_t sequence = 0;  // the same at every member, and new at each `open`
+    uint64_t sequence = 0;  // the same at every member
     uint64_t started = 0;
     std::span<const Rank> neighbours;
     bool is_behind = false;  // a neighbour has started a step that this member has not

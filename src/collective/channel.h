@@ -1,80 +1,91 @@
-// One member's end of one edge of a group's tree. In each direction it carries one eager message for each collective
-// call, and a stream of any length through a ring of slots.
+// One member's end of one edge between two members. In each direction it carries one eager message for each round, and
+// on the tree a stream of any length.
 #pragma once
 
-#include "collective/arena.h"
 #include "collective/closing_notice.h"
 #include "collective/collective_call.h"
 #include "collective/control_exchange.h"
-#include "collective/thresholds.h"
+#include "collective/pipe.h"
+#include "collective/tree.h"
 
 namespace halyard {
 
-struct EagerMessage {
+// Every cache line that a message takes costs a trip between cores. So one line holds the signal, the call and a word
+// of data.
+class alignas(kCacheLine) EagerMessage {
+ public:
   static constexpr size_t kMaxPayload = thresholds::kEagerPayloadBytes;
 
-  ArgumentCheck argument_check;
-  alignas(kCacheLine) std::array<std::byte, kMaxPayload> payload;
+  ArgumentCheck check() const;
+  // If the calls differ, that takes the payload's place.
+  void set_check(const ArgumentCheck& check);
+  // `room` is the most that the round carries.
+  ByteSpan payload(size_t room) { return std::span(room <= short_.size() ? short_.data() : long_.data(), room); }
+
+ private:
+  friend class Channel;
+
+  uint64_t arrivals_;  // the signal, which is not sent
+  ArgumentCheck::Entry first_;
+  std::array<std::byte, 8> short_;
+  std::array<std::byte, kMaxPayload> long_;
 };
 
 class Channel {
  public:
-  static constexpr size_t kSlots = thresholds::kRingSlots;
-  static constexpr size_t kSlotBytes = thresholds::kRingSlotBytes;
+  // The value is its number of inboxes. In a butterfly the partner may be one round ahead, so rounds take two in turn.
+  enum Kind : uint64_t { kOfTree = 1, kOfButterfly = 2 };
 
-  // The memory in this process's arena that the partner writes to.
-  struct ReceiveRing {
-    SignalCounter emptied;                     // how many slots of the partner's ring the partner has read
-    std::array<SignalCounter, kSlots> filled;  // one for each slot, since puts land in any order
-    EagerMessage eager_message;
-    alignas(kCacheLine) std::array<std::array<std::byte, kSlotBytes>, kSlots> slots;
-  };
+  static constexpr size_t memory_bytes(Kind kind) {
+    return kind * sizeof(EagerMessage) + (kind == kOfTree ? Pipe::memory_bytes(thresholds::kTreeSlotBytes) : 0);
+  }
 
-  Channel(Agent& agent, Context& context, Rank partner, ReceiveRing& ring)
-      : agent_(agent), context_(context), partner_(partner), ring_(ring), notices_(partner) {}
+  // The partner writes to `memory`, in this process's arena. Its messages speak for the members in `branch`.
+  Channel(Agent& agent, Context& context, Kind kind, Rank partner, Tree::Branch branch, std::byte* memory)
+      : agent_(agent),
+        context_(context),
+        kind_(kind),
+        partner_(partner),
+        branch_(branch),
+        memory_(memory),
+        notices_(partner) {}
 
   const Rank& partner() const { return partner_; }
+  Tree::Branch branch() const { return branch_; }
 
-  // Resets the channel, and sends the partner its addresses. The partner will increment `eager_count` with each eager
-  // message.
-  void send_addresses(ControlExchange& control, const Arena& arena, const SignalCounter& eager_count);
-  void receive_addresses(ControlExchange& control);
+  void send_address(ControlExchange& control, const Arena& arena);
+  void receive_address(ControlExchange& control);
 
-  // Sends an eager message. The caller guarantees that the partner has read the previous one.
-  void post(const EagerMessage& eager_message, size_t payload_bytes);
-  const EagerMessage& eager_message() const { return ring_.eager_message; }
+  // Each round that uses the channel begins with this, and has one message each way.
+  void begin_round() { ++rounds_; }
+  // `payload` is the part of the message's own that is to be sent.
+  void post(const EagerMessage& message, ByteView payload);
+  halyard_condition arrival() const {
+    return {&inbox().arrivals_, (rounds_ + kind_ - 1) / kind_, HALYARD_GE, HALYARD_WORD_U64};
+  }
+  // It is the caller's to change, from its arrival until the next round.
+  EagerMessage& inbox() const { return reinterpret_cast<EagerMessage*>(memory_)[rounds_ % kind_]; }
 
-  // Each read must have the same length as the partner's matching write.
-  void write(ByteView data, AbortCheck abort_check);
-  void read(ByteSpan data, AbortCheck abort_check);
+  Pipe& pipe() { return *pipe_; }
 
   // The call by which the partner has left the group for good, if that is known. All its writes have then landed.
   const std::optional<CollectiveCall>& departure() const { return departure_; }
-  // Looks for that, and returns whether it has just been found.
-  bool find_departure(bool finalize_counts);
+  void find_departure(bool finalize_counts);
   // The two calls for addresses make the first two steps of their opening.
   ClosingNotices& notices() { return notices_; }
 
  private:
-  struct Addresses {
-    Address ring;
-    Address eager_count;
-  };
-
-  void await(const SignalCounter& counter, uint64_t count, AbortCheck abort_check);
-  void put(Address target, ByteView data, Address counter);
-  // The address in the partner's ring that corresponds to `field` in this one.
-  Address remote_address(const void* field) const;
-
   Agent& agent_;
   Context& context_;
+  const Kind kind_;
   const Rank partner_;
-  ReceiveRing& ring_;
-  Addresses remote_;
+  const Tree::Branch branch_;
+  std::byte* const memory_;
+  Address remote_;
+  uint64_t rounds_ = 0;
+  std::optional<Pipe> pipe_;
   ClosingNotices notices_;
   std::optional<CollectiveCall> departure_;
-  uint64_t written_ = 0;  // slots
-  uint64_t read_ = 0;
 };
 
 }  // namespace halyard

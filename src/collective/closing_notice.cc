@@ -16,22 +16,17 @@ uint64_t new_notice_tag() {
 
 ClosingNotices::ClosingNotices(Rank peer) : peer_(peer), own_tag_(new_notice_tag()) {}
 
-// A recovery begins by draining every member's messages. So a notice that the peer sent for an earlier group, as it
-// does when its creation is interrupted, has come by now, and must not pass for one of this opening.
-void ClosingNotices::offer(Agent& agent, ControlExchange& control) {
-  if (agent.messages().take(control.identity(peer_), own_tag_)) awaited_from_.reset();
-  control.send_value(peer_, own_tag_);
-}
+void ClosingNotices::offer(ControlExchange& control) const { control.send_value(peer_, own_tag_); }
 
 void ClosingNotices::accept(ControlExchange& control) {
   peers_tag_ = control.receive_value<uint64_t>(peer_);
-  owed_to_ = control.identity(peer_);
+  owed_to_ = Identity{peer_};
   control.send_value(peer_, peers_tag_);
 }
 
 void ClosingNotices::confirm(ControlExchange& control) {
   control.receive_value<uint64_t>(peer_);
-  awaited_from_ = control.identity(peer_);
+  awaited_from_ = Identity{peer_};
 }
 
 void ClosingNotices::send(Agent& agent) const {

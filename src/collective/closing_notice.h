@@ -14,8 +14,8 @@ class ClosingNotices {
  public:
   explicit ClosingNotices(Rank peer);
 
-  // The three steps of each opening, in this order. The peer must not write before this end has confirmed.
-  void offer(Agent& agent, ControlExchange& control);
+  // The three steps of the opening, in this order. The peer must not write before this end has confirmed.
+  void offer(ControlExchange& control) const;
   void accept(ControlExchange& control);
   void confirm(ControlExchange& control);
 

@@ -2,7 +2,6 @@
 
 #include <span>
 
-#include "base/error.h"
 #include "halyard/group.h"
 
 namespace halyard {
@@ -21,7 +20,7 @@ std::string describe_call(const CollectiveCall& call) {
       "halyard_allgather of {} bytes",
       "halyard_allreduce of {} elements of {} with {}",
       "halyard_allreduce_with on {} elements of {} bytes",
-      "halyard_alloc of {} bytes, aligned to {}, in a heap of {} bytes",
+      "halyard_alloc of {} bytes, aligned to {}",
       "halyard_free of the block at offset {}",
       "halyard_register of {} bytes, starting {} past a multiple of 8",
       "halyard_halo_create",
@@ -29,6 +28,10 @@ std::string describe_call(const CollectiveCall& call) {
       "halyard_init with set_up_despite_failure = {}",
       "halyard_checkpoint_loop or halyard_checkpoint_restore",
       "halyard_checkpoint_loop at the end of its steps",
+      "halyard_grid_scatter of field {} from member {}, with types and blocks {:x}",
+      "halyard_grid_gather of field {} to member {}, with types and blocks {:x}",
+      "halyard_grid_read_npy of field {0}, with types and blocks {2:x}",
+      "halyard_grid_write_npy of field {0}, with types and blocks {2:x}",
       "halyard_group_destroy",
       "halyard_finalize",
   };
@@ -45,45 +48,45 @@ std::string describe_call(const CollectiveCall& call) {
   return fmt::format(fmt::runtime(kPatterns[call.kind]), call.arguments[0], call.arguments[1], call.arguments[2]);
 }
 
+// The top byte of a type says whose numbering it is in, and only types in the same one can be compared.
+bool types_differ(const CollectiveCall& a, const CollectiveCall& b) {
+  return a.type != b.type && a.type >> 56 == b.type >> 56;
+}
+
 }  // namespace
 
-void ArgumentCheck::add(const ArgumentCheck& child) {
-  if (uneven_rank_ == kNoRank) uneven_rank_ = child.uneven_rank_;
-  if (uneven_rank_ == kNoRank && child.left_out_.digest != left_out_.digest)
-    uneven_rank_ = (child.left_out_.digest != 0 ? child.left_out_ : left_out_).rank;
-  alike_differ_ |= child.alike_differ_ || child.left_out_.alike != left_out_.alike;
-
+void ArgumentCheck::add(const ArgumentCheck& other) {
   if (!all_match()) return;
-  if (!child.all_match()) {
-    rank_ = child.rank_;
-    call_ = child.call_;
-    differing_rank_ = child.differing_rank_;
-    differing_call_ = child.differing_call_;
-  } else if (child.call_ != call_) {
-    differing_rank_ = child.rank_;
-    differing_call_ = child.call_;
+  const CollectiveCall& theirs = other.first.call;
+  first.notes |= other.first.notes;
+  if (!other.all_match()) {
+    *this = other;
+  } else if (theirs.kind != first.call.kind || theirs.arguments != first.call.arguments ||
+             types_differ(theirs, first.call)) {
+    first.notes |= kCallsDiffer;
+    differing = other.first;
   }
 }
 
-// If all are in one call, and it is of another kind than those left out, then nobody else has made those.
-std::optional<Rank> ArgumentCheck::out_of_step() const {
-  return uneven_rank_ != kNoRank && (alike_differ_ || !all_match()) ? std::optional(uneven_rank_) : std::nullopt;
-}
-
 void ArgumentCheck::require_match() const {
-  const std::optional<Rank> behind = out_of_step();
-  if (all_match()) return behind ? fail_out_of_step(*behind) : void();
-  const std::string difference = fmt::format("rank {} called {}, but rank {} called {}", rank_, describe_call(call_),
-                                             differing_rank_, describe_call(differing_call_));
-  if (behind) fail_out_of_step(*behind, difference + "; ");
-  fail(HALYARD_MISMATCH, "{}", difference);
+  if (all_match()) return;
+  fail(HALYARD_MISMATCH, "rank {} called {}, but rank {} called {}{}, which has broken the group for good", first.rank,
+       describe_call(first.call), differing.rank, describe_call(differing.call),
+       types_differ(first.call, differing.call) ? ", on an array of another type or shape" : "");
 }
 
-void fail_out_of_step(Rank rank, std::string_view preamble) {
-  fail(HALYARD_MISMATCH,
-       "{}rank {} has left out a collective call, by an invalid argument or halyard_free(NULL), so the group makes no "
-       "more until halyard_recover",
-       preamble, rank);
+void ArgumentCheck::require_same_types() const try {
+  if (types_differ(first.call, differing.call)) require_match();
+} catch (const Error& error) {
+  throw TypeMismatch(error, first.call.type, differing.call.type);
+}
+
+void fail_after_refusal(Identity refused) {
+  throw Error(HALYARD_MISMATCH,
+              fmt::format("rank {} has had a call refused, which has broken the group for good; correct the call that "
+                          "failed first there",
+                          refused.rank),
+              refused);
 }
 
 std::exception_ptr capture_error(FunctionRef<void()> part) {

@@ -5,10 +5,9 @@
 #include <array>
 #include <cstdint>
 #include <exception>
-#include <optional>
-#include <string_view>
 #include <type_traits>
 
+#include "base/error.h"
 #include "base/function_ref.h"
 #include "base/ids.h"
 
@@ -23,65 +22,60 @@ struct CollectiveCall {
     kAllgather,      // bytes
     kAllreduce,      // count, datatype, reduction
     kAllreduceWith,  // count, element bytes
-    kAlloc,          // bytes, alignment, heap size
+    kAlloc,          // bytes, alignment
     kFree,           // offset
     kRegister,       // bytes, address modulo 8
     kHaloCreate,
     kHaloDestroy,        // the object's position among the group's attachments
-    kInit,               // whether set-up goes ahead despite a failure
+    kInit,               // whether it leaves SIGTERM to the launcher
     kCheckpointRestore,  // words, reduction
     kCheckpointLoopEnd,
+    kScatter,  // field, root, a digest of the field and the blocks; so do the next three
+    kGather,
+    kReadNpy,
+    kWriteNpy,
     kGroupDestroy,
     kFinalize,
   };
 
   Kind kind = kSync;
   std::array<uint64_t, 3> arguments{};
-
-  bool operator==(const CollectiveCall&) const = default;
+  uint64_t type = 0;  // of the array, as in api/binding_calls.h
 };
 
-// Whether two calls in a row can have the same arguments. What a call has freed or destroyed, the next cannot name.
-constexpr bool may_pass_for_its_predecessor(CollectiveCall::Kind kind) {
-  return kind != CollectiveCall::kFree && kind != CollectiveCall::kHaloDestroy;
-}
+// The result of comparing some members' calls: the call that all made, or the first two that differ.
+struct ArgumentCheck {
+  // What any one member can tell all the others in a round.
+  enum Note : uint32_t {
+    kCallsDiffer = 1,
+    kFoldsItsOwnWay = 2,  // the same operands might give other bits here
+    kSumMayOverflow = 4,
+  };
+  struct Entry {
+    Rank rank = kNoRank;
+    uint32_t notes = 0;
+    CollectiveCall call;
+  };
 
-// The calls that a member has left out since its last round (see left_out_calls.h).
-struct LeftOut {
-  uint64_t digest = 0;  // of all their kinds
-  uint32_t alike = 0;   // how many of them its present call could pass for
-  Rank rank = kNoRank;
-};
-
-// The result of comparing the calls in a subtree: the call that all made, or the first two that differ.
-class ArgumentCheck {
- public:
-  ArgumentCheck() = default;
-  ArgumentCheck(Rank rank, const CollectiveCall& call, LeftOut left_out = {})
-      : rank_(rank), call_(call), left_out_{left_out.digest, left_out.alike, rank} {}
-
-  void add(const ArgumentCheck& child);
-  // A member has left the group by this call.
-  void add_departure(Rank rank, const CollectiveCall& call) { add({rank, call, left_out_}); }
-  bool all_match() const { return differing_rank_ == kNoRank; }
-  // A rank that has left out more or other calls than the rest, if that may have put it a call behind.
-  std::optional<Rank> out_of_step() const;
-  // Throws HALYARD_MISMATCH if the calls differ, or a member is out of step.
+  void add(const ArgumentCheck& other);
+  bool all_match() const { return !(first.notes & kCallsDiffer); }
+  // These throw HALYARD_MISMATCH if the calls differ. The second throws only a TypeMismatch.
   void require_match() const;
+  void require_same_types() const;
 
- private:
-  Rank rank_ = kNoRank;
-  Rank differing_rank_ = kNoRank;
-  Rank uneven_rank_ = kNoRank;  // its left-out calls differ from another member's
-  uint32_t alike_differ_ = 0;
-  CollectiveCall call_;
-  CollectiveCall differing_call_;
-  LeftOut left_out_;
+  Entry first;  // with the notes of all
+  Entry differing;
+};
+
+struct TypeMismatch : Error {
+  TypeMismatch(const Error& error, uint64_t one, uint64_t other) : Error(error), types{one, other} {}
+
+  std::array<uint64_t, 2> types;
 };
 
 static_assert(std::has_unique_object_representations_v<ArgumentCheck>);  // it is sent, so it must have no padding
 
-[[noreturn]] void fail_out_of_step(Rank rank, std::string_view preamble = "");
+[[noreturn]] void fail_after_refusal(Identity refused);
 
 // Runs `part` and returns its exception, if any. A member whose own part of a collective call fails must tell the
 // others before it throws, or they would wait for it.

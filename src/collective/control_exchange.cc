@@ -7,15 +7,13 @@
 
 namespace halyard {
 
-ControlExchange::ControlExchange(Agent& agent, const Members& members, const Incarnations& incarnations,
-                                 uint64_t subject, AbortCheck abort_check, Activity activity,
-                                 std::optional<LongWaitCheck> long_wait_check)
+ControlExchange::ControlExchange(Agent& agent, const Members& members, uint64_t subject, AbortCheck abort_check,
+                                 Activity activity, std::optional<LongWaitCheck> long_wait_check)
     : agent_(agent),
-      incarnations_(incarnations),
       abort_check_(abort_check),
       long_wait_check_(long_wait_check),
       activity_(activity),
-      tag_(mix(subject, incarnations.digest())),
+      tag_(subject),
       parent_(members.parent()),
       children_(members.children()) {
   abort_check_();
@@ -60,12 +58,10 @@ void ControlExchange::fold(std::span<uint64_t> values, Time deadline, uint64_t (
   for (const Rank child : children_) completes_without_failure([&] { send(child, body); });
 }
 
-void ControlExchange::send(Rank rank, ByteView body) {
-  agent_.messages().send(incarnations_.identity(rank), tag_, body);
-}
+void ControlExchange::send(Rank rank, ByteView body) { agent_.messages().send({rank}, tag_, body); }
 
 void ControlExchange::receive(Rank rank, ByteSpan body, AbortCheck abort_check, Time deadline) {
-  const Identity from = awaited_ = incarnations_.identity(rank);
+  const Identity from = awaited_ = {rank};
   const auto arrived = [&] {
     const std::optional<Bytes> message = agent_.messages().take(from, tag_);
     if (!message) return false;

@@ -1,37 +1,30 @@
-// An exchange of control messages among a group's members, for set-up and recovery. It needs no remote addresses.
+// An exchange of control messages among a group's members, for set-up. It needs no remote addresses.
 //
-// The messages' tag is a hash of the subject and of the members' incarnations. So a message from an earlier attempt, or
-// from or to an earlier incarnation, is never taken for part of this exchange. All members must send and receive in the
-// same order.
+// The messages' tag is the subject, so a message from an earlier attempt is never taken for part of this exchange. All
+// members must send and receive in the same order.
 #pragma once
 
-#include "collective/incarnations.h"
 #include "collective/long_wait.h"
+#include "collective/members.h"
 
 namespace halyard {
 
 class ControlExchange {
  public:
-  // Connects to the parent and children in the tree. `abort_check` must throw when one of `incarnations` fails. The
+  // Connects to the parent and children in the tree. `abort_check` must throw when a member fails. The
   // arguments must outlive the exchange.
-  ControlExchange(Agent& agent, const Members& members, const Incarnations& incarnations, uint64_t subject,
-                  AbortCheck abort_check, Activity activity = Activity::kSetUp,
-                  std::optional<LongWaitCheck> long_wait_check = {});
+  ControlExchange(Agent& agent, const Members& members, uint64_t subject, AbortCheck abort_check,
+                  Activity activity = Activity::kSetUp, std::optional<LongWaitCheck> long_wait_check = {});
   ControlExchange(const ControlExchange&) = delete;
   ~ControlExchange();
 
-  Identity identity(Rank rank) const { return incarnations_.identity(rank); }
-  uint64_t tag() const { return tag_; }
   // The maximum of these over the members is a number that no other exchange is likely to come to.
   uint64_t propose_nonce() const;
 
-  // The final barrier joins ranks that do not depend on each other. A recovery follows a cut, after which some routes
-  // of a large network stay silent for many seconds. So neither evicts a peer that it cannot reach at once.
+  // The final barrier joins ranks that do not depend on each other, so it evicts no peer that it cannot reach at once.
   void connect(std::span<const Rank> ranks, Need need = Need::kOwn) {
-    Routes& routes = agent_.routes();
-    const bool patient =
-        activity_ == Activity::kFinalize || (activity_ == Activity::kRecovery && routes.is_large_network());
-    routes.connect(ranks, abort_check_, patient ? ContactGrace::kPatient : ContactGrace::kPrompt, need);
+    const ContactGrace grace = activity_ == Activity::kFinalize ? ContactGrace::kPatient : ContactGrace::kPrompt;
+    agent_.routes().connect(ranks, abort_check_, grace, need);
   }
 
   template <typename T>
@@ -58,7 +51,6 @@ class ControlExchange {
   void receive(Rank rank, ByteSpan body, AbortCheck abort_check, Time deadline);
 
   Agent& agent_;
-  const Incarnations& incarnations_;
   const AbortCheck abort_check_;
   const std::optional<LongWaitCheck> long_wait_check_;
   const Activity activity_;

@@ -17,11 +17,8 @@ struct OwnSequence {
 std::vector<OwnSequence> own_sequences(Groups& groups) {
   std::vector<OwnSequence> sequences;
   for (const std::shared_ptr<Group>& group : groups.living_groups())
-    if (!group->state().fault())
-      sequences.push_back({{group->state().opening(), group->channels().rounds()}, "a collective call"});
-  for (const auto& state : groups.states())
-    if (const auto living = state->fault() ? Incarnations::living(groups.agent(), state->members()) : std::nullopt)
-      sequences.push_back({{sequence_of_recoveries(*state, *living), state->round()}, "halyard_recover"});
+    if (!group->state().is_broken())
+      sequences.push_back({{group->state().id(), group->channels().rounds()}, "a collective call"});
   return sequences;
 }
 
@@ -54,7 +51,7 @@ void require_not_held_up(Agent& agent, CallId call, CallId reached, Rank waiter,
 
 void for_each_halo(Groups& groups, FunctionRef<void(const Attachment::Steps&)> visit) {
   for (const std::shared_ptr<Group>& group : groups.living_groups()) {
-    if (group->state().fault()) continue;
+    if (group->state().is_broken()) continue;
     const std::lock_guard lock(group->attachments().mutex);
     for (const auto& attachment : group->attachments().living) visit(attachment->steps());
   }
@@ -87,10 +84,6 @@ void require_no_standstill(Groups& groups, Time began) {
 
 }  // namespace
 
-uint64_t sequence_of_recoveries(const GroupState& state, const Incarnations& incarnations) {
-  return mix(state.id(), incarnations.digest());
-}
-
 void require_no_deadlock(Groups& groups, CallId call, Time began) {
   require_no_standstill(groups, began);
   Agent& agent = groups.agent();
@@ -116,24 +109,9 @@ void check_long_exchange(Group& group, const Attachment::Steps& exchange, Time b
     }
     require_no_standstill(group.groups(), began);
   } catch (const Error&) {
-    break_for_deadlock(group);
+    group.state().break_for_mistake();
     throw;
   }
-}
-
-void break_for_deadlock(Group& group) {
-  GossipTopic(group.agent(), Gossip::kDeadlock, group.state().opening()).raise_to(1);
-  group.state().request_recovery();
-}
-
-void throw_if_broken_by_deadlock(Group& group, const Error& error) {
-  if (error.verdict().cause != HALYARD_CAUSE_RECOVERING) return;
-  if (const auto found = GossipTopic(group.agent(), Gossip::kDeadlock, group.state().opening()).latest())
-    throw Error(HALYARD_MISMATCH,
-                fmt::format("rank {} has found members waiting for each other in different calls, and its own error "
-                            "says which; the group is broken",
-                            found->author.rank),
-                found->author);
 }
 
 }  // namespace halyard

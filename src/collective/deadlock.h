@@ -1,4 +1,4 @@
-// Finds two members that wait for each other in different calls: collective calls, recoveries or halo exchanges.
+// Finds two members that wait for each other in different calls: collective calls or halo exchanges.
 //
 // A member that has waited long in a call which needs every member says so. Another, which has waited long elsewhere
 // and has not entered that call, answers with the call that it is in. If that needs the first, and the first has not
@@ -24,17 +24,10 @@ struct CallId {
   uint64_t sequence;
   uint64_t number;
 };
-// Each attempt to recover with other incarnations has a sequence of its own. The number is the round.
-uint64_t sequence_of_recoveries(const GroupState& state, const Incarnations& incarnations);
 
-// For a wait in a collective call or a recovery. Throws HALYARD_MISMATCH if it is deadlocked.
+// For a wait in a collective call. Throws HALYARD_MISMATCH if it is deadlocked.
 void require_no_deadlock(Groups& groups, CallId call, Time began);
 // For a wait in a halo exchange. A deadlock with a call of another kind is found by the member in that call.
 void check_long_exchange(Group& group, const Attachment::Steps& exchange, Time began);
-
-// Breaks a group whose collective call this member has given up because of a deadlock.
-void break_for_deadlock(Group& group);
-// If that is why a call which was under way has met this error, throws HALYARD_MISMATCH in its place.
-void throw_if_broken_by_deadlock(Group& group, const Error& error);
 
 }  // namespace halyard

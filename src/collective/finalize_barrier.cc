@@ -3,46 +3,41 @@
 // have finished the second, because the verdict that a process exited can arrive before its leave message.
 #include "collective/finalize_barrier.h"
 
-#include <algorithm>
-
 #include "base/digest.h"
 #include "collective/grace_period.h"
 #include "collective/peer_states.h"
-#include "collective/recover.h"
 
 namespace halyard {
 namespace {
 
 class FinalizeBarrier {
  public:
-  explicit FinalizeBarrier(Groups& groups)
-      : groups_(groups), agent_(groups.agent()), world_(groups.world()), states_(groups.states()) {}
+  explicit FinalizeBarrier(const Groups& groups)
+      : agent_(groups.agent()), world_(groups.world()), lists_(groups.member_lists()) {}
 
-  void run(bool replacements_expected);
+  void run();
 
  private:
   struct AllArrived {};  // some rank has left the job, so every rank has entered the barrier
 
   bool sync_in_world();
-  void sync_despite_failures(bool replacements_expected);
-  Incarnations await_replacements(AbortCheck abort_check);
-  void sync_members(const Members& members, const Incarnations& incarnations);
+  void sync_despite_failures();
+  void sync_by_messages();
   void wait_for_intact_groups();
-  void check_membership_changes();
+  void check(const Members& members) const;
   void throw_if_all_arrived() const;
   void answer_those_waiting() const;
 
-  const Groups& groups_;
   Agent& agent_;
   Group& world_;
-  const std::vector<std::shared_ptr<GroupState>> states_;
+  const std::vector<std::shared_ptr<const Members>> lists_;
 };
 
-void FinalizeBarrier::run(bool replacements_expected) {
+void FinalizeBarrier::run() {
   try {
     agent_.completion().drain([](Rank) { return true; }, [&] { throw_if_all_arrived(); });
     agent_.enter_finalize();
-    if (!sync_in_world()) sync_despite_failures(replacements_expected);
+    if (!sync_in_world()) sync_despite_failures();
   } catch (const AllArrived&) {
   }
   agent_.leave();
@@ -52,7 +47,7 @@ void FinalizeBarrier::run(bool replacements_expected) {
 // HALYARD_MISMATCH. Returns false if the world is broken.
 bool FinalizeBarrier::sync_in_world() {
   const auto round = [&] {
-    world_.collectively(CollectiveCall::kFinalize, [&](AbortCheck abort_check) {
+    world_.collectively([&](AbortCheck abort_check) {
       world_.channels().agree({CollectiveCall::kFinalize}, [&] {
         abort_check();
         answer_those_waiting();
@@ -66,107 +61,76 @@ bool FinalizeBarrier::sync_in_world() {
       return true;
     } catch (const Error& error) {
       if (error.status() != HALYARD_MISMATCH) throw;
+      if (world_.state().is_broken()) return false;
     }
   }
 }
 
-void FinalizeBarrier::sync_despite_failures(bool replacements_expected) {
+void FinalizeBarrier::sync_despite_failures() {
   announce_that_someone_finalizes(agent_);
   const Members& everyone = world_.members();
-  const auto abort_check = [&] {
-    check_membership_changes();
-    agent_.view().check_not_evicted();
-  };
-  for (;;) {
-    abort_check();
-    const std::optional<Incarnations> incarnations =
-        replacements_expected ? await_replacements(abort_check) : Incarnations::living(agent_, everyone);
-    if (incarnations) {
-      try {
-        return sync_members(everyone, *incarnations);
-      } catch (const Error& error) {
-        // A partner that cannot be reached may still be working. The failure detector's gossip then completes the
-        // barrier (see final_barrier.h).
-        if (error.status() != HALYARD_TIMED_OUT && !incarnations->failure(agent_, everyone)) throw;
-      }
-    } else if (const std::optional<Verdict> unreplaced_failure = Incarnations::unreplaced_failure(agent_, everyone)) {
-      wait_for_intact_groups();
-      throw agent_.view().error_for(*unreplaced_failure);
+  while (!everyone.has_lost_any(agent_)) {
+    try {
+      return sync_by_messages();
+    } catch (const Error& error) {
+      // A partner that cannot be reached may still be working. The failure detector's gossip then completes the
+      // barrier (see final_barrier.h).
+      if (error.status() != HALYARD_TIMED_OUT && !everyone.has_lost_any(agent_)) throw;
     }
   }
+  wait_for_intact_groups();
+  check(everyone);
 }
 
-Incarnations FinalizeBarrier::await_replacements(AbortCheck abort_check) {
-  const Time since = groups_.has_overdue_replacement() ? now() - agent_.settings().startup_timeout : now();
-  try {
-    return Incarnations::await(agent_, world_.members(), abort_check, since);
-  } catch (const Error& error) {
-    const std::optional<Verdict> unreplaced_failure = Incarnations::unreplaced_failure(agent_, world_.members());
-    if (error.status() != HALYARD_TIMED_OUT || !unreplaced_failure) throw;
-    wait_for_intact_groups();
-    throw Error(*unreplaced_failure, error.what());
-  }
-}
-
-void FinalizeBarrier::sync_members(const Members& members, const Incarnations& incarnations) {
-  const auto abort_check = [&] {
-    check_membership_changes();
-    incarnations.check(agent_, members);
-  };
-  ControlExchange control(agent_, members, incarnations, mix(members.digest(), CollectiveCall::kFinalize), abort_check,
+void FinalizeBarrier::sync_by_messages() {
+  const Members& everyone = world_.members();
+  const auto abort_check = [&] { check(everyone); };
+  ControlExchange control(agent_, everyone, mix(everyone.digest(), CollectiveCall::kFinalize), abort_check,
                           Activity::kFinalize);
   control.sync();
   control.sync();
   completes_without_failure([&] { control.sync(); });
 }
 
-// A rank is lost for good, so this process will exit without leaving, which breaks each of its groups. It first waits
-// for the members of the groups that have lost nobody to finish their work. Members need not have the same groups,
-// since a replacement lacks those that its predecessor destroyed, so each only says that it has arrived.
+// This process will exit without leaving, which breaks each of its groups. So it first waits for the members of those
+// that have lost nobody to finish their work. Members need not have the same groups, so each only says that it has
+// arrived.
 void FinalizeBarrier::wait_for_intact_groups() {
-  std::map<uint64_t, const Members*> lists;
-  for (const auto& state : states_) lists.emplace(state->members().digest(), &state->members());
-  for (const auto& list : lists) {
-    const Members& members = *list.second;
-    const std::optional<Incarnations> incarnations = Incarnations::living(agent_, members);
-    if (!incarnations || members.size() == 1) continue;
-    ask_who_finalizes(agent_, world_.state());
-    std::span<const Rank> rest = members.ranks();
+  for (const std::shared_ptr<const Members>& members : lists_) {
+    if (members->size() == 1 || members->has_lost_any(agent_)) continue;
+    ask_who_finalizes(agent_, world_.members());
+    std::span<const Rank> rest = members->ranks();
     Rank awaited = kNoRank;
     const auto all_arrived = [&] {
       while (!rest.empty() && is_finalizing(agent_, awaited = rest.front())) rest = rest.subspan(1);
       return rest.empty();
     };
-    const auto abort_check = [&] {
-      check_membership_changes();
-      incarnations->check(agent_, members);
-    };
+    const auto abort_check = [&] { check(*members); };
     completes_without_failure([&] {
       agent_.waits().wait_for(all_arrived, abort_check, {Activity::kFinalize, {&awaited, 1}});
     });
   }
 }
 
-void FinalizeBarrier::check_membership_changes() {
+// The verdict on a rank that has left may come at any moment, and must not be taken for a failure.
+void FinalizeBarrier::check(const Members& members) const {
+  const bool has_lost_any = members.has_lost_any(agent_);
   throw_if_all_arrived();
   answer_those_waiting();
+  if (has_lost_any) members.check(agent_);
 }
 
 void FinalizeBarrier::throw_if_all_arrived() const {
-  if (first_to_leave(agent_) || agent_.bootstrap().job_finalized()) throw AllArrived();
+  if (first_to_leave(agent_)) throw AllArrived();
 }
 
-void FinalizeBarrier::answer_those_waiting() const {
-  for (const auto& state : states_) refuse_recovery(agent_, *state);
-  answer_who_finalizes(agent_, states_, groups_.has_forgotten_groups());
-}
+void FinalizeBarrier::answer_those_waiting() const { answer_who_finalizes(agent_, lists_); }
 
 }  // namespace
 
-void finalize_barrier(Groups& groups, bool replacements_expected) {
+void finalize_barrier(Groups& groups) {
   groups.announce_finalize();
-
-  FinalizeBarrier(groups).run(replacements_expected);
+  FinalizeBarrier(groups).run();
 }
 
 }  // namespace halyard

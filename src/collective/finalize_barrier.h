@@ -5,9 +5,8 @@
 
 namespace halyard {
 
-// Completes this process's writes, waits until every rank has done the same, and leaves the job. For a rank that has
-// failed it waits for the replacement, whether or not any group has recovered. It throws if no replacement is expected,
-// or none comes.
-void finalize_barrier(Groups& groups, bool replacements_expected);
+// Completes this process's writes, waits until every rank has done the same, and leaves the job. If a rank has failed
+// it throws, once the members of the groups that have lost nobody have finished too.
+void finalize_barrier(Groups& groups);
 
 }  // namespace halyard

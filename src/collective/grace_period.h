@@ -9,7 +9,7 @@
 
 namespace halyard {
 
-// Another member has found a mismatch in a recovery, and has gone on to halyard_finalize.
+// Another member has broken the group for a mistake of the program's.
 struct MismatchElsewhere : Error {
   using Error::Error;
 };
@@ -36,8 +36,7 @@ void wait_with_grace(const MembershipView& view, const Wait& wait, const AbortCh
     const bool is_mismatch = dynamic_cast<const MismatchElsewhere*>(&failure);
     if (failure.status() != HALYARD_PEER_FAILED && !is_mismatch) throw;
     try {
-      wait([&] { view.check_not_evicted(); },
-           now() + (is_mismatch ? thresholds::kMismatchGracePeriod : thresholds::kGracePeriod));
+      wait([&] { view.check_not_evicted(); }, now() + thresholds::kGracePeriod);
     } catch (const Error&) {
       throw failure;
     }

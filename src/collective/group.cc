@@ -1,94 +1,63 @@
 #include "collective/group.h"
 
-#include <thread>
-
 #include "collective/deadlock.h"
 #include "collective/peer_states.h"
 
 namespace halyard {
 
-Group::Group(Groups& groups, Arena& arena, const Members& members, bool is_world)
+Group::Group(Groups& groups, Arena& arena, std::shared_ptr<const Members> members, bool is_world)
     : groups_(groups),
       agent_(groups.agent()),
       arena_(arena),
-      members_(members),
-      channels_(agent_, arena, members, is_world,
+      members_(std::move(members)),
+      channels_(agent_, arena, *members_, is_world,
                 [this](const CollectiveCall& call, Time began) { check_long_call(call, began); }) {}
 
 Group::~Group() = default;
 
-Group::UseGuard::UseGuard(Group& group) : users_(group.users_) {
-  // Checking before counting keeps threads that retry on a broken group from holding `users_` above zero for ever.
-  group.check();
-  ++users_;
-  try {
-    group.check();
-  } catch (...) {
-    --users_;
-    throw;
-  }
-}
-
-void Group::wait_until_idle() const {
-  while (users_ > 0 && state_->fault()) std::this_thread::sleep_for(thresholds::kIdleCheckPeriod);
-}
-
-void Group::collectively(CollectiveCall::Kind kind, FunctionRef<void(AbortCheck)> body) {
-  const UseGuard use(*this);
+void Group::collectively(FunctionRef<void(AbortCheck)> body) {
+  check();
   const std::unique_lock call_lock(call_mutex_, std::try_to_lock);
   if (!call_lock) {
-    channels_.left_out().add_after_this_call(kind);
+    state_->break_for_mistake();
     fail(HALYARD_INVALID_ARGUMENT, "another thread is in a collective call on this group; make one at a time");
   }
-  channels_.left_out().begin_call();
   try {
     body(abort_check());
-    groups_.set_latest_call(state_->name_of_call(state_->completed_calls()));
-    state_->note_completed_call();
   } catch (const Error& error) {
-    if (error.status() != HALYARD_PEER_FAILED && error.status() != HALYARD_MISMATCH) state_->request_recovery();
-    throw_if_broken_by_deadlock(*this, error);
+    if (error.status() != HALYARD_PEER_FAILED && error.status() != HALYARD_MISMATCH) state_->break_after_own_error();
     throw;
   } catch (const std::bad_alloc&) {
-    state_->request_recovery();
+    state_->break_after_own_error();
     throw Error(out_of_memory_error());
   } catch (...) {
-    state_->request_recovery();
+    state_->break_after_own_error();
     throw;
   }
 }
 
 void Group::agree(const CollectiveCall& call) {
-  collectively(call.kind, [&](AbortCheck abort_check) { channels_.agree(call, abort_check); });
+  collectively([&](AbortCheck abort_check) { channels_.agree(call, abort_check); });
 }
 
-void Group::check_arguments(CollectiveCall::Kind kind, FunctionRef<void()> checks) {
+void Group::check_arguments(FunctionRef<void()> checks) {
   try {
     checks();
   } catch (const std::exception&) {
-    note_left_out(kind);
+    note_refusal();
     throw;
   }
 }
 
-// The gossip is for members that are in that call, in case this one makes no other.
-void Group::note_left_out(CollectiveCall::Kind kind) {
-  channels_.left_out().add(kind);
-  if (members_.size() > 1 && may_pass_for_its_predecessor(kind) && !state_->fault())
-    GossipTopic(agent_, Gossip::kLeftOut, state_->opening(), kind).raise_to(channels_.rounds() + 1);
-}
-
-// Whatever that member calls next, this round would fail.
-void Group::require_not_left_out(CollectiveCall::Kind kind) const {
-  const std::optional<EpochBroadcast> left_out =
-      GossipTopic(agent_, Gossip::kLeftOut, state_->opening(), kind).latest();
-  if (left_out && left_out->round == channels_.rounds() && !channels_.has_left_out_alike())
-    fail_out_of_step(left_out->author.rank);
+void Group::note_refusal() {
+  channels_.stop_rounds();
+  state_->refuse_round(channels_.rounds() + 1);
 }
 
 void Group::close() {
   for (auto& [block, neighbours] : attachments_.retired)
     release_after_notices(agent_, arena_, std::move(block), neighbours);
+  if (state_) ring_.close(abort_check());
   const bool has_landed = state_ ? channels_.close(abort_check()) : channels_.close(kNoAbortCheck);
   if (!has_landed) return;
   for (const Attachments::Retired& retired : attachments_.retired)
@@ -100,12 +69,12 @@ void Group::check_long_call(const CollectiveCall& call, Time began) {
     groups_.standstill().includes(Standstill::Wait::kInFinalize, began);
     return announce_that_someone_finalizes(agent_);
   }
-  if (this != &groups_.world()) ask_who_finalizes(agent_, *state_);
+  if (this != &groups_.world()) ask_who_finalizes(agent_, *members_);
   try {
-    if (now() - began >= deadlock_timeout(agent_)) require_not_left_out(call.kind);
-    require_no_deadlock(groups_, {state_->opening(), channels_.rounds()}, began);
+    state_->require_no_refusal(channels_.rounds());
+    require_no_deadlock(groups_, {state_->id(), channels_.rounds()}, began);
   } catch (const Error& error) {
-    if (error.status() == HALYARD_MISMATCH) break_for_deadlock(*this);
+    if (error.status() == HALYARD_MISMATCH) state_->break_for_mistake();
     throw;
   }
 }

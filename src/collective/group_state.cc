@@ -1,95 +1,63 @@
 #include "collective/group_state.h"
 
+#include "collective/collective_call.h"
+#include "collective/grace_period.h"
+
 namespace halyard {
+namespace {
 
-std::optional<Incarnations> GroupState::incarnations() const {
-  const std::lock_guard lock(mutex_);
-  return incarnations_;
-}
+// Gossip keeps the highest number, and it is the earliest refusal that matters.
+constexpr uint64_t kNoRound = uint64_t{1} << 62;
 
-void GroupState::set_parent(const GroupState* parent) {
-  if (parent) ++parent->children_;
-  parent_groups_served_ = parent ? parent->groups_served_.load() : 0;
-  if (const GroupState* const former = parent_.exchange(parent)) --former->children_;
-}
+constexpr auto kAnyRank = [](Rank) { return true; };
 
-bool GroupState::is_plain() const {
-  if (round() != 0 || finished_loop_ != 0 || has_mismatch_) return false;
-  try {
-    return !fault();
-  } catch (const Error&) {
-    return false;  // this process has stopped
-  }
-}
+}  // namespace
 
-uint64_t GroupState::round() const {
-  const std::lock_guard lock(mutex_);
-  return round_;
-}
-
-uint64_t GroupState::request_recovery() {
-  const uint64_t next = round() + 1;
-  if (const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(id_);
-      broadcast && broadcast->round >= next)
-    return broadcast->round;
-  agent_.fencing().broadcast_epoch(id_, next);
-  return next;
-}
-
-void GroupState::suspend() {
-  const std::lock_guard lock(mutex_);
-  suspended_ = true;
-  verified_at_ = kNotVerified;
-  ++suspensions_;
-}
-
-void GroupState::close_round(uint64_t round) {
-  const std::lock_guard lock(mutex_);
-  HALYARD_SLOW_ASSERT(round >= round_);  // message tags of a finished round must never be used again
-  round_ = round;
-}
-
-void GroupState::restore(const Incarnations& incarnations, uint64_t round, uint64_t opening) {
-  if (fault()) ++repairs_;  // first, so that a child never looks usable in between
-  const std::lock_guard lock(mutex_);
-  HALYARD_ASSERT(incarnations.identity(agent_.self().rank) == agent_.self());
-  incarnations_ = incarnations;
-  if (opening_.exchange(opening) != opening) {
-    destroyed_since_opening_ = completed_calls_ = 0;
-    calls_before_loop_end_ = UINT64_MAX;
-  }
-  round_ = round;
-  if (const GroupState* const above = parent_) parent_repairs_ = above->repairs_;
-  suspended_ = false;
-  set_ups_differ_ = false;
-  has_mismatch_ = false;
-  verified_at_ = kNotVerified;  // so that the next check examines the group again
-}
-
-std::optional<Verdict> GroupState::find_fault() const {
-  const std::lock_guard lock(mutex_);
-  const uint64_t generation =
-      agent_.view().generation();  // read first, so that a change during this check is seen by the next
-  const Verdict own_recovery{agent_.self(), HALYARD_CAUSE_RECOVERING};
-  if (!incarnations_) return agent_.view().own_eviction().value_or(own_recovery);
-  if (const std::optional<Verdict> failure = incarnations_->failure(agent_, *members_)) return failure;
-  if (const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(id_);
-      broadcast && broadcast->round > round_)
-    return Verdict{broadcast->author, HALYARD_CAUSE_RECOVERING};
-  const GroupState* const above = parent_;
-  if (const std::optional<Verdict> fault = above ? above->fault() : std::nullopt) return fault;
-  if (suspended_ || (above && above->repairs_ != parent_repairs_)) return own_recovery;
+bool GroupState::find_fault() const {
+  const uint64_t generation = agent_.view().generation();  // first, so that a change from now on is seen next time
+  for (const GroupState* state = this; state; state = state->parent_.get())
+    if (state->members_->has_lost_any(agent_) || state->broken_.latest()) return true;
+  // The launchers close the incarnation a moment after the verdict, and the view need not change again.
+  if (const Launch& launch = agent_.bootstrap().launch(); launch.restarts && agent_.view().has_lost(kAnyRank))
+    return launch.is_closed();
   verified_at_ = generation;
-  return std::nullopt;
+  return false;
 }
 
-void GroupState::throw_fault(const Verdict& verdict) const {
-  agent_.view().check_not_evicted();
-  if (verdict != Verdict{agent_.self(), HALYARD_CAUSE_RECOVERING}) throw agent_.view().error_for(verdict);
-  throw Error(verdict, incarnations()
-                           ? "the group cannot be used until halyard_recover has succeeded on it"
-                           : "a replacement cannot use a group until it has recovered it; move collective calls and "
-                             "exchanges from the set-up into the checkpoint loop, or after halyard_recover");
+void GroupState::throw_fault() const {
+  for (const GroupState* state = this; state; state = state->parent_.get()) state->throw_own_fault();
+  if (agent_.bootstrap().launch().is_closed()) agent_.view().check(kAnyRank);
+}
+
+void GroupState::throw_own_fault() const {
+  members_->check(agent_);
+  const std::optional<EpochBroadcast> broken = broken_.latest();
+  if (!broken) return;
+  if (broken->round == kOwnError) throw agent_.view().error_for({broken->author, HALYARD_CAUSE_OWN_ERROR});
+  try {
+    require_no_refusal(kNoRound);
+  } catch (const Error& refusal) {
+    throw MismatchElsewhere(HALYARD_MISMATCH, refusal.what(), refusal.verdict().process);
+  }
+  throw MismatchElsewhere(
+      HALYARD_MISMATCH,
+      fmt::format("rank {} has found members waiting for each other in different calls, or has had a call refused, "
+                  "which has broken the group for good; its own error says more",
+                  broken->author.rank),
+      broken->author);
+}
+
+void GroupState::break_for(Reason reason) const {
+  if (!is_broken()) broken_.raise_to(reason);
+}
+
+void GroupState::refuse_round(uint64_t round) const {
+  if (members_->size() > 1 && !is_broken()) refused_.raise_to(kNoRound - round);
+}
+
+void GroupState::require_no_refusal(uint64_t round) const {
+  const std::optional<EpochBroadcast> refusal = refused_.latest();
+  if (refusal && kNoRound - refusal->round <= round) fail_after_refusal(refusal->author);
 }
 
 }  // namespace halyard

@@ -4,8 +4,7 @@
 
 #include <bit>
 
-#include "base/digest.h"
-#include "collective/set_up.h"
+#include "collective/operations.h"
 #include "memory/regions.h"
 #include "memory/segment.h"
 
@@ -26,7 +25,7 @@ Heap::Heap(Group& world)
 
 std::byte* Heap::allocate(size_t bytes, size_t alignment) {
   if (alignment == 0) alignment = kCacheLine;
-  world_.check_arguments(CollectiveCall::kAlloc, [&] {
+  world_.check_arguments([&] {
     if (!std::has_single_bit(alignment) || alignment > Segment::kOwnHeapAlignment)
       fail(HALYARD_INVALID_ARGUMENT, "the alignment is {}, but must be 0 or a power of two up to 1 GiB", alignment);
   });
@@ -36,45 +35,35 @@ std::byte* Heap::allocate(size_t bytes, size_t alignment) {
   lock.unlock();
   // Zeroing comes before the agreement, because a peer may write to the block as soon as it has left that.
   if (offset) wipe(region_.subspan(*offset, bytes));
-  agree_then({CollectiveCall::kAlloc, {bytes, alignment, region_.size()}}, [&] {
-    if (!offset) return;
-    const std::lock_guard changing(mutex_);
-    allocator_.take(*offset, bytes);
-    twins_freed_before_[*offset] = twins_freed_;
-    ++blocks_of_size_[bytes];
-  });
+  Rank lacks_room = offset ? kNoRank : world_.agent().self().rank;
+  const ByteSpan note = writable_bytes_of(lacks_room);
+  allreduce(world_, {CollectiveCall::kAlloc, {bytes, alignment}}, built_in_reduction(HALYARD_INT32, HALYARD_MAX), note,
+            note);
 
   lock.lock();
   if (!offset)
     fail(HALYARD_HEAP_FULL, "the heap of {} bytes has no room for {} more, its largest gap being {}; raise {}",
          region_.size(), bytes, allocator_.largest_gap(), "HALYARD_HEAP_SIZE");
+  if (lacks_room != kNoRank)
+    fail(HALYARD_HEAP_FULL, "the heap of rank {} has no room for {} more bytes; raise HALYARD_HEAP_SIZE there",
+         lacks_room, bytes);
+  allocator_.take(*offset, bytes);
   if (world_.agent().settings().dump_heap) include_in_core_dumps(region_.first(*offset + bytes));
   return region_.data() + *offset;
 }
 
 void Heap::free(const void* memory) {
-  if (!memory) return world_.note_left_out(CollectiveCall::kFree);
-  size_t bytes = 0;
-  world_.check_arguments(CollectiveCall::kFree, [&] { bytes = size_of(memory); });
+  // These two break nothing. A free names its block, so this rank's next call can never pass for the one it has missed.
+  if (!memory) return;
+  const size_t bytes = size_of(memory);
   const size_t offset = offset_of(memory);
   Completion& completion = world_.agent().completion();
-  // A replacement that has recovered only a smaller group can have puts under way, which may be read from this block.
-  if (world_.is_unjoined())
-    completion.free_buffers(completion.default_context(), kNoAbortCheck);
-  else if (may_set_up_alone(world_))
-    completion.free_buffers(completion.default_context(), world_.abort_check());
-  else
-    completion.quiet(completion.default_context(), world_.abort_check());
+  completion.quiet(completion.default_context(), world_.abort_check());
 
   agree_then({CollectiveCall::kFree, {offset}}, [&] {
     wipe(region_.subspan(offset, bytes));
     const std::lock_guard lock(mutex_);
     allocator_.release(offset);
-    twins_freed_before_.erase(offset);
-    if (--blocks_of_size_[bytes] == 0)
-      blocks_of_size_.erase(bytes);
-    else
-      ++twins_freed_;
   });
 }
 
@@ -88,7 +77,7 @@ size_t Heap::size_of(const void* memory) const {
 
 void Heap::add_region(ByteSpan memory) {
   const Regions& regions = world_.agent().regions();
-  world_.check_arguments(CollectiveCall::kRegister, [&] {
+  world_.check_arguments([&] {
     for (uint32_t index = 0; index < regions.count(); ++index)
       if (overlap(memory, regions.region(index)))
         fail(HALYARD_INVALID_ARGUMENT, "part of the {} bytes at {} is symmetric already", memory.size(),
@@ -99,43 +88,16 @@ void Heap::add_region(ByteSpan memory) {
   agree_then(call, [] {});  // no rank may write to the region before every rank has added it
 }
 
-uint64_t Heap::layout() const {
-  world_.wait_until_idle();
-  const std::lock_guard lock(mutex_);
-  uint64_t layout = 0;
-  for (const auto& [offset, bytes] : allocator_.blocks())
-    layout = mix(layout, offset, bytes, blocks_of_size_.at(bytes) > 1 ? twins_freed_before_.at(offset) : 0);
-  const Regions& regions = world_.agent().regions();
-  // The sizes of the arena and the heap follow each machine's limits. Only an allocation needs the latter to be equal.
-  for (uint32_t index = 0; index < regions.count(); ++index)
-    if (index != Address::kArena && index != Address::kHeap)
-      layout = mix(layout, regions.region(index).size(), Regions::misalignment(regions.region(index)));
-  return layout;
-}
-
-uint64_t Heap::twins_freed() const {
-  const std::lock_guard lock(mutex_);
-  return twins_freed_;
-}
-
-void Heap::set_twins_freed(uint64_t count) {
-  const std::lock_guard lock(mutex_);
-  twins_freed_ = count;
-}
-
 size_t Heap::offset_of(const void* memory) const {
   return reinterpret_cast<uintptr_t>(memory) - reinterpret_cast<uintptr_t>(region_.data());
 }
 
-// The change is a part of the collective call, so a recovery that has waited for the world to be idle sees it.
+// The change is a part of the collective call, so the world breaks if it fails here alone.
 void Heap::agree_then(const CollectiveCall& call, FunctionRef<void()> change) {
-  const auto together = [&] {
-    world_.collectively(call.kind, [&](AbortCheck abort_check) {
-      world_.channels().agree(call, abort_check);
-      change();
-    });
-  };
-  if (world_.is_unjoined() || !try_collectively(world_, together)) change();
+  world_.collectively([&](AbortCheck abort_check) {
+    world_.channels().agree(call, abort_check);
+    change();
+  });
 }
 
 }  // namespace halyard

@@ -3,7 +3,7 @@
 
 #include "base/error.h"
 #include "base/function_ref.h"
-#include "collective/thresholds.h"
+#include "collective/grace_period.h"
 
 namespace halyard {
 
@@ -27,7 +27,8 @@ auto wait_with_checks(const Wait& wait, LongWaitCheck check, Time deadline = kNe
       try {
         return wait(now());
       } catch (const Error& error) {
-        if (error.status() == HALYARD_TIMED_OUT || error.verdict().cause == HALYARD_CAUSE_RECOVERING) throw reason;
+        // The check may have broken the group, and its own error says more.
+        if (error.status() == HALYARD_TIMED_OUT || dynamic_cast<const MismatchElsewhere*>(&error)) throw reason;
         throw;
       }
     }

@@ -31,11 +31,8 @@ Members::Members(const Agent& agent, std::vector<Rank> ranks)
       included_(membership_bitmap(ranks_, agent.size())),
       self_(position_of(agent.self().rank, ranks_)),
       digest_(halyard::digest(std::as_bytes(std::span(ranks_)))),
-      tree_(hosts(agent), self_) {}
-
-bool Members::covers(const Members& others) const {
-  return std::ranges::all_of(others.ranks_, [&](Rank rank) { return contains(rank); });
-}
+      tree_(hosts(agent), self_),
+      butterfly_(plan_butterfly(hosts(agent), self_)) {}
 
 std::vector<HostIndex> Members::hosts(const Agent& agent) const {
   std::vector<HostIndex> hosts(ranks_.size());
@@ -57,6 +54,8 @@ std::vector<Rank> Members::children() const {
 std::vector<Rank> Members::partners() const {
   std::vector<Rank> ranks = children();
   if (const std::optional<Rank> above = parent()) ranks.push_back(*above);
+  for (const ButterflyStep& step : butterfly_)
+    if (std::ranges::count(ranks, rank_of(step.partner)) == 0) ranks.push_back(rank_of(step.partner));
   return ranks;
 }
 

@@ -18,15 +18,23 @@ class Members {
   Member self() const { return self_; }
   Rank rank_of(Member member) const { return ranks_[member]; }
   bool contains(Rank rank) const { return included_[rank]; }
-  bool covers(const Members& others) const;
   uint64_t digest() const { return digest_; }
-  // The host that each member started on, which is the same for all of its incarnations.
+  // The host that each member started on, which is the same in every incarnation.
   std::vector<HostIndex> hosts(const Agent& agent) const;
 
+  // Whether a member has failed, or this process has stopped. `check` then throws.
+  bool has_lost_any(const Agent& agent) const {
+    return agent.view().has_lost([this](Rank rank) { return contains(rank); });
+  }
+  void check(const Agent& agent) const {
+    agent.view().check([this](Rank rank) { return contains(rank); });
+  }
+
   const Tree& tree() const { return tree_; }
+  std::span<const ButterflyStep> butterfly() const { return butterfly_; }
   std::optional<Rank> parent() const;
   std::vector<Rank> children() const;
-  std::vector<Rank> partners() const;  // the children and the parent
+  std::vector<Rank> partners() const;  // in the tree and in the butterfly
 
   // Throws unless `member` is a position in the group. `role` names the argument in the message.
   void require(Member member, const char* role) const;
@@ -37,6 +45,7 @@ class Members {
   Member self_;
   uint64_t digest_;
   Tree tree_;
+  std::vector<ButterflyStep> butterfly_;
 };
 
 }  // namespace halyard

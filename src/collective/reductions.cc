@@ -40,26 +40,75 @@ auto ordinal(T value) {
     return std::bit_cast<Bits<T>>(value) < 0 ? -magnitude(value) : magnitude(value);
 }
 
-// A NaN in either operand is the result, so that a solver's check for a blow-up cannot miss one.
+// A NaN in either operand is the result, so that a solver's check for a blow-up cannot miss one. There are no branches,
+// so that a loop of these can be vectorized.
 template <typename T>
 T minimum(T a, T b) {
-  return is_nan(b) || (!is_nan(a) && ordinal(b) < ordinal(a)) ? b : a;
+  return is_nan(b) | (!is_nan(a) & (ordinal(b) < ordinal(a))) ? b : a;
 }
 
 template <typename T>
 T maximum(T a, T b) {
-  return is_nan(b) || (!is_nan(a) && ordinal(a) < ordinal(b)) ? b : a;
+  return is_nan(b) | (!is_nan(a) & (ordinal(a) < ordinal(b))) ? b : a;
+}
+
+// At -O2 a compiler vectorizes only a loop whose length it knows.
+[[gnu::always_inline]] inline void in_blocks(size_t count, const auto& visit) {
+  constexpr size_t kBlock = 16;
+  size_t done = 0;
+  for (; done + kBlock <= count; done += kBlock)
+    for (size_t index = 0; index < kBlock; ++index) visit(done + index);
+  for (; done < count; ++done) visit(done);
 }
 
 template <typename T, T (*kOperation)(T, T)>
-void combine(void* into, const void* from, size_t count, void* /*argument*/) {
+[[gnu::flatten]] void combine(void* __restrict into, const void* __restrict from, size_t count, void* /*argument*/) {
   T* const sums = static_cast<T*>(into);
-  std::transform(sums, sums + count, static_cast<const T*>(from), sums, [](T a, T b) { return kOperation(a, b); });
+  in_blocks(count, [=](size_t at) { sums[at] = kOperation(sums[at], static_cast<const T*>(from)[at]); });
+}
+
+#ifdef __x86_64__
+// The oldest of these processors cannot compare vectors of 64-bit integers.
+template <typename T, T (*kOperation)(T, T)>
+[[gnu::flatten, gnu::target("avx2")]] void combine_with_avx2(void* __restrict into, const void* __restrict from,
+                                                             size_t count, void* /*argument*/) {
+  combine<T, kOperation>(into, from, count, nullptr);
+}
+#endif
+
+template <typename T, T (*kOperation)(T, T)>
+void combine_quickly(void* into, const void* from, size_t count, void* /*argument*/) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) return combine_with_avx2<T, kOperation>(into, from, count, nullptr);
+#endif
+  combine<T, kOperation>(into, from, count, nullptr);
+}
+
+// Whether this thread rounds to nearest, and keeps subnormal numbers.
+bool adds_as_usual() {
+#if defined(__x86_64__)
+  return (__builtin_ia32_stmxcsr() & 0xE040) == 0;
+#elif defined(__aarch64__)
+  uint64_t control = 0;
+  asm volatile("mrs %0, fpcr" : "=r"(control));
+  return (control & 0x3C00007) == 0;
+#else
+  return false;
+#endif
 }
 
 template <typename T>
-constexpr std::array<Reduction, 3> kOf{
-    {{sizeof(T), combine<T, add<T>>}, {sizeof(T), combine<T, minimum<T>>}, {sizeof(T), combine<T, maximum<T>>}}};
+bool may_overflow(ByteView bytes, Member members) {
+  const T* const integers = reinterpret_cast<const T*>(bytes.data());
+  T bits = 0;  // no magnitude is more than one above this
+  in_blocks(bytes.size() / sizeof(T), [&](size_t at) { bits |= integers[at] < 0 ? ~integers[at] : integers[at]; });
+  return bits >= std::numeric_limits<T>::max() / members;
+}
+
+template <typename T>
+constexpr std::array<Reduction, 3> kOf{{{sizeof(T), combine_quickly<T, add<T>>},
+                                        {sizeof(T), combine_quickly<T, minimum<T>>},
+                                        {sizeof(T), combine_quickly<T, maximum<T>>}}};
 
 // Indexed by halyard_datatype, and then by halyard_reduction.
 constexpr std::array kTable{kOf<int32_t>, kOf<uint32_t>, kOf<int64_t>, kOf<uint64_t>, kOf<float>, kOf<double>};
@@ -69,7 +118,16 @@ constexpr std::array kTable{kOf<int32_t>, kOf<uint32_t>, kOf<int64_t>, kOf<uint6
 Reduction built_in_reduction(unsigned type, unsigned kind) {
   if (type >= kTable.size()) fail(HALYARD_INVALID_ARGUMENT, "{} is not a halyard_datatype", type);
   if (kind >= kTable[type].size()) fail(HALYARD_INVALID_ARGUMENT, "{} is not a halyard_reduction", kind);
-  return kTable[type][kind];
+  Reduction reduction = kTable[type][kind];
+  if (type >= HALYARD_FLOAT && kind == HALYARD_SUM && !adds_as_usual())
+    reduction.notes = ArgumentCheck::kFoldsItsOwnWay;
+  return reduction;
+}
+
+bool sum_may_overflow(unsigned type, ByteView integers, Member members) {
+  constexpr std::array kChecks{may_overflow<int32_t>, may_overflow<uint32_t>, may_overflow<int64_t>,
+                               may_overflow<uint64_t>};
+  return type < kChecks.size() && kChecks[type](integers, members);
 }
 
 }  // namespace halyard

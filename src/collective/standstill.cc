@@ -32,7 +32,7 @@ bool Standstill::includes(Wait wait, Time began, Time deadline) {
     if (token.passes % ranks == static_cast<uint32_t>(agent_.self().rank)) pass_on(token);
     return false;
   }
-  if (wait != Wait::kForMembers && wait != Wait::kInCreation) return false;
+  if (wait != Wait::kForMembers && wait != Wait::kInCreation && wait != Wait::kAloneForALeaver) return false;
   if (token.attempt != 0 && waiter.counted == token.attempt) {
     if (waiter.time_left == token.time_left) return true;
     // The creation's process must see this token before the next takes its place.
@@ -76,6 +76,8 @@ std::optional<uint64_t> Standstill::snapshot() {
   std::erase_if(waiters_, [](const auto& entry) {
     return entry.first != gettid() && now() - entry.second.last_seen > thresholds::kLongWait;
   });
+  if (const Waiter& own = waiters_.at(gettid()); own.wait >= Wait::kInFinalize && waiters_.size() == 1)
+    return own.began.time_since_epoch().count();
   const std::optional<std::vector<pid_t>> threads = program_threads();
   if (!threads) return std::nullopt;
   uint64_t digest = 0;

@@ -19,11 +19,13 @@ namespace halyard {
 class Standstill {
  public:
   enum class Wait {
-    kForMembers,  // a collective call, a recovery or an exchange; only these and creations send the token off, and are
-                  // ended by it
+    kForMembers,  // a collective call or an exchange; only these and creations send the token off, and end by it
     kInCreation,
     kForAWord,  // this may be meant to last until a rank fails
+    // In the rest, nothing else in the process can write, so its other threads do not count.
     kInFinalize,
+    kAlone,            // for a word
+    kAloneForALeaver,  // for a word that a rank in halyard_finalize might have written; it is ended like the first
   };
 
   explicit Standstill(Agent& agent) : agent_(agent), topic_(agent, Gossip::kStandstill) {}

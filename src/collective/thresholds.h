@@ -10,32 +10,35 @@ namespace halyard::thresholds {
 // and gives a tree of 1,000 hosts five levels.
 constexpr size_t kTreeFanOut = 8;
 
+// A group's first rounds run on its tree even if it has a butterfly. Only the top can leave one with a message in
+// flight, so no other member's death can then fail a set-up call that it has finished.
+constexpr uint64_t kRoundsBeforeButterfly = 256;
+
 // The most data in one eager message. Longer data needs a round of its own for the argument check, which at this
 // length adds little to the whole.
 constexpr size_t kEagerPayloadBytes = 64 * kKiB;
-// Data up to this size goes in eager rounds, one after another. More is streamed, so that the levels of the tree work
-// at the same time, which pays for the extra round and the acknowledgements only once there are several pieces.
+// Up to this size, data that is too short for the ring goes in eager rounds, one after another. More is streamed, so
+// that the levels of the tree work at the same time.
 constexpr size_t kMostEagerBytes = 4 * kEagerPayloadBytes;
 
-// A channel's ring for streamed data. A slot is large enough to hide the cost of its put, and the slots keep a sender
-// busy while the acknowledgement of the first is on its way.
-constexpr size_t kRingSlots = 4;
-constexpr size_t kRingSlotBytes = 64 * kKiB;
+// A pipe's slots keep its writer busy while the reader gives back the first of them, which costs a message.
+constexpr size_t kPipeSlots = 4;
+constexpr size_t kSlotsGivenBackTogether = 2;
+// A slot is large enough to hide the cost of its put. A member has up to 17 pipes along the tree, and one on the ring.
+constexpr size_t kTreeSlotBytes = 64 * kKiB;
+constexpr size_t kRingSlotBytes = 256 * kKiB;
+// The ring takes a step for each member, so it pays only for data that has this much for each.
+constexpr size_t kLeastRingShareBytes = 16 * kKiB;
+// A member has this many pieces of a reduction or a gather under way, so that it works on one while another travels.
+constexpr size_t kRingLanes = 2;
+static_assert(kRingLanes + kSlotsGivenBackTogether <= kPipeSlots);  // or every member could wait for a slot
 
 // How long a member still waits for a collective call's result after it has learnt of a failure. It covers the result's
 // way down the tree, and counts against the 3 s within which a failure must be reported.
 constexpr Duration kGracePeriod = 100ms;
-// The same after it has learnt that another member got a mismatch from that result. No promise limits this wait, and
-// only the result says what differs.
-constexpr Duration kMismatchGracePeriod = 1s;
-
-// How often a recovery checks whether the other threads have left the group's calls. They have been woken already, so
-// the wait is about one scheduling delay.
-constexpr Duration kIdleCheckPeriod = 200us;
 
 // When a wait first looks whether it can still end, and how often after that. Looking may cost gossip, which ordinary
-// waits must not cause. It is also how long the members of a broken group can signal each other on their way to
-// halyard_recover.
+// waits must not cause.
 constexpr Duration kLongWait = 1s;
 constexpr Duration kLongWaitCheckPeriod = 250ms;
 // When a wait gives up on ranks that have all finalized, and when one looks for a deadlock, unless the start-up timeout
@@ -45,16 +48,11 @@ constexpr Duration kDeadlockedWait = 10s;
 // A wait is part of a standstill only when it has had time to end in those other ways.
 constexpr Duration kShortestStandstill = 2 * kAbandonedWait;
 
-// How long a recovery that may have met a like group's waits for the other threads' recoveries, which can settle that.
-constexpr Duration kPairingInDoubt = 5s;
-// How often it looks. It sees no failure in between, so this counts against the 3 s.
-constexpr Duration kPairingCheckPeriod = 50ms;
-
 // How long the destruction of a group waits for its notices to be acknowledged. It needs no other member, and one that
 // has paused must not hold it up for long.
 constexpr Duration kNoticeWait = 1s;
 
-// How many destroyed groups a process remembers, though nothing had happened to them. Each takes a few hundred bytes.
-constexpr size_t kRememberedGroups = 128;
+// How many lists of members a process remembers after it has destroyed their groups.
+constexpr int kRememberedLists = 128;
 
 }  // namespace halyard::thresholds

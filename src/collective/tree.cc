@@ -1,7 +1,9 @@
 #include "collective/tree.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
+#include <utility>
 
 namespace halyard {
 namespace {
@@ -44,6 +46,19 @@ std::vector<Tree::Branch> Tree::split(Branch branch, std::span<const HostIndex> 
   split_evenly(host_ends.front() - first, member_start, children);
   split_evenly(host_ends.size() - 1, host_start, children);
   return children;
+}
+
+// The tree of such a group has one level, and its order is the group's.
+std::vector<ButterflyStep> plan_butterfly(std::span<const HostIndex> hosts, Member self) {
+  const size_t members = hosts.size();
+  const bool has_one = std::has_single_bit(members) && members <= Tree::kFanOut + 1 &&
+                       std::cmp_equal(std::ranges::count(hosts, hosts.front()), members);
+  std::vector<ButterflyStep> steps;
+  for (size_t width = 1; has_one && width < members; width *= 2) {
+    const size_t partner = self ^ width;
+    steps.push_back({static_cast<Member>(partner), {partner / width * width, partner / width * width + width}});
+  }
+  return steps;
 }
 
 }  // namespace halyard

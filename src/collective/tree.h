@@ -1,4 +1,4 @@
-// The spanning tree that all of a group's collective calls use, so that each member needs only a few connections. The
+// The spanning tree of a group, so that each member needs only a few connections. The
 // members on one host form a subtree, and only the tops of those subtrees communicate across the network.
 #pragma once
 
@@ -31,6 +31,7 @@ class Tree {
   std::span<const Member> order() const { return order_; }
   std::optional<Member> parent() const { return parent_; }
   Branch own() const { return own_; }
+  Branch whole() const { return {0, order_.size()}; }
   // The children on this member's host come first.
   std::span<const Branch> children() const { return children_; }
 
@@ -45,5 +46,15 @@ class Tree {
   Branch own_;
   std::vector<Branch> children_;
 };
+
+// Within one host a step costs no more than sending a message, and the top of the tree sends them all. So a small group
+// there, of a power of two, also has a *butterfly*: each member swaps all that it knows with one partner after another,
+// and so knows twice as much after each step.
+struct ButterflyStep {
+  Member partner;
+  Tree::Branch branch;  // whom its message speaks for
+};
+// Empty for any other group.
+std::vector<ButterflyStep> plan_butterfly(std::span<const HostIndex> hosts, Member self);
 
 }  // namespace halyard

@@ -1,12 +1,15 @@
-// A member's channels to its parent and children, and the round of eager messages, up the tree and back down, with
-// which every collective call starts. That round is also the flow control for the eager buffers: a child writes again
-// only after its parent's answer, and a parent only after its child's next message.
+// A member's channels, and the round of eager messages with which every collective call starts: up the tree and
+// down again, or through the butterfly. The rounds are their own flow control, since no member can finish one before
+// all have entered it.
 #pragma once
 
+#include <atomic>
+
 #include "collective/channel.h"
-#include "collective/left_out_calls.h"
 
 namespace halyard {
+
+void destroy_despite_failure(Completion& completion, Context& context, AbortCheck abort_check);
 
 class TreeChannels {
  public:
@@ -22,68 +25,80 @@ class TreeChannels {
   // Sets the topic of the progress counter by which `halyard why` finds a late member.
   void name(uint64_t topic) { topic_ = topic; }
 
-  // Resets the channels, and exchanges addresses with the parent and children. No write to them may be in flight.
+  // Exchanges addresses with the partners.
   void open(ControlExchange& control);
-  // How many rounds this member has entered since.
+  // How many rounds this member has entered.
   uint64_t rounds() const { return rounds_; }
-  LeftOutCalls& left_out() { return left_out_; }
-  // Whether this member had left out a call of the present round's kind, just before that round.
-  bool has_left_out_alike() const { return has_left_out_alike_; }
+  // This member may be a call behind the others. It enters no more rounds but halyard_finalize's. Any thread may call
+  // it.
+  void stop_rounds() { is_stopped_ = true; }
 
   // Returns once every member has entered. If their calls differ, or one has departed, it throws at every member.
-  // If one may be a call behind, so does every later round but halyard_finalize's, until the next `open`.
-  void agree(const CollectiveCall& call, AbortCheck abort_check);
-  // The same, with data on both of the round's messages. `own` goes at the start of this member's payload, and `merge`
-  // adds each child's payload to it. Returns the top's payload, which is valid until the next call.
+  // So does every later round but halyard_finalize's, since a member may have skipped a call. It returns the notes of
+  // all the members together: see ArgumentCheck::Note.
+  uint32_t agree(const CollectiveCall& call, AbortCheck abort_check, uint32_t notes = 0);
+
+  // The same, with data on the round's messages.
   struct Payload {
     ByteView own;
-    size_t up_bytes = 0;    // how much of its payload this member sends to its parent
-    size_t down_bytes = 0;  // how much of the top's every member gets
+    // How long the payload of those members is.
+    FunctionRef<size_t(Tree::Branch)> bytes;
+    // Adds the payload of the members in `branch` to that of the members from `first` up to them.
+    FunctionRef<void(size_t first, ByteSpan into, Tree::Branch branch, ByteView from)> merge;
+    uint32_t notes = 0;
   };
-  using Merge = FunctionRef<void(size_t child, ByteSpan into, ByteView from)>;
-  ByteView agree(const CollectiveCall& call, const Payload& payload, Merge merge, AbortCheck abort_check);
+  struct Outcome {
+    ByteView payload;  // of all the members; it is valid until the next round
+    uint32_t notes;
+  };
+  Outcome agree(const CollectiveCall& call, const Payload& payload, AbortCheck abort_check);
 
-  Channel* parent() { return parent_ ? &*parent_ : nullptr; }
-  // In the order of Tree::children.
-  std::span<Channel> children() { return children_; }
+  // The pipes along the tree. The children's are in the order of Tree::children.
+  Pipe* parent() { return parent_ ? &parent_->pipe() : nullptr; }
+  std::span<Pipe* const> children() const { return child_pipes_; }
 
   // Only destruction may follow. Returns whether the context's writes have all landed.
   bool close(AbortCheck abort_check);
 
  private:
-  // The arena block starts with these counters, which are followed by a receive ring for each channel.
-  struct MessageCounters {
-    SignalCounter from_children;  // one counter is enough, since no child can be a round ahead
-    SignalCounter from_parent;
+  // What this member knows in a round of the members in `branch`: their calls and their payload.
+  struct Tally {
+    Tree::Branch branch;
+    EagerMessage* message;
   };
+  struct Round;
 
-  void await_children(const CollectiveCall& call, AbortCheck abort_check);
-  // Returns false if the parent has departed without an answer.
-  bool await_parent(const CollectiveCall& call, AbortCheck abort_check);
-  std::vector<Channel*> all_channels();
+  Outcome run_round(const CollectiveCall& call, const Payload& payload, bool is_butterfly, AbortCheck abort_check);
+  void hear_children(const Round& round, Tally& own, AbortCheck abort_check);
+  void ask_parent(const Round& round, Tally& own, AbortCheck abort_check);
+  void run_butterfly(const Round& round, Tally& own, AbortCheck abort_check);
+  // Returns false if the partner has departed without a message. Its inbox then says so.
+  bool await(Channel& channel, const CollectiveCall& call, const WaitReason& reason, AbortCheck abort_check,
+             Time deadline = kNever);
 
-  MessageCounters& counters() { return *reinterpret_cast<MessageCounters*>(block_.get()); }
-  // The values of the progress counter in the current round.
-  ProgressCounter posted_up() const { return {topic_, 2 * rounds_ - 1}; }
-  ProgressCounter posted_down() const { return {topic_, 2 * rounds_}; }
+  // The progress counter's value once this member has made that many of the round's posts. The last is to its children.
+  static constexpr uint64_t kLastPost = 8;
+  ProgressCounter after_post(uint64_t posts) const { return {topic_, kLastPost * (rounds_ - 1) + posts}; }
 
   Agent& agent_;
   Arena& arena_;
+  const Members& members_;
   const bool is_world_;
   const LongCallCheck long_call_check_;
-  Arena::Block block_;
+  Arena::Block block_;     // the channels' memory
   Arena::Block outgoing_;  // this member's EagerMessage; only the pages that it fills take memory
   Context& context_;
-  std::optional<Channel> parent_;
-  std::vector<Channel> children_;
+  std::vector<Channel> channels_;
+  // These three are parts of that.
+  std::span<Channel> children_;
+  Channel* parent_ = nullptr;
+  std::span<Channel> butterfly_;
   const std::vector<Rank> child_ranks_;
+  std::vector<Pipe*> child_pipes_;
   uint64_t topic_ = 0;
   std::atomic<uint64_t> rounds_ = 0;
-  LeftOutCalls left_out_;
-  bool has_left_out_alike_ = false;
-  std::optional<Rank> out_of_step_;
-  bool is_open_ = false;
-  uint64_t due_from_children_ = 0;  // messages, up to this round
+  std::atomic<bool> is_stopped_ = false;
+  ArgumentCheck mismatch_;  // of the round that has failed, if one has
 };
 
 }  // namespace halyard

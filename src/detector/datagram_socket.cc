@@ -16,8 +16,6 @@
 namespace halyard {
 namespace {
 
-constexpr std::string_view kProofPurpose = "datagram";
-constexpr std::string_view kJobTagPurpose = "datagram mark";
 constexpr size_t kBatch = thresholds::kDatagramsPerRead;
 
 bool attach(const Fd& socket, int name, std::span<sock_filter> program) {
@@ -32,8 +30,7 @@ bool attach(const Fd& socket, int name, std::span<sock_filter> program) {
 
 DatagramSocket::DatagramSocket(Fd socket, const Secret& secret, JobId job, HostIndex own_host,
                                const Impairment& impairment)
-    : socket_(std::move(socket)), secret_(secret), job_(job), own_host_(own_host), impairment_(impairment) {
-  std::memcpy(&job_tag_, secret_.prove(kJobTagPurpose, {bytes_of(job_)}).data(), sizeof job_tag_);
+    : socket_(std::move(socket)), seal_(secret, job), own_host_(own_host), impairment_(impairment) {
   const SocketAddress local = SocketAddress::local_end(socket_);
   random_.seed(mix(impairment.seed, own_host, htons(local.port())));
 
@@ -49,7 +46,7 @@ void DatagramSocket::prepare(const Fd& socket) {
   set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_LOWDELAY);
 
   // The kernel drops datagrams that lack the job's tag, so that a flood from outside cannot fill the receive buffer.
-  const auto halves = std::bit_cast<std::array<uint32_t, 2>>(job_tag_);
+  const auto halves = std::bit_cast<std::array<uint32_t, 2>>(seal_.job_tag());
   std::array<sock_filter, 6> program{{
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(udphdr)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(halves[0]), 0, 3),
@@ -69,24 +66,33 @@ void DatagramSocket::open_deferred_socket(const SocketAddress& local) {
   set_option(quiet, SOL_SOCKET, SO_REUSEPORT, 1);
   set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
   std::array<sock_filter, 2> steering{{
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(Preamble, can_wait)),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(DatagramSeal::Preamble, can_wait)),
       BPF_STMT(BPF_RET | BPF_A, 0),
   }};
   if (bind(quiet.get(), local.get(), local.size()) == 0 && attach(quiet, SO_ATTACH_REUSEPORT_CBPF, steering))
     deferred_ = std::move(quiet);
 }
 
-void DatagramSocket::send(const Endpoint& to, ByteView body, bool urgent, Time now) {
-  const Preamble preamble{job_tag_, !urgent, secret_.prove(kProofPurpose, {bytes_of(job_), body})};
-  Packet packet{.bytes = Bytes(sizeof preamble + body.size())};
-  std::memcpy(packet.bytes.data(), &preamble, sizeof preamble);
-  std::memcpy(packet.bytes.data() + sizeof preamble, body.data(), body.size());
-
+void DatagramSocket::send(const Endpoint& to, ByteView body, bool urgent, Time now, uint8_t marks) {
+  Packet packet{.bytes = seal_.seal(body, urgent, marks)};
   const size_t addresses = std::min(to.addresses.size(), to.host == own_host_ ? 1 : SIZE_MAX);
   for (size_t index = 0; index < addresses; ++index) {
     packet.address = SocketAddress(to.addresses[index], to.datagram_port);
     impairment_.any() ? impair(packet, now) : transmit(packet);
   }
+}
+
+void DatagramSocket::send_through(const Endpoint& relay, ByteView body, bool urgent, Time now, uint8_t marks) {
+  const Packet packet{{relay.addresses[0], relay.status_port}, seal_.seal(body, urgent, marks)};
+  impairment_.any() ? impair(packet, now) : transmit(packet);
+}
+
+void DatagramSocket::send_on_new_flow(const Endpoint& to, ByteView body, bool urgent, uint8_t marks) {
+  if (impairment_.any()) return;  // which this datagram would escape
+  const SocketAddress address(to.addresses[random_() % to.addresses.size()], to.datagram_port);
+  const Bytes packet = seal_.seal(body, urgent, marks);
+  if (const Fd once(::socket(address.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0)); once)
+    sendto(once.get(), packet.data(), packet.size(), MSG_DONTWAIT, address.get(), address.size());
 }
 
 void DatagramSocket::impair(const Packet& packet, Time now) {
@@ -115,10 +121,7 @@ void DatagramSocket::transmit(const Packet& packet) {
 }
 
 size_t DatagramSocket::drain(const Fd& socket, Handler handle) {
-  struct Buffer {
-    Preamble preamble;
-    std::array<std::byte, Datagram::kMaxBytes> body;
-  };
+  using Buffer = DatagramSeal::Buffer;
   std::array<Buffer, kBatch> buffers;
   std::array<SocketAddress, kBatch> sources{};
   std::array<iovec, kBatch> vectors{};
@@ -135,13 +138,9 @@ size_t DatagramSocket::drain(const Fd& socket, Handler handle) {
   for (size_t batch = 0; batch < thresholds::kReadsPerTurn; ++batch) {
     const int count = recvmmsg(socket.get(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
     for (int index = 0; index < count; ++index) {
-      const Buffer& buffer = buffers[index];
-      const size_t size = messages[index].msg_len;
-      const ByteView body = std::span(buffer.body).first(size - std::min(size, sizeof(Preamble)));
-      if (!body.empty() && buffer.preamble.job_tag == job_tag_ &&
-          secret_.verify(buffer.preamble.proof, kProofPurpose, {bytes_of(job_), body})) {
+      if (const auto opened = seal_.open(ByteView(buffers[index]).first(messages[index].msg_len))) {
         heard_from_.insert(sources[index].ip());
-        handle(body, {.datagram_port = sources[index].port(), .addresses = {sources[index].ip()}});
+        handle(opened->body, opened->marks);
       } else {
         ++unproven;
       }

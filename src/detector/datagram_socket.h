@@ -11,9 +11,8 @@
 #include "base/function_ref.h"
 #include "base/handles.h"
 #include "base/settings.h"
-#include "path/secret.h"
+#include "detector/datagram_seal.h"
 #include "path/socket_address.h"
-#include "wire/datagram.h"
 
 namespace halyard {
 
@@ -25,24 +24,21 @@ class DatagramSocket {
   int descriptor() const { return socket_.get(); }
 
   // Sends to every address of another host, so that one dead interface loses nothing. Never waits.
-  void send(const Endpoint& to, ByteView body, bool urgent, Time now);
+  void send(const Endpoint& to, ByteView body, bool urgent, Time now, uint8_t marks = 0);
+  // To the launcher of that process, which passes it on to the rank that the body names.
+  void send_through(const Endpoint& relay, ByteView body, bool urgent, Time now, uint8_t marks);
+  // From a port that is used only once, so that a network with several routes is likely to pick another.
+  void send_on_new_flow(const Endpoint& to, ByteView body, bool urgent, uint8_t marks);
   // When `send_delayed` next has something to send. Only HALYARD_IMPAIR delays anything.
   Time next_delayed() const { return delayed_.empty() ? kNever : delayed_.begin()->first; }
   Time last_delayed() const { return delayed_.empty() ? Time() : delayed_.rbegin()->first; }
   void send_delayed(Time now);
 
   // Reads what has come, up to a bound that keeps a flood from starving the caller. Returns how many had no valid MAC.
-  using Handler = FunctionRef<void(ByteView body, const Endpoint& source)>;
+  using Handler = FunctionRef<void(ByteView body, uint8_t marks)>;
   size_t receive(Handler handle) { return drain(deferred_, handle) + drain(socket_, handle); }
 
  private:
-  using JobTag = std::array<uint8_t, 8>;
-  // The start of every datagram.
-  struct Preamble {
-    JobTag job_tag;    // derived from the job's secret, and checked by a socket filter in the kernel
-    uint8_t can_wait;  // 0 or 1: which of the two sockets the kernel should put it in
-    Proof proof;       // a MAC of the job's id and the body, which names both ends and the time
-  };
   struct Packet {
     SocketAddress address;
     Bytes bytes;
@@ -56,10 +52,8 @@ class DatagramSocket {
 
   Fd socket_;
   Fd deferred_;  // for datagrams that can wait, on the same port; closed if the system does not allow that
-  Secret secret_;
-  JobId job_;
+  DatagramSeal seal_;
   HostIndex own_host_;
-  JobTag job_tag_{};
   Impairment impairment_;
   std::minstd_rand random_;
   std::multimap<Time, Packet> delayed_;

@@ -13,7 +13,7 @@
 #include <thread>
 
 #include "base/start_up.h"
-#include "detector/datagram_socket.h"
+#include "detector/detours.h"
 #include "detector/local_monitor.h"
 #include "detector/lock_monitor.h"
 #include "detector/stall_monitor.h"
@@ -46,14 +46,8 @@ class FailureDetector::Running {
   Running(FailureDetector& owner, const Settings& settings, const Job& job, const Endpoint& mine, Fd socket,
           Counters& counters, Listener& listener)
       : owner_(owner),
-        setup_{job.endpoints,
-               job.rank,
-               mine,
-               job.replacement,
-               job.seen_exit,
-               settings.failure_timeout,
-               settings.startup_timeout,
-               job.was_suspended},
+        setup_{job.endpoints,     job.rank,      mine, settings.failure_timeout, settings.startup_timeout,
+               job.was_suspended, job.is_restart},
         counters_(counters),
         listener_(listener),
         socket_(std::move(socket), job.secret, job.id, mine.host, settings.impairment),
@@ -65,17 +59,18 @@ class FailureDetector::Running {
     post_and_wake([](Inbox& inbox) { inbox.stop = true; });
   }
 
-  Incarnation join(Time deadline) {
+  void join(Time deadline) {
     thread_ = start_thread("halyard-detect", [this] { run_while_memory_lasts(); });
     std::unique_lock lock(mutex_);
     const auto is_settled = [&](Time until) {
-      return changed_.wait_until(lock, std::min(until, deadline), [&] { return incarnation_ || failure_; });
+      return changed_.wait_until(lock, std::min(until, deadline), [&] { return ready_ || failure_; });
     };
     if (!wait_in_start_up(deadline, is_settled))
-      fail(HALYARD_TIMED_OUT, "rank {} {} by the start-up deadline; check that UDP passes between the hosts",
-           setup_.rank, setup_.replacement ? "was not let back into the job" : "did not hear from all its observers");
-    if (!incarnation_) std::rethrow_exception(failure_);
-    return *incarnation_;
+      fail(HALYARD_TIMED_OUT,
+           "rank {} did not hear from all its observers by the start-up deadline; check that UDP passes between the "
+           "hosts, and that they can reach this one at {}, or else choose their network with HALYARD_INTERFACES",
+           setup_.rank, address_text(setup_.mine.addresses[0]));
+    if (!ready_) std::rethrow_exception(failure_);
   }
 
   void leave() {
@@ -102,7 +97,7 @@ class FailureDetector::Running {
   void carry_on() noexcept {
     if (stop_ || failure_in_listener_ || now() < turned_at_ + thresholds::kEventDeliverySlice) return;
     try {
-      take_turn(true, Membership::Owner::kBehind);
+      take_turn(true);
       lock_.look(listener_.lock_hold(), false, turned_at_);
     } catch (...) {
       failure_in_listener_ = std::current_exception();
@@ -111,7 +106,11 @@ class FailureDetector::Running {
 
  private:
   struct Protocol {
+    Protocol(const Membership::Setup& setup, DatagramSocket& socket, Time now)
+        : membership(setup, now), detours(membership, setup.rank, socket, now) {}
+
     Membership membership;
+    Detours detours;
     ExitMonitor exits{};
   };
 
@@ -130,12 +129,13 @@ class FailureDetector::Running {
 
   void run() {
     setpriority(PRIO_PROCESS, gettid(), thresholds::kDetectorNiceness);
-    Protocol protocol{Membership(setup_, now())};
+    Protocol protocol(setup_, socket_, now());
     Membership& membership = protocol.membership;
     protocol_ = &protocol;
     of_this_thread = this;
     for (bool busy = true; !stop_;) {
-      take_turn(busy, Membership::Owner::kUpToDate);
+      take_turn(busy);
+      tell_of_network(membership);
       busy = !stop_ && !finds_lock_blocked(membership, turned_at_) && !holds_changes_back(membership, turned_at_) &&
              tell_events(membership);
       if (failure_in_listener_) std::rethrow_exception(failure_in_listener_);
@@ -143,8 +143,8 @@ class FailureDetector::Running {
   }
 
   // Sleeps until there is something to do, unless `at_once`. Then handles all input, and sends what is due.
-  void take_turn(bool at_once, Membership::Owner owner) {
-    auto& [membership, exits] = *protocol_;
+  void take_turn(bool at_once) {
+    auto& [membership, detours, exits] = *protocol_;
     std::vector<Identity> exited = exits.follow(membership.exits_to_monitor(), membership.view());
     const Time deadline = std::min({membership.next_wake(), socket_.next_delayed(), stalls_.due(), retry_events_at_});
     if (exited.empty())
@@ -155,18 +155,28 @@ class FailureDetector::Running {
     if (thresholds::is_clock_jump(lead - owner_.calendar_lead_.load())) membership.handle_clock_jump(now());
 
     // A process sends its leave message before it exits, so the socket is read before exits are handled.
-    receive(membership);
+    receive(membership, detours);
     for (const Identity process : exited) membership.handle_exit(process);
     liveness_.take(membership);
     stop_ = read_inbox(membership);
     const Time time = turned_at_ = now();
     counters_.clock_ns.set(time.time_since_epoch().count());
     membership.blocked_since(lock_.blocked_since());
-    membership.advance(time, owner);
+    membership.advance(time);
     owner_.may_act_until_ = membership.may_act_until();  // before a leave message says that this process has stopped
     owner_.calendar_lead_ = lead;
-    for (const auto& [to, bytes, urgent] : membership.take_outgoing()) socket_.send(to, bytes, urgent, time);
+    for (const Membership::Outgoing& outgoing : membership.take_outgoing()) detours.send(outgoing, time);
+    detours.keep_relays_warm(time);
     socket_.send_delayed(stop_ ? kNever : time);
+  }
+
+  void tell_of_network(const Membership& membership) {
+    if (turned_at_ >= next_congestion_report_ && membership.congested(turned_at_)) {
+      next_congestion_report_ = turned_at_ + kCongestionReportPeriod;
+      listener_.on_congestion();
+    }
+    if (stalls_.mtu_mismatch() != kNoRank && !std::exchange(told_of_mtu_, true))
+      listener_.on_mtu_mismatch(stalls_.mtu_mismatch());
   }
 
   // To queue for such a lock would only hold up the threads that have no priority.
@@ -187,10 +197,12 @@ class FailureDetector::Running {
     return false;
   }
 
-  void receive(Membership& membership) {
+  void receive(Membership& membership, Detours& detours) {
     size_t malformed = 0;
-    const size_t unproven = socket_.receive(
-        [&](ByteView body, const Endpoint& source) { malformed += !membership.handle_datagram(body, source, now()); });
+    const size_t unproven = socket_.receive([&](ByteView body, uint8_t marks) {
+      const Time time = now();
+      if (detours.note_received(body, marks, time)) malformed += !membership.handle_datagram(body, time);
+    });
     if (unproven + malformed > 0) counters_.rejected.add(unproven + malformed);
   }
 
@@ -237,11 +249,10 @@ class FailureDetector::Running {
   }
 
   void tell(const Verdict& verdict) { listener_.on_verdict(verdict); }
-  void tell(const Admission& admission) { listener_.on_joined(admission.rank, admission.endpoint); }
   void tell(const EpochBroadcast& broadcast) { listener_.on_epoch_broadcast(broadcast); }
   void tell(const Eviction& eviction) { listener_.on_eviction(eviction); }
-  void tell(const Membership::Ready& ready) {
-    announce([&] { incarnation_ = ready.incarnation; });
+  void tell(const Membership::Ready&) {
+    announce([&] { ready_ = true; });
   }
   void tell(const Membership::Gone&) {
     announce([&] { gone_ = true; });
@@ -250,12 +261,6 @@ class FailureDetector::Running {
     listener_.on_excluded(out.reason);
     owner_.told_of_exclusion_ = true;
     announce([&] { failure_ = std::make_exception_ptr(Error(out.reason)); });
-  }
-  void tell(const Membership::Refused& refused) {
-    const Error error(HALYARD_LAUNCH_FAILED,
-                      fmt::format("rank {} needs no replacement: its incarnation {} is alive and in the job",
-                                  refused.holder.rank, refused.holder.incarnation));
-    announce([&] { failure_ = std::make_exception_ptr(error); });
   }
 
   void announce(FunctionRef<void()> change) {
@@ -275,6 +280,8 @@ class FailureDetector::Running {
   LockMonitor lock_;
   Protocol* protocol_ = nullptr;  // on the thread's stack
   Time turned_at_;
+  Time next_congestion_report_ = kLongAgo;
+  bool told_of_mtu_ = false;
   bool stop_ = false;
   std::exception_ptr failure_in_listener_;  // of a turn that was taken inside one of its calls
   Time retry_events_at_ = kNever;
@@ -283,7 +290,7 @@ class FailureDetector::Running {
   std::mutex mutex_;  // guards the rest
   std::condition_variable changed_;
   Inbox inbox_;
-  std::optional<Incarnation> incarnation_;
+  bool ready_ = false;
   std::exception_ptr failure_;
   bool gone_ = false;
 
@@ -296,7 +303,7 @@ FailureDetector::FailureDetector(const Settings& settings, const Job& job, const
 
 FailureDetector::~FailureDetector() = default;
 
-Incarnation FailureDetector::join(Time deadline) { return running_->join(deadline); }
+void FailureDetector::join(Time deadline) { running_->join(deadline); }
 
 void FailureDetector::carry_on() noexcept {
   if (Running::of_this_thread) Running::of_this_thread->carry_on();

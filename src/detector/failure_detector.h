@@ -30,16 +30,17 @@ class FailureDetector {
     // and either its true verdict or `on_excluded` follows.
     virtual void on_verdict(const Verdict& verdict) = 0;
     // Follows each run of verdicts, before any other call and before the detector sleeps. Returns once nothing more
-    // from those processes, or from earlier incarnations of their ranks, can land here: a fraction of a second at
-    // worst.
+    // from those processes can land here: a fraction of a second at worst.
     virtual void after_verdicts() = 0;
-    // `rank` has a living replacement. Its predecessor's verdict always comes first.
-    virtual void on_joined(Rank rank, const Endpoint& endpoint) = 0;
     // This process is no longer in the job. `reason` is what its calls report from now on. No call follows this one.
     virtual void on_excluded(const Verdict& reason) = 0;
     virtual void on_epoch_broadcast(const EpochBroadcast& broadcast) = 0;
     // This process has ended a partial partition by evicting one of its ends. The verdict follows.
     virtual void on_eviction(const Eviction& eviction) = 0;
+    // Some link of the job is full. This is repeated every kCongestionReportPeriod while that lasts.
+    virtual void on_congestion() {}
+    // Small packets reach that peer, and large ones do not. Only the first such peer is named.
+    virtual void on_mtu_mismatch(Rank /*peer*/) {}
     // The detector has stopped for lack of memory, so the job will evict this process. No call follows this one.
     virtual void on_out_of_memory() = 0;
     // Who has the lock that the calls above need. While that thread is blocked, they are put off.
@@ -54,13 +55,11 @@ class FailureDetector {
                   Listener& listener);
   ~FailureDetector();
 
-  // Returns this process's incarnation once its observers have answered (in a large job, half are enough after 10 s). A
-  // replacement first learns the membership, which the listener receives as verdicts and joins, and returns when every
-  // living process has fenced its predecessor.
-  Incarnation join(Time deadline);
+  // Returns once this process's observers have answered. In a large job, half are enough after 10 s.
+  void join(Time deadline);
 
   // Whether the lease has run out and the listener has not yet been told what that means, as just after a long pause.
-  // The process may have been replaced, so meanwhile it must apply no frame. It costs no system call.
+  // The process may be out of the job, so meanwhile it must apply no frame. It costs no system call.
   bool lease_in_question() const { return !holds_lease() && !told_of_exclusion_.load(); }
   // Waits until the lease is not in question. Returns false if the listener has been told of this process's exclusion.
   bool confirm_lease() const { return holds_lease() || await_lease(); }

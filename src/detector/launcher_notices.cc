@@ -16,11 +16,11 @@ Fd open_datagram_socket(const Endpoint& to) {
 }  // namespace
 
 void announce_verdict(const Secret& secret, JobId job, std::span<const Endpoint> endpoints, const Verdict& verdict,
-                      FunctionRef<bool(Rank)> failed) noexcept {
+                      FunctionRef<bool(Rank)> failed, const std::optional<Verdict>& heard) noexcept {
   try {
     DatagramSocket socket(open_datagram_socket(endpoints[verdict.process.rank]), secret, job,
                           endpoints[verdict.process.rank].host, {});
-    Datagram notice{.header = {.kind = Datagram::Kind::kFailureNotice}, .verdicts = {verdict}};
+    Datagram notice = Datagram::notice_of(verdict, heard);
     for (const Rank observer : observers_to_tell(endpoints, verdict.process.rank, failed)) {
       notice.header.to = {observer, endpoints[observer].incarnation};
       for (int copy = 0; copy < Membership::kFinalMessageCopies; ++copy)
@@ -31,16 +31,16 @@ void announce_verdict(const Secret& secret, JobId job, std::span<const Endpoint>
   }
 }
 
-void introduce_joiner(const Secret& secret, JobId job, const Admission& joiner, Rank rank,
-                      const Endpoint& seed) noexcept {
+void tell_verdicts(const Secret& secret, JobId job, Rank rank, const Endpoint& endpoint,
+                   std::span<const Verdict> verdicts) noexcept {
   try {
-    DatagramSocket socket(open_datagram_socket(seed), secret, job, seed.host, {});
-    const Datagram join_request{
-        .header = {.kind = Datagram::Kind::kJoinRequest, .from = {joiner.rank, 0}, .to = {rank, 0}},
-        .admissions = {joiner}};
-    socket.send(seed, join_request.encode(), true, {});
+    DatagramSocket socket(open_datagram_socket(endpoint), secret, job, endpoint.host, {});
+    verdicts = verdicts.first(std::min(verdicts.size(), Datagram::kMostVerdicts));
+    const Datagram notice{.header = {.kind = Datagram::Kind::kFailureNotice, .to = {rank, endpoint.incarnation}},
+                          .verdicts = {verdicts.begin(), verdicts.end()}};
+    socket.send(endpoint, notice.encode(), true, {});
   } catch (const std::exception&) {
-    // This matters only if no member is left to admit the joiners, and then the start-up deadline ends the job.
+    // The rank will hear from the others, or be killed.
   }
 }
 

@@ -11,11 +11,11 @@
 namespace halyard {
 
 // Tells a process's observers of a verdict on it, usually its exit. Who those observers are depends on which
-// ranks have `failed`, as far as the launcher knows.
+// ranks have `failed`, as far as the launcher knows. `heard` is as in Datagram::notice_of.
 void announce_verdict(const Secret& secret, JobId job, std::span<const Endpoint> endpoints, const Verdict& verdict,
-                      FunctionRef<bool(Rank)> failed) noexcept;
-// Sends `seed` a join request in `joiner`'s name that asks for nothing, so that two joiners learn of each other.
-void introduce_joiner(const Secret& secret, JobId job, const Admission& joiner, Rank rank,
-                      const Endpoint& seed) noexcept;
+                      FunctionRef<bool(Rank)> failed, const std::optional<Verdict>& heard = {}) noexcept;
+// Tells the detector of one rank, on the launcher's own host, of these verdicts.
+void tell_verdicts(const Secret& secret, JobId job, Rank rank, const Endpoint& endpoint,
+                   std::span<const Verdict> verdicts) noexcept;
 
 }  // namespace halyard

@@ -47,10 +47,15 @@ Stall StallDetector::examine(const Backlog& backlog, bool may_have_paused, Time 
 
   // Elapsed time alone is not evidence, since this process may have had too little processor time to send pings.
   const Time asked = found.began - silence_before_pings(timeout);
-  if (probe.full_size_sent() >= kPingsForLargePacketCut && !full) return {std::max(carried, asked), now};
+  if (loses_large_packets(rank, now)) return {std::max(carried, asked), now};
   if (const Time proven = proven_from(probe.run(), now); proven != kNever) return {std::max(heard, asked), proven};
   const Time proven = proven_from(machine.run, now);
   return {std::max({heard, asked, proven == kNever ? now - timeout : machine.connected}), proven};
+}
+
+bool StallDetector::loses_large_packets(Rank rank, Time now) const {
+  const auto probe = probes_.find(rank);
+  return probe != probes_.end() && probe->second.full_size_sent() >= kPingsForLargePacketCut && !is_congested(now);
 }
 
 void StallDetector::forget(Rank rank) {

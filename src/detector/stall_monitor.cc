@@ -61,11 +61,15 @@ void StallMonitor::review(Membership& membership, Time now) {
     }
     if (backlog.owed_since < now - thresholds::ping_after(failure_timeout_)) unexcused.push_back(backlog);
     const Stall pinged = detector_.examine(backlog, membership.may_have_paused(backlog.peer.rank, now), now);
-    const Stall stall = std::ranges::min(pinged, sizes_.stall_of(backlog, now), {}, &Stall::since);
+    const Stall compared = sizes_.stall_of(backlog, now);
+    const Stall stall = std::ranges::min(pinged, compared, {}, &Stall::since);
     if (backlog.owed_since <= now - failure_timeout_) membership.remind(backlog.peer, now);
     if (stall.since >= now - failure_timeout_ / 2) continue;
     membership.stalled(backlog.peer, stall, now);
     stalled_.insert(backlog.peer);
+    if (mtu_mismatch_ == kNoRank &&
+        (compared.proven_from != kNever || detector_.loses_large_packets(backlog.peer.rank, now)))
+      mtu_mismatch_ = backlog.peer.rank;
   }
   const bool congested = now < detector_.congested_until();
   if (congested) membership.found_congestion(detector_.congested_until(), now);

@@ -27,6 +27,8 @@ class StallMonitor {
   void poll(Membership& membership);
   // Frames from such a peer do not show that anything reaches it.
   bool is_stalled(Identity peer) const { return stalled_.contains(peer); }
+  // The first peer that was found to get only small packets, or kNoRank.
+  Rank mtu_mismatch() const { return mtu_mismatch_; }
 
  private:
   void review(Membership& membership, Time now);
@@ -38,6 +40,7 @@ class StallMonitor {
   DataWitnesses witnesses_{failure_timeout_, poller_};
   std::vector<Backlog> backlogs_;
   std::set<Identity> stalled_;
+  Rank mtu_mismatch_ = kNoRank;
   Time review_at_ = kNever;
 };
 

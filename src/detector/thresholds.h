@@ -31,6 +31,13 @@ constexpr int kDatagramBufferBytes = 2 * kMiB;
 constexpr size_t kDatagramsPerRead = 16;
 constexpr size_t kReadsPerTurn = 256;
 
+// Detours.
+
+// Datagrams to one peer that are copied in the time of a fast heartbeat. A silent peer is sent ten times as many.
+constexpr int kMostCopiedDatagrams = 4;
+// The routes to relays are first used this long after the start, which has enough routes of its own to open.
+constexpr Duration kFirstWarming = 3s;
+
 // Reachability probes. The counts are of probes ("pings") to one peer, unless they say otherwise.
 
 // How often the findings are passed to membership, which drops a stall that is not repeated.

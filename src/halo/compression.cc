@@ -17,6 +17,7 @@ bool may_compress_to(const Agent& agent, Rank rank) {
   const Settings& settings = agent.settings();
   const Rank self = agent.self().rank;
   if (settings.compress == Compress::kOff || rank == kNoRank || rank == self) return false;
+  if (settings.compress == Compress::kAuto && codec::best_kernels().is_emulated) return false;
   if (!same_machine(agent.view().endpoint(rank), agent.view().endpoint(self))) return true;
   return settings.compress == Compress::kOn && !settings.use_shm;
 }
@@ -30,21 +31,26 @@ Compression::Compression(Agent& agent, std::span<const HaloEdge> edges, std::spa
       codecs_(edges.size()),
       random_state_(settings_.impairment.seed + agent.self().rank) {
   const uint32_t least_bytes = settings_.compress == Compress::kOn ? 0 : thresholds::kSmallestCompressedBytes;
-  const auto bytes_per_strip = [&](size_t edge) {
-    return may_compress_to(agent, ranks[edge]) ? EdgeCodec::history_bytes_per_strip(edges[edge], least_bytes) : 0;
+  const auto edge_bytes = [&](size_t edge, size_t depth) {
+    return may_compress_to(agent, ranks[edge]) ? EdgeCodec::history_bytes(edges[edge], depth, least_bytes) : 0;
   };
-  size_t total = 0;
-  for (size_t edge = 0; edge < edges.size(); ++edge) total += bytes_per_strip(edge);
-  if (total == 0) return;
+  const auto total_bytes = [&](size_t depth) {
+    size_t total = 0;
+    for (size_t edge = 0; edge < edges.size(); ++edge) total += edge_bytes(edge, depth);
+    return total;
+  };
 
   const std::lock_guard lock(budget_mutex);
   const size_t left = settings_.compress_memory_bytes - std::min(budget_used, settings_.compress_memory_bytes);
-  const uint32_t depth = std::min(codec::kMaxDepth, left / total);
-  if (depth < thresholds::kShallowestHistory) return;
-  reserved_bytes_ = depth * total;
+  if (total_bytes(codec::kMinDepth) > left) return;
+  uint32_t depth = codec::kMaxDepth;
+  while (total_bytes(depth) > left) --depth;
+  histories_ = PrivatePages::huge(total_bytes(depth));
+  unused_histories_ = histories_.span();
+  reserved_bytes_ = total_bytes(depth);
   budget_used += reserved_bytes_;
   for (size_t edge = 0; edge < edges.size(); ++edge)
-    if (bytes_per_strip(edge) != 0) offers_[edge] = {depth, least_bytes};
+    if (edge_bytes(edge, depth) != 0) offers_[edge] = {depth, least_bytes};
 }
 
 Compression::~Compression() {
@@ -55,57 +61,43 @@ Compression::~Compression() {
 void Compression::accept(size_t edge, const HaloEdge& description, const EdgeBuffers& buffers, Offer theirs) {
   const size_t depth = std::min(offers_[edge].depth, theirs.depth);
   if (depth == 0) return;
-  codecs_[edge] =
-      std::make_unique<EdgeCodec>(description, buffers, depth, std::max(offers_[edge].least_bytes, theirs.least_bytes),
-                                  settings_.compress == Compress::kAuto);
+  const size_t least_bytes = std::max(offers_[edge].least_bytes, theirs.least_bytes);
+  const size_t bytes = EdgeCodec::history_bytes(description, depth, least_bytes);
+  codecs_[edge] = std::make_unique<EdgeCodec>(description, buffers, unused_histories_.first(bytes), depth, least_bytes,
+                                              settings_.compress == Compress::kAuto);
+  unused_histories_ = unused_histories_.subspan(bytes);
 }
 
-ByteView Compression::encode(size_t edge, const EdgeBuffers& buffers, size_t set, Selection selection,
-                             StripHeader header) {
-  header.policy = policy_.gossip();
-  const ByteSpan strip = buffers.outgoing(set);
-  if (!codecs_[edge]) {
-    header_of(strip) = header;
-    return strip;
-  }
+template <typename Work>
+auto Compression::timed(const Work& work) {
   const Time began = now();
-  const ByteView sent = codecs_[edge]->encode(set, selection, header, compressing_);
+  const auto result = work();
   counters_.codec_ns.add((now() - began).count());
+  return result;
+}
+
+ByteView Compression::encode(size_t edge, ByteSpan strip, size_t set, Selection selection) {
+  header_of(strip).policy = policy_.gossip();
+  if (!codecs_[edge]) return strip;
+  const auto encode = [&] { return codecs_[edge]->encode(strip, set, selection, compressing_); };
+  const ByteView sent = compressing_ ? timed(encode) : encode();
   counters_.compressible_bytes.add(strip.size());
   counters_.compressed_bytes.add(sent.size());
   return sent;
 }
 
-ByteSpan Compression::decode(size_t edge, const EdgeBuffers& buffers, size_t set, Selection selection,
-                             FunctionRef<void(ByteSpan)> fetch) {
-  const ByteSpan strip = buffers.incoming(set);
+bool Compression::open_strip(size_t edge, ByteSpan strip) {
   policy_.merge(header_of(strip).policy);
-  EdgeCodec* const codec = codecs_[edge].get();
-  if (!codec) return strip;
-  if (0x1p-64 * split_mix(random_state_) < settings_.impairment.history) codec->damage_histories();
-
-  const Time began = now();
-  const bool expanded = codec->decode(set, selection);
-  counters_.codec_ns.add((now() - began).count());
-  if (header_of(strip).compressed_bytes == 0) return strip;
-  const ByteSpan decoded = codec->decoded().first(strip.size());
-  if (!expanded) {
-    counters_.strips_refetched.add();
-    fetch(decoded);
-  }
-  return decoded;
+  if (!codecs_[edge]) return false;
+  if (0x1p-64 * split_mix(random_state_) < settings_.impairment.history) codecs_[edge]->damage_histories();
+  return codecs_[edge]->open_strip(strip);
 }
 
-bool Compression::work_ahead(Selection selection) {
-  const Time began = now();
-  for (const bool incoming : {true, false}) {
-    for (const std::unique_ptr<EdgeCodec>& codec : codecs_) {
-      if (!codec || !codec->predict_ahead(selection, incoming)) continue;
-      counters_.codec_ns.add((now() - began).count());
-      return true;
-    }
-  }
-  return false;
+bool Compression::decode(size_t edge, size_t section, ByteSpan contents) {
+  const bool was_readable = codecs_[edge]->is_readable();
+  const bool expanded = timed([&] { return codecs_[edge]->decode(section, contents); });
+  if (was_readable && !expanded) counters_.strips_refetched.add();
+  return expanded;
 }
 
 void Compression::on_call(Time began, bool ends_step) {

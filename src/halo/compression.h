@@ -9,7 +9,6 @@
 
 namespace halyard {
 
-// It lasts from one opening of the halo object to the next, so a recovery starts every history afresh.
 class Compression {
  public:
   // What one end of an edge proposes. The edge gets the smaller depth, and the greater size.
@@ -27,23 +26,28 @@ class Compression {
   Offer offer(size_t edge) const { return offers_[edge]; }
   void accept(size_t edge, const HaloEdge& description, const EdgeBuffers& buffers, Offer theirs);
 
-  // Returns what to send for the outgoing strip of an edge that has headers.
-  ByteView encode(size_t edge, const EdgeBuffers& buffers, size_t set, Selection selection, StripHeader header);
-  // Returns the incoming strip of such an edge, expanded if need be. If it cannot be expanded, `fetch` must fill its
-  // argument with the strip as it was before it was compressed.
-  ByteSpan decode(size_t edge, const EdgeBuffers& buffers, size_t set, Selection selection,
-                  FunctionRef<void(ByteSpan)> fetch);
-
-  bool is_compressing() const { return compressing_ && offers_any(); }
-  // Does one piece of the work on the coming strips, the incoming ones first. Returns false if there is none left.
-  bool work_ahead(Selection selection);
+  // Whether `encode` is about to return a compressed strip.
+  bool will_compress(size_t edge, Selection selection) const {
+    return compressing_ && codecs_[edge] && codecs_[edge]->can_compress(selection);
+  }
+  // These three are for edges that have headers. The first returns what to send for an outgoing strip.
+  ByteView encode(size_t edge, ByteSpan strip, size_t set, Selection selection);
+  // Reads an incoming strip's header, and returns whether the strip is compressed.
+  bool open_strip(size_t edge, ByteSpan strip);
+  // See EdgeCodec::decode.
+  bool decode(size_t edge, size_t section, ByteSpan contents);
 
   // The program has been in one of the exchange's calls since `began`. The step ends with the last of them.
   void on_call(Time began, bool ends_step);
 
  private:
+  template <typename Work>
+  auto timed(const Work& work);
+
   const Settings& settings_;
   Counters& counters_;
+  PrivatePages histories_;
+  ByteSpan unused_histories_;
   std::vector<Offer> offers_;                       // by edge
   std::vector<std::unique_ptr<EdgeCodec>> codecs_;  // by edge; null where there is no compression
   size_t reserved_bytes_ = 0;

@@ -32,7 +32,8 @@ CompressionPolicy::Window CompressionPolicy::trial_window() const {
 bool CompressionPolicy::compresses() const {
   const uint64_t place = step_ % kEpochSteps;
   if (!in_trial() || place < usual_window().end) return gossip_.plan.compress;
-  if (place < trial_window().end) return !gossip_.plan.compress;
+  const Window trial = trial_window();
+  if (place < trial.end && gossip_.cost[trial.compress] == 0) return trial.compress;
   return after_trial().compress;  // by the figures so far, which are usually final
 }
 
@@ -49,7 +50,10 @@ void CompressionPolicy::on_step(Duration period, Duration exchanging) {
   const Window window = in_trial() && place >= usual_window().end ? trial_window() : usual_window();
   if (place == window.first) measured_ = {};
   measured_.add(cost);
-  if (place + 1 == window.end && measured_.count > 2)
+  // Where the processors are the limit, a few steps show it. The first member to report ends the trial for all.
+  const bool is_lost = window.compress && !gossip_.plan.compress && place + 1 == window.first + kShortTrialSteps &&
+                       measured_.mean() > kDecisiveGain * gossip_.cost[0];
+  if (place + 1 == window.end || is_lost)
     gossip_.cost[window.compress] = std::max(gossip_.cost[window.compress], measured_.mean());
 
   if (place + 1 == kEpochSteps) gossip_ = {in_trial() ? after_trial() : after_quiet_epoch()};

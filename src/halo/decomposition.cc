@@ -107,12 +107,6 @@ Decomposition::Decomposition(const halyard_grid_options& options, std::span<cons
   members_ = place_members(options, hosts);
 }
 
-AxisOrder Decomposition::axis_order() const {
-  AxisOrder order{0, 1, 2};
-  if (order_ == HALYARD_ORDER_C) std::reverse(order.begin(), order.begin() + dimensions_);
-  return order;
-}
-
 // The cells in a face of an average block. Integers keep the choice the same on every processor.
 FaceCosts Decomposition::face_cells(Shape shape) const {
   FaceCosts costs;

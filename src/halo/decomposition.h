@@ -1,12 +1,12 @@
 // How a grid is cut into blocks, and which member has each. It is a function of the options and the members' hosts
-// alone, so every member, and every replacement, computes the same one without communication.
+// alone, so every member, and every incarnation, computes the same one without communication.
 #pragma once
 
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "halo/box_copy.h"
+#include "base/box_copy.h"
 #include "halo/placement.h"
 #include "halyard/grid.h"
 
@@ -31,7 +31,7 @@ class Decomposition {
   Cells cells() const { return cells_; }
   bool periodic(int axis) const { return periodic_[axis]; }
   halyard_order order() const { return order_; }
-  AxisOrder axis_order() const;
+  AxisOrder axis_order() const { return axis_order_of(order_ == HALYARD_ORDER_FORTRAN, dimensions_); }
 
   Shape shape() const { return shape_; }
   // The first cell of each block along the axis, and then the grid's length.

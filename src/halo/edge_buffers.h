@@ -7,7 +7,6 @@
 #include <array>
 
 #include "halo/edges.h"
-#include "halo/missed_calls.h"
 #include "halo/strip_header.h"
 
 namespace halyard {
@@ -21,22 +20,15 @@ using Selection = std::span<const uint32_t>;
 
 // What a neighbour writes beside its strips.
 struct EdgeNotes {
-  struct Missed {
-    uint64_t exchange = 0;  // the one that this note came with, counted from 1
-    MissedCalls starts;
-    uint32_t age = 0;        // how many exchanges earlier they were refused
-    Rank gone_on = kNoRank;  // a rank that has missed `starts.least`
-  };
-
+  uint64_t broken_by = 0;  // one more than the rank whose mistake is why it departs, or 0
   uint64_t departure = 0;  // one more than its count of started steps, when it will start no more
-  Alternating<Missed> missed;
 };
 static_assert(sizeof(EdgeNotes) <= kCacheLine);
 
 class EdgeBuffers {
  public:
   // A compressed strip may be longer than the strip by this much for each section.
-  static constexpr size_t kSpareBytesPerSection = 96;
+  static constexpr size_t kSpareBytesPerSection = 128;
 
   static size_t memory_needed(const HaloEdge& edge);
   // `memory` is zeroed, and aligned to a cache line. It and `edge` outlive the object.
@@ -57,6 +49,7 @@ class EdgeBuffers {
   ByteSpan received_section(ByteSpan strip, size_t section) const {
     return strip.subspan(in_.offsets[section], edge_.sections[section].receive_bytes);
   }
+  size_t received_offset(size_t section) const { return in_.offsets[section]; }
 
   EdgeNotes& notes() const { return *notes_; }
 

@@ -16,7 +16,7 @@ std::optional<codec::StreamShape> shape_of(Element element, size_t bytes, size_t
   return codec::StreamShape{element, bytes, depth};
 }
 
-size_t history_bytes(const HaloEdge& edge, size_t Section::*bytes, size_t depth, size_t least_bytes) {
+size_t one_way_history_bytes(const HaloEdge& edge, size_t Section::*bytes, size_t depth, size_t least_bytes) {
   size_t total = 0;
   for (const Section& section : edge.sections)
     if (const auto shape = shape_of(section.element, section.*bytes, depth, least_bytes))
@@ -26,19 +26,17 @@ size_t history_bytes(const HaloEdge& edge, size_t Section::*bytes, size_t depth,
 
 }  // namespace
 
-size_t EdgeCodec::history_bytes_per_strip(const HaloEdge& edge, size_t least_bytes) {
-  return history_bytes(edge, &Section::send_bytes, 1, least_bytes) +
-         history_bytes(edge, &Section::receive_bytes, 1, least_bytes);
+size_t EdgeCodec::history_bytes(const HaloEdge& edge, size_t depth, size_t least_bytes) {
+  return one_way_history_bytes(edge, &Section::send_bytes, depth, least_bytes) +
+         one_way_history_bytes(edge, &Section::receive_bytes, depth, least_bytes);
 }
 
-EdgeCodec::EdgeCodec(const HaloEdge& edge, const EdgeBuffers& buffers, size_t depth, size_t least_bytes,
-                     bool skips_noise)
+EdgeCodec::EdgeCodec(const HaloEdge& edge, const EdgeBuffers& buffers, ByteSpan histories, size_t depth,
+                     size_t least_bytes, bool skips_noise)
     : buffers_(buffers),
       skips_noise_(skips_noise),
-      encoder_histories_(history_bytes(edge, &Section::send_bytes, depth, least_bytes)),
-      decoder_histories_(history_bytes(edge, &Section::receive_bytes, depth, least_bytes)),
-      decoded_(buffers.inbox_capacity()) {
-  std::byte* for_encoder = encoder_histories_.data();
+      decoder_histories_(histories.last(one_way_history_bytes(edge, &Section::receive_bytes, depth, least_bytes))) {
+  std::byte* for_encoder = histories.data();
   std::byte* for_decoder = decoder_histories_.data();
   size_t output_space = sizeof(StripHeader);
   for (const auto& [send_bytes, receive_bytes, element] : edge.sections) {
@@ -52,29 +50,28 @@ EdgeCodec::EdgeCodec(const HaloEdge& edge, const EdgeBuffers& buffers, size_t de
   for (PrivatePages& output : encoded_) output = PrivatePages(output_space);
 }
 
-ByteView EdgeCodec::encode(size_t set, Selection selection, StripHeader header, bool compress) {
-  header.restart_histories = std::exchange(wants_restart_, false);
-  const ByteSpan strip = buffers_.outgoing(set);
-  const auto is_encoded = [&](uint32_t section) {
-    return compress && streams_[section].encoder && streams_[section].backoff.strips_left == 0;
-  };
+bool EdgeCodec::can_compress(Selection selection) const {
+  return std::ranges::any_of(selection, [&](uint32_t section) { return streams_[section].can_compress(); });
+}
+
+ByteView EdgeCodec::encode(ByteSpan strip, size_t set, Selection selection, bool compress) {
+  header_of(strip).restart_histories = std::exchange(wants_restart_, false);
   const auto skip = [](Stream& stream) {
     if (stream.encoder) stream.encoder->restart();
     if (stream.backoff.strips_left > 0) --stream.backoff.strips_left;
   };
-  if (std::ranges::none_of(selection, is_encoded)) {
+  if (!compress || !can_compress(selection)) {
     for (const uint32_t section : selection) skip(streams_[section]);
-    header_of(strip) = header;
     return strip;
   }
 
   const ByteSpan output = encoded_[set].span();
-  size_t length = sizeof header;
+  size_t length = sizeof(StripHeader);
   for (const uint32_t section : selection) {
     const ByteView contents = buffers_.sent_section(strip, section);
     if (contents.empty()) continue;
-    output[length++] = is_encoded(section) ? kEncoded : kAsItIs;
-    if (is_encoded(section)) {
+    output[length++] = streams_[section].can_compress() ? kEncoded : kAsItIs;
+    if (streams_[section].can_compress()) {
       length += encode_section(streams_[section], contents, output.subspan(length));
     } else {
       skip(streams_[section]);
@@ -82,8 +79,8 @@ ByteView EdgeCodec::encode(size_t set, Selection selection, StripHeader header, 
       length += contents.size();
     }
   }
-  header.compressed_bytes = length - sizeof header;
-  header_of(output) = header;
+  header_of(output) = header_of(strip);
+  header_of(output).compressed_bytes = length - sizeof(StripHeader);
   return output.first(length);
 }
 
@@ -105,52 +102,33 @@ void EdgeCodec::NoiseBackoff::note(bool shrank) {
   }
 }
 
-bool EdgeCodec::decode(size_t set, Selection selection) {
-  const ByteSpan inbox(buffers_.incoming(set).data(), buffers_.inbox_capacity());
-  const StripHeader header = header_of(inbox);
+bool EdgeCodec::open_strip(ByteSpan strip) {
+  const StripHeader header = header_of(strip);
   if (header.restart_histories)
     for (Stream& stream : streams_)
       if (stream.encoder) stream.encoder->restart();
-  if (header.compressed_bytes == 0) return true;
-
-  const ByteView input = inbox.subspan(sizeof header);
-  if (header.compressed_bytes <= input.size() && decode_sections(input.first(header.compressed_bytes), selection))
-    return true;
-  wants_restart_ = true;
-  return false;
+  const ByteView room = ByteView(strip.data(), buffers_.inbox_capacity()).subspan(sizeof header);
+  unread_ = header.compressed_bytes <= room.size() ? room.first(header.compressed_bytes) : ByteView();
+  return header.compressed_bytes != 0;
 }
 
-bool EdgeCodec::decode_sections(ByteView input, Selection selection) {
-  for (const uint32_t section : selection) {
-    const ByteSpan contents = buffers_.received_section(decoded(), section);
-    if (contents.empty()) continue;
-    if (input.empty()) return false;
-    const std::byte method = input[0];
-    input = input.subspan(1);
-    std::optional<size_t> length;
-    if (method == kEncoded && streams_[section].decoder) {
-      length = streams_[section].decoder->decode(input, contents);
-    } else if (method == kAsItIs && input.size() >= contents.size()) {
-      copy_bytes(input.first(contents.size()), contents);
-      length = contents.size();
-    }
-    if (!length) return false;
-    input = input.subspan(*length);
-  }
-  return input.empty();
+bool EdgeCodec::decode(size_t section, ByteSpan contents) {
+  const std::optional<size_t> length = decode_section(streams_[section], contents);
+  unread_ = length ? unread_.subspan(1 + *length) : ByteView();
+  wants_restart_ |= !length;
+  return length.has_value();
 }
 
-bool EdgeCodec::predict_ahead(Selection selection, bool incoming) {
-  const auto predicts = [](auto& coder) {
-    if (!coder || !coder->can_predict_ahead()) return false;
-    coder->predict_ahead();
-    return true;
-  };
-  return std::ranges::any_of(selection, [&](uint32_t section) {
-    return incoming ? predicts(streams_[section].decoder) : predicts(streams_[section].encoder);
-  });
+// Returns the length of what follows the section's first byte.
+std::optional<size_t> EdgeCodec::decode_section(Stream& stream, ByteSpan contents) const {
+  if (unread_.empty()) return std::nullopt;
+  const ByteView input = unread_.subspan(1);
+  if (unread_[0] == kEncoded && stream.decoder) return stream.decoder->decode(input, contents);
+  if (unread_[0] != kAsItIs || input.size() < contents.size()) return std::nullopt;
+  copy_bytes(input.first(contents.size()), contents);
+  return contents.size();
 }
 
-void EdgeCodec::damage_histories() { std::ranges::fill(decoder_histories_.span(), std::byte{0}); }
+void EdgeCodec::damage_histories() { std::ranges::fill(decoder_histories_, std::byte{0}); }
 
 }  // namespace halyard

@@ -15,23 +15,25 @@ namespace halyard {
 
 class EdgeCodec {
  public:
-  // What the histories of both directions need for each strip of depth. Sections under `least_bytes` need nothing.
-  static size_t history_bytes_per_strip(const HaloEdge& edge, size_t least_bytes);
+  // What the histories of both directions need. Sections under `least_bytes` need nothing.
+  static size_t history_bytes(const HaloEdge& edge, size_t depth, size_t least_bytes);
 
-  // The two ends must give the same `depth` and `least_bytes`. `buffers` outlives the object.
-  EdgeCodec(const HaloEdge& edge, const EdgeBuffers& buffers, size_t depth, size_t least_bytes, bool skips_noise);
+  // The two ends must give the same `depth` and `least_bytes`. `histories` is zeroed, and has room for that depth. It
+  // and `buffers` outlive the object.
+  EdgeCodec(const HaloEdge& edge, const EdgeBuffers& buffers, ByteSpan histories, size_t depth, size_t least_bytes,
+            bool skips_noise);
   EdgeCodec(const EdgeCodec&) = delete;
 
-  // Returns what to send for the outgoing strip of `set`, which may be the strip itself, with its header filled in.
-  ByteView encode(size_t set, Selection selection, StripHeader header, bool compress);
-  // Expands the incoming strip of `set` into `decoded()`, if it is compressed. Returns false if it could not. The next
-  // outgoing header then asks the neighbour to restart its histories.
-  bool decode(size_t set, Selection selection);
-  ByteSpan decoded() const { return decoded_.span(); }
+  bool can_compress(Selection selection) const;
+  // Returns what to send for the outgoing strip of `set`. Unless it may and can compress, that is the strip itself.
+  ByteView encode(ByteSpan strip, size_t set, Selection selection, bool compress);
 
-  // Makes the prediction for one of the selected sections of the next strip in the given direction. Returns false if
-  // all have been made.
-  bool predict_ahead(Selection selection, bool incoming);
+  // Reads the header of an incoming strip, and returns whether the strip is compressed.
+  bool open_strip(ByteSpan strip);
+  // Expands that strip's next section that is not empty. If it cannot, it returns false, for the later ones too. The
+  // next outgoing header then asks the neighbour to restart its histories.
+  bool decode(size_t section, ByteSpan contents);
+  bool is_readable() const { return !wants_restart_; }
 
   // For fault injection: makes the decoders' histories differ from the neighbour's encoders'.
   void damage_histories();
@@ -47,21 +49,22 @@ class EdgeCodec {
     uint32_t last_pause = 0;
   };
   struct Stream {
+    bool can_compress() const { return encoder && backoff.strips_left == 0; }
+
     std::optional<codec::Encoder> encoder;
     std::optional<codec::Decoder> decoder;
     NoiseBackoff backoff;
   };
 
   size_t encode_section(Stream& stream, ByteView section, ByteSpan output);
-  bool decode_sections(ByteView input, Selection selection);
+  std::optional<size_t> decode_section(Stream& stream, ByteSpan contents) const;
 
   const EdgeBuffers& buffers_;
   const bool skips_noise_;
   std::vector<Stream> streams_;  // by section
-  PrivatePages encoder_histories_;
-  PrivatePages decoder_histories_;
+  ByteSpan decoder_histories_;
   Alternating<PrivatePages> encoded_;  // the network may still be reading the other one
-  PrivatePages decoded_;
+  ByteView unread_;                    // of the incoming strip
   bool wants_restart_ = false;
 };
 

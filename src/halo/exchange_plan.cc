@@ -95,19 +95,21 @@ ExchangePlan plan_exchange(const Decomposition& decomposition, Member self, std:
 
 // Slabs come off the slowest axis first, so that as many boundary cells as possible are in long contiguous rows.
 halyard_regions split_block(const Decomposition& decomposition, Member self, std::span<const Field> fields,
-                            std::span<const uint32_t> chosen) {
+                            std::span<const uint32_t> chosen, int row_cells) {
   const Place place = decomposition.place_of(self);
   const AxisOrder order = decomposition.axis_order();
   const auto to_c = [](const CellBox& box) {
     return halyard_box{{box.low[0], box.low[1], box.low[2]}, {box.high[0], box.high[1], box.high[2]}};
   };
   halyard_regions regions{};
-  CellBox interior{{}, decomposition.block_at(place).lengths()};
+  const CellBox block{{}, decomposition.block_at(place).lengths()};
+  CellBox interior = block;
   for (const int axis : {order[2], order[1], order[0]}) {
     for (const int side : {0, 1}) {
       if (!decomposition.neighbour(place, step_to(axis, side))) continue;
       int64_t width = 0;
       for (const size_t field : chosen) width = std::max(width, fields[field].ghost(axis, side));
+      if (axis == order[0]) width = (width + row_cells - 1) / row_cells * row_cells;
       width = std::min(width, interior.length(axis));
 
       CellBox slab = interior;
@@ -118,6 +120,8 @@ halyard_regions split_block(const Decomposition& decomposition, Member self, std
       if (slab.count() > 0) regions.boundary[regions.boundary_count++] = to_c(slab);
     }
   }
+  if (interior.length(order[0]) < std::min<int64_t>(row_cells, block.length(order[0])))
+    return {.boundary_count = 1, .boundary = {to_c(block)}};
   regions.interior = to_c(interior);
   return regions;
 }

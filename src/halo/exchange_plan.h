@@ -30,6 +30,6 @@ ExchangePlan plan_exchange(const Decomposition& decomposition, Member self, std:
 
 // Splits the member's block into the cells that need no ghost cell of the `chosen` fields, and the rest.
 halyard_regions split_block(const Decomposition& decomposition, Member self, std::span<const Field> fields,
-                            std::span<const uint32_t> chosen);
+                            std::span<const uint32_t> chosen, int row_cells);
 
 }  // namespace halyard

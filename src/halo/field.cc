@@ -6,26 +6,10 @@
 
 #include "base/digest.h"
 #include "base/error.h"
+#include "base/value_type.h"
 
 namespace halyard {
 namespace {
-
-struct TypeInfo {
-  const char* name;
-  int bytes;
-};
-
-// In the order of halyard_field_type.
-constexpr std::array<TypeInfo, 8> kTypes{{{"float", 4},
-                                          {"double", 8},
-                                          {"float complex", 8},
-                                          {"double complex", 16},
-                                          {"8-bit integer", 1},
-                                          {"16-bit integer", 2},
-                                          {"32-bit integer", 4},
-                                          {"64-bit integer", 8}}};
-
-const TypeInfo& info(halyard_field_type type) { return kTypes.at(type - HALYARD_FIELD_FLOAT); }
 
 // The thinnest block that must fill a neighbour's ghost cells on `side`. At an open end, one block has no such
 // neighbour.
@@ -41,7 +25,11 @@ int64_t thinnest_source(const Decomposition& decomposition, int axis, int side) 
 
 }  // namespace
 
-const char* name_of(halyard_field_type type) { return info(type).name; }
+const char* name_of(halyard_field_type type) {
+  return std::array{"float",         "double",         "float complex",  "double complex",
+                    "8-bit integer", "16-bit integer", "32-bit integer", "64-bit integer"}
+      .at(type - HALYARD_FIELD_FLOAT);
+}
 
 std::string field_ordinal(size_t index) {
   const size_t number = index + 1;
@@ -55,7 +43,7 @@ Field::Field(const halyard_field& description, size_t index, const Decomposition
       label_(name_.empty() ? field_ordinal(index) : fmt::format("field '{}'", name_)),
       type_(description.type),
       components_(std::max(description.components, 1)),
-      cell_bytes_(int64_t{components_} * info(type_).bytes),
+      cell_bytes_(int64_t{components_} * ValueType::of_field(type_).bytes),
       fill_(description.fill),
       block_cells_(block_cells) {
   if (description.components < 0)

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "codec/element.h"
 #include "halo/decomposition.h"
 
 namespace halyard {
@@ -36,6 +37,10 @@ class Field {
   void bind(void* data, size_t bytes);
   // All the elements of the array that is bound now, with ghost cells and padding. A dense array is one span.
   std::vector<ByteSpan> memory() const;
+  // The shape of those elements: their cells, the place of the block among them, and the axes, fastest first.
+  Cells extent() const { return extent_; }
+  Cells origin() const { return origin_; }
+  AxisOrder axes_by_stride() const;
   // It differs between two fields whose memory() means different things.
   uint64_t layout_digest() const;
 
@@ -43,7 +48,6 @@ class Field {
   void read_ghosts(const halyard_field& description, const Decomposition& decomposition);
   void read_extents(const halyard_field& description, int dimensions);
   void read_strides(const halyard_field& description, const Decomposition& decomposition);
-  AxisOrder axes_by_stride() const;
 
   std::string name_;
   std::string label_;
@@ -61,6 +65,11 @@ class Field {
   std::byte* data_ = nullptr;
 };
 
+inline Element element_of(halyard_field_type type) {
+  if (type == HALYARD_FIELD_FLOAT || type == HALYARD_FIELD_FLOAT_COMPLEX) return Element::kFloat32;
+  if (type == HALYARD_FIELD_DOUBLE || type == HALYARD_FIELD_DOUBLE_COMPLEX) return Element::kFloat64;
+  return Element::kOpaque;
+}
 // Such as "double complex".
 const char* name_of(halyard_field_type type);
 // Such as "the 2nd field". Messages use ordinals because C counts from 0 and Fortran from 1.

@@ -11,12 +11,6 @@
 namespace halyard {
 namespace {
 
-Element element_of(halyard_field_type type) {
-  if (type == HALYARD_FIELD_FLOAT || type == HALYARD_FIELD_FLOAT_COMPLEX) return Element::kFloat32;
-  if (type == HALYARD_FIELD_DOUBLE || type == HALYARD_FIELD_DOUBLE_COMPLEX) return Element::kFloat64;
-  return Element::kOpaque;
-}
-
 std::vector<HaloEdge> edges_of(const ExchangePlan& plan, std::span<const Field> fields) {
   std::vector<HaloEdge> edges;
   for (const auto& [member, sections] : plan.neighbours) {
@@ -43,7 +37,7 @@ size_t Grid::add_field(const halyard_field& description) {
 
 void Grid::commit() {
   const Member self = group_.members().self();
-  group_.check_arguments(CollectiveCall::kHaloCreate, [&] {
+  group_.check_arguments([&] {
     require_uncommitted();
     plan_ = plan_exchange(decomposition_, self, fields_);
     chosen_.reserve(fields_.size());
@@ -51,11 +45,7 @@ void Grid::commit() {
   const auto compare = [self, description = GridDescription(decomposition_, fields_)](ControlExchange& control) {
     description.require_agreement(control, self);
   };
-  const auto peek = [this](size_t edge, size_t field, ByteSpan into) {
-    for (const BoxCopy& copy : plan_.neighbours[edge].sections[field].pack)
-      copy.peek(into.data(), fields_[field].data());
-  };
-  halo_ = &Halo::create(group_, edges_of(plan_, fields_), {compare, peek});
+  halo_ = &Halo::create(group_, edges_of(plan_, fields_), compare);
 }
 
 void Grid::close() {
@@ -84,15 +74,20 @@ uint64_t Grid::block_digest() const {
   return result;
 }
 
-halyard_regions Grid::regions(FieldList fields) const {
+halyard_regions Grid::regions(FieldList fields, int row_cells) const {
+  if (row_cells < 1) fail(HALYARD_INVALID_ARGUMENT, "row_cells must be at least 1, not {}", row_cells);
   std::vector<uint32_t> chosen;
   choose(fields, chosen);
-  return split_block(decomposition_, group_.members().self(), fields_, chosen);
+  return split_block(decomposition_, group_.members().self(), fields_, chosen, row_cells);
+}
+
+std::byte* Grid::room(size_t bytes) const {
+  if (bytes > room_bytes_) room_ = group_.arena().allocate(bytes), room_bytes_ = bytes;
+  return room_.get();
 }
 
 void Grid::bind(int field, void* data, size_t bytes) {
   require_no_exchange("halyard_grid_bind");
-  const auto lock = halo_ ? std::unique_lock(halo_->sources_mutex()) : std::unique_lock<std::mutex>();
   fields_[checked_field(field)].bind(data, bytes);
 }
 
@@ -106,53 +101,41 @@ void Grid::start(FunctionRef<FieldList()> checked_fields) {
     for (const uint32_t field : chosen_)
       ExchangeWatch::report(field, fields_[field].data(), fields_[field].array_bytes());
   } catch (const Error&) {
-    halo_->note_refused_start();
+    halo_->break_for_good();
     throw;
   }
-  const Group::UseGuard use(group_);
+  group_.check();
   halo_->select(chosen_);
-  halo_->start([this](size_t edge) { pack(edge); });
+  halo_->start(std::bind_front(&Grid::pack, this));
   for (const uint32_t field : chosen_)
     for (const BoxCopy& copy : plan_.wraps[field]) copy(fields_[field].data(), fields_[field].data());
 }
 
-// A recovery by another thread must not reset the inboxes, nor let new strips into them, while they are unpacked.
 void Grid::wait() {
-  const Group::UseGuard use(group_);
+  group_.check();
   require_exchange("halyard_grid_wait");
-  halo_->wait();
-  if (!completed_by_test_) unpack();
+  halo_->wait(Halo::Unpack(std::bind_front(&Grid::unpack, this)));
 }
 
 bool Grid::test() {
-  const Group::UseGuard use(group_);
+  group_.check();
   require_exchange("halyard_grid_test");
-  if (!halo_->test()) return false;
-  if (!std::exchange(completed_by_test_, true)) unpack();
-  return true;
+  completed_by_test_ = halo_->test(Halo::Unpack(std::bind_front(&Grid::unpack, this)));
+  return completed_by_test_;
 }
 
-void Grid::pack(size_t edge) const {
-  for (const uint32_t field : chosen_) {
-    const SectionPlan& plan = plan_.neighbours[edge].sections[field];
-    const ByteSpan section = halo_->outbox(edge, field);
-    HALYARD_ASSERT(section.size() == plan.send_bytes);
-    sanitizer::note_write(section);  // BoxCopy is not instrumented
-    for (const BoxCopy& copy : plan.pack) copy(section.data(), fields_[field].data());
-  }
+void Grid::pack(size_t edge, size_t field, ByteSpan section) const {
+  const SectionPlan& plan = plan_.neighbours[edge].sections[field];
+  HALYARD_ASSERT(section.size() == plan.send_bytes);
+  sanitizer::note_write(section);  // BoxCopy is not instrumented
+  for (const BoxCopy& copy : plan.pack) copy(section.data(), fields_[field].data());
 }
 
-// It goes field by field, so that cache lines that two faces share are still in the cache for the second.
-void Grid::unpack() const {
-  for (const uint32_t field : chosen_) {
-    for (size_t edge = 0; edge < plan_.neighbours.size(); ++edge) {
-      const SectionPlan& plan = plan_.neighbours[edge].sections[field];
-      const ByteView section = halo_->inbox(edge, field);
-      HALYARD_ASSERT(section.size() == plan.receive_bytes);
-      sanitizer::note_read(section);
-      for (const BoxCopy& copy : plan.unpack) copy(fields_[field].data(), section.data());
-    }
-  }
+void Grid::unpack(size_t edge, size_t field, ByteView section) const {
+  const SectionPlan& plan = plan_.neighbours[edge].sections[field];
+  HALYARD_ASSERT(section.size() == plan.receive_bytes);
+  sanitizer::note_read(section);
+  for (const BoxCopy& copy : plan.unpack) copy(fields_[field].data(), section.data());
 }
 
 size_t Grid::checked_field(int index) const {
@@ -178,16 +161,19 @@ void Grid::require_uncommitted() const {
   if (halo_) fail(HALYARD_INVALID_ARGUMENT, "the grid is already committed; add every field first, and commit it once");
 }
 
-// In these two, a failure may be what upset the order of the calls. The group's check then reports that instead.
+// In these two, an earlier error may be what upset the order of the calls. The halo's check then reports that instead.
 void Grid::require_no_exchange(const char* call) const {
   if (!halo_ || !halo_->is_started()) return;
-  group_.check();
+  halo_->check();
   fail(HALYARD_INVALID_ARGUMENT, "{} was called during an exchange; complete that first, with halyard_grid_wait", call);
 }
 
 void Grid::require_exchange(const char* call) const {
   if (halo_ && (halo_->is_started() || completed_by_test_)) return;
-  group_.check();
+  if (halo_) {
+    halo_->check();
+    halo_->break_for_good();  // the program may have skipped a start
+  }
   fail(HALYARD_INVALID_ARGUMENT, "{} was called with no halyard_grid_start before it", call);
 }
 

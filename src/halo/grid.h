@@ -21,12 +21,17 @@ class Grid {
   void close();
 
   Group& group() const { return group_; }
+  const Decomposition& decomposition() const { return decomposition_; }
   halyard_block block_of(Member member) const;
   std::span<const Field> fields() const { return fields_; }
+  const Field& field(int index) const { return fields_[checked_field(index)]; }
   // Identifies the grid, its fields, and which cells this member holds. A member of another job, on other hosts, may
   // hold other cells of the same grid.
   uint64_t block_digest() const;
-  halyard_regions regions(FieldList fields) const;
+  halyard_regions regions(FieldList fields, int row_cells) const;
+
+  // In the arena, for moving a whole field. It is kept, since making its pages takes far longer than filling them.
+  std::byte* room(size_t bytes) const;
 
   void bind(int field, void* data, size_t bytes);
   // `checked_fields` throws if the caller's list is not valid.
@@ -40,13 +45,15 @@ class Grid {
   void require_uncommitted() const;
   void require_no_exchange(const char* call) const;
   void require_exchange(const char* call) const;
-  void pack(size_t edge) const;
-  void unpack() const;
+  void pack(size_t edge, size_t field, ByteSpan section) const;
+  void unpack(size_t edge, size_t field, ByteView section) const;
 
   Group& group_;
   const Decomposition decomposition_;
   const CellBox block_;
   std::vector<Field> fields_;
+  mutable Arena::Block room_;
+  mutable size_t room_bytes_ = 0;
 
   // From the commit on.
   ExchangePlan plan_;  // its neighbours are the halo's edges, in order

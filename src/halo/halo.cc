@@ -4,15 +4,16 @@
 #include <algorithm>
 
 #include "base/digest.h"
+#include "base/nontemporal_copy.h"
 #include "base/program_threads.h"
 #include "collective/deadlock.h"
+#include "halo/thresholds.h"
 #include "memory/words.h"
 
 namespace halyard {
 
 void Halo::select(Selection selection) {
   if (is_started()) refuse("an exchange was started while the one before it was not complete");
-  phase_ = Phase::kIdle;
   if (selection_digest_ != 0 && std::ranges::equal(selection, selection_)) return;
   HALYARD_ASSERT(std::ranges::adjacent_find(selection, std::greater_equal()) == selection.end());
   selection_.assign(selection.begin(), selection.end());
@@ -20,78 +21,84 @@ void Halo::select(Selection selection) {
   for (Edge& edge : edges_) edge.buffers.select(selection);
 }
 
-ByteSpan Halo::outbox(size_t edge, size_t section) const {
+void Halo::require_outbox(size_t edge) const {
   if (is_started()) refuse("the next outbox is not free until halyard_halo_wait has returned");
-  const EdgeBuffers& buffers = checked_edge(edge).buffers;
-  return buffers.sent_section(buffers.outgoing(step_ % 2), section);
+  require_edge(edge);
 }
 
-ByteView Halo::inbox(size_t edge, size_t section) const {
-  if (phase_ != Phase::kWaited && phase_ != Phase::kTested)
-    refuse("an inbox may be read only from halyard_halo_wait until the next start");
-  const Edge& found = checked_edge(edge);
-  return found.buffers.received_section(found.rank == kNoRank ? found.buffers.incoming(0) : found.received, section);
+// In these two, an empty strip gets an address too, since memcpy may not be given a null one.
+std::byte* Halo::outbox(size_t index, Use use) {
+  require_outbox(index);
+  Edge& edge = edges_[index];
+  const ByteSpan strip =
+      edge.program.outbox(edge.is_copied_at_once ? Use::kForGood : use, edge.buffers.outgoing(step_ % 2));
+  return edge.buffers.sent_section(strip.empty() ? edge.buffers.outgoing(0) : strip, 0).data();
 }
 
-std::byte* Halo::program_outbox(size_t edge) {
-  const ByteSpan strip = outbox(edge, 0);
-  PrivatePages& copy = edges_[edge].program_outbox;
-  if (!copy) {
-    const std::lock_guard lock(sources_mutex());
-    copy = PrivatePages(strip.size());
-  }
-  return copy ? copy.data() : strip.data();
-}
-
-const std::byte* Halo::program_inbox(size_t edge) {
-  const ByteView strip = inbox(edge, 0);
-  PrivatePages& copy = edges_[edge].program_inbox;
-  if (!copy) {
-    copy = PrivatePages(strip.size());
-    std::ranges::copy(strip, copy.data());
-  }
-  return copy ? copy.data() : strip.data();
-}
-
-void Halo::start() {
-  start([&](size_t edge) { std::ranges::copy(edges_[edge].program_outbox.span(), outbox(edge, 0).data()); });
+const std::byte* Halo::inbox(size_t index, Use use) {
+  if (!has_inboxes_)
+    refuse("an inbox may be read only from halyard_halo_wait until the next start, and not once it has been lent");
+  require_edge(index);
+  Edge& edge = edges_[index];
+  const ByteSpan strip = edge.program.inbox(use);
+  return edge.buffers.received_section(strip.empty() ? edge.buffers.incoming(0) : strip, 0).data();
 }
 
 void Halo::on_finalize() {
   announce_departure();
   if (!group_.agent().settings().keep_memory) return;
-  for (Edge& edge : edges_) {
-    edge.program_outbox.keep_mapped_forever();
-    edge.program_inbox.keep_mapped_forever();
-  }
+  for (Edge& edge : edges_) edge.program.keep_mapped_forever();
+}
+
+// A compressed strip's original must be in the outbox, but is hardly ever read from there. So it is better compressed
+// from wherever it is in the cache, and copied past the cache.
+bool Halo::streams_original(size_t edge) const {
+  return compression_ && edges_[edge].buffers.outgoing(0).size() >= thresholds::kLeastStreamedOriginalBytes &&
+         compression_->will_compress(edge, selection_);
+}
+
+void Halo::start() {
+  begin_exchange([&](size_t index) {
+    const Edge& edge = edges_[index];
+    return edge.program.strip_to_send(edge.buffers.outgoing(step_ % 2),
+                                      edge.is_copied_at_once || streams_original(index));
+  });
 }
 
 void Halo::start(Pack pack) {
-  const Group::UseGuard use(group_);
-  if (is_started()) {
-    note_refused_start();
-    refuse("halyard_halo_start was called twice with no halyard_halo_wait between");
-  }
+  begin_exchange([&](size_t index) {
+    Edge& edge = edges_[index];
+    edge.program.on_lending();
+    ByteSpan strip = edge.buffers.outgoing(step_ % 2);
+    if (edge.is_copied_at_once || streams_original(index)) strip = scratch_.span().first(strip.size());
+    for (const uint32_t section : selection_)
+      if (const ByteSpan contents = edge.buffers.sent_section(strip, section); !contents.empty())
+        pack(index, section, contents);
+    return strip;
+  });
+}
+
+void Halo::begin_exchange(MakeStrip make_strip) {
+  check();
+  if (is_started()) refuse_exchange("halyard_halo_start was called twice with no halyard_halo_wait between");
   Recorder& recorder = group_.agent().recorder();
   const Time began = now();
   recorder.note_halo_start(began, step_);
   started_by_.store(std::this_thread::get_id(), std::memory_order_relaxed);
-  phase_ = Phase::kPacking;
+  phase_ = Phase::kStarted;
+  has_inboxes_ = false;
   try {
-    announce_missed_starts();
-    send_strips(pack);
+    send_strips(make_strip);
   } catch (...) {
-    phase_ = Phase::kStarted;
     group_.state().break_after_own_error();
     throw;
   }
-  phase_ = Phase::kStarted;
   recorder.note_progress({topic_, step_ + 1});
   if (compression_) compression_->on_call(began, false);
 }
 
 // The strips to other hosts are packed first and leave together, so that they travel while the rest are packed.
-void Halo::send_strips(Pack pack) {
+void Halo::send_strips(MakeStrip make_strip) {
   Transfers& transfers = group_.agent().transfers();
   const auto send_batch = [&] {
     transfers.put_together(group_.context(), batch_);
@@ -100,58 +107,61 @@ void Halo::send_strips(Pack pack) {
   batch_.clear();
   for (const size_t edge : send_order_) {
     if (!transfers.may_go_together({edges_[edge].rank})) send_batch();
-    pack(edge);
-    const BorrowedPut put = finish_strip(edge);
-    if (transfers.may_go_together(put))
+    const ByteSpan strip = make_strip(edge);
+    const BorrowedPut put = finish_strip(edge, strip);
+    std::byte* const outbox = edges_[edge].buffers.outgoing(step_ % 2).data();
+    const bool is_compressed = put.source.data() != strip.data(), is_in_outbox = strip.data() == outbox;
+    if (is_compressed && !is_in_outbox) nontemporal_copy(outbox, strip);  // for `expand`
+    const Buffer copied = strip.size() <= kMaxPayload ? Buffer::kCopied : Buffer::kReleased;
+    const Buffer buffer = is_compressed || is_in_outbox ? Buffer::kBorrowed : copied;
+    if (buffer == Buffer::kBorrowed && transfers.may_go_together(put))
       batch_.push_back(put);
     else
-      transfers.put(group_.context(), put.rank, put.target, put.source, &put.signal, Buffer::kBorrowed);
+      transfers.put(group_.context(), put.rank, put.target, put.source, &put.signal, buffer);
   }
   send_batch();
 }
 
-BorrowedPut Halo::finish_strip(size_t index) {
+BorrowedPut Halo::finish_strip(size_t index, ByteSpan strip) {
   const Edge& edge = edges_[index];
   const size_t set = step_ % 2;
-  ByteView strip = edge.buffers.outgoing(set);
+  ByteView sent = strip;
   if (edge.buffers.has_header()) {
-    const StripHeader header{.selection = selection_digest_};
-    if (compression_)
-      strip = compression_->encode(index, edge.buffers, set, selection_, header);
-    else
-      header_of(edge.buffers.outgoing(set)) = header;
+    header_of(strip) = {.selection = selection_digest_};
+    if (compression_) sent = compression_->encode(index, strip, set, selection_);
   }
-  return {
-      edge.rank, edge.destination.inbox[set], strip, {edge.destination.arrivals[set], 1, HALYARD_SIGNAL_ADD}, step_};
+  return {edge.rank, edge.destination.inbox[set], sent, {edge.destination.arrivals[set], 1, HALYARD_SIGNAL_ADD}, step_};
 }
 
-void Halo::wait() {
-  const Group::UseGuard use(group_);
-  if (phase_ == Phase::kTested) return;
-  if (!is_started()) refuse("halyard_halo_wait was called with no halyard_halo_start before it");
-  complete(true);
-  phase_ = Phase::kWaited;
+void Halo::wait(std::optional<Unpack> unpack) {
+  check();
+  if (phase_ == Phase::kIdle) refuse_exchange("halyard_halo_wait was called with no halyard_halo_start before it");
+  complete(true, unpack);
 }
 
-bool Halo::test() {
-  const Group::UseGuard use(group_);
-  if (phase_ == Phase::kTested) return true;
-  if (!is_started()) refuse("halyard_halo_test was called with no halyard_halo_start before it");
-  if (!complete(false)) return false;
-  phase_ = Phase::kTested;
-  return true;
+bool Halo::test(std::optional<Unpack> unpack) {
+  check();
+  if (phase_ == Phase::kIdle) refuse_exchange("halyard_halo_test was called with no halyard_halo_start before it");
+  return complete(false, unpack);
 }
 
-bool Halo::complete(bool block) {
+bool Halo::complete(bool block, std::optional<Unpack> unpack) {
+  if (phase_ == Phase::kTested) {
+    if (unpack && has_inboxes_) unpack_inboxes(*unpack);
+    return true;
+  }
   const Time began = compression_ ? now() : Time();
   if (!await_strips(block)) return false;
+  for (const size_t edge : send_order_) require_same_selection(edges_[edge]);
   try {
-    for (const size_t edge : send_order_) accept_strip(edge);
+    accept_strips(unpack);
   } catch (...) {
     group_.state().break_after_own_error();
     throw;
   }
   ++step_;
+  phase_ = block ? Phase::kIdle : Phase::kTested;
+  has_inboxes_ = !unpack;
   if (compression_) compression_->on_call(began, true);
   return true;
 }
@@ -161,13 +171,10 @@ bool Halo::await_strips(bool block) {
   Waits& waits = group_.agent().waits();
   const WaitReason reason{Activity::kHalo, neighbours_, {topic_, step_ + 1}, number_};
   const uint64_t strips = (step_ / 2 + 1) * send_order_.size();
-  // Predictions that are made while the strips travel are off the critical path of this step and the next.
-  const auto predict = [&] { return compression_->work_ahead(selection_); };
-  const IdleWork idle_work = compression_ && compression_->is_compressing() ? IdleWork(predict) : std::nullopt;
   for (uint64_t departures = 0;;) {
     const halyard_condition condition = arrivals()[step_ % 2].at_least(departures * kDepartureSignal + strips);
-    const std::optional<Waits::Met> met = block ? await_counter(condition, reason, idle_work)
-                                                : waits.test_any({&condition, 1}, group_.abort_check(), reason);
+    const std::optional<Waits::Met> met =
+        block ? await_counter(condition, reason) : waits.test_any({&condition, 1}, group_.abort_check(), reason);
     if (!met) return false;
     if (met->value % kDepartureSignal >= strips) return true;
     check_departures();
@@ -175,25 +182,24 @@ bool Halo::await_strips(bool block) {
   }
 }
 
-Waits::Met Halo::await_counter(const halyard_condition& condition, const WaitReason& reason, IdleWork idle_work) {
+Waits::Met Halo::await_counter(const halyard_condition& condition, const WaitReason& reason) {
   const auto abort_check = group_.abort_check();
   const auto wait = [&](Time until) {
-    return group_.agent().waits().wait_any({&condition, 1}, abort_check, reason, until, idle_work);
+    return group_.agent().waits().wait_any({&condition, 1}, abort_check, reason, until);
   };
-  try {
-    return wait_with_checks(wait, [&](Time began) { check_long_exchange(group_, steps(), began); });
-  } catch (const Error& error) {
-    throw_if_broken_by_deadlock(group_, error);
-    throw;
-  }
+  return wait_with_checks(wait, [&](Time began) { check_long_exchange(group_, steps(), began); });
 }
 
-void Halo::check_departures() const {
+void Halo::check_departures() {
   for (const size_t index : send_order_) {
     const Edge& edge = edges_[index];
     const uint64_t notice = peek_word(&edge.buffers.notes().departure, HALYARD_WORD_U64);
     if (notice == 0 || notice - 1 > step_) continue;
     group_.check();  // if a failure made the neighbour leave, report that instead
+    if (const uint64_t mistaken = peek_word(&edge.buffers.notes().broken_by, HALYARD_WORD_U64)) {
+      break_for_good(static_cast<Rank>(mistaken - 1));
+      require_unbroken();
+    }
     fail(
         HALYARD_MISMATCH,
         "rank {} has destroyed the halo object or called halyard_finalize after {} exchanges, and this rank is waiting "
@@ -218,39 +224,99 @@ void Halo::require_no_member_ahead() const {
        step_ + is_started());
 }
 
-void Halo::accept_strip(size_t index) {
-  Edge& edge = edges_[index];
-  const size_t set = step_ % 2;
-  require_same_step(edge);
-  edge.received = edge.buffers.incoming(set);
-  if (edge.buffers.has_header()) {
-    if (header_of(edge.received).selection != selection_digest_)
-      fail(HALYARD_MISMATCH,
-           "rank {} listed other fields than this rank in exchange {}; every member must list the same", edge.rank,
-           step_ + 1);
-    // The neighbour's outbox stays as it is until this member has started the next step.
-    const auto fetch = [&](ByteSpan strip) {
-      group_.agent().transfers().get(group_.context(), edge.rank, edge.destination.outbox[set], strip,
-                                     Buffer::kReleased);
-    };
-    if (compression_) edge.received = compression_->decode(index, edge.buffers, set, selection_, fetch);
+void Halo::require_same_selection(const Edge& edge) {
+  if (!edge.buffers.has_header() || header_of(edge.buffers.incoming(step_ % 2)).selection == selection_digest_) return;
+  break_for_good();
+  fail(HALYARD_MISMATCH, "rank {} listed other fields than this rank in exchange {}; every member must list the same",
+       edge.rank, step_ + 1);
+}
+
+// It goes section by section, and through the edges as they were listed. A grid's opposite faces share cache lines,
+// which are then still in the cache for the second.
+void Halo::accept_strips(std::optional<Unpack> unpack) {
+  for (const size_t index : send_order_) {
+    Edge& edge = edges_[index];
+    edge.is_compressed =
+        compression_ && edge.buffers.has_header() && compression_->open_strip(index, edge.buffers.incoming(step_ % 2));
+    if (!unpack) fill_inbox(index);
   }
-  if (edge.program_inbox) std::ranges::copy(edge.buffers.received_section(edge.received, 0), edge.program_inbox.data());
+  if (!unpack) return;
+  for (const uint32_t section : selection_) {
+    for (size_t index = 0; index < edges_.size(); ++index) {
+      const Edge& edge = edges_[index];
+      ByteSpan contents = edge.buffers.received_section(edge.buffers.incoming(step_ % 2), section);
+      if (edge.rank == kNoRank || contents.empty()) continue;
+      if (edge.is_compressed) {
+        contents = scratch_.span().first(contents.size());
+        expand(index, section, contents);
+      }
+      (*unpack)(index, section, contents);
+    }
+  }
+}
+
+void Halo::fill_inbox(size_t index) {
+  Edge& edge = edges_[index];
+  const ByteSpan strip = edge.is_compressed ? edge.program.place_to_expand() : edge.buffers.incoming(step_ % 2);
+  if (edge.is_compressed) expand(index, 0, edge.buffers.received_section(strip, 0));
+  edge.program.on_received(strip);
+}
+
+// A section that cannot be expanded is read from the neighbour's outbox, which stays as it is until this member has
+// started the next step.
+void Halo::expand(size_t index, size_t section, ByteSpan contents) {
+  if (compression_->decode(index, section, contents)) return;
+  const Edge& edge = edges_[index];
+  const Address original = edge.destination.outbox[step_ % 2] + edge.buffers.received_offset(section);
+  group_.agent().transfers().get(group_.context(), edge.rank, original, contents, Buffer::kReleased);
+}
+
+void Halo::unpack_inboxes(Unpack unpack) {
+  has_inboxes_ = false;
+  for (size_t index = 0; index < edges_.size(); ++index) {
+    Edge& edge = edges_[index];
+    const ByteView contents = edge.buffers.received_section(edge.program.inbox(Use::kAtOnce), 0);
+    if (edge.rank != kNoRank && !contents.empty()) unpack(index, 0, contents);
+  }
 }
 
 void Halo::quiet() {
-  const Group::UseGuard use(group_);
+  group_.check();
   group_.agent().completion().quiet(group_.context(), group_.abort_check());
 }
 
-const Halo::Edge& Halo::checked_edge(size_t edge) const {
+void Halo::require_edge(size_t edge) const {
   if (edge >= edges_.size())
     fail(HALYARD_INVALID_ARGUMENT, "there is no edge {}: the halo object has {}", edge, edges_.size());
-  return edges_[edge];
+}
+
+void Halo::break_for_good(Rank mistaken) {
+  if (broken_by_ != kNoRank) return;
+  broken_by_ = mistaken;
+  announce_departure();
+}
+
+void Halo::require_unbroken() const {
+  if (broken_by_ == kNoRank) [[likely]]
+    return;
+  fail(HALYARD_MISMATCH,
+       "an exchange was refused or mismatched at rank {}, which has broken this grid or halo object for good; correct "
+       "the call that failed first there",
+       broken_by_);
+}
+
+void Halo::check() const {
+  group_.check();
+  require_unbroken();
+}
+
+void Halo::refuse_exchange(const char* message) {
+  break_for_good();
+  throw Error(HALYARD_INVALID_ARGUMENT, message);
 }
 
 void Halo::refuse(const std::string& message) const {
-  group_.check();  // if a failure upset the order of the calls, report that instead
+  check();  // if a failure upset the order of the calls, report that instead
   throw Error(HALYARD_INVALID_ARGUMENT, message);
 }
 

@@ -1,37 +1,29 @@
-// A halo object's creation, its reset by a recovery, and its end.
+// A halo object's creation and its end.
 #include <algorithm>
 #include <numeric>
 
 #include "base/digest.h"
-#include "collective/grace_period.h"
 #include "collective/groups.h"
 #include "collective/operations.h"
-#include "collective/set_up.h"
 #include "halo/halo.h"
 
 namespace halyard {
 
-Halo& Halo::create(Group& group, std::vector<HaloEdge> edges, Owner owner) {
+Halo& Halo::create(Group& group, std::vector<HaloEdge> edges, Compare compare) {
   std::unique_ptr<Halo> halo;
-  const auto make = [&] { halo = std::make_unique<Halo>(group, edges, owner); };
-  std::optional<Group::UseGuard> use;  // until the object is listed, so that no recovery overlooks it
-  const auto make_together = [&] {
-    use.emplace(group);
-    const std::exception_ptr fault = capture_error(make);
+  const std::exception_ptr fault =
+      capture_error([&] { halo = std::make_unique<Halo>(group, std::move(edges), std::move(compare)); });
+  try {
     Rank failed_rank = fault ? group.agent().self().rank : kNoRank;
     const ByteSpan note = writable_bytes_of(failed_rank);
     allreduce(group, {CollectiveCall::kHaloCreate}, built_in_reduction(HALYARD_INT32, HALYARD_MAX), note, note);
     throw_if_any_failed(fault, failed_rank, "halyard_halo_create");
-    halo->open_first();
-  };
-  try {
-    if (!group.is_unjoined()) try_collectively(group, make_together);
+    halo->open();
   } catch (...) {
     // A neighbour for whom the call ended well may be sending already.
-    if (halo && group.state().fault()) halo->retire();
+    if (halo && group.state().is_broken()) halo->retire();
     throw;
   }
-  if (!halo) make();  // the recovery will open it
   group.agent().routes().hold(halo->neighbours_);
   const std::lock_guard lock(group.attachments().mutex);
   return static_cast<Halo&>(*group.attachments().living.emplace_back(std::move(halo)));
@@ -50,25 +42,19 @@ void Halo::destroy(Halo& halo) {
   group.groups().drop_partners(halo.neighbours_);
 
   try {
-    // A recovery that has failed here may have ended well at a neighbour, which is then sending.
-    if (group.is_unjoined()) return halo.sequence_ != 0 ? halo.retire() : void();
     halo.announce_departure();
     group.agent().completion().quiet(group.context(), group.abort_check());
     group.agree({CollectiveCall::kHaloDestroy, {ordinal}});
-  } catch (const Error& error) {
-    if (error.status() == HALYARD_MISMATCH) attachments.destroys_differed = true;
-    halo.retire();
-    throw;
   } catch (...) {
     halo.retire();
     throw;
   }
 }
 
-Halo::Halo(Group& group, std::vector<HaloEdge> edges, Owner owner)
+Halo::Halo(Group& group, std::vector<HaloEdge> edges, Compare compare)
     : group_(group),
       descriptions_(std::move(edges)),
-      owner_(std::move(owner)),
+      compare_(std::move(compare)),
       topic_(mix(group.state().id(), group.attachments().made++)) {
   check_edges(descriptions_, group.members(), group.arena().capacity() / 2);
   size_t total = sizeof(Alternating<SignalCounter>);
@@ -88,34 +74,34 @@ Halo::Halo(Group& group, std::vector<HaloEdge> edges, Owner owner)
   std::vector<uint32_t> all(descriptions_.empty() ? 0 : descriptions_[0].sections.size());
   std::iota(all.begin(), all.end(), 0);
   select(all);
+
+  size_t longest = 0;
+  for (size_t index = 0; index < edges_.size(); ++index) {
+    const EdgeBuffers& buffers = edges_[index].buffers;
+    longest = std::max({longest, buffers.outgoing(0).size(), buffers.incoming(0).size()});
+    if (!descriptions_[index].selectable) edges_[index].program = ProgramBoxes(buffers);
+  }
+  scratch_ = PrivatePages(longest);
 }
 
-void Halo::open(ControlExchange& control) {
-  for (SignalCounter& counter : arrivals()) counter.reset();
-  for (Edge& edge : edges_) {
-    EdgeNotes& notes = edge.buffers.notes();
-    for (uint64_t* word : {&notes.departure, &notes.missed[0].exchange, &notes.missed[1].exchange})
-      std::atomic_ref(*word).store(0, std::memory_order_relaxed);  // as the counters are
-    edge.received = {};
-  }
-  refused_.clear();
-  missed_ = {};
-  step_ = 0;
-  phase_ = Phase::kIdle;
+void Halo::open() {
   Agent& agent = group_.agent();
   agent.recorder().note_progress({topic_, 0});
-
-  agree_on_features(control);
-  if (owner_.compare) owner_.compare(control);
-  match_edges(descriptions_, group_.members(), control);
-
-  // A replacement may be on another host than its predecessor.
   std::ranges::sort(send_order_, {}, [&](size_t edge) {
     const Rank rank = edges_[edge].rank;
     return std::tuple(agent.host_of(rank) == agent.host_of(agent.self().rank), rank, descriptions_[edge].send_tag);
   });
-  control.connect(neighbours_);
-  exchange_destinations(control);
+  group_.collectively([&](AbortCheck abort_check) {
+    ControlExchange control(agent, group_.members(), mix(group_.state().id(), CollectiveCall::kHaloCreate),
+                            abort_check);
+    agree_on_features(control);
+    if (compare_) compare_(control);
+    match_edges(descriptions_, group_.members(), control);
+    control.connect(neighbours_);
+    exchange_destinations(control);
+    control.sync();
+  });
+  group_.groups().note_tree_connected(group_);
 }
 
 void Halo::agree_on_features(ControlExchange& control) {
@@ -123,19 +109,10 @@ void Halo::agree_on_features(ControlExchange& control) {
   std::ranges::transform(edges_, ranks.begin(), &Edge::rank);
   compression_.emplace(group_.agent(), descriptions_, ranks);
 
-  std::array<uint64_t, 7> anywhere{owner_.compare != nullptr,
-                                   owner_.compare == nullptr,
-                                   compression_->offers_any(),
-                                   control.propose_nonce(),
-                                   identity_,
-                                   identity_ != 0 ? ~identity_ : 0,
-                                   group_.attachments().destroys_differed};
+  std::array<uint64_t, 4> anywhere{compare_ != nullptr, compare_ == nullptr, compression_->offers_any(),
+                                   control.propose_nonce()};
   control.maximum(anywhere);
-  const auto [any_grid, any_plain, any_compression, nonce, most_identity, least_identity, destroys_differed] = anywhere;
-  // A failure may leave some members with an object and others with its successor, and those may well be paired.
-  if (destroys_differed && most_identity != 0 && most_identity != ~least_identity)
-    fail(HALYARD_MISMATCH, "the members have destroyed different halo objects or grids; destroy the rest of those too");
-  identity_ = most_identity != 0 ? most_identity : nonce;
+  const auto [any_grid, any_plain, any_compression, nonce] = anywhere;
   sequence_ = nonce;
   if (any_grid && any_plain)
     fail(HALYARD_MISMATCH, "some members made a grid where others made a halo object; make them in the same order");
@@ -144,10 +121,11 @@ void Halo::agree_on_features(ControlExchange& control) {
 
 // Each member sends its destinations in the order of their receive tags, which is the order of the sender's send tags.
 void Halo::exchange_destinations(ControlExchange& control) {
-  const Rank self = group_.agent().self().rank;
+  Agent& agent = group_.agent();
+  const Rank self = agent.self().rank;
   std::vector<size_t> receive_order = send_order_;
   std::ranges::sort(receive_order, {}, [&](size_t edge) { return descriptions_[edge].receive_tag; });
-  for (ClosingNotices& notices : notices_) notices.offer(group_.agent(), control);
+  for (const ClosingNotices& notices : notices_) notices.offer(control);
   std::vector<Destination> own;
   for (const size_t edge : receive_order) {
     if (edges_[edge].rank == self)
@@ -161,6 +139,11 @@ void Halo::exchange_destinations(ControlExchange& control) {
     Edge& edge = edges_[index];
     edge.destination = edge.rank == self ? *next_own++ : control.receive_value<Destination>(edge.rank);
     if (compression_) compression_->accept(index, descriptions_[index], edge.buffers, edge.destination.offer);
+    // A busy host stages such a frame anyway, and that copy is quicker from a source in the cache.
+    const bool is_one_local_frame = same_machine(agent.view().endpoint(edge.rank), agent.view().endpoint(self)) &&
+                                    edge.buffers.outgoing(0).size() <= kMaxPayload;
+    edge.is_copied_at_once =
+        agent.routes().is_direct(edge.rank) || (is_one_local_frame && edge.destination.offer.depth == 0);
   }
   for (ClosingNotices& notices : notices_) notices.confirm(control);
 }
@@ -178,32 +161,20 @@ Halo::Destination Halo::own_destination(size_t edge) const {
 // Without this, a neighbour that makes more steps than this member would wait for ever. In a broken group its wait
 // fails anyway.
 void Halo::announce_departure() {
-  if (group_.is_unjoined()) return;
-  completes_without_failure([&] {
-    const Group::UseGuard use(group_);
-    const uint64_t notice = step_ + is_started() + 1;
+  try {
+    group_.check();
+    const EdgeNotes notes{broken_by_ == kNoRank ? 0U : broken_by_ + 1U, step_ + is_started() + 1};
     for (const size_t index : send_order_) {
       const Edge& edge = edges_[index];
       for (const Address counter : edge.destination.arrivals) {
         const Signal signal{counter, kDepartureSignal, HALYARD_SIGNAL_ADD};
-        group_.agent().transfers().put(group_.context(), edge.rank,
-                                       edge.destination.notes + offsetof(EdgeNotes, departure), bytes_of(notice),
-                                       &signal, Buffer::kCopied);
+        group_.agent().transfers().put(group_.context(), edge.rank, edge.destination.notes, bytes_of(notes), &signal,
+                                       Buffer::kCopied);
       }
     }
-  });
-}
-
-void Halo::open_first() {
-  const GroupState& state = group_.state();
-  group_.collectively(CollectiveCall::kHaloCreate, [&](AbortCheck abort_check) {
-    const Incarnations incarnations = state.incarnations().value_or(Incarnations());
-    const uint64_t subject = mix(state.opening(), CollectiveCall::kHaloCreate);
-    ControlExchange control(group_.agent(), group_.members(), incarnations, subject, abort_check);
-    open(control);
-    control.sync();
-  });
-  group_.groups().note_tree_connected(group_);
+  } catch (const Error& error) {
+    if (error.status() != HALYARD_PEER_FAILED && error.status() != HALYARD_MISMATCH) throw;
+  }
 }
 
 void Halo::retire() {

@@ -15,20 +15,17 @@ constexpr int64_t kMaxGridCells = int64_t{1} << 56;
 constexpr size_t kShapesToPlace = 8;
 // A shape with a larger surface must send at least one part in this many less between hosts to be chosen.
 constexpr int64_t kShapeTieDivisor = 50;
-// Runs of cells shorter than twice this are copied by inline code. For longer ones the call of memcpy is repaid by its
-// wider vectors.
-constexpr size_t kLargestInlineCopyBytes = 64;
 
 // Compression. journal/when-to-compress.md has the measurements.
 
 // A section that is smaller than this is sent as it is, unless HALYARD_COMPRESS is on. It saves at most one packet.
 constexpr size_t kSmallestCompressedBytes = 2048;
-// With fewer strips of history than this, a prediction gains too little to be worth its memory.
-constexpr size_t kShallowestHistory = 2;
+// From this size on, a compressed strip's original is kept with non-temporal stores. See journal/fewer-passes.md.
+constexpr size_t kLeastStreamedOriginalBytes = 32'768;
 // A section counts as noise if compression leaves more than this share of its bytes.
 constexpr double kNoiseShare = 0.9;
-// A section that has shrunk may fail to for this many strips in a row. A jump in the data takes seven strips to leave
-// the history, and the fit about as many to settle.
+// A section that has shrunk may fail to for this many strips in a row. A jump in the data takes up to twelve strips to
+// leave the history, and the fit a few more to settle.
 constexpr uint32_t kStripsToRecoverFromAJump = 16;
 // Noise is sent as it is for this many strips. Each further failure multiplies the pause, up to the limit.
 constexpr uint32_t kFirstNoisePauseStrips = 64;
@@ -47,6 +44,8 @@ constexpr uint64_t kTrialSteps = 20;
 constexpr float kLeastGain = 1.03F;
 // A win by this factor is beyond the noise of one trial. A smaller one changes the choice only if it is repeated.
 constexpr float kDecisiveGain = 1.25F;
+// A trial of compression ends after this many steps if it is losing by that factor.
+constexpr uint64_t kShortTrialSteps = 6;
 // Each trial that confirms the choice multiplies the epochs until the next, up to the limit.
 constexpr uint32_t kTrialGapGrowth = 8;
 constexpr uint32_t kLongestTrialGapEpochs = 512;
@@ -54,9 +53,5 @@ constexpr uint32_t kLongestTrialGapEpochs = 512;
 // epochs after the last.
 constexpr float kChangeThatForcesATrial = 1.4F;
 constexpr uint32_t kShortestForcedGapEpochs = 8;
-
-// How many refused starts in a row are compared with the next. It bounds the memory of a program that is refused at
-// every step.
-constexpr size_t kMostRefusedStarts = 64;
 
 }  // namespace halyard::thresholds

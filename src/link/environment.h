@@ -43,6 +43,11 @@ class Target {
     for (size_t block = 0; block < from.size() / block_bytes; ++block)
       store(to + block * stride, from.subspan(block * block_bytes, block_bytes));
   }
+  // The reverse.
+  virtual void gather(ByteSpan to, const std::byte* from, size_t stride, size_t block_bytes) {
+    for (size_t block = 0; block < to.size() / block_bytes; ++block)
+      copy_bytes({from + block * stride, block_bytes}, to.subspan(block * block_bytes));
+  }
   // Applies the header's update to `word`, after all earlier stores, and returns the old value.
   virtual uint64_t update(std::byte* word, const Header& header) = 0;
   virtual bool has_room_for_message() const = 0;

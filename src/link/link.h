@@ -27,7 +27,7 @@ class Link final : private Receiver::Replies {
   // For a quiet that has failed: releases the caller's buffers from the stream's operations before `end`. Sources are
   // copied and replies are discarded. It does a bounded amount of work in each call, and returns false until it is
   // done.
-  bool detach(StreamId stream, OperationId end, SourceCopies& copies, FunctionRef<void(OwnerThread)> on_cancelled);
+  bool detach(StreamId stream, OperationId end, SourceCopies& copies, FunctionRef<void(CancelTag)> on_cancelled);
 
   void on_path_up(PathId path, uint32_t order, bool reliable);
   void on_path_down(PathId path);
@@ -71,7 +71,7 @@ class Link final : private Receiver::Replies {
   void measure_round_trip(const Header& header, Time now);
   void on_ack(PathId path, const Header& header, ByteView bitmap, Time now);
 
-  void reply(Token token, ByteView payload) override;
+  void reply(Token token, ByteView payload, bool copy) override;
   void reply_word(Token token, uint64_t value, size_t width) override;
 
   bool is_worth_halving(const Operation& operation) const;

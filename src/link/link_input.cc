@@ -103,8 +103,9 @@ void Link::on_ack(PathId path, const Header& header, ByteView bitmap, Time now) 
 
 // A reply is queued and never waits for room, so two processes that flood each other with requests both keep reading.
 // It is sent at the next `service`, when it can also carry the acknowledgement of its request.
-void Link::reply(Token token, ByteView payload) {
-  Operation operation{.header = {.kind = FrameKind::kReply, .token = token}, .source = payload};
+void Link::reply(Token token, ByteView payload, bool copy) {
+  Operation operation{
+      .header = {.kind = FrameKind::kReply, .token = token}, .source = payload, .copy = copy, .at_once = copy};
   send_queue_.issue(kReplyStream, operation, [](Fragment&) {});
 }
 

@@ -91,11 +91,17 @@ Duration LossRecovery::probe_timeout(const PathState& state) const {
   return timeouts().probe(state.ack_requested || quiet_pending());
 }
 
+// The kernel knows only of the hop to a relay. Beyond that, nothing but the peer's acknowledgements shows progress.
+PathStats LossRecovery::delivery_on(PathId path) {
+  if (!selector_.is_relayed(path)) return transport_.stats(path);
+  return {.in_flight = true, .bytes_acked = window_.begin()};
+}
+
 void LossRecovery::check(PathId path, Time now, SendProbe send_probe) {
   PathState& state = paths_[path];
   state.check_at = kNever;
   // A suspect path is probed until it answers or is closed.
-  if (selector_.is_suspect(path)) return on_timeout(path, transport_.stats(path), now, send_probe);
+  if (selector_.is_suspect(path)) return on_timeout(path, delivery_on(path), now, send_probe);
 
   const Time oldest = oldest_sent(path, {});
   if (oldest > state.first_timeout) state.timeouts = 0;
@@ -111,7 +117,7 @@ void LossRecovery::check(PathId path, Time now, SendProbe send_probe) {
   const Time late = std::min({overdue, state.recheck_at, since == kNever ? kNever : since + probe_timeout(state)});
   if (now < late && state.timeouts == 0) return schedule(state, late);
 
-  const PathStats stats = transport_.stats(path);
+  const PathStats stats = delivery_on(path);
   const bool checked_before = std::exchange(state.checked_at, now) >= oldest;
   const bool moved = std::exchange(state.bytes_acked, stats.bytes_acked) != stats.bytes_acked && checked_before;
   if (state.reliable && stats.delivered) {

@@ -67,6 +67,7 @@ class LossRecovery {
 
   Timeouts timeouts() const { return {rtt_, shared_.loss, packets_per_fragment_, reliable_}; }
   Duration probe_timeout(const PathState& state) const;
+  PathStats delivery_on(PathId path);
   void sample(PathId path, Time now);
   void check(PathId path, Time now, SendProbe send_probe);
   void on_timeout(PathId path, const PathStats& stats, Time now, SendProbe send_probe);

@@ -12,7 +12,7 @@ namespace halyard {
 using StreamId = uint32_t;     // one for each context
 using OperationId = uint64_t;  // counts a link's operations in the order of their issue
 using Epoch = uint64_t;        // counts a context's fences
-using OwnerThread = uint64_t;  // names a thread, and is never 0
+using CancelTag = uint64_t;    // what Link::detach says of a request that it cancels; never 0
 
 constexpr StreamId kReplyStream = 0;
 constexpr StreamId kMessageStream = 1;
@@ -25,7 +25,7 @@ struct Operation {
   uint64_t word = 0;
   size_t word_bytes = 0;
   ByteSpan destination;          // for a request: where the reply goes
-  OwnerThread owner_thread = 0;  // the thread that made a non-blocking request; 0 if the caller waits for the reply
+  CancelTag cancel_tag = 0;      // for a non-blocking request; 0 if the caller waits for the reply
   bool copy = false;             // the source is copied as it enters the window, and may be reused from then on
   bool at_once = false;          // it is copied even if it must be queued; for at most SourceCopies::kSlice bytes
   bool ordered = false;          // it is applied after the stream's earlier fragments, as if fenced

@@ -9,6 +9,9 @@
 
 namespace halyard {
 
+// A path whose order is at least this leads through a relay.
+constexpr uint32_t kRelayedOrder = 1U << 17;
+
 class PathSelector {
  public:
   // Both ends give a path the same `order` and prefer the lowest. Traffic in both directions then shares one
@@ -23,6 +26,7 @@ class PathSelector {
     if (recommended_ == path) recommended_.reset();
   }
   PathMask up() const { return up_; }
+  bool is_relayed(PathId path) const { return paths_[path].order >= kRelayedOrder; }
 
   // A path is suspect if it left probes unanswered while another path answered. It is used only when all are suspect.
   void suspect(PathId path, Time now) { paths_[path].suspect_since = std::min(paths_[path].suspect_since, now); }

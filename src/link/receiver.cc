@@ -90,7 +90,7 @@ std::byte* Receiver::destination(const Header& header) {
       locate(header.address, scatter_extent(header));
       return nullptr;
     case FrameKind::kGet:
-      locate(header.address, header.operand);
+      locate(header.address, get_extent(header));
       return nullptr;
     case FrameKind::kReply:
       if (header.behind != 0 || header.length == 0) throw MalformedFrame{"is a fenced or empty reply"};
@@ -137,7 +137,7 @@ void Receiver::apply(const Header& header, ByteView payload) {
       target_.scatter(target_.locate(header.address, scatter_extent(header)), header.extra, payload, header.operand);
       break;
     case FrameKind::kGet:
-      replies_.reply(header.token, {target_.locate(header.address, header.operand), header.operand});
+      answer_get(header);
       break;
     case FrameKind::kReply:
       requests_.close(header.token);
@@ -150,6 +150,14 @@ void Receiver::apply(const Header& header, ByteView payload) {
   }
   shared_.counters.fragments_received.add();
   shared_.counters.bytes_received.add(header.length);
+}
+
+void Receiver::answer_get(const Header& header) {
+  const std::byte* const source = target_.locate(header.address, get_extent(header));
+  if (header.word == 0) return replies_.reply(header.token, {source, header.operand}, false);
+  const PooledBuffer packed = shared_.blocks.take(header.operand);
+  target_.gather({packed.get(), header.operand}, source, header.extra, header.word);
+  replies_.reply(header.token, {packed.get(), header.operand}, true);
 }
 
 void Receiver::record(const Header& header) {

@@ -17,7 +17,7 @@ class Receiver {
   // Where the replies to the peer's requests go.
   class Replies {
    public:
-    virtual void reply(Token token, ByteView payload) = 0;
+    virtual void reply(Token token, ByteView payload, bool copy) = 0;
     virtual void reply_word(Token token, uint64_t value, size_t width) = 0;
 
    protected:
@@ -55,6 +55,7 @@ class Receiver {
   Reassembly* find(Sequence sequence);
   void complete(Reassembly& reassembly);
   void apply(const Header& header, ByteView payload);
+  void answer_get(const Header& header);
   void record(const Header& header);
 
   Sequence first_;

@@ -26,8 +26,7 @@ class Requests {
     }
     const Token token = free_.back();
     free_.pop_back();
-    slots_[token] = {operation.destination, &stream, operation.operation_id, operation.owner_thread,
-                     operation.cancelled};
+    slots_[token] = {operation.destination, &stream, operation.operation_id, operation.cancel_tag, operation.cancelled};
     bytes_ += operation.destination.size();
     ++stream.unfinished;
     return token;
@@ -45,21 +44,15 @@ class Requests {
   }
 
   // Cancels the stream's non-blocking requests before `end`, so that their destinations are no longer written. `visit`
-  // is given each one's token and the thread that made it.
-  void cancel(const Stream& stream, OperationId end, FunctionRef<void(Token, OwnerThread)> visit) {
+  // is given each one's token and tag.
+  void cancel(const Stream& stream, OperationId end, FunctionRef<void(Token, CancelTag)> visit) {
     for (size_t token = 0; token < slots_.size(); ++token) {
       Request& request = slots_[token];
-      if (request.stream != &stream || request.operation_id >= end || !request.owner_thread || request.cancelled)
+      if (request.stream != &stream || request.operation_id >= end || !request.cancel_tag || request.cancelled)
         continue;
-      visit(token, request.owner_thread);  // first, so that if it throws, the reply still comes
+      visit(token, request.cancel_tag);  // first, so that if it throws, the reply still comes
       request.cancelled = true;
     }
-  }
-
-  // Visits the thread that made each of the stream's non-blocking requests, unless that has been cancelled.
-  void for_each_owner(const Stream& stream, FunctionRef<void(OwnerThread)> visit) const {
-    for (const Request& request : slots_)
-      if (request.stream == &stream && request.owner_thread && !request.cancelled) visit(request.owner_thread);
   }
 
   void close(Token token) {
@@ -83,7 +76,7 @@ class Requests {
     ByteSpan destination;
     Stream* stream = nullptr;  // null in a free slot
     OperationId operation_id = 0;
-    OwnerThread owner_thread = 0;
+    CancelTag cancel_tag = 0;
     bool cancelled = false;
     bool claimed = false;
   };

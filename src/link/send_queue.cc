@@ -169,12 +169,6 @@ bool SendQueue::complete_before(StreamId id, OperationId end) const {
   return !requests_.awaits(*own, 0, end);
 }
 
-void SendQueue::for_each_requester(const Stream& stream, FunctionRef<void(OwnerThread)> visit) const {
-  for (const QueuedOperation& operation : stream.queue)
-    if (operation.owner_thread && !operation.cancelled) visit(operation.owner_thread);
-  requests_.for_each_owner(stream, visit);
-}
-
 bool SendQueue::copy_sources(Stream& stream, OperationId end, SourceCopies& copies) {
   for (QueuedOperation& operation : stream.queue) {
     if (operation.operation_id >= end) break;

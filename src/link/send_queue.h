@@ -40,8 +40,6 @@ class SendQueue {
   bool answered(StreamId id, OperationId operation_id) const;
   // Whether every operation of the stream before `end` is complete.
   bool complete_before(StreamId id, OperationId end) const;
-  // Visits the thread that made each of the stream's non-blocking requests whose reply is still wanted.
-  void for_each_requester(const Stream& stream, FunctionRef<void(OwnerThread)> visit) const;
   // Copies the borrowed sources of the stream's operations before `end`, so that their caller can have them back. It
   // copies one slice in each call, and returns false until it has finished.
   bool copy_sources(Stream& stream, OperationId end, SourceCopies& copies);

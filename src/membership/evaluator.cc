@@ -76,6 +76,8 @@ void Evaluator::follow_suspicion(PeerState& peer, Time since, Time now) {
   const Rank rank = peer.id.rank;
   Suspicion& suspicion = peer.suspicion ? *peer.suspicion : peer.suspicion.emplace(Suspicion{now});
   vector_.raise_alert(clock_.stamp(now) + timing_.alert, now);
+  vector_.ask_about(view_.host_of(rank), now);
+  if (!view_.all_vote()) ask_about_unobserved(view_.host_of(rank), now);
   const bool local = view_.host_of(rank) == view_.host_of(own_rank_);  // no network route is involved
   if (local || now >= peer.first_contact.deadline() || stalled_since(peer, now) != kNever)
     reports_.report_unreachable(own_rank_, rank, now);
@@ -90,6 +92,15 @@ void Evaluator::follow_suspicion(PeerState& peer, Time since, Time now) {
   suspicion.partitioned = partitioned ? std::min(suspicion.partitioned, now) : kNever;
   follow_pauses(peer, suspicion);
   if (peer.ever_heard()) pending_.note_own_suspicion(peer.id, std::max(peer.quiet_since(), last_alive(peer)), now);
+}
+
+// A host that has failed together with all its observers is suspected by nobody.
+void Evaluator::ask_about_unobserved(HostIndex suspect, Time now) {
+  const auto is_in_doubt = [&](HostIndex host) {
+    return vector_.is_gossiped(host) && vector_.host_alive(host) <= now - timing_.suspect_after;
+  };
+  for (const HostIndex host : first_neighbours(view_, suspect))
+    if (std::ranges::all_of(first_neighbours(view_, host), is_in_doubt)) vector_.ask_about(host, now);
 }
 
 void Evaluator::follow_pauses(const PeerState& peer, Suspicion& suspicion) const {
@@ -113,12 +124,12 @@ bool Evaluator::quorum_has_answered(Time last_heard) const { return vector_.quor
 bool Evaluator::host_confirms_alive(Rank rank, Time last_heard) const {
   const HostIndex host = view_.host_of(rank);
   return host != view_.host_of(own_rank_) && vector_.host_alive(host) >= answerable_from(last_heard) &&
-         !reports_.any_within(host) && view_.on_one_machine(host);
+         !reports_.any_within(host);
 }
 
 bool Evaluator::host_is_silent(const PeerState& peer, Time now) const {
   const HostIndex host = view_.host_of(peer.id.rank);
-  const auto silent = [&](HostIndex other) { return vector_.host_alive(other) <= now - timing_.silent_after; };
+  const auto silent = [&](HostIndex other) { return vector_.is_missed_since(other, now - timing_.silent_after, now); };
   if (!peer.observes(now) || !silent(host) || peer.counts_from > now) return false;
   if (peer.ever_heard() || peer.quiet_since() <= now - timing_.silent_after)
     return peer.suspicion && peer.suspicion->began <= now - timing_.round_trip &&
@@ -158,7 +169,7 @@ bool Evaluator::is_end_of_stall(Time now) const {
   const auto is_stalled = [&](const auto& entry) {
     return stalled_since(entry.second, now) != kNever && view_.host_of(entry.first) != view_.host_of(own_rank_);
   };
-  const auto is_data_peer = [&](Rank rank) { return peers_.needs(view_.holder(rank), now); };
+  const auto is_data_peer = [&](Rank rank) { return peers_.needs({rank}, now); };
   return std::ranges::any_of(peers_, is_stalled) || std::ranges::any_of(reports_.accusers_of(own_rank_), is_data_peer);
 }
 
@@ -206,8 +217,7 @@ Evaluator::Decision Evaluator::decide(Time now) {
   if (quorum_since_ > now - timing_.heal_grace) return decision;
   const auto fail_machine_of = [&](Rank rank, halyard_cause cause) {
     for (const Rank lost : view_.ranks_on(view_.host_of(rank)))
-      if (view_.living(lost) && same_machine(view_.endpoint(lost), view_.endpoint(rank)))
-        decision.verdicts.push_back({view_.holder(lost), cause});
+      if (view_.living(lost)) decision.verdicts.push_back({{lost}, cause});
   };
   for (auto& [rank, peer] : peers_) {
     if (host_is_silent(peer, now)) {
@@ -219,8 +229,8 @@ Evaluator::Decision Evaluator::decide(Time now) {
       const bool heartbeats_pass = peer.heard_at > now - timing_.suspect_after;
       if (loser == own_rank_ && !heartbeats_pass && peer.suspicion && awaits_winner(rank, *peer.suspicion, now))
         continue;
-      verdicts.push_back({view_.holder(loser), HALYARD_CAUSE_UNREACHABLE});
-      // A machine that passes data to nobody goes whole, since only then does a spare take its place.
+      verdicts.push_back({{loser}, HALYARD_CAUSE_UNREACHABLE});
+      // A machine that passes data to nobody goes whole, or each of its ranks would stall somebody in turn.
       if (heartbeats_pass && reports_.lacks_quorum(view_.host_of(loser), now) &&
           !reports_.lacks_quorum(view_.host_of(loser == rank ? own_rank_ : rank), now))
         fail_machine_of(loser, HALYARD_CAUSE_UNREACHABLE);
@@ -233,8 +243,8 @@ Evaluator::Decision Evaluator::decide(Time now) {
 void Evaluator::note_reports(const Datagram& heartbeat) {
   const Tick sent = clock_.tick_of(heartbeat.header.stamp);
   for (const PartitionReport& report : heartbeat.reports)
-    if (report.kind == PartitionReport::Kind::kUnreachable && reports_.is_current(report) &&
-        report.target != report.reporter && view_.host_of(report.target) != view_.host_of(own_rank_))
+    if (report.kind == PartitionReport::Kind::kUnreachable && report.target != report.reporter &&
+        view_.host_of(report.target) != view_.host_of(own_rank_))
       pending_.note_report(report.target, clock_.start_of(sent - report.made));
 }
 
@@ -273,9 +283,8 @@ std::vector<Identity> Evaluator::overdue_for_callers(Time now) const {
   if (uncongested_at_ < since + timing_.recent) return overdue;
   const auto add_from_machine_of = [&](Rank rank, FunctionRef<bool(Identity)> is_chosen) {
     for (const Rank other : view_.ranks_on(view_.host_of(rank)))
-      if (other != own_rank_ && view_.living(other) && same_machine(view_.endpoint(other), view_.endpoint(rank)) &&
-          (other == rank || is_chosen(view_.holder(other))))
-        overdue.push_back(view_.holder(other));
+      if (other != own_rank_ && view_.living(other) && (other == rank || is_chosen({other})))
+        overdue.push_back({other});
   };
   const auto has_heard_host = [&](HostIndex host) {
     return host == view_.host_of(own_rank_) || std::ranges::any_of(peers_, [&](const auto& entry) {
@@ -305,13 +314,13 @@ bool Evaluator::troubled_for(Duration span, Time now) const {
 
 Identity Evaluator::least_in_touch() const {
   const auto in_touch = [&](Rank rank) {
-    const bool counts = rank != own_rank_ && !view_.has_stopped(view_.holder(rank));
-    return counts ? vector_.in_touch(view_.endpoint(rank).host) : kNever;
+    const bool counts = rank != own_rank_ && !view_.has_stopped({rank}) && view_.votes(view_.host_of(rank));
+    return counts ? vector_.in_touch(view_.host_of(rank)) : kNever;
   };
   Rank least = 0;
   for (Rank rank = 1; rank < view_.size(); ++rank)
     if (in_touch(rank) < in_touch(least)) least = rank;
-  return view_.holder(least);
+  return {least};
 }
 
 std::optional<Identity> Evaluator::missing_from_quorum(Duration span, Time now) const {
@@ -319,7 +328,7 @@ std::optional<Identity> Evaluator::missing_from_quorum(Duration span, Time now) 
   const Duration quorum_poll = timing_.quorum_poll - (timing_.no_quorum_after - span);
   if (vector_.listened(now) < quorum_poll || vector_.quorum_since(now - span)) return std::nullopt;
   const auto missed = [&](Rank rank, Duration within) {
-    return view_.living(rank) && vector_.host_alive(view_.host_of(rank)) < now - within;
+    return view_.living(rank) && vector_.is_missed_since(view_.host_of(rank), now - within, now);
   };
   for (const auto& [rank, peer] : peers_)
     if (peer.ever_heard() && peer.heard_at < now - timing_.recent && missed(rank, timing_.recent)) return peer.id;
@@ -327,9 +336,9 @@ std::optional<Identity> Evaluator::missing_from_quorum(Duration span, Time now) 
   for (const Identity reported : pending_.silent_since(now - timing_.recent))
     if (missed(reported.rank, timing_.recent)) return reported;
   for (Rank rank = 0; rank < view_.size(); ++rank)
-    if (missed(rank, span)) return view_.holder(rank);
+    if (missed(rank, span)) return Identity{rank};
   for (const Rank rank : view_.unstopped())
-    if (rank != own_rank_) return view_.holder(rank);
+    if (rank != own_rank_) return Identity{rank};
   return std::nullopt;
 }
 

@@ -64,6 +64,7 @@ class Evaluator {
   bool needs(const PeerState& peer, Time now) const;
   bool misses_majority(Time now) const;
   void follow_suspicion(PeerState& peer, Time since, Time now);
+  void ask_about_unobserved(HostIndex suspect, Time now);
   void follow_pauses(const PeerState& peer, Suspicion& suspicion) const;
 
   Time answerable_from(Time last_heard) const { return last_heard + timing_.suspect_after + timing_.round_trip; }

@@ -1,5 +1,5 @@
 // A token bucket that limits how often a process gossips updates. A short burst is sent at once. When hundreds of ranks
-// join, updates arrive all the time, and a host whose ranks forwarded each at once would be too busy to read
+// fail, updates arrive all the time, and a host whose ranks forwarded each at once would be too busy to read
 // heartbeats.
 #pragma once
 

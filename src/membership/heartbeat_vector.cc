@@ -11,7 +11,7 @@ HeartbeatVector::HeartbeatVector(const Timing& timing, const View& view, const J
       clock_(clock),
       own_rank_(own_rank),
       hosts_(view.host_count(), kNeverHeard),
-      in_touch_(hosts_) {}
+      in_touch_(view.voters().size(), kNeverHeard) {}
 
 void HeartbeatVector::raise_alert(Duration until, Time now) {
   if (!alerted(now)) listening_since_ = now;
@@ -34,6 +34,20 @@ void HeartbeatVector::probe_indirectly(Rank rank, Time now) {
   probe_of(rank, tick).asked = tick;
 }
 
+void HeartbeatVector::note_question(HostIndex host, Tick asked, Tick now) {
+  if (view_.votes(host) || clock_.start_of(asked) < clock_.start_of(now) - timing_.recent) return;
+  const auto [question, is_new] = questions_.try_emplace(host, Question{now, asked});
+  question->second.asked = std::max(question->second.asked, asked);
+  has_new_question_ |= is_new;
+}
+
+bool HeartbeatVector::is_missed_since(HostIndex host, Time since, Time now) const {
+  if (host_alive(host) > since) return false;
+  const auto question = questions_.find(host);
+  return question == questions_.end() ? view_.votes(host)
+                                      : clock_.start_of(question->second.since) <= now - timing_.round_trip;
+}
+
 Time HeartbeatVector::rank_alive(Rank rank) const {
   const auto found = probed_.find(rank);
   return clock_.start_of(found == probed_.end() ? kNeverHeard : found->second.alive);
@@ -45,13 +59,15 @@ void HeartbeatVector::keep_probing(Rank rank, Time now) {
 }
 
 void HeartbeatVector::note_in_touch(HostIndex host, Duration stamp) {
-  in_touch_[host] = std::max(in_touch_[host], clock_.tick_of(stamp));
+  if (!view_.votes(host)) return;
+  Tick& known = in_touch_[view_.place_of(host)];
+  known = std::max(known, clock_.tick_of(stamp));
 }
 
 Time HeartbeatVector::last_sign(HostIndex host) const {
   const auto found = exits_.find(host);
-  return clock_.start_of(
-      std::max({hosts_[host], in_touch_[host], found == exits_.end() ? kNeverHeard : found->second.latest}));
+  return std::max(
+      {host_alive(host), in_touch(host), clock_.start_of(found == exits_.end() ? kNeverHeard : found->second.latest)});
 }
 
 void HeartbeatVector::note_exit(HostIndex host, bool in_doubt, Time now) {
@@ -62,11 +78,7 @@ void HeartbeatVector::note_exit(HostIndex host, bool in_doubt, Time now) {
 }
 
 bool HeartbeatVector::quorum_since(Time since) const {
-  return is_quorum([&](HostIndex host) {
-    if (host_alive(host) >= since) return true;
-    const auto admitted = admitted_at_.find(host);
-    return admitted != admitted_at_.end() && admitted->second >= since && view_.votes_of(host).in_favour == 0;
-  });
+  return is_quorum([&](HostIndex host) { return host_alive(host) >= since; });
 }
 
 bool HeartbeatVector::quorum_in_touch_since(Time since) const {
@@ -80,22 +92,26 @@ bool HeartbeatVector::quorum_in_touch_since(Time since) const {
 bool HeartbeatVector::is_quorum(FunctionRef<bool(HostIndex)> chosen) const {
   const HostIndex own = view_.host_of(own_rank_);
   const auto is_heard = [&](HostIndex host) { return host == own || chosen(host); };
-  View::Votes total;
-  for (HostIndex host = 0; host < hosts_.size(); ++host) {
-    const View::Votes votes = is_heard(host) ? view_.votes_of(host) : View::Votes{0, view_.counted_on(host)};
-    total.in_favour += votes.in_favour;
-    total.against += votes.against;
+  Rank in_favour = 0;
+  Rank against = 0;
+  for (const HostIndex host : view_.voters()) {
+    if (is_heard(host))
+      in_favour += view_.living_on(host);
+    else
+      against += view_.counted_on(host);
   }
-  const Rank margin = total.in_favour - total.against - doubtful_exits_;
-  if (total.against == 0 || margin > 0) return true;
-  if (const std::optional<HostIndex> loser = margin == 0 ? view_.tie_breaker(is_heard) : std::nullopt)
+  const Rank margin = in_favour - against - doubtful_exits_;
+  // With no voter left, both sides of a cut would count nothing against them.
+  if (against == 0) return in_favour > 0;
+  if (margin > 0) return true;
+  if (const std::optional<HostIndex> loser = margin == 0 ? view_.tie_breaker() : std::nullopt)
     if (!is_heard(*loser)) return true;
   if (exits_.empty()) return false;
 
   Time opposed_at = kLongAgo;
-  for (HostIndex host = 0; host < hosts_.size(); ++host)
-    if (is_heard(host) ? view_.votes_of(host).against > 0 : view_.counted_on(host) > 0)
-      opposed_at = std::max(opposed_at, clock_.start_of(std::max(hosts_[host], in_touch_[host])));
+  for (const HostIndex host : view_.voters())
+    if (!is_heard(host) && view_.counted_on(host) > 0)
+      opposed_at = std::max({opposed_at, host_alive(host), in_touch(host)});
   Rank kept = 0;
   for (const auto& [host, exits] : exits_) {
     const Time exited = clock_.start_of(exits.latest);
@@ -117,47 +133,52 @@ Time HeartbeatVector::in_touch_with_quorum(Time earliest, Time now) const {
   return std::min(clock_.start_of(held), now);
 }
 
-void HeartbeatVector::merge(const Datagram& datagram) {
+void HeartbeatVector::merge(const Datagram& datagram, Time now) {
   const Tick reference = clock_.tick_of(datagram.header.stamp);
-  auto host = hosts_.begin() + datagram.header.first_host;
-  for (const Age age : datagram.hosts) {
-    *host = std::max(*host, reference - age);
-    ++host;
-  }
   const Tick echo = clock_.tick_of(datagram.header.echo);
-  host = in_touch_.begin() + datagram.header.first_host;
-  for (const Age age : datagram.in_touch) {
-    *host = std::max(*host, std::min(reference - age, echo));
-    ++host;
+  const auto raise = [](Tick& known, Tick told) { known = std::max(known, told); };
+  for (size_t place = 0; place < std::min(datagram.voters.size(), view_.voters().size()); ++place) {
+    raise(hosts_[view_.voters()[place]], reference - datagram.voters[place].alive);
+    raise(in_touch_[place], std::min(reference - datagram.voters[place].in_touch, echo));
   }
+  for (const PartitionReport& report : datagram.reports)
+    if (const HostIndex host = view_.host_of(report.reporter);
+        !view_.votes(host) && report.kind != PartitionReport::Kind::kSettled)
+      raise(hosts_[host], reference - report.made);
   for (const IndirectProbe& probe : datagram.indirect_probes) {
+    if (probe.is_of_host) {
+      note_question(view_.host_of(probe.rank), reference - probe.asked, clock_.tick_of(now));
+      raise(hosts_[view_.host_of(probe.rank)], reference - probe.alive);
+      continue;
+    }
     ProbedRank& missed = probe_of(probe.rank, reference);
-    missed.asked = std::max(missed.asked, reference - probe.asked);
-    missed.alive = std::max(missed.alive, reference - probe.alive);
+    raise(missed.asked, reference - probe.asked);
+    raise(missed.alive, reference - probe.alive);
   }
 }
 
 void HeartbeatVector::forget_old(Time now) {
   std::erase_if(probed_, [&](const auto& entry) {
-    return view_.has_stopped(view_.holder(entry.first)) || now - clock_.start_of(entry.second.asked) > timing_.recent;
+    return view_.has_stopped({entry.first}) || now - clock_.start_of(entry.second.asked) > timing_.recent;
   });
+  std::erase_if(questions_,
+                [&](const auto& entry) { return now - clock_.start_of(entry.second.asked) > timing_.recent; });
   if (!view_.unstopped().empty()) return;
   std::erase_if(exits_, [&](const auto& entry) { return clock_.start_of(entry.second.latest) < now - timing_.linger; });
 }
 
-void HeartbeatVector::copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const {
-  const Tick reference = clock_.tick_of(blank.header.stamp);
-  for (HostIndex host = 0; host < hosts_.size();) {
-    Datagram& datagram = with_room(datagrams, blank, 2 * sizeof(Age));
-    datagram.header.first_host = host;
-    for (size_t room = datagram.room() / 2; room > 0 && host < hosts_.size(); --room, ++host) {
-      datagram.hosts.push_back(age_at(reference, hosts_[host]));
-      datagram.in_touch.push_back(age_at(reference, in_touch_[host]));
-    }
-  }
-  for (const auto& [rank, missed] : probed_)
-    with_room(datagrams, blank, sizeof(IndirectProbe))
-        .indirect_probes.push_back({rank, age_at(reference, missed.asked), age_at(reference, missed.alive)});
+std::vector<Datagram> HeartbeatVector::copy_onto(const Datagram& blank) const {
+  const auto age = [reference = clock_.tick_of(blank.header.stamp)](Tick then) { return age_at(reference, then); };
+  std::vector<Datagram> datagrams{blank};
+  for (const HostIndex host : view_.voters())
+    datagrams[0].voters.push_back({age(hosts_[host]), age(in_touch_[view_.place_of(host)])});
+  const auto add = [&](const IndirectProbe& probe) {
+    with_room(datagrams, blank, sizeof probe).indirect_probes.push_back(probe);
+  };
+  for (const auto& [host, question] : questions_)
+    add({view_.ranks_on(host).front(), age(question.asked), age(hosts_[host]), true});
+  for (const auto& [rank, missed] : probed_) add({rank, age(missed.asked), age(missed.alive)});
+  return datagrams;
 }
 
 }  // namespace halyard

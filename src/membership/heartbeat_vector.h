@@ -1,4 +1,5 @@
-// The heartbeat vector: when any process last heard from each host, and from each rank that is being probed indirectly.
+// The heartbeat vector: when any process last heard from each voter, and from each other host or rank that some process
+// has asked about. So its size follows the number of suspects, and not that of the hosts.
 //
 // It is gossiped only during an alert, which any process raises for the whole job when it suspects a peer.
 #pragma once
@@ -43,6 +44,13 @@ class HeartbeatVector {
   void note_rank_alive(Rank rank, Duration stamp);  // says nothing of its host
   void probe_indirectly(Rank rank, Time now);
 
+  // Has the host's entry gossiped for a while, though it is no voter.
+  void ask_about(HostIndex host, Time now) { note_question(host, clock_.tick_of(now), clock_.tick_of(now)); }
+  bool take_new_question() { return std::exchange(has_new_question_, false); }
+  bool is_gossiped(HostIndex host) const { return view_.votes(host) || questions_.contains(host); }
+  // Whether nobody is known to have heard the host since then. Of one that is not gossiped, that shows nothing.
+  bool is_missed_since(HostIndex host, Time since, Time now) const;
+
   Time host_alive(HostIndex host) const { return clock_.start_of(hosts_[host]); }
   Time rank_alive(Rank rank) const;  // known only while the rank is being probed indirectly
   bool is_probed(Rank rank) const { return probed_.contains(rank); }
@@ -53,19 +61,17 @@ class HeartbeatVector {
 
   // Records that this process and one on `host` could each hear the other at `stamp`.
   void note_in_touch(HostIndex host, Duration stamp);
-  // When the host was last heard by a route that worked both ways.
-  Time in_touch(HostIndex host) const { return clock_.start_of(in_touch_[host]); }
+  // When the voter was last heard by a route that worked both ways.
+  Time in_touch(HostIndex voter) const { return clock_.start_of(in_touch_[view_.place_of(voter)]); }
   // The last sign of any kind that a process was running there, an exit included.
   Time last_sign(HostIndex host) const;
 
-  // A replacement has been admitted there. Its host is not missed for the time before that.
-  void note_admission(HostIndex host, Time now) { admitted_at_[host] = now; }
   // Records that a voter has exited. `in_doubt` is as in Lease.
   void note_exit(HostIndex host, bool in_doubt, Time now);
   // The exits that came while this process was in doubt no longer count against it.
   void end_doubt() { doubtful_exits_ = 0; }
 
-  // Whether the hosts heard from since that time, with this one, are a majority.
+  // Whether the voters heard from since that time, with this host, are a majority.
   bool quorum_since(Time since) const;
   bool quorum_in_touch_since(Time since) const;
   bool is_quorum(FunctionRef<bool(HostIndex)> chosen) const;
@@ -75,13 +81,13 @@ class HeartbeatVector {
   // itself, no host has fallen silent.
   bool has_fallen_silent(HostIndex host, Time now) const {
     const Time overdue = host_alive(host) + timing_.round_trip;
-    return overdue <= now && quorum_since(overdue);  // this process's own host may be a majority by itself
+    // This process's own host may be a majority by itself.
+    return is_missed_since(host, now - timing_.round_trip, now) && quorum_since(overdue);
   }
 
-  void merge(const Datagram& datagram);
+  void merge(const Datagram& datagram, Time now);
   void forget_old(Time now);
-  // Appends to the last datagram, and to copies of `blank` as each fills.
-  void copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const;
+  std::vector<Datagram> copy_onto(const Datagram& blank) const;
 
  private:
   struct ProbedRank {
@@ -91,6 +97,13 @@ class HeartbeatVector {
   };
 
   ProbedRank& probe_of(Rank rank, Tick now) { return probed_.try_emplace(rank, ProbedRank{now}).first->second; }
+
+  struct Question {
+    Tick since;  // as in `probed_since`
+    Tick asked;
+  };
+
+  void note_question(HostIndex host, Tick asked, Tick now);
 
   struct Exits {
     Tick latest = kNeverHeard;
@@ -106,10 +119,11 @@ class HeartbeatVector {
   Time congestion_found_at_ = kLongAgo;  // when this process last heard of a new sign
   Time listening_since_;
   std::vector<Tick> hosts_;
-  std::vector<Tick> in_touch_;
+  std::vector<Tick> in_touch_;  // in the order of the voters
   std::map<Rank, ProbedRank> probed_;
+  std::map<HostIndex, Question> questions_;
+  bool has_new_question_ = false;
   std::map<HostIndex, Exits> exits_;
-  std::map<HostIndex, Time> admitted_at_;
   Rank doubtful_exits_ = 0;
 };
 

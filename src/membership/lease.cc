@@ -37,9 +37,8 @@ void Lease::renew(bool formed, Time now) {
 
 // The host's entry in the heartbeat vector will do, unless other ranks there keep it fresh.
 Time Lease::last_heard(Rank failed, Time now) {
-  const Time failed_at = failed_at_.try_emplace(view_.holder(failed), now).first->second;
-  const std::optional<HostIndex> host = view_.last_host(failed);
-  const Time host_heard = host ? vector_.last_sign(*host) : now;
+  const Time failed_at = failed_at_.try_emplace(Identity{failed}, now).first->second;
+  const Time host_heard = vector_.last_sign(view_.host_of(failed));
   if (!vector_.is_probed(failed) && host_heard < failed_at) return host_heard;
   vector_.keep_probing(failed, now);
   // The proof must end after the probe has been answered. A host that was cut off before that has said nothing of it.
@@ -70,11 +69,12 @@ bool Lease::is_observed_by_hosts_heard(HostIndex host, Time since) const {
 }
 
 std::vector<Identity> Lease::find_expired(Time now) {
+  if (!view_.all_vote()) return {};
   std::erase_if(failed_at_, [&](const auto& entry) { return view_.has_stopped(entry.first); });
   std::vector<std::pair<Time, Rank>> candidates;
   for (const Rank rank : view_.unstopped())
     candidates.emplace_back(std::max(last_heard(rank, now), restarted_at_), rank);
-  // A process that has only just joined has not yet heard of the silent ones what others have.
+  // A process that has only just begun to listen has not yet heard of the silent ones what others have.
   if (candidates.empty() || vector_.listened(now) < timing_.quorum_poll) return {};
 
   const Time start = start_of_silence(std::ranges::min(candidates).first, now);
@@ -84,9 +84,8 @@ std::vector<Identity> Lease::find_expired(Time now) {
   for (const auto& [heard, rank] : candidates) {
     if (heard > start) continue;
     // A process whose observers were all cut off with it holds its lease from them, until their alert reaches it.
-    const std::optional<HostIndex> host = view_.last_host(rank);
-    if (heard + timing_.recent <= start || (host && is_observed_by_hosts_heard(*host, end)))
-      expired.push_back(view_.holder(rank));
+    if (heard + timing_.recent <= start || is_observed_by_hosts_heard(view_.host_of(rank), end))
+      expired.push_back({rank});
   }
   return expired;
 }

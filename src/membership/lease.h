@@ -1,12 +1,13 @@
 // The lease that lets a process act as part of the job, and the proof that a failed process's lease has run out.
 //
-// Invariant: a process leaves the count of a majority, or is replaced, only once it has stopped. It has stopped if it
+// Invariant: a process leaves the count of a majority only once it has stopped. It has stopped if it
 // has exited, if it has said so, or if its lease has run out. A verdict alone changes no count, so the side of a cut
 // that gives verdicts gains no majority by them.
 //
 // A lease runs from the last time that its holder was in touch, both ways, with a majority, and one that has run out is
 // never renewed. Two majorities have a host in common. So if a majority has heard nothing from a process for the length
-// of a lease, nor from any host that could have relayed for it, that process has stopped.
+// of a lease, nor from any host that could have relayed for it, that process has stopped. That takes word of every
+// host, so in a job that has a sample of voters, the silent count against the rest for good.
 #pragma once
 
 #include <map>

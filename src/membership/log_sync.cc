@@ -20,9 +20,7 @@ bool LogSync::may_send(const View& view) const {
   return sent_ < view.log_size() && sent_ - acked_ < thresholds::kLogWindow;
 }
 
-Time LogSync::due(const View& view) const {
-  return may_send(view) && sent_ < view.urgent_log_size() ? kLongAgo : resend_at_;
-}
+Time LogSync::due(const View& view) const { return may_send(view) ? kLongAgo : resend_at_; }
 
 void LogSync::fill(Datagram& datagram, const View& view, const Timing& timing, Duration resend, Time now) {
   if (now >= resend_at_) {

@@ -15,23 +15,17 @@ bool may_still_run(const std::optional<Verdict>& verdict) {
   return verdict && verdict->cause != HALYARD_CAUSE_EXITED && verdict->cause != HALYARD_CAUSE_PAUSED;
 }
 
-Endpoint before_admission(Endpoint endpoint) {
-  endpoint.incarnation = 0;
-  return endpoint;
-}
-
 }  // namespace
 
 Membership::Membership(const Setup& setup, Time now)
     : view_(setup.endpoints, setup.rank),
       timing_(setup.failure_timeout, setup.startup_timeout, view_.host_count()),
-      mine_(before_admission(setup.mine)),
-      replacement_(setup.replacement),
+      mine_(setup.mine),
       was_suspended_(setup.was_suspended),
+      is_restart_(setup.is_restart),
       started_at_(now),
       grace_until_(now + setup.startup_timeout),
       self_{setup.rank, 0},
-      phase_(setup.replacement ? Phase::kRequesting : Phase::kStarting),
       clock_(now, timing_.tick),
       peers_(timing_, view_, setup.rank),
       limiter_(timing_, view_.ranks_on(mine_.host).size()),
@@ -39,19 +33,15 @@ Membership::Membership(const Setup& setup, Time now)
       reports_(timing_, view_, clock_, vector_),
       witnesses_(timing_, view_, peers_, vector_, setup.rank),
       evaluator_(timing_, view_, clock_, peers_, vector_, reports_, setup.rank),
-      barrier_(view_, clock_),
-      formed_(setup.replacement),
       awake_at_(now),
       advanced_at_(now),
       next_heartbeat_(now),
       next_flush_(now) {
-  if (setup.seen_exit) view_.add(Verdict{{setup.rank, *setup.seen_exit}, HALYARD_CAUSE_EXITED});
-  if (replacement_) joiner_.emplace(timing_, view_, setup.rank, mine_, now);
   follow_view(now);
 }
 
 void Membership::handle_exit(Identity process) {
-  if (!is_member() && phase_ != Phase::kRequesting) return;
+  if (!is_member()) return;
   // This process may be the only one that saw the exit, and its program may exit on hearing of it. So the verdict is
   // sent at once and not batched.
   if (view_.living(process)) next_flush_ = kLongAgo;
@@ -89,32 +79,36 @@ void Membership::leave(Time now) {
   next_heartbeat_ = now;
 }
 
+// Nobody is to hear that this process has gone before hearing of the failure that made it go.
 void Membership::resign(Time now) {
-  if (is_member() || phase_ == Phase::kCatchingUp)
-    exclude_self({self_, HALYARD_CAUSE_EXITED}, HALYARD_CAUSE_EXITED, now);
+  if (!is_member()) return;
+  exclude_self({self_, HALYARD_CAUSE_EXITED}, HALYARD_CAUSE_EXITED, now);
+  const std::optional<Verdict>& first = view_.first_verdict();
+  if (first && leave_verdicts_.size() < Datagram::kMostVerdicts && std::ranges::count(leave_verdicts_, *first) == 0)
+    leave_verdicts_.push_back(*first);
 }
 
-void Membership::advance(Time now, Owner owner) {
+void Membership::advance(Time now) {
   wake(now);
   advanced_at_ = now;
   follow_view(now);
-  if (!is_member()) pursue_join(now);
   if (is_member()) keep_lease(now);
   if (is_member()) evaluate_suspicions(now);
   if (phase_ == Phase::kRunning && evaluator_.finalizing() &&
       final_barrier_.advance(self_, evaluator_.finalize_is_blocked(now)))
     end_job({self_, HALYARD_CAUSE_LEFT}, now);
   const bool forming = is_member() && measure_depth();
-  const bool has_fenced = owner == Owner::kUpToDate && !view_.has_changes();
-  if (is_member() && has_fenced && (joiner_ || barrier_.active(now))) barrier_.arrive(self_.rank);
   if (phase_ == Phase::kStarting) finish_starting(now);
 
   if (phase_ == Phase::kOver || phase_ == Phase::kExcluded) return send_leave_messages(now);
   const bool alerted = vector_.alerted(now);
-  const bool new_alert = !std::exchange(alert_passed_on_, alerted) && alerted;
+  // A question about another host is as urgent as the alert, but hundreds of them may only double the heartbeats.
+  const bool asks = now >= next_question_ && vector_.take_new_question();
+  if (asks) next_question_ = now + timing_.fast_heartbeat;
+  const bool new_alert = (!std::exchange(alert_passed_on_, alerted) || asks) && alerted;
   const bool heartbeat = now >= next_heartbeat_ || new_alert || forming;
   if (heartbeat)
-    next_heartbeat_ = now + (alerted || joiner_ || !failed_peers_.empty() ? timing_.fast_heartbeat : timing_.heartbeat);
+    next_heartbeat_ = now + (alerted || !failed_peers_.empty() ? timing_.fast_heartbeat : timing_.heartbeat);
   // A program may exit on the first verdict that it hears, and others must not learn of that exit before its cause. So
   // the first update after a quiet second is sent at once, in several copies.
   const bool first_change = view_.has_changes() && std::exchange(latest_change_, now) < now - timing_.leave_period;
@@ -128,7 +122,7 @@ Time Membership::next_wake() const {
   if (phase_ == Phase::kOver || phase_ == Phase::kExcluded) return next_heartbeat_;
   Time due = kNever;
   for (const auto& [rank, peer] : peers_) {
-    if (peer.owed_answer || lacks_barrier_bits(peer, awake_at_) || lacks_confirmations(peer, awake_at_)) due = kLongAgo;
+    if (peer.owed_answer || lacks_confirmations(peer, awake_at_)) due = kLongAgo;
     if (peer.gossips(awake_at_)) due = std::min(due, log_due(peer));
   }
   return std::min(
@@ -161,7 +155,6 @@ Time Membership::may_act_until() const {
 std::vector<Identity> Membership::exits_to_monitor() const {
   std::vector<Identity> monitored;
   if (is_member()) monitored = exit_observers_;
-  if (phase_ == Phase::kRequesting && joiner_) monitored = joiner_->exits_to_monitor();
   std::erase_if(monitored, [&](Identity process) { return !shares_machine(process.rank); });
   return monitored;
 }
@@ -215,7 +208,7 @@ void Membership::wake(Time now) {
     lease_.restart(now);
     return peers_.restart_timeouts(now);
   }
-  if (gap > timing_.pause_gap && vector_.congested(now)) peers_.discount_own_pause(gap - timing_.heartbeat);
+  if (gap > timing_.pause_gap) peers_.discount_own_pause(gap - timing_.heartbeat, vector_.congested(now), now);
   if (timing_.enforced && phase_ == Phase::kRunning && gap > timing_.timeout)
     exclude_self({self_, HALYARD_CAUSE_PAUSED}, HALYARD_CAUSE_PAUSED, now);
 }
@@ -228,23 +221,59 @@ bool Membership::is_blocked(Time now) const {
 void Membership::follow_view(Time now) {
   for (const HostIndex host : view_.take_exits())
     if (is_member()) vector_.note_exit(host, phase_ == Phase::kRunning && lease_.in_doubt(now), now);
-  for (const HostIndex host : view_.take_admissions()) vector_.note_admission(host, now);
-  if (!is_member() && phase_ != Phase::kCatchingUp) return;
-  if (const auto verdict = view_.verdict_on(self_)) {
-    if (joiner_) return restart_join(now);
-    return exclude_self(*verdict, verdict->cause, now);
-  }
+  if (!is_member()) return;
+  if (const auto verdict = view_.verdict_on(self_)) return exclude_self(*verdict, verdict->cause, now);
   for (const auto& [rank, peer] : peers_)
     if (!view_.living(peer.id)) vector_.note_rank_alive(rank, peer.stamp);
   for (const Identity failed : peers_.prune(now))
     if (may_still_run(view_.verdict_on(failed))) failed_peers_.push_back({failed, now + timing_.leave_period});
-  if (!is_member() || graph_digest_ == view_.digest()) return;
+  if (graph_digest_ == view_.digest()) return;
   HALYARD_ASSERT(view_.living(self_));
   graph_digest_ = view_.digest();
   depth_ = 0;
   peers_.follow_graph(now, formed_ ? now : std::max(now, grace_until_));
   exit_observers_.clear();
-  for (const Rank rank : exit_observers(view_, self_.rank)) exit_observers_.push_back(view_.holder(rank));
+  for (const Rank rank : exit_observers(view_, self_.rank)) exit_observers_.push_back({rank});
+}
+
+// A large job opens thousands of routes at once, and a few may take very long. After `stragglers`, half of the remote
+// observers are enough. Starting sooner would slow the detection of a host that is lost during start-up.
+bool Membership::observers_have_answered() const {
+  int remote = 0;
+  int unheard = 0;
+  for (const auto& [rank, peer] : peers_) {
+    remote += peer.fixed && view_.host_of(rank) != mine_.host;
+    unheard += peer.fixed && !peer.ever_heard() && !peer.was_always_cut();
+  }
+  return unheard <= (timing_.large_network && awake_at_ >= started_at_ + timing_.stragglers ? remote / 2 : 0);
+}
+
+// No route is slow to open in the restart of a small job. So an observer whose host only others can hear is behind a
+// cut, like one that used to be heard: it holds up no start, and one end is evicted if data has to pass.
+void Membership::find_standing_cuts(Time now) {
+  if (!is_restart_ || !timing_.enforced || timing_.large_network || now < started_at_ + timing_.suspect_after) return;
+  for (auto& [rank, peer] : peers_) {
+    const HostIndex host = view_.host_of(rank);
+    if (!peer.fixed || peer.ever_heard() || peer.route_is_cut || host == mine_.host) continue;
+    vector_.raise_alert(clock_.stamp(now) + timing_.alert, now);
+    const Time alive = vector_.host_alive(host);
+    if (alive >= now - timing_.round_trip) peer.host_first_seen = std::min(peer.host_first_seen, now);
+    if (peer.host_first_seen != kNever && alive >= peer.host_first_seen + timing_.partition_after)
+      peers_.note_standing_cut(peer, now);
+  }
+}
+
+void Membership::finish_starting(Time now) {
+  if (view_.has_changes()) return;
+  find_standing_cuts(now);
+  // If there is already a verdict, start-up ends without the slow observers, so that the caller learns of it in time.
+  if (observers_have_answered())
+    grace_until_ = std::min(grace_until_, awake_at_ + timing_.linger);
+  else if (view_.digest() == 0)
+    return;
+  lease_.restart(now);
+  phase_ = Phase::kRunning;
+  events_.emplace_back(Ready{});
 }
 
 void Membership::keep_lease(Time now) {
@@ -315,7 +344,8 @@ bool Membership::measure_depth() {
   if (view_.has_changes()) return false;
   int nearest = kMostDepth - 1;
   for (const auto& [rank, peer] : peers_)
-    if (peer.fixed) nearest = std::min<int>(nearest, peer.digest == view_.digest() ? peer.depth : 0);
+    if (peer.fixed && !peer.was_always_cut())
+      nearest = std::min<int>(nearest, peer.digest == view_.digest() ? peer.depth : 0);
   const bool awaited = !formed_ && nearest >= depth_ && depth_ > 0;
   depth_ = std::max<int>(depth_, nearest + 1);
   formed_ = formed_ || depth_ >= std::min(view_.size(), thresholds::kFormedDepth) ||
@@ -330,8 +360,6 @@ void Membership::exclude_self(const Verdict& reason, halyard_cause told, Time no
       reason.cause == HALYARD_CAUSE_NO_MAJORITY || unconfirmed_.awaits_own_eviction() ? Datagram::kNoQuorum : 0;
   if (phase_ == Phase::kRunning && reason == Verdict{self_, HALYARD_CAUSE_UNREACHABLE})
     rival_ = reports_.rival_of(mine_.host);
-  // A joiner that has not been admitted has no incarnation to report as failed.
-  if (phase_ == Phase::kRequesting) peers_.clear();
   phase_ = Phase::kExcluded;
   events_.emplace_back(Excluded{reason});
   next_heartbeat_ = now;
@@ -343,9 +371,9 @@ void Membership::end_job(const Verdict& left, Time now) {
   while (const auto update = view_.take_change())
     std::visit([&](const auto& change) { events_.emplace_back(change); }, *update);
   // The owner ignores a verdict on its own rank, so if this process ended the barrier by gossip, another rank is named.
-  const Identity named = left.process == self_ ? view_.holder((self_.rank + 1) % view_.size()) : left.process;
+  const Identity named = left.process == self_ ? Identity{(self_.rank + 1) % view_.size()} : left.process;
   if (!leaving_) events_.emplace_back(Verdict{named, HALYARD_CAUSE_LEFT});
-  if (phase_ == Phase::kStarting) events_.emplace_back(Ready{self_.incarnation});
+  if (phase_ == Phase::kStarting) events_.emplace_back(Ready{});
   phase_ = Phase::kOver;
   leave_verdicts_ = {left};
   next_heartbeat_ = now;

@@ -1,4 +1,5 @@
-// One process's side of the membership protocol, which decides who is in the job. docs/membership.md explains it.
+// One process's side of the membership protocol, which decides who has failed.
+// journal/membership-heartbeat-vector.md explains it.
 //
 // This class does no I/O. Datagrams and the time go in through `handle_*`. After any input, and at `next_wake`, the
 // owner calls `advance`, sends what `take_outgoing` returns, and acts on each event.
@@ -13,10 +14,8 @@
 
 #include "membership/early_answers.h"
 #include "membership/evaluator.h"
-#include "membership/fence_barrier.h"
 #include "membership/final_barrier.h"
 #include "membership/gossip_limiter.h"
-#include "membership/joiner.h"
 #include "membership/lease.h"
 #include "membership/open_routes.h"
 #include "membership/unconfirmed_verdicts.h"
@@ -32,13 +31,12 @@ class Membership {
   struct Setup {
     std::span<const Endpoint> endpoints;  // one for each rank; they must outlive the membership
     Rank rank = 0;
-    Endpoint mine;  // says which host and machine this process is on
-    bool replacement = false;
-    std::optional<Incarnation> seen_exit;
+    Endpoint mine;               // says which host and machine this process is on
     Duration failure_timeout{};  // zero when silence is never a failure
     Duration startup_timeout{};
     // If set, it is asked after a pause whether every process of the job was stopped together, as Ctrl-Z does.
     std::function<bool()> was_suspended;
+    bool is_restart = false;  // an earlier incarnation has opened the network's routes
   };
 
   struct Outgoing {
@@ -47,25 +45,19 @@ class Membership {
     bool urgent;  // if false, the receiver need not wake up for it
   };
 
-  // Start-up ends with Ready, Refused or Excluded. Only Gone can follow Refused or Excluded.
-  struct Ready {
-    Incarnation incarnation;
-  };
-  struct Refused {
-    Identity holder;
-  };
+  // Start-up ends with Ready or Excluded. Only Gone can follow Excluded.
+  struct Ready {};
   struct Excluded {
     Verdict reason;
   };
   struct Gone {};  // after `leave`: the observers have acknowledged it, or the time for that is up
-  using Event = std::variant<Verdict, Admission, EpochBroadcast, Eviction, Ready, Refused, Excluded, Gone>;
+  using Event = std::variant<Verdict, EpochBroadcast, Eviction, Ready, Excluded, Gone>;
 
   Membership(const Setup& setup, Time now);
   Membership(const Membership&) = delete;
 
-  // The caller must already have authenticated the datagram. Returns false if it is malformed. `source` holds the
-  // address to reply to if the sender is not in the view.
-  bool handle_datagram(ByteView bytes, const Endpoint& source, Time now);
+  // The caller must already have authenticated the datagram. Returns false if it is malformed.
+  bool handle_datagram(ByteView bytes, Time now);
   void handle_exit(Identity process);
   // The clock may have stood still for any time, as it does while the machine sleeps.
   void handle_clock_jump(Time now);
@@ -100,15 +92,13 @@ class Membership {
   // This process gives up without having passed the final barrier.
   void resign(Time now);
 
-  // The owner is behind if it has yet to finish acting on some event that it has taken.
-  enum class Owner { kUpToDate, kBehind };
-  void advance(Time now, Owner owner = Owner::kUpToDate);
+  void advance(Time now);
   Time next_wake() const;
   std::vector<Outgoing> take_outgoing() { return std::exchange(outgoing_, {}); }
   bool has_events() const { return !events_.empty() || (is_member() && view_.has_changes()); }
   std::optional<Event> take_event();
-  // Until when the process may act as part of the job, unless a later `advance` extends that. From then on it may have
-  // been replaced.
+  // Until when the process may act as part of the job, unless a later `advance` extends that. From then on the others
+  // may have gone on without it.
   Time may_act_until() const;
 
   // The processes on this machine whose exits the owner must report with `handle_exit`.
@@ -123,15 +113,16 @@ class Membership {
   // no cut on a congested network.
   bool may_have_paused(Rank rank, Time now) const {
     return vector_.listened(now) >= timing_.round_trip &&
-           vector_.host_alive(view_.host_of(rank)) < now - timing_.pause_gap;
+           vector_.is_missed_since(view_.host_of(rank), now - timing_.pause_gap, now);
   }
+  bool congested(Time now) const { return is_member() && vector_.congested(now); }
+  std::set<HostIndex> needed_hosts(Time now) const { return peers_.needed_hosts(now); }
+  const Timing& timing() const { return timing_; }
   const View& view() const { return view_; }
 
  private:
   enum class Phase {
-    kRequesting,  // a joiner that has not been admitted
-    kCatchingUp,  // admitted, and reading its introducer's log
-    kStarting,    // a member, waiting to hear from its observers or for the fence barrier
+    kStarting,  // waiting to hear from its observers
     kRunning,
     kOver,  // some process has passed the final barrier
     kExcluded,
@@ -143,6 +134,9 @@ class Membership {
   void wake(Time now);
   bool is_blocked(Time now) const;
   void follow_view(Time now);
+  bool observers_have_answered() const;
+  void find_standing_cuts(Time now);
+  void finish_starting(Time now);
   void keep_lease(Time now);
   void evaluate_suspicions(Time now);
   std::optional<Identity> find_lost_majority(Time now);
@@ -151,27 +145,17 @@ class Membership {
   void exclude_self(const Verdict& reason, halyard_cause told, Time now);
   void end_job(const Verdict& left, Time now);
 
-  // joining.cc
-  void pursue_join(Time now);
-  void send_join_request(const Joiner::Seed& seed, const Admission& request, Time now);
-  void handle_join_request(const Datagram& join_request, Time now);
-  void handle_join_reply(const Datagram& answer, Time now);
-  void restart_join(Time now);
-  bool observers_have_answered() const;
-  void finish_starting(Time now);
-
   // receiving.cc
   void learn_verdicts(std::span<const Verdict> verdicts, Time now);
-  void handle_sign_of_life(const Datagram& datagram, const Endpoint& source, Time now);
+  void handle_sign_of_life(const Datagram& datagram, Time now);
   void handle_heartbeat(const Datagram& heartbeat, PeerState& peer, bool newest, Time now);
   void handle_failure_notice(const Datagram& notice, Time now);
   void handle_after_the_end(const Datagram& datagram, Time now);
 
   // sending.cc
   Datagram draft(Datagram::Kind kind, Time now) const;
-  void send(Datagram& datagram, Identity to, const Endpoint& endpoint, bool urgent = true);
-  void send_failure_notice(Identity to, const Endpoint& endpoint, std::vector<Verdict> verdicts, uint8_t flags,
-                           Time now);
+  void send(Datagram& datagram, Identity to, bool urgent = true);
+  void send_failure_notice(Identity to, std::vector<Verdict> verdicts, uint8_t flags, Time now);
   void send_probe(Identity to, uint8_t flags, Time now);
   void send_to_peer(PeerState& peer, bool heartbeat, bool urgent, std::span<const Datagram> alert_data, Time now);
   void repeat_outgoing();
@@ -180,7 +164,6 @@ class Membership {
   void probe_witnesses(Time now);
   bool withholds_log_from(const PeerState& peer) const;
   Time log_due(const PeerState& peer) const;
-  bool lacks_barrier_bits(const PeerState& peer, Time now) const;
   bool lacks_confirmations(const PeerState& peer, Time now) const;
   void send_due(bool heartbeat, bool urgent, Time now);
   void send_heartbeat(PeerState& peer, uint8_t flags, bool periodic, bool urgent, std::span<const Datagram> alert_data,
@@ -193,12 +176,12 @@ class Membership {
   View view_;
   const Timing timing_;
   const Endpoint mine_;
-  const bool replacement_;
   std::function<bool()> was_suspended_;
+  const bool is_restart_;
   const Time started_at_;
   Time grace_until_;  // for observers that have never been heard, and may not have started yet
-  Identity self_;
-  Phase phase_;
+  const Identity self_;
+  Phase phase_ = Phase::kStarting;
 
   JobClock clock_;
   PeerTable peers_;
@@ -211,11 +194,7 @@ class Membership {
   Evaluator evaluator_;
   UnconfirmedVerdicts unconfirmed_{timing_, view_, peers_, vector_, mine_.host};
   EarlyAnswers early_answers_{timing_, view_, peers_};
-  FenceBarrier barrier_;
   FinalBarrier final_barrier_{view_};
-
-  std::optional<Joiner> joiner_;
-  int admissions_ = 0;
 
   std::optional<uint64_t> graph_digest_;
   std::vector<Identity> exit_observers_;
@@ -228,6 +207,7 @@ class Membership {
   Time advanced_at_;         // a datagram that is read now arrived after this time
   Time next_heartbeat_;
   Time next_flush_;
+  Time next_question_ = kLongAgo;
   Time next_fast_probe_ = kNever;
   Time next_makeup_probe_ = kNever;
   Time congestion_found_until_ = kLongAgo;  // by this process itself

@@ -128,24 +128,7 @@ std::vector<Rank> observers_to_tell(std::span<const Endpoint> endpoints, Rank ra
 std::vector<Rank> exit_observers(const View& view, Rank rank) { return observers_on_own_host(view, rank, true); }
 
 std::vector<HostIndex> first_neighbours(const View& view, HostIndex host) {
-  return neighbours(view.host_count(), host, [](HostIndex) { return true; });
-}
-
-int farthest_hops(const View& view, Rank rank) {
-  std::vector<bool> reached(view.size());
-  reached[rank] = true;
-  std::vector<Rank> frontier{rank};
-  for (int hops = 0;; ++hops) {
-    std::vector<Rank> next;
-    for (const Rank near : frontier) {
-      for (const Rank far : fixed_observers(view, near)) {
-        if (!reached[far]) next.push_back(far);
-        reached[far] = true;
-      }
-    }
-    if (next.empty()) return hops;
-    frontier = std::move(next);
-  }
+  return neighbours(view.host_count(), host, [&](HostIndex other) { return !view.ranks_on(other).empty(); });
 }
 
 }  // namespace halyard

@@ -25,7 +25,4 @@ std::vector<Rank> exit_observers(const View& view, Rank rank);
 // The neighbours that `host` had before any host failed.
 std::vector<HostIndex> first_neighbours(const View& view, HostIndex host);
 
-// How many hops it is from `rank` to the farthest living rank.
-int farthest_hops(const View& view, Rank rank);
-
 }  // namespace halyard

@@ -14,7 +14,7 @@ void PartitionReports::note(Rank reporter, Rank target, Tick made) {
   const Parties parties{are_hosts, std::min(one, other), std::max(one, other)};
   const auto found = reports_.find(parties);
   if (found != reports_.end() && made <= found->second.made) return;
-  const Report report{reporter, target, made, incarnation_of(target), evictions_on(parties)};
+  const Report report{reporter, target, made, evictions_on(parties)};
   if (found != reports_.end()) {
     if (found->second.evictions != report.evictions) settle(parties, found->second);
     found->second = report;
@@ -59,8 +59,9 @@ bool PartitionReports::lacks_quorum(HostIndex host, Time now) const {
 // is too costly to find, so this follows the greedy rule: take the party that is most to blame, drop the pairs that it
 // explains, and repeat. Whichever of the two is taken first loses, unless it was a close call and the witnesses point
 // to the other.
-PartitionReports::Choice PartitionReports::choose(Rank one, Rank other, History history, Time now) const {
+Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
   const bool among_hosts = view_.host_of(one) != view_.host_of(other);
+  if (among_hosts && vector_.has_fallen_silent(view_.host_of(other), now)) return other;
   const auto party_of = [&](Rank rank) { return among_hosts ? view_.host_of(rank) : static_cast<uint32_t>(rank); };
   std::map<uint32_t, std::set<uint32_t>> broken;
   const auto add_pair = [&](uint32_t a, uint32_t b) { broken[a].insert(b), broken[b].insert(a); };
@@ -69,9 +70,8 @@ PartitionReports::Choice PartitionReports::choose(Rank one, Rank other, History 
     if (parties.are_hosts == among_hosts && parties.lower != parties.higher &&
         both_alive(report.reporter, report.target, now - timing_.recent))
       add_pair(parties.lower, parties.higher);
-  for (const auto& [parties, report] : settled_)
-    if (among_hosts && (history == History::kAll || !is_whole(parties.lower) || !is_whole(parties.higher)))
-      add_pair(parties.lower, parties.higher);
+  if (among_hosts)
+    for (const auto& [parties, report] : settled_) add_pair(parties.lower, parties.higher);
 
   const auto blame = [&](const auto& entry) {
     const auto& [party, unreachable] = entry;
@@ -90,19 +90,11 @@ PartitionReports::Choice PartitionReports::choose(Rank one, Rank other, History 
     HALYARD_ASSERT(worst != broken.end());
     if (worst->first == party_of(one) || worst->first == party_of(other)) {
       const auto [first, second] = worst->first == party_of(one) ? std::pair(one, other) : std::pair(other, one);
-      return {overrules(second, first) ? second : first, worst->second.size() == broken.at(party_of(second)).size()};
+      return overrules(second, first) ? second : first;
     }
     for (const uint32_t explained : worst->second) broken.at(explained).erase(worst->first);
     broken.erase(worst);
   }
-}
-
-// Once the evicted have been replaced, their pair may have healed, or its host may be another machine. So it only
-// settles what the other pairs leave open.
-Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
-  if (view_.host_of(one) != view_.host_of(other) && vector_.has_fallen_silent(view_.host_of(other), now)) return other;
-  const Choice choice = choose(one, other, History::kUnreplaced, now);
-  return choice.in_as_many_pairs ? choose(one, other, History::kAll, now).loser : choice.loser;
 }
 
 std::vector<Rank> PartitionReports::accusers_of(Rank rank) const {
@@ -136,7 +128,7 @@ void PartitionReports::merge(const Datagram& datagram, Time now) {
     if (report.kind == PartitionReport::Kind::kSettled) {
       const auto [lower, higher] = std::minmax({view_.host_of(report.reporter), view_.host_of(report.target)});
       settle({true, lower, higher}, {report.reporter, report.target, made});
-    } else if (is_current(report) && both_alive(report.reporter, report.target, now - timing_.suspect_after)) {
+    } else if (both_alive(report.reporter, report.target, now - timing_.suspect_after)) {
       if (report.kind == PartitionReport::Kind::kWitnesses)
         note_witnesses({report.reporter, report.missed, made});
       else
@@ -163,13 +155,13 @@ void PartitionReports::copy_to(std::vector<Datagram>& datagrams, const Datagram&
     with_room(datagrams, blank, sizeof report).reports.push_back(report);
   };
   const auto copy = [&](const Report& report, PartitionReport::Kind kind) {
-    add({report.reporter, report.target, age_at(reference, report.made), report.incarnation, kind});
+    add({report.reporter, report.target, age_at(reference, report.made), kind});
   };
   for (const auto& [parties, report] : reports_) copy(report, PartitionReport::Kind::kUnreachable);
   for (const auto& [parties, report] : settled_) copy(report, PartitionReport::Kind::kSettled);
   for (const auto& [host, missed] : witnesses_)
-    add({missed.reporter, missed.reporter, age_at(reference, missed.made), incarnation_of(missed.reporter),
-         PartitionReport::Kind::kWitnesses, static_cast<uint8_t>(missed.count)});
+    add({missed.reporter, missed.reporter, age_at(reference, missed.made), PartitionReport::Kind::kWitnesses,
+         static_cast<uint8_t>(missed.count)});
 }
 
 }  // namespace halyard

@@ -36,9 +36,6 @@ class PartitionReports {
   // Whether a rank of this host has lately reported another rank of the same host.
   bool any_within(HostIndex host) const;
 
-  // False for a report about a process that has since been replaced.
-  bool is_current(const PartitionReport& report) const { return report.incarnation == incarnation_of(report.target); }
-
   void merge(const Datagram& datagram, Time now);
   // Also remembers the pairs that have led to an eviction.
   void forget_old(Time now);
@@ -57,8 +54,7 @@ class PartitionReports {
     Rank reporter;
     Rank target;
     Tick made;
-    uint8_t incarnation;  // as in PartitionReport
-    uint32_t evictions;   // on the two hosts, when it was made
+    uint32_t evictions;  // on the two hosts, when it was made
   };
 
   struct MissedWitnesses {
@@ -67,18 +63,9 @@ class PartitionReports {
     Tick made;
   };
 
-  enum class History { kUnreplaced, kAll };  // which of `settled_` count
-  struct Choice {
-    Rank loser;
-    bool in_as_many_pairs;  // as the other end
-  };
-
-  Choice choose(Rank one, Rank other, History history, Time now) const;
-  bool is_whole(HostIndex host) const { return view_.living_on(host) == std::ssize(view_.ranks_on(host)); }
   void note(Rank reporter, Rank target, Tick made);
   void note_witnesses(const MissedWitnesses& missed);
   bool misses_clearly_more(HostIndex one, HostIndex other, int times) const;
-  uint8_t incarnation_of(Rank rank) const { return static_cast<uint8_t>(view_.holder(rank).incarnation); }
   uint32_t evictions_on(const Parties& parties) const;
   void settle(const Parties& parties, const Report& report);
   bool both_alive(Rank one, Rank other, Time since) const;

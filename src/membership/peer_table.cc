@@ -14,12 +14,12 @@ PeerTable::PeerTable(const Timing& timing, const View& view, Rank own_rank)
 
 PeerState* PeerTable::find(Identity process) {
   const auto found = peers_.find(process.rank);
-  return found != peers_.end() && found->second.id == process ? &found->second : nullptr;
+  return found != peers_.end() ? &found->second : nullptr;
 }
 
 PeerState& PeerTable::to(Rank rank, Time now) {
   HALYARD_ASSERT(rank != own_rank_ && view_.living(rank));
-  const Identity process = view_.holder(rank);
+  const Identity process = Identity{rank};
   if (PeerState* peer = find(process)) return *peer;
   return peers_[rank] = {.id = process, .counts_from = now};
 }
@@ -54,9 +54,6 @@ std::vector<Identity> PeerTable::prune(Time now) {
     return true;
   });
   for (const auto& [rank, peer] : peers_) note_route(peer, now);
-  if (std::exchange(pruned_log_size_, view_.log_size()) == view_.log_size()) return failed;
-  for (Rank rank = 0; rank < view_.size(); ++rank)
-    if (!view_.living(rank)) frame_seen_[rank] = false;
   return failed;
 }
 
@@ -89,7 +86,7 @@ bool PeerTable::can_monitor_data_peer(Rank rank, Time now) const {
   return data_hosts < thresholds::kMostMonitoredDataHosts;
 }
 
-// A lost route is remembered after the peer's eviction, since its replacement will start behind the same cut.
+// A lost route is remembered after the peer's eviction, since the other ranks there are behind the same cut.
 void PeerTable::note_route(const PeerState& peer, Time now) {
   if (peer.partitioned() && peer.first_contact.deadline() <= now) {
     lost_routes_[machine_of(view_.endpoint(peer.id.rank))] = now;
@@ -97,6 +94,13 @@ void PeerTable::note_route(const PeerState& peer, Time now) {
     const auto found = lost_routes_.find(machine_of(view_.endpoint(peer.id.rank)));
     if (found != lost_routes_.end() && peer.heard_at > found->second) lost_routes_.erase(found);
   }
+}
+
+void PeerTable::note_standing_cut(PeerState& peer, Time now) {
+  peer.route_is_cut = true;
+  peer.counts_from = now;
+  peer.first_contact = {};
+  lost_routes_[machine_of(view_.endpoint(peer.id.rank))] = now;
 }
 
 bool PeerTable::was_lately_cut_from(Rank rank, Time now) const {
@@ -139,13 +143,20 @@ void PeerTable::monitor_data_peer(Identity process, bool lasting, Time grace_unt
 
 void PeerTable::release(Rank rank) {
   released_.insert(rank);
-  needed_until_.erase(view_.holder(rank));
-  if (PeerState* peer = find(view_.holder(rank))) peer->exchanges_data_until = kLongAgo;
+  needed_until_.erase({rank});
+  if (PeerState* peer = find({rank})) peer->exchanges_data_until = kLongAgo;
 }
 
 bool PeerTable::needs(Identity process, Time now) const {
   const auto found = needed_until_.find(process);
   return found != needed_until_.end() && now < found->second;
+}
+
+std::set<HostIndex> PeerTable::needed_hosts(Time now) const {
+  std::set<HostIndex> hosts;
+  for (const auto& [process, until] : needed_until_)
+    if (now < until && view_.living(process)) hosts.insert(view_.host_of(process.rank));
+  return hosts;
 }
 
 void PeerTable::heard(Identity process, Time when) {
@@ -181,9 +192,13 @@ void PeerTable::restart_timeouts(Time now) {
   }
 }
 
-void PeerTable::discount_own_pause(Duration pause_gap) {
-  for (auto& [rank, peer] : peers_)
-    if (view_.host_of(rank) != view_.host_of(own_rank_)) peer.counts_from = peer.quiet_since() + pause_gap;
+void PeerTable::discount_own_pause(Duration pause_gap, bool congested, Time now) {
+  for (auto& [rank, peer] : peers_) {
+    if (view_.host_of(rank) == view_.host_of(own_rank_)) continue;
+    const Time from = peer.quiet_since() + pause_gap;
+    if (congested) peer.counts_from = from;
+    if (!peer.observes(now)) peer.unasked_until = std::min(from, now);
+  }
 }
 
 std::vector<Rank> PeerTable::take_keep_warm_due(Time now) {

@@ -42,10 +42,12 @@ struct PeerState {
   Time exchanges_data_until = kLongAgo;  // this process exchanges data with it
 
   Time heard_at = kLongAgo;
-  Time in_touch_at = kLongAgo;  // when each of the two is last known to have heard the other
-  Time counts_from = kLongAgo;  // silence before this time is not held against the peer
-  FirstContact first_contact;   // nobody is evicted for silence before its deadline
-  bool route_is_cut = false;    // data was sent to it across a standing cut, so it gets no grace for a first contact
+  Time in_touch_at = kLongAgo;    // when each of the two is last known to have heard the other
+  Time counts_from = kLongAgo;    // silence before this time is not held against the peer
+  Time unasked_until = kLongAgo;  // likewise after a pause of this process, whatever older news is read then
+  FirstContact first_contact;     // nobody is evicted for silence before its deadline
+  bool route_is_cut = false;      // it is behind a standing cut, so it gets no grace for a first contact
+  Time host_first_seen = kNever;  // in others' gossip, while this process waits to start
   Stall stall;
   Time stall_reported = kLongAgo;
   int unanswered = 0;  // requests for a reply since the peer was last heard
@@ -56,7 +58,6 @@ struct PeerState {
   Time read_at = kLongAgo;
   uint64_t digest = 0;
   uint8_t depth = 0;
-  Rank barrier_bits_sent = 0;       // how many bits were set in the last bitmap that it was sent for `digest`
   uint32_t confirmations_sent = 0;  // see UnconfirmedVerdicts::edition
   bool has_released_us = false;
   bool owed_answer = false;
@@ -64,12 +65,13 @@ struct PeerState {
   LogSync log_sync;
 
   bool ever_heard() const { return heard_at != kLongAgo; }
+  bool was_always_cut() const { return route_is_cut && !ever_heard(); }
   bool wants_gossip(Time now) const { return fixed || now < gossip_until; }
   bool gossips(Time now) const { return wants_gossip(now) || now < peer_gossips_until; }
   // Whether this process is responsible for the verdict if the peer goes silent.
   bool observes(Time now) const { return fixed || now < observed_until; }
   bool monitored(Time now) const { return observes(now) || now < exchanges_data_until || suspicion; }
-  Time quiet_since() const { return std::max(heard_at, counts_from); }
+  Time quiet_since() const { return std::max({heard_at, counts_from, unasked_until}); }
   Time evictably_quiet_since() const { return std::max(quiet_since(), first_contact.deadline()); }
   bool partitioned() const { return suspicion && suspicion->partitioned != kNever; }
 
@@ -92,7 +94,6 @@ class PeerTable {
   PeerState* find(Identity process);
   // Finds or creates the entry for a living rank.
   PeerState& to(Rank rank, Time now);
-  void clear() { peers_.clear(); }
 
   // Marks the observer graph's neighbours as fixed. A new one's silence counts from `grace_until`, until it is heard.
   void follow_graph(Time now, Time grace_until);
@@ -101,6 +102,8 @@ class PeerTable {
   // Starts to gossip with a few more hosts, data peers' hosts first. For when the observers no longer lead to a
   // majority.
   void add_gossip_partners(Time now);
+  // Ends the grace for a first contact with the peer, and with the other ranks of its machine.
+  void note_standing_cut(PeerState& peer, Time now);
 
   // See the functions of the same names in detector/failure_detector.h.
   void monitor_data_peer(Identity process, bool lasting, Time grace_until, Time now);
@@ -108,14 +111,18 @@ class PeerTable {
   bool has_released(Rank rank) const { return released_.contains(rank); }
   void heard(Identity process, Time when);
   void stalled(Identity process, Stall stall, Time route_open_since, Time now);
-  // This process did not run for so long, and may have lost datagrams, so remote peers' silence is shortened by it.
-  void discount_own_pause(Duration pause_gap);
+  // This process did not run for so long, so it asked nothing of the remote peers that speak only when asked, and their
+  // silence is shortened by it. So is that of remote observers, if a full link may have lost their heartbeats.
+  void discount_own_pause(Duration pause_gap, bool congested, Time now);
   // Counts every peer's silence and stall from now, whatever is reported later about the time before.
   void restart_timeouts(Time now);
 
   // Whether this process has used, or has said that it will use, a connection to that one. A partial partition between
   // two processes that exchange no data holds up no call, so it evicts neither.
   bool needs(Identity process, Time now) const;
+
+  // The hosts of the peers that it needs.
+  std::set<HostIndex> needed_hosts(Time now) const;
 
   // The peers that are due a probe, only so that the network keeps its route to their hosts.
   std::vector<Rank> take_keep_warm_due(Time now);
@@ -131,7 +138,7 @@ class PeerTable {
   const View& view_;
   Rank own_rank_;
   std::map<Rank, PeerState> peers_;
-  std::vector<bool> frame_seen_;                         // by rank: data has come from its present holder
+  std::vector<bool> frame_seen_;                         // by rank: data has come from it
   std::unordered_map<Rank, FirstContact> first_frames_;  // grace periods for data, by data peer
   std::map<HostIndex, Rank> kept_warm_;
   std::map<Identity, Time> needed_until_;  // of every data peer, whether or not it has an entry
@@ -140,7 +147,6 @@ class PeerTable {
   std::map<MachineId, Time> lost_routes_;
   Time restarted_at_ = kLongAgo;
   Time next_warming_ = kLongAgo;
-  uint32_t pruned_log_size_ = 0;
 };
 
 }  // namespace halyard

@@ -11,14 +11,14 @@ void PendingVerdicts::note_own_suspicion(Identity process, Time silent_since, Ti
 
 void PendingVerdicts::note_report(Rank rank, Time made) {
   const Suspect first{made - timing_.suspect_after, made, false};
-  Suspect& suspect = suspects_.try_emplace(view_.holder(rank), first).first->second;
+  Suspect& suspect = suspects_.try_emplace(Identity{rank}, first).first->second;
   suspect.suspected_at = std::max(suspect.suspected_at, made);
 }
 
 void PendingVerdicts::update(Time now) {
   for (auto& [process, suspect] : suspects_) {
     // An indirect probe gives the exact time at which the rank was last heard, where a report gives only a bound.
-    // It is believed only so far, because for a replacement that nobody has heard it is the predecessor's time.
+    // It is believed only so far, because a probe that nobody has answered gives no time.
     const bool probed = vector_.rank_alive(process.rank) > now - timing_.linger;
     if (probed && !std::exchange(suspect.rank_only, true)) suspect.silent_since -= timing_.round_trip;
     const Time alive =

@@ -15,21 +15,17 @@ const Verdict* find_left(const Datagram& datagram) {
 
 }  // namespace
 
-bool Membership::handle_datagram(ByteView bytes, const Endpoint& source, Time now) {
+bool Membership::handle_datagram(ByteView bytes, Time now) {
   const std::optional<Datagram> datagram = Datagram::parse(bytes, view_.size(), view_.host_count());
   if (!datagram) return false;
   wake(now);
   const Datagram::Header& header = datagram->header;
   if (phase_ == Phase::kOver || phase_ == Phase::kExcluded)
     handle_after_the_end(*datagram, now);
-  else if (header.kind == Kind::kJoinRequest)
-    handle_join_request(*datagram, now);
-  else if (header.kind == Kind::kJoinReply)
-    handle_join_reply(*datagram, now);
   else if (header.kind == Kind::kFailureNotice)
     handle_failure_notice(*datagram, now);
-  else if (phase_ != Phase::kRequesting && header.to == self_ && header.from.rank != self_.rank)
-    handle_sign_of_life(*datagram, source, now);
+  else if (header.to == self_ && header.from.rank != self_.rank)
+    handle_sign_of_life(*datagram, now);
   return true;
 }
 
@@ -43,14 +39,12 @@ void Membership::learn_verdicts(std::span<const Verdict> verdicts, Time now) {
   }
 }
 
-void Membership::handle_sign_of_life(const Datagram& datagram, const Endpoint& source, Time now) {
+void Membership::handle_sign_of_life(const Datagram& datagram, Time now) {
   const Datagram::Header& header = datagram.header;
   const Identity from = header.from;
-  if (view_.living(from) && from.incarnation > 0 && view_.endpoint(from.rank).token != header.token)
-    view_.add(Verdict{from, HALYARD_CAUSE_UNREACHABLE});  // two joiners were admitted as one incarnation
-  if (const auto verdict = view_.verdict_on(from)) return send_failure_notice(from, source, {*verdict}, 0, now);
+  if (const auto verdict = view_.verdict_on(from)) return send_failure_notice(from, {*verdict}, 0, now);
   learn_verdicts(datagram.verdicts, now);
-  view_.add_updates_of(datagram);  // these may include the sender's own admission
+  view_.add_updates_of(datagram);
   if (!view_.living(from)) return;
 
   if (const Duration jump = clock_.catch_up(header.stamp, now); jump > timing_.heartbeat) {
@@ -92,26 +86,19 @@ void Membership::handle_heartbeat(const Datagram& heartbeat, PeerState& peer, bo
   const Datagram::Header& header = heartbeat.header;
   peer.log_sync.receive(heartbeat, newest, view_, limiter_.resend(now), now);
   if (newest) {
-    if (std::exchange(peer.digest, header.digest) != header.digest) peer.barrier_bits_sent = 0;
+    peer.digest = header.digest;
     peer.depth = header.depth;
     peer.owed_answer = peer.owed_answer || header.log_next > header.log_first;
   }
   if (header.alert_until > clock_.stamp(now)) vector_.raise_alert(header.alert_until, now);
-  vector_.merge(heartbeat);
+  vector_.merge(heartbeat, now);
   reports_.merge(heartbeat, now);
   unconfirmed_.merge(heartbeat);
   evaluator_.note_reports(heartbeat);
-  barrier_.keep_active(header.joining_until);
-  barrier_.merge(heartbeat);
-  if (newest && header.fenced_count == barrier_.arrived()) peer.barrier_bits_sent = header.fenced_count;
-
-  if (phase_ == Phase::kCatchingUp && header.depth > 0 && peer.log_sync.received() >= header.log_size)
-    phase_ = Phase::kStarting;
 }
 
 void Membership::handle_failure_notice(const Datagram& notice, Time now) {
   if (const Verdict* left = find_left(notice)) {
-    if (!is_member()) return exclude_self(*left, HALYARD_CAUSE_EXITED, now);
     end_job(*left, now);
     return handle_after_the_end(notice, now);
   }
@@ -129,8 +116,11 @@ void Membership::handle_failure_notice(const Datagram& notice, Time now) {
       return handle_after_the_end(notice, now);
     }
   }
-  for (const Verdict& verdict : notice.verdicts) view_.add(verdict);
-  if (is_leave_message && view_.endpoint(from.rank).token == notice.header.token)
+  // What made the sender exit comes before its exit.
+  const bool has_exited = is_leave_message && notice.verdicts.front().cause == HALYARD_CAUSE_EXITED;
+  for (const Verdict& verdict : std::span(notice.verdicts).subspan(has_exited)) view_.add(verdict);
+  if (has_exited) view_.add(notice.verdicts.front());
+  if (is_leave_message)
     view_.add(Standing{from, Standing::Kind::kExited,
                        notice.standings.empty() ? Standing::kNoRival : notice.standings.front().rival});
 }
@@ -154,9 +144,7 @@ void Membership::handle_after_the_end(const Datagram& datagram, Time now) {
   const bool knows = find_left(datagram) != nullptr;
   if (PeerState* peer = peers_.find(header.from); peer && knows) peer->knows_job_is_over = true;
   if (header.from.rank == kNoRank || (knows && !datagram.has(Datagram::kAnswerMe))) return;
-  const bool joiner = header.kind == Kind::kJoinRequest && !datagram.admissions.empty();
-  send_failure_notice(header.from, joiner ? datagram.admissions.front().endpoint : view_.endpoint(header.from.rank),
-                      leave_verdicts_, 0, now);
+  send_failure_notice(header.from, leave_verdicts_, 0, now);
 }
 
 }  // namespace halyard

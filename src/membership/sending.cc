@@ -12,36 +12,33 @@ Datagram Membership::draft(Kind kind, Time now) const {
   return {.header = {.kind = kind,
                      .depth = graph_digest_ == view_.digest() ? depth_ : uint8_t{0},
                      .from = self_,
-                     .token = mine_.token,
                      .stamp = clock_.stamp(now),
                      .alert_until = vector_.alert_until(),
                      .congested_until = vector_.congested_until(),
-                     .joining_until = barrier_.active_until(),
                      .digest = view_.digest(),
                      .log_size = view_.log_size()}};
 }
 
-void Membership::send(Datagram& datagram, Identity to, const Endpoint& endpoint, bool urgent) {
+void Membership::send(Datagram& datagram, Identity to, bool urgent) {
   datagram.header.to = to;
   if (peers_.has_released(to.rank)) datagram.header.flags |= Datagram::kReleased;
   const PeerState* peer = peers_.find(to);
   datagram.header.echo = peer ? std::max(peer->stamp, Duration::zero()) : Duration::zero();
-  outgoing_.push_back({endpoint, datagram.encode(), urgent});
+  outgoing_.push_back({view_.endpoint(to.rank), datagram.encode(), urgent});
 }
 
-void Membership::send_failure_notice(Identity to, const Endpoint& endpoint, std::vector<Verdict> verdicts,
-                                     uint8_t flags, Time now) {
+void Membership::send_failure_notice(Identity to, std::vector<Verdict> verdicts, uint8_t flags, Time now) {
   Datagram notice = draft(Kind::kFailureNotice, now);
   notice.header.flags = flags;
   notice.verdicts = std::move(verdicts);
   if (rival_) notice.standings = {{self_, Standing::Kind::kExited, *rival_}};
-  send(notice, to, endpoint);
+  send(notice, to);
 }
 
 void Membership::send_probe(Identity to, uint8_t flags, Time now) {
   Datagram probe = draft(Kind::kProbe, now);
   probe.header.flags = flags;
-  send(probe, to, view_.endpoint(to.rank));
+  send(probe, to);
 }
 
 void Membership::probe_route(Identity process, Time now) {
@@ -94,7 +91,7 @@ void Membership::send_makeup_probes(Time now) {
 void Membership::probe_witnesses(Time now) {
   witnesses_.update(now);
   const std::vector<Rank> ranks = witnesses_.ranks();
-  for (const Rank rank : ranks) send_probe(view_.holder(rank), Datagram::kAnswerMe, now);
+  for (const Rank rank : ranks) send_probe({rank}, Datagram::kAnswerMe, now);
   if (!ranks.empty()) reports_.report_missed_witnesses(self_.rank, witnesses_.missed(now), now);
 }
 
@@ -106,13 +103,6 @@ Time Membership::log_due(const PeerState& peer) const {
   return withholds_log_from(peer) ? kNever : peer.log_sync.due(view_);
 }
 
-// Whether the FenceBarrier's bitmap has bits that have not been sent to this peer. A peer with another view would
-// ignore the bitmap, so it gets the updates first, and its answer shows its new view.
-bool Membership::lacks_barrier_bits(const PeerState& peer, Time now) const {
-  return barrier_.active(now) && peer.gossips(now) && peer.digest == view_.digest() &&
-         peer.barrier_bits_sent < barrier_.arrived();
-}
-
 bool Membership::lacks_confirmations(const PeerState& peer, Time now) const {
   return peer.gossips(now) && peer.confirmations_sent != unconfirmed_.edition();
 }
@@ -121,15 +111,9 @@ void Membership::send_due(bool heartbeat, bool urgent, Time now) {
   const size_t sent_before = outgoing_.size();
   if (heartbeat) probe_witnesses(now);
   std::vector<Datagram> alert_data = heartbeat ? draft_alert_data(now) : std::vector<Datagram>();
-  unconfirmed_.copy_to(alert_data, draft(Kind::kHeartbeat, now));
-  std::vector<Datagram> with_bitmap = alert_data;
-  if (barrier_.active(now)) barrier_.copy_to(with_bitmap, draft(Kind::kHeartbeat, now));
-  for (auto& [rank, peer] : peers_) {
-    // Each heartbeat repeats the bitmap, in case it was lost, unless the peer has updates to learn first.
-    const bool bitmap = lacks_barrier_bits(peer, now) || (heartbeat && log_due(peer) > now);
-    send_to_peer(peer, heartbeat, urgent, bitmap ? with_bitmap : alert_data, now);
-  }
-  for (const Rank rank : peers_.take_keep_warm_due(now)) send_probe(view_.holder(rank), Datagram::kAnswerMe, now);
+  if (!unconfirmed_.empty()) alert_data.emplace_back(draft(Kind::kHeartbeat, now)).informed = unconfirmed_.informed();
+  for (auto& [rank, peer] : peers_) send_to_peer(peer, heartbeat, urgent, alert_data, now);
+  for (const Rank rank : peers_.take_keep_warm_due(now)) send_probe({rank}, Datagram::kAnswerMe, now);
   if (heartbeat) notify_failed_peers(now);
   if (!heartbeat && outgoing_.size() > sent_before) next_flush_ = limiter_.after_flush(now);
 }
@@ -141,13 +125,11 @@ void Membership::send_to_peer(PeerState& peer, bool heartbeat, bool urgent, std:
   const uint8_t ask = missed ? Datagram::kAnswerMe : 0;
   peer.unanswered += missed && peer.suspicion;
   const bool gossips = peer.gossips(now);
-  const bool new_bits = lacks_barrier_bits(peer, now);
   const bool confirms = lacks_confirmations(peer, now);
-  const bool due = gossips ? heartbeat || new_bits || confirms || log_due(peer) <= now : missed && timing_.enforced;
+  const bool due = gossips ? heartbeat || confirms || log_due(peer) <= now : missed && timing_.enforced;
   if (!due && !owed) return;
-  if (new_bits) peer.barrier_bits_sent = barrier_.arrived();
   if (confirms) peer.confirmations_sent = unconfirmed_.edition();
-  gossips ? send_heartbeat(peer, ask, heartbeat, urgent || owed || missed || new_bits || confirms, alert_data, now)
+  gossips ? send_heartbeat(peer, ask, heartbeat, urgent || owed || missed || confirms, alert_data, now)
           : send_probe(peer.id, ask, now);
 }
 
@@ -155,14 +137,13 @@ void Membership::send_to_peer(PeerState& peer, bool heartbeat, bool urgent, std:
 std::vector<Datagram> Membership::draft_alert_data(Time now) {
   vector_.forget_old(now);
   reports_.forget_old(now);
-  std::vector<Datagram> alert_data;
-  if (!vector_.alerted(now)) return alert_data;
+  if (!vector_.alerted(now)) return {};
 
   vector_.note_alive(self_.rank, clock_.stamp(now));
   for (const auto& [rank, peer] : peers_)
     if (peer.stamp >= Duration::zero()) vector_.note_alive(rank, peer.stamp);
   const Datagram blank = draft(Kind::kHeartbeat, now);
-  vector_.copy_to(alert_data, blank);
+  std::vector<Datagram> alert_data = vector_.copy_onto(blank);
   reports_.copy_to(alert_data, blank);
   return alert_data;
 }
@@ -174,7 +155,7 @@ void Membership::send_heartbeat(PeerState& peer, uint8_t flags, bool periodic, b
   const auto post = [&](Datagram& datagram) {
     datagram.header.flags = flags;
     datagram.header.log_acked = peer.log_sync.received();
-    send(datagram, peer.id, view_.endpoint(peer.id.rank), urgent || datagram.header.log_next > 0);
+    send(datagram, peer.id, urgent || datagram.header.log_next > 0);
   };
   const bool one_at_least = alert_data.empty() || (periodic && peer.log_sync.may_send(view_));
   for (int sent = 0;
@@ -190,21 +171,18 @@ void Membership::send_heartbeat(PeerState& peer, uint8_t flags, bool periodic, b
 // is evicted they can learn of it only from the others there.
 std::vector<Verdict> Membership::verdicts_on_host(const Verdict& first) const {
   std::vector<Verdict> verdicts{first};
-  const Endpoint& machine = view_.endpoint(first.process.rank);
-  for (Rank rank = 0; rank < view_.size() && verdicts.size() < Datagram::kMostVerdicts; ++rank) {
-    if (view_.living(rank) || rank == first.process.rank || view_.endpoint(rank).host != machine.host) continue;
-    if (const auto verdict = view_.verdict_on(view_.holder(rank))) verdicts.push_back(*verdict);
+  for (const Rank rank : view_.ranks_on(view_.host_of(first.process.rank))) {
+    if (rank == first.process.rank || verdicts.size() == Datagram::kMostVerdicts) continue;
+    if (const auto verdict = view_.verdict_on({rank})) verdicts.push_back(*verdict);
   }
   return verdicts;
 }
 
 void Membership::notify_failed_peers(Time now) {
-  std::erase_if(failed_peers_, [&](const FailedPeer& failed) {
-    return now >= failed.until || view_.holder(failed.process.rank) != failed.process;
-  });
+  std::erase_if(failed_peers_, [&](const FailedPeer& failed) { return now >= failed.until; });
   for (const auto& [process, until] : failed_peers_)
     if (const auto verdict = view_.verdict_on(process))
-      send_failure_notice(process, view_.endpoint(process.rank), verdicts_on_host(*verdict), 0, now);
+      send_failure_notice(process, verdicts_on_host(*verdict), 0, now);
 }
 
 void Membership::send_leave_messages(Time now) {
@@ -220,7 +198,7 @@ void Membership::send_leave_messages(Time now) {
     next_heartbeat_ = now + (phase_ == Phase::kOver ? timing_.fast_heartbeat : timing_.resend);
     const uint8_t flags = phase_ == Phase::kOver ? uint8_t{Datagram::kAnswerMe} : leave_flags_;
     for (const auto& [rank, peer] : peers_)
-      if (untold(peer)) send_failure_notice(peer.id, view_.endpoint(rank), leave_verdicts_, flags, now);
+      if (untold(peer)) send_failure_notice(peer.id, leave_verdicts_, flags, now);
   }
 }
 

@@ -13,6 +13,10 @@ namespace thresholds {
 // A network with more hosts than this may take seconds to set up the route between a new pair.
 constexpr HostIndex kLargeNetworkHosts = 32;
 
+// The hosts that count towards a majority, and that every heartbeat of an alert tells of. If two fifths of a larger job
+// go at random, they hold most of these once in a hundred times.
+constexpr size_t kMostVoters = 127;
+
 // The observer graph.
 
 // Up to this many hosts, or ranks of one host, all observe each other. More are arranged in rings.
@@ -52,6 +56,9 @@ constexpr size_t kClearLeadInPairs = 2;
 // ends miss most of theirs, and the one that has more witnesses misses more.
 constexpr int kWitnessRatioOverAPair = 3;
 
+// Relays for each pair of hosts. One may be paused, or behind the same cut. Each costs a route that is kept warm.
+constexpr size_t kRelaysForAPair = 2;
+
 // Gossip.
 
 // Log entries in flight to one peer: ten datagrams of verdicts.
@@ -66,18 +73,6 @@ constexpr size_t kMostReports = 1024;
 constexpr size_t kMostSettledPairs = 16;
 // Further room for reports within a host, since a host with none is taken to confirm that its ranks are alive.
 constexpr size_t kMoreReportsWithinHosts = 512;
-
-// Joining.
-
-// Seeds that a joiner asks in each round, and local replacements whose exits it monitors.
-constexpr size_t kSeedsAtOnce = 8;
-constexpr size_t kExitsAtOnce = 8;
-// Seconds for which a joiner in a large job tries one new host a second. It then doubles that each second, up to a
-// limit.
-constexpr uint32_t kSlowSearchRounds = 6;
-constexpr uint32_t kMostHostsSearchedAtOnce = 32;
-// Admissions of one joiner. Each that ends in a verdict is one more failure for the whole job to handle.
-constexpr int kMostAdmissions = 5;
 
 }  // namespace thresholds
 
@@ -94,10 +89,10 @@ struct Timing {
   Duration startup;
   bool large_network;
 
-  // Sending. A longer timeout does not slow heartbeats, so that exits and joins stay quick.
+  // Sending. A longer timeout does not slow heartbeats, so that exits stay quick.
 
   Duration heartbeat = std::min<Duration>(timeout / 10, 200ms);
-  Duration fast_heartbeat = heartbeat / 2;  // 0.1 s: during an alert or a join
+  Duration fast_heartbeat = heartbeat / 2;  // 0.1 s: during an alert
   Duration flush = heartbeat / 10;          // 20 ms: updates that arrive this close together are sent together
   Duration resend = heartbeat / 5;          // 40 ms before updates are sent again; it doubles up to a heartbeat
   Duration fast_probe = timeout / 800;      // 2.5 ms between probes of a peer that only others can hear
@@ -137,7 +132,7 @@ struct Timing {
   // Gossip.
 
   Duration tick = std::max<Duration>(timeout / 64, 1ns);  // 31 ms: the unit of ages, so that a byte covers 8 s
-  Duration alert = percent(50);          // 1 s for which a suspicion, or a joiner, keeps the whole job gossiping
+  Duration alert = percent(50);                           // 1 s for which a suspicion keeps the whole job gossiping
   Duration round_trip = percent(25);     // 0.5 s for an indirect probe to reach the other observers and return
   Duration quorum_poll = percent(65);    // 1.3 s for an alert to cross the job and the heartbeat vector to return
   Duration recent = percent(75);         // 1.5 s: older signs of life and reports do not count

@@ -4,17 +4,15 @@
 #include <functional>
 
 namespace halyard {
-namespace {
 
-void add_host(std::vector<uint8_t>& hosts, HostIndex host) { hosts[host / 8] |= 1 << host % 8; }
-bool has_host(std::span<const uint8_t> hosts, HostIndex host) { return hosts[host / 8] >> host % 8 & 1; }
-
-}  // namespace
+void UnconfirmedVerdicts::add_host(Hosts& hosts, HostIndex host) const {
+  if (view_.votes(host)) hosts[view_.place_of(host) / 8] |= 1 << view_.place_of(host) % 8;
+}
 
 // A verdict on a process of this host needs no majority to come true: that process is told of it directly.
 void UnconfirmedVerdicts::add(const Verdict& verdict, Source source, Time now) {
   const Rank rank = verdict.process.rank;
-  const HostIndex host = view_.endpoint(rank).host;
+  const HostIndex host = view_.host_of(rank);
   const bool is_own = source == Source::kOwn;
   Entry entry{verdict.cause, view_.log_size(), now + timing_.eviction_hold};
   if (verdict.cause == HALYARD_CAUSE_SILENT && host != own_host_) {
@@ -22,7 +20,7 @@ void UnconfirmedVerdicts::add(const Verdict& verdict, Source source, Time now) {
     const bool is_timed = vector_.rank_alive(rank) > now - timing_.linger;
     const Time last_heard = is_timed ? vector_.rank_alive(rank) : vector_.host_alive(host);
     entry.held_until = now + timing_.confirmation;
-    // An older sign of life is that of a predecessor, if the process failed before it had been heard here.
+    // There is no such sign of life if the process failed before it had been heard here.
     if (last_heard > now - timing_.lease)
       entry.held_until = std::min(entry.held_until, last_heard + timing_.verdict_overdue);
   } else if (verdict.cause == HALYARD_CAUSE_UNREACHABLE && (host != own_host_ || !is_own)) {
@@ -31,7 +29,7 @@ void UnconfirmedVerdicts::add(const Verdict& verdict, Source source, Time now) {
     return;
   }
   if (source == Source::kBeforeStart) entry.is_for_owner = false, entry.held_until = kNever, entry.unheard.reset();
-  entry.informed.resize((view_.host_count() + 7) / 8);
+  entry.informed.resize((view_.voters().size() + 7) / 8);
   add_host(entry.informed, own_host_);
   if (!entries_.try_emplace(verdict.process, entry).second) return;
   informed_of_all_ = entry.informed;
@@ -51,18 +49,7 @@ void UnconfirmedVerdicts::merge(const Datagram& heartbeat) {
       continue;
     entry.confirmed_by_peer |= heartbeat.has(Datagram::kConfirmed);
     add_host(entry.informed, view_.host_of(header.from.rank));
-    const auto first = entry.informed.begin() + header.first_host / 8;
-    std::transform(heartbeat.informed.begin(), heartbeat.informed.end(), first, first, std::bit_or());
-  }
-}
-
-void UnconfirmedVerdicts::copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const {
-  for (std::span<const uint8_t> rest = informed_of_all_; !rest.empty();) {
-    Datagram& datagram = datagrams.emplace_back(blank);
-    const size_t size = std::min(rest.size(), datagram.room());
-    datagram.header.first_host = 8 * (rest.data() - informed_of_all_.data());
-    datagram.informed.assign(rest.data(), rest.data() + size);
-    rest = rest.subspan(size);
+    std::ranges::transform(heartbeat.informed, entry.informed, entry.informed.begin(), std::bit_or());
   }
 }
 
@@ -138,7 +125,10 @@ bool UnconfirmedVerdicts::has_got_out(const Entry& entry, Time now) const {
 }
 
 bool UnconfirmedVerdicts::is_confirmed(const Entry& entry) const {
-  return entry.confirmed_by_peer || vector_.is_quorum([&](HostIndex host) { return has_host(entry.informed, host); });
+  return entry.confirmed_by_peer || vector_.is_quorum([&](HostIndex host) {
+    const size_t place = view_.place_of(host);
+    return (entry.informed[place / 8] >> place % 8 & 1) != 0;
+  });
 }
 
 }  // namespace halyard

@@ -5,7 +5,7 @@
 // since whichever side goes on then includes a host that has it. If their answer is due before that, they are told only
 // that it is lost to them, as HALYARD_CAUSE_UNCONFIRMED.
 //
-// Processes gossip a bitmap of the hosts that have all of their unconfirmed verdicts, or say that they have none.
+// Processes gossip a bitmap of the voters that have all of their unconfirmed verdicts, or say that they have none.
 // Either is believed only about verdicts that the sender is known to have.
 //
 // If nobody acknowledges an eviction, the process that decided it is the one that is cut off, and so are those that it
@@ -36,8 +36,7 @@ class UnconfirmedVerdicts {
   void note_peer_without_quorum();
 
   void merge(const Datagram& heartbeat);
-  // Appends copies of `blank` with the bitmap, unless every verdict is confirmed.
-  void copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const;
+  const std::vector<uint8_t>& informed() const { return informed_of_all_; }
   bool empty() const { return entries_.empty(); }
   // Rises whenever there is something new to tell the peers.
   uint32_t edition() const { return edition_; }
@@ -53,7 +52,7 @@ class UnconfirmedVerdicts {
   Time due() const;
 
  private:
-  using Hosts = std::vector<uint8_t>;  // a bit for each
+  using Hosts = std::vector<uint8_t>;  // a bit for each voter
 
   // An eviction that has yet to be seen to leave this process's side.
   struct Unheard {
@@ -72,6 +71,7 @@ class UnconfirmedVerdicts {
     bool told = false;
   };
 
+  void add_host(Hosts& hosts, HostIndex host) const;
   bool has_got_out(const Entry& entry, Time now) const;
   bool is_confirmed(const Entry& entry) const;
   void follow_entries();

@@ -22,12 +22,16 @@ Allocator::Allocator(size_t capacity) { add_gap(0, capacity / kCacheLine * kCach
 std::optional<size_t> Allocator::find(size_t bytes, size_t alignment) const {
   if (bytes > largest_gap()) return std::nullopt;  // this also keeps the sums below from overflowing
   const size_t needed = block_size(bytes);
+  // The gap after the last block is the last resort, so that no offset depends on the region's size.
+  std::optional<size_t> at_the_end;
   for (auto gap = gaps_by_size_.lower_bound({needed, 0}); gap != gaps_by_size_.end(); ++gap) {
     const auto [size, begin] = *gap;
     const size_t offset = round_up(begin, alignment);
-    if (offset + needed <= begin + size) return offset;
+    if (offset + needed > begin + size) continue;
+    if (blocks_.upper_bound(begin) != blocks_.end()) return offset;
+    at_the_end = offset;
   }
-  return std::nullopt;
+  return at_the_end;
 }
 
 void Allocator::take(size_t offset, size_t bytes) {

@@ -25,7 +25,7 @@ class Segment {
 
   static constexpr size_t kAlignment = 2 * kMiB;
   static constexpr size_t kOwnHeapAlignment = kGiB;   // the most that an allocation may ask for
-  static constexpr uint32_t kWriterGuards = 1 << 17;  // one for each local incarnation that ever writes here
+  static constexpr uint32_t kWriterGuards = 1 << 13;  // one for each local process that ever writes here
 
   // See SegmentSizes::choose for `wanted`.
   static Fd make_file(SegmentSizes wanted);

@@ -69,6 +69,7 @@ template <typename Word>
 bool store_if_single_words(std::byte* to, const std::byte* from, Blocks blocks) {
   if (blocks.bytes != sizeof(Word) || (reinterpret_cast<uintptr_t>(to) | blocks.to_stride) % sizeof(Word) != 0)
     return false;
+#pragma GCC unroll 4  // or its speed depends twofold on where the loop happens to lie
   for (size_t index = 0; index < blocks.count; ++index) {
     std::byte* word = to + index * blocks.to_stride;
     ByteView source(from + index * blocks.from_stride, sizeof(Word));

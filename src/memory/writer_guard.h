@@ -1,10 +1,13 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstdint>
 
 #include "base/assert.h"
 #include "base/bytes.h"
+#include "base/callers.h"
 
 namespace halyard {
 
@@ -12,33 +15,36 @@ namespace halyard {
 // and then looks whether the guard is closed; the owner closes it and then looks whether anyone is inside. All four
 // steps are sequentially consistent, so at least one of the two sees the other. A guard that has been closed never
 // reopens.
-class alignas(kCacheLine) WriterGuard {
+class alignas(kKiB) WriterGuard {
  public:
-  // The first thread inside takes a flag, which it can clear with a plain store. That spares a put one locked
-  // instruction. Further threads use a count.
+  // Threads enter by different lanes, as far as those go round, so that they share no cache line. The first thread in
+  // a lane takes a flag, which it can clear with a plain store. That spares a put one locked instruction. Further
+  // threads use a count.
   enum class Entry { kByFlag, kByCount };
 
   // Nothing may be written unless `is_open` holds after this.
   [[nodiscard]] Entry enter() {
-    if (!flag_.exchange(true)) [[likely]]
+    if (!lane().flag.exchange(true)) [[likely]]
       return Entry::kByFlag;
-    count_.fetch_add(1);
+    lane().count.fetch_add(1);
     return Entry::kByCount;
   }
   void leave(Entry entry) {
     // An unmatched `leave` would hide another thread that is inside. But Segment::release may have replaced a closed
     // guard by an empty one.
-    HALYARD_SLOW_ASSERT((entry == Entry::kByFlag ? flag_.load() : count_.load() != 0) || !is_open());
+    HALYARD_SLOW_ASSERT((entry == Entry::kByFlag ? lane().flag.load() : lane().count.load() != 0) || !is_open());
     if (entry == Entry::kByFlag) [[likely]]
-      flag_.store(false, std::memory_order_release);  // pairs with the load in `occupied`
+      lane().flag.store(false, std::memory_order_release);  // pairs with the load in `occupied`
     else
-      count_.fetch_sub(1);
+      lane().count.fetch_sub(1);
   }
   bool is_open() const { return !closed_.load(); }
 
   void close() { closed_.store(true); }
   // Once this is false for a closed guard, that writer will never store again.
-  bool occupied() const { return flag_.load() || count_.load() != 0; }
+  bool occupied() const {
+    return std::ranges::any_of(lanes_, [](const Lane& each) { return each.flag.load() || each.count.load() != 0; });
+  }
 
   // Whether the writer's program has a plain pointer into the segment, through which it stores without entering. As
   // with `enter`, the pointer may be handed out only if `is_open` holds after this has been set.
@@ -61,8 +67,14 @@ class alignas(kCacheLine) WriterGuard {
   bool is_unmapped() const { return unmapped_.load(); }
 
  private:
-  std::atomic<bool> flag_;
-  std::atomic<uint32_t> count_;
+  struct alignas(kCacheLine) Lane {
+    std::atomic<bool> flag;
+    std::atomic<uint32_t> count;
+  };
+
+  Lane& lane() { return lanes_[this_caller.number % lanes_.size()]; }
+
+  std::array<Lane, 15> lanes_;
   std::atomic<bool> closed_;
   std::atomic<bool> has_pointer_;
   std::atomic<bool> pointer_is_buffer_;

@@ -32,7 +32,7 @@ void ConnectionManager::start_connect(Fd socket, bool tcp, Identity to, Purpose 
 
 void ConnectionManager::cancel_connects(Rank rank) {
   for (auto at = pending_.begin(); at != pending_.end();)
-    at = at->second.outgoing && at->second.handshake.hello().to.rank == rank ? end(at, Outcome::kDone) : std::next(at);
+    at = at->second.calls(rank) ? end(at, Outcome::kDone) : std::next(at);
 }
 
 void ConnectionManager::for_each_timing_out(Time before, FunctionRef<void(Rank)> visit) const {
@@ -41,13 +41,42 @@ void ConnectionManager::for_each_timing_out(Time before, FunctionRef<void(Rank)>
       visit(pending.handshake.hello().to.rank);
 }
 
+bool ConnectionManager::only_awaits_process(Rank rank, Time before) const {
+  bool any = false;
+  for (const auto& [descriptor, pending] : pending_) {
+    if (!pending.calls(rank) || pending.is_relayed()) continue;
+    const TcpInfo facts(pending.socket);
+    if (pending.began < before && (facts.connecting() || facts.timing_out())) return false;
+    any |= facts.established();
+  }
+  return any;
+}
+
+Time ConnectionManager::PendingConnection::due() const {
+  return began + (outgoing && tcp && !is_kept ? kUnansweredCallTimeout : kHandshakeTimeout);
+}
+
+// A relay's kernel answers though the relay is paused, or cannot reach the peer.
+bool ConnectionManager::has_expired(PendingConnection& pending, Time now) const {
+  if (now < pending.due()) return false;
+  pending.is_kept = true;
+  if (now >= pending.due()) return true;
+  const auto is_older_like_it = [&](const auto& entry) {
+    const PendingConnection& other = entry.second;
+    return other.calls(pending.handshake.hello().to.rank) && other.is_relayed() == pending.is_relayed() &&
+           other.began < pending.began;
+  };
+  return (pending.is_relayed() || TcpInfo(pending.socket).connecting()) &&
+         std::ranges::any_of(pending_, is_older_like_it);
+}
+
 void ConnectionManager::on_timer(Time now) {
   due_ = kNever;
   listen(true);
   for (auto at = pending_.begin(); at != pending_.end();) {
-    const Time expiry = at->second.began + kHandshakeTimeout;
-    if (expiry > now) due_ = std::min(due_, expiry);
-    at = expiry > now ? std::next(at) : end(at, Outcome::kFailed);
+    const bool expired = has_expired(at->second, now);
+    if (!expired) due_ = std::min(due_, at->second.due());
+    at = expired ? end(at, Outcome::kFailed) : std::next(at);
   }
 }
 
@@ -126,7 +155,7 @@ void ConnectionManager::add(PendingConnection pending) {
   if (!pending.tcp) set_option(pending.socket, SOL_SOCKET, SO_OOBINLINE, 1);
   poller_.watch(pending.socket, pending.outgoing ? EPOLLOUT : EPOLLIN, *this);
   outgoing_ += pending.outgoing;
-  due_ = std::min(due_, pending.began + kHandshakeTimeout);
+  due_ = std::min(due_, pending.due());
   pending_.emplace(pending.socket.get(), std::move(pending));
 }
 
@@ -148,7 +177,14 @@ ConnectionManager::Outcome ConnectionManager::shake_hands(PendingConnection& pen
 
 ConnectionManager::Outcome ConnectionManager::conclude(PendingConnection& pending) {
   const Hello& hello = pending.handshake.hello();
-  if (hello.purpose == Purpose::kFrames) {
+  if (hello.purpose == Purpose::kRelay && pending.outgoing) {
+    Hello to_peer = hello;
+    to_peer.purpose = Purpose::kRelayedFrames;
+    pending.handshake = HandshakePump(Handshake(setup_.secret, to_peer));
+    poller_.watch(pending.socket, EPOLLOUT, *this);
+    return Outcome::kPending;
+  }
+  if (hello.purpose == Purpose::kFrames || hello.purpose == Purpose::kRelayedFrames) {
     client_.on_path(hello, pending.socket, pending.tcp);
     return Outcome::kDone;
   }

@@ -53,6 +53,8 @@ class ConnectionManager final : private Poller::Handler {
   // Visits the target of each outgoing connection that began before `before`, has connected, and whose handshake TCP is
   // now retransmitting.
   void for_each_timing_out(Time before, FunctionRef<void(Rank)> visit) const;
+  // Whether direct calls to that rank are under way, and the network has delivered all that began before `before`.
+  bool only_awaits_process(Rank rank, Time before) const;
 
   // Frees the descriptor of an incoming connection that has sent no hello, if there is one. Paths come before those.
   bool drop_silent_caller();
@@ -68,13 +70,18 @@ class ConnectionManager final : private Poller::Handler {
     Time began;
     HandshakePump handshake;
     bool granted = false;  // the heap has been sent
+    bool is_kept = false;  // beyond kUnansweredCallTimeout
 
+    bool is_relayed() const { return is_through_relay(handshake.hello().purpose); }
+    bool calls(Rank rank) const { return outgoing && handshake.hello().to.rank == rank; }
+    Time due() const;
     void close();
   };
   using PendingConnections = std::map<int, PendingConnection>;
   enum class Outcome { kPending, kDone, kFailed };
 
   void on_ready(int descriptor, uint32_t events) override;
+  bool has_expired(PendingConnection& pending, Time now) const;
   void accept_from(const Fd& listener);
   bool make_room_for_incoming();
   PendingConnections::iterator oldest_incoming();

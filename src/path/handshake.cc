@@ -15,15 +15,14 @@ constexpr std::string_view kMessage = "handshake: message";
 
 Proof MessageProofs::prove_next(ByteView message) {
   const uint64_t number = count_++;
-  return secret_->prove(kMessage, {binding_, bytes_of(number), message});
+  return secret_->prove_once(kMessage, {binding_, bytes_of(number)}, message);
 }
 
 bool MessageProofs::verify_next(ByteView message, ByteView proof) {
   Proof given;
   if (proof.size() != given.size()) return false;
   std::ranges::copy(proof, given.begin());
-  const uint64_t number = count_++;
-  return secret_->verify(given, kMessage, {binding_, bytes_of(number), message});
+  return are_equal(given, prove_next(message));
 }
 
 Handshake::Handshake(const Secret& secret) : secret_(&secret), state_(State::kWantsHello) {}

@@ -19,10 +19,17 @@ namespace halyard {
 enum class Purpose : uint8_t {
   kFrames = 1,  // a path
   kAttach,      // to be handed the other's heap
-  kRendezvous,  // between launchers
+  kRendezvous,  // from a launcher to a hub
   kStatus,      // from a tool to a launcher
   kAbort,       // from a rank to another host's launcher: see bootstrap/abort_notice.h
+  kMesh,        // between the launchers of one job
+  kRelay,       // from a rank to a third host's launcher, which then splices the connection to the rank that it names
+  kRelayedFrames,  // a path through such a splice; this second handshake is between the two ranks
 };
+
+constexpr bool is_through_relay(Purpose purpose) {
+  return purpose == Purpose::kRelay || purpose == Purpose::kRelayedFrames;
+}
 
 using Nonce = std::array<std::byte, 16>;
 
@@ -70,8 +77,6 @@ class Handshake {
   const Hello& hello() const { return opening_.hello; }
   ByteView opening() const { return bytes_of(opening_); }
 
-  // The caller speaks this protocol in another version.
-  bool is_other_version() const { return hello().magic == Hello::kMagic && hello().version != Hello::kVersion; }
   // Once proven: for the messages that this end sends, and for those that it receives.
   MessageProofs outgoing() const { return proofs_from(is_caller_); }
   MessageProofs incoming() const { return proofs_from(!is_caller_); }

@@ -51,8 +51,11 @@ bool has_version(const std::vector<IpAddress>& addresses, IpVersion version) {
   return std::ranges::count(addresses, version, &IpAddress::version) > 0;
 }
 
+// Only the first few fit in an endpoint, so a bridge that has nothing attached comes last.
 std::vector<IpAddress> outward_addresses() {
-  return addresses_where(list_interfaces(), [](const Interface& interface) { return !interface.loopback; });
+  std::vector<Interface> interfaces = list_interfaces();
+  std::stable_partition(interfaces.begin(), interfaces.end(), [](const Interface& each) { return each.has_carrier; });
+  return addresses_where(interfaces, [](const Interface& interface) { return !interface.loopback; });
 }
 
 bool try_port(const Fd& socket, int type, const SocketAddress& local) {
@@ -106,7 +109,8 @@ std::vector<Interface> list_interfaces() {
     if ((family != AF_INET && family != AF_INET6) || !(entry->ifa_flags & IFF_UP)) continue;
     const IpAddress address = SocketAddress(entry->ifa_addr).ip();
     if (!is_link_local(address))
-      interfaces.push_back({entry->ifa_name, address, (entry->ifa_flags & IFF_LOOPBACK) != 0});
+      interfaces.push_back(
+          {entry->ifa_name, address, (entry->ifa_flags & IFF_LOOPBACK) != 0, (entry->ifa_flags & IFF_RUNNING) != 0});
   }
   freeifaddrs(first);
   return interfaces;

@@ -16,6 +16,7 @@ struct Interface {
   std::string name;
   IpAddress address;
   bool loopback = false;
+  bool has_carrier = true;
 };
 
 // Those that are up, without their link-local IPv6 addresses.

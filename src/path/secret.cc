@@ -21,26 +21,44 @@ Secret::Secret(std::string_view passphrase) {
   crypto_generichash(key_.data(), key_.size(), raw(passphrase.data()), passphrase.size(), nullptr, 0);
 }
 
-Proof Secret::prove(std::string_view purpose, std::initializer_list<ByteView> parts) const {
-  Proof proof;
+void Secret::hash(ByteSpan result, std::string_view purpose, std::initializer_list<ByteView> parts) const {
   crypto_generichash_state state;
-  crypto_generichash_init(&state, key_.data(), key_.size(), proof.size());
+  crypto_generichash_init(&state, key_.data(), key_.size(), result.size());
   const auto absorb = [&](const void* data, uint64_t size) {  // the length makes the boundaries unambiguous
     crypto_generichash_update(&state, raw(&size), sizeof size);
     if (size) crypto_generichash_update(&state, raw(data), size);
   };
   absorb(purpose.data(), purpose.size());
   for (const ByteView part : parts) absorb(part.data(), part.size());
-  crypto_generichash_final(&state, reinterpret_cast<unsigned char*>(proof.data()), proof.size());
+  crypto_generichash_final(&state, reinterpret_cast<unsigned char*>(result.data()), result.size());
+}
+
+Proof Secret::prove(std::string_view purpose, std::initializer_list<ByteView> parts) const {
+  Proof proof;
+  hash(proof, purpose, parts);
+  return proof;
+}
+
+Proof Secret::prove_once(std::string_view purpose, std::initializer_list<ByteView> occasion, ByteView message) const {
+  std::array<std::byte, crypto_onetimeauth_KEYBYTES> key;
+  hash(key, purpose, occasion);
+  Proof proof;
+  static_assert(sizeof proof == crypto_onetimeauth_BYTES);
+  crypto_onetimeauth(reinterpret_cast<unsigned char*>(proof.data()), raw(message.data()), message.size(),
+                     raw(key.data()));
   return proof;
 }
 
 bool Secret::verify(const Proof& proof, std::string_view purpose, std::initializer_list<ByteView> parts) const {
-  return sodium_memcmp(prove(purpose, parts).data(), proof.data(), proof.size()) == 0;
+  return are_equal(prove(purpose, parts), proof);
 }
 
 bool Secret::same_as(const Secret& other) const {
   return sodium_memcmp(key_.data(), other.key_.data(), key_.size()) == 0;
+}
+
+bool are_equal(const Proof& one, const Proof& other) {
+  return sodium_memcmp(one.data(), other.data(), one.size()) == 0;
 }
 
 void fill_random(ByteSpan bytes) {

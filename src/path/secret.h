@@ -1,4 +1,4 @@
-// The job's key, and proofs of knowing it. The cryptography is libsodium's keyed BLAKE2b.
+// The job's key, and proofs of knowing it. The cryptography is libsodium's keyed BLAKE2b, and its Poly1305.
 #pragma once
 
 #include <array>
@@ -20,11 +20,18 @@ class Secret {
   // `purpose` keeps a proof made for one protocol, or one side of it, from serving in another.
   Proof prove(std::string_view purpose, std::initializer_list<ByteView> parts) const;
   bool verify(const Proof& proof, std::string_view purpose, std::initializer_list<ByteView> parts) const;
+  // For long messages, at a third of the cost. No two different messages may ever be sent with one `occasion`.
+  Proof prove_once(std::string_view purpose, std::initializer_list<ByteView> occasion, ByteView message) const;
   bool same_as(const Secret& other) const;
 
  private:
+  void hash(ByteSpan result, std::string_view purpose, std::initializer_list<ByteView> parts) const;
+
   std::array<unsigned char, 32> key_{};
 };
+
+// It takes the same time wherever they differ.
+bool are_equal(const Proof& one, const Proof& other);
 
 void fill_random(ByteSpan bytes);
 uint64_t random_word();

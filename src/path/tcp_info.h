@@ -24,14 +24,16 @@ struct TcpInfo : tcp_info {
   // The send MSS would not do, since it starts at half of the peer's first window. 52 bytes are IPv4's and TCP's
   // headers, and the advertised MSS allows for IPv6's.
   size_t packet_bytes() const { return std::min(tcpi_pmtu - std::min(tcpi_pmtu, 52U), tcpi_advmss); }
-  // The retransmit timer has fired for the oldest bytes, and they have still not been acknowledged.
-  bool timing_out() const { return established() && tcpi_retransmits != 0; }
+  // The retransmit timer has fired for the oldest bytes, and they have still not been acknowledged. TCP does not start
+  // that timer for a packet that this machine drops, as a veth does if its other end has a smaller MTU.
+  bool timing_out() const { return established() && (tcpi_retransmits != 0 || (dropped_here() && !has_long_queue())); }
   // The connection's packets wait in a long queue, and some of them are dropped. Random loss shows only the drops, and
   // a machine that stalls or reads slowly shows only the delay.
-  bool overflowing() const {
-    const bool dropped_here = tcpi_unacked == 0 && tcpi_notsent_bytes != 0 && tcpi_snd_wnd >= tcpi_snd_mss;
-    return tcpi_rtt * 1us > 2 * min_round_trip() + kLongQueueDelay && (tcpi_sacked != 0 || dropped_here);
-  }
+  bool overflowing() const { return has_long_queue() && (tcpi_sacked != 0 || dropped_here()); }
+
+ private:
+  bool dropped_here() const { return tcpi_unacked == 0 && tcpi_notsent_bytes != 0 && tcpi_snd_wnd >= tcpi_snd_mss; }
+  bool has_long_queue() const { return tcpi_rtt * 1us > 2 * min_round_trip() + kLongQueueDelay; }
 };
 
 }  // namespace halyard

@@ -40,6 +40,9 @@ constexpr Duration kLongQueueDelay = 20ms;
 constexpr std::chrono::seconds kDeferAcceptTimeout = 5s;
 // A handshake is given up after this long, which allows for several lost packets and a starved peer.
 constexpr Duration kHandshakeTimeout = 10s;
+// A call that is still unanswered after TCP has repeated it once makes way for another, which has a new port and so
+// may take another route. The oldest to each peer is kept, in case the route is only slow.
+constexpr Duration kUnansweredCallTimeout = 1200ms;
 // When there are too many, one that has named the right job keeps its place for this long.
 constexpr Duration kHandshakeGracePeriod = 250ms;
 // When the process is short of descriptors, only so many are accepted at once, which leaves the rest to its paths.

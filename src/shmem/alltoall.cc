@@ -1,8 +1,11 @@
 #include "shmem/alltoall.h"
-#include "shmem/thresholds.h"
 
+#include <algorithm>
 #include <cstring>
 #include <utility>
+
+#include "shmem/pe.h"
+#include "shmem/thresholds.h"
 
 namespace halyard::shmem {
 namespace {
@@ -41,6 +44,30 @@ bool exchange_directly(Team& team, const Exchange& exchange) {
     }
   }
   return ok(halyard_quiet(team.context())) && team.sync();
+}
+
+// The PEs of a host have agreed on whether they share memory, so all of a team's give the same answer.
+bool is_worth_gathering(const Team& team, const Exchange& exchange) {
+  const auto fits = [&](size_t bytes) { return exchange.block_bytes() <= bytes / team.size() / team.size(); };
+  const auto is_shared = [](int rank) { return std::ranges::binary_search(this_pe().shared_ranks, rank); };
+  return fits(kLargestGatheredLocalExchangeBytes) ||
+         (fits(kLargestGatheredExchangeBytes) && !std::ranges::all_of(team.ranks(), is_shared));
+}
+
+// Every PE gets every block, and keeps its own. That is one collective call, where puts need two and a quiet.
+bool exchange_by_gathering(Team& team, const Exchange& exchange) {
+  const size_t block = exchange.block_bytes();
+  const size_t row = team.size() * block;
+  const auto all = std::make_unique_for_overwrite<std::byte[]>(team.size() * row);
+  std::byte* const own = &all[team.me() * row];
+  for (int pe = 0; pe < team.size(); ++pe)
+    exchange.copy_block(own + pe * block, exchange.element_bytes, exchange.source_block(pe), exchange.source_stride);
+  if (!ok(halyard_allgather(team.group(), own, all.get(), row))) return false;
+  for (int pe = 0; pe < team.size(); ++pe) {
+    exchange.copy_block(exchange.dest_block(pe), exchange.dest_stride, &all[pe * row + team.me() * block],
+                        exchange.element_bytes);
+  }
+  return true;
 }
 
 // Bruck's algorithm, which needs logarithmically many peers. Slot i of `dest` holds a block whose destination is i PEs
@@ -97,6 +124,7 @@ int alltoall(shmem_team_t handle, void* dest, const void* source, ptrdiff_t dest
                           element_bytes};
   return collectively(handle, [&](Team& team) {
     if (exchange.block_bytes() == 0) return true;
+    if (is_worth_gathering(team, exchange)) return exchange_by_gathering(team, exchange);
     const bool relay = team.size() > kLargestDirectTeam && exchange.block_bytes() <= kLargestRelayedBlockBytes;
     return relay ? exchange_by_relay(team, exchange) : exchange_directly(team, exchange);
   });

@@ -84,7 +84,10 @@ using namespace halyard::shmem;
 
 SHMEMI_MOVE_CALLS(SHMEMI_DEFINE)
 
-SHMEMI_CALL(void, shmem_barrier_all, ()) { barrier_all(); }
+SHMEMI_CALL(void, shmem_barrier_all, ()) {
+  initialized_pe();
+  ok(halyard_barrier(HALYARD_WORLD));
+}
 SHMEMI_CALL(void, shmem_sync_all, ()) { sync_team(SHMEM_TEAM_WORLD); }
 SHMEMI_CALL(int, shmem_team_sync, (shmem_team_t team)) { return sync_team(team); }
 

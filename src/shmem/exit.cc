@@ -5,9 +5,9 @@
 #include <cstdio>
 #include <cstdlib>
 #include <optional>
-#include <thread>
 
 #include "shmem/pe.h"
+#include "shmem/private_calls.h"
 #include "shmem/thresholds.h"
 
 namespace halyard::shmem {
@@ -74,9 +74,9 @@ void notify_everyone(int status) {
     set_word(&pe.anchor->global_exit, kGlobalExitCalled | static_cast<uint32_t>(status), rank);
   }
   halyard_quiet(HALYARD_DEFAULT_CONTEXT);
-  // Starting a recovery fails the other PEs' calls at once. This PE's exit would too, but only after its exit handlers,
+  // Breaking the world fails the other PEs' calls at once. This PE's exit would too, but only after its exit handlers,
   // and the launcher might kill the others before those had ended.
-  std::thread([] { halyard_recover(HALYARD_WORLD); }).detach();
+  halyard_private_break_world();
 }
 
 }  // namespace

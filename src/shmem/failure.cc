@@ -11,6 +11,7 @@
 
 #include "shmem/environment.h"
 #include "shmem/exit.h"
+#include "shmem/private_calls.h"
 
 namespace halyard::shmem {
 namespace {
@@ -51,6 +52,7 @@ void handle_error() {
   if (error.status != HALYARD_PEER_FAILED) fatal("%s: %s", halyard_status_name(error.status), error.message);
   if (follow_global_exit()) return;
   if (failure_mode == SHMEMX_FAILURE_EXITS) {
+    halyard_private_exit_if_restarting();
     if (std::string_view(error.message).starts_with("peer failed")) fatal("%s", error.message);
     fatal("peer failed: rank %d: %s", error.rank, error.message);
   }
@@ -58,11 +60,9 @@ void handle_error() {
   failed_pe.compare_exchange_strong(none, error.rank);
 }
 
-void forget_failure() { failed_pe = -1; }
-
 bool exits_at_a_failure() { return failure_mode == SHMEMX_FAILURE_EXITS; }
 
-bool should_set_up_despite_failure() { return failure_mode == SHMEMX_FAILURE_CARRIES_ON; }
+bool leaves_sigterm_to_launcher() { return failure_mode == SHMEMX_FAILURE_CARRIES_ON; }
 
 }  // namespace halyard::shmem
 

@@ -19,8 +19,7 @@ inline bool ok(halyard_status status) {
   return false;
 }
 
-void forget_failure();
 bool exits_at_a_failure();
-bool should_set_up_despite_failure();
+bool leaves_sigterm_to_launcher();
 
 }  // namespace halyard::shmem

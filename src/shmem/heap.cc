@@ -7,25 +7,16 @@
 namespace halyard::shmem {
 namespace {
 
-// After a failure, an allocation may succeed without waiting for the other PEs. It was then not a barrier, so this lets
-// the program see the failure.
-void report_skipped_barrier(const Pe& pe) {
-  int met = 0;
-  uint64_t seen = 0;
-  if (pe.sets_up_despite_failure && !pe.rejoining)
-    ok(halyard_test(&pe.anchor->global_exit, HALYARD_EQ, 0, nullptr, &met, &seen));
-}
-
 void* allocate(size_t bytes, size_t alignment) {
   Pe& pe = initialized_pe();
-  if (bytes == 0) return nullptr;
+  // The core would refuse such an alignment too, but that would break the world's group.
+  if (bytes == 0 || (alignment & (alignment - 1)) != 0 || alignment > size_t{1} << 30) return nullptr;
   // With the quiet, the allocation's own agreement is the barrier that the specification asks for.
-  if (!pe.rejoining && !ok(halyard_quiet(HALYARD_DEFAULT_CONTEXT)) && !pe.sets_up_despite_failure) return nullptr;
+  if (!ok(halyard_quiet(HALYARD_DEFAULT_CONTEXT))) return nullptr;
 
   void* memory = nullptr;
   const halyard_status status = halyard_alloc(bytes, alignment, &memory);
-  if (status == HALYARD_HEAP_FULL || status == HALYARD_INVALID_ARGUMENT || !ok(status)) return nullptr;
-  report_skipped_barrier(pe);
+  if (status == HALYARD_HEAP_FULL || !ok(status)) return nullptr;
   const std::lock_guard lock(pe.allocations_mutex);
   pe.allocations.emplace(memory, bytes);
   return memory;
@@ -44,7 +35,6 @@ void release(void* memory) {
   size_of(memory);
   if (!ok(halyard_free(memory))) return;
   Pe& pe = this_pe();
-  report_skipped_barrier(pe);
   const std::lock_guard lock(pe.allocations_mutex);
   pe.allocations.erase(memory);
 }

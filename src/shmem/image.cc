@@ -96,25 +96,6 @@ bool Image::is_movable() const {
   return writable_segments == 1 && !forks_unusually && !whole.contains(reinterpret_cast<const void*>(&std::malloc), 1);
 }
 
-bool runs_python() {
-  const auto extends_python = [](dl_phdr_info* object, size_t, void*) {
-    return Imports(*object).has("PyErr_Occurred") ? 1 : 0;
-  };
-  return dl_iterate_phdr(extends_python, nullptr) != 0;
-}
-
-bool program_can_recover() {
-  const auto recovers = [](dl_phdr_info* object, size_t, void*) {
-    static const char in_this_library = 0;
-    if (read_headers(*object).whole.contains(&in_this_library, 1)) return 0;
-    const Imports imports(*object);
-    return imports.has("shmemx_recover") || imports.has("halyard_recover") || imports.has("halyard_checkpoint_loop")
-               ? 1
-               : 0;
-  };
-  return dl_iterate_phdr(recovers, nullptr) != 0;
-}
-
 Image Image::of_executable() {
   Image image;
   const auto take_first = [](dl_phdr_info* object, size_t, void* result) {

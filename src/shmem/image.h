@@ -37,9 +37,4 @@ struct Image {
   static Image of_executable();
 };
 
-// Whether any code that is loaded now has a call by which a replacement could rejoin the job.
-bool program_can_recover();
-
-bool runs_python();
-
 }  // namespace halyard::shmem

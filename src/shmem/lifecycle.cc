@@ -1,7 +1,8 @@
-// Starting, finishing and recovering.
+// Starting and finishing.
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
@@ -10,6 +11,7 @@
 #include "shmem/environment.h"
 #include "shmem/exit.h"
 #include "shmem/pe.h"
+#include "shmem/private_calls.h"
 #include "shmem/shared_team.h"
 #include "shmem/thresholds.h"
 
@@ -19,6 +21,7 @@ namespace {
 std::mutex lifecycle_mutex;
 
 bool report(halyard_status status) {
+  if (status == HALYARD_PEER_FAILED && exits_at_a_failure()) halyard_private_exit_if_restarting();
   if (status != HALYARD_OK) {
     std::fprintf(stderr, "halyard: shmem_init: %s: %s\n", halyard_status_name(status), halyard_last_error()->message);
   }
@@ -26,7 +29,7 @@ bool report(halyard_status status) {
 }
 
 bool join_job(const Image& image) {
-  halyard_init_options options{.size = sizeof options, .set_up_despite_failure = this_pe().sets_up_despite_failure};
+  halyard_init_options options{.size = sizeof options, .set_up_despite_failure = leaves_sigterm_to_launcher()};
   if (const char* text = variable("SYMMETRIC_SIZE")) {
     const std::optional<size_t> bytes = parse_symmetric_size(text);
     if (!bytes) {
@@ -42,10 +45,18 @@ bool join_job(const Image& image) {
   return report(halyard_init(&options));
 }
 
+// A registration that differed between the PEs would break the world's group, so they compare first.
+bool differs_between_pes(const Image& image) {
+  const uint64_t shape = image.variables.size() * 8 + reinterpret_cast<uintptr_t>(image.variables.data()) % 8;
+  std::array<uint64_t, 2> most{shape, ~shape};
+  return halyard_allreduce(HALYARD_WORLD, most.data(), most.data(), 2, HALYARD_UINT64, HALYARD_MAX) == HALYARD_OK &&
+         most[0] != ~most[1];
+}
+
 bool register_variables(Pe& pe, const Image& image) {
   halyard_status status = halyard_is_symmetric(image.variables.data(), image.variables.size());
+  if (status != HALYARD_OK && differs_between_pes(image)) return true;  // different executables share only the heap
   if (status != HALYARD_OK) status = halyard_register(image.variables.data(), image.variables.size());
-  if (status == HALYARD_MISMATCH) return true;  // different executables share only the heap
   pe.image = image;
   return report(status);
 }
@@ -62,7 +73,6 @@ void flush_output_by_lines() {
 bool start(Pe& pe) {
   const Image image = Image::of_executable();
   pe.program_owns_job = halyard_rank(&pe.rank) == HALYARD_OK;
-  pe.sets_up_despite_failure = should_set_up_despite_failure();
   if (!pe.program_owns_job && !join_job(image)) return false;
 
   pe.process = getpid();
@@ -72,12 +82,11 @@ bool start(Pe& pe) {
   pe.pointed_ranks.reset(pe.size);
   halyard_incarnation(&incarnation);
   pe.incarnation = static_cast<int>(incarnation);
-  pe.rejoining = incarnation > 0;
 
   void* anchor = nullptr;
   if (!register_variables(pe, image) || !report(halyard_alloc(sizeof(Anchor), 0, &anchor))) return false;
   pe.anchor = static_cast<Anchor*>(anchor);
-  // If a PE has failed, or this one is a replacement, the next call that needs the world says so.
+  // If a PE has failed, the next call that needs the world says so.
   if (const halyard_status status = agree_on_shared_team(pe); status != HALYARD_PEER_FAILED && !report(status))
     return false;
 
@@ -109,42 +118,7 @@ void initialize_or_exit() {
   if (!initialize()) std::exit(EXIT_FAILURE);
 }
 
-// Makes one attempt to recover, and agrees on the next epoch. The PEs' epochs differ if an earlier attempt succeeded on
-// only some of them.
-halyard_status recover_world(Pe& pe) {
-  const halyard_status status = halyard_recover(HALYARD_WORLD);
-  if (status != HALYARD_OK) return status;
-  const uint64_t next = pe.epoch + 1;
-  uint64_t agreed = 0;
-  const halyard_status agreement = halyard_allreduce(HALYARD_WORLD, &next, &agreed, 1, HALYARD_UINT64, HALYARD_MAX);
-  if (agreement != HALYARD_OK) return agreement;
-  pe.epoch = agreed;
-  if (const halyard_status comparison = pe.teams.compare()) return comparison;
-  return agree_on_shared_team(pe);  // a replacement may be on another machine
-}
-
-// Whether that is why this thread's latest call failed.
-bool has_yet_to_recover(const Pe& pe) {
-  const halyard_error& error = *halyard_last_error();
-  return error.status == HALYARD_PEER_FAILED && error.cause == HALYARD_CAUSE_RECOVERING && error.rank == pe.rank;
-}
-
-// Halyard's Python package finds its calls by name, so no import shows them.
-bool may_recover(const Pe& pe) { return program_can_recover() || (pe.program_owns_job && runs_python()); }
-
 }  // namespace
-
-// A replacement skips the barriers of its set-up. In a program that never recovers, that would be all of them.
-void barrier_all() {
-  Pe& pe = initialized_pe();
-  const halyard_status status = halyard_barrier(HALYARD_WORLD);
-  if (status == HALYARD_OK && pe.rejoining) pe.rejoining = false;  // it has recovered by Halyard's own calls
-  if (!pe.rejoining || !has_yet_to_recover(pe))
-    ok(status);
-  else if (exits_at_a_failure() && !may_recover(pe))
-    fatal("this process replaces a failed PE, but the program never calls shmemx_recover; run it without --restarts");
-}
-
 }  // namespace halyard::shmem
 
 using namespace halyard::shmem;
@@ -176,7 +150,7 @@ SHMEMI_CALL(void, shmem_finalize, ()) {
   if (pe.initializations == 0) return;
   const bool last = pe.initializations == 1;
   if (last) pe.teams.destroy_contexts();
-  barrier_all();
+  ok(halyard_barrier(HALYARD_WORLD));
   if (last) {
     pe.flusher.stop();
     pe.teams.clear();
@@ -184,7 +158,7 @@ SHMEMI_CALL(void, shmem_finalize, ()) {
     if (pe.program_owns_job) halyard_free(std::exchange(pe.anchor, nullptr));
     // A PE may end with _exit as soon as it returns, before its last messages have left. So none returns until all have
     // finished the calls above. That PE's exit can fail only this one.
-    if (!pe.rejoining) halyard_sync(HALYARD_WORLD);
+    halyard_sync(HALYARD_WORLD);
   }
   --pe.initializations;
 }
@@ -211,16 +185,3 @@ SHMEMI_CALL(void, shmem_info_get_name, (char* name)) {
 SHMEMI_CALL(void, shmem_pcontrol, (int, ...)) {}
 
 int shmemx_incarnation() { return initialized_pe().incarnation; }
-
-int shmemx_recover() {
-  Pe& pe = initialized_pe();
-  for (halyard_status status = recover_world(pe); status != HALYARD_OK; status = recover_world(pe)) {
-    int out = 0;
-    if (status != HALYARD_PEER_FAILED || halyard_is_out(&out) != HALYARD_OK || out) return 1;
-  }
-  if (pe.epoch >= lock_epochs(pe.size)) return 1;
-  pe.rejoining = false;
-  pe.teams.renew(pe.epoch);
-  forget_failure();
-  return 0;
-}

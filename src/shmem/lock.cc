@@ -2,19 +2,12 @@
 //
 // The program's `long` is two words. The tail, used on one PE only, names the last PE in the queue. The node, on each
 // PE in the queue, names its successor and says whether it has been granted the lock.
-//
-// It may be that no live PE knows which locks a dead PE held, so recovery cannot visit them. Instead the tail carries
-// the epoch in which it was written, and a tail from another epoch means that the lock is free.
-#include <bit>
-
 #include "shmem/pe.h"
 
 namespace halyard::shmem {
 namespace {
 
-// A word's low bits hold a rank plus one, so that 0 is nobody. The tail has the epoch in all its other bits.
-int rank_bits(int size) { return std::bit_width(static_cast<unsigned>(size)); }
-
+// A word's other bits hold a rank plus one, so that 0 is nobody.
 constexpr uint32_t kGranted = 1U << 31;
 
 class Lock {
@@ -23,28 +16,20 @@ class Lock {
     static_assert(sizeof *lock == 2 * sizeof *tail_);
     const Pe& pe = initialized_pe();
     home_ = static_cast<int>(symmetric_offset(lock) / sizeof *lock % pe.size);
-    rank_mask_ = (1U << rank_bits(pe.size)) - 1;
-    ticket_ = static_cast<uint32_t>(pe.epoch << rank_bits(pe.size)) | (pe.rank + 1);
+    ticket_ = pe.rank + 1;
   }
 
   void acquire() {
     clear_node();
     uint32_t last = 0;
-    if (!update(HALYARD_ATOMIC_SET, tail_, ticket_, 0, &last, home_) || is_free(last)) return;
-    if (update(HALYARD_ATOMIC_OR, node_, ticket_ & rank_mask_, 0, nullptr, rank_in(last))) await_node(kGranted);
+    if (!update(HALYARD_ATOMIC_SET, tail_, ticket_, 0, &last, home_) || last == 0) return;
+    if (update(HALYARD_ATOMIC_OR, node_, ticket_, 0, nullptr, rank_in(last))) await_node(kGranted);
   }
 
+  // It leaves the node alone, since programs do test a lock that they hold.
   bool try_acquire() {
     uint32_t last = 0;
-    // The node is either left over from before a recovery, or in use: programs do test a lock that they hold.
-    if (node() != 0) {
-      if (!update(HALYARD_ATOMIC_READ, tail_, 0, 0, &last, home_) || !is_free(last)) return false;
-      clear_node();
-    }
-    for (uint32_t expected = last;; expected = last) {
-      if (!update(HALYARD_ATOMIC_COMPARE_SWAP, tail_, ticket_, expected, &last, home_) || !is_free(last)) return false;
-      if (last == expected) return true;
-    }
+    return update(HALYARD_ATOMIC_COMPARE_SWAP, tail_, ticket_, 0, &last, home_) && last == 0;
   }
 
   // Any PE may be the holder, and the attempt involved only the tail's.
@@ -56,11 +41,11 @@ class Lock {
 
   void release() {
     if (!ok(halyard_quiet(HALYARD_DEFAULT_CONTEXT))) return;
-    if ((node() & rank_mask_) == 0) {
+    if ((node() & ~kGranted) == 0) {
       uint32_t last = 0;
       if (!update(HALYARD_ATOMIC_COMPARE_SWAP, tail_, 0, ticket_, &last, home_)) return;
       if (last == ticket_) return clear_node();
-      if (!await_node(rank_mask_)) return;
+      if (!await_node(~kGranted)) return;
     }
     const int successor = rank_in(node());
     clear_node();
@@ -68,8 +53,7 @@ class Lock {
   }
 
  private:
-  int rank_in(uint32_t word) const { return static_cast<int>(word & rank_mask_) - 1; }
-  bool is_free(uint32_t tail) const { return tail == 0 || ((tail ^ ticket_) & ~rank_mask_) != 0; }
+  static int rank_in(uint32_t word) { return static_cast<int>(word & ~kGranted) - 1; }
 
   static bool update(halyard_atomic_op op, uint32_t* word, uint32_t operand, uint32_t expected, uint32_t* old,
                      int rank) {
@@ -91,13 +75,10 @@ class Lock {
   uint32_t* tail_;
   uint32_t* node_;
   int home_;
-  uint32_t rank_mask_;
   uint32_t ticket_;  // what this PE writes to the tail
 };
 
 }  // namespace
-
-uint64_t lock_epochs(int size) { return uint64_t{1} << (32 - rank_bits(size)); }
 
 }  // namespace halyard::shmem
 

@@ -20,7 +20,6 @@ struct Anchor {
   uint64_t exit_barrier[32];  // a word for each round of the barrier in exit.cc
   uint64_t global_exit;       // once a PE has called shmem_global_exit: bit 32, and the status below it
   uint64_t seal;              // Flusher::start writes it, just after that word
-  uint64_t world_splits;      // how many splits of the world this PE has completed
 };
 
 struct Pe {
@@ -28,15 +27,9 @@ struct Pe {
   int rank = -1;
   int size = -1;
   int incarnation = 0;
-  std::atomic<int> initializations{0};   // those that no shmem_finalize has matched yet
-  bool program_owns_job = false;         // the program called halyard_init itself, and will call halyard_finalize
-  bool finalizes_implicitly = false;     // it called start_pes
-  bool sets_up_despite_failure = false;  // its set-up calls go ahead despite a failure
-
-  // A replacement that has not recovered yet must not wait for anybody.
-  bool rejoining = false;
-  // Rises with each recovery, equally on every PE. Locks and groups from an earlier epoch count for nothing.
-  uint64_t epoch = 0;
+  std::atomic<int> initializations{0};  // those that no shmem_finalize has matched yet
+  bool program_owns_job = false;        // the program called halyard_init itself, and will call halyard_finalize
+  bool finalizes_implicitly = false;    // it called start_pes
 
   Image image;  // empty if the PEs run different executables
   Anchor* anchor = nullptr;
@@ -65,10 +58,6 @@ inline Pe& initialized_pe() {
 // A number for a symmetric address that is the same on every PE. It is 0 for any other address.
 uint64_t symmetric_offset(const void* memory);
 
-// How many epochs a lock can tell apart, in a job of this size.
-uint64_t lock_epochs(int size);
-
-void barrier_all();
 void free_all_allocations();
 
 }  // namespace halyard::shmem

@@ -121,15 +121,27 @@ int typed(shmem_team_t team, T* dest, const T* source, size_t count) {
   return run(team, kAlgorithm, {dest, source, count, sizeof(T), fold<T, Op>});
 }
 
+// Halyard's own reductions are vectorized, and a short one may take half the steps.
+template <typename T, typename Op, halyard_reduction kReduction>
+int built_in(shmem_team_t handle, T* dest, const T* source, size_t count) {
+  if (!std::is_arithmetic_v<T> || (sizeof(T) != 4 && sizeof(T) != 8) || count == 0 || count > PTRDIFF_MAX / sizeof(T))
+    return typed<T, Op>(handle, dest, source, count);
+  const int type =
+      std::is_floating_point_v<T> ? HALYARD_FLOAT + sizeof(T) / 8 : sizeof(T) / 8 * 2 + std::is_unsigned_v<T>;
+  return collectively(handle, [&](Team& team) {
+    return ok(halyard_allreduce(team.group(), source, dest, count, static_cast<halyard_datatype>(type), kReduction));
+  });
+}
+
 using Sum = Wrapping<std::plus<>>;
 
 // clang-format off
 template <typename T> constexpr auto& generic_and_reduce = typed<T, std::bit_and<>>;
 template <typename T> constexpr auto& generic_or_reduce = typed<T, std::bit_or<>>;
 template <typename T> constexpr auto& generic_xor_reduce = typed<T, std::bit_xor<>>;
-template <typename T> constexpr auto& generic_max_reduce = typed<T, Max>;
-template <typename T> constexpr auto& generic_min_reduce = typed<T, Min>;
-template <typename T> constexpr auto& generic_sum_reduce = typed<T, Sum>;
+template <typename T> constexpr auto& generic_max_reduce = built_in<T, Max, HALYARD_MAX>;
+template <typename T> constexpr auto& generic_min_reduce = built_in<T, Min, HALYARD_MIN>;
+template <typename T> constexpr auto& generic_sum_reduce = built_in<T, Sum, HALYARD_SUM>;
 template <typename T> constexpr auto& generic_prod_reduce = typed<T, Wrapping<std::multiplies<>>>;
 template <typename T> constexpr auto& generic_sum_inscan = typed<T, Sum, scan<true>>;
 template <typename T> constexpr auto& generic_sum_exscan = typed<T, Sum, scan<false>>;

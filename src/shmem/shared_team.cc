@@ -18,8 +18,7 @@ bool can_map_all(const Pe& pe, const std::vector<int>& ranks) {
   getrlimit(RLIMIT_AS, &limit);
   if (limit.rlim_cur != RLIM_INFINITY)
     return limit.rlim_cur / ranks.size() >= kAddressBytesPerPe && std::ranges::all_of(ranks, can_map);
-  // With no limit, a heap is out of reach only because of this PE's settings, or because some of the ranks have moved
-  // to another machine. Some PE finds that out if each tries the next.
+  // With no limit, a heap is out of reach only because of a PE's settings, which shows if each tries the next.
   const auto next = std::ranges::upper_bound(ranks, pe.rank);
   return can_map(next == ranks.end() ? ranks.front() : *next);
 }
@@ -28,7 +27,7 @@ bool can_map_all(const Pe& pe, const std::vector<int>& ranks) {
 
 halyard_status agree_on_shared_team(Pe& pe) {
   std::vector<int> hosts(pe.size);
-  for (int rank = 0; rank < pe.size; ++rank) halyard_host_of(rank, &hosts[rank]);
+  for (int rank = 0; rank < pe.size; ++rank) halyard_current_host_of(rank, &hosts[rank]);
   const int own_host = hosts[pe.rank];
   std::vector<int> ranks;
   for (int rank = 0; rank < pe.size; ++rank)

@@ -36,45 +36,25 @@ halyard_status join(const Child& child, Team& parent, Pe& pe) {
   Team& team = pe.teams.add(std::move(ranks), tag);
   *child.handle = handle_of(team);
   if (child.config_mask != 0 && child.config) team.num_contexts = child.config->num_contexts;
-  return pe.rejoining ? HALYARD_OK : team.open();
-}
-
-// A replacement may have recovered by Halyard's own calls. Its split is then a new one, which the other PEs are making
-// too, unless one of them has already completed it.
-bool is_new_to_all(const Pe& pe) {
-  int met = 0;
-  uint64_t theirs = 0;
-  if (halyard_test(&pe.anchor->global_exit, HALYARD_EQ, 0, nullptr, &met, &theirs) != HALYARD_OK) return false;
-  for (int rank = 0; rank < pe.size; ++rank) {
-    const uint64_t* const splits = &pe.anchor->world_splits;
-    if (halyard_get(HALYARD_DEFAULT_CONTEXT, &theirs, splits, sizeof theirs, rank) != HALYARD_OK || theirs > *splits)
-      return false;
-  }
-  return true;
+  return team.open();
 }
 
 // Either every PE of the parent gets its children, or none does.
 int split(Team& parent, std::span<const Child> children) {
   Pe& pe = this_pe();
-  const bool is_of_world = &parent == &pe.teams.world();
-  if (pe.rejoining && is_of_world && is_new_to_all(pe)) pe.rejoining = false;
-  if (!pe.rejoining && !ok(parent.open())) return 1;
+  if (!ok(parent.open())) return 1;
 
   int32_t failed = 0;
   for (const Child& child : children) {
     const halyard_status status = join(child, parent, pe);
     failed |= status == HALYARD_NO_RESOURCES || !ok(status) || !child.has_valid_config();
   }
-  if (int32_t anywhere = 0; !pe.rejoining) {
-    const bool agreed = ok(halyard_allreduce(parent.group(), &failed, &anywhere, 1, HALYARD_INT32, HALYARD_MAX));
-    failed |= agreed ? anywhere : !pe.sets_up_despite_failure;
-  }
+  if (!ok(halyard_allreduce(parent.group(), &failed, &failed, 1, HALYARD_INT32, HALYARD_MAX))) failed = 1;
   for (const Child& child : children) {
     if (!failed || *child.handle == SHMEM_TEAM_INVALID) continue;
     pe.teams.remove(team_of(*child.handle));
     *child.handle = SHMEM_TEAM_INVALID;
   }
-  if (is_of_world && !failed) std::atomic_ref(pe.anchor->world_splits).fetch_add(1);
   return failed;
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <initializer_list>
 #include <numeric>
-#include <span>
 
 #include "shmem/pe.h"
 
@@ -22,46 +21,13 @@ uint64_t mix(std::initializer_list<uint64_t> values) {
   return hash;
 }
 
-// What a PE tells the others about each of its splits.
-struct Split {
-  uint64_t ranks = 0;  // a digest
-  uint64_t first_tag = 0;
-
-  bool operator==(const Split&) const = default;
-};
-
-Split describe(const Team& team) {
-  uint64_t digest = mix({kSplit});
-  for (const int rank : team.ranks()) digest = mix({digest, uint64_t(rank)});
-  return {digest, team.first_tag};
-}
-
-// `twins` have the same ranks. One whose first tag all its members have keeps that. The others are paired in the order
-// in which they were made, since a replacement's set-up makes teams that the survivors may have made again.
-void pair_twins(std::vector<Team*> twins, std::span<const Split> all, size_t per_rank) {
-  const std::vector<int>& ranks = twins.front()->ranks();
-  const uint64_t digest = describe(*twins.front()).ranks;
-  const auto splits_of = [&](int rank) { return all.subspan(rank * per_rank, per_rank); };
-  const size_t paired = std::erase_if(twins, [&](const Team* team) {
-    const Split split{digest, team->first_tag};
-    return std::ranges::all_of(ranks, [&](int rank) { return std::ranges::count(splits_of(rank), split) > 0; });
-  });
-  for (size_t place = 0; place < twins.size(); ++place) {
-    twins[place]->twin = place;
-    for (const int rank : ranks) {
-      const size_t count = std::ranges::count(splits_of(rank), digest, &Split::ranks);
-      if (count <= paired + place) twins[place]->absent_rank = rank;
-    }
-  }
-}
-
 }  // namespace
 
 Team::Team(std::vector<int> ranks, int own_rank, uint64_t tag)
-    : first_tag(tag), ranks_(std::move(ranks)), me_(pe_of(own_rank)), tag_(tag) {}
+    : ranks_(std::move(ranks)), me_(pe_of(own_rank)), tag_(tag) {}
 
 Team::~Team() {
-  close();
+  if (group_ && *group_ != HALYARD_WORLD) halyard_group_destroy(*group_);
   if (context_) halyard_context_destroy(context_);
 }
 
@@ -75,15 +41,9 @@ int Team::pe_of(int rank) const {
 
 halyard_status Team::open() {
   if (group_) return HALYARD_OK;
-  if (absent_rank >= 0) {
-    fatal(
-        "PE %d has not had this team since a recovery; a replacement must make the same teams in its set-up, and "
-        "later ones must be made again",
-        absent_rank);
-  }
   halyard_group group = nullptr;
-  // The group is a child of the world, so it breaks whenever the world does. Otherwise a PE that left to recover the
-  // world would leave the rest of an unharmed team waiting.
+  // The group is a child of the world, so it breaks whenever the world does. Otherwise a PE that has given up after a
+  // failure would leave the rest of an unharmed team waiting.
   const auto create = [&] {
     return halyard_group_create_within(HALYARD_WORLD, ranks_.data(), ranks_.size(), tag_, &group);
   };
@@ -92,12 +52,6 @@ halyard_status Team::open() {
   while (status == HALYARD_TIMED_OUT && halyard_last_error()->rank >= 0) status = create();
   if (status == HALYARD_OK) group_ = group;
   return status;
-}
-
-void Team::close() {
-  if (!group_ || *group_ == HALYARD_WORLD) return;
-  halyard_group_destroy(*group_);
-  group_.reset();
 }
 
 bool Team::connect() {
@@ -115,22 +69,10 @@ uint64_t Team::next_child_tag(int start, int stride, int size) {
       {tag_, uint64_t(ranks_.front()), uint64_t(ranks_.back()), ranks_.size(), ++children_[{start, stride, size}]});
 }
 
-void Team::renew(uint64_t tag) {
-  close();
-  tag_ = tag;
-  children_.clear();
-  connected_ = false;
-}
-
-void Team::set_ranks(std::vector<int> ranks, int own_rank) {
-  ranks_ = std::move(ranks);
-  me_ = pe_of(own_rank);
-}
-
 void Teams::create_world(int rank, int size) {
   std::vector<int> ranks(size);
   std::iota(ranks.begin(), ranks.end(), 0);
-  world_ = std::make_unique<Team>(std::move(ranks), rank, mix({kWorld, epoch_}));
+  world_ = std::make_unique<Team>(std::move(ranks), rank, mix({kWorld}));
   world_->use_world_group();
 }
 
@@ -144,7 +86,7 @@ void Teams::clear() {
 
 Team& Teams::shared() {
   const std::lock_guard lock(mutex_);
-  if (!shared_) shared_ = std::make_unique<Team>(this_pe().shared_ranks, world_->me(), mix({kShared, epoch_}));
+  if (!shared_) shared_ = std::make_unique<Team>(this_pe().shared_ranks, world_->me(), mix({kShared}));
   return *shared_;
 }
 
@@ -155,7 +97,7 @@ Team& Teams::active_set(int start, int log_stride, int size, uint64_t sync_offse
 
   std::vector<int> ranks(size);
   for (int i = 0; i < size; ++i) ranks[i] = start + (i << log_stride);
-  const uint64_t tag = mix({kActiveSet, epoch_, sync_offset});
+  const uint64_t tag = mix({kActiveSet, sync_offset});
   return active_sets_.try_emplace(key, std::move(ranks), world_->me(), tag).first->second;
 }
 
@@ -211,46 +153,6 @@ void Teams::destroy_contexts(const Team* team) {
     }
   }
   for (const Context* context : chosen) remove(context);
-}
-
-// Each member adds a term for itself and takes off the next member's, so a team that all its members have adds nothing.
-halyard_status Teams::compare() {
-  const std::lock_guard lock(mutex_);
-  std::vector<Split> own;
-  uint64_t balance = 0;
-  for (Team& team : splits_) {
-    const Split& split = own.emplace_back(describe(team));
-    const auto term = [&](int pe) { return mix({split.ranks, split.first_tag, uint64_t(pe)}); };
-    balance += term(team.me()) - term((team.me() + 1) % team.size());
-    team.twin = team.first_tag;
-    team.absent_rank = -1;
-  }
-  halyard_status status = halyard_allreduce(HALYARD_WORLD, &balance, &balance, 1, HALYARD_UINT64, HALYARD_SUM);
-  if (status != HALYARD_OK || balance == 0) return status;
-
-  uint64_t most = own.size();
-  status = halyard_allreduce(HALYARD_WORLD, &most, &most, 1, HALYARD_UINT64, HALYARD_MAX);
-  if (status != HALYARD_OK) return status;
-  own.resize(most);
-  std::vector<Split> all(most * world_->size());
-  status = halyard_allgather(HALYARD_WORLD, own.data(), all.data(), most * sizeof(Split));
-  if (status != HALYARD_OK) return status;
-  std::map<std::vector<int>, std::vector<Team*>> by_ranks;
-  for (Team& team : splits_) by_ranks[team.ranks()].push_back(&team);
-  for (const auto& [ranks, twins] : by_ranks) pair_twins(twins, all, most);
-  return HALYARD_OK;
-}
-
-void Teams::renew(uint64_t epoch) {
-  const std::lock_guard lock(mutex_);
-  epoch_ = epoch;
-  active_sets_.clear();
-  world_->renew(mix({kWorld, epoch}));
-  if (shared_) {
-    shared_->renew(mix({kShared, epoch}));
-    shared_->set_ranks(this_pe().shared_ranks, world_->me());
-  }
-  for (Team& team : splits_) team.renew(mix({kSplit, epoch, team.twin}));
 }
 
 Team& team_of(shmem_team_t handle) {

@@ -42,22 +42,12 @@ class Team {
 
   // For a child with these PEs of this team.
   uint64_t next_child_tag(int start, int stride, int size);
-  // Drops the group, so that the next collective makes one under the new tag.
-  void renew(uint64_t tag);
-  // Only while the team has no group.
-  void set_ranks(std::vector<int> ranks, int own_rank);
 
   static constexpr const char* kKind = "team";
   const Handle<Team> handle{*this};
   int num_contexts = 0;
-  int absent_rank = -1;  // a member that did not have this team at the latest recovery
-  // The tag that its parent gave it, which does not depend on what was split from other teams, or destroyed.
-  const uint64_t first_tag;
-  uint64_t twin = 0;  // tells it from this PE's other splits with the same ranks, as of the latest recovery
 
  private:
-  void close();
-
   std::vector<int> ranks_;
   int me_;
   uint64_t tag_;
@@ -96,16 +86,9 @@ class Teams {
   // Visits the program's own contexts. None is being destroyed meanwhile.
   void for_each_context(const std::function<void(halyard_context)>& visit);
 
-  // Collective, in a recovery. Finds the teams that some member lacks, whose collectives would wait for it for ever,
-  // and pairs those that have the same ranks.
-  halyard_status compare();
-  // After `compare`: gives each team a tag that all its members arrive at, replacements too.
-  void renew(uint64_t epoch);
-
  private:
   std::shared_mutex destroying_;  // shared by the threads that destroy contexts, and taken before `mutex_`
   std::mutex mutex_;
-  uint64_t epoch_ = 0;
   std::unique_ptr<Team> world_;
   std::unique_ptr<Team> shared_;
   std::list<Team> splits_;  // in the order in which they were made

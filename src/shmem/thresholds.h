@@ -10,6 +10,10 @@ namespace halyard::shmem {
 // a path to every PE would cost more than the extra copies.
 constexpr int kLargestDirectTeam = 64;
 constexpr size_t kLargestRelayedBlockBytes = 1024;
+// All the blocks of an all-to-all go to every PE if they fit in one of Halyard's rounds. Where the PEs share memory,
+// puts are quicker for all but the least.
+constexpr size_t kLargestGatheredExchangeBytes = size_t{64} << 10;
+constexpr size_t kLargestGatheredLocalExchangeBytes = size_t{2} << 10;
 // A scan gathers everyone's values with one collective if they total no more than this. Otherwise it takes several
 // rounds.
 constexpr size_t kLargestGatheredScanBytes = size_t{256} << 10;

@@ -7,7 +7,12 @@
 namespace halyard {
 namespace {
 
-HostIndex count_hosts(const Job& job) { return std::ranges::max(job.endpoints, {}, &Endpoint::home).home() + 1; }
+// A task may run on more hosts than its ranks have homes.
+HostIndex count_hosts(const Job& job) {
+  HostIndex last = 0;
+  for (const Endpoint& endpoint : job.endpoints) last = std::max({last, endpoint.home(), endpoint.host});
+  return last + 1;
+}
 
 }  // namespace
 
@@ -39,7 +44,6 @@ void Recorder::note_joined(Incarnation incarnation) {
   page_.joined = true;
 }
 
-// A replacement may have come with a new launcher, on a new machine.
 void Recorder::note_host(const Endpoint& endpoint) {
   if (endpoint.host >= page_.facts.hosts) return;
   Cell<HostRecord>& host = page_.hosts()[endpoint.host];

@@ -1,12 +1,26 @@
 // Keeps this process's status page. What the fast path calls is inline, and takes no lock. Threads that race can lose a
-// count of recent writes, which is only a hint, but no event.
+// count of recent writes, which is only a hint. They lose no event until they have flooded the ring: see Flood.
 #pragma once
 
 #include "base/handles.h"
 #include "bootstrap/bootstrap.h"
 #include "status/page.h"
+#include "status/thresholds.h"
 
 namespace halyard {
+
+// Threads that record at once pass the page's cache lines to and fro, which costs ten times as much as their puts. Once
+// they have filled the ring in that way between two readings of the clock, it shows only microseconds anyway. So each
+// then records only a sample of its transfers, until the next reading.
+struct Flood {
+  Time time;
+  uint64_t next_index;   // of this thread's next event, if no other thread comes between
+  uint64_t interleaved;  // how often one has, at that time
+  uint64_t skips;        // the transfers that are still to be left out
+  uint64_t uncounted_writes;
+  uint64_t uncounted_bytes;
+};
+[[gnu::tls_model("initial-exec")]] inline constinit thread_local Flood flood{};
 
 class Recorder {
  public:
@@ -17,13 +31,22 @@ class Recorder {
   Counters& counters() { return page_.counters; }
 
   void note_put(Rank rank, Address target, size_t bytes, const Address* signal) {
-    note({latest_time(), target, bytes, rank, signal ? Activity::kPutSignal : Activity::kPut});
-    if (signal || bytes <= sizeof(uint64_t)) count_write(rank, signal ? *signal : target);
+    const bool is_noted = sample({latest_time(), target, bytes, rank, signal ? Activity::kPutSignal : Activity::kPut});
+    if (signal || (is_noted && bytes <= sizeof(uint64_t))) count_write(rank, signal ? *signal : target);
   }
-  void note_get(Rank rank, Address source, size_t bytes) { note({latest_time(), source, bytes, rank, Activity::kGet}); }
+  void note_get(Rank rank, Address source, size_t bytes) {
+    sample({latest_time(), source, bytes, rank, Activity::kGet});
+  }
   void note_atomic(Rank rank, Address word, size_t width, bool writes) {
-    note({latest_time(), word, width, rank, Activity::kAtomic});
-    if (writes) count_write(rank, word);
+    if (sample({latest_time(), word, width, rank, Activity::kAtomic}) && writes) count_write(rank, word);
+  }
+  // Follows the note of a put or an atomic that was a direct store.
+  void count_direct_write(size_t bytes) {
+    ++flood.uncounted_writes;
+    flood.uncounted_bytes += bytes;
+    if (flood.skips % thresholds::kTransfersPerSample != 0) return;
+    page_.counters.direct_writes.add(std::exchange(flood.uncounted_writes, 0));
+    page_.counters.direct_bytes.add(std::exchange(flood.uncounted_bytes, 0));
   }
   void note_halo_start(Time now, uint64_t step) {
     note_time(now);
@@ -31,6 +54,7 @@ class Recorder {
   }
   void note(const Event& event) {
     const auto [index, slot] = claim_slot();
+    flood.interleaved += std::exchange(flood.next_index, index + 1) != index;
     if (!slot) return;
     Cell<Event>& place = slot->event;
     place.set(&Event::time, event.time);
@@ -62,6 +86,18 @@ class Recorder {
   using RecentWriteSet = std::array<Cell<RecentWrite>, StatusPage::kRecentWriteWays>;
 
   Time latest_time() const { return Time(Duration(page_.counters.clock_ns.get())); }
+
+  // Notes a transfer, or returns false.
+  bool sample(const Event& event) {
+    if (event.time != flood.time) [[unlikely]] {
+      flood.time = event.time;
+      flood.interleaved = flood.skips = 0;
+    }
+    if (flood.skips != 0 && --flood.skips != 0) return false;
+    if (flood.interleaved >= StatusPage::kEvents) flood.skips = thresholds::kTransfersPerSample;
+    note(event);
+    return true;
+  }
 
   // A slot that a preempted thread is still writing is passed over. Null if this thread has been preempted itself, for
   // so long that its event is already older than the whole ring.

@@ -23,9 +23,7 @@ enum class Activity : uint32_t {
   kCollective,
   kAllocation,
   kSetUp,  // of a group or a halo object
-  kRecovery,
   kFinalize,
-  kReplacement,
   // Waits that need only the peer's agent to respond, whatever its program is doing.
   kQuiet,
   kWindow,

@@ -12,5 +12,7 @@ inline constexpr Duration kShowFailedTestEvery = 5ms;
 // A wait that timed out, or a test that failed, counts as one longer wait if it is retried within this time. It is
 // longer than the 200 ms between heartbeats, which bounds how stale the page's clock can be.
 inline constexpr Duration kLongestRetryGap = 250ms;
+// In a Flood, a thread records one transfer in this many, which makes that a small part of their cost.
+constexpr uint64_t kTransfersPerSample = 512;
 
 }  // namespace halyard::thresholds

@@ -6,24 +6,20 @@
 namespace halyard {
 namespace {
 
-using Counts = std::array<uint16_t, 10>;
+using Counts = std::array<uint16_t, 7>;
 
 constexpr size_t kFixedBytes = sizeof(Datagram::Header) + sizeof(Counts);
 constexpr Duration kLatestStamp = Duration::max() / 4;  // so that no sum of stamps overflows
-constexpr Incarnation kLastIncarnation = UINT32_MAX - 1;
 
 template <typename AnyDatagram, typename Visit>
 void for_each_list(AnyDatagram& datagram, Visit visit) {
   visit(0, datagram.verdicts);
-  visit(1, datagram.admissions);
-  visit(2, datagram.broadcasts);
-  visit(3, datagram.hosts);
-  visit(4, datagram.indirect_probes);
-  visit(5, datagram.reports);
-  visit(6, datagram.fenced);
-  visit(7, datagram.standings);
-  visit(8, datagram.in_touch);
-  visit(9, datagram.informed);
+  visit(1, datagram.broadcasts);
+  visit(2, datagram.voters);
+  visit(3, datagram.indirect_probes);
+  visit(4, datagram.reports);
+  visit(5, datagram.standings);
+  visit(6, datagram.informed);
 }
 
 size_t encoded_size(const Datagram& datagram) {
@@ -44,9 +40,10 @@ struct Limits {
   HostIndex hosts;
 
   bool allow(Rank rank) const { return rank >= 0 && rank < ranks; }
-  bool allow(Identity process) const { return allow(process.rank) && process.incarnation <= kLastIncarnation; }
+  bool allow(Identity process) const { return allow(process.rank) && process.incarnation == 0; }
   bool allow(Duration stamp) const { return stamp >= Duration::zero() && stamp <= kLatestStamp; }
-  bool allow(Age) const { return true; }
+  bool allow(uint8_t) const { return true; }
+  bool allow(VoterAges) const { return true; }
   bool allow(const Verdict& verdict) const { return allow(verdict.process) && is_cause(verdict.cause); }
   bool allow(const EpochBroadcast& broadcast) const { return allow(broadcast.author); }
   bool allow(const IndirectProbe& probe) const { return allow(probe.rank); }
@@ -57,21 +54,24 @@ struct Limits {
     return allow(standing.process) && standing.kind <= Standing::Kind::kExpired &&
            (standing.rival < hosts || standing.rival == Standing::kNoRival);
   }
-  bool allow(const Admission& admission) const {
-    return allow(Identity{admission.rank, admission.endpoint.incarnation}) && is_cause(admission.cause) &&
-           admission.endpoint.addresses.size() != 0 && admission.endpoint.host < hosts &&
-           admission.endpoint.home() < hosts;
-  }
   bool allow(const Datagram::Header& header) const {
     const bool from_launcher = header.kind == Datagram::Kind::kFailureNotice && header.from.rank == kNoRank;
-    return header.version == Datagram::Header().version && header.kind <= Datagram::Kind::kJoinReply &&
+    return header.version == Datagram::Header().version && header.kind <= Datagram::Kind::kFailureNotice &&
            (from_launcher || allow(header.from)) && allow(header.to) && allow(header.stamp) && allow(header.echo) &&
-           allow(header.alert_until) && allow(header.congested_until) && allow(header.joining_until) &&
-           header.log_first <= header.log_next && header.log_next <= header.log_size;
+           allow(header.alert_until) && allow(header.congested_until) && header.log_first <= header.log_next &&
+           header.log_next <= header.log_size;
   }
 };
 
 }  // namespace
+
+Datagram Datagram::notice_of(const Verdict& verdict, const std::optional<Verdict>& heard) {
+  Datagram notice{.header = {.kind = Kind::kFailureNotice, .to = {0}}, .verdicts = {verdict}};
+  const std::array of_the_job{HALYARD_CAUSE_EXITED, HALYARD_CAUSE_SILENT, HALYARD_CAUSE_UNREACHABLE,
+                              HALYARD_CAUSE_PAUSED};
+  if (heard && std::ranges::count(of_the_job, heard->cause) > 0) notice.verdicts = {*heard, verdict};
+  return notice;
+}
 
 size_t Datagram::room() const { return kMaxBytes - encoded_size(*this); }
 
@@ -108,10 +108,8 @@ std::optional<Datagram> Datagram::parse(ByteView bytes, Rank ranks, HostIndex ho
     bytes = bytes.subspan(size);
     valid = std::ranges::all_of(list, [&](const Entry& entry) { return limits.allow(entry); });
   });
-  const size_t ages = std::max(datagram.hosts.size(), datagram.in_touch.size());
-  if (!valid || !bytes.empty() || datagram.header.first_host + ages > hosts) return std::nullopt;
-  if (datagram.header.first_host + 8 * datagram.informed.size() > size_t{hosts} + 7) return std::nullopt;
-  if (datagram.header.first_fenced + datagram.fenced.size() > (static_cast<size_t>(ranks) + 7) / 8) return std::nullopt;
+  if (!valid || !bytes.empty() || datagram.voters.size() > hosts || datagram.informed.size() > (hosts + 7) / 8)
+    return std::nullopt;
   return datagram;
 }
 

@@ -1,5 +1,5 @@
-// The membership protocol's UDP datagrams. docs/membership.md explains the protocol, and detector/datagram_socket.h
-// adds the authentication.
+// The membership protocol's UDP datagrams. journal/membership-datagrams.md explains them, and
+// detector/datagram_socket.h adds the authentication.
 #pragma once
 
 #include <cstdint>
@@ -20,25 +20,17 @@ struct EpochBroadcast {
   Identity author;
 };
 
-// "The process with this endpoint now holds `rank`", which implies that every earlier incarnation has failed.
-struct Admission {
-  Rank rank = kNoRank;
-  halyard_cause cause = HALYARD_CAUSE_SILENT;  // of the predecessor's failure
-  Endpoint endpoint;
-};
-
-// What has become of a process since its admission or its verdict. These decide how it counts towards a majority.
+// A failed process has stopped, and no longer counts towards a majority.
 struct Standing {
   enum class Kind : uint32_t {
-    kVoter,    // a replacement has finished joining, so every process that still acts knows of it
-    kExited,   // a failed process has exited, or has said that it is out
-    kExpired,  // a failed process's lease has run out
+    kExited,   // it has exited, or has said that it is out
+    kExpired,  // its lease has run out
   };
   static constexpr HostIndex kNoRival = UINT32_MAX;
 
   Identity process;
-  Kind kind = Kind::kVoter;
-  HostIndex rival = kNoRival;  // the host that a stopped voter has said it was evicted for; see View::tie_breaker
+  Kind kind = Kind::kExited;
+  HostIndex rival = kNoRival;  // the host that it has said it was evicted for; see View::tie_breaker
 };
 
 // An age counts ticks of the job's clock back from the datagram's stamp. A tick is 1/64 of the failure timeout.
@@ -50,7 +42,13 @@ struct IndirectProbe {
   Rank rank = kNoRank;
   Age asked = 0;
   Age alive = kOldest;
-  uint16_t unused = 0;
+  uint16_t is_of_host = 0;  // it is about any process on that rank's host
+};
+
+// How long ago any process last heard from a voter: by any route, and by one that worked both ways.
+struct VoterAges {
+  Age alive = kOldest;
+  Age in_touch = kOldest;
 };
 
 struct PartitionReport {
@@ -63,9 +61,9 @@ struct PartitionReport {
   Rank reporter = kNoRank;
   Rank target = kNoRank;
   Age made = 0;
-  uint8_t incarnation = 0;  // the low byte of the target's, so that its replacement does not inherit the report
   Kind kind = Kind::kUnreachable;
   uint8_t missed = 0;
+  uint8_t unused = 0;
 };
 
 struct Datagram {
@@ -76,8 +74,6 @@ struct Datagram {
     kHeartbeat,      // a sign of life with gossip: updates and, during an alert, the heartbeat vector
     kProbe,          // a sign of life with no gossip
     kFailureNotice,  // verdicts alone: to or from an excluded process, from a launcher, or at the end
-    kJoinRequest,    // a joiner asks for a rank
-    kJoinReply,      // what the sender knows of the requested rank
   };
   enum Flag : uint8_t {
     kAnswerMe = 1,     // the sender wants a sign of life at once
@@ -89,39 +85,35 @@ struct Datagram {
   };
 
   struct Header {
-    uint8_t version = 5;
+    uint8_t version = 7;
     Kind kind = Kind::kHeartbeat;
     uint8_t flags = 0;
-    uint8_t depth = 0;        // every process fewer than this many hops from the sender has started, and has its view
-    uint32_t first_host = 0;  // the host that `hosts`, `in_touch` and `informed` start with
-    Identity from;            // a launcher has no rank
+    uint8_t depth = 0;  // every process fewer than this many hops from the sender has started, and has its view
+    uint32_t unused = 0;
+    Identity from;  // a launcher has no rank
     Identity to;
-    uint64_t token = 0;          // from the sender's endpoint
     Duration stamp{};            // the job's clock when this was sent; it only rises, so it exposes a replay
     Duration echo{};             // the latest stamp that the sender has read from the receiver, or zero
     Duration alert_until{};      // on the job's clock: heartbeats carry the heartbeat vector until then
     Duration congested_until{};  // on the job's clock: some process has found a congested link
-    Duration joining_until{};    // on the job's clock: a joiner is waiting, so heartbeats carry `fenced`
     uint64_t digest = 0;         // of the sender's view
     uint32_t log_first = 0;      // the updates here are the entries of the sender's log from this one...
     uint32_t log_next = 0;       // ...up to but not including this one
     uint32_t log_size = 0;       // of the sender's log
     uint32_t log_acked = 0;      // how much of the receiver's log the sender has, with no gap
-    uint32_t first_fenced = 0;   // the byte of the whole bitmap that `fenced` starts with
-    Rank fenced_count = 0;       // the bits that are set in the whole bitmap
   };
 
   Header header;
   std::vector<Verdict> verdicts;
-  std::vector<Admission> admissions;
   std::vector<EpochBroadcast> broadcasts;
-  std::vector<Age> hosts;  // the heartbeat vector: how long ago any process last heard from each host
+  std::vector<VoterAges> voters;  // the heartbeat vector, in the order of View::voters
   std::vector<IndirectProbe> indirect_probes;
   std::vector<PartitionReport> reports;
-  std::vector<uint8_t> fenced;  // a bit for each rank that has acted on every update in the view in `digest`
   std::vector<Standing> standings;
-  std::vector<Age> in_touch;      // as `hosts`, but only by routes that worked both ways
-  std::vector<uint8_t> informed;  // a bit for each host that has every verdict that the sender has yet to confirm
+  std::vector<uint8_t> informed;  // a bit for each voter that has every verdict that the sender has yet to confirm
+
+  // A launcher's word of one process. What that process had `heard` of another, as it told its program, goes first.
+  static Datagram notice_of(const Verdict& verdict, const std::optional<Verdict>& heard);
 
   bool has(Flag flag) const { return header.flags & flag; }
   // How many more bytes of entries fit.
@@ -136,8 +128,7 @@ struct Datagram {
 // The last of `datagrams` if it has `bytes` of room, or else a new copy of `blank`.
 Datagram& with_room(std::vector<Datagram>& datagrams, const Datagram& blank, size_t bytes);
 
-static_assert(sizeof(Datagram::Header) == 104 && sizeof(Verdict) == 12 && sizeof(Admission) == 72 &&
-              sizeof(EpochBroadcast) == 24 && sizeof(IndirectProbe) == 8 && sizeof(PartitionReport) == 12 &&
-              sizeof(Standing) == 16);
+static_assert(sizeof(Datagram::Header) == 80 && sizeof(Verdict) == 12 && sizeof(EpochBroadcast) == 24 &&
+              sizeof(IndirectProbe) == 8 && sizeof(PartitionReport) == 12 && sizeof(Standing) == 16);
 
 }  // namespace halyard

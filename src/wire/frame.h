@@ -1,4 +1,4 @@
-// What travels on a path: a fixed header, then `length` bytes of payload. docs/protocol.md describes the protocol.
+// What travels on a path: a fixed header, then `length` bytes of payload. journal/one-sequence.md has the protocol.
 #pragma once
 
 #include <cstdint>
@@ -18,13 +18,14 @@ constexpr uint32_t kMaxPayload = 256 * kKiB;
 constexpr uint32_t kWindowFragments = 4096;  // from the oldest unacknowledged fragment to the newest
 constexpr size_t kWindowBytes = 4 * kMiB;    // payload not yet known to be applied
 constexpr uint32_t kMaxRequests = 1024;      // gets and fetching atomics that await their replies
+constexpr uint32_t kMaxGather = 64 * kKiB;   // what a get of blocks asks for, which its target must copy
 constexpr Duration kAckDelayUnit = 2us;      // of Header::ack_delay
 
 enum class FrameKind : uint8_t {
   // Fragments: numbered, acknowledged, and applied exactly once.
   kWrite = 1,  // the payload, if any, goes to `address`; then the word, if any, is updated
   kScatter,    // the payload is blocks of `operand` bytes, which go `extra` bytes apart from `address` on
-  kGet,        // asks for the `operand` bytes at `address`
+  kGet,        // asks for `operand` bytes at `address`; unless `word` is 0, in blocks of that size, `extra` apart
   kReply,      // the payload answers request `token`
   kMessage,    // the payload goes to the mailbox, under the tag in `operand`
 
@@ -69,6 +70,11 @@ bool well_formed(const Header& header);
 // The bytes from the start of a scatter's first block to the end of its last.
 inline uint64_t scatter_extent(const Header& header) {
   return (header.length / header.operand - 1) * header.extra + header.operand;
+}
+
+// The same for what a get asks for.
+inline uint64_t get_extent(const Header& header) {
+  return header.word == 0 ? header.operand : (header.operand / header.word - 1) * header.extra + header.word;
 }
 
 // Thrown for a frame that no correct peer sends. Nothing of the frame has been applied, and its path is closed.

@@ -3,7 +3,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(agent_test ${sources})
 target_link_libraries(agent_test PRIVATE halyard GTest::gmock GTest::gtest_main)
 
-foreach(suite Startup Race Waiting Flow WriterGuard CutOff SharedData Stall SlowPeer Descriptors Huge Limits Resign Lease Blocked Stuck Combining FailedPeer)
+foreach(suite Startup Race Waiting Flow WriterGuard CutOff SharedData Stall SlowPeer Descriptors Huge Limits Resign Lease Blocked Stuck Combining FailedPeer Control)
   string(TOLOWER ${suite} name)
   add_test(NAME agent.${name} COMMAND agent_test --gtest_filter=${suite}.*:*/${suite}.*)
   set_tests_properties(agent.${name} PROPERTIES PROCESSORS 3 TIMEOUT 600)
@@ -19,8 +19,5 @@ if(HALYARD_SANITIZE MATCHES undefined) # it needs a pipe to check an object's ty
 endif()
 
 set(open_bug $<TARGET_FILE:agent_test> --gtest_also_run_disabled_tests)
-halyard_known_bug(paused_writer_is_killed SHOWS "the writer was killed" COMMAND ${open_bug} --gtest_filter=*OpenBug.AWriterThatIsPaused*)
-halyard_known_bug(unkillable_writer SHOWS "neither cut off nor killed" COMMAND ${open_bug} --gtest_filter=*OpenBug.AnOwnerOutlives*)
-halyard_known_bug(starved_library SOMETIMES SHOWS "the answer is late" COMMAND ${open_bug} --gtest_filter=*OpenBug.AStarvedPeer*)
-halyard_known_bug(no_descriptor_for_a_path SOMETIMES SHOWS "it has left the job" COMMAND ${open_bug} --gtest_filter=*OpenBug.*Descriptors)
+halyard_known_bug(starved_library SHOWS "the answer is late" COMMAND ${open_bug} --gtest_filter=*OpenBug.AStarvedPeer*)
 halyard_known_bug(failed_quiet_copies SHOWS "the whole put was copied" COMMAND ${open_bug} --gtest_filter=*OpenBug.AFailedQuiet*)

@@ -93,7 +93,7 @@ TEST_P(Descriptors, RunningOutIsAnErrorThatSaysSoAndNeverAHang) {
 
 // The second call connects once the shortage has lasted too long, and before the loop next tries the first.
 TEST(Descriptors, ACallThatRanOutDoesNotWriteItsResultLater) {
-  ForkedJob job(4, kTcp.settings);
+  ForkedJob job(5, kTcp.settings);  // a job of four has connected more pairs
   LowDescriptors low;
   const auto play = [&](int rank) {
     auto* word = allocate<uint64_t>(1);
@@ -168,7 +168,7 @@ TEST(Descriptors, OneThatAPausedPeersHandshakeHoldsIsWaitedFor) {
 
 // Ranks 3 and 1 are no neighbours in the world's tree, so the one must call and the other accept.
 TEST(Descriptors, ASoftLimitThatIsUsedUpCostsNoRankAndIsLeftAsItWas) {
-  ForkedJob job(4, kTcp.settings);
+  ForkedJob job(5, kTcp.settings);  // a job of four has connected more pairs
   job.run([&](int rank) {
     auto* word = allocate<uint64_t>(1);
     ASSERT_OK(halyard_barrier(HALYARD_WORLD));

@@ -50,15 +50,15 @@ struct Fixture {
   std::jthread kill_once_blocked() const { return kill_once_this_thread_blocks(job.pid(kDoomed)); }
 };
 
-// What is to complete the writes that the caller's failed calls have left under way.
-enum class Ending { kQuiet, kRecovery };
+// What is to complete the writes that the caller's failed calls have left under way. Once a reply has been cancelled, a
+// quiet still waits for them, but then fails.
+enum class Ending { kQuiet, kQuietAfterALostReply, kNothing };
 
 // The caller runs `play` while the slow rank is stopped, and must leave the pattern in that rank's buffer.
 void run_with_slow_peer(const std::function<void(Fixture&)>& play, Ending ending = Ending::kQuiet) {
   ForkedJob job(3, "HALYARD_PATHS=tcp HALYARD_FAILURE_TIMEOUT=off");
   job.start([&](int rank) {
     Fixture fixture{job, allocate<uint8_t>(kBytes), allocate<uint64_t>(2), group_of({kSlow, kCaller, kDoomed})};
-    const halyard_group living = rank == kDoomed ? nullptr : group_of({kCaller, kSlow});
     ASSERT_OK(halyard_barrier(HALYARD_WORLD));
     job.next_stage();
     job.await_stage(rank == kCaller ? 3 : 4);
@@ -69,21 +69,18 @@ void run_with_slow_peer(const std::function<void(Fixture&)>& play, Ending ending
       std::ranges::fill(fixture.local, kSpoilt);
       std::ranges::fill(fixture.fetched, kSpoilt);
       job.resume(kSlow);
-      if (ending == Ending::kQuiet) {
-        ASSERT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1));
+      if (ending != Ending::kNothing) {
+        ASSERT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1),
+                      ending == Ending::kQuiet ? HALYARD_OK : HALYARD_PEER_FAILED);
       }
       job.next_stage();
-      if (ending == Ending::kRecovery) {
-        ASSERT_OK(halyard_recover(living));
-      }
       job.await_stage(5);
       EXPECT_EQ(std::ranges::count(fixture.fetched, kSpoilt), kBytes);
       return;
     }
-    if (ending == Ending::kRecovery) {
-      ASSERT_OK(halyard_recover(living));
+    if (ending != Ending::kNothing) {
+      EXPECT_EQ(std::atomic_ref(*fixture.word).load(), 1U);  // the last call has returned, so no wait may be needed
     }
-    EXPECT_EQ(std::atomic_ref(*fixture.word).load(), 1U);  // the last call has returned, so no wait may be needed
     const halyard_wait_options on_caller{.size = sizeof on_caller, .ranks = &kCaller, .rank_count = 1};
     ASSERT_OK(halyard_wait(fixture.word, HALYARD_EQ, 1, &on_caller, nullptr));
     EXPECT_TRUE(holds_pattern({fixture.buffer, kBytes}, 7));
@@ -103,27 +100,29 @@ TEST(SlowPeer, DoesNotHoldUpAFailedQuietAndGetsItsWritesAllTheSame) {
   });
 }
 
-TEST(SlowPeer, DoesNotHoldUpAFailedRecovery) {
+TEST(SlowPeer, DoesNotHoldUpAFailedFree) {
   run_with_slow_peer([](Fixture& fixture) {
     fixture.issue_two_nonblocking_puts();
     const std::jthread killer = fixture.kill_once_blocked();
-    ASSERT_STATUS(halyard_recover(HALYARD_WORLD), HALYARD_PEER_FAILED);
+    ASSERT_STATUS(halyard_free(fixture.buffer), HALYARD_PEER_FAILED);
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   });
 }
 
 // Some of the requests are in the window, and the rest, with the atomic that signals, in the queue.
 TEST(SlowPeer, DoesNotHoldUpAFailedQuietWithRepliesWhichThenGoNowhere) {
-  run_with_slow_peer([](Fixture& fixture) {
-    fixture.local = pattern(7, kBytes);
-    ASSERT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, kBytes - 8, kSlow));
-    ASSERT_OK(halyard_put_nbi(kDefault, fixture.buffer, fixture.local.data(), kBytes, kSlow));
-    ASSERT_OK(halyard_fence(kDefault));
-    ASSERT_OK(
-        halyard_atomic_nbi(kDefault, HALYARD_ATOMIC_ADD, fixture.word, 8, 1, 0, &fixture.fetched[kBytes - 8], kSlow));
-    const std::jthread killer = fixture.kill_once_blocked();
-    ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
-  });
+  run_with_slow_peer(
+      [](Fixture& fixture) {
+        fixture.local = pattern(7, kBytes);
+        ASSERT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, kBytes - 8, kSlow));
+        ASSERT_OK(halyard_put_nbi(kDefault, fixture.buffer, fixture.local.data(), kBytes, kSlow));
+        ASSERT_OK(halyard_fence(kDefault));
+        ASSERT_OK(halyard_atomic_nbi(kDefault, HALYARD_ATOMIC_ADD, fixture.word, 8, 1, 0, &fixture.fetched[kBytes - 8],
+                                     kSlow));
+        const std::jthread killer = fixture.kill_once_blocked();
+        ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
+      },
+      Ending::kQuietAfterALostReply);
 }
 
 TEST(SlowPeer, DoesNotHoldUpAFailedQuietWithPutsOfAnyLength) {
@@ -170,27 +169,28 @@ TEST(SlowPeer, HoldsUpAProgramThatKeepsOnPuttingBeforeItsCopiesFillTheMemory) {
 }
 
 TEST(SlowPeer, OwesRepliesToOtherThreadsWhichAFailedQuietDoesNotLeaveInTheDark) {
-  run_with_slow_peer([](Fixture& fixture) {
-    uint64_t awaited = kSpoilt;
-    std::atomic<int> stage = 0;
-    std::jthread blocked([&] { EXPECT_OK(halyard_get(kDefault, &awaited, fixture.word + 1, 8, kSlow)); });
-    std::jthread owner([&] {
-      EXPECT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, 8, kSlow));
-      stage = 1;
-      await_that([&] { return stage == 2; });
-      EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), HALYARD_PEER_FAILED);
-      EXPECT_EQ(halyard_last_error()->rank, kDoomed);
-      EXPECT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1));
-    });
-    await_that([&] { return stage == 1; });
-    fixture.issue_two_nonblocking_puts();
-    const std::jthread killer = fixture.kill_once_blocked();
-    ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
-    fixture.job.resume(kSlow);
-    stage = 2;
-    blocked.join();
-    EXPECT_EQ(awaited, 0U);
-  });
+  run_with_slow_peer(
+      [](Fixture& fixture) {
+        uint64_t awaited = kSpoilt;
+        std::atomic<int> stage = 0;
+        std::jthread blocked([&] { EXPECT_OK(halyard_get(kDefault, &awaited, fixture.word + 1, 8, kSlow)); });
+        std::jthread owner([&] {
+          EXPECT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, 8, kSlow));
+          stage = 1;
+          await_that([&] { return stage == 2; });
+          EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), HALYARD_PEER_FAILED);
+          EXPECT_EQ(halyard_last_error()->rank, kDoomed);
+        });
+        await_that([&] { return stage == 1; });
+        fixture.issue_two_nonblocking_puts();
+        const std::jthread killer = fixture.kill_once_blocked();
+        ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
+        fixture.job.resume(kSlow);
+        stage = 2;
+        blocked.join();
+        EXPECT_EQ(awaited, 0U);
+      },
+      Ending::kQuietAfterALostReply);
 }
 
 // These two take several requests each, and wait for them much as a quiet does.
@@ -226,52 +226,34 @@ TEST(SlowPeer, AnswersABlockingGetThoughAnotherThreadsQuietFails) {
 
 TEST(SlowPeer, OwesAReplyWhoseLossIsReportedByAQuietAndNotByAGetBeforeIt) {
   for (const auto get : {get_at_length, get_in_strides}) {
-    run_with_slow_peer([&](Fixture& fixture) {
-      beside_a_failed_quiet(fixture, [&](const std::atomic<bool>& failed) {
-        EXPECT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, 8, kSlow));
-        await_that([&] { return failed.load(); });
-        get(fixture);
-        EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), HALYARD_PEER_FAILED);
-      });
-    });
+    run_with_slow_peer(
+        [&](Fixture& fixture) {
+          beside_a_failed_quiet(fixture, [&](const std::atomic<bool>& failed) {
+            EXPECT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, 8, kSlow));
+            await_that([&] { return failed.load(); });
+            get(fixture);
+            EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), HALYARD_PEER_FAILED);
+          });
+        },
+        Ending::kQuietAfterALostReply);
   }
 }
 
-// The first later thread is told in place of the one that has ended, so the program's threads do not fail for ever.
-TEST(SlowPeer, OwesAReplyToAThreadThatHasEndedWhoseLossFailsOneLaterThread) {
-  run_with_slow_peer([](Fixture& fixture) {
-    pid_t ended = 0;
+TEST(SlowPeer, OwesAReplyToAThreadThatHasEndedWhoseLossFailsEveryLaterQuiet) {
+  const auto play = [](Fixture& fixture) {
     beside_a_failed_quiet(fixture, [&](const std::atomic<bool>&) {
-      ended = gettid();
       EXPECT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, 8, kSlow));
     });
-    await_that([&] { return tgkill(getpid(), ended, 0) != 0; });
-    std::jthread([] {
-      EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), HALYARD_PEER_FAILED);
+    const auto quiet_twice = [] {
+      for (int turn = 0; turn < 2; ++turn) EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), HALYARD_PEER_FAILED);
       EXPECT_EQ(halyard_last_error()->rank, kDoomed);
-      EXPECT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1));
-    }).join();
-    std::jthread([] { EXPECT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1)); }).join();
-  });
-}
-
-TEST(SlowPeer, OwesAReplyWhoseLossFailsEachThreadOnceUntilItsOwnHasBeenTold) {
-  run_with_slow_peer([](Fixture& fixture) {
-    const auto quiet_twice = [](halyard_status first) {
-      EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), first);
-      EXPECT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1));
     };
-    beside_a_failed_quiet(fixture, [&](const std::atomic<bool>& failed) {
-      EXPECT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, 8, kSlow));
-      await_that([&] { return failed.load(); });
-      for (int other = 0; other < 2; ++other) std::jthread(quiet_twice, HALYARD_PEER_FAILED).join();
-      quiet_twice(HALYARD_PEER_FAILED);
-      std::jthread(quiet_twice, HALYARD_OK).join();
-    });
-  });
+    for (int thread = 0; thread < 2; ++thread) std::jthread(quiet_twice).join();
+  };
+  run_with_slow_peer(play, Ending::kQuietAfterALostReply);
 }
 
-TEST(SlowPeer, DoesNotHoldUpTheEndOfAContextAndGetsItsWritesByTheRecovery) {
+TEST(SlowPeer, DoesNotHoldUpTheEndOfAContextAndGetsItsWritesAllTheSame) {
   const auto play = [](Fixture& fixture) {
     const halyard_context context = make_context();
     ASSERT_OK(halyard_put(context, fixture.buffer, fixture.local.data(), 8, kDoomed));
@@ -281,7 +263,7 @@ TEST(SlowPeer, DoesNotHoldUpTheEndOfAContextAndGetsItsWritesByTheRecovery) {
     ASSERT_STATUS(halyard_context_destroy(context), HALYARD_PEER_FAILED);
     EXPECT_OK(halyard_quiet(make_context()));  // which would wait for the slow rank if it had been given that stream
   };
-  run_with_slow_peer(play, Ending::kRecovery);
+  run_with_slow_peer(play, Ending::kNothing);
 }
 
 // The caller's only partner in the group is the slow rank, whose window another context has filled.
@@ -296,7 +278,7 @@ TEST(SlowPeer, DoesNotHoldUpTheBarrierOrTheEndOfABrokenGroup) {
     fixture.issue_two_nonblocking_puts();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   };
-  run_with_slow_peer(play, Ending::kRecovery);
+  run_with_slow_peer(play);
 }
 
 // Start-up has connected each rank only to rank 0, so the caller must first reach the top of the new group's tree.

@@ -59,11 +59,13 @@ bool has_left_the_job() { return halyard_quiet_ranks(kDefault, nullptr, 0) != HA
 class OutOfMemory : public testing::TestWithParam<std::tuple<Route, Shortage>> {
  protected:
   // A rank that is still in the job stays until the other has finished, so its exit ends none of the other's waits.
-  static void for_each_allocation(const std::function<void(const ForkedJob&, Calls&, Check&)>& work) {
+  // Returns the number of jobs.
+  static long for_each_allocation(const std::function<void(const ForkedJob&, Calls&, Check&)>& work) {
     const auto [route, shortage] = GetParam();
     auto* failed = static_cast<bool*>(mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
     *failed = true;
-    for (long successes = 0; std::exchange(*failed, false) && !HasFailure(); ++successes) {
+    long successes = 0;
+    for (; std::exchange(*failed, false) && !HasFailure(); ++successes) {
       SCOPED_TRACE("after " + std::to_string(successes) + " allocations");
       ForkedJob job(kRanks, route.settings + std::string(" HALYARD_HEAP_SIZE=16MiB HALYARD_ARENA_SIZE=64MiB"));
       job.start([&, shortage = shortage](int rank) {
@@ -80,6 +82,7 @@ class OutOfMemory : public testing::TestWithParam<std::tuple<Route, Shortage>> {
       job.expect_all_to_succeed();
     }
     munmap(failed, 1);
+    return successes;
   }
 };
 
@@ -220,30 +223,43 @@ TEST_P(OutOfMemory, Checkpoint) {
 using DiskOutOfMemory = OutOfMemory;
 INSTANTIATE_TEST_SUITE_P(, DiskOutOfMemory, testing::Values(std::tuple(kShm, Shortage::kBrief)));
 
-// A second object has nothing in memory, and so reads the files of the first.
-TEST_P(DiskOutOfMemory, Directory) {
-  const auto root = std::filesystem::temp_directory_path() / ("halyard-allocation-" + std::to_string(getpid()));
-  std::array<uint64_t, 100> state{};
-  for_each_allocation([&](const ForkedJob& job, Calls& calls, Check&) {
-    const std::string directory = root / std::to_string(calls.successes());
+struct KeptInFiles {
+  void open(Calls& calls, const std::string& directory) {
     const halyard_checkpoint_options options{.size = sizeof options, .directory = directory.c_str()};
-    const auto open = [&](halyard_checkpoint& checkpoint) {
-      calls.make([&] { return halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint); });
-      calls.make([&] { return halyard_checkpoint_add(checkpoint, "state", state.data(), sizeof state); });
-    };
-    halyard_checkpoint checkpoint = nullptr;
-    uint64_t step = 0;
-    open(checkpoint);
-    ASSERT_STATUS(halyard_checkpoint_restore(checkpoint, &step), HALYARD_NO_CHECKPOINT);
-    calls.begin(job);
+    calls.make([&] { return halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint); });
+    calls.make([&] { return halyard_checkpoint_add(checkpoint, "state", state.data(), sizeof state); });
+  }
+
+  void save_and_destroy(Calls& calls) {
     state.fill(7 + calls.rank);
     calls.make([&] { return halyard_checkpoint_save(checkpoint, 5); });
     calls.make([&] { return halyard_checkpoint_wait(checkpoint); });
     calls.make([&] { return halyard_checkpoint_destroy(checkpoint); });
-    state.fill(0);
-    open(checkpoint);
-    if (calls.make([&] { return halyard_checkpoint_restore(checkpoint, &step); })) {
-      EXPECT_TRUE(step == 5 && state.back() == 7U + calls.rank);
+  }
+
+  halyard_checkpoint checkpoint = nullptr;
+  uint64_t step = 0;
+  std::array<uint64_t, 100> state{};
+};
+
+// The last job that writes has no allocation fail, and each later job reads a copy of its files.
+TEST_P(DiskOutOfMemory, Directory) {
+  const auto root = std::filesystem::temp_directory_path() / ("halyard-allocation-" + std::to_string(getpid()));
+  KeptInFiles kept;
+  const long writers = for_each_allocation([&](const ForkedJob& job, Calls& calls, Check&) {
+    kept.open(calls, root / std::to_string(calls.successes()));
+    ASSERT_STATUS(halyard_checkpoint_restore(kept.checkpoint, &kept.step), HALYARD_NO_CHECKPOINT);
+    calls.begin(job);
+    kept.save_and_destroy(calls);
+  });
+  const std::string written = root / std::to_string(writers - 1);
+  for_each_allocation([&](const ForkedJob& job, Calls& calls, Check&) {
+    const std::string copy = root / ("copy-" + std::to_string(calls.successes()));
+    if (calls.rank == 0) std::filesystem::copy(written, copy, std::filesystem::copy_options::recursive);
+    calls.begin(job);
+    kept.open(calls, copy);
+    if (calls.make([&] { return halyard_checkpoint_restore(kept.checkpoint, &kept.step); })) {
+      EXPECT_TRUE(kept.step == 5 && kept.state.back() == 7U + calls.rank);
     }
   });
   std::filesystem::remove_all(root);
@@ -260,14 +276,6 @@ TEST_P(OutOfMemory, Groups) {
     calls.make_or_repeat([&] { return halyard_context_create(&context); });
     calls.make([&] { return halyard_group_create(ranks.data(), ranks.size(), 0, &group); });
     calls.make([&] { return halyard_halo_create(group, &edge, 1, &halo); });
-    const auto recover = [&] {
-      const halyard_status status = halyard_recover(group);
-      return status == HALYARD_TIMED_OUT ? HALYARD_PEER_FAILED : status;  // no launcher would replace the other rank
-    };
-    if (calls.status == HALYARD_OK)
-      calls.make(recover);
-    else if (group)
-      recover();  // the other rank may have got this far, and a recovery waits for every member
     calls.make([&] { return halyard_halo_destroy(halo); });
     calls.make([&] { return halyard_group_destroy(group); });
   });

@@ -132,19 +132,21 @@ TEST_F(BadInput, AFullHeap) {
   EXPECT_EQ(memory, nullptr);
 }
 
-TEST_F(BadInput, RanksThatDisagreeAboutAnAllocation) {
+TEST(BadCollectiveCall, RanksThatDisagreeAboutAnAllocation) {
   if (job_size() == 1) return;
   void* memory = nullptr;
   EXPECT_REFUSED(halyard_alloc(my_rank() == 1 ? 200 : 100, 0, &memory), HALYARD_MISMATCH, "200");
   EXPECT_EQ(memory, nullptr);
+  begin_another_job();
 }
 
 // A word that is aligned on one rank would not be on another.
-TEST_F(BadInput, RanksThatRegisterRegionsAlignedDifferently) {
+TEST(BadCollectiveCall, RanksThatRegisterRegionsAlignedDifferently) {
   if (job_size() == 1) return;
   alignas(8) static char memory[100];
   EXPECT_REFUSED(halyard_register(memory + (my_rank() == 1 ? 4 : 0), 64), HALYARD_MISMATCH, "halyard_register");
   EXPECT_STATUS(halyard_is_symmetric(memory + 8, 1), HALYARD_INVALID_ARGUMENT);
+  begin_another_job();
 }
 
 }  // namespace

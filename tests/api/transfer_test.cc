@@ -116,12 +116,14 @@ void copy_blocks(std::span<uint8_t> to, const size_t (&to_stride)[2], std::span<
 
 constexpr size_t kGridBytes = 1'000'000;
 constexpr halyard_strides kShapes[] = {
-    {8, {30, 20}, {8, 240}, {512, 16'000}},         // a face of a grid
-    {3, {5, 4}, {40, 5}, {7, 100}},                 // transposed, and aligned to nothing
-    {4, {20'000, 1}, {8, 0}, {12, 0}},              // a row that needs several fragments
-    {300'001, {2, 1}, {300'001, 0}, {400'000, 0}},  // blocks larger than a fragment
-    {16, {1, 7}, {0, 16}, {SIZE_MAX, 32}},          // a stride that is never taken
-    {0, {3, 3}, {8, 24}, {8, 24}},                  // nothing at all
+    {8, {30, 20}, {8, 240}, {512, 16'000}},                  // a face of a grid
+    {3, {5, 4}, {40, 5}, {7, 100}},                          // transposed, and aligned to nothing
+    {4, {20'000, 1}, {8, 0}, {12, 0}},                       // a row that needs several fragments
+    {5, {15'000, 2}, {5, 80'000}, {11, 200'000}},            // such rows, packed at this end
+    {20'000, {4, 2}, {30'000, 130'000}, {25'000, 110'000}},  // the last block of each row has a fragment to itself
+    {300'001, {2, 1}, {300'001, 0}, {400'000, 0}},           // blocks larger than a fragment
+    {16, {1, 7}, {0, 16}, {SIZE_MAX, 32}},                   // a stride that is never taken
+    {0, {3, 3}, {8, 24}, {8, 24}},                           // nothing at all
     {8, {0, 3}, {8, 24}, {8, 24}},
 };
 

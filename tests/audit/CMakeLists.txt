@@ -42,7 +42,6 @@ halyard_python_tests(audit ring_test.py Trials RingJudge Blame)
 set_tests_properties(audit.ShortRun audit.RareCalls audit.Stencil audit.Trials audit.RingJudge audit.Blame
                      PROPERTIES RUN_SERIAL ON LABELS unsanitized SKIP_RETURN_CODE 77)
 
-set(ring_test python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/ring_test.py)
-halyard_known_bug(late_answer_after_a_cut_in_a_pause SOMETIMES SHOWS "Answer: " COMMAND ${ring_test} LateAnswers)
-halyard_python_tests(audit ring_test.py SameStatus ReplacedHost PatientJob)
-set_tests_properties(audit.SameStatus audit.ReplacedHost audit.PatientJob PROPERTIES LABELS unsanitized SKIP_RETURN_CODE 77)
+halyard_python_tests(audit ring_test.py Launchers SameStatus ReplacedHost PatientJob CutBeforeInit CutInStages Detours)
+set_tests_properties(audit.Launchers audit.SameStatus audit.ReplacedHost audit.PatientJob audit.CutBeforeInit audit.CutInStages
+                     audit.Detours PROPERTIES LABELS unsanitized SKIP_RETURN_CODE 77)

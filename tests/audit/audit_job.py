@@ -12,9 +12,10 @@ FULL_LINK = {"rate": "30mbit", "packets": 100, "burst": "32k", "latency": "50ms"
 
 
 class AuditJob(Job):
-    """Its first two hosts both serve the rendezvous, and one more machine is kept in `spare`."""
+    """Its first two hosts both serve the rendezvous, and one more machine is kept in `spare`. It has no guests, so
+    the ranks of each host are always known."""
 
-    def __init__(self, options, restarts=10000, wrapper=(), launched=True, launcher_options=()):
+    def __init__(self, options, restarts=10000, wrapper=(), launched=True, launcher_options=("--max-guests", 0), relays=True):
         folder = pathlib.Path(options.records)
         folder.mkdir(parents=True, exist_ok=True)
         if any(folder.iterdir()):
@@ -23,6 +24,7 @@ class AuditJob(Job):
         for machine in *machines, self.spare:
             machine.add_firewall(options.loss, loopback_too="bulk" in options.variants)
         super().__init__(options.hosts, options.hosts * options.ranks_per_host, machines, folder, options.halyard)
+        self.environment["HALYARD_RELAY"] = "on" if relays else "off"
         self.options, self.restarts, self.size = options, restarts, self.ranks
         self.program = [*wrapper, options.client, folder, options.teams, options.seed, "inf", *options.variants]
         self.launcher_options = launcher_options

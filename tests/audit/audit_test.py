@@ -125,16 +125,19 @@ class ShortRun(unittest.TestCase):
         self.processes[0].events.append({"event": "was_passive", "began": start - 3, "at": start, "woken": 0})
         self.assert_broken("Progress")
 
-    def test_a_team_that_is_told_of_another_teams_fault_is_caught(self):
-        first = self.faults[0]
-        bystander = next(p for p in self.processes if not set(p.joined["ranks"]) & set(first["ranks"]))
-        bystander.events.append(self.find("told")[1] | {"at": first["at"]})
-        self.assert_broken("Groups")
+    def test_a_restart_for_no_reason_is_caught(self):
+        self.processes[0].events.append(self.find("told")[1] | {"at": self.faults[0]["at"] - 0.1, "cause": 0})
+        self.assert_broken("No false failure")
 
-    def test_a_put_that_a_recovery_lost_is_caught(self):
-        for running in (event for process in self.processes for event in process.all("running")):
-            running["partings"] = [0] * len(running["partings"])
-        self.assert_broken("Recover")
+    def test_an_error_that_blames_a_bystander_is_caught(self):
+        first = next(fault for fault in self.faults if fault["fails"] != "none")
+        bystander = next(process for process in self.processes if process.rank not in first["ranks"])
+        self.processes[0].events.append(self.find("told")[1] | {"at": first["at"], "rank": bystander.rank, "incarnation": 0, "cause": 2})
+        self.assert_broken("No false failure")
+
+    def test_members_of_two_incarnations_that_meet_are_caught(self):
+        self.find("running")[1]["incarnations"][0] += 1
+        self.assert_broken("Fencing")
 
     def test_a_buffer_that_is_touched_after_a_quiet_is_caught(self):
         self.find("inspected")[1]["now"] += "0"
@@ -168,7 +171,7 @@ class ShortRun(unittest.TestCase):
         process.events = [event for event in process.events if event["event"] != "told"]
         process.events.append({"event": "told", "at": at + 3.1})
         judge = Judge([], [self.fault("kill") | {"ranks": [other], "at": at, "until": at, "in_set_up": True}])
-        judge.members = [process]
+        judge.processes = [process]
         judge.set_ups()
         self.assertEqual(len(judge.violations), 1)
 

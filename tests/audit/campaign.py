@@ -1,6 +1,7 @@
 """The whole audit. README.md says how to run it.
 
 here     runs every part on this machine, and sums up.
+brief    runs a shorter form of most parts, in about ten minutes on four cores.
 machine  is started on each of many machines, and runs a series of jobs by the clock.
 judge    judges that series, once every machine's folder has been copied under one."""
 import argparse
@@ -8,6 +9,7 @@ import collections
 import json
 import os
 import pathlib
+import random
 import shlex
 import subprocess
 import sys
@@ -22,28 +24,26 @@ HERE = pathlib.Path(__file__).resolve().parent
 STENCIL = "run_stencil.py here {folder}"
 OVERLAPPING = ("--hurry --rounds 3 --kinds kill kill_two long_pause long_host_pause cut brief_cut deaf mute reboot notice "
                "two_notices lose_in_restore pause_launcher kill_in_restore flap")
+BUSY_CASES = "seismic_* self_check_* valgrind_* slow_host ctrl_z_under_load-* trace_of_*"
 # The longest come first. Each is also given a seed, and the launcher's path.
 PARTS = {
-    "every pair": f"{STENCIL} --hosts 8 --ranks-per-host 1 --spares 0 --max-guests 0 --every-pair --rounds 0 "
-                  "--arguments groups=4 start_again=1 pace_us=15000",
     "puts in bulk": "HALYARD_PATHS=tcp run.py {folder} --variants bulk --hosts 5 --ranks-per-host 3 --teams 1 --loss 0.01",
     "variables": "run.py {folder} --variants variables strips --teams 1",
     "puts": "run.py {folder}",
     "rare calls": "run.py {folder} --variants rare-calls --teams 1",
-    "scripted": "run_scripted.py {folder}",
+    "scripted": f"run_scripted.py {{folder}} --but {BUSY_CASES}",
+    "busy cases": f"run_scripted.py {{folder}} --cases {BUSY_CASES}",
     "spares": f"{STENCIL} --arguments",
     "two groups": f"{STENCIL} --hosts 8 --compress auto --arguments groups=2 redundancy=1 interval=7",
     "given up": "given_up.py {folder}",
     "overlapping": f"{STENCIL} --hosts 7 --shared {OVERLAPPING} "
                    "--arguments directory=checkpoints interval=10 start_again=1 pace_us=15000",
     "there and back": f"{STENCIL} --hosts 7 --spares 1 --kinds there_and_back --rounds 14 --arguments pace_us=20000",
-    "apart": f"{STENCIL} --hosts 8 --spares 0 --max-guests 0 --compress auto --rounds 2 "
-             "--kinds pair_stays_cut crash_loop kill lose_for_long cut --arguments groups=4 start_again=1",
     "full link": "full_link.py {folder} --teams 1 --loss 0",
     "two faults": "run.py {folder} --teams 1 --rounds 2 "
                   "--kinds mute_in_stages stop_then_cut stop_then_cut_soon stop_then_pause stop_then_cut_pair",
     "local disks": f"{STENCIL} --hosts 7 --loss 0.01 --compress auto on off --rounds 2 --kinds restart_job lose_two drain "
-                   "kill_in_restore lose_in_restore long_host_pause --arguments directory=checkpoints interval=20",
+                   "kill_in_restore lose_in_restore long_host_pause --checkpoint-dir --arguments interval=20",
     "guests": f"{STENCIL} --spares 0 --rounds 2 "
               "--kinds lose_for_long drain notice two_notices reboot kill_in_drain long_host_pause --arguments",
     "shared hosts": f"{STENCIL} --hosts 7 --shared --kinds restart_job lose_three drain notice two_notices lose_in_notice "
@@ -65,7 +65,7 @@ PARTS = {
     "shared directory": "directories.py {folder} --shared",
     "local directories": "directories.py {folder}",
     "groups on local disks": f"{STENCIL} --hosts 8 --ranks-per-host 1 --spares 0 --kinds restart_job --rounds 6 "
-                             "--arguments groups=2 directory=checkpoints interval=10 start_again=1",
+                             "--checkpoint-dir --arguments groups=2 interval=10 start_again=1",
     "endings": "endings.py {folder}",
     "openshmem": "run.py {folder} --client {clients}/audit_shmem_client --teams 1 --kinds kill cut long_pause storm",
     "openshmem exits": "openshmem.py {folder}",
@@ -82,19 +82,40 @@ PARTS = {
     "storms": "run_ring.py storms {folder} --trials 300 --at-once 24 --fickle",
     "weather": "run_ring.py weather {folder} --trials 12 --at-once 6",
     "early drains": "run_ring.py early-drains {folder} --trials 100 --at-once 8",
+    "restarts": "run_ring.py restarts {folder} --trials 100 --at-once 12",
+    "amnesia": "run_ring.py amnesia {folder} --trials 100 --at-once 12",
+    "tasks": "run_ring.py tasks {folder} --trials 60 --at-once 8",
+    "strangers": "run_ring.py strangers {folder} --trials 20 --at-once 2",
     "lives in Python": f"run_ring.py lives {{folder}} --trials 8 --at-once 4 "
                        f"--client '/usr/bin/python3 {HERE}/ring_client/client.py'",
     "lives in Fortran": "run_ring.py lives {folder} --trials 12 --at-once 12 --client {clients}/audit_ring_client_fortran",
+    "detours": "run_ring.py detours {folder} --trials 12 --at-once 4",
 }
+# For `brief`: lanes that run side by side. Each has a half of the cores, and parts with the options that shorten them.
+# The clients of the first half compute, and those of the second mostly sleep.
+LANES = [
+    (0, {"puts": "--calm 0.5", "puts in bulk": "--kinds kill cut long_pause resets", "rare calls": "--kinds kill cut storm",
+         "variables": "--kinds kill long_pause mute", "openshmem": "", "two faults": "--rounds 1", "set-up": "",
+         "busy cases": "--at-once 2"}),
+    (0, {"two groups": "--ranks-per-host 1 --kinds kill_in_restore lose drain notice partition pair_stays_cut",
+         "local disks": "--ranks-per-host 1 --rounds 1", "zombies": "--ranks-per-host 1 --rounds 1", "processors": "--rounds 1",
+         "shapes": "--rounds 5", "endings": "", "openshmem exits": "", "mismatches": "", "saturated": "--hosts 4",
+         "shared directory": "--ranks-per-host 1", "local directories": "--ranks-per-host 1"}),
+    (1, {"restarts": "--at-once 6 --seconds 70", "amnesia": "--at-once 6 --seconds 40", "tasks": "--at-once 4 --trials 12",
+         "lives": "--at-once 6 --trials 12", "cuts": "--at-once 6 --trials 12", "storms": "--at-once 6 --seconds 35",
+         "short jobs": "--at-once 4 --seconds 35", "strangers": "--at-once 1 --trials 2",
+         "lives in Python": "--trials 2 --kinds kill drain lose", "lives in Fortran": "--trials 3 --kinds kill drain lose",
+         "weather": "--trials 3", "stops": "--trials 3", "detours": "--trials 4"}),
+    (1, {"scripted": "--at-once 8"}),
+]
+SEEDS_FOR_EACH_PART = 10_000
 # For many machines: whether the job has spares, and its options.
 SERIES = {
     "puts": (True, "--client {clients}/audit_client --kinds kill kill_two long_pause short_host_pause long_host_pause cut "
                    "brief_cut deaf mute partition lose reboot lose_two --arguments 2 {seed} inf"),
     "spares": (True, "--ranks-per-host 3 --arguments seed={seed}"),
     "disks": (True, "--compress auto on auto off --kinds restart_job lose_two drain pair_stays_cut crash_loop partition notice "
-                    "long_host_pause --arguments seed={seed} directory=checkpoints interval=25 kib=1024"),
-    "apart": (False, "--max-guests 0 --compress auto --kinds pair_stays_cut crash_loop cut kill --rounds 2 "
-                     "--arguments seed={seed} groups=4"),
+                    "long_host_pause --checkpoint-dir --arguments seed={seed} interval=25 kib=1024"),
     "guests": (False, "--kinds lose_for_long drain two_notices reboot --arguments seed={seed} interval=10"),
 }
 START_SECONDS, END_SECONDS = 8, 7
@@ -107,19 +128,27 @@ def script(name, *arguments):
 def run_part(options, name, command, environment=None):
     """Returns whether it passed, and the verdicts that it printed."""
     log = options.folder / f"{name}.out"
+    start = time.time()
     with open(log, "w") as file:
         status = subprocess.run(command, stdout=file, stderr=subprocess.STDOUT, env=environment).returncode
-    print(f"{name}: {'FAILED, see ' + str(log) if status else 'passed'} (load {os.getloadavg()[0]:.0f})", flush=True)
+    print(f"{name}: {'FAILED, see ' + str(log) if status else 'passed'} ({time.time() - start:.0f} s)", flush=True)
     return status == 0, [json.loads(line) for line in log.read_text().splitlines() if line.startswith('{"')]
 
 
-def run_here(options, name):
-    seed, folder = options.seed + list(PARTS).index(name), options.folder / name.replace(" ", "_")
+def run_here(options, name, more="", prefix=()):
+    seed, folder = options.seed + SEEDS_FOR_EACH_PART * list(PARTS).index(name), options.folder / name.replace(" ", "_")
+    seed += list(PARTS).index(name) % 2  # an odd one makes run.py use registered memory
     words = shlex.split(PARTS[name].format(folder=folder, clients=options.build / "tests/bin"))
     environment = os.environ | {"PYTHONPATH": str(options.build / "python"), "OMP_NUM_THREADS": "1"}
     environment |= dict([words.pop(0).split("=")] if "=" in words[0] else [])
-    words += [f"seed={seed}"] * ("--arguments" in words) + ["--seed", seed]
-    return run_part(options, name, script(*words), environment)
+    words += [f"seed={seed}"] * ("--arguments" in words) + ["--seed", seed, *more.split()]
+    return run_part(options, name, [*prefix, *script(*words)], environment)
+
+
+def run_lane(options: argparse.Namespace, half: int, parts: dict[str, str]) -> list[tuple]:
+    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[half::2]))
+    return [run_here(options, name, more, ["taskset", "-c", cores])
+            for name, more in parts.items() if name in (options.parts or PARTS)]
 
 
 def run_series(options):
@@ -166,9 +195,9 @@ def sum_up(results):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("where", choices=["here", "machine", "judge"])
+    parser.add_argument("where", choices=["here", "brief", "machine", "judge"])
     parser.add_argument("folder", type=lambda text: pathlib.Path(text).resolve())
-    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--seed", type=int, help="by default a new one; machine: it is needed, and the same on all")
     parser.add_argument("--parts", nargs="*", choices=PARTS | SERIES, metavar="PART", help="only these")
     parser.add_argument("--at-once", type=int, default=1, help="here: each part wants about six idle cores")
     parser.add_argument("--addresses", nargs="*", help="machine: those of the hosts, and then of the spares")
@@ -183,7 +212,13 @@ def main():
     options.build = pathlib.Path("build").resolve()
     options.folder.mkdir(parents=True, exist_ok=True)
     if options.where == "machine":
-        return run_series(options)
+        return parser.error("machine needs --seed") if options.seed is None else run_series(options)
+    if options.seed is None and options.where != "judge":
+        options.seed = random.randrange(1, 2000) * 100 * SEEDS_FOR_EACH_PART
+        print(f"--seed {options.seed}", flush=True)
+    if options.where == "brief":
+        with ThreadPoolExecutor(len(LANES)) as pool:
+            return sum_up(sum(pool.map(lambda lane: run_lane(options, *lane), LANES), []))
     run, names = (run_here, PARTS) if options.where == "here" else (judge_series, SERIES)
     with ThreadPoolExecutor(options.at_once) as pool:
         return sum_up(list(pool.map(lambda name: run(options, name), options.parts or names)))

@@ -55,6 +55,7 @@ class Cases:
     def __init__(self, options):
         self.options, self.root, self.draws = options, pathlib.Path(options.records), random.Random(options.seed)
         self.ranks, self.disks = options.hosts * options.ranks_per_host, self.root / "disks"
+        options.checkpoint_dir = not options.shared
         self.violations, self.seen = [], collections.Counter()
         for name in "twin", "original":
             shutil.rmtree(self.disks, ignore_errors=True)
@@ -64,7 +65,8 @@ class Cases:
     def start(self, name, restarts, *arguments, **changes):
         options = copy.copy(self.options)
         vars(options).update(changes, restarts=restarts, records=self.root / f"job{self.seen['jobs']}", disks=self.disks, spares=0,
-                             arguments=[f"seed={options.seed}", "directory=checkpoints", "interval=20", *arguments])
+                             arguments=[f"seed={options.seed}", *["directory=checkpoints"] * options.shared, "interval=20",
+                                        *arguments])
         options.records.mkdir()
         (options.records / "case.txt").write_text(name)
         self.seen["jobs"] += 1
@@ -91,11 +93,16 @@ class Cases:
                      "a restore that failed has changed memory")
         self.require({line["status"] == 0 for line in history.exits} == {isinstance(outcomes[0], int)}, name,
                      f"the launchers exited with {[line['status'] for line in history.exits]}")
+        said = "".join(path.read_text() for path in job.options.records.rglob("*.log"))
+        self.require(outcomes[0] != OLDER or f"step {NEWEST}" in said, name, "it went back in silence")
+        has_warned = "starts afresh" in said or "has not resumed" in said
+        self.require(outcomes[0] != 0 or MISMATCH not in allowed or has_warned, name, "it started afresh in silence")
         self.seen[f"outcome {outcomes[0]}"] += 1
         return history
 
     def file(self, member, step, disks=None):
-        return next((disks or self.disks).glob(f"*/checkpoints/*.{member}/*-step-{step}.ckpt"))
+        name = f"members/{member}/*-step-{step}.part" if self.options.shared else f"*-step-{step}.rank-{member}.part"
+        return next((disks or self.disks).glob(f"*/checkpoints/*/{name}"))
 
     def afresh(self):
         """Puts the first job's files back, and returns two members."""
@@ -104,13 +111,18 @@ class Cases:
         return self.draws.sample(range(self.ranks), 2)
 
     def damaged_files(self):
-        """In local directories other members hold shards, from which the newest may still be rebuilt."""
-        before = {OLDER} if self.options.shared else {OLDER, NEWEST}
+        """In local directories other hosts hold shards, from which the newest must be rebuilt."""
+        before = {OLDER} if self.options.shared else {NEWEST}
         self.afresh()
         self.expect("whole files", {NEWEST})
         for name, damage in DAMAGES.items():
             damage(self.file(self.afresh()[0], NEWEST), self.draws)
             self.expect(name, before)
+        for name in self.draws.sample(sorted(set(DAMAGES) - {"a page of zeros"}), 3):
+            self.afresh()
+            ending = "manifest" if self.options.shared else "*.receipt"
+            DAMAGES[name](next(self.disks.rglob(f"*-step-{NEWEST}.{ending}")), self.draws)
+            self.expect(f"{name} in a {ending}", before)
         flip(self.file(self.afresh()[0], OLDER), self.draws.getrandbits(32))
         self.expect("the older one damaged", {NEWEST})
         one, other = self.afresh()
@@ -131,24 +143,26 @@ class Cases:
     def nothing_whole(self):
         for arguments, allowed in ((), NO_CHECKPOINT), (("start_again=1",), 0):
             one, other = self.afresh()
-            for member, step in ([(one, NEWEST), (other, OLDER)] if self.options.shared else
-                                 [(member, step) for member in range(self.ranks) for step in (OLDER, NEWEST)]):
-                self.draws.choice([cut_short, zero_a_page])(self.file(member, step), self.draws)
+            for path in ([self.file(one, NEWEST), self.file(other, OLDER)] if self.options.shared else
+                         [*self.disks.rglob("*.part"), *self.disks.rglob("*.shard")]):
+                self.draws.choice([cut_short, zero_a_page])(path, self.draws)
             history = self.expect("both damaged", {allowed}, *arguments)
             origins = {line["origin"] for process in history.processes for line in process.all("restored")}
             self.require(origins <= {LOST}, "both damaged", f"the origins are {origins}")
 
     def foreign_files(self):
+        """To the stores, another program, description or size makes another object, which starts afresh."""
         def contents():
-            return {path: path.read_bytes() for path in self.disks.rglob("*.ckpt")}
+            return {path.read_bytes() for path in self.disks.rglob("*.part")}
 
         for arguments, changes in ((["description=other"], {}), (["program=other"], {}), (["kib=300"], {}),
                                    ([f"seed={self.options.seed + 1}"], {}),
                                    ([], {"ranks_per_host": self.options.ranks_per_host + 1})):
             self.afresh()
             before = contents()
-            self.expect(f"foreign files {arguments} {changes}", {MISMATCH}, *arguments, **changes)
-            self.require(contents() == before, f"foreign files {arguments} {changes}", "they were changed")
+            self.expect(f"foreign files {arguments} {changes}", {MISMATCH} if self.options.shared else {MISMATCH, 0},
+                        *arguments, **changes)
+            self.require(contents() >= before, f"foreign files {arguments} {changes}", "they were changed")
 
     def empty_disks(self):
         if not self.options.shared:
@@ -171,7 +185,8 @@ class Cases:
     def fill(self, job, filler):
         """Keeps the disk full until every rank has been told of two more failed writes."""
         def failures():
-            return [len(process.all("not written")) for process in job.tail.newest().values()]
+            return [len(process.all("not written")) if self.options.shared else
+                    sum(not save["in_directory"] for save in process.all("saved")) for process in job.tail.newest().values()]
 
         def full_enough():
             with contextlib.suppress(OSError), open(filler, "ab", buffering=0) as file:

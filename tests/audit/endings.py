@@ -57,12 +57,11 @@ def attempt(job, ending):
 def main():
     options = run.parse()
     enter_private_namespaces()
-    os.environ |= {"HALYARD_STARTUP_TIMEOUT": "8s", "HALYARD_GRACE": "4s"}
+    os.environ |= {"HALYARD_STARTUP_TIMEOUT": "8s", "HALYARD_REJOIN_TIMEOUT": "8s", "HALYARD_GRACE": "4s"}
     folder, passed = pathlib.Path(options.records), []
     for ending in (halves, no_restarts, lost_for_good):
         options.records, options.teams = folder / ending.__name__, 1
-        job = AuditJob(options, restarts=0 if ending is no_restarts else 100,
-                       launcher_options=["--max-guests", 0] * (ending is lost_for_good))
+        job = AuditJob(options, restarts=0 if ending is no_restarts else 100)
         passed.append(attempt(job, ending))
     return 0 if all(passed) else 1
 

@@ -3,12 +3,13 @@ import contextlib
 import functools
 import threading
 import time
-from signal import SIGALRM, SIGCONT, SIGKILL, SIGSTOP, SIGUSR2
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGUSR2
 
 import records
 from harness import send_signal
 
 LONGEST_HARMLESS_PAUSE = 1.55
+RELAYED = "relayed short pause"  # two in turn may count as one long silence, as docs/limits.md says
 
 
 @contextlib.contextmanager
@@ -26,7 +27,7 @@ def pause(folder, kind, ranks, pids, seconds):
         send_signal(pids, SIGSTOP)
         time.sleep(seconds)
         send_signal(pids, SIGCONT)
-        if seconds < 2 and time.time() - fault["at"] > LONGEST_HARMLESS_PAUSE:
+        if kind == RELAYED or seconds < 2 and time.time() - fault["at"] > LONGEST_HARMLESS_PAUSE:
             fault["fails"] = "any"
 
 
@@ -115,11 +116,6 @@ class Faults:
     def stop_replacement(self):
         self._hit_replacement("stop a replacement", SIGSTOP)
 
-    def roll_back(self):
-        ranks = self._teammates(1)
-        with self._noted("roll back", ranks, "none"):
-            send_signal(self._job.pids(ranks), SIGALRM)
-
     def short_pause(self):
         self._pause("short pause", self._teammates(1), 1.5)
 
@@ -143,7 +139,7 @@ class Faults:
         """Some hosts pause, and the rest do so just before those wake. For nearly 3 s, the two sides never meet."""
         hosts = self._random.sample(range(self._job.options.hosts), self._job.options.hosts)
         side = self._random.randrange(1, len(hosts))
-        first, second = (self._host_pause("relayed short pause", some, 1.5) for some in (hosts[:side], hosts[side:]))
+        first, second = (self._host_pause(RELAYED, some, 1.5) for some in (hosts[:side], hosts[side:]))
         later = threading.Timer(self._random.uniform(1.0, 1.5), second)
         later.start()
         first()
@@ -256,7 +252,7 @@ class Faults:
         self._cut("cut in recovery", host, "all", 3.5, "drop", "drop")
 
     def storm(self):
-        """Kills that do not wait for anything, so they also hit processes that are joining or recovering."""
+        """Kills that do not wait for anything, so they also hit processes that are joining."""
         for _ in range(10):
             rank = self._random.randrange(self._job.size)
             pid = self._job.tail.newest(joined=False)[rank].pid

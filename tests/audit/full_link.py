@@ -101,7 +101,7 @@ KINDS = faults.kinds_of(Behind) + ["cut_pair", "cut_pair_for_tcp"]
 
 
 def deal(options):
-    draws, job = random.Random(options.seed), AuditJob(options)
+    draws, job = random.Random(options.seed), AuditJob(options, relays=False)
     job.settle()
     for kind in (kind for _ in range(options.rounds) for kind in draws.sample(KINDS, len(KINDS))):
         behind = Behind(job, draws)

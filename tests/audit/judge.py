@@ -13,7 +13,7 @@ ANSWER = 3.0
 NEXT_CALL = 0.5  # for a process that was not in a call when the answer came
 GRACE = 0.1  # what a quiet that fails gives the living
 PEER_FAILED = 1
-NO_MAJORITY, RECOVERING, UNCONFIRMED = 5, 7, 8
+EXITED, UNREACHABLE, UNCONFIRMED = 1, 4, 8
 
 
 class Judge(Findings):
@@ -22,20 +22,22 @@ class Judge(Findings):
         self.processes, self.faults, self.skew = processes, faults, skew
         self.members = [process for process in processes if process.joined]
         self.harmful = [fault for fault in faults if fault["fails"] != "none"]
-        self.rollbacks = [fault for fault in faults if fault["kind"] == "roll back"]
         self.full_links = [fault for fault in faults if fault["kind"] == "full link"]
         self.teams = {tuple(process.joined["ranks"]) for process in self.members}
+        self.by_incarnation = collections.defaultdict(list)
+        for process in self.members:
+            self.by_incarnation[process.joined["incarnation"]].append(process)
         self.named = {}
         for process, told in self.each("told"):
             went_out = any(0 <= out["at"] - told["at"] <= ANSWER for out in process.all("out"))
-            if told["cause"] not in (NO_MAJORITY, RECOVERING) and not (told["cause"] == UNCONFIRMED and went_out):
+            if EXITED <= told["cause"] <= UNREACHABLE or (told["cause"] == UNCONFIRMED and not went_out):
                 who = told["rank"], told["incarnation"]
                 self.named[who] = min(told["at"], self.named.get(who, math.inf))
         self.ends = {process: self.end_of(process) for process in processes}
 
     def verdict(self):
         for check in (self.data, self.answers, self.slow_puts, self.doomed, self.false_failures, self.stickiness,
-                      self.fencing, self.progress, self.groups, self.partings, self.failed_quiets, self.forks,
+                      self.fencing, self.progress, self.incarnations, self.failed_quiets, self.forks,
                       self.set_ups, self.links_were_full, self.recoveries, self.send_batches):
             check()
         return {"ranks": sum(map(len, self.teams)), "processes": len(self.processes),
@@ -79,21 +81,17 @@ class Judge(Findings):
                 self.require((sent - got) % 2**32 == 0, promise, f"phase {number} of {epoch} got what was not sent")
 
     def answers(self):
+        """A failure ends the incarnation, so the members of every team are owed an answer."""
         for fault in (fault for fault in self.faults if fault["fails"] in ("all", "some")):
-            hit = {rank for victim in self.victims(fault) for rank in victim.joined["ranks"]}
+            hit = {victim.joined["incarnation"] for victim in self.victims(fault)}
             for process in self.members:
-                if process.rank in hit and self.ends[process] + self.skew > fault["at"]:
-                    self.answer(fault, process)
-        for fault in self.rollbacks:
-            for process in self.members:
-                teammate = process.rank not in fault["ranks"] and fault["ranks"][0] in process.joined["ranks"]
-                if teammate and self.ends[process] > fault["at"]:
+                if process.joined["incarnation"] in hit and self.ends[process] + self.skew > fault["at"]:
                     self.answer(fault, process)
 
     def answer(self, fault, process):
         start, state = fault["at"], process.state(fault["at"] - self.skew)["event"]
         own = self.hitting([process.rank], start, start + ANSWER)
-        if state not in ("running", "recovering", "recovered") or not all(other.get("cut") for other in own):
+        if state != "running" or not all(other.get("cut") for other in own):
             return
         earlier = self.hitting([process.rank], process.started, start)
         if process.events[-1]["at"] < start and any("kill" in other["kind"] for other in earlier):
@@ -107,7 +105,7 @@ class Judge(Findings):
             busy.append((start, error["since"]))  # Until then it was in calls that succeeded, to slow living ranks.
         self.in_time("answer when cut off" if own else "answer", fault, process, start, told, busy)
         for wait in process.all("waited"):
-            if wait["began"] < fault["at"] < wait["at"] and (wait["in_group"] or fault not in self.rollbacks):
+            if wait["began"] < fault["at"] < wait["at"]:
                 name = "answer on another thread" if wait["status"] == PEER_FAILED else "relief of another thread"
                 self.in_time(name, fault, process, start, wait["at"], [])
 
@@ -150,26 +148,35 @@ class Judge(Findings):
     def doomed(self):
         for fault in (fault for fault in self.faults if fault["fails"] == "all"):
             for victim in self.victims(fault):
-                self.require(not victim.first("running", fault["at"] + ANSWER) and not victim.first("finished"),
-                             "Fencing", f"{victim} carried on after {fault}")
+                late = [phase for phase in victim.all("phase") if phase["at"] > fault.get("in_place", fault["at"]) + NEXT_CALL]
+                # It may have been stopped between the end of a phase and the note of that.
+                self.require(len(late) <= 1 and not victim.first("finished"), "Fencing", f"{victim} carried on after {fault}")
         names = collections.Counter(map(str, self.members))
         for name, count in names.items():
             self.require(count == 1, "Fencing", f"{count} processes joined as {name}")
 
+    def explains(self, ranks, start, end):
+        return any(fault["fails"] == "all" or end <= fault["until"] + ANSWER + self.skew for fault in self.hitting(ranks, start, end))
+
     def false_failures(self):
+        """Only a fault ends an incarnation. A process is blamed, or is out, only if it was hit or had already been told."""
+        for number, members in self.by_incarnation.items():
+            began = min(process.started for process in members)
+            end = min([told["at"] for process in members for told in process.all("told")] + [self.ends[each] for each in members])
+            self.seen["incarnations"] += 1
+            self.require(end == math.inf or self.explains(sum(self.teams, ()), began, end), "No false failure",
+                         f"incarnation {number} ended at {end} with no fault to explain it")
         for process in self.members:
-            end = self.ends[process]
-            if end == math.inf:
-                self.require(process.first("finished"), "Recover", f"{process} neither finished nor was replaced")
-                continue
-            self.seen["failed processes"] += 1
-            causes = [fault for fault in self.hitting([process.rank], process.started, end)
-                      if fault["fails"] == "all" or end <= fault["until"] + ANSWER + self.skew]
-            self.require(causes, "No false failure", f"{process} failed at {end} with no fault to explain it")
-        for (rank, incarnation), at in self.named.items():
-            self.require(self.hitting([rank], 0, at), "No false failure", f"{rank}.{incarnation} was named at {at}")
+            self.require(self.ends[process] < math.inf or process.first("finished"), "Recover",
+                         f"{process} neither finished nor was replaced")
+            blamed = self.named.get((process.rank, process.joined["incarnation"]), math.inf)
+            told = (process.first("told") or {"at": math.inf})["at"]
+            if blamed + self.skew < told or process.first("out"):
+                self.seen["failed processes"] += 1
+                self.require(self.explains([process.rank], process.started, min(blamed, told)), "No false failure",
+                             f"{process} failed at {min(blamed, told)} with no fault to explain it")
         for process, error in self.each("gave up"):
-            # A joiner that cannot reach the job, or whose place is taken, is right to give up.
+            # One that cannot reach the job, or whose place is taken, is right to give up.
             excused = not process.joined and self.hitting([process.rank], process.started - ANSWER, error["at"])
             self.require(excused, "Recover", f"{process} gave up: {error}")
 
@@ -189,36 +196,10 @@ class Judge(Findings):
                 self.measure("long passive spell", spell["at"] - spell["began"])
                 self.require(spell["woken"], "Progress", f"nothing reached {process} in {spell}")
 
-    def groups(self):
-        for process, told in self.each("told"):
-            team = process.joined["ranks"]
-            began = max([event["at"] for event in process.all("running") if event["at"] <= told["at"]], default=0)
-            causes = self.hitting(team, began - ANSWER, told["at"], self.harmful + self.rollbacks)
-            self.require(causes, "Groups", f"{process} was disturbed: {told}")
-        for team in self.teams:
-            closed = [phase["at"] for process, phase in self.each("phase") if process.rank == team[0]]
-            for fault in self.harmful:
-                start = fault["at"]
-                brisk = sum(start - 1 < at < start for at in closed) >= 3
-                if brisk and not self.hitting(team, start - 1, start + ANSWER, self.faults):
-                    self.seen["outages that another team worked through"] += 1
-                    self.require(any(start + 0.5 < at < start + 2.3 for at in closed) or closed[-1] < start + 0.5,
-                                 "Groups", f"the team of rank {team[0]} waited still during {fault}")
-
-    def partings(self):
-        """What a survivor put before a recovery must be there when it returns."""
-        by_name = {(process.rank, process.joined["incarnation"]): process for process in self.members}
-        for receiver, running in self.each("running"):
-            team = receiver.joined["ranks"]
-            for rank, incarnation, found in zip(team, running["incarnations"], running["partings"]):
-                sender = by_name.get((rank, incarnation))
-                parted = [p for p in (sender.all("parted") if sender else []) if p["epoch"] < running["epoch"]][-1:]
-                if not parted or receiver.rank not in parted[0]["ranks"]:
-                    continue
-                then = next(event for event in sender.all("running") if event["epoch"] == parted[0]["epoch"])
-                if then["incarnations"][team.index(receiver.rank)] == receiver.joined["incarnation"]:
-                    self.seen["puts that a recovery completed"] += 1
-                    self.require(found == parted[0]["epoch"], "Recover", f"{receiver} lacks a put from {sender}")
+    def incarnations(self):
+        """No process works with one of another incarnation."""
+        for process, running in self.each("running"):
+            self.require(set(running["incarnations"]) <= {process.joined["incarnation"]}, "Fencing", f"{process} had {running}")
 
     def failed_quiets(self):
         """One that fails does not wait for the living, and its buffers are never touched again."""
@@ -255,14 +236,12 @@ class Judge(Findings):
         self.seen["views of a neighbour's variables"] = sum(process.joined["direct"] for process in self.members)
 
     def set_ups(self):
-        """A member that fails during the set-up must be reported by the first call after it."""
+        """A member that fails during the set-up must be reported like any other."""
         for fault in (fault for fault in self.faults if fault.get("in_set_up")):
-            for process in self.members:
-                if process.started < fault["at"] and process.rank not in fault["ranks"] and (
-                        set(fault["ranks"]) & set(process.joined["ranks"])):
+            for process in self.processes:
+                if process.started < fault["at"] and process.rank not in fault["ranks"]:
                     told = (process.first("told") or {"at": math.inf})["at"]
-                    self.in_time("answer after a set-up", fault, process, fault["at"], told,
-                                 [(process.started, process.joined["at"])])
+                    self.in_time("answer in a set-up", fault, process, fault["at"], told, [])
 
     def links_were_full(self):
         for link in self.full_links:
@@ -277,18 +256,15 @@ class Judge(Findings):
         for team in self.teams:
             epochs = {event["epoch"]: event["at"] for process, event in self.each("running") if process.rank in team}
             for at in sorted(epochs.values())[1:]:
-                ends = [min(fault["until"], at) for fault in self.hitting(team, 0, at, self.faults)]
+                ends = [min(fault["until"], at) for fault in self.faults if fault["at"] < at]
                 self.measure("recovery", at - max(ends, default=at))
 
     def send_batches(self):
         """No promise, but it shows which way the strips went."""
         for process in self.members:
-            recovered = (process.first("recovered") or {"at": math.inf})["at"]
-            counts = [(phase["at"], phase.get("batched_sends", 0)) for phase in process.all("phase")]
-            sends = max([0] + [count for _, count in counts])
+            sends = max((phase.get("batched_sends", 0) for phase in process.all("phase")), default=0)
             self.seen["sends in batches"] += sends
-            before = max([0] + [count for at, count in counts if at < recovered])
-            self.seen["sends in batches after a recovery"] += sends - before
+            self.seen["sends in batches after a restart"] += sends * (process.joined["incarnation"] > 0)
 
 
 def report(folders, skew=0.0):

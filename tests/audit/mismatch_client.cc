@@ -55,13 +55,17 @@ class Mismatches {
   }
 
   void about_collectives() {
-    const halyard_group group = agree(20);
+    halyard_group group = agree(20);
+    const auto replace_broken_group = [&] {
+      attempt("nothing, after a mismatch", [&] { return halyard_broadcast(group, result_, 8, 0); });
+      group = agree(20);
+    };
     const std::vector<uint64_t> mine(2, rank_);
     attempt("size",
             [&] { return halyard_allreduce(group, mine.data(), result_, odd_ ? 2 : 1, HALYARD_UINT64, HALYARD_SUM); });
-    use(group);
+    replace_broken_group();
     attempt("call", [&] { return odd_ ? halyard_sync(group) : halyard_broadcast(group, result_, 8, 0); });
-    use(group);
+    replace_broken_group();
     const halyard_edge edge{0, 0, 1, 8, 8};
     halyard_halo halo{};
     attempt("edge", [&] { return halyard_halo_create(group, &edge, odd_ ? 1 : 0, &halo); });

@@ -1,4 +1,4 @@
-"""Members disagree about a group or a collective call. Each must get the documented status, and the next must work.
+"""Members disagree about a group or a collective call. Each must get the documented status, and a new group must work.
 
 It takes the options of run.py, and needs root."""
 import collections
@@ -15,7 +15,7 @@ TIMEOUT = 4
 OK, TIMED_OUT, INVALID_ARGUMENT, MISMATCH = 0, 2, 3, 6
 STATUSES = {"tag": [TIMED_OUT], "order": [TIMED_OUT], "list": [TIMED_OUT], "parent": [TIMED_OUT],
             "lateness": [TIMED_OUT], "a close call": [OK, TIMED_OUT], "size": [MISMATCH], "call": [MISMATCH],
-            "edge": [INVALID_ARGUMENT, MISMATCH]}
+            "nothing, after a mismatch": [MISMATCH], "edge": [INVALID_ARGUMENT, MISMATCH]}
 
 
 def violations(processes):

@@ -1,4 +1,4 @@
-"""Short runs of the rare calls, OpenSHMEM recovery and the scripted cases. Each must object to a doctored record."""
+"""Short runs of the rare calls, an OpenSHMEM restart and the scripted cases. Each must object to a doctored record."""
 import argparse
 import collections
 import os
@@ -15,7 +15,7 @@ from harness import skip_without_namespaces
 from judge import Judge
 from scripted.case import EXITED, Case
 
-CASES = ("early_exit-3-wait", "failure_in_finalize-kill-waiting", "replacement_in_finalize-kill-late", "second_job-3",
+CASES = ("early_exit-3-wait", "failure_in_finalize-kill-waiting", "restart_in_finalize-kill-late", "second_job-3",
           "what_a_neighbour_sees-tcp-1", "secret_is_never_sent", "drill-*-1", "not_started-1")
 
 

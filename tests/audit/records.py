@@ -6,7 +6,7 @@ import re
 import threading
 
 TICK = 0.0002  # records round their times
-STATES = ("joined", "running", "told", "recovering", "recovered", "out", "gave up", "finished")
+STATES = ("joined", "running", "told", "out", "gave up", "finished")
 
 
 class Process:
@@ -72,8 +72,7 @@ class Tail:
         self.folder, self.offsets, self.events = pathlib.Path(folder), {}, {}
         self._lock = threading.Lock()
 
-    def newest(self, joined=True):
-        """Each rank's latest process."""
+    def everyone(self) -> list[Process]:
         with self._lock:
             for path in self.folder.glob("*.record"):
                 with open(path, "rb") as file:
@@ -81,7 +80,11 @@ class Tail:
                     data = file.read()
                 self.offsets[path] = self.offsets.get(path, 0) + data.rfind(b"\n") + 1
                 self.events.setdefault(path, []).extend(parse(data))
-            processes = [Process(events) for events in self.events.values() if events]
+            return [Process(events) for events in self.events.values() if events]
+
+    def newest(self, joined=True):
+        """Each rank's latest process."""
+        processes = self.everyone()
         if joined:
             return {p.rank: p for p in sorted((p for p in processes if p.joined), key=lambda p: p.joined["at"])}
         return {p.rank: p for p in sorted(processes, key=lambda p: p.started)}

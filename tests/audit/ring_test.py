@@ -53,14 +53,32 @@ class Trials(unittest.TestCase):
             self.assertEqual(violations_of("calls", seed, 1, "--kinds", "kill", "pause", "kill"), [])
 
 
+class Launchers(unittest.TestCase):
+    """plant_bugs.py shows that these can object."""
+
+    def test_restarts_disks_tasks_and_ports_keep_their_promises(self) -> None:
+        with ThreadPoolExecutor() as pool:
+            runs = [pool.submit(violations_of, "restarts", 1, 1, "--kinds", "reboot", "kill"),
+                    pool.submit(violations_of, "amnesia", 1, 2, "--kinds", "between_jobs", "beyond_the_level"),
+                    pool.submit(violations_of, "tasks", 1, 1, "--kinds", "kill", "reboot"),
+                    pool.submit(violations_of, "strangers", 1, 1)]
+        self.assertEqual([text for run in runs for text in run.result()], [])
+
+
 class Blame(unittest.TestCase):
     def test_no_error_names_a_rank_that_lives_on_after_two_partitions_in_turn(self):
         self.assertEqual(violations_of("cuts", 40054, 1, judged="Blame".__eq__), [])
 
 
-class LateAnswers(unittest.TestCase):
-    def test_a_cut_in_a_pause_is_answered_within_3_s_of_the_pause(self):
-        self.assertEqual(violations_of("cuts", 40029, 1, judged="Answer".__eq__), [])
+class CutInStages(unittest.TestCase):
+    def test_a_group_whose_save_needs_the_far_side_is_answered_within_3_s(self) -> None:
+        self.assertEqual(violations_of("cuts", 74000, 1, judged="Answer".__eq__), [])
+
+
+class Detours(unittest.TestCase):
+    def test_a_job_steps_saves_and_restarts_once_behind_partial_cuts(self) -> None:
+        """The first seed's job saves to a shared directory, and the second's to the hosts' stores."""
+        self.assertEqual(violations_of("detours", 6000, 2, "--kinds", "one_way", "all_but_one", "kill_behind_a_cut"), [])
 
 
 class SameStatus(unittest.TestCase):
@@ -74,13 +92,24 @@ class ReplacedHost(unittest.TestCase):
         self.assertEqual(violations_of("cuts", 32000018, 1, judged="Same status".__eq__), [])
 
 
+def run_scripted(cases: str) -> subprocess.CompletedProcess:
+    binaries = pathlib.Path(os.environ["BINARIES"])
+    with tempfile.TemporaryDirectory() as folder:
+        return subprocess.run([sys.executable, "-B", HERE / "run_scripted.py", f"{folder}/records", "--halyard",
+                               binaries / "halyard", "--client", binaries / "../tests/bin/audit_scripted_client",
+                               "--cases", cases], stdout=subprocess.PIPE, text=True)
+
+
+class CutBeforeInit(unittest.TestCase):
+    def test_the_ranks_on_both_sides_are_answered_within_3_s(self) -> None:
+        run = run_scripted("cut_before_init-*-healed")
+        self.assertIn('"cases": 2', run.stdout)
+        self.assertNotIn("VIOLATION", run.stdout)
+
+
 class PatientJob(unittest.TestCase):
     def test_it_ends_well_just_after_a_cut_that_its_failure_timeout_allows(self):
-        binaries = pathlib.Path(os.environ["BINARIES"])
-        with tempfile.TemporaryDirectory() as folder:
-            run = subprocess.run([sys.executable, "-B", HERE / "run_scripted.py", f"{folder}/records", "--halyard",
-                                  binaries / "halyard", "--client", binaries / "../tests/bin/audit_scripted_client",
-                                  "--cases", "launchers_are_as_patient-*-cut"], stdout=subprocess.PIPE, text=True)
+        run = run_scripted("launchers_are_as_patient-*-cut")
         self.assertIn('"cases": 2', run.stdout)
         self.assertNotIn("known to have ended well", run.stdout)
 
@@ -128,6 +157,12 @@ class RingJudge(unittest.TestCase):
         self.around("resumption")[1][0].restored["state"][0] += 1
         self.assert_broken("Right state")
 
+    def test_a_survivor_that_is_ended_without_an_error_is_caught(self):
+        self.judge.notes = [note for note in self.judge.notes if note["kind"] != "starved"]
+        for share in self.around("kill")[0]:
+            share.process.events = [event for event in share.process.events if event["event"] != "told"]
+        self.assert_broken("Answer", "without an error")
+
     def test_a_process_that_acts_beside_its_replacement_is_caught(self):
         at = self.judge.successor(self.killed()).joined["at"] + 0.001
         self.killed().events.append({"event": "acted", "at": at, "began": at})
@@ -162,7 +197,7 @@ class RingJudge(unittest.TestCase):
         process, act = next(self.judge.each("acted"))
         self.judge.processes = [process]
         self.judge.faults = [{"machines": [process.machine], "ranks": [process.rank], "at": act["began"] - 5,
-                              "isolated": act["began"] - 4, "healed": act["began"] + 1}]
+                              "isolated": act["began"] - 4, "healed": act["began"] + 1, "launchers": [process.machine, 98, 99]}]
         self.judge.partitions()
         self.assertNotEqual(self.judge.summary()["violations"], [])
 

@@ -13,6 +13,8 @@ from audit_job import AuditJob
 from harness import TimedOut, enter_private_namespaces
 
 CLIENT = "build/tests/bin/audit_client"
+# These are failures only where no launcher relays.
+PARTIAL_CUTS = {"cut_pair", "cut_tcp_one_way", "stop_then_cut_pair", "cut_in_stages", "mute_in_stages"}
 
 
 def parser_for(client=CLIENT):
@@ -28,7 +30,7 @@ def parser_for(client=CLIENT):
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--calm", type=float, default=1, help="seconds of work before each fault")
     parser.add_argument("--seed", type=int, default=2, help="an odd one uses registered memory, not the heap")
-    parser.add_argument("--variants", nargs="*", choices=["bulk", "variables", "despite", "rare-calls", "strips"],
+    parser.add_argument("--variants", nargs="*", choices=["bulk", "variables", "slow-set-up", "rare-calls", "strips"],
                         default=[], help="see client/variants.h")
     return parser
 
@@ -39,7 +41,7 @@ def parse(client=CLIENT):
 
 def run(options):
     draws = random.Random(options.seed)
-    job = AuditJob(options)
+    job = AuditJob(options, relays=PARTIAL_CUTS.isdisjoint(options.kinds))
     harm = membership_faults.MembershipFaults(job, draws)
     job.settle()
     for _ in range(options.rounds):

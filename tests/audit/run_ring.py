@@ -1,6 +1,7 @@
 """Runs short trials on this machine, each from a seed of its own, and judges each. It needs root.
 
 cuts        cuts in stages, and pauses: only one side may go on
+detours     cuts that a third host can span, during steps, saves and a restart: they must cost no process
 lives       an operator's life: no saved checkpoint may be lost, from job to job
 short-jobs  one fault at any moment: nothing may hang, and the status must agree with the results
 calls       a lack of memory, mixed routes, threads and mistakes in groups: no call may give a wrong answer
@@ -8,6 +9,10 @@ stops       Ctrl-Z and debuggers: those that the manual allows must cost no proc
 storms      faults and moves that wait for nothing: no wrong state, no lost file, no false success and no hang
 weather     a network that loses, repeats and reorders packets, by fits and starts: that must cost no process
 early-drains  short jobs that may not start again: a drain must not fail them
+restarts    a second fault during a restart, and ranks that rejoin: the job must go on from its latest save
+amnesia     machines come back with empty or earlier disks: the work may never go back in silence
+tasks       a pool of tasks: each is done once, and only those that a fault touched start again
+strangers   noise, playback and floods at the launchers' ports: they must get nothing, and cost nothing
 crowd       4,096 ranks, with long timeouts
 
 Only the folders of trials that broke a promise are kept. A seed fixes a trial's choices, but not its timing."""
@@ -29,7 +34,7 @@ import records
 from campaign import sum_up
 from harness import Network, enter_private_namespaces, skip_without_namespaces
 from harness.network import feed
-from ring import calls, crowd, cuts, early_drains, lives, short_jobs, stops, storms, weather
+from ring import amnesia, calls, crowd, cuts, detours, early_drains, lives, restarts, short_jobs, stops, storms, strangers, tasks, weather
 from ring.cluster import Cluster
 from ring.judge import Judge
 
@@ -39,7 +44,9 @@ CAMPAIGNS = {"cuts": (cuts, RING, Judge), "lives": (lives, RING, Judge), "short-
              "calls": (calls, "{clients}/audit_calls_client", calls.CallsJudge),
              "stops": (stops, RING, stops.StopsJudge), "storms": (storms, RING, storms.StormsJudge),
              "weather": (weather, RING, weather.WeatherJudge), "early-drains": (early_drains, RING, Judge),
-             "crowd": (crowd, RING, crowd.CrowdJudge)}
+             "restarts": (restarts, RING, Judge), "amnesia": (amnesia, RING, amnesia.AmnesiaJudge),
+             "tasks": (tasks, RING, tasks.TasksJudge), "strangers": (strangers, RING, strangers.StrangersJudge),
+             "detours": (detours, RING, detours.DetoursJudge), "crowd": (crowd, RING, crowd.CrowdJudge)}
 MACHINES = 10
 STARVED = 0.25  # how much too long a sleep must take, in seconds, before the trial's times are not judged
 
@@ -53,6 +60,7 @@ def parse():
     parser.add_argument("--seconds", type=float, default=float("inf"), help="start no trial after so long")
     parser.add_argument("--at-once", type=int, default=1, help="two or three for each idle core")
     parser.add_argument("--kinds", nargs="*", help="these faults, in place of those that the seed would choose")
+    parser.add_argument("--relays", action="store_true", help="even in the campaigns that switch them off")
     parser.add_argument("--keep", action="store_true", help="keep the folders of all trials")
     parser.add_argument("--halyard", default="build/bin/halyard", type=os.path.abspath)
     parser.add_argument("--clients", default="build/tests/bin", type=os.path.abspath, help="their folder")
@@ -85,7 +93,10 @@ def note_starvation(cluster, is_over):
 def run_trial(options, network, seed):
     (campaign, client, judge), draws, is_over = CAMPAIGNS[options.campaign], random.Random(seed), threading.Event()
     client = (options.client or client).format(clients=options.clients).split()
-    cluster = Cluster(network, options.halyard, client, options.folder / str(seed), campaign.shape(draws), options.fickle)
+    shape = campaign.shape(draws)
+    if options.relays:
+        shape.settings["HALYARD_RELAY"] = "on"
+    cluster = Cluster(network, options.halyard, client, options.folder / str(seed), shape, options.fickle)
     threading.Thread(target=note_starvation, args=(cluster, is_over), daemon=True).start()
     try:
         with contextlib.closing(cluster):

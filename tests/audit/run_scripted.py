@@ -29,7 +29,7 @@ def run_case(options, name):
         case.violations.append(traceback.format_exc())
     finally:
         case.close()
-    print(f"{name}: {case.checks} checks", *case.violations, sep="\n  VIOLATION: ", flush=True)
+    print("\n  VIOLATION: ".join([f"{name}: {case.checks} checks", *case.violations]) + "\n", end="", flush=True)
     return case
 
 
@@ -51,13 +51,15 @@ def main():
     parser = run.parser_for("build/tests/bin/audit_scripted_client")
     parser.description = __doc__
     parser.add_argument("--cases", nargs="+", default=["*"], metavar="PATTERN", help="such as 'abort-*'")
+    parser.add_argument("--but", nargs="+", default=[], metavar="PATTERN", help="leave these out")
     parser.add_argument("--at-once", type=int, default=4, help="most of a case is waiting")
     options = parser.parse_args()
     enter_private_namespaces()
     for number in signal.SIGINT, signal.SIGHUP, signal.SIGQUIT:  # if they were ignored, the launchers would inherit that
         signal.signal(number, lambda *_: sys.exit(1))
     resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
-    names = [name for name in CASES if any(fnmatch.fnmatch(name, pattern) for pattern in options.cases)]
+    names = [name for name in CASES if any(fnmatch.fnmatch(name, pattern) for pattern in options.cases)
+             and not any(fnmatch.fnmatch(name, pattern) for pattern in options.but)]
     with concurrent.futures.ThreadPoolExecutor(options.at_once) as pool:
         return report(dict(zip(names, pool.map(lambda name: run_case(options, name), names))))
 

@@ -5,7 +5,6 @@ machine  is started on each of many real machines, which deal the faults by the 
 
 Both need root. HALYARD_* settings are passed on."""
 import argparse
-import itertools
 import os
 import pathlib
 import random
@@ -40,9 +39,9 @@ def parser_for():
     parser.add_argument("--compress", nargs="+", default=["on"], help="HALYARD_COMPRESS, for the machines in turn")
     parser.add_argument("--disks", help="where the machines' working directories are, if not among the records")
     parser.add_argument("--shared", action="store_true", help="they all have the same working directory")
+    parser.add_argument("--checkpoint-dir", action="store_true", help="the launchers keep checkpoints in those")
     parser.add_argument("--kinds", nargs="*", choices=faults.SECONDS,
                         default=[kind for kind in faults.SECONDS if kind not in RARE])
-    parser.add_argument("--every-pair", action="store_true", help="first deal pair_stays_cut to each pair of hosts")
     parser.add_argument("--hurry", action="store_true", help="here: do not let the job get over a fault before the next")
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
@@ -58,8 +57,6 @@ def parser_for():
 def plan(options):
     """Yields each fault's kind, its seed, and the machines in the order in which it picks them."""
     draws, machines = random.Random(options.seed), range(options.hosts + options.spares)
-    for pair in itertools.combinations(range(options.hosts * options.every_pair), 2):
-        yield "pair_stays_cut", draws.getrandbits(32), [*pair, *(other for other in machines if other not in pair)]
     for _ in range(options.rounds):
         for kind in draws.sample(options.kinds, len(options.kinds)):
             yield kind, draws.getrandbits(32), draws.sample(machines, len(machines))

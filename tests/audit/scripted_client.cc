@@ -50,6 +50,7 @@ class ScriptedClient {
                   began, status, halyard_last_error()->rank, halyard_last_error()->cause,
                   std::to_string(value_).c_str());
     if (status != HALYARD_OK) note_error(recorder, "error");
+    if (status != HALYARD_OK && is_brittle_) _exit(1);
   }
 
  private:
@@ -76,7 +77,8 @@ class ScriptedClient {
     if (verb == "context") return halyard_context_create(&context_);
     if (verb == "group") return group_of_the_first(number);
     if (verb == "halo") return ring();
-    if (verb == "recover") return recover();
+    if (verb == "init_to_rejoin") return init_to_rejoin();
+    if (verb == "rejoin") return rejoin();
     return communicate(verb, first, second);
   }
 
@@ -120,6 +122,8 @@ class ScriptedClient {
       int host = -1;
       halyard_current_host_of(static_cast<int>(number), &host);
       value_ = host;
+    } else if (verb == "brittle") {  // from now on, any error ends the process
+      is_brittle_ = true;
     } else if (verb == "sleep") {
       sleep_for(number);
     } else if (verb == "die") {
@@ -138,10 +142,16 @@ class ScriptedClient {
     timer_settime(timer, 0, &when, nullptr);
   }
 
-  static halyard_status recover() {
+  static halyard_status init_to_rejoin() {
+    auto options = sized<halyard_init_options>();
+    options.will_rejoin = 1;
+    return halyard_init(&options);
+  }
+
+  halyard_status rejoin() {
+    context_ = HALYARD_DEFAULT_CONTEXT;
     for (;;)
-      if (const halyard_status status = halyard_recover(HALYARD_WORLD); status != HALYARD_PEER_FAILED || is_out())
-        return status;
+      if (const halyard_status status = halyard_rejoin(); status != HALYARD_PEER_FAILED) return status;
   }
 
   static halyard_status group_of_the_first(int count) {
@@ -172,6 +182,7 @@ class ScriptedClient {
   const int rank_;
   sigset_t cues_{};
   uint64_t value_ = 0;
+  bool is_brittle_ = false;
   Board* board_ = nullptr;
   halyard_context context_ = HALYARD_DEFAULT_CONTEXT;
   halyard_halo halo_{};

@@ -1,6 +1,6 @@
-"""Ranks are killed, stopped or cut off while the job is setting up, with set_up_despite_failure.
+"""Ranks are killed, stopped or cut off while the job is setting up.
 
-Each job must recover, work and end well.
+Each job must restart, work and end well.
 It takes the options of run.py, and needs root. A round is one job for each call of the set-up."""
 import pathlib
 import random
@@ -46,7 +46,7 @@ def main():
     options = run.parse()
     enter_private_namespaces()
     folder, draws, statuses = pathlib.Path(options.records), random.Random(options.seed), []
-    options.variants.append("despite")
+    options.variants.append("slow-set-up")
     for number in range(options.rounds * STAGES):
         options.records, options.teams = folder / f"job{number}", draws.choice([1, 2])
         options.seed += 1

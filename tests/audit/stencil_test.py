@@ -37,13 +37,9 @@ class Stencil(unittest.TestCase):
     def around(self, kind):
         """The epoch that a fault ended, and the next."""
         fault = self.fault(kind)
-        [epochs] = [epochs for group, epochs in self.history.groups.items() if self.history.hits_group(fault, group)]
+        [epochs] = [epochs for group, epochs in self.history.groups.items() if set(fault["ranks"]) & set(group)]
         return ([epoch for epoch in epochs if epoch.began < fault["at"]][-1],
                 next(epoch for epoch in epochs if epoch.began > fault["at"]))
-
-    def bystander(self, kind):
-        return next(process for process in self.processes if not self.history.hits_group(self.fault(kind), process.group)
-                    and process.started < self.fault(kind)["at"] < process.events[-1]["at"])
 
     def verdict(self):
         return Judge(History(self.processes, self.faults, self.exits), spares=1).verdict()
@@ -55,8 +51,7 @@ class Stencil(unittest.TestCase):
     def test_the_true_record_passes_and_is_not_empty(self):
         verdict = self.verdict()
         self.assertEqual(verdict["violations"], [])
-        for figure in ("values", "restores", "answer", "takeover", "resumptions after a drain", "exit statuses",
-                       "faults in other groups"):
+        for figure in ("values", "restores", "answer", "takeover", "resumptions after a drain", "exit statuses"):
             self.assertGreater(verdict["seen"][figure], 0, figure)
         self.assertLess(verdict["seen"]["compressed bytes"], verdict["seen"]["compressible bytes"])
 
@@ -111,19 +106,17 @@ class Stencil(unittest.TestCase):
         self.around("lost host")[0].all("told")[0]["at"] = self.fault("lost host")["at"] + 3.01
         self.assert_broken("Answer", "was told")
 
-    def test_an_error_in_another_group_is_caught(self):
-        process, at = self.bystander("lost host"), self.fault("lost host")["at"] + 2.5
-        self.faults[:] = [self.fault("lost host")]
-        process.events.append({"event": "told", "at": at, "status": 1})
-        self.assert_broken("Apart", str(at))
+    def test_an_error_that_no_fault_explains_is_caught(self):
+        at = self.faults[0]["at"] - 0.1
+        self.processes[0].events.append({"event": "told", "at": at, "status": 1})
+        self.assert_broken("No false failure", str(at))
 
-    def test_a_group_that_waits_for_another_is_caught(self):
-        group, fault = self.bystander("lost host").group, self.fault("lost host")
-        for process in (process for process in self.processes if process.group == group):
-            process.events = [event for event in process.events
-                              if event["event"] != "stepped" or not 1 < event["at"] - fault["at"] < 6.1]
-        self.faults[:] = [fault]
-        self.assert_broken("Apart", "stood still")
+    def test_a_job_that_stands_still_after_a_kill_is_caught(self):
+        at = self.processes[0].first("stepped")["at"]
+        for process in self.processes:
+            process.events = [event for event in process.events if event["event"] != "stepped" or not 0 < event["at"] - at < 5.1]
+        self.faults[:] = [self.fault("kill") | {"at": at, "until": at}]
+        self.assert_broken("Recover", "stood still")
 
     def test_a_process_that_is_lost_for_no_reason_is_caught(self):
         self.faults.remove(self.fault("kill"))

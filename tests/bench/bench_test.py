@@ -63,7 +63,7 @@ class Halo(unittest.TestCase):
         compressing = dict(HALYARD_PATHS="tcp", HALYARD_COMPRESS="on")
         for options in "", "--uneven":
             result = run("halo", f"-n 4 --steps 200 --data wave {options}", **compressing)
-            self.assertTrue(2.5 < result["compression_ratio"] < 3.5 and result["codec_us_per_step"] > 0, result)
+            self.assertTrue(3 < result["compression_ratio"] < 4 and result["codec_us_per_step"] > 0, result)
         self.assertAlmostEqual(run("halo", "-n 4 --steps 20", **compressing)["compression_ratio"], 1, 2)
 
     def test_only_a_terminal_gets_a_progress_bar(self):

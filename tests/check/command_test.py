@@ -61,9 +61,10 @@ class Limits(LaunchTest):
         self.expect(job, 0)
         return json.loads(next(line for line in job.out.splitlines() if line.startswith("{")))
 
-    def test_a_loss_beyond_the_level(self):
+    def test_the_host_keeps_the_checkpoint_of_ranks_that_are_lost_together(self):
         report = self.passes("-n 4 --load stencil --checkpoint-every 5 --faults kill-beyond-level --seconds 7")
-        self.assertGreater(report["restores"]["lost"], 0)
+        self.assertGreater(report["restores_that_had_to_succeed"], 0)
+        self.assertNotIn("lost", report["restores"])
 
     def test_a_full_disk_and_a_loss_while_it_is_full(self):
         if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "none", self.folder], capture_output=True).returncode:
@@ -72,13 +73,14 @@ class Limits(LaunchTest):
         report = self.passes(f"-n 4 --load stencil --checkpoint-every 5 --checkpoint-dir {self.folder} "
                              "--faults full-disk,kill-on-full-disk --seconds 10")
         self.assertGreater(report["disk_errors"], 0)
-        self.assertGreater(report["restores"]["directory"], 0)
+        self.assertGreater(report["restores_that_had_to_succeed"], 0)
 
     def test_restarts_run_out(self):
-        """Four ranks are one group and share the restart. Eight are two, and the seed kills their ranks 5, 2 and 5."""
-        for arguments, faults in ("-n 8 --load stencil", 3), ("-n 4 --load stencil", 2), ("-n 8 --load puts --bytes 64KiB", 3):
-            report = self.passes(f"{arguments} --restarts 1 --faults kill --seconds 7")
-            self.assertEqual(report["faults"], faults)
+        """All groups share the restarts, and a save gives them back."""
+        for arguments in "-n 8 --load stencil", "-n 4 --load stencil", "-n 8 --load puts --bytes 64KiB":
+            report = self.passes(f"{arguments} --checkpoint-every 100000 --restarts 1 --faults kill --seconds 7")
+            self.assertEqual(report["faults"], 2)
+        self.assertGreater(self.passes("-n 4 --load stencil --restarts 1 --faults kill --seconds 7")["faults"], 2)
 
 
 if __name__ == "__main__":

@@ -86,8 +86,8 @@ TEST_F(JudgeData, FindsABatchThatNobodyIssued) {
 
 TEST_F(JudgeData, AllowsForTheEndOfARecordLostWithItsMachine) {
   traffic(3).pop_back();
-  drop(3, Kind::kEnded);
-  records.faults.push_back({.kind = Fault::Kind::kKill, .at = 29, .until = 29, .hosts = {3}});
+  records.logs[3].events.resize(3);
+  records.faults.push_back({.kind = Fault::Kind::kKill, .at = 11, .until = 11, .hosts = {3}});
   EXPECT_THAT(findings(), IsEmpty());
 }
 

@@ -12,10 +12,11 @@ using JudgeFailures = SampleRun;
 
 TEST_F(JudgeAnswers, TimesTheAnswerAndTheRecovery) {
   delay_answer(2, 0.5);
+  event(kNext + 2, Kind::kResumed).time += 0.5;
   const Answer answer = judge(records, terms).answers.at(0);
-  EXPECT_EQ(answer.answered, 2);
+  EXPECT_EQ(answer.answered, 5);
   EXPECT_NEAR(answer.slowest, 2.7, 1e-9);
-  EXPECT_NEAR(answer.replaced.value(), 2.3, 1e-9);
+  EXPECT_NEAR(answer.replaced.value(), 2.5, 1e-9);
   EXPECT_NEAR(answer.running_again.value(), 3.1, 1e-9);
 }
 
@@ -27,64 +28,36 @@ TEST_F(JudgeAnswers, HoldsToThreeSecondsWhateverTheSkew) {
   EXPECT_THAT(findings(), ElementsAre("Answer"));
 }
 
-TEST_F(JudgeAnswers, FindsAMemberThatWasNeverTold) {
-  drop(2, Kind::kTold);
-  drop(2, Kind::kRecovering);
-  EXPECT_THAT(findings(), ElementsAre("Answer"));
+TEST_F(JudgeAnswers, FindsAMemberOfAnyGroupThatWasNeverTold) {
+  const Records sound = records;
+  for (const size_t log : {2, 4}) {
+    records = sound;
+    records.logs[log].events.resize(3);
+    add(log, ended(13.1, Event::Ending::kRejoined));
+    EXPECT_THAT(findings(), ElementsAre("Answer"));
+  }
 }
 
-TEST_F(JudgeAnswers, NewsOfALaterFaultIsNoAnswer) {
-  const Process second{0, 0, 0};
-  records.logs[0].events.resize(3);
-  records.faults.push_back({.kind = Fault::Kind::kKill, .at = 11, .until = 11, .process = second});
-  event(2, Kind::kTold).process = second;
-  EXPECT_THAT(findings(), ElementsAre("Answer"));
-  event(2, Kind::kTold).call = "get";  // which did not involve the first victim
-  EXPECT_THAT(findings(), IsEmpty());
-  event(2, Kind::kTold).call = "wait";
-  add(2, told(12.3, kVictim));
-  EXPECT_THAT(findings(), IsEmpty());
-}
-
-TEST_F(JudgeAnswers, OfTwoFaultsWithinAHeartbeatEitherMayBeNamedButNotLate) {
+TEST_F(JudgeAnswers, OfTwoFaultsEitherMayBeNamedButNotLate) {
   const Process second{0, 0, 0};
   records.logs[0].events.resize(3);
   records.faults.push_back({.kind = Fault::Kind::kKill, .at = 10.05, .until = 10.05, .process = second});
   event(2, Kind::kTold).process = second;
   EXPECT_THAT(findings(), IsEmpty());
-  records.faults.back().at = records.faults.back().until = 10.3;
-  EXPECT_THAT(findings(), ElementsAre("Answer"));
-  records.faults.back().at = records.faults.back().until = 10.05;
   delay_answer(2, 0.82);  // in time for the second fault, but not for the first
   EXPECT_THAT(findings(), ElementsAre("Answer"));
 }
 
-TEST_F(JudgeAnswers, NewsOfAFaultWithinAHeartbeatDoesNotHideThatTheFirstWasFoundLate) {
-  const Process second{0, 0, 0};
-  records.logs[0].events.resize(3);
-  records.faults.push_back({.kind = Fault::Kind::kKill, .at = 10.05, .until = 10.05, .process = second});
-  event(2, Kind::kTold).process = second;
-  for (const size_t log : {size_t{2}, kReplacement})
-    for (Event& event : records.logs[log].events)
-      if (log == kReplacement || event.time > 12.3) event.time += 2;
-  EXPECT_THAT(findings(), ElementsAre("Answer"));
-}
-
-TEST_F(JudgeAnswers, NewsOfAnEarlierFaultDoesNotHideALateAnswerInRecover) {
-  const Process earlier{0, 0, 0};
-  records.logs[0].events.resize(3);
-  records.faults.insert(records.faults.begin(),
-                        {.kind = Fault::Kind::kKill, .at = 9.9, .until = 9.9, .process = earlier});
-  add(2, told(10.1, earlier));
-  add(2, {.kind = Kind::kRecovering, .time = 10.2});
+TEST_F(JudgeAnswers, CountsTheMembersThatASecondFaultFindsRejoining) {
+  drop(2, Kind::kEnded);
+  records.faults.push_back({.kind = Fault::Kind::kKill, .at = 12.4, .until = 12.4, .process = Process{2, 0, 2}});
   EXPECT_THAT(findings(), IsEmpty());
-  delay_answer(2, 1);
-  EXPECT_THAT(findings(), ElementsAre("Answer"));
+  EXPECT_THAT(judge(records, terms).answers[1].calls, ElementsAre(testing::Pair("recover", 4)));
 }
 
 TEST_F(JudgeAnswers, CountsAMemberThatWasToldAndThenKilled) {
-  records.faults.push_back({.kind = Fault::Kind::kKill, .at = 12.9, .until = 12.9, .process = Process{2, 0, 2}});
-  EXPECT_EQ(judge(records, terms).answers[0].answered, 2);
+  records.faults.push_back({.kind = Fault::Kind::kKill, .at = 12.4, .until = 12.4, .process = Process{2, 0, 2}});
+  EXPECT_EQ(judge(records, terms).answers[0].answered, 5);
 }
 
 TEST_F(JudgeAnswers, AMemberThatComputesIsToldByItsNextCall) {
@@ -135,7 +108,7 @@ TEST_F(JudgeAnswers, AHostThatIsCutOffIsToldToo) {
 }
 
 TEST_F(JudgeFailures, FindsAHealthyRankNamedByOneThatWentOut) {
-  add(1, told(12.5, {0, 0, 0}));
+  add(1, told(12.3, {0, 0, 0}));
   add(1, ended(12.6, Event::Ending::kOut));
   EXPECT_THAT(findings(), ElementsAre("false failure"));
 }
@@ -151,6 +124,8 @@ TEST_F(JudgeAnswers, AHostCutOffMeanwhileGainsNoTime) {
 }
 
 TEST_F(JudgeAnswers, FindsAnotherGroupHeldUp) {
+  take_restarts_away();
+  EXPECT_THAT(findings(), IsEmpty());
   for (const size_t log : {3, 4, 5})
     for (Entry& entry : traffic(log))
       if (entry.time > 10 && entry.time < 12.2) entry.time = 12.2;
@@ -165,18 +140,26 @@ TEST_F(JudgeAnswers, FindsAnotherGroupHeldUp) {
   EXPECT_THAT(findings(), IsEmpty());
 }
 
+TEST_F(JudgeAnswers, FindsAGroupThatStopsLateInAnotherGroupsFault) {
+  take_restarts_away();
+  for (const size_t log : {3, 4, 5})
+    std::erase_if(traffic(log), [](const Entry& entry) { return entry.time > 14 && entry.time < 19; });
+  EXPECT_THAT(findings(), Contains("Apart"));
+}
+
 TEST_F(JudgeFailures, FindsAnotherGroupTold) {
+  take_restarts_away();
   add(4, told(12.2, kVictim));
   EXPECT_THAT(findings(), ElementsAre("Apart"));
 }
 
 TEST_F(JudgeFailures, FindsAHealthyRankNamed) {
-  add(4, told(12.2, {5, 0, 5}));
+  event(4, Kind::kTold).process = {5, 0, 5};
   EXPECT_THAT(findings(), ElementsAre("false failure"));
 }
 
 TEST_F(JudgeFailures, AReplacementDoesNotInheritItsPredecessorsFault) {
-  add(0, told(14, {1, 1, 1}));
+  add(kNext, told(14, {1, 1, 1}));
   EXPECT_THAT(findings(), ElementsAre("false failure"));
 }
 
@@ -193,7 +176,7 @@ TEST_F(JudgeFailures, AFailureCannotComeBeforeItsFault) {
 }
 
 TEST_F(JudgeFailures, FindsAHealthyRankThatWentOut) {
-  add(4, told(12.2, {3, 0, 3}, "no majority"));
+  event(4, Kind::kTold) = told(12.2, {3, 0, 3}, "no majority");
   event(4, Kind::kEnded).ending = Event::Ending::kOut;
   EXPECT_THAT(findings(), ElementsAre("false failure"));
 }
@@ -204,10 +187,10 @@ TEST_F(JudgeFailures, ACutBetweenTwoHostsCostsOnlyThoseTwoAndOnlyThen) {
   add(1, ended(12.3, Event::Ending::kOut));
   EXPECT_THAT(findings(), IsEmpty());
   const Records healthy = records;
-  add(0, told(13, {2, 0, 2}));
+  event(0, Kind::kTold).process = {2, 0, 2};
   EXPECT_THAT(findings(), ElementsAre("false failure"));
   records = healthy;
-  add(2, told(25, {0, 0, 0}));
+  add(kNext + 2, told(25, {0, 1, 0}));
   EXPECT_THAT(findings(), ElementsAre("false failure"));
 }
 
@@ -217,14 +200,35 @@ TEST_F(JudgeFailures, AHalfDeafHostTakesNoOtherWithIt) {
   EXPECT_THAT(findings(), Contains("false failure"));
 }
 
-TEST_F(JudgeFailures, FindsARecoveryThatNothingCaused) {
-  add(0, told(20, {2, 0, 2}, "recovering"));
-  EXPECT_THAT(findings(), ElementsAre("false failure"));
+TEST_F(JudgeFailures, FindsARestartThatNothingCaused) {
+  records.faults.clear();
+  EXPECT_THAT(findings(), Contains("false failure"));
 }
 
-TEST_F(JudgeFailures, BeingCalledToRecoverIsAnAnswer) {
-  event(0, Kind::kTold) = told(12.2, {2, 0, 2}, "recovering");
+TEST_F(JudgeFailures, ASurvivorMayBeNamedOnceItHasLeftToRejoin) {
+  delay_answer(0, 0.2);
+  event(0, Kind::kTold).process = {2, 0, 2};
   EXPECT_THAT(findings(), IsEmpty());
+}
+
+TEST_F(JudgeFailures, AGuestMayBeEndedOnlyToGoHome) {
+  records.faults.clear();
+  event(1, Kind::kJoined).is_guest = true;
+  EXPECT_THAT(findings(), IsEmpty());
+  event(kNext + 1, Kind::kJoined).is_guest = true;
+  EXPECT_THAT(findings(), Contains("false failure"));
+}
+
+TEST_F(JudgeFailures, FindsTwoIncarnationsAtWorkTogether) {
+  traffic(5).back().time = 12.7;
+  EXPECT_THAT(findings(), ElementsAre("Fencing"));
+}
+
+TEST_F(JudgeFailures, StatusZeroNeedsEveryRankOfOneIncarnationToFinish) {
+  terms.succeeded = true;
+  EXPECT_THAT(findings(), IsEmpty());
+  event(kNext + 3, Kind::kEnded).ending = Event::Ending::kGaveUp;
+  EXPECT_THAT(findings(), ElementsAre("Status"));
 }
 
 TEST_F(JudgeFailures, FindsAProcessThatVanished) {
@@ -247,10 +251,10 @@ TEST_F(JudgeFailures, SumsUpAnOutageWithoutTheFaults) {
   delay_answer(2, 0.1);
   const std::vector<Outage> outages = find_outages(records);
   ASSERT_EQ(outages.size(), 1U);
-  EXPECT_EQ(outages[0].told, 2);
+  EXPECT_EQ(outages[0].told, 5);
   EXPECT_NEAR(outages[0].first_told, 12.2, 1e-9);
   EXPECT_NEAR(outages[0].last_told, 12.3, 1e-9);
-  EXPECT_NEAR(outages[0].running_again.value(), 12.7, 1e-9);
+  EXPECT_NEAR(outages[0].running_again.value(), 12.6, 1e-9);
   EXPECT_EQ(outages[0].named.begin()->first, kVictim);
 }
 

@@ -8,12 +8,12 @@ from launch.launching import HALYARD, LaunchTest
 
 
 class PlantedBugs(LaunchTest):
-    def check(self, bug, faults="kill", seconds=2.4, seed=1, every=7):
+    def check(self, bug, faults="kill", seconds=2.4, seed=1, every=7, more=()):
         """Starts a run with one kill. Its records go to a folder that is named after the bug."""
         return self.start(["env", f"LD_PRELOAD={program('../lib/libplanted_bugs.so')}", f"BUG={bug}", HALYARD, "check",
                            "-n", 4, "--groups", 2, "--load", "stencil", "--rate", 200, "--strip-bytes", "8K",
                            "--state-bytes", "64K", "--checkpoint-every", every, "--faults", faults, "--seconds", seconds,
-                           "--seed", seed, "--json", "--records", self.folder / bug])
+                           "--seed", seed, "--json", "--records", self.folder / bug, *more])
 
     def broken(self, run):
         status = run.wait()
@@ -31,7 +31,7 @@ class PlantedBugs(LaunchTest):
             self.assertEqual(self.broken(run), {"Saved"}, run)
 
     def test_a_group_that_waits_for_another_breaks_apart(self):
-        run = self.check("waits-for-other-groups")
+        run = self.check("waits-for-other-groups", more=["--restarts", 0])
         self.assertEqual(self.broken(run), {"Apart"}, run)
 
     def test_a_run_with_no_bug_passes_unless_its_kill_is_called_a_drain(self):

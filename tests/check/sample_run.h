@@ -1,7 +1,7 @@
 // A small run in which all went well, which the tests then alter.
 //
-// Ranks 0 to 5 run on a host each, in two groups of three. Rank 1 is paused from second 10 to second 20. Ranks 0 and 2
-// are told at 12.2, and run again with its replacement at 12.6. The other group never stops.
+// Ranks 0 to 5 run on a host each, in two groups of three. Rank 1 is paused from second 10 to second 20. The others
+// are told at 12.2, and the next incarnation runs at 12.6. The log of rank R in it is kNext + R.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -18,25 +18,42 @@ class SampleRun : public testing::Test {
   static constexpr uint64_t kFirstEpoch = 1'000'000;
   static constexpr uint64_t kSecondEpoch = 12'500'000;
   static constexpr Process kVictim{1, 0, 1};
-  static constexpr size_t kReplacement = 6;
+  static constexpr size_t kNext = 6;
 
   SampleRun() {
     for (int rank = 0; rank < 6; ++rank) begin({rank, 0, rank}, 0.5).events.push_back(resumed(1, kFirstEpoch));
-    begin({1, 1, 1}, 12.3).events.push_back({.kind = Kind::kRecovering, .time = 12.4});
-    records.faults.push_back({.kind = Fault::Kind::kPause, .name = "pause", .at = 10, .until = 20, .process = kVictim});
-    for (const int rank : {0, 2}) {
-      add(rank, told(12.2, kVictim));
-      add(rank, {.kind = Kind::kRecovering, .time = 12.25});
-      add(rank, {.kind = Kind::kFenced, .time = 12.45, .process = kVictim});
+    for (int rank = 0; rank < 6; ++rank) {
+      begin({rank, 1, rank}, 12.5).events.push_back(resumed(12.6, kSecondEpoch));
+      add(kNext + rank, ended(30, Event::Ending::kFinished));
     }
-    for (const size_t index : {size_t{0}, size_t{2}, kReplacement}) add(index, resumed(12.6, kSecondEpoch));
-    for (const size_t index : {0, 2, 3, 4, 5, 6}) add(index, ended(30, Event::Ending::kFinished));
+    records.faults.push_back({.kind = Fault::Kind::kPause, .name = "pause", .at = 10, .until = 20, .process = kVictim});
+    for (const int rank : {0, 2, 3, 4, 5}) {
+      add(rank, told(12.2, kVictim));
+      add(rank, {.kind = Kind::kFenced, .time = 12.3, .process = kVictim});
+      add(rank, {.kind = Kind::kRecovering, .time = 12.35});
+      add(rank, ended(12.45, Event::Ending::kRejoined));
+    }
 
     for (uint64_t number = 0; number < 4; ++number) send(0, 2, number, 2.0 + number);
     end_round(0, 6, 0);
     end_round(2, 6, 4 * kPooled);
-    for (uint64_t number = 0; number < 28; ++number) send(3, 4, number, 1.5 + number);
-    for (uint64_t number = 0; number < 28; ++number) send(5, 5, number, 1.5 + number);
+    for (uint64_t number = 0; number < 28; ++number) send(3, 4, number, 1.5 + number / 3.0);
+    for (uint64_t number = 0; number < 28; ++number) send(5, 5, number, 1.5 + number / 3.0);
+  }
+
+  // The same fault in a job without restarts. Ranks 0 and 2 give up at second 29, and the other group never stops.
+  void take_restarts_away() {
+    records.logs.resize(kNext);
+    for (size_t log = 0; log < kNext; ++log) {
+      event(log, Kind::kJoined).recovers = false;
+      drop(log, Kind::kRecovering);
+    }
+    for (const size_t log : {0, 2}) event(log, Kind::kEnded) = ended(29, Event::Ending::kGaveUp);
+    for (const size_t log : {3, 4, 5}) {
+      records.logs[log].events.resize(3);
+      add(log, ended(30, Event::Ending::kGaveUp));
+      for (Entry& entry : traffic(log)) entry.time = 1.5 + entry.number;
+    }
   }
 
   static Event told(UnixTime time, Process named, std::string cause = "silent") {
@@ -80,11 +97,16 @@ class SampleRun : public testing::Test {
 
   ProcessLog& begin(Process process, UnixTime time) {
     const Range group = process.rank < 3 ? Range{0, 2} : Range{3, 5};
-    return records.logs.emplace_back(
-        ProcessLog{process,
-                   {{.kind = Kind::kStarted, .time = time - 0.05, .process = process},
-                    {.kind = Kind::kJoined, .time = time, .process = process, .group = group, .group_hosts = group}},
-                   std::vector<Entry>{}});
+    return records.logs.emplace_back(ProcessLog{process,
+                                                {{.kind = Kind::kStarted, .time = time - 0.05, .process = process},
+                                                 {.kind = Kind::kJoined,
+                                                  .time = time,
+                                                  .process = process,
+                                                  .group = group,
+                                                  .group_hosts = group,
+                                                  .job_size = 6,
+                                                  .recovers = true}},
+                                                std::vector<Entry>{}});
   }
 
   void send(uint32_t sender, uint32_t receiver, uint64_t number, UnixTime time) {

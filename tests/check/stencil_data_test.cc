@@ -27,8 +27,9 @@ TEST(StencilData, AStateIsRightOnlyAtItsOwnStep) {
     EXPECT_EQ(state.count_wrong(step), 0);
     EXPECT_GT(state.count_wrong(step + 2), 0);
   }
-  state.spoil();
-  EXPECT_GT(state.count_wrong(20), 1000);
+  StencilState initial(1, 0, 4096);  // as after a restore that leaves the arrays out
+  initial.header() = state.header();
+  EXPECT_GT(initial.count_wrong(20), 1000);
 }
 
 TEST(StencilData, AStateFromAnotherComputationOfTheSameStepIsWrong) {

@@ -2,6 +2,7 @@
 // same lines as workload.cc.
 #include <halyard.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -28,6 +29,7 @@ std::map<std::string, std::string> settings;
 int rank = 0;
 int ranks = 0;
 uint32_t incarnation = 0;
+std::atomic<bool> was_terminated;
 
 const char* setting(const std::string& name) { return settings.contains(name) ? settings[name].c_str() : nullptr; }
 uint64_t count(const std::string& name, uint64_t otherwise = 0) {
@@ -133,9 +135,8 @@ void plain() {
   loop.run();
 }
 
-// A replacement skips the first.
 void shots() {
-  for (int shot = incarnation > 0; shot < 2; ++shot) {
+  for (int shot = 0; shot < 2; ++shot) {
     settings["input"] = std::to_string(shot);
     if (setting("named")) settings["name"] = "shot-" + settings["input"];
     Loop loop;
@@ -160,15 +161,12 @@ void arrays() {
   loop.run();
 }
 
-// A replacement recovers the world before it makes its object. With `child` it then makes that group, and recovers it.
-void late_object() {
-  while (incarnation > 0 && halyard_recover(HALYARD_WORLD) == HALYARD_PEER_FAILED) continue;
-  if (!setting("child")) return plain();
+// The loop of a child of the world.
+void within() {
   halyard_group group = nullptr;
   std::vector<int> members(ranks);
   std::iota(members.begin(), members.end(), 0);
   must(halyard_group_create_within(HALYARD_WORLD, members.data(), ranks, 0, &group));
-  if (incarnation > 0) must(halyard_recover(group));
   Loop loop(group);
   loop.add_state();
   loop.run();
@@ -234,11 +232,9 @@ void written_before_the_loop() {
   must(halyard_checkpoint_add(loop.handle, "word", word, sizeof *word));
   if (const uint64_t value = 42; rank == 0) {
     *word = value;
-    if (incarnation == 0) {
-      std::this_thread::sleep_for(milliseconds(500));
-      for (int to = 1; to < ranks; ++to) must(halyard_put(HALYARD_DEFAULT_CONTEXT, word, &value, sizeof value, to));
-      must(halyard_quiet(HALYARD_DEFAULT_CONTEXT));
-    }
+    std::this_thread::sleep_for(milliseconds(500));
+    for (int to = 1; to < ranks; ++to) must(halyard_put(HALYARD_DEFAULT_CONTEXT, word, &value, sizeof value, to));
+    must(halyard_quiet(HALYARD_DEFAULT_CONTEXT));
   }
   loop.run(5, [&](uint64_t step) {
     if ((*word)++ != 42 + step) std::printf("%d WRONG word\n", rank);
@@ -248,9 +244,8 @@ void written_before_the_loop() {
   });
 }
 
-// Rank 0 adds to rank 1's kept tally in each step. In the one in which rank 1 fails, it first recovers another group,
-// so that its add reaches the replacement, and waits until that one is in its loop's first call. With `early` it is
-// the replacement that waits, before that call, for the add. With `world` the other group is the world.
+// Rank 0 adds to rank 1's kept tally in each step. In the one in which rank 1 fails, it keeps trying that for as long
+// as it lives, while rank 1 may be starting again. With `world` the loop's group is not the world, and the other is.
 void written_in_a_lost_step() {
   uint64_t* tally = nullptr;
   must(halyard_alloc(sizeof *tally, 0, reinterpret_cast<void**>(&tally)));
@@ -260,21 +255,12 @@ void written_in_a_lost_step() {
   const halyard_group own = setting("world") ? std::exchange(other, HALYARD_WORLD) : HALYARD_WORLD;
   Loop loop(own);
   must(halyard_checkpoint_add(loop.handle, "tally", tally, sizeof *tally));
-  if (incarnation > 0) must(halyard_recover(other));
-  const halyard_wait_options within{.size = sizeof within, .group = other};
-  if (incarnation > 0 && setting("early")) must(halyard_wait(tally, HALYARD_EQ, 1, &within, nullptr));
-  bool has_failed = incarnation > 0;
   loop.run(4, [&](uint64_t step) {
-    if (step == 1 && !std::exchange(has_failed, true)) {
+    if (step == 1 && incarnation == 0) {
       halyard_barrier(other);
       if (rank == 1) raise(SIGKILL);
-      halyard_barrier(other);
-      must(halyard_recover(other));
-      const halyard_wait_options options{.size = sizeof options, .ranks = &both[1], .rank_count = 1};
-      if (!setting("early")) {
-        halyard_wait(tally, HALYARD_EQ, 1, &options, nullptr);
-        if (halyard_last_error()->cause != HALYARD_CAUSE_RECOVERING) std::printf("%d WRONG cause\n", rank);
-      }
+      for (;; usleep(1000))
+        halyard_atomic(HALYARD_DEFAULT_CONTEXT, HALYARD_ATOMIC_ADD, tally, sizeof *tally, 1, 0, nullptr, 1);
     }
     if (rank == 0)
       must(halyard_atomic(HALYARD_DEFAULT_CONTEXT, HALYARD_ATOMIC_ADD, tally, sizeof *tally, 1, 0, nullptr, 1));
@@ -320,6 +306,20 @@ void gives_up() {
   });
 }
 
+// After a good save, the members of the first incarnation save different steps.
+void out_of_step() {
+  Loop loop;
+  uint64_t state = 0;
+  uint64_t step = 0;
+  must(halyard_checkpoint_add(loop.handle, "state", &state, sizeof state));
+  halyard_checkpoint_restore(loop.handle, &step);
+  if (incarnation > 0) return void(std::printf("%d restored %lu %lu\n", rank, step, state));
+  must(halyard_checkpoint_save(loop.handle, state = 5));
+  must(halyard_checkpoint_wait(loop.handle));
+  must(halyard_checkpoint_save(loop.handle, state = rank == 1 ? 8 : 7));
+  must(halyard_checkpoint_wait(loop.handle));
+}
+
 // Rank 0 makes one save more than the others.
 void extra_save() {
   Loop loop;
@@ -332,7 +332,7 @@ void extra_save() {
   }
 }
 
-// After its first checkpoint, rank 1 has no room for a second snapshot.
+// Rank 1 has no room for a second snapshot.
 void short_of_memory() {
   constexpr size_t kBytes = size_t{100} << 20;
   std::vector<char> large(rank == 1 ? kBytes : 1);
@@ -340,8 +340,7 @@ void short_of_memory() {
   must(halyard_checkpoint_add(loop.handle, "large", large.data(), large.size()));
   bool is_limited = rank != 1;
   loop.run(50, [&](uint64_t step) {
-    if (step == 15 && !std::exchange(is_limited, true)) {
-      must(halyard_checkpoint_wait(loop.handle));
+    if (step == 5 && !std::exchange(is_limited, true)) {
       size_t pages = 0;
       std::ifstream("/proc/self/statm") >> pages;
       const rlimit limit{pages * getpagesize() + kBytes * 4 / 5, RLIM_INFINITY};
@@ -360,7 +359,7 @@ void two_loops() {
     Loop loop(HALYARD_WORLD, index == 0 ? "first" : "second");
     loop.add_state(1);
     loop.run(2, [&](uint64_t) { return halyard_allgather(HALYARD_WORLD, &pid, pids.data(), sizeof pid); });
-    if (index == 0 && rank == 0) {
+    if (index == 0 && rank == 0 && incarnation == 0) {
       std::ofstream(setting("ended")).flush();
       kill(static_cast<pid_t>(pids[2]), SIGKILL);
     }
@@ -368,8 +367,7 @@ void two_loops() {
   }
 }
 
-// The same on a child of the world, so a failure ends the loop, and the program recovers the world and calls it again.
-// With `recovers_child` it recovers the child too.
+// The same on a child of the world. With `repeats` a restart does not skip the first loop.
 void two_loops_within() {
   const uint64_t pid = getpid();
   std::vector<uint64_t> pids(ranks);
@@ -377,19 +375,13 @@ void two_loops_within() {
   std::iota(all.begin(), all.end(), 0);
   halyard_group group = nullptr;
   must(halyard_group_create_within(HALYARD_WORLD, all.data(), all.size(), 0, &group));
-  for (int index = exists("ended") && incarnation > 0; index < 2; ++index) {
+  for (int index = exists("ended") && incarnation > 0 && !setting("repeats"); index < 2; ++index) {
     const Loop loop(group, index == 0 ? "first" : "second");
     halyard_status status = HALYARD_OK;
-    for (uint64_t step = 0;;) {
-      while (halyard_checkpoint_loop(loop.handle, &status, &step))
-        status = halyard_allgather(group, &pid, pids.data(), sizeof pid);
-      if (status != HALYARD_PEER_FAILED) break;
-      while (status == HALYARD_PEER_FAILED) status = halyard_recover(HALYARD_WORLD);
-      must(status);
-      if (setting("recovers_child")) must(halyard_recover(group));
-    }
+    for (uint64_t step = 0; halyard_checkpoint_loop(loop.handle, &status, &step);)
+      status = halyard_allgather(group, &pid, pids.data(), sizeof pid);
     must(status);
-    if (index == 0 && rank == 0) {
+    if (index == 0 && rank == 0 && incarnation == 0) {
       std::ofstream(setting("ended")).flush();
       kill(static_cast<pid_t>(pids[2]), SIGKILL);
     }
@@ -409,11 +401,12 @@ void batches() {
   });
 }
 
-// The second loop goes on from the first one's count, and a replacement skips the first. In the second, rank 1 fails at
-// the step `kill_at` until it has had `kills` replacements, or with `between` it fails before that loop.
+// The second loop goes on from the first one's count. In the second, rank 1 fails at the step `kill_at` in `kills`
+// incarnations, and a restart skips the first. With `between` it fails before that loop, and nothing is skipped.
 void carried() {
   uint64_t total = 0;
-  for (int index = incarnation > 0; index < 2; ++index) {
+  for (int index = incarnation > 0 && !setting("between"); index < 2; ++index) {
+    settings["name"] = "loop-" + std::to_string(index);
     Loop loop(HALYARD_WORLD, index == 0 ? "first" : "second");
     must(halyard_checkpoint_add(loop.handle, "total", &total, sizeof total));
     const bool fails = index == 1 && rank == 1 && incarnation < count("kills", 1);
@@ -424,8 +417,9 @@ void carried() {
       total += rank + 1;
       return status;
     });
-    if (loop.info().saves != 0) std::printf("%d WRONG number of saves\n", rank);
-    must(halyard_checkpoint_destroy(loop.handle));
+    if (loop.info().saves > 20 / count("every")) std::printf("%d WRONG number of saves\n", rank);
+    if (!setting("keeps")) must(halyard_checkpoint_destroy(loop.handle));
+    halyard_barrier(HALYARD_WORLD);
   }
   if (total != uint64_t{40} * (rank + 1)) std::printf("%d WRONG total %lu\n", rank, total);
 }
@@ -472,7 +466,7 @@ void shots_with_objects() {
     Loop loop(group, shot == 0 ? "first" : "second");
     loop.add_state(1);
     loop.run(1, [&](uint64_t) { return halyard_allgather(group, &pid, pids.data(), sizeof pid); });
-    if (shot == 0 && rank == 0) {
+    if (shot == 0 && rank == 0 && incarnation == 0) {
       std::ofstream(setting("ended")).flush();
       kill(static_cast<pid_t>(pids[count("victim")]), SIGKILL);
     }
@@ -482,30 +476,87 @@ void shots_with_objects() {
   }
 }
 
-// Each shot makes a like group, and no loop has a description. Rank 1 fails in the second. With `skips` its replacement
-// makes the first group, and leaves out only that one's loop.
+// Each shot makes a like group. Rank 1 fails in the second. Only with `described` do the loops have descriptions.
 void like_groups() {
   std::vector<int> all(ranks);
   std::iota(all.begin(), all.end(), 0);
   for (int shot = 0; shot < 2; ++shot) {
     halyard_group group = nullptr;
     must(halyard_group_create(all.data(), all.size(), 0, &group));
-    if (shot == 1 || incarnation == 0 || !setting("skips")) {
-      settings["input"] = std::to_string(shot);
-      Loop loop(group);
-      loop.add_state(1);
-      loop.run(30, [&](uint64_t step) {
-        if (shot == 1 && rank == 1 && incarnation == 0 && step == 25) raise(SIGKILL);
-        return halyard_barrier(group);
-      });
-      must(halyard_checkpoint_destroy(loop.handle));
-    }
+    settings["input"] = std::to_string(shot);
+    Loop loop(group, setting("described") ? setting("input") : nullptr);
+    loop.add_state(1);
+    loop.run(30, [&](uint64_t step) {
+      if (shot == 1 && rank == 1 && incarnation == 0 && step == 25) raise(SIGKILL);
+      return halyard_barrier(group);
+    });
+    must(halyard_checkpoint_destroy(loop.handle));
     must(halyard_group_destroy(group));
   }
 }
 
+// A loop over shots, each of which has an unnamed loop of its own. Rank 1 fails in the third.
+void nested() {
+  settings["every"] = "1";
+  Loop survey;
+  settings["every"] = "10";
+  survey.run(4, [&](uint64_t shot) {
+    settings["input"] = std::to_string(shot);
+    must(halyard_checkpoint_wait(survey.handle));
+    Loop loop;
+    loop.add_state(1);
+    loop.run(30, [&](uint64_t step) {
+      if (shot == 2 && rank == 1 && incarnation == 0 && step == 25)
+        halyard_checkpoint_wait(loop.handle), raise(SIGKILL);
+      return halyard_barrier(HALYARD_WORLD);
+    });
+    return halyard_checkpoint_destroy(loop.handle);
+  });
+}
+
+// Only rank 0 can read the model, which is no part of the state. Rank 1 fails once, and then rank 0.
+void broadcast_model() {
+  std::vector<uint64_t> model(100'000);
+  if (rank == 0) std::iota(model.begin(), model.end(), 1);
+  must(halyard_broadcast(HALYARD_WORLD, model.data(), model.size() * sizeof model[0], 0));
+  uint64_t sum = 0;
+  Loop loop;
+  must(halyard_checkpoint_add(loop.handle, "sum", &sum, sizeof sum));
+  loop.run(100, [&](uint64_t step) {
+    if (rank + incarnation == 1 && step == 35 + 30 * incarnation) halyard_checkpoint_wait(loop.handle), raise(SIGKILL);
+    sum += model[step * 1000];
+    return halyard_barrier(HALYARD_WORLD);
+  });
+  if (sum != 4'950'100 || loop.info().failures != 2) std::printf("%d WRONG sum %lu\n", rank, sum);
+}
+
+// When rank 1 fails, rank 0 has a line in a stream's buffer, a thread that holds another stream, and an exit handler
+// that never returns.
+void untidy() {
+  if (rank == 0 && incarnation == 0) {
+    std::thread([] { flockfile(stdin), pause(); }).detach();
+    std::fputs("buffered\n", std::fopen(setting("log"), "w"));
+    std::atexit([] { std::printf("%d WRONG exit\n", rank), pause(); });
+  }
+  Loop().run(20, [&](uint64_t step) {
+    if (rank == 1 && incarnation == 0 && step == 10) raise(SIGKILL);
+    return halyard_barrier(HALYARD_WORLD);
+  });
+}
+
+// Each rank is sent SIGTERM, and so is a child that it has forked.
+void terminated() {
+  raise(SIGTERM);
+  const pid_t child = fork();
+  if (child == 0) raise(SIGTERM), std::_Exit(0);
+  int status = 0;
+  if (waitpid(child, &status, 0) != child || WIFSIGNALED(status) == was_terminated)
+    std::printf("%d WRONG child\n", rank);
+  if (was_terminated != (setting("handles_sigterm") != nullptr)) std::printf("%d WRONG handler\n", rank);
+}
+
 // In each step another thread asks the last rank for a word, and quiets only if the step's barrier has succeeded.
-// That rank stops at step 15, so a reply is lost, and the thread is told only after the recovery.
+// That rank stops at step 15, so a reply is lost.
 void prefetches() {
   uint64_t* word = nullptr;
   must(halyard_alloc(sizeof *word, 0, reinterpret_cast<void**>(&word)));
@@ -551,16 +602,15 @@ void last_save() {
   must(setting("destroy") ? halyard_checkpoint_destroy(loop.handle) : halyard_finalize());
 }
 
-// Rank 1 is killed just after the call of the only save. Its replacement finds that the others have left.
+// Rank 1 is killed just after the call of the only save.
 void dies_in_last_save() {
   Loop loop;
   loop.add_state(1'000'000);
-  if (incarnation > 0) return void(halyard_recover(HALYARD_WORLD));
   uint64_t step = 0;
   halyard_checkpoint_restore(loop.handle, &step);
   must(halyard_barrier(HALYARD_WORLD));
   must(halyard_checkpoint_save(loop.handle, 1));
-  if (rank == 1 && setting("dies")) raise(SIGKILL);
+  if (rank == 1 && incarnation == 0) raise(SIGKILL);
   must(halyard_checkpoint_destroy(loop.handle));
 }
 
@@ -574,14 +624,15 @@ int main(int argc, char** argv) {
   }
   if (const char* scratch = std::getenv("SCRATCH"); scratch && setting("in_scratch"))
     settings["directory"] = scratch + settings["in_scratch"];
-  must(halyard_init_resilient(nullptr));
+  if (setting("handles_sigterm")) std::signal(SIGTERM, [](int) { was_terminated = true; });
+  must(setting("plain_init") ? halyard_init(nullptr) : halyard_init_resilient(nullptr));
   must(halyard_rank(&rank));
   must(halyard_size(&ranks));
   must(halyard_incarnation(&incarnation));
   const std::map<std::string, void (*)()> cases{{"plain", plain},
                                                 {"shots", shots},
                                                 {"arrays", arrays},
-                                                {"late_object", late_object},
+                                                {"within", within},
                                                 {"slows_down", slows_down},
                                                 {"ends_early", ends_early},
                                                 {"tallies", tallies},
@@ -600,6 +651,11 @@ int main(int argc, char** argv) {
                                                 {"gives_up", gives_up},
                                                 {"extra_save", extra_save},
                                                 {"shots_with_objects", shots_with_objects},
+                                                {"nested", nested},
+                                                {"out_of_step", out_of_step},
+                                                {"broadcast_model", broadcast_model},
+                                                {"untidy", untidy},
+                                                {"terminated", terminated},
                                                 {"like_groups", like_groups}};
   cases.at(setting("case") ? setting("case") : "plain")();
   std::printf("%d done\n", rank);

@@ -65,14 +65,14 @@ class Test(faults_test.Test):
         return job
 
     def files(self, *disks):
-        return {path: path.read_bytes() for disk in disks or "a" for path in (self.folder / disk).rglob("*.ckpt")}
+        return {path: path.read_bytes() for disk in disks or "a" for path in (self.folder / disk).rglob("*.part")}
 
     def assert_fails(self, job, pattern):
         for error in job.fail():
             self.assertRegex(error, pattern)
 
     def assert_never_restores(self, job):
-        """The ranks exit on their error, and their replacements must be refused too."""
+        """The ranks exit on their error, and every later incarnation must be refused too."""
         job.await_exit(faults_test.LONGEST, success=False)
         self.assertFalse(job.events("restored"), str(job)[-3000:])
 

@@ -1,5 +1,5 @@
-/* Programs for edges_test.py, whose checkpoint loops follow each other or nest. The first argument chooses one, and a
- * second leaves its trigger out. Each ends with status 0 if all is well. */
+/* Programs for edges_test.py, whose checkpoint loops follow each other or nest. The first argument chooses one.
+ * Each ends with status 0 if all is well. */
 #define _POSIX_C_SOURCE 200809L
 #include <fcntl.h>
 #include <halyard.h>
@@ -12,7 +12,6 @@
 static const int kRanks[] = {0, 1, 2, 3};
 static int rank;
 static uint32_t incarnation;
-static int is_control;
 
 static void must(halyard_status status) {
   if (status == HALYARD_OK) return;
@@ -34,7 +33,7 @@ static halyard_checkpoint create(halyard_group group, const char* description, u
 static void regrouped(void) {
   const char* const ended = getenv("ENDED");
   for (int shot = incarnation > 0 && access(ended, F_OK) == 0; shot < 2; ++shot) {
-    const int members = shot == 0 || is_control ? 4 : 2;
+    const int members = shot == 0 ? 4 : 2;
     halyard_group group;
     must(halyard_group_create(&kRanks[rank - rank % members], members, shot, &group));
     const halyard_checkpoint checkpoint = create(group, shot == 0 ? "first" : "second", 0);
@@ -54,10 +53,10 @@ static void nested(void) {
   const halyard_checkpoint outer = create(HALYARD_WORLD, "survey", 2);
   halyard_status status = HALYARD_OK;
   for (uint64_t shot; halyard_checkpoint_loop(outer, &status, &shot);) {
-    for (status = halyard_recover(group); shot < 4 && status == HALYARD_OK; ++shot) {
+    for (; shot < 4 && status == HALYARD_OK; ++shot) {
       status = halyard_checkpoint_step(outer, shot);
       if (status != HALYARD_OK) break;
-      if (rank == 1 && incarnation == 0 && shot == (is_control ? 2 : 3)) halyard_checkpoint_wait(outer), raise(SIGKILL);
+      if (rank == 1 && incarnation == 0 && shot == 3) halyard_checkpoint_wait(outer), raise(SIGKILL);
       const halyard_checkpoint inner = create(group, (const char*[]){"0", "1", "2", "3"}[shot], 0);
       for (uint64_t step; halyard_checkpoint_loop(inner, &status, &step);) status = halyard_barrier(group);
       must(halyard_checkpoint_destroy(inner));
@@ -67,7 +66,7 @@ static void nested(void) {
 }
 
 int main(int argc, char** argv) {
-  is_control = argc > 2;
+  if (argc != 2) return 2;
   must(halyard_init_resilient(NULL));
   must(halyard_rank(&rank));
   must(halyard_incarnation(&incarnation));

@@ -1,5 +1,4 @@
-"""Open bugs of checkpoint loops that follow each other or nest. See edges.c. With CONTROL=1 each runs without its trigger."""
-import os
+"""Checkpoint loops that follow each other or nest. See edges.c."""
 import tempfile
 import unittest
 
@@ -8,7 +7,7 @@ from harness import LoopbackJob, test_program
 
 class Case(unittest.TestCase):
     def expect_a_good_end(self, program, otherwise, ranks, **environment):
-        command = [test_program("checkpoint_edges"), program, *["control"] * ("CONTROL" in os.environ)]
+        command = [test_program("checkpoint_edges"), program]
         with LoopbackJob(["run"], ["-n", ranks, "--restarts", 1, "--", *command], **environment) as job:
             try:
                 job.await_exit(20)

@@ -1,5 +1,5 @@
-/* After a save, every rank but the first is put out of the job while it still runs. That is more than any level of
- * redundancy survives. Each rank prints the step that it has restored from then on, and checks its state.
+/* After a save, every rank but the first is put out of the job while it still runs.
+ * Each rank prints the step that it has restored from then on, and checks its state.
  * With an argument, rank 1 stops after the loop instead. */
 #include <halyard.h>
 #include <signal.h>

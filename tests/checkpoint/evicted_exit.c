@@ -1,4 +1,4 @@
-/* After a save, every rank but the first is put out of the job. It has its own recovery loop, and ends with no exit
+/* After a save, every rank but the first is put out of the job. It restores by hand, and ends with no exit
  * handlers once halyard_is_out has said yes, or with an argument at its first error. */
 #include <halyard.h>
 #include <stdio.h>
@@ -28,13 +28,11 @@ int main(int argc, char** argv) {
     return 1;
 
   if (incarnation == 0) state = 100U + (unsigned)rank;
-  halyard_status status = incarnation == 0 ? save_and_resign(checkpoint, rank) : HALYARD_PEER_FAILED;
+  halyard_status status =
+      incarnation == 0 ? save_and_resign(checkpoint, rank) : halyard_checkpoint_restore(checkpoint, &step);
   if (argc > 1 && incarnation == 0 && rank != 0) _exit(1);
-  while (status == HALYARD_PEER_FAILED) {
-    if (halyard_is_out(&out) || out) _exit(1);
-    if (!(status = halyard_recover(HALYARD_WORLD))) status = halyard_checkpoint_restore(checkpoint, &step);
-  }
+  if (halyard_is_out(&out) || out) _exit(1);
   if (status) printf("rank %d ended: %s\n", rank, halyard_status_name(status));
   if (!status) printf("rank %d restored %d %s\n", rank, (int)step, state == 100U + (unsigned)rank ? "right" : "wrong");
-  return halyard_finalize();
+  return status || halyard_finalize();
 }

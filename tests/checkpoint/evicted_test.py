@@ -1,4 +1,4 @@
-"""A process that is evicted while it runs leaves its shards to its replacement."""
+"""A checkpoint outlives processes that are evicted, however they end."""
 import re
 import unittest
 

@@ -22,9 +22,10 @@ COPIES = 1
 
 
 class Workload(Job):
-    """A job of workload.cc. An argument that is a function gives each host's own value, and a list gives several."""
+    """A job of workload.cc. An argument that is a function gives each host's own value, and a list gives several.
+    `options` are the launchers', and may be a function too."""
 
-    def __init__(self, ranks, hosts=1, restarts=0, environment=None, **arguments):
+    def __init__(self, ranks, hosts=1, restarts=0, environment=None, options=(), workload="checkpoint_workload", **arguments):
         super().__init__(hosts, ranks, environment=environment)
         self._read, self._events = Counter(), defaultdict(list)
         for host in range(hosts):
@@ -32,7 +33,7 @@ class Workload(Job):
             words = [f"{name}={each}" for name, value in values.items()
                      for each in (value if isinstance(value, list) else [value])]
             self.start(host, None, ["run", "-n", ranks, "--restarts", restarts, *[*self.host_arguments(host), "--mixed"] * (hosts > 1),
-                                    "--", test_program("checkpoint_workload"), *words])
+                                    *(options(host) if callable(options) else options), "--", test_program(workload), *words])
 
     def events(self, kind):
         """The rank and the rest of each such line. One rank's are in order."""
@@ -46,8 +47,10 @@ class Workload(Job):
     def restores(self, rank):
         return [(int(rest.split()[0]), rest.split()[1]) for each, rest in self.events("restored") if each == rank]
 
-    def incarnation_restored(self, rank):
-        return max(int(rest.split()[2]) for each, rest in self.events("restored") if each == rank)
+    def has_restored_without(self, pids):
+        """With `shows_pid`: whether the ranks' latest restores are of one incarnation, which has none of these processes."""
+        latest = [rest.split() for rest in dict(self.events("process")).values()]
+        return len({incarnation for _, incarnation in latest}) == 1 and pids.isdisjoint(int(pid) for pid, _ in latest)
 
     def latest_restores(self):
         return {self.restores(rank)[-1] for rank in range(self.ranks)}
@@ -125,44 +128,35 @@ class Losses(Test):
     def test_one_copy_survives_two_adjacent_hosts(self):
         self.lose_hosts(4, [(0, 1), (3, 0)], redundancy=COPIES, hosts_lost=1)
 
-    def test_redundancy_is_rebuilt_without_waiting_for_the_next_checkpoint(self):
-        # Rank 2 holds rank 0's one copy, and step 1000 is the only checkpoint.
+    def test_a_checkpoint_outlasts_a_second_failure_before_the_next_one(self):
         job = self.start(4, restarts=2, every=1000, step_us=500, stop=self.stop, redundancy=COPIES, hosts_lost=1,
-                         die=["2,0,saved,1,0", "0,0,rebuilt,1,0"])
-        job.until(lambda: len(job.restores(1)) == 3, "two restores")
-        self.assertEqual(job.restores(1)[1:], [(1000, "memory")] * 2)
+                         die=["2,0,saved,1,0", "0,1,restored,1,0"])
+        job.until(lambda: len(job.restores(0)) == 3, "two restores")
+        self.assertEqual(job.restores(0)[1:], [(1000, "memory")] * 2)
         self.finish(job)
 
-    def test_a_checkpoint_survives_though_the_only_member_that_knew_it_was_saved_has_died(self):
-        # Rank 0 is the first to have the vote's result, and dies while that is still held up on its way to the others.
+    def test_a_checkpoint_survives_though_a_member_dies_as_soon_as_it_knows_that_it_was_saved(self):
         job = self.start(3, restarts=1, every=1, steps=5, die="0,0,saved,2,0",
                          environment={"HALYARD_PATHS": "tcp", "HALYARD_IMPAIR": "delay=30ms"}).finish()
         self.assert_restored(job, 2)
 
-    def test_a_job_that_a_failure_in_its_set_up_would_end_is_refused(self):
-        job = self.start(1, restarts=1, steps=1, plain_init=1)
-        self.assertIn("call halyard_init_resilient in place of halyard_init", job.fail()[0])
+    def test_a_job_that_has_called_the_plain_init_recovers_too(self):
+        self.start(3, restarts=1, steps=5, plain_init=1, die="1,0,setup,0,0").finish()
 
-    def test_every_member_is_told_when_too_much_is_lost(self):
-        job = self.start(6, restarts=3, every=20, step_us=500)
-        job.await_save_after(0)
-        job.kill(1, 2, 4)
-        self.assertEqual({error.split("]")[0] for error in job.fail()}, {"[no checkpoint"})
-
-    def test_and_so_are_the_replacements_of_a_group_that_has_lost_every_member(self):
-        job = self.start(3, restarts=3, every=20, step_us=500, stop=self.stop)
-        job.await_save_after(0)
-        job.kill(0, 1, 2)
-        self.stop.touch()
-        self.assertEqual({error.split("]")[0] for error in job.fail()}, {"[no checkpoint"})
+    def test_a_checkpoint_survives_the_death_of_any_of_the_ranks_or_all(self):
+        for ranks, victims in (6, (1, 2, 4)), (3, (0, 1, 2)):
+            job = self.start(ranks, restarts=3, every=20, step_us=500, stop=self.stop)
+            job.await_save_after(0)
+            self.assert_restored(job, job.kill_and_await_restore(*victims))
+            self.finish(job)
 
     def test_no_loop_ends_well_if_one_members_body_does_not(self):
         self.start(3, every=20, steps=5, own_error_at_rank=1).fail()
 
-    def test_nor_if_a_replacement_gives_up_before_anybody_has_entered_the_body(self):
-        self.start(3, restarts=1, steps=5, die="2,0,setup,0,0", replacement_gives_up=1).fail()
+    def test_nor_if_one_gives_up_after_a_restart_before_anybody_has_entered_the_body(self):
+        self.start(3, restarts=1, steps=5, die="2,0,setup,0,0", gives_up_after_a_restart=2).fail()
 
-    def test_nor_does_a_replacements_if_another_member_gives_up_without_entering_the_loop(self):
+    def test_nor_if_another_member_gives_up_without_entering_the_loop(self):
         self.start(2, restarts=1, steps=5, die="1,0,setup,0,0", gives_up_at_rank=0).fail()
 
     def test_nor_if_that_member_has_finished_only_an_earlier_loop(self):
@@ -171,34 +165,30 @@ class Losses(Test):
     def test_but_it_does_if_the_others_have_finished_the_loop(self):
         self.start(3, restarts=1, steps=5, die="1,0,finished,0,0").finish()
 
-    def test_a_replacement_in_an_earlier_loop_is_not_given_a_later_loops_state(self):
-        for error in self.start(3, restarts=1, every=10, steps=50, earlier_loop=1, die="2,0,saved,2,0").fail():
-            self.assertIn("give each loop its own description", error)
+    def test_an_earlier_loop_is_not_given_a_later_loops_state(self):
+        self.assert_restored(self.start(3, restarts=1, every=10, steps=50, earlier_loop=1, die="2,0,saved,2,0").finish(), 20)
 
-    def test_the_loop_can_start_again_instead(self):
-        job = self.start(6, restarts=3, every=20, step_us=500, stop=self.stop, start_again=1)
-        job.await_save_after(0)
-        job.kill_and_await_restore(1, 2, 4)
-        self.assertEqual(job.latest_restores(), {(0, "lost")})
-        self.finish(job)
+    def test_two_loops_that_a_restart_could_not_tell_apart_are_refused_though_nothing_fails(self):
+        for error in self.start(3, every=10, steps=50, earlier_loop=1, same_names=1).fail():
+            self.assertIn("give each its own name or description", error)
 
     def test_a_failure_during_set_up_or_before_the_first_checkpoint_goes_back_to_the_initial_state(self):
         for death in "0,0,setup,0,0", "2,0,setup,1,0", "1,0,loop,0,0", "0,0,loop,0,300", "3,0,step,7,0":
             job = self.start(4, restarts=1, every=10**9, step_us=200, stop=self.stop, die=death)
-            job.until(lambda: any(rest.endswith(" 1") for _, rest in job.events("restored")), "the replacement's restore")
+            job.until(lambda: any(rest.endswith(" 1") for _, rest in job.events("restored")), "the restart")
             self.finish(job)
             self.assertEqual(job.latest_restores(), {(0, "start")}, death)
 
-    def test_a_replacement_that_keeps_other_memory_is_refused_everywhere(self):
+    def test_a_restart_that_keeps_other_memory_is_refused_everywhere(self):
         wrapper = self.folder / "wrapper"
-        wrapper.write_text(f'#!/bin/sh\nmkdir "$0.$HALYARD_RANK" 2>/dev/null || more=bytes=8000\n'
+        wrapper.write_text(f'#!/bin/sh\n[ $HALYARD_RANK != 1 ] || mkdir "$0.ran" 2>/dev/null || more=bytes=8000\n'
                            f'exec {test_program("checkpoint_workload")} every=10 die=1,0,saved,2,0 $more\n')
         job = self.start(3, hosts=0)
         job.start(0, None, ["run", "-n", 3, "--restarts", 1, "--", "sh", wrapper])
         for error in job.fail():
             self.assertIn("[ranks disagree] at rank 1, the checkpoint holds", error)
 
-    def test_a_paused_rank_that_wakes_after_it_was_replaced_changes_nothing(self):
+    def test_a_paused_rank_that_wakes_after_it_was_found_to_have_failed_changes_nothing(self):
         job = self.start(4, restarts=1, every=1, stop=self.stop, directory=self.folder / "saved")
         job.await_save_after(5)
         saved, pid = job.newest_saved(), job.pid_of(2)
@@ -210,38 +200,75 @@ class Losses(Test):
         self.finish(job)
 
 
+class LostHosts(Test):
+    def lose_too_many(self, **more):
+        """Returns the newest step that had been reported as saved."""
+        self.job = job = self.start(7, 7, restarts=3, every=20, step_us=500, stop=self.stop, hosts_lost=1,
+                                    environment={"HALYARD_STARTUP_TIMEOUT": "8s"}, **more)
+        job.await_save_after(0)
+        saved = job.newest_saved()
+        lost = [job.launchers.pop(host) for host in (1, 2, 4)]
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            for launcher in lost:
+                launcher.signal_all(number)
+        return saved
+
+    def await_restore(self):
+        self.job.until(lambda: all(len(self.job.restores(rank)) > 1 for rank in range(7)), "a restore")
+
+    def test_every_member_is_told_when_too_much_is_lost(self):
+        self.lose_too_many()
+        for error in self.job.fail():
+            self.assertRegex(error, r"\[no checkpoint\] the checkpoint of step \d+ has been lost")
+
+    def test_the_loop_can_start_again_instead(self):
+        self.lose_too_many(start_again=1)
+        self.await_restore()
+        self.assertEqual(self.job.latest_restores(), {(0, "lost")})
+        self.finish(self.job)
+        self.assertIn("starting again from the initial state", str(self.job))
+
+    def test_or_the_directory_serves(self):
+        saved = self.lose_too_many(directory=self.folder / "saved")
+        self.await_restore()
+        self.assert_restored(self.job, saved, "directory")
+        self.finish(self.job)
+
+
 class RandomKills(Test):
     """With a checkpoint at every other step, a save is nearly always under way. In half of the rounds a second host
-    goes a moment after the first, during the recovery, the restore or the rebuild."""
+    goes a moment after the first, during the restart or the restore."""
 
     def attack(self, ranks, hosts, **more):
         dice = random.Random(int(os.environ.get("CHECKPOINT_SEED", 1)))
-        job = self.start(ranks, hosts, restarts=9999, every=2, stop=self.stop, **more)
+        job = self.start(ranks, hosts, restarts=9999, every=2, stop=self.stop, shows_pid=1, **more)
         units = [job.ranks_on(host) for host in range(hosts)] if hosts > 1 else [[rank] for rank in range(ranks)]
         job.await_save_after(0)
-        faults, recovery_seconds, incarnations = 0, 0.05, [0] * ranks
+        faults, recovery_seconds = 0, 0.05
         while faults < int(os.environ.get("CHECKPOINT_FAULTS", 15)):
             first, second = dice.sample(units, 2)
             time.sleep(dice.uniform(0, 0.01))
             saved, marks = job.newest_saved(), [len(job.restores(rank)) for rank in range(ranks)]
-            pids, began = [job.pid_of(rank) for rank in second], time.monotonic()
+            gone, began = {job.pid_of(rank) for rank in range(ranks)}, time.monotonic()
             job.kill(*first)
             twice = dice.random() < 0.5
             if twice:
                 time.sleep(max(0, began + dice.uniform(0, 1.1 * recovery_seconds) - time.monotonic()))
+                pids = [pid for each in job.launchers.values() for rank in second for pid in each.pids_of(rank)]
                 send_signal(pids, signal.SIGKILL)
-            for rank in first + second * twice:
-                incarnations[rank] += 1
-            job.until(lambda: all(job.incarnation_restored(rank) == incarnations[rank] for rank in range(ranks)),
-                      "every replacement has restored")
+                gone.update(pids)
+            job.until(lambda: job.has_restored_without(gone), "every rank has restored")
             if not twice:
                 recovery_seconds = time.monotonic() - began
             job.await_save_after(job.newest_saved() + 2)
             for rank, mark in enumerate(marks):
                 self.assertTrue(job.restores(rank)[mark:], f"rank {rank} never restored")
                 for step, origin in job.restores(rank)[mark:]:
-                    self.assertTrue(step >= saved and origin == "memory", f"{step} from {origin}, but {saved} was saved")
-            self.assert_restored(job, saved)
+                    # Only a save that was cut short can have reached the directory and not the hosts.
+                    is_fair = origin == "memory" or origin == "directory" and all(
+                        int(rest.split()[0]) != step for _, rest in job.events("saved"))
+                    self.assertTrue(step >= saved and is_fair, f"{step} from {origin}, but {saved} was saved")
+            self.assert_restored(job, saved, origin)
             faults += 1 + twice
         self.finish(job)
 
@@ -268,12 +295,12 @@ class Directories(Test):
         return self.run_to(35, **more).finish().latest_restores()
 
     def file(self, member, step):
-        return max(self.saved.glob(f"*.{member}/*-step-{step}.ckpt"))
+        return max(self.saved.glob(f"*/members/{member}/*-step-{step}.part"))
 
     def test_a_new_job_resumes_and_two_checkpoints_are_kept(self):
         self.assertEqual(self.resumed(), {(0, "start")})
-        self.assertEqual(sorted(path.name.split("step-")[-1] for path in self.saved.glob("*/*")),
-                         ["20.ckpt"] * 4 + ["30.ckpt"] * 4)
+        self.assertEqual(sorted(path.name.split("step-")[-1] for path in self.saved.rglob("*.part")),
+                         ["20.part"] * 4 + ["30.part"] * 4)
         self.assertEqual(self.resumed(), {(30, "directory")})
 
     def test_a_job_that_is_killed_while_it_writes_resumes_from_what_it_had_reported(self):
@@ -310,15 +337,15 @@ class Directories(Test):
 
     def test_another_model_size_or_program_is_refused_by_name_and_its_files_stay(self):
         self.resumed(description="salt dome")
-        before = {path: path.read_bytes() for path in self.saved.glob("*/*.ckpt")}
+        before = {path: path.read_bytes() for path in self.saved.rglob("*-step-*")}
         for words, more in (("is of 'salt dome', and this run is of 'reef'", {"description": "reef"}),
                             ("a group of 4 ranks, and this one has 3", {"ranks": 3}),
                             ("a group of 4 ranks, and this one has 5", {"ranks": 5}),
                             ("holds state (100000 bytes), and this member keeps state (8000 bytes)", {"bytes": 8000}),
                             ("the program 'checkpoint_workload', and this is 'heat'", {"program": "heat"})):
             for error in self.run_to(35, **{"description": "salt dome"} | more).fail():
-                self.assertRegex(error, rf"\[ranks disagree\] .*{self.saved}/\S+\.ckpt .*{re.escape(words)}")
-        self.assertEqual({path: path.read_bytes() for path in self.saved.glob("*/*.ckpt")}, before)
+                self.assertRegex(error, rf"\[ranks disagree\] .*{self.saved}/\S+-step-30\S* .*{re.escape(words)}")
+        self.assertEqual({path: path.read_bytes() for path in self.saved.rglob("*-step-*")}, before)
 
     def test_every_member_learns_why_a_restore_is_refused_though_the_first_to_know_exits_at_once(self):
         self.resumed()
@@ -330,7 +357,7 @@ class Directories(Test):
         self.assertEqual({error.split("]")[0] for error in self.run_to(35, **hasty).fail()}, {"[no checkpoint"})
 
     def test_two_objects_cannot_share_a_directory_and_a_name(self):
-        for error in self.run_to(35, others=2).fail():
+        for error in self.run_to(35, others=2, same_names=1).fail():
             self.assertIn("give each its own name", error)
 
     def test_a_directory_that_cannot_be_made_is_an_error_everywhere(self):
@@ -338,26 +365,22 @@ class Directories(Test):
         for error in self.run_to(35).fail():
             self.assertIn("cannot use the checkpoint directory", error)
 
+    def local_disks(self, shift=0):
+        return {"ranks": 10, "hosts": 5, "directory": [],
+                "options": lambda host: ["--checkpoint-dir", self.saved / str((host + shift) % 5)]}
+
     def test_where_each_host_has_its_own_directory_two_may_come_back_empty(self):
-        local = {"ranks": 10, "hosts": 5, "directory": lambda host: self.saved / str(host)}
-        self.resumed(**local)
+        self.resumed(**self.local_disks())
         for host in 0, 1:
             shutil.rmtree(self.saved / str(host))
-        self.assertEqual(self.resumed(**local), {(30, "directory")})
+        self.assertEqual(self.resumed(**self.local_disks()), {(30, "directory")})
 
     def test_and_the_machines_may_come_back_under_other_indices(self):
-        self.resumed(ranks=10, hosts=5, directory=lambda host: self.saved / str(host))
+        self.resumed(**self.local_disks())
         for shift in 1, 3:
             shutil.rmtree(self.saved / "2")
-            self.assertEqual(self.resumed(ranks=10, hosts=5, directory=lambda host: self.saved / str((host + shift) % 5)),
-                             {(30, "directory")})
-        self.assertEqual(len({path.name for path in self.saved.glob("*/*/*")}), 2, "older files were left behind")
-
-    def test_it_serves_when_too_much_is_lost_from_memory(self):
-        job = self.start(6, restarts=5, every=20, step_us=500, stop=self.stop, directory=self.saved)
-        job.await_save_after(0)
-        self.assert_restored(job, job.kill_and_await_restore(0, 1, 2, 4, 5), "directory")
-        self.finish(job)
+            self.assertEqual(self.resumed(**self.local_disks(shift)), {(30, "directory")})
+        self.assertLessEqual(len({path.name.split(".")[0] for path in self.saved.rglob("*.part")}), 2, "older files were left behind")
 
 
 class FullDisk(Test):
@@ -369,14 +392,14 @@ class FullDisk(Test):
             self.skipTest("this needs root, to mount a small file system")
         self.addCleanup(subprocess.run, ["umount", "--lazy", self.disk])
         self.start(3, every=10, steps=25, directory=self.disk).finish()
-        self.before = {path: path.read_bytes() for path in self.disk.glob("*/*")}
+        self.before = {path: path.read_bytes() for path in self.disk.rglob("*-step-*")}
         free = shutil.disk_usage(self.disk).free
         (self.disk / "filler").write_bytes(bytes(free - 150_000))  # room for one member's file, and half of another's
 
     def test_it_is_an_error_everywhere_and_spoils_no_older_checkpoint(self):
         for error in self.start(3, every=10, steps=95, directory=self.disk).fail():
             self.assertRegex(error, r"\[no resources\] rank \d on host 0 cannot write .*No space left on device")
-        self.assertEqual({path: path.read_bytes() for path in self.disk.glob("*/*")}, self.before)
+        self.assertEqual({path: path.read_bytes() for path in self.disk.rglob("*-step-*")}, self.before)
         (self.disk / "filler").unlink()
         self.assertEqual(self.start(3, every=10, steps=25, directory=self.disk).finish().latest_restores(),
                          {(20, "directory")})
@@ -395,7 +418,7 @@ class FullDisk(Test):
         (self.disk / "filler").unlink()
         job.until(lambda: any(rest.endswith(" 1") for _, rest in job.events("saved")), "a save to the directory")
         self.finish(job)
-        self.assertLess(max(path.stat().st_size for path in self.disk.glob("*/*.ckpt")), 110_000)
+        self.assertLess(max(path.stat().st_size for path in self.disk.rglob("*.part")), 110_000)
 
     def test_a_program_may_go_on_with_memory_alone_and_the_directory_catches_up(self):
         job = self.start(3, restarts=1, every=10, step_us=500, stop=self.stop, directory=self.disk, ignore_full_disk=1)

@@ -9,9 +9,8 @@
 //   gate=FILE      until it exists, the ranks stay between halyard_init and their set-up
 //   late=1         only group 1 stays at the gate
 //   later=FILE     a second object in $DISK, which is restored and saved once the file exists, by each rank alone
-//   next=FILE      once it exists, a group of one makes, restores and saves a second object in $DISK, and keeps it
+//   next=FILE      once it exists, a group of one restores and saves a second object in $DISK, and keeps it
 //   unborn=FILE    while it exists, a new process stays before halyard_init
-//   recover=1      a replacement recovers its group before it comes to the gate, and so before it makes its objects
 //   first_step_ms  the time from each restore until the first step
 //   finish=FILE    once it exists, group 1 ends its loop and finalizes
 //   quit=FILE      once it exists, rank 1 removes it and exits with 0, without finalizing
@@ -70,16 +69,14 @@ void speak_pmi() {
 
 class Workload {
  public:
-  Workload(int ranks, uint32_t incarnation) {
+  explicit Workload(int ranks) {
     const std::string shape = arguments.contains("shape") ? arguments["shape"] : std::string(ranks, '0');
     group_number_ = shape.at(rank) - '0';
     std::vector<int> members;
     for (int each = 0; each < ranks; ++each)
       if (shape[each] == shape[rank]) members.push_back(each);
     if (std::ssize(members) < ranks) must(halyard_group_create(members.data(), members.size(), 0, &group_));
-    if (number("recover") != 0 && incarnation > 0) must(halyard_recover(group_));
-    if (number("recover") != 0 && incarnation > 0) std::printf("%d has recovered\n", rank);
-    if (number("recover") != 0 || (number("late") != 0 && group_number_ == 1)) await_gate();
+    if (number("late") != 0 && group_number_ == 1) await_gate();
     const halyard_checkpoint_options options{.size = sizeof options,
                                              .directory = std::getenv("DISK"),
                                              .interval_steps = number("every", 10),
@@ -91,9 +88,14 @@ class Workload {
       must(halyard_group_create(&rank, 1, 1, &alone_));
       must(halyard_checkpoint_create(alone_, &named, &later_));
     }
+    if (arguments.contains("next")) {
+      const halyard_checkpoint_options named{.size = sizeof named, .directory = options.directory, .name = "next"};
+      must(halyard_checkpoint_create(group_, &named, &next_));
+    }
     if (number("common") != 0 && group_number_ != 0) run_common_loop(shape);
     if (number("table") == 0) return;
-    must(halyard_checkpoint_create(group_, nullptr, &table_));
+    const halyard_checkpoint_options table{.size = sizeof table, .name = "table"};
+    must(halyard_checkpoint_create(group_, &table, &table_));
     must(halyard_checkpoint_add(table_, "table", &table_word_, sizeof table_word_));
   }
 
@@ -113,11 +115,7 @@ class Workload {
   }
 
  private:
-  // Replacements skip it, since it has ended.
   void run_common_loop(const std::string& shape) {
-    uint32_t incarnation = 0;
-    must(halyard_incarnation(&incarnation));
-    if (incarnation > 0) return;
     std::vector<int> members;
     for (int each = 0; each < std::ssize(shape); ++each)
       if (shape[each] != '0') members.push_back(each);
@@ -140,19 +138,16 @@ class Workload {
   }
 
   void begin_next_work() {
-    const halyard_checkpoint_options named{.size = sizeof named, .directory = std::getenv("DISK"), .name = "next"};
     uint64_t step = 0;
-    must(halyard_checkpoint_create(group_, &named, &next_));
     halyard_checkpoint_restore(next_, &step);
     const char* origin = origin_of(next_);
-    must(halyard_checkpoint_save(next_, 1));
+    must(halyard_checkpoint_save(std::exchange(next_, nullptr), 1));
     std::printf("%d next %s\n", rank, origin);
   }
 
   halyard_status make_step(int32_t& stops) {
-    if (!next_ && exists("next")) begin_next_work();
+    if (next_ && exists("next")) begin_next_work();
     if (uint64_t step = 0; later_ && exists("later")) {
-      must(halyard_recover(alone_));
       halyard_checkpoint_restore(later_, &step);
       std::printf("%d later %s\n", rank, origin_of(later_));
       must(halyard_checkpoint_save(later_, 1));
@@ -206,8 +201,8 @@ int main(int argc, char** argv) {
   must(halyard_size(&ranks));
   must(halyard_incarnation(&incarnation));
   std::printf("%d has joined\n", rank);
-  if (number("recover") == 0 && number("late") == 0) await_gate();
-  must(Workload(ranks, incarnation).run(incarnation));
+  if (number("late") == 0) await_gate();
+  must(Workload(ranks).run(incarnation));
   std::printf("%d done\n", rank);
   must(halyard_finalize());
 }

@@ -1,7 +1,6 @@
-/* usage: slow_copy save|restore|rebuild
+/* usage: slow_copy save|restore
  * Rank 1 is killed as rank 0 begins to copy its large state. The copy is held at the first page until the failure is
- * known, and must then not go on to the last. To rebuild, rank 0 is replaced first, and the copy is the one that
- * puts its state together. */
+ * known, and must then not go on to the last. */
 #define _GNU_SOURCE
 #include <halyard.h>
 #include <pthread.h>
@@ -10,14 +9,13 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 static const size_t kBytes = (size_t)72 << 20;
 static char* state;
 static size_t page;
 static int pids[2];
-static _Atomic int has_begun, has_failed, has_reached_the_end, awaits_a_buffer;
+static _Atomic int has_begun, has_failed, has_reached_the_end;
 
 static void must(halyard_status status) {
   if (status != HALYARD_OK) exit(1);
@@ -49,20 +47,8 @@ static void hold_the_copy(void) {
   pthread_create(&killer, NULL, kill_rank_1, NULL);
 }
 
-/* The library asks for huge pages for the buffer into which it rebuilds the state. */
-__attribute__((visibility("default"))) int madvise(void* memory, size_t bytes, int advice) {
-  if (awaits_a_buffer && advice == MADV_HUGEPAGE && bytes > kBytes && bytes < kBytes + page) {
-    awaits_a_buffer = 0;
-    state = memory;
-    hold_the_copy();
-  }
-  return (int)syscall(SYS_madvise, memory, bytes, advice);
-}
-
 int main(int count, char** arguments) {
   const int restores = strcmp(arguments[count - 1], "save") != 0, pid = getpid();
-  const int rebuilds = strcmp(arguments[count - 1], "rebuild") == 0;
-  uint32_t incarnation;
   int rank;
   uint64_t step;
   halyard_checkpoint checkpoint;
@@ -70,23 +56,12 @@ int main(int count, char** arguments) {
   state = mmap(NULL, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   must(halyard_init_resilient(NULL));
   must(halyard_rank(&rank));
-  must(halyard_incarnation(&incarnation));
   must(halyard_checkpoint_create(HALYARD_WORLD, NULL, &checkpoint));
   must(halyard_checkpoint_add(checkpoint, "state", state, rank == 0 ? kBytes : page));
-  if (incarnation == 0) {
-    halyard_checkpoint_restore(checkpoint, &step);
-    if (restores) must(halyard_checkpoint_save(checkpoint, 1)), must(halyard_checkpoint_wait(checkpoint));
-    must(halyard_allgather(HALYARD_WORLD, &pid, pids, sizeof pid));
-  }
-  if (rebuilds) {
-    if (incarnation == 0 && rank == 0) halyard_barrier(HALYARD_WORLD), pause();
-    if (incarnation == 0) halyard_barrier(HALYARD_WORLD), kill(pids[0], SIGKILL), halyard_barrier(HALYARD_WORLD);
-    must(halyard_recover(HALYARD_WORLD));
-    must(halyard_allgather(HALYARD_WORLD, &pid, pids, sizeof pid));
-    awaits_a_buffer = rank == 0;
-  } else if (rank == 0) {
-    hold_the_copy();
-  }
+  halyard_checkpoint_restore(checkpoint, &step);
+  if (restores) must(halyard_checkpoint_save(checkpoint, 1)), must(halyard_checkpoint_wait(checkpoint));
+  must(halyard_allgather(HALYARD_WORLD, &pid, pids, sizeof pid));
+  if (rank == 0) hold_the_copy();
   const halyard_status status =
       restores ? halyard_checkpoint_restore(checkpoint, &step) : halyard_checkpoint_save(checkpoint, 1);
   if (rank != 0) return pause();

@@ -4,34 +4,24 @@ import unittest
 from harness import LoopbackJob, test_program
 
 
-class Case(unittest.TestCase):
+class Swapping(unittest.TestCase):
     def outcome(self, *arguments):
         with LoopbackJob(["run"], ["-n", 2, "--restarts", 1, "--", test_program("checkpoint_swapping"), *arguments]) as job:
             return job.finish(), sorted(job.lines)
 
-    def is_refused(self, program, reason):
-        """Otherwise it ends as if nobody had been killed."""
-        undisturbed, (status, lines) = self.outcome(program, "undisturbed"), self.outcome(program)
+    def expect_the_undisturbed_result(self, program):
+        undisturbed = self.outcome(program, "undisturbed")
         self.assertEqual(undisturbed[0], 0, undisturbed)
-        if status != 0 and any(reason in line for line in lines):
-            return True
-        self.assertEqual((status, lines), undisturbed)
-        return False
+        self.assertEqual(self.outcome(program), undisturbed)
 
-
-class Swapping(Case):
     def test_levels_that_a_skipped_shot_left_swapped_give_no_wrong_result(self):
-        self.is_refused("skipped-shot", "another time level")
+        self.expect_the_undisturbed_result("skipped-shot")
 
+    def test_nor_do_symmetric_levels_that_peers_read(self):
+        self.expect_the_undisturbed_result("symmetric")
 
-class SwappedSymmetricLevels(Case):
-    def test(self):
-        self.assertFalse(self.is_refused("symmetric", "another time level"), "the job did not finish")
-
-
-class PointersOnOneArray(Case):
-    def test(self):
-        self.assertFalse(self.is_refused("mid-swap", "one array"), "the job did not finish")
+    def test_nor_does_a_failure_in_the_middle_of_a_swap(self):
+        self.expect_the_undisturbed_result("mid-swap")
 
 
 if __name__ == "__main__":

@@ -45,7 +45,7 @@ uint64_t number(const std::string& name, uint64_t otherwise = 0) {
 }
 
 // die=RANK,INCARNATION,EVENT,COUNT,MICROSECONDS kills that process so long after the event. The events are "setup",
-// "step" with its number, "saved" with the number of saves, "rebuilt" with that of failures, "loop" with that of
+// "step" with its number, "saved" with the number of saves, "restored" with that of failures, "loop" with that of
 // earlier calls of the loop, and "finished".
 void reach(const std::string& event, uint64_t count) {
   const auto [first, end] = arguments.equal_range("die");
@@ -91,7 +91,7 @@ class Workload {
                                              .start_again_if_lost = static_cast<int>(number("start_again"))};
     TRY(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint_));
     for (Other& other : others_) {
-      TRY(halyard_checkpoint_create(HALYARD_WORLD, &options, &other.checkpoint));
+      TRY(create_named(options, "other-" + std::to_string(&other - others_.data()), &other.checkpoint));
       TRY(halyard_checkpoint_add(other.checkpoint, "step", &other.step, sizeof other.step));
     }
     write_state(0);
@@ -106,7 +106,8 @@ class Workload {
         require(state_[index] == word_of(rank, step_, index), "restored state", step_);
       static constexpr std::array kOrigins{"start", "memory", "directory", "lost"};
       std::printf("%d restored %lu %s %u\n", rank, step_, kOrigins.at(info().origin), incarnation);
-      restored_step_ = step_;
+      if (text("shows_pid")) std::printf("%d process %d %u\n", rank, getpid(), incarnation);
+      reach("restored", info().failures);
       status = work();
       if (status == HALYARD_PEER_FAILED) std::printf("%d interrupted %lu\n", rank, step_);
     }
@@ -121,10 +122,17 @@ class Workload {
 
   static int left() { return (rank + ranks - 1) % ranks; }
 
-  // A loop that makes no steps, with the same options and memory as the main one.
+  // With `same_names` it has the main object's name after all.
+  static halyard_status create_named(halyard_checkpoint_options options, const std::string& name,
+                                     halyard_checkpoint* checkpoint) {
+    if (!text("same_names")) options.name = name.c_str();
+    return halyard_checkpoint_create(HALYARD_WORLD, &options, checkpoint);
+  }
+
+  // A loop that makes no steps, with the same memory as the main one.
   halyard_status run_earlier_loop(const halyard_checkpoint_options& options) {
     halyard_checkpoint earlier = nullptr;
-    TRY(halyard_checkpoint_create(HALYARD_WORLD, &options, &earlier));
+    TRY(create_named(options, "earlier", &earlier));
     TRY(halyard_checkpoint_add(earlier, "state", state_.data(), state_.size() * sizeof(uint64_t)));
     halyard_status status = HALYARD_OK;
     for (uint64_t step = 0; halyard_checkpoint_loop(earlier, &status, &step);) require(step == 0, "loop", step);
@@ -171,7 +179,6 @@ class Workload {
       saves_ = now.saves;
       std::printf("%d saved %lu %d %d %d\n", rank, now.saved_step, now.hosts_lost, now.ranks_lost, now.in_directory);
       reach("saved", now.saves);
-      if (now.saved_step == restored_step_) reach("rebuilt", now.failures);
     }
     return goes_on ? HALYARD_OK : status;
   }
@@ -203,7 +210,6 @@ class Workload {
   halyard_checkpoint checkpoint_ = nullptr;
   std::vector<Other> others_ = std::vector<Other>(number("others"));
   uint64_t step_ = 0;
-  uint64_t restored_step_ = 0;
   uint64_t saves_ = 0;
 };
 
@@ -224,7 +230,8 @@ int main(int argc, char** argv) {
   halyard_status status = join();
   Workload workload;
   if (status == HALYARD_OK) status = workload.set_up();
-  if (status == HALYARD_OK && incarnation > 0 && text("replacement_gives_up")) status = HALYARD_INVALID_ARGUMENT;
+  if (status == HALYARD_OK && incarnation > 0 && std::cmp_equal(number("gives_up_after_a_restart", ranks), rank))
+    status = HALYARD_INVALID_ARGUMENT;
   if (status == HALYARD_OK && std::cmp_equal(number("gives_up_at_rank", ranks), rank))
     status = HALYARD_INVALID_ARGUMENT;
   if (status == HALYARD_OK) status = workload.run();

@@ -1,4 +1,4 @@
-"""What docs/debugging.md says of output, messages, Ctrl-Z and core dumps."""
+"""What docs/inspecting.md says of output, messages, Ctrl-Z and core dumps."""
 import os
 import re
 import resource
@@ -83,12 +83,16 @@ class CoreDumps(StepperTest):
     def test_a_rank_is_replaced_once_its_core_is_whole(self):
         job = self.crash(options=["--restarts", 1])
         self.stop_file.touch()
-        self.expect(job, 0, "rank 1 was killed by SIGSEGV; replacing it")
+        self.expect(job, 0, "rank 1 was killed by SIGSEGV.*; restarting every rank")
         self.assert_the_core_is_whole()
 
     def test_a_dump_that_outlasts_the_start_up_timeout_does_not_fail_the_recovery(self):
         (self.folder / "endless").touch()
-        self.crash(options=["--restarts", 1], STARTUP_TIMEOUT="12s").wait_for("rank 1 runs as", 2)
+        job = self.crash(options=["--restarts", 1], STARTUP_TIMEOUT="12s")
+        job.wait_for("rank 1 runs as", 2)
+        self.stop_file.touch()
+        time.sleep(2)  # a job that fails would have said so by now
+        self.assertNotIn("the other ranks have", job.err)
 
     def test_a_job_that_ends_waits_for_the_core(self):
         self.expect(self.crash(GRACE="100ms"), 128 + signal.SIGSEGV, "rank 1 was killed by SIGSEGV")

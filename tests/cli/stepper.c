@@ -1,7 +1,7 @@
 /* usage: stepper FOLDER
- * Each rank prints a line without flushing it, and then passes barriers until FOLDER/stop exists, recovering from
- * failures if it can. The first rank 1 dies of SIGSEGV once FOLDER/crash exists, with a core that is slow to dump.
- * It is over thirty times slower if FOLDER/endless exists too. */
+ * Each rank prints a line without flushing it, and then passes barriers until FOLDER/stop exists or a call fails. The
+ * first rank 1 dies of SIGSEGV once FOLDER/crash exists, with a core that is slow to dump. It is over thirty times
+ * slower if FOLDER/endless exists too. */
 #include <halyard.h>
 #include <signal.h>
 #include <stdio.h>
@@ -26,12 +26,12 @@ int main(int argc, char** argv) {
   if (argc != 2 || chdir(argv[1]) != 0 || halyard_init(NULL) != HALYARD_OK) return 2;
   halyard_rank(&rank);
   halyard_incarnation(&incarnation);
-  halyard_status status = incarnation > 0 ? halyard_recover(HALYARD_WORLD) : halyard_barrier(HALYARD_WORLD);
+  halyard_status status = halyard_barrier(HALYARD_WORLD);
   printf("rank %d runs as %d\n", rank, getpid());
   for (int32_t stop = 0; status != HALYARD_OK || !stop; usleep(1000)) {
     if (status != HALYARD_OK) {
       printf("rank %d was told: %s\n", rank, halyard_last_error()->message);
-      if (halyard_recover(HALYARD_WORLD) != HALYARD_OK) return 1;
+      return 1;
     }
     if (rank == 1 && incarnation == 0 && access("crash", F_OK) == 0) crash();
     stop = access("stop", F_OK) == 0;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <cfenv>
+#include <deque>
 
 #include "codec/streams.h"
 
@@ -33,8 +34,8 @@ class Codec : public testing::TestWithParam<Element> {};
 INSTANTIATE_TEST_SUITE_P(Each, Codec, testing::Values(Element::kFloat32, Element::kFloat64));
 
 TEST_P(Codec, ChangesNoBitAtAnyLengthOrDepth) {
-  for (const size_t values : {1, 15, 16, 17, 255, 513, 1030}) {
-    for (const size_t depth : {size_t{1}, size_t{3}, kMaxDepth}) {
+  for (const size_t values : {1, 15, 16, 17, 65, 128, 255, 513, 1030}) {
+    for (const size_t depth : {kMinDepth, size_t{3}, kMaxDepth}) {
       const StreamShape shape = shape_of(GetParam(), values, depth);
       End<Encoder> encoder(shape);
       End<Decoder> decoder(shape);
@@ -52,6 +53,7 @@ TEST_P(Codec, ShrinksWavesAndZerosButNotNoise) {
   };
   EXPECT_GT(ratio(Kind::kWave), 2);
   EXPECT_GT(ratio(Kind::kSpecials), 1.05);
+  EXPECT_GT(ratio(Kind::kMasked), ratio(Kind::kWave));
   EXPECT_GT(ratio(Kind::kZeros), 30);
   EXPECT_GT(ratio(Kind::kNoise), 0.99);
 }
@@ -69,17 +71,55 @@ TEST_P(Codec, RegainsItsRatioSoonAfterAJumpInTheData) {
   EXPECT_LT(disturbed_bytes, 1.25 * calm_bytes);
 }
 
-TEST_P(Codec, EveryInstructionSetGivesTheBytesOfThePortableCode) {
-  const StreamShape shape = shape_of(GetParam(), 700);
-  for (const auto& [name, kernels] : instruction_sets()) {
-    SCOPED_TRACE(name);
-    for (const Kind kind : kKinds) {
-      End<Encoder> portable(shape, portable_kernels()), vector(shape, *kernels);
-      End<Decoder> portable_decoder(shape, portable_kernels()), vector_decoder(shape, *kernels);
-      for (int step = 0; step < kSteps; ++step) {
-        const Bytes strip = make_strip(shape, kind, step), message = encode(portable, strip);
-        ASSERT_TRUE(encode(vector, strip) == message) << "kind " << int(kind) << ", step " << step;
-        ASSERT_TRUE(decode(portable_decoder, message) == strip && decode(vector_decoder, message) == strip);
+TEST_P(Codec, EveryInstructionSetGivesAndTakesTheSameBytes) {
+  const StreamShape shape{GetParam(), kChecksumPieceBytes + 600};
+  const std::vector<InstructionSet> sets = instruction_sets();
+  for (const Kind kind : kKinds) {
+    std::deque<End<Encoder>> encoders;
+    std::deque<End<Decoder>> decoders;
+    for (const auto& set : sets) encoders.emplace_back(shape, *set.kernels), decoders.emplace_back(shape, *set.kernels);
+    for (int step = 0; step < kSteps; ++step) {
+      const Bytes strip = make_strip(shape, kind, step), message = encode(encoders[0], strip);
+      for (size_t set = 0; set < sets.size(); ++set) {
+        SCOPED_TRACE(testing::Message() << sets[set].name << ", kind " << int(kind) << ", step " << step);
+        ASSERT_TRUE(set == 0 || encode(encoders[set], strip) == message);
+        ASSERT_TRUE(decode(decoders[set], message) == strip);
+      }
+    }
+  }
+}
+
+TEST_P(Codec, KeepsFewerStripsWhileTheyGainNothingAndMoreOnceTheyDo) {
+  const StreamShape shape = shape_of(GetParam(), 1000);
+  End<Encoder> encoder(shape);
+  End<Decoder> decoder(shape);
+  const auto depth_after = [&](int steps, Kind kind) {
+    MessageHeader header{};
+    for (int step = 0; step < steps; ++step) {
+      const Bytes strip = make_strip(shape, kind, step), message = encode(encoder, strip);
+      EXPECT_TRUE(decode(decoder, message) == strip) << step;
+      std::memcpy(&header, message.data(), sizeof header);
+    }
+    return header.next_depth;
+  };
+  EXPECT_EQ(depth_after(150, Kind::kZeros), kMinDepth);
+  EXPECT_GE(depth_after(64, Kind::kWave), 6);  // three oscillators need that many
+  EXPECT_GT(round_trip(encoder, decoder, Kind::kWave), 2);
+}
+
+// The sanitizers watch the accesses. Zeros are all escapes, which take the most from the stack.
+TEST_P(Codec, RefusesABodyOfEscapesOrOnesAtAnyLength) {
+  const StreamShape shape{GetParam(), 3 * kRoundBytes - 8};
+  for (const InstructionSet& set : instruction_sets()) {
+    End<Decoder> decoder(shape, *set.kernels);
+    for (size_t bytes = sizeof(MessageHeader); bytes < Encoder::output_space(shape) + 100; bytes += 29) {
+      for (const Method method : {Method::kSingles, Method::kPairs}) {
+        for (const std::byte filling : {std::byte{0}, std::byte{0xc0}, std::byte{0xff}}) {
+          Bytes message(bytes, filling);
+          const MessageHeader header{.bytes = bytes, .method = method, .next_depth = kMaxDepth};
+          std::memcpy(message.data(), &header, sizeof header);
+          ASSERT_FALSE(decode(decoder, message)) << set.name << ", " << bytes;
+        }
       }
     }
   }
@@ -140,7 +180,11 @@ TEST_P(Codec, NeverGivesAWrongValueFromADamagedHistoryOrMessage) {
     if (trial % 10 == 0) message.resize(split_mix(random) % message.size());
     const std::optional<Bytes> result = decode(decoder, Bytes(message));
     ASSERT_TRUE(!result || *result == strip);
-    refused += !result;
+    // Each strip reads half of the history.
+    const Bytes next = make_strip(shape, Kind::kWave, 11);
+    const std::optional<Bytes> next_result = decode(decoder, encode(encoder, next));
+    ASSERT_TRUE(!next_result || (result && *next_result == next));
+    refused += !next_result;
   }
   EXPECT_GT(refused, 150);  // the rest hit padding, or changed no prediction
 }

@@ -2,6 +2,7 @@
 // same under every compiler, processor and rounding mode.
 #pragma once
 
+#include <bit>
 #include <cstring>
 #include <memory>
 #include <utility>
@@ -18,8 +19,10 @@ enum class Kind {
   kSpecials,  // a wave, sprinkled with NaNs that have payloads, infinities, denormals and signed zeros
   kNoise,
   kZeros,
+  kMasked,  // a wave, but with zeros of its sign at three places in every seven
 };
-constexpr std::array kKinds{Kind::kWave, Kind::kTiny, Kind::kHuge, Kind::kSpecials, Kind::kNoise, Kind::kZeros};
+constexpr std::array kKinds{Kind::kWave,  Kind::kTiny,  Kind::kHuge,  Kind::kSpecials,
+                            Kind::kNoise, Kind::kZeros, Kind::kMasked};
 
 // The sum of three oscillators that follow x[t + 1] = (2 - k) x[t] - x[t - 1]. They start again every 64 steps.
 inline int64_t oscillation(size_t place, int step) {
@@ -44,24 +47,26 @@ typename Format<Real>::Bits to_bits(int64_t number, int exponent) {
   const int top = std::bit_width(magnitude) - 1, biased = exponent + top - 48;
   const uint64_t significand = magnitude << (63 - top) >> (63 - kMantissa);
   const uint64_t bits = biased > 0 ? (uint64_t(biased - 1) << kMantissa) + significand : significand >> (1 - biased);
-  return static_cast<Bits>(bits) | Bits{number < 0} << Arithmetic<Real>::kSignBit;
+  return static_cast<Bits>(bits) | (number < 0 ? Format<Real>::kSign : 0);
 }
 
 template <typename Real>
 typename Format<Real>::Bits value_of(Kind kind, size_t place, int step) {
-  using Math = Arithmetic<Real>;
+  using Math = Format<Real>;
   using Bits = typename Math::Bits;
   uint64_t seed = place * 1'000'003 + step;
   const auto random = static_cast<Bits>(split_mix(seed));
-  const Bits sign = Bits{1} << Math::kSignBit;
+  const Bits sign = Math::kSign;
   if (kind == Kind::kZeros) return 0;
+  if (kind == Kind::kMasked && place % 7 < 3) return oscillation(place, step) < 0 ? sign : 0;
   if (kind == Kind::kNoise) return random;
   if (kind == Kind::kSpecials && split_mix(seed) % 50 == 0) {
-    const std::array<Bits, 5> specials{random | Math::kExponentMask, (random & sign) | Math::kExponentMask,
-                                       random & ~Math::kExponentMask, random & sign, Math::kExponentMask - 1};
+    const std::array<Bits, 5> specials{random | Math::kExponent, (random & sign) | Math::kExponent,
+                                       random & ~Math::kExponent, random & sign, Math::kExponent - 1};
     return specials[split_mix(seed) % specials.size()];
   }
-  const int exponent = kind == Kind::kTiny ? 2 : kind == Kind::kHuge ? Math::kLargestExponent : 100;
+  const int largest = (std::bit_cast<Bits>(Math::kHuge) >> Math::kMantissaBits) - 1;
+  const int exponent = kind == Kind::kTiny ? 2 : kind == Kind::kHuge ? largest : 100;
   return to_bits<Real>(oscillation(place, step), exponent);
 }
 
@@ -82,26 +87,22 @@ struct End {
     std::array<uint64_t, 8> words{~uint64_t{0}, 0x7ff8dead7fc0beef, 1, 2, 3, 4, 5, 6};
   };
 
-  explicit End(const StreamShape& shape, const Kernels& kernels = vector_kernels())
+  explicit End(const StreamShape& shape, const Kernels& kernels = best_kernels())
       : shape(shape), memory(shape.history_bytes() / kCacheLine), coder(shape, history().data(), kernels) {}
   ByteSpan history() { return std::as_writable_bytes(std::span(memory)); }
 
   StreamShape shape;
   std::vector<Line> memory;
   Coder coder;
-  unsigned calls = 0;
 };
 
-// Each end predicts ahead at some calls, and the two do so at different ones.
 inline Bytes encode(End<Encoder>& end, ByteView strip) {
-  if (++end.calls % 2 == 0) end.coder.predict_ahead();
   Bytes output(Encoder::output_space(end.shape));
   const size_t length = end.coder.encode(strip, output);
   return {output.begin(), output.begin() + length};
 }
 
 inline std::optional<Bytes> decode(End<Decoder>& end, ByteView message) {
-  if (++end.calls % 3 == 0) end.coder.predict_ahead();
   Bytes strip(end.shape.strip_bytes);
   if (end.coder.decode(message, strip) != message.size()) return std::nullopt;
   return strip;

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <array>
+#include <thread>
+#include <utility>
 #include <vector>
 
 #include "support/calls.h"
@@ -23,9 +25,15 @@ inline testing::AssertionResult is_filled(const void* memory, size_t bytes, uint
 
 class Exchange {
  public:
-  Exchange(halyard_group group, std::vector<halyard_edge> edges) : edges_(std::move(edges)) {
+  // If `status` is given, the creation may fail.
+  Exchange(halyard_group group, std::vector<halyard_edge> edges, halyard_status* status = nullptr)
+      : edges_(std::move(edges)) {
     EXPECT_OK(halyard_group_member(group, &self_));
-    EXPECT_OK(halyard_halo_create(group, edges_.data(), edges_.size(), &halo_));
+    const halyard_status made = halyard_halo_create(group, edges_.data(), edges_.size(), &halo_);
+    if (status)
+      *status = made;
+    else
+      EXPECT_OK(made);
   }
 
   halyard_halo halo() const { return halo_; }
@@ -55,6 +63,37 @@ class Exchange {
     }
   }
 
+  // The same through the calls that lend. Each strip that is not empty must be lent once.
+  halyard_status start_with_loans(uint64_t stamp) {
+    stamp_ = stamp;
+    loans_.assign(edges_.size(), 0);
+    const halyard_pack pack = [](size_t edge, void* strip, size_t bytes, void* argument) {
+      Exchange& self = *static_cast<Exchange*>(argument);
+      EXPECT_EQ(bytes, self.edges_.at(edge).send_bytes);
+      EXPECT_EQ(reinterpret_cast<uintptr_t>(strip) % 16, 0);
+      fill(strip, bytes, seed(self.stamp_, self.self_, self.edges_[edge].send_tag));
+    };
+    return halyard_halo_start_with(halo_, pack, this);
+  }
+
+  // It only tests if `done` is given.
+  halyard_status finish_with_loans(uint64_t stamp, int* done = nullptr) {
+    if (std::exchange(stamp_, stamp) != stamp || loans_.empty()) loans_.assign(edges_.size(), 0);
+    const halyard_unpack unpack = [](size_t edge, const void* strip, size_t bytes, void* argument) {
+      Exchange& self = *static_cast<Exchange*>(argument);
+      ++self.loans_.at(edge);
+      EXPECT_EQ(bytes, self.edges_[edge].receive_bytes);
+      EXPECT_TRUE(is_filled(strip, bytes, seed(self.stamp_, self.edges_[edge].member, self.edges_[edge].receive_tag)));
+    };
+    const halyard_status status =
+        done ? halyard_halo_test_with(halo_, unpack, this, done) : halyard_halo_wait_with(halo_, unpack, this);
+    for (size_t edge = 0; edge < edges_.size() && status == HALYARD_OK; ++edge) {
+      const bool is_due = (!done || *done) && edges_[edge].member != HALYARD_NO_MEMBER && edges_[edge].receive_bytes;
+      EXPECT_EQ(loans_[edge], is_due) << "edge " << edge << " at stamp " << stamp;
+    }
+    return status;
+  }
+
   halyard_status step(uint64_t stamp) {
     if (const halyard_status status = start(stamp)) return status;
     return finish(stamp);
@@ -66,6 +105,8 @@ class Exchange {
   std::vector<halyard_edge> edges_;
   int self_ = 0;
   halyard_halo halo_ = nullptr;
+  uint64_t stamp_ = 0;
+  std::vector<int> loans_;  // of each edge's incoming strip, at that stamp
 };
 
 // The edges to the 6 cells that share a face, or to all 26 that touch.
@@ -96,6 +137,12 @@ inline halyard_group make_group(const std::vector<int>& ranks, uint64_t tag = 0)
   halyard_group group = nullptr;
   EXPECT_OK(halyard_group_create(ranks.data(), ranks.size(), tag, &group));
   return group;
+}
+
+// Breaks a group of several members by two calls at once. The others must make no collective call on it.
+inline void break_group(halyard_group group) {
+  const std::jthread other([&] { EXPECT_NE(halyard_sync(group), HALYARD_OK); });
+  EXPECT_NE(halyard_sync(group), HALYARD_OK);
 }
 
 inline std::vector<int> ranks_from(int first, int end, int stride = 1) {

@@ -1,4 +1,4 @@
-/* The program that docs/recovery.md quotes. Each rank passes a running total round a ring, and rank 1 dies half way. */
+/* Each rank passes a running total round a ring, and rank 1 dies half way. The others keep their processes. */
 #include <halyard.h>
 #include <signal.h>
 #include <stdio.h>
@@ -18,8 +18,6 @@ static halyard_halo halo;
 
 static halyard_status set_up(void) {
   int ranks;
-  const halyard_init_options options = {.size = sizeof options, .set_up_despite_failure = 1};
-  TRY(halyard_init(&options));
   TRY(halyard_rank(&rank));
   TRY(halyard_size(&ranks));
   TRY(halyard_incarnation(&incarnation));
@@ -46,16 +44,12 @@ static halyard_status run_from_checkpoint(long* total) {
 }
 
 static halyard_status survive(long* total) {
-  TRY(set_up());
-  halyard_status status = incarnation == 0 ? run_from_checkpoint(total) : HALYARD_PEER_FAILED;
-  while (status == HALYARD_PEER_FAILED) {
-    int out;
-    TRY(halyard_is_out(&out));
-    if (out) break;
-    status = halyard_recover(HALYARD_WORLD);
+  const halyard_init_options options = {.size = sizeof options, .will_rejoin = 1};
+  for (halyard_status status = halyard_init(&options);; status = halyard_rejoin()) {
+    if (status == HALYARD_OK) status = set_up();
     if (status == HALYARD_OK) status = run_from_checkpoint(total);
+    if (status != HALYARD_PEER_FAILED) return status;
   }
-  return status;
 }
 
 int main(void) {

@@ -23,7 +23,6 @@ class Told : public FailureDetector::Listener {
   struct Record {
     std::vector<Verdict> verdicts;
     std::vector<size_t> verdict_runs;  // how many verdicts there had been at the end of each run
-    std::vector<Identity> joined;
     std::vector<EpochBroadcast> broadcasts;
     std::optional<Verdict> out;
   };
@@ -58,9 +57,6 @@ class Told : public FailureDetector::Listener {
       for (const Verdict& verdict : std::exchange(unfinished_, {})) record_.verdicts.push_back(verdict);
       record_.verdict_runs.push_back(record_.verdicts.size());
     });
-  }
-  void on_joined(Rank rank, const Endpoint& endpoint) override {
-    note([&] { record_.joined.push_back({rank, endpoint.incarnation}); });
   }
   void on_excluded(const Verdict& reason) override {
     note([&] { record_.out = reason; });
@@ -120,14 +116,14 @@ class DetectorJob {
     return std::make_unique<Process>(endpoint, std::move(bound.socket), Job{kId, rank, secret, endpoints});
   }
 
-  std::future<Incarnation> start(Process& process, Duration timeout = kTestTimeout) {
+  std::future<void> start(Process& process, Duration timeout = kTestTimeout) {
     process.detector = std::make_unique<FailureDetector>(settings, process.job, process.endpoint,
                                                          std::move(process.socket), process.counters, process.told);
-    return std::async(std::launch::async, [&process, timeout] { return process.detector->join(now() + timeout); });
+    return std::async(std::launch::async, [&process, timeout] { process.detector->join(now() + timeout); });
   }
 
   void start_all(Rank except = kNoRank) {
-    std::vector<std::future<Incarnation>> joins;
+    std::vector<std::future<void>> joins;
     for (const auto& process : processes_)
       if (process->job.rank != except) joins.push_back(start(*process));
     for (auto& join : joins) join.get();

@@ -17,7 +17,7 @@ using testing::IsEmpty;
 
 constexpr std::string_view kSilenceIsFine = "HALYARD_FAILURE_TIMEOUT=off";
 
-Verdict exited(Rank rank, Incarnation incarnation = 0) { return {{rank, incarnation}, HALYARD_CAUSE_EXITED}; }
+Verdict exited(Rank rank) { return {{rank}, HALYARD_CAUSE_EXITED}; }
 
 constexpr auto nobody = [](Rank) { return false; };
 
@@ -72,7 +72,7 @@ class Child {
 
 TEST(FailureDetector, AJobOfOneJoinsAndLeaves) {
   DetectorJob job(1, 1);
-  EXPECT_EQ(job.start(job[0]).get(), 0);
+  EXPECT_NO_THROW(job.start(job[0]).get());
   job[0].detector->leave();
 }
 
@@ -194,7 +194,7 @@ TEST(FailureDetector, AStallEvictsOneEndThoughHeartbeatsPass) {
   EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(Verdict{{2, 0}, HALYARD_CAUSE_UNREACHABLE}));
 }
 
-TEST(FailureDetector, AReplacementReturnsOnlyOnceEveryoneHasFencedItsPredecessor) {
+TEST(FailureDetector, AnExitAndABroadcastReachEveryoneDespiteLoss) {
   DetectorJob job(20, 2, {kSilenceIsFine, "HALYARD_IMPAIR=drop=0.1,dup=0.1,jitter=5ms"});
   job.start_all();
   job[3].detector->broadcast_epoch({.topic = 7, .round = 2, .author = {3, 0}});
@@ -203,29 +203,20 @@ TEST(FailureDetector, AReplacementReturnsOnlyOnceEveryoneHasFencedItsPredecessor
   job[19].told.fencing_takes = 1500ms;
   job[0].detector.reset();
 
-  const auto replacement = job.make(0);
-  replacement->job.replacement = true;
-  replacement->job.seen_exit = 0;
-  EXPECT_EQ(job.start(*replacement).get(), 1);
   for (Rank rank = 1; rank < 20; ++rank) {
-    EXPECT_THAT(job[rank].told.record().verdicts, ElementsAre(exited(0)));
-    EXPECT_THAT(job[rank].told.record().joined, ElementsAre(Identity{0, 1}));
+    EXPECT_THAT(job[rank].told.verdicts(1), ElementsAre(exited(0)));
+    EXPECT_THAT(job[rank].told.once([](const Told::Record& record) { return !record.broadcasts.empty(); }).broadcasts,
+                ElementsAre(testing::Field(&EpochBroadcast::round, 2)));
   }
-  EXPECT_THAT(replacement->told.record().broadcasts, ElementsAre(testing::Field(&EpochBroadcast::round, 2)));
 }
 
-TEST(FailureDetector, ThatCarriesOnInsideAVerdictHasNotYetFencedThatProcess) {
+TEST(FailureDetector, ThatCarriesOnInsideAVerdictTellsItOnce) {
   DetectorJob job(3, 1, {kSilenceIsFine});
   job.start_all();
   job[2].told.fencing_takes = 1s;
   job[2].told.carries_on = true;
   job[0].detector.reset();
-
-  const auto replacement = job.make(0);
-  replacement->job.replacement = true;
-  replacement->job.seen_exit = 0;
-  EXPECT_EQ(job.start(*replacement).get(), 1);
-  EXPECT_THAT(job[2].told.record().verdicts, ElementsAre(exited(0)));
+  EXPECT_THAT(job[2].told.verdicts(1), ElementsAre(exited(0)));
 }
 
 TEST(FailureDetector, OneVerdictTellsEveryoneThatTheJobIsOver) {
@@ -296,7 +287,7 @@ TEST(DatagramSocket, RefusesADatagramWithAnyByteChanged) {
   pass_on(wire);
   int accepted = 0;
   for (const Time limit = now() + kTestTimeout; accepted == 0 && now() < limit;)
-    receiver.receive([&](ByteView, const Endpoint&) { ++accepted; });
+    receiver.receive([&](ByteView, uint8_t) { ++accepted; });
   EXPECT_EQ(accepted, 1);
 }
 

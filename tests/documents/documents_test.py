@@ -17,7 +17,7 @@ from pathlib import Path
 from harness import LoopbackJob, program
 
 ROOT = Path(__file__).resolve().parents[2]
-PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("bench/*.md")])
+PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("bench/*.md"), *ROOT.glob("tests/**/README.md")])
 CODE = re.compile(r"^(?:<!-- from (?P<origin>\S+) -->\n+)?```(?:c|cpp|fortran|python)\n(?P<code>.*?)^```\n"
                   r"(?:\n```console\n(?P<console>.*?)^```)?", re.M | re.S)
 
@@ -54,11 +54,19 @@ class Programs(unittest.TestCase):
                 script = "\n".join(line[2:] for line in lines if line.startswith("$ ") and "make install" not in line)
                 if "mpicc" in script and not shutil.which("mpicc"):
                     self.skipTest("there is no MPI")
+                if "devito" in script and subprocess.run([prefix / "bin/python3", "-c", "from devito import Operator"],
+                                                         env=environment, capture_output=True).returncode:
+                    self.skipTest("there is no Devito")
                 (home / re.search(r"\w+\.(c|cc|f90|py)\b", script)[0]).write_text(block["code"])
                 run = subprocess.run(["bash", "-ec", script], cwd=home, env=environment, text=True, capture_output=True,
                                      stdin=subprocess.DEVNULL, timeout=LoopbackJob.LONGEST)
                 expected = [line for line in lines if not line.startswith("$ ")]
                 self.assertEqual((run.returncode, run.stdout.splitlines()), (0, expected), run.stderr)
+                if re.search(r"halyard_checkpoint_loop|checkpoint\.run", block["code"]):
+                    run = subprocess.run(["bash", "-ec", script.replace("halyard run", "halyard run --rehearse")], cwd=home,
+                                         env=environment, text=True, capture_output=True, stdin=subprocess.DEVNULL,
+                                         timeout=LoopbackJob.LONGEST)
+                    self.assertIn("rehearsal passed", run.stderr)
 
 
 class Pages(unittest.TestCase):
@@ -82,9 +90,9 @@ class Pages(unittest.TestCase):
         checked = 0
         for page in PAGES:
             for line in re.findall(r"(?m)^    .*?\b(halyard [a-z].*)", page.read_text()):
-                for command in re.split(r" -- (?=halyard-seismic)", line):
+                for command in re.split(r" -- (?=halyard-seismic|halyard-rtm)", line):
                     words = command.split(" -- ")[0].split("   ")[0].split()
-                    verbs = words[1:3] if words[1:2] == ["bench"] else words[1:2] if words[0] == "halyard" else []
+                    verbs = words[1:3] if words[1:2] in (["bench"], ["checkpoint"]) else words[1:2] if words[0] == "halyard" else []
                     run = subprocess.run([program(words[0]), *verbs, "--help"], capture_output=True, text=True)
                     for option in re.findall(r"(?<= )--[a-z-]+", " ".join(words)):
                         checked += 1
@@ -115,11 +123,14 @@ class Pages(unittest.TestCase):
         entries = [entry.name for entry in ROOT.glob("journal/*.md") if entry != index]
         self.assertEqual([name for name in entries if f"({name})" not in index.read_text()], [])
 
-    def test_each_promise_keeps_its_id_and_has_a_result(self):
-        listed, tested = (re.findall(r"(?m)^\| P(\d+) ", (ROOT / "docs" / page).read_text())
-                          for page in ("promise-list.md", "promises.md"))
-        self.assertEqual(listed, [str(number) for number in range(1, max(len(listed), 169) + 1)])
-        self.assertEqual(tested, listed)
+    def test_each_promise_has_a_result(self):
+        listed, tested = (dict(re.findall(r"(?m)^\| \*\*([\w ]+)\*\* (.*)", (ROOT / "docs" / page).read_text()))
+                          for page in ("semantics.md", "promises.md"))
+        contract = "Arrival Once Scope Fence Release Progress Answer Fencing Exact Saved Status Apart".split()
+        self.assertEqual(list(listed), contract)
+        self.assertEqual(list(tested)[:len(contract)], contract)
+        for name, row in tested.items():
+            self.assertRegex(row, r"\| (Held|\*\*Broken)[^|]*\|$", name)
 
     def test_the_index_of_bugs_leads_to_every_page(self):
         index = ROOT / "journal/bugs/README.md"
@@ -133,7 +144,8 @@ class Pages(unittest.TestCase):
 
     def test_the_fortran_page_lists_every_call_with_its_arguments(self):
         page = (ROOT / "docs/fortran.md").read_text()
-        source = re.sub(r"&\n *", "", "".join(module.read_text() for module in ROOT.glob("bindings/fortran/halyard_*.[fF]90")))
+        modules = [*ROOT.glob("bindings/fortran/halyard_*.f90"), ROOT / "bindings/fortran/typed.inc"]
+        source = re.sub(r"&\n *", "", "".join(module.read_text() for module in modules)).replace(" typed_", " halyard_")
         public = set(re.findall(r"halyard_\w+", " ".join(re.findall(r"(?m)^ *public :: (.*)", source))))
         rows = dict(re.findall(r"(?m)^\| `(halyard_\w+)(\(.*)", page.replace(", a function", "")))
         self.assertEqual(set(rows), public - {"halyard_checkpoint_info", "halyard_edge"})  # two types

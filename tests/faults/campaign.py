@@ -43,7 +43,7 @@ PARTS = {
         (1, "spares --rounds 12 --kinds lost-in-rebuild,lost-in-restore --state 16MiB --megabits 200"),
         (0.5, "one-host --load stencil --seconds 200 --paths tcp --rate 100"),
         (0.5, "power-loss --rounds 40"),
-        *[(0.5, f"groups-apart --harm {harm} --kills 5") for harm in ("lost", "paused", "cut", "unrelated")],
+        *[(0.5, f"groups-apart --harm {harm} --seconds 25") for harm in ("lost", "paused", "cut", "unrelated")],
     ],
     "calm": [
         (4, "calm --cause busy-cores --seconds 90"),

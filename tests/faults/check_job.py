@@ -1,6 +1,7 @@
 """A run of `halyard check` across the machines of a Network, and the record of what was done to it."""
 
 import json
+import re
 import signal
 import subprocess
 import tempfile
@@ -37,6 +38,21 @@ class NetworkJob(Job):
                                 stdout=subprocess.PIPE, text=True)
         return report_of(judged.stdout)
 
+    def launcher_ports(self) -> set[str]:
+        """The TCP ports at which the launchers listen."""
+        return {line.split()[3].rsplit(":", 1)[1] for machine in self.network
+                for line in machine.output("ss", "-tlnpH").splitlines()
+                if any(f"pid={launcher.process.pid}," in line for launcher in self.launchers.values())}
+
+    def relays(self) -> set[tuple[str, str]]:
+        """The address and port of each. A launcher keeps no other socket for UDP."""
+        return {tuple(line.split()[3].rsplit(":", 1)) for host, launcher in self.launchers.items()
+                for line in self.machines[host].output("ss", "-ulnpH").splitlines() if f"pid={launcher.process.pid}," in line}
+
+    def to_relays(self) -> list[str]:
+        """Matches what ranks send to relays."""
+        return [f"ip daddr {address} meta l4proto {{ tcp, udp }} th dport {port}" for address, port in self.relays()]
+
     def machines_of(self, hosts):
         return [self.machines[host] for host in hosts]
 
@@ -49,6 +65,7 @@ class CheckJob(NetworkJob):
         self._records = {}  # by host
         self._read = Counter()  # by file: how many bytes
         self._latest = {}  # by file: its last event
+        self._joined = {}  # by file: that event
 
     def start_all(self):
         for host in range(self.hosts):
@@ -75,19 +92,30 @@ class CheckJob(NetworkJob):
         with open(path, "rb") as file:
             file.seek(self._read[path])
             lines = file.read().split(b"\n")[:-1]
-        if lines:
-            self._read[path] += sum(len(line) + 1 for line in lines)
-            self._latest[path] = json.loads(lines[-1])
+        for line in lines:
+            self._read[path] += len(line) + 1
+            self._latest[path] = json.loads(line)
+            if self._latest[path]["kind"] == "joined":
+                self._joined[path] = self._latest[path]
         return self._latest.get(path, {})
 
+    def _ranks_evicted_twice(self) -> set[int]:
+        """The launchers may take two cuts for one that lasts, and leave such a rank a guest."""
+        said = Counter()
+        for launcher in self.launchers.values():
+            said |= Counter(re.findall(r"so rank (\d+) is evicted; restarting", launcher.out))
+        return {int(rank) for rank, times in said.items() if times > 1}
+
     def _idle_ranks(self):
-        """The ranks whose newest process is not at work."""
-        idle = set(range(self.ranks))
+        """The ranks that are not at work in the newest incarnation, where they are to stay."""
+        may_be_guests = self._ranks_evicted_twice()
+        working = {}  # by rank: its incarnation
         for host in range(self.hosts):
-            newest = {int(path.name.split("-")[0]): path for path in self.event_files_on(host)}
-            idle -= {rank for rank, path in newest.items()
-                     if self._latest_event(path).get("kind") in ("resumed", "computed")}
-        return sorted(idle)
+            for rank, path in {int(path.name.split("-")[0]): path for path in self.event_files_on(host)}.items():
+                if self._latest_event(path).get("kind") in ("resumed", "computed") and (
+                        rank in may_be_guests or not self._joined[path].get("is_guest")):
+                    working[rank] = max(working.get(rank, 0), self._joined[path]["process"]["incarnation"])
+        return [rank for rank in range(self.ranks) if rank not in working or working[rank] < max(working.values())]
 
     def await_running(self, seconds=70):
         try:

@@ -204,3 +204,4 @@ def held_frames(job, rng):
 KINDS = {fault.__name__.replace("_", "-"): fault for fault in (
     silent_cut, mute_host, deaf_host, brief_cut, half_deaf_host, cut_between_two, cut_in_recovery, overlapping_cuts,
     kill_storm, host_gone, host_0_gone, host_pause, replaced_and_woken, held_frames)}
+PARTIAL_CUTS = {"half-deaf-host", "cut-between-two"}  # these are failures only where no launcher relays

@@ -15,13 +15,12 @@ RUNNING_SECONDS = 70  # longer than the start-up deadline, so that the library g
 
 @dataclass
 class Process:
-    """One rank's process, as far as its record has been read."""
+    """One rank in one incarnation, as far as its record has been read."""
     machine: int
     offset: int = 0
     rank: int = -1
     incarnation: int = -1
     host: int = -1
-    epoch: int = 0
     last: dict = field(default_factory=dict)  # for each kind of event, the time of the latest
     steps: dict = field(default_factory=dict)  # and the step that it gave
     kind: str = ""  # of the latest event
@@ -102,7 +101,6 @@ class MovingJob(NetworkJob):
             process.kind = event["kind"]
             process.last[process.kind] = event["time"]
             process.steps[process.kind] = event.get("step", 0)
-            process.epoch = event["epoch"] if process.kind == "resumed" else process.epoch
             if process.kind in ("started", "joined"):
                 process.rank, process.incarnation, process.host = map(event["process"].get, ("rank", "incarnation", "host"))
 
@@ -127,10 +125,10 @@ class MovingJob(NetworkJob):
         return self._await(found, f"a process to record '{kind}'", interval=0.002)
 
     def await_running(self, without=()):
-        """Waits until every rank is at work, in its group's epoch, and none is on one of those machines."""
+        """Waits until every rank is at work, in one incarnation, and none is on one of those machines."""
         def running():
             members = self.members().values()
-            return (len(members) == self.ranks and len({each.epoch for each in members}) <= self.options["groups"]
+            return (len(members) == self.ranks and len({each.incarnation for each in members}) == 1
                     and all(each.working and each.machine not in without for each in members))
         self._await(running, f"every rank to run, and none on the machines {list(without)}")
 

@@ -1,7 +1,7 @@
 /* usage: new_partners STAGE...
  * For each stage, every rank prints a line and waits for SIGUSR1. Then ranks 1 and $PARTNER, which are no neighbours in
  * the world's tree, make a `group` or `connect`; or all ranks `save` a checkpoint, or pass a `barrier`; or rank 1
- * crashes, and all `recover` or `finalize`. Each prints the status. */
+ * crashes, and the others `rejoin`, or all start again and `finalize`. Each prints the status. */
 #include <halyard.h>
 #include <signal.h>
 #include <stdio.h>
@@ -9,18 +9,14 @@
 #include <string.h>
 #include <unistd.h>
 
-static int has_a_crash(const char* stage) { return strcmp(stage, "recover") == 0 || strcmp(stage, "finalize") == 0; }
-
-static halyard_status after_the_crash(const char* stage) {
-  return strcmp(stage, "recover") == 0 ? halyard_recover(HALYARD_WORLD) : halyard_finalize();
-}
-
 static halyard_status run(const char* stage, int rank, halyard_checkpoint checkpoint) {
   if (strcmp(stage, "barrier") == 0) return halyard_barrier(HALYARD_WORLD);
-  if (has_a_crash(stage)) {
+  if (strcmp(stage, "rejoin") == 0 || strcmp(stage, "finalize") == 0) {
     if (rank == 1) raise(SIGKILL);
     halyard_barrier(HALYARD_WORLD);
-    return after_the_crash(stage);
+    if (strcmp(stage, "finalize") == 0) _exit(1);
+    const halyard_status status = halyard_rejoin();
+    return status ? status : halyard_barrier(HALYARD_WORLD);
   }
   const int pair[] = {1, atoi(getenv("PARTNER"))};
   const int is_of_pair = rank == pair[0] || rank == pair[1];
@@ -29,6 +25,11 @@ static halyard_status run(const char* stage, int rank, halyard_checkpoint checkp
   if (strcmp(stage, "group") == 0) return is_of_pair ? halyard_group_create(pair, 2, 0, &group) : HALYARD_OK;
   const halyard_status status = halyard_checkpoint_save(checkpoint, 1);
   return status ? status : halyard_checkpoint_wait(checkpoint);
+}
+
+static halyard_status report(int rank, const char* stage, halyard_status status) {
+  printf("rank %d after %s: %s\n", rank, stage, halyard_status_name(status));
+  return status;
 }
 
 int main(int count, char** arguments) {
@@ -43,9 +44,10 @@ int main(int count, char** arguments) {
   uint64_t step;
   halyard_checkpoint checkpoint;
   uint32_t incarnation;
-  const halyard_init_options options = {.size = sizeof options, .set_up_despite_failure = has_a_crash(arguments[1])};
+  const halyard_init_options options = {.size = sizeof options, .will_rejoin = strcmp(arguments[1], "rejoin") == 0};
   if (halyard_init(&options) || halyard_rank(&rank) || halyard_incarnation(&incarnation)) return 1;
-  if (incarnation != 0) return after_the_crash(arguments[1]);
+  if (incarnation != 0 && strcmp(arguments[1], "finalize") == 0) return report(rank, "finalize", halyard_finalize());
+  if (incarnation != 0) return halyard_barrier(HALYARD_WORLD);
   if (halyard_checkpoint_create(HALYARD_WORLD, NULL, &checkpoint) ||
       halyard_checkpoint_add(checkpoint, "state", state, sizeof state) ||
       halyard_checkpoint_restore(checkpoint, &step) != HALYARD_NO_CHECKPOINT)
@@ -53,8 +55,7 @@ int main(int count, char** arguments) {
   for (int stage = 1; stage < count; ++stage) {
     printf("%d before %s\n", getpid(), arguments[stage]);
     sigwait(&go, &number);
-    const halyard_status status = run(arguments[stage], rank, checkpoint);
-    printf("rank %d after %s: %s\n", rank, arguments[stage], halyard_status_name(status));
+    report(rank, arguments[stage], run(arguments[stage], rank, checkpoint));
   }
   pause();
 }

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Runs one scenario of the fault tests, and ends on its report as one line of JSON. See docs/testing.md."""
+"""Runs one scenario of the fault tests, and ends on its report as one line of JSON. See tests/README.md."""
 
 import argparse
 import inspect
 import json
+import os
 import random
 import shutil
 import sys
@@ -53,6 +54,8 @@ def main():
     halyard, name, seed = (options.pop(key) for key in ("halyard", "scenario", "seed"))
     if SCENARIOS[name].isolated:
         enter_private_namespaces()
+    if not SCENARIOS[name].relays:
+        os.environ["HALYARD_RELAY"] = "off"
     folder = Path(tempfile.mkdtemp(prefix=f"halyard-{name}-"))
     records = Path(tempfile.mkdtemp(prefix="records-of-check-", dir=place_for_records(folder)))
     try:

@@ -1,8 +1,8 @@
-/* usage: shots GROUPS STOP_FILE [recover-world | world-halo | earlier-group | earlier-halo]
- * Divides the job into equal groups of consecutive ranks, as a survey does for its shots. Each group steps, and
- * recovers from its own failures, until the file exists. A rank prints a line at its first step after each start or
- * recovery. It can first recover the world, or make a halo object with no edges on it. Or it can make and destroy
- * a group, or a halo object on the world, that joins it to the rank that is as far from the other end. */
+/* usage: shots GROUPS STOP_FILE [world-halo | earlier-group | earlier-halo]
+ * Divides the job into equal groups of consecutive ranks, as a survey does for its shots. Each group steps until the
+ * file exists. A rank prints a line at its first step, and exits on an error. It can first make a halo object with no
+ * edges on the world. Or it can make and destroy a group, or a halo object on the world, that joins it to the rank that
+ * is as far from the other end. */
 #include <halyard.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -41,7 +41,7 @@ static halyard_status meet_opposite_rank(const char* variant, int opposite) {
 int main(int count, char** arguments) {
   setvbuf(stdout, NULL, _IOLBF, 0);
   const halyard_init_options options = {.size = sizeof options, .set_up_despite_failure = 1};
-  int size, out = 0, members[64];
+  int size, members[64];
   if (count < 3 || halyard_init(&options) || halyard_rank(&rank) || halyard_size(&size) ||
       halyard_incarnation(&incarnation))
     return 1;
@@ -52,15 +52,10 @@ int main(int count, char** arguments) {
   if (meet_opposite_rank(variant, size - 1 - rank)) return 1;
   halyard_group group;
   if (halyard_group_create(members, group_size, 0, &group)) return 1;
-  if (strcmp(variant, "recover-world") == 0 && incarnation == 0 && halyard_recover(HALYARD_WORLD)) return 1;
   halyard_halo halo;
   if (strcmp(variant, "world-halo") == 0 && halyard_halo_create(HALYARD_WORLD, NULL, 0, &halo)) return 1;
 
-  halyard_status status = incarnation == 0 ? step_until_stopped(group, arguments[2]) : HALYARD_PEER_FAILED;
-  while (status == HALYARD_PEER_FAILED && halyard_is_out(&out) == HALYARD_OK && !out) {
-    status = halyard_recover(group);
-    if (status == HALYARD_OK) status = step_until_stopped(group, arguments[2]);
-  }
+  halyard_status status = step_until_stopped(group, arguments[2]);
   if (status == HALYARD_OK) printf("rank %d finished\n", rank);
   if (status == HALYARD_OK) status = halyard_finalize();
   if (status == HALYARD_OK)

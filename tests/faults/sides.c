@@ -1,5 +1,5 @@
-/* Each rank prints when it began to act as part of the job, and, once it is out, when a wait of its last succeeded.
- * The first incarnations connect to every other rank, or in a larger job to the nearest eight. */
+/* Each rank prints when it began to act as part of the job, each time that a wait succeeds, and when it is out.
+ * The first incarnation's connect to every other rank, or in a larger job to the nearest eight. */
 #include <halyard.h>
 #include <stdio.h>
 #include <time.h>
@@ -18,19 +18,21 @@ int main(void) {
   void* word;
   if (halyard_init_resilient(NULL) || halyard_rank(&rank) || halyard_size(&size) || halyard_incarnation(&incarnation))
     return 1;
-  double acted = seconds();
+  const double began = seconds();
   if (halyard_alloc(sizeof(uint64_t), 0, &word)) return 1;
   for (int distance = -4; distance <= 4 && incarnation == 0; ++distance) {
     const int other = (rank + 4 * size + distance) % size;
     if (other != rank && halyard_connect(&other, 1)) return 1;
   }
-  printf("rank %d incarnation %u began at %f\n", rank, incarnation, acted);
+  printf("rank %d incarnation %u began at %f\n", rank, incarnation, began);
 
   const halyard_wait_options alone = {.size = sizeof alone, .ranks = &rank, .rank_count = 1};
-  for (double asked = acted; halyard_wait(word, HALYARD_EQ, 0, &alone, NULL) == HALYARD_OK; asked = seconds()) {
-    acted = asked;
+  for (double asked = began; halyard_wait(word, HALYARD_EQ, 0, &alone, NULL) == HALYARD_OK; asked = seconds()) {
+    printf("rank %d incarnation %u acted at %f\n", rank, incarnation, asked);
     usleep(20000);
   }
-  printf("rank %d incarnation %u last acted at %f\n", rank, incarnation, acted);
+  int is_out = 1; /* the wait also fails in a healthy rank, once another's failure has closed the incarnation */
+  halyard_is_out(&is_out);
+  if (is_out) printf("rank %d incarnation %u is out\n", rank, incarnation);
   return 1;
 }

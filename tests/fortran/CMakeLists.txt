@@ -34,34 +34,17 @@ if(TARGET halyard_fortran)
     target_compile_options(fortran_arguments_test PRIVATE -fno-sanitize=null) # it passes an array that has been freed
   endif()
   halyard_job_test(fortran.arguments RANKS 2 COMMAND $<TARGET_FILE:fortran_arguments_test>)
-  if(generics_overlap)
-    add_executable(fortran_kept_types_test kept_types_test.f90)
-    target_link_libraries(fortran_kept_types_test PRIVATE fortran_expectations)
-    halyard_job_test(fortran.kept_types RANKS 1 COMMAND $<TARGET_FILE:fortran_kept_types_test>)
-    add_executable(fortran_fields_test fields_test.f90)
-    target_link_libraries(fortran_fields_test PRIVATE fortran_expectations)
-    halyard_job_test(fortran.fields RANKS 1 COMMAND $<TARGET_FILE:fortran_fields_test>)
-    add_executable(fortran_sent_types_test sent_types_test.f90)
-    target_link_libraries(fortran_sent_types_test PRIVATE fortran_expectations)
-    halyard_job_test(fortran.sent_types RANKS 2 COMMAND $<TARGET_FILE:fortran_sent_types_test>)
-  elseif(CMAKE_Fortran_COMPILER_ID STREQUAL GNU AND CMAKE_Fortran_COMPILER_VERSION MATCHES "^12\\.")
-    message(SEND_ERROR "bindings/fortran/overlap.f90 must compile with gfortran 12")
-  endif()
-  add_executable(fortran_known_bugs known_bugs.f90)
-  target_link_libraries(fortran_known_bugs PRIVATE halyard_fortran)
-  foreach(case SavedPointer SentAllocatableInArray FieldOfAPointer)
-    halyard_known_bug(fortran.${case} SHOWS "a wrong address was accepted" COMMAND $<TARGET_FILE:fortran_known_bugs> ${case})
+  foreach(name kept_types fields empty_list sent_types)
+    add_executable(fortran_${name}_test ${name}_test.f90)
+    target_link_libraries(fortran_${name}_test PRIVATE fortran_expectations)
   endforeach()
-  halyard_known_bug(fortran.OldDescriptor SHOWS "allocatable or pointer component" COMMAND $<TARGET_FILE:fortran_known_bugs> OldDescriptor)
-  add_executable(fortran_empty_list_test empty_list_test.f90)
-  target_link_libraries(fortran_empty_list_test PRIVATE halyard_fortran)
-  halyard_known_bug(fortran.ConstantEmptyList SOMETIMES SHOWS "was not listed" COMMAND $<TARGET_FILE:fortran_empty_list_test>)
+  foreach(name kept_types fields empty_list)
+    halyard_job_test(fortran.${name} RANKS 1 COMMAND $<TARGET_FILE:fortran_${name}_test>)
+  endforeach()
+  halyard_job_test(fortran.sent_types RANKS 2 COMMAND $<TARGET_FILE:fortran_sent_types_test>)
   halyard_python_tests(fortran compiling_test.py Compiling)
   set_tests_properties(fortran.Compiling PROPERTIES ENVIRONMENT_MODIFICATION
                        "FC=set:${CMAKE_Fortran_COMPILER};MODULES=set:${PROJECT_BINARY_DIR}/modules")
-  halyard_known_bug(fortran.ComplexPart SHOWS "a part of a complex array does not compile"
-                    ENV FC=${CMAKE_Fortran_COMPILER} MODULES=${PROJECT_BINARY_DIR}/modules
-                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/compiling_test.py ComplexPart)
 
   foreach(seed 1 2 3)
     add_custom_command(OUTPUT random_${seed}.f90 DEPENDS random_program.py
@@ -78,8 +61,8 @@ if(TARGET halyard_fortran)
   add_executable(fortran_recovery_test recovery_test.f90)
   target_link_libraries(fortran_recovery_test PRIVATE halyard_fortran)
   add_test(NAME fortran.recovery COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 3 --restarts 1 --
-                                         env LD_PRELOAD=$<TARGET_FILE:crasher> $<TARGET_FILE:fortran_recovery_test>)
-  set_tests_properties(fortran.recovery PROPERTIES TIMEOUT 300 FAIL_REGULAR_EXPRESSION WRONG LABELS unsanitized)
+                                         $<TARGET_FILE:fortran_recovery_test>)
+  set_tests_properties(fortran.recovery PROPERTIES TIMEOUT 300 FAIL_REGULAR_EXPRESSION WRONG)
 
   # One build of the module must work with both MPIs. Neither runs clean under the sanitizers.
   set(openmpi_launcher mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none

@@ -11,9 +11,8 @@ program arguments_test
   call halyard_checkpoint_create(HALYARD_WORLD, checkpoint)
   call waits_compare_signed_integers()
   call a_checkpoint_refuses_a_component_section()
-  call a_type_that_holds_an_address_is_refused()
-  call an_array_with_no_storage_or_no_type_is_refused()
   call followed_levels_are_checked_at_a_restore()
+  call an_array_with_no_storage_is_refused()
   call halyard_finalize()
   call stop_if_any_failed()
 
@@ -40,7 +39,6 @@ contains
   subroutine followed_levels_are_checked_at_a_restore()
     type(halyard_checkpoint) :: levels
     real(8), pointer, save :: now(:), next(:), spare(:)
-    real(8) :: theirs(1)
     integer :: step
     integer :: rank
     call halyard_rank(rank)
@@ -52,7 +50,6 @@ contains
     call halyard_checkpoint_add_pointer(levels, 'now', now)
     call halyard_checkpoint_add_pointer(levels, 'next', next)
     call halyard_checkpoint_restore(levels, step, stat)
-    call halyard_get(theirs, now, 1 - rank)
     call halyard_checkpoint_save(levels, 1)
     call halyard_checkpoint_wait(levels)
     if (rank == 0) then
@@ -61,8 +58,7 @@ contains
       next => spare
     end if
     call halyard_checkpoint_restore(levels, step)
-    call halyard_get(theirs, now, 1 - rank, stat)
-    call expect(stat == HALYARD_MISMATCH, 'a level that means another array at the peer is refused')
+    call expect(now(1) == 1 .and. next(1) == 2, 'each level is restored to the array that its pointer now names')
     call halyard_barrier(HALYARD_WORLD)
     next => now
     call halyard_checkpoint_restore(levels, step, stat)
@@ -82,56 +78,21 @@ contains
     call expect(stat == HALYARD_BAD_ARRAY, 'a pointer to one is refused')
     call halyard_checkpoint_add_pointer(checkpoint, 'p', pressures, stat)
     call expect(stat == HALYARD_BAD_ARRAY, 'and cannot be followed')
-    call halyard_checkpoint_add(checkpoint, 'cells', cells, stat)
+    call halyard_checkpoint_add_bytes(checkpoint, 'cells', cells, sizeof(cells), stat)
     call expect(stat == HALYARD_OK, 'the whole array is taken')
   end subroutine
 
-  subroutine a_type_that_holds_an_address_is_refused()
-    type holder
-      integer :: count = 0
-      real(8), allocatable :: p(:, :)
-    end type
-    type pointing
-      real, pointer :: p(:) => null()
-    end type
-    type plain
-      integer(int64) :: words(16) = 0
-    end type
-    type(holder), target :: holders(3)
-    type(pointing) :: view
-    type(plain), target, save :: numbers
-    real, target :: viewed(9)
-    type(halyard_checkpoint) :: early
-    integer :: i
-    call halyard_checkpoint_create(HALYARD_WORLD, early)
-    call halyard_checkpoint_add(early, 'holders', holders)
-    allocate (holders(3)%p(-2:5, 7))
-    call halyard_checkpoint_add(checkpoint, 'holders', holders, stat)
-    call expect(stat == HALYARD_BAD_ARRAY, 'an allocatable component is refused')
-    call expect(.not. halyard_checkpoint_loop(early, stat, i), 'so is one that is allocated after it has been added')
-    call expect(stat == HALYARD_BAD_ARRAY, 'and the loop says why')
-    call halyard_checkpoint_destroy(early)
-    view%p => viewed(9:1:-2)
-    call halyard_broadcast(HALYARD_WORLD, view, 0, stat)
-    call expect(stat == HALYARD_BAD_ARRAY, 'a pointer component is refused')
-    numbers%words = [(i, i=1, 16)]
-    call halyard_checkpoint_add(checkpoint, 'numbers', numbers, stat)
-    call expect(stat == HALYARD_OK, 'a type of numbers is taken')
-    deallocate (holders(3)%p)
-  end subroutine
-
-  subroutine an_array_with_no_storage_or_no_type_is_refused()
+  subroutine an_array_with_no_storage_is_refused()
     real(8), allocatable, target :: freed(:)
-    class(*), allocatable :: anything(:)
+    real(8), pointer :: nowhere(:) => null()
     real :: empty(0)
+    call halyard_broadcast(HALYARD_WORLD, empty, 0, stat)
+    call expect(stat == HALYARD_OK, 'an empty array is taken')
+    call halyard_checkpoint_add(checkpoint, 'nowhere', nowhere, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'a null pointer is refused')
     allocate (freed(5))
     deallocate (freed)
     call halyard_broadcast(HALYARD_WORLD, freed, 0, stat)
     call expect(stat == HALYARD_BAD_ARRAY, 'an array that has been freed is refused')
-    allocate (anything(3), source=(1d0, 2d0))
-    call halyard_broadcast(HALYARD_WORLD, anything, 0, stat)
-    call expect(stat == HALYARD_BAD_ARRAY, 'an unlimited polymorphic array is refused')
-    call halyard_broadcast(HALYARD_WORLD, empty, 0, stat)
-    call expect(stat == HALYARD_OK, 'an empty array is taken')
   end subroutine
 end program

@@ -8,7 +8,7 @@ program checkpoint_test
   type(halyard_checkpoint) :: checkpoint
   type(halyard_checkpoint_info) :: info
   real(8), allocatable, target :: u(:)
-  integer, target :: total = 0
+  integer, target :: total = 0, history(20000, steps) = 0
   integer :: rank, incarnation, n, i, done, stat
 
   call halyard_init_resilient()
@@ -28,6 +28,10 @@ program checkpoint_test
 
   call halyard_checkpoint_add_grid(checkpoint, grid)
   call halyard_checkpoint_add(checkpoint, 'total', total)
+  call halyard_checkpoint_add(checkpoint, 'history', history)
+  call halyard_checkpoint_track(checkpoint, 'history')
+  call halyard_checkpoint_changed(checkpoint, total, stat)
+  if (stat /= HALYARD_INVALID_ARGUMENT) print *, 'WRONG: a change to memory that is not tracked was accepted'
   do while (halyard_checkpoint_loop(checkpoint, stat, done))
     do while (done < steps .and. stat == HALYARD_OK)
       call halyard_checkpoint_step(checkpoint, done, stat)
@@ -40,6 +44,7 @@ program checkpoint_test
   call halyard_checkpoint_get_info(checkpoint, info)
   if (info%origin /= HALYARD_ORIGIN_MEMORY .or. info%saved_step /= 30 .or. info%failures /= 1) print *, 'WRONG: ', info
   if (total /= steps*(steps - 1)/2) print *, 'WRONG: the total is', total
+  if (any(history /= spread([(i, i=1, steps)], 1, size(history, 1)))) print *, 'WRONG: the history'
   if (any(nint(u(1:n)) /= [(modulo(int(block%first(1)) + i - 2 - steps, cells), i=1, n)])) print *, 'WRONG: ', u
   call halyard_checkpoint_destroy(checkpoint)
   call halyard_grid_destroy(grid)
@@ -54,5 +59,7 @@ contains
     call halyard_grid_exchange(grid, stat=stat)
     u(1:n) = u(0:n - 1)
     total = total + done
+    history(:, done + 1) = done + 1
+    call halyard_checkpoint_changed(checkpoint, history(size(history, 1):1:-1, done + 1))
   end subroutine
 end program

@@ -7,6 +7,17 @@ import unittest
 PROGRAM = """
 use halyard
 implicit none
+type holder
+  real, allocatable :: time
+  real, pointer :: speed
+end type
+type(holder), target :: state, states(2)
+class(*), allocatable, target :: anything
+type(halyard_halo) :: halo
+logical, target :: flags(5)
+integer(2) :: short
+real(8) :: doubles(5)
+real, pointer :: v(:)
 real, target :: u(5)
 complex :: z(5)
 type(halyard_grid) :: grid
@@ -38,13 +49,38 @@ class Compiling(unittest.TestCase):
             with self.subTest(call):
                 self.assertTrue(compiles(f"call {call}"))
 
+    def test_a_derived_type_is_taken_only_as_bytes(self):
+        for call in ["broadcast{}(HALYARD_WORLD, X{}, 0)", "allgather{}(HALYARD_WORLD, X, X{})", "put{}(X, X{}, 0)",
+                     "get{}(X, X{}, 0)", "halo_pack{}(halo, 1, X{})", "halo_unpack{}(halo, 1, X{})",
+                     "checkpoint_add{}(checkpoint, 'a', X{})"]:
+            typed, as_bytes = (f"call halyard_{call}".format(*form) for form in (("", ""), ("_bytes", ", sizeof(X)")))
+            with self.subTest(call):
+                self.assertTrue(compiles(typed.replace("X", "u")))
+                self.assertFalse(compiles(typed.replace("X", "anything")))
+                for variable in "state", "states":
+                    self.assertFalse(compiles(typed.replace("X", variable)))
+                    self.assertTrue(compiles(as_bytes.replace("X", variable)))
 
-class ComplexPart(unittest.TestCase):
-    """A known bug, of gfortran 12."""
+    def assert_only_the_first_compiles(self, call, right, *wrong):
+        with self.subTest(call):
+            self.assertEqual([each for each in (right, *wrong) if compiles(f"call halyard_{call}".format(each))], [right])
 
-    def test(self):
-        self.assertTrue(compiles("call halyard_broadcast(HALYARD_WORLD, z, 0)"))
-        self.assertTrue(compiles("call halyard_broadcast(HALYARD_WORLD, z%im, 0)"), "a part of a complex array does not compile")
+    def test_values_are_never_converted(self):
+        for call in "put(u, {}, 0)", "get({}, u, 0)", "allgather(HALYARD_WORLD, {}, u)":
+            self.assert_only_the_first_compiles(call, "v", "doubles", "ierr", "z")
+
+    def test_a_call_takes_only_the_types_that_it_can_handle(self):
+        self.assert_only_the_first_compiles("allreduce(HALYARD_WORLD, {}, HALYARD_SUM)", "z", "short", "flags")
+        self.assert_only_the_first_compiles("grid_add_field(grid, {}, 1)", "u", "flags", "states")
+        self.assert_only_the_first_compiles("broadcast(HALYARD_WORLD, u, {})", "1", "1.0")
+
+    def test_an_address_is_kept_only_of_a_target(self):
+        for call in "grid_add_field(grid, {}, 1)", "grid_bind(grid, 1, {})", "checkpoint_add(checkpoint, 'a', {})":
+            self.assert_only_the_first_compiles(call, "u(2:)", "doubles", "u + 1")
+
+    def test_a_part_is_a_whole_pointer(self):
+        for call in "grid_add_part(grid, {}, 1)", "grid_bind_part(grid, 1, {})":
+            self.assert_only_the_first_compiles(call, "v", "v(2:)", "u")
 
 
 if __name__ == "__main__":

@@ -71,7 +71,7 @@ contains
   end subroutine
 
   subroutine pass_on_any(array)
-    type(*), target :: array(..)
+    real(8), target :: array(..)
     call halyard_grid_add_field(grid, array, 1, stat=stat)
   end subroutine
 end module
@@ -83,6 +83,7 @@ program fields_test
   class(cell), allocatable, target :: polymorphic(:)
   type(holder), target :: state
   type(halyard_checkpoint) :: checkpoint
+  type(cell), target :: five(5)
   type(lone), target :: lones(4)
   real(8), pointer :: v(:)
   real(8), target :: one(4), two(4)
@@ -111,16 +112,28 @@ program fields_test
   call expect(stat == HALYARD_BAD_ARRAY .and. nint(cells(0)%rho) == -1, 'a checkpoint refuses one, and leaves it alone')
 
   v => cells(:)%p
-  call halyard_grid_add_field(grid, v, 1, lower_bounds=0_8, stat=stat)
+  call halyard_grid_add_part(grid, v, 1, lower_bounds=0_8, stat=stat)
   call judge(cells, 'a pointer to a component with a scalar lower bound', .true.)
   v => cells%p
-  call halyard_grid_add_field(grid, v, 1, stat=stat)
+  call halyard_grid_add_part(grid, v, 1, stat=stat)
   call judge(cells, 'a pointer to a component', .true.)
-  call halyard_grid_add_field(grid, v, 1, lower_bounds=[0], stat=stat)
+  call halyard_grid_add_part(grid, v, 1, lower_bounds=[0], stat=stat)
   call judge(cells, 'the same with lower bounds', .true.)
-  call halyard_grid_add_field(grid, v, 1, lower_bounds=[0_8], stat=stat)
+  call halyard_grid_add_part(grid, v, 1, lower_bounds=[0_8], stat=stat)
   call judge(cells, 'the same with long lower bounds', .true.)
-  call halyard_grid_add_field(grid, v, 1)
+  call halyard_grid_add_field(grid, v, 1, stat=stat)
+  if (stat /= HALYARD_OK) call expect(index(halyard_message(stat), 'halyard_grid_add_part') > 0, 'a refusal names the cure')
+  call judge(cells, 'a pointer to a component, as a plain field', .false.)
+  call fill(five(2:))
+  v => five%p
+  call halyard_grid_add_field(grid, v(2:), 1, stat=stat)
+  call judge(five(2:), 'a section of a pointer to a component', .false.)
+  v => five(2:)%p
+  call halyard_grid_add_part(grid, v, 1)
+  v => cells%p
+  call halyard_grid_bind_part(grid, 1, v, stat)
+  call judge(cells, 'a bind to a pointer to a component', .true.)
+  call halyard_grid_add_part(grid, v, 1)
   call halyard_grid_commit(grid)
   call halyard_grid_bind(grid, 1, other%p, stat)
   call expect(stat == HALYARD_BAD_ARRAY .and. all(nint(other%rho) == 1), 'a bind to a component is refused')
@@ -145,7 +158,7 @@ program fields_test
   one = [1, 2, 3, 4]
   call pass_on_any(one)
   call exchange()
-  call expect(all(nint(one) == [3, 2, 3, 2]), 'an array of any type may be passed on')
+  call expect(all(nint(one) == [3, 2, 3, 2]), 'an array of any rank may be passed on')
 
   block
     type axis
@@ -153,9 +166,7 @@ program fields_test
     end type
     type(axis) :: axes(1)
     call halyard_grid_add_field(grid, one, 1, lower_bounds=axes%lowest, stat=stat)
-    if (stat /= HALYARD_OK) call expect(index(halyard_message(stat), 'lower_bounds=[') > 0, 'a part as the bounds is told the cure')
-    if (stat /= HALYARD_OK) call halyard_grid_add_field(grid, one, 1, lower_bounds=[axes%lowest], stat=stat)
-    call expect(stat == HALYARD_OK, 'the cure works')
+    call expect(stat == HALYARD_OK, 'the bounds may be a part of each element')
     call exchange()
   end block
 

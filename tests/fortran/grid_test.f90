@@ -104,6 +104,8 @@ contains
     call halyard_grid_add_field(grid, unused, 2)
     call halyard_grid_add_field(grid, u(:, 0), 1)
     call halyard_grid_commit(grid)
+    call halyard_grid_vector_regions(grid, n, interior, boundary)
+    call expect(interior%last(1) < interior%first(1) .and. size(boundary) == 1, 'a short row is not cut')
     call halyard_grid_regions(grid, interior, boundary, fields=[2])
     call expect(interior%first(1) == 2 .and. interior%last(1) == n - 1 .and. size(boundary) == 2, 'boxes are inclusive')
 
@@ -142,7 +144,6 @@ contains
     type(halyard_group) :: no_group
     real, target :: u(0:5, 0:4), short(0:5, 0:3), long(0:6, 0:4)
     real(real64), target :: doubles(0:5, 0:4)
-    logical, target :: flags(0:5, 0:4)
     call halyard_grid_create(no_group, [24, 3], grid, stat=stat)
     call expect_refusal(HALYARD_INVALID_ARGUMENT, 'never made')
     call halyard_grid_create(HALYARD_WORLD, [24.0, 3.0], grid, stat=stat)
@@ -165,8 +166,6 @@ contains
     call expect_refusal(HALYARD_BAD_ARRAY, 'rank 1')
     call halyard_grid_add_field(grid, u(5:0:-1, :), 1, stat=stat)
     call expect_refusal(HALYARD_INVALID_ARGUMENT, 'runs backwards')
-    call halyard_grid_add_field(grid, flags, 1, stat=stat)
-    call expect_refusal(HALYARD_BAD_ARRAY, 'a field holds')
     call halyard_grid_add_field(grid, u, [1, 1, 1], stat=stat)
     call expect_refusal(HALYARD_BAD_ARRAY, 'ghost must be')
 

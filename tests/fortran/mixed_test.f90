@@ -23,15 +23,14 @@ program mixed_test
       integer(c_size_t), value :: bytes
     end function
   end interface
-  type(halyard_group) :: pair, never_made, meeting
+  type(halyard_group) :: pair, never_made
   character(8) :: text
   integer :: rank, numbers(3), way, stat
   real :: fraction = 0
 
   call get_environment_variable('HALYARD_RANK', text)
   read (text, *) rank
-  if (rank == 0) stat = init_in_c(c_null_ptr)
-  if (rank /= 0) call halyard_init()
+  call join()
 
   numbers = rank
   if (rank == 0) stat = broadcast_in_c(c_null_ptr, numbers, 12_c_size_t, 2)
@@ -52,13 +51,18 @@ program mixed_test
     if (rank == 1 .and. way == 2) call halyard_allgather(never_made, rank, numbers, stat)
     call gather()
     call expect(stat == HALYARD_MISMATCH, 'the next allgather does not pass for a refused one')
-    call halyard_group_create([0, 1, 2], way, meeting)
-    call halyard_recover(HALYARD_WORLD)
+    call halyard_finalize()
+    call join()
   end do
   call halyard_finalize()
   call stop_if_any_failed()
 
 contains
+
+  subroutine join()
+    if (rank == 0) stat = init_in_c(c_null_ptr)
+    if (rank /= 0) call halyard_init()
+  end subroutine
 
   subroutine gather()
     if (rank == 0) stat = allgather_in_c(c_null_ptr, rank, numbers, 4_c_size_t)

@@ -1,6 +1,6 @@
 ! Every call of the module, with whole arrays, sections and scalars.
 program module_test
-  use, intrinsic :: iso_fortran_env, only: int64, real64, int16
+  use, intrinsic :: iso_fortran_env, only: int64, real64
   use halyard
   implicit none
   integer :: rank, ranks, left, right, stat, number
@@ -34,9 +34,9 @@ program module_test
   call groups_have_their_own_members()
   call typed_edges_may_have_no_neighbour_and_be_tested()
   call bad_arrays_are_refused()
-  call an_array_of_unknown_size_is_refused(signals)
   call a_huge_timeout_is_none()
   call halyard_free(signals)
+  call bad_collective_calls_are_refused([1_int64])
   call halyard_finalize()
 
 contains
@@ -122,8 +122,6 @@ contains
     call halyard_allreduce(HALYARD_WORLD, doubles(1:3:2), HALYARD_SUM)
     call expect(singles(2) == cmplx(ranks * (ranks - 1) / 2, ranks), 'both parts are summed')
     call expect(doubles(3) == cmplx(3 * ranks, ranks * (ranks - 1) / 2), 'both parts of a section are summed')
-    call halyard_allreduce(HALYARD_WORLD, singles, HALYARD_MAX, stat)
-    call expect(stat == HALYARD_BAD_ARRAY, 'complex numbers have no maximum')
     call halyard_free(doubles)
     call halyard_free(singles)
   end subroutine
@@ -138,8 +136,6 @@ contains
     call halyard_barrier(HALYARD_WORLD)
     call expect(all(long(count - 2:) == [0, left, 7]), 'its last elements are put')
     call halyard_free(long)
-    call halyard_alloc(long, huge(count), stat)
-    call expect(stat == HALYARD_INVALID_ARGUMENT .and. .not. associated(long), 'a size that overflows is refused')
   end subroutine
 
   subroutine groups_have_their_own_members()
@@ -150,7 +146,6 @@ contains
     call halyard_group_size(pair, members)
     call halyard_group_member(pair, member)
     call expect(members == 2 .and. member == 1 - rank, 'members are in the order of the list')
-    call halyard_recover(pair)
     call halyard_barrier(pair)
     call halyard_group_destroy(pair)
   end subroutine
@@ -187,16 +182,12 @@ contains
   subroutine bad_arrays_are_refused()
     type(halyard_halo) :: halo
     real :: strip(3)
-    integer(int16) :: short
     strip = 0
-    short = 0
     call halyard_put(signals(1:2), [1_int64], right, stat)
     call expect(stat == HALYARD_BAD_ARRAY, 'a put between different sizes is refused')
     call expect(halyard_message(stat) == 'an array has 8 bytes where 16 are needed', 'the sizes are named')
     call halyard_put(strip, strip, right, stat)
     call expect(stat == HALYARD_INVALID_ARGUMENT .and. halyard_failed_rank() == -1, 'a private target is refused')
-    call halyard_allreduce(HALYARD_WORLD, short, HALYARD_SUM, stat)
-    call expect(stat == HALYARD_BAD_ARRAY, 'a type that cannot be reduced is refused')
 
     call halyard_halo_create(HALYARD_WORLD, [halyard_edge(left, 1, 2, 8, 8), halyard_edge(right, 2, 1, 8, 8)], halo)
     call halyard_halo_pack(halo, 1, strip, stat)
@@ -206,8 +197,16 @@ contains
     call halyard_halo_destroy(halo)
   end subroutine
 
-  subroutine an_array_of_unknown_size_is_refused(words)
+  ! They break the world's group, so they come last.
+  subroutine bad_collective_calls_are_refused(words)
     integer(int64), target :: words(*)
+    real, pointer :: long(:)
+    complex :: z
+    z = 0
+    call halyard_allreduce(HALYARD_WORLD, z, HALYARD_MAX, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'complex numbers have no maximum')
+    call halyard_alloc(long, huge(1_int64), stat)
+    call expect(stat == HALYARD_INVALID_ARGUMENT .and. .not. associated(long), 'a size that overflows is refused')
     call halyard_put(words, words, right, stat)
     call expect(stat == HALYARD_BAD_ARRAY, 'an assumed-size array is not put')
     call halyard_broadcast(HALYARD_WORLD, words, 0, stat)

@@ -130,6 +130,7 @@ class Field:
         self.array = self.box(lambda axis: (1 - self.ghost, f"n({axis}) + {self.ghost}"))
         # A part of each element is a field only through a pointer.
         self.point = f"{self.name}_part => {self.array}" if self.container.suffix else ""
+        self.add, self.bind = ("add_part", "bind_part") if self.container.suffix else ("add_field", "bind")
         self.array = f"{self.name}_part" if self.container.suffix else self.array
 
     def box(self, bounds, name=None):
@@ -157,7 +158,8 @@ class Field:
         name, grid = self.name, f"grids({self.number})"
         bounds = listed(f"{(1 - self.ghost) * self.stride}:(n({axis}) + {self.ghost}) * {self.stride}" for axis in self.axes)
         keep = (random.choice([f"call halyard_checkpoint_add_grid(checkpoint, {grid})",
-                               f"call halyard_checkpoint_add(checkpoint, '{name}', {name})"])
+                               f"call halyard_checkpoint_add_bytes(checkpoint, '{name}', {name}, sizeof({name}))"
+                               if self.container.definition else f"call halyard_checkpoint_add(checkpoint, '{name}', {name})"])
                 if self.levels == "one" else f"call halyard_checkpoint_add_pointer(checkpoint, '{name}', {name})")
         return f"""
             call halyard_grid_create(HALYARD_WORLD, [{listed(self.cells)}], {grid}, &
@@ -169,7 +171,7 @@ class Field:
             {name}_whole = reshape([(mod(i * i, 31), i=1, {math.prod(self.cells)})], [{listed(self.cells)}])
             {self.owned()} = {self.part_of(name + '_whole')}
             {self.point}
-            call halyard_grid_add_field({grid}, {self.array}, {self.ghost})
+            call halyard_grid_{self.add}({grid}, {self.array}, {self.ghost})
             call halyard_grid_commit({grid})
             {keep}"""
 
@@ -184,7 +186,7 @@ class Field:
         return f"""
             {self.find_block()}
             {self.point}
-            call halyard_grid_bind({grid}, 1, {self.array}, stat)
+            call halyard_grid_{self.bind}({grid}, 1, {self.array}, stat)
             if (stat == HALYARD_OK) call halyard_grid_exchange({grid}, stat=stat)
             if (stat /= HALYARD_OK) return
             {updates}
@@ -203,7 +205,7 @@ class Field:
 def program(parts):
     calls, fields = [Call(step + 1, parts) for step in range(STEPS)], [Field(index + 1) for index in range(FIELDS)]
     lines = "\n".join
-    # The first rank to be killed is replaced after a save at an odd step.
+    # The first kill comes after a save at an odd step.
     return f"""
         program random_test
           use halyard
@@ -244,7 +246,7 @@ def program(parts):
           end subroutine
           subroutine advance()
             if (incarnation == 0 .and. rank == 1 .and. step == {random.randint(22, 27)}) call kill(getpid(), 9)
-            if (incarnation == 0 .and. rank == 0 .and. step == {random.randint(36, STEPS - 1)}) call kill(getpid(), 9)
+            if (incarnation == 1 .and. rank == 0 .and. step == {random.randint(36, STEPS - 1)}) call kill(getpid(), 9)
             {lines(f"if (step == {call.number - 1}) call call{call.number}()" for call in calls)}
             if (stat /= HALYARD_OK) return
             {lines(field.advance() for field in fields)}

@@ -1,6 +1,6 @@
-! A call that sends data sends the whole of the right elements, and nothing that holds an allocated component.
+! A call that sends data sends the whole of the right elements, or is refused.
 program sent_types_test
-  use, intrinsic :: iso_c_binding, only: c_associated, c_loc, c_ptr
+  use, intrinsic :: iso_c_binding, only: c_associated, c_f_pointer, c_loc, c_ptr
   use expectations
   use halyard
   implicit none
@@ -10,20 +10,12 @@ program sent_types_test
   type, extends(base) :: longer
     real(8) :: b = 0
   end type
-  type named
-    integer :: number = 0
-    character(:), allocatable :: name
-  end type
-  type(halyard_halo) :: halo
   integer :: rank, stat
 
   call halyard_init()
   call halyard_rank(rank)
-  call halyard_halo_create(HALYARD_WORLD, [halyard_edge(1 - rank, 1, 1, 16, 16)], halo)
-  call an_allocated_scalar_component_is_refused()
-  call old_contents_of_a_destination_do_not_matter()
-  call a_polymorphic_scalar_arrives_whole()
-  call a_polymorphic_array_arrives_whole_or_is_refused()
+  call any_type_arrives_as_its_bytes()
+  call a_polymorphic_variable_arrives_whole_or_is_refused()
   call a_scalar_is_of_the_same_type_as_an_array_of_its_kind()
   call a_section_of_another_name_for_a_component_arrives()
   call halyard_finalize()
@@ -34,87 +26,70 @@ contains
   subroutine expect_a_refusal(what)
     character(*), intent(in) :: what
     call expect(stat == HALYARD_BAD_ARRAY, what//' is refused')
+    call begin_another_job()
   end subroutine
 
-  ! A variable that has not been set may lie where an earlier call left the descriptor of an array.
-  subroutine old_contents_of_a_destination_do_not_matter()
+  ! The bytes may be anything, such as the descriptor that an earlier call left where an unset variable now lies.
+  subroutine any_type_arrives_as_its_bytes()
     type plain
-      integer(8) :: words(8)
+      integer(8) :: words(8), mark
     end type
     type holder
       real(8), allocatable :: cells(:)
     end type
-    type(plain) :: stale, one, both(2)
-    type(holder) :: holders(1)
-    type(halyard_halo) :: wide
-    allocate (holders(1)%cells(3))
-    stale = transfer(holders(1), stale)
-    one = merge(plain(7), stale, rank == 1)
-    call halyard_broadcast(HALYARD_WORLD, one, 1, stat)
-    call expect(stat == HALYARD_OK .and. all(one%words == 7), 'a broadcast overwrites an old descriptor')
-    one = plain(7)
-    both = stale
-    call halyard_allgather(HALYARD_WORLD, one, both, stat)
-    call expect(stat == HALYARD_OK .and. all(both(2)%words == 7), 'so does an allgather')
-    call halyard_halo_create(HALYARD_WORLD, [halyard_edge(1 - rank, 1, 1, 64, 64)], wide)
-    call halyard_halo_pack(wide, 1, one)
-    call halyard_halo_start(wide)
-    call halyard_halo_wait(wide)
-    one = stale
-    call halyard_halo_unpack(wide, 1, one, stat)
-    call expect(stat == HALYARD_OK .and. all(one%words == 7), 'and a strip')
-    if (rank == 0) deallocate (holders(1)%cells)
-    call halyard_broadcast(HALYARD_WORLD, holders, 1, stat)
-    call expect_a_refusal("at every member, the root's allocated component")
-  end subroutine
+    type(plain) :: mine, one, both(2)
+    type(plain), pointer :: shared(:)
+    type(holder) :: earlier
+    type(halyard_halo) :: halo
+    integer(8), pointer :: words(:)
+    allocate (earlier%cells(3))
+    mine = plain(transfer(earlier, mine%words), rank)
+    one = mine
+    call halyard_broadcast_bytes(HALYARD_WORLD, one, sizeof(one), 1)
+    call expect(one%mark == 1, 'it is broadcast')
+    call halyard_allgather_bytes(HALYARD_WORLD, mine, both(2:1:-1), sizeof(mine))
+    call expect(all(both%mark == [1, 0]), 'it is gathered into a section')
 
-  subroutine an_allocated_scalar_component_is_refused()
-    type(named) :: shot, shots(2)
-    shot%number = rank
-    call halyard_broadcast(HALYARD_WORLD, shot, 1)
-    call expect(shot%number == 1, 'a type whose component is not allocated arrives')
-    shot%name = 'first'
-    call halyard_broadcast(HALYARD_WORLD, shot, 0, stat)
-    call expect_a_refusal('a broadcast')
-    call halyard_allgather(HALYARD_WORLD, shot, shots, stat)
-    call expect_a_refusal('an allgather')
-    call halyard_halo_pack(halo, 1, shot, stat)
-    call expect(index(halyard_message(stat), 'allocatable') > 0, 'a strip is refused')
-    call expect(shot%name == 'first', 'it is left as it was')
-  end subroutine
-
-  subroutine a_polymorphic_scalar_arrives_whole()
-    class(base), allocatable :: item
-    type(longer) :: items(2)
-    allocate (item, source=longer(rank, 10 + rank))
-    call halyard_allgather(HALYARD_WORLD, item, items)
-    call expect(all(items%b == [10, 11]), 'it is gathered')
-    call halyard_halo_pack(halo, 1, item)
+    call halyard_halo_create(HALYARD_WORLD, [halyard_edge(1 - rank, 1, 1, 72, 72)], halo)
+    call halyard_halo_pack_bytes(halo, 1, mine, sizeof(mine))
     call halyard_halo_start(halo)
     call halyard_halo_wait(halo)
-    call halyard_halo_unpack(halo, 1, item)
-    call halyard_broadcast(HALYARD_WORLD, item, 0)
-    select type (item)
-    type is (longer)
-      call expect(item%a == 1 .and. item%b == 11, 'it is exchanged and broadcast')
-    end select
+    call halyard_halo_unpack_bytes(halo, 1, one, sizeof(one))
+    call expect(one%mark == 1 - rank, 'it is exchanged')
+
+    call halyard_alloc(words, 19)
+    call halyard_halo_unpack(halo, 1, words(:9), stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'bytes are not unpacked as numbers')
+    call c_f_pointer(c_loc(words), shared, [2])
+    call halyard_put_bytes(shared(1), mine, sizeof(mine), 1 - rank)
+    call halyard_put_signal_bytes(shared(2), mine, sizeof(mine), words(19), 5_8, HALYARD_SIGNAL_SET, 1 - rank)
+    call halyard_barrier(HALYARD_WORLD)
+    call expect(all(shared%mark == 1 - rank) .and. words(19) == 5, 'it is put')
+    call halyard_get_bytes(both, shared, sizeof(both), 1 - rank)
+    call expect(all(both%mark == rank), 'it is got')
   end subroutine
 
-  subroutine a_polymorphic_array_arrives_whole_or_is_refused()
-    class(base), allocatable :: items(:)
+  subroutine a_polymorphic_variable_arrives_whole_or_is_refused()
+    class(base), allocatable :: item, items(:)
     allocate (items(3), source=base(rank))
-    call halyard_broadcast(HALYARD_WORLD, items(2:), 1)
+    call halyard_broadcast_bytes(HALYARD_WORLD, items(2:), 16_8, 1)
     call expect(all(items%a == [rank, 1, 1]), 'one of its declared type arrives')
     deallocate (items)
     allocate (longer :: items(3))
-    call halyard_broadcast(HALYARD_WORLD, items, 1, stat)
-    call expect_a_refusal('one of a longer type')
-    call pass_on(items)
-    call expect_a_refusal('and through a procedure of any type, it')
+    call halyard_broadcast_bytes(HALYARD_WORLD, items, sizeof(items), 1, stat)
+    call expect_a_refusal('an array of a longer type')
+    allocate (item, source=longer(rank, 10 + rank))
+    call halyard_broadcast_bytes(HALYARD_WORLD, item, sizeof(item), 1, stat)
+    call expect_a_refusal('a scalar of a longer type')
+    select type (item)
+    type is (longer)
+      call halyard_broadcast_bytes(HALYARD_WORLD, item, sizeof(item), 1)
+      call expect(item%a == 1 .and. item%b == 11, 'it arrives from inside SELECT TYPE')
+    end select
   end subroutine
 
   subroutine pass_on(data)
-    type(*), intent(inout) :: data(..)
+    real(8), intent(inout) :: data(..)
     call halyard_broadcast(HALYARD_WORLD, data, 1, stat)
   end subroutine
 
@@ -124,22 +99,21 @@ contains
     integer(2) :: shorts(2)
     complex :: z(2)
     real(8), target :: x
-    type(c_ptr) :: places(2)
+    type(c_ptr) :: place(1), places(2)
     call halyard_allgather(HALYARD_WORLD, trim('w ')//achar(48 + rank), words)
     call halyard_allgather(HALYARD_WORLD, rank == 1, flags)
     call halyard_allgather(HALYARD_WORLD, int(rank, 2), shorts)
     call halyard_allgather(HALYARD_WORLD, cmplx(0, rank), z)
     call expect(all(words == ['w0', 'w1'] .and. (flags .eqv. [.false., .true.]) .and. shorts == [0, 1] .and. aimag(z) == [0, 1]), &
                 'scalars are gathered')
-    call halyard_allgather(HALYARD_WORLD, c_loc(x), places)
+    place = c_loc(x)
+    call halyard_allgather_bytes(HALYARD_WORLD, place, places, 8_8)
     call expect(c_associated(places(rank + 1), c_loc(x)), 'so is an address')
-    call halyard_allgather(HALYARD_WORLD, 1d0, z, stat)
-    call expect_a_refusal('one of another type')
+    call halyard_allgather_bytes(HALYARD_WORLD, c_loc(x), places, 8_8, stat)
+    call expect_a_refusal('a scalar address, which gfortran misplaces,')
     x = rank
     call pass_on(x)
-    call expect(x == 1, 'a procedure of any type and rank passes one on')
-    call halyard_broadcast(HALYARD_WORLD, x, 1.0, stat)
-    call expect(stat == HALYARD_INVALID_ARGUMENT, 'a root must be an integer')
+    call expect(x == 1, 'a procedure of any rank passes one on')
   end subroutine
 
   subroutine a_section_of_another_name_for_a_component_arrives()

@@ -13,13 +13,14 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   fuzz::Script script(data, size);
   const Element element = script.take() % 2 ? Element::kFloat32 : Element::kFloat64;
   const StreamShape shape{element, (1 + script.take<uint16_t>() % 600) * size_of(element),
-                          1 + script.take() % kMaxDepth};
+                          kMinDepth + script.take() % (kMaxDepth - kMinDepth + 1)};
   const Kind kind = kKinds[script.take() % kKinds.size()];
+  static const std::vector<InstructionSet> sets = instruction_sets();
   End<Encoder> encoder(shape);
-  End<Decoder> decoder(shape, script.take() % 2 ? portable_kernels() : vector_kernels());
+  End<Decoder> decoder(shape, *sets[script.take() % sets.size()].kernels);
 
   bool in_step = true;
-  for (int step = 0; step < 12 && !script.over(); ++step) {
+  for (int step = 0; step < 16 && !script.over(); ++step) {
     Bytes strip = make_strip(shape, kind, step);
     std::ranges::copy(script.bytes(std::min<size_t>(script.take() % 32, strip.size())), strip.begin());
     const uint8_t harm = script.take() % 9;

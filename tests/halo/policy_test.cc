@@ -54,6 +54,24 @@ TEST(CompressionPolicy, CompressesWhereTheNetworkIsTheLimit) { EXPECT_GT(Ring(16
 
 TEST(CompressionPolicy, StopsWhereTheProcessorsAreTheLimit) { EXPECT_LT(Ring(16).run(2000, {1, 1.6}), 0.04); }
 
+TEST(CompressionPolicy, CutsShortATrialThatCompressionIsClearlyLosing) {
+  Ring ring(16);
+  ring.run(128, {1, 2});
+  EXPECT_DOUBLE_EQ(ring.run(1024, {1, 2}), 14.0 / 1024);
+  EXPECT_EQ(ring.split_steps, 0);
+}
+
+TEST(CompressionPolicy, NoiseSeldomCutsShortATrialThatCompressionWouldWin) {
+  double total = 0;
+  for (unsigned seed = 0; seed < 40; ++seed) {
+    Ring ring(64, seed);
+    ring.run(256, {1, 2});
+    ring.run(128, {7, 4.7}, 0.5);
+    total += ring.run(512, {7, 4.7}, 0.5);
+  }
+  EXPECT_GT(total / 40, 0.9);
+}
+
 TEST(CompressionPolicy, StopsWhereCompressionGainsNothing) { EXPECT_LT(Ring(16).run(20'000, {5, 5}, 0.01), 0.03); }
 
 TEST(CompressionPolicy, JudgesAPacedProgramByItsTimeInTheExchange) {

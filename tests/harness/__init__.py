@@ -1,6 +1,6 @@
 """What the Python tests share: waiting for conditions, processes, jobs, and hosts made of network namespaces.
 
-Nothing here judges a result. docs/testing.md shows how to write a test with it.
+Nothing here judges a result. tests/README.md shows how to write a test with it.
 """
 from .job import Job, LoopbackJob, program, test_program
 from .network import SKIPPED, Machine, Network, enter_private_namespaces, skip_without_namespaces

@@ -180,24 +180,36 @@ class ManyHosts(InspectTest):
         self.why(hosts[0], f"rank 17 {IDLE}; {WHOLE_CUBE}")
 
     def test_no_port_is_taken_that_a_rank_needs(self):
-        ports = random.sample(range(10000, 30000), 2)  # below those that the kernel hands to other tests
-        hosts = [self.host(index, 2, 2, SUBJECT, "named", 1, PORTS=str(port)) for index, port in enumerate(ports)]
+        ports = random.sample(range(10000, 30000, 2), 2)  # below those that the kernel hands to other tests
+        # One is for the rank, and one for the launchers' own connections.
+        hosts = [self.host(index, 2, 2, SUBJECT, "named", 1, PORTS=f"{port}-{port + 1}") for index, port in enumerate(ports)]
         for host in hosts:
             host.wait_for("ready")
         self.assertIn("host 1 (127.0.0.1) has no launcher to ask", self.ask(hosts[0], "why"))
 
-    def test_a_host_that_has_been_replaced_is_found_at_its_new_port(self):
-        def start(index):
-            return self.host(index, 3, 3, PROGRAMS / "inspect_subject", "named", 1, options=["--restarts", 2],
-                             FAILURE_TIMEOUT="10s")
-        hosts = [start(index) for index in range(3)]
+    def test_a_range_with_no_port_for_the_launcher_is_refused(self):
+        host = self.host(0, 2, 2, SUBJECT, "named", 1, PORTS="10000")
+        self.assertEqual(host.wait(), 1, host)
+        self.assertIn("HALYARD_PORTS needs 2 ports", str(host))
+
+    def test_a_verdict_on_another_host_is_shown(self):
+        hosts = self.hosts(3, 3, SUBJECT, "named", 1, FAILURE_TIMEOUT="10s", GRACE="1000s")
         for host in hosts:
             host.wait_for("ready")
         hosts[2].close()
         until(lambda: "the job was told that rank 2" in self.ask(hosts[1], "why"), "the verdict")
-        start(2).wait_for("ready")
+
+    def test_a_host_that_has_been_replaced_is_found_at_its_new_port(self):
+        def start(index):
+            return self.host(index, 3, 3, SUBJECT, "named", 1, options=["--restarts", 2, "--max-guests", 0], FAILURE_TIMEOUT="10s")
+        hosts = [start(index) for index in range(3)]
+        for host in hosts:
+            host.wait_for("ready")
+        self.ask(hosts[1], "why")
+        hosts[2].close()
+        start(2).wait_for(r"\bready")
         until(lambda: [rank.get("incarnation") for rank in json.loads(
-            self.ask(hosts[1], "top", "--json", "--sort", "rank", "--interval", "10ms"))["ranks"]] == [0, 0, 1], "the replacement")
+            self.ask(hosts[1], "top", "--json", "--sort", "rank", "--interval", "10ms"))["ranks"]] == [1, 1, 1], "the restart")
 
 
 class UnderFaults(InspectTest):
@@ -221,9 +233,9 @@ class UnderFaults(InspectTest):
             signal_rank(hosts[victim // 4], victim, signal.SIGSTOP)
             self.why(hosts[0], f"rank {victim} {STOPPED}; 3 ranks wait on it and 3 on them, with 1 more behind")
             signal_rank(hosts[victim // 4], victim, signal.SIGKILL)
-            incarnations[victim] += 1
+            incarnations = [incarnations[0] + 1] * 8
         until(lambda: all_are_busy(incarnations), lambda: f"{incarnations}: {hosts[0]}{hosts[1]}")
-        self.assertEqual([host.err.count("replacing it") for host in hosts], [1, 2])
+        self.assertEqual([host.err.count("restarting every rank") for host in hosts], [3, 2])
 
 
 class Top(InspectTest):

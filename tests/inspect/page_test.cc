@@ -1,6 +1,7 @@
 // What a recorder writes, as a reader sees it.
 #include <gmock/gmock.h>
 
+#include <barrier>
 #include <thread>
 
 #include "inspect/reader.h"
@@ -107,6 +108,7 @@ TEST_F(Page, ARingThatIsBeingWrittenIsReadWithNoGapAndNothingTorn) {
 TEST_F(Page, ThreadsThatRecordAtOnceLoseNoEventAndMixNone) {
   constexpr uint64_t kEach = 500;  // so that both threads' fit in the ring
   for (uint64_t round = 1; round <= 200; ++round) {
+    recorder_.note_time(start_ + round * 1ms);
     std::atomic<int> ready = 0;
     const auto record = [&](Rank thread) {
       for (++ready; ready != 2;) std::this_thread::yield();
@@ -123,6 +125,31 @@ TEST_F(Page, ThreadsThatRecordAtOnceLoseNoEventAndMixNone) {
     }
     ASSERT_THAT(counts, ElementsAre(kEach, kEach));
   }
+}
+
+// The two threads take turns, so every event is interleaved.
+TEST_F(Page, ThreadsThatFloodTheRingAreSampledUntilTheClockIsRead) {
+  constexpr uint64_t kEach = StatusPage::kEvents + 4 * thresholds::kTransfersPerSample;
+  recorder_.note_time(start_);
+  std::barrier turn(2);
+  const auto record = [&](Rank thread) {
+    for (uint64_t count = 0; count < 2 * kEach; ++count, turn.arrive_and_wait()) {
+      if (std::cmp_not_equal(count % 2, thread)) continue;
+      recorder_.note_put(thread, Address(), 16, nullptr);
+      recorder_.count_direct_write(16);
+    }
+    if (thread == 1) return;
+    recorder_.note_time(start_ + 1ms);
+    recorder_.note_get(0, Address(), 77);
+  };
+  {
+    const std::jthread one(record, 0);
+    const std::jthread other(record, 1);
+  }
+  const std::vector<Event> events = read().events;
+  EXPECT_EQ(events.back().amount, 77);
+  EXPECT_NEAR(recorder_.counters().direct_writes.get(), 2 * kEach, 2 * thresholds::kTransfersPerSample);
+  EXPECT_EQ(flood.skips, 0);  // a third thread is not affected
 }
 
 TEST_F(Page, MoreWaitingThreadsThanSlotsLeaveNothingTornOrBehind) {

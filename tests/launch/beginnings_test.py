@@ -1,75 +1,9 @@
-"""What must not be taken for a job of its own, and what must not keep a job from beginning."""
-import signal
-import struct
+"""What must not be taken for a job of its own."""
 import sys
 import unittest
 
 from endings_test import RESTARTS, EndingsTest
-from launching import HALYARD, MEMBER, until
-from many_hosts_test import Relay
-
-BEGIN = 4  # among the kinds of message
-
-
-class FirstMomentTest(EndingsTest):
-    """One host is kept from hearing that the job has begun, so the launchers cannot finish exchanging their addresses."""
-
-    def begin_without(self, unaware, hub):
-        job = 3, 3, MEMBER, "resilient", self.stop_file
-        keywords = {"options": RESTARTS, "GRACE": "0", "STARTUP_TIMEOUT": "1000s"}
-        relay, kinds = Relay(self), []
-
-        def hold_back(answer):
-            rest = answer
-            while len(relay.sent[-1]) > 100 and len(rest) > 4 and BEGIN not in kinds:  # past the handshake
-                length, kind = struct.unpack_from("<IB", rest)
-                kinds.append(kind)
-                rest = rest[4 + length + 16:]
-            return b"" if BEGIN in kinds else answer
-        relay.change = hold_back
-        self.relay = relay
-        self.launchers = {hub: self.host(hub, *job, **keywords)}
-        self.listening()
-        for index in {0, 1, 2} - {hub}:
-            self.launchers[index] = self.host(index, *job, rendezvous=relay.address if index == unaware else None, **keywords)
-        self.spare_launcher = self.waiting_spare(*job, **keywords)
-        until(lambda: BEGIN in kinds, "the job to begin")
-
-    def finishes_without(self, lost):
-        launchers = [self.spare_launcher, *(launcher for index, launcher in self.launchers.items() if index != lost)]
-        self.stepping(launchers)
-        self.stop_file.touch()
-        self.expect(launchers, 0)
-
-
-class FirstMoment(FirstMomentTest):
-    def test_a_spare_takes_a_host_that_is_lost_just_as_the_hub_begins_the_job(self):
-        self.begin_without(2, hub=0)
-        self.launchers[2].crash()
-        self.finishes_without(2)
-
-    def test_and_one_that_falls_silent_then_though_it_is_host_0(self):
-        self.begin_without(0, hub=1)
-        self.launchers[0].signal_all(signal.SIGSTOP)
-        self.finishes_without(0)
-
-    def test_and_the_hubs_own_host_if_there_is_another_hub_which_never_heard_from_it(self):
-        """On one machine, another launcher takes the address."""
-        self.begin_without(2, hub=0)
-        self.launchers[0].crash()
-        self.relay.change = lambda answer: answer
-        self.finishes_without(0)
-
-
-class OnlyRendezvous(FirstMomentTest):
-    """A known bug."""
-
-    def test_a_spare_takes_its_host_too(self):
-        self.begin_without(2, hub=0)
-        self.launchers[0].signal_all(signal.SIGSTOP)  # it keeps the address, as a machine of its own would
-        self.relay.change = lambda answer: answer
-        until(lambda: self.launchers[1].exited or "is stepping" in self.spare_launcher.out, "a takeover, or the job's end")
-        self.assertFalse(self.launchers[1].exited, "the job has ended with a spare free")
+from launching import HALYARD, MEMBER
 
 
 class SecondJob(EndingsTest):
@@ -190,35 +124,6 @@ class ClosedDescriptors(EndingsTest):
 
     def test_only_the_nearest_launcher_counts(self):
         self.expect(self.run_job(2, HALYARD, "run", "-n", 1, "--", *self.wrapped()), 0)
-
-
-class NoSignOfTheLauncher(EndingsTest):
-    """A known bug."""
-
-    def test_the_processes_of_a_launcher_that_sets_nothing_do_not_run_alone(self):
-        job = self.start(["sh", "-c", f"{MEMBER} & {MEMBER} && wait $!"])
-        self.assertNotEqual(job.wait(), 0, "each rank ran alone")
-
-
-class Relayed(EndingsTest):
-    def test_a_length_that_nobody_has_proved_makes_the_hub_hang_up_and_not_wait_for_the_rest(self):
-        job, keywords = (3, 3, MEMBER), {"STARTUP_TIMEOUT": "1000s"}
-        launchers = [self.host(0, *job, **keywords)]
-        self.listening()
-        relay, taken = Relay(self), []
-
-        def flood_once(answer):
-            if len(relay.sent[-1]) > 100:  # past the handshake
-                relay.change = lambda answer: answer
-                relay.hub.sendall(struct.pack("<I", 200 << 20))
-                while len(taken) < 100:
-                    taken.append(relay.hub.sendall(bytes(1 << 20)))
-            return answer
-        relay.change = flood_once
-        launchers.append(self.host(1, *job, rendezvous=relay.address, **keywords))
-        until(lambda: len(taken) == 100 or (len(relay.sent) > 1 and relay.change is not flood_once), "the flood to end")
-        self.assertLess(len(taken), 100, "the hub has taken 100 MiB")
-        self.expect([*launchers, self.host(2, *job, **keywords)], 0)
 
 
 if __name__ == "__main__":

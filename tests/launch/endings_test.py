@@ -1,6 +1,7 @@
 """Status 0 means that every rank did its work, every launcher gives the same status, and none waits for ever."""
 import contextlib
 import fcntl
+import hashlib
 import os
 import re
 import signal
@@ -45,16 +46,16 @@ class Statuses(EndingsTest):
         self.lose_a_host_that_is_writing_the_result(2, [])
 
     def test_so_does_the_one_that_serves_the_rendezvous(self):
-        self.lose_a_host_that_is_writing_the_result(0, RESTARTS)
+        self.lose_a_host_that_is_writing_the_result(0, [])
 
-    def test_so_does_one_whose_ranks_never_finalize(self):
-        script = f'{MEMBER} no-finalize; echo left; [ $HALYARD_RANK != 2 ] || exec sleep 1000'
-        launchers = self.hosts(3, 3, "sh", "-c", script, options=RESTARTS)
-        for launcher in launchers:
-            launcher.wait_for("left")
-        until(lambda: not launchers[0].pids_of(0) and not launchers[1].pids_of(1), "the other ranks to exit")
-        launchers.pop().crash()
-        self.expect(launchers, 1, "lost host 2")
+    def test_with_restarts_the_job_runs_again_and_writes_the_result(self):
+        for lost, mode in (0, "hello"), (2, "no-finalize"):
+            script = f'{MEMBER} {mode} || exit; [ $HALYARD_RANK = {lost} ] && mkdir {self.folder / mode} && exec sleep 1000; echo result $HALYARD_RANK'
+            launchers = self.hosts(3, 3, "sh", "-c", script, options=RESTARTS)
+            until(lambda: (self.folder / mode).exists() and sum("result" in each.out for each in launchers) == 2, "the other results")
+            launchers.pop(lost).crash()
+            self.expect(launchers, 0)
+            self.assertIn(f"result {lost}", "".join(launcher.out for launcher in launchers))
 
     def test_launchers_of_a_second_job_that_never_ran_do_not_share_the_firsts_success(self):
         first = self.stepping(self.hosts(2, 2, MEMBER, "steps", self.stop_file, options=RESTARTS))
@@ -65,21 +66,16 @@ class Statuses(EndingsTest):
         self.expect(first, 0)
         self.expect(second, 1, "already running")
 
-    def test_an_idle_spare_hears_of_a_rank_that_was_given_up_by_a_host_that_has_gone(self):
+    def test_an_idle_spare_has_the_status_of_a_job_that_runs_out_of_restarts_as_a_host_goes(self):
         job = 4, 12, MEMBER, "groups", self.stop_file
         keywords = {"options": ["--restarts", 1], "GRACE": "0", "STARTUP_TIMEOUT": "10s"}
         launchers = self.stepping(self.hosts(*job, **keywords), 3)
         spares = [self.waiting_spare(*job, **keywords) for _ in range(2)]
         launchers[1].signal_rank(3, signal.SIGKILL)
-        launchers[1].wait_for("rank 3 is stepping", 2)
-        launchers[1].signal_rank(3, signal.SIGKILL)
-        until(lambda: not any(launchers[rank // 3].pids_of(rank) for rank in range(4)), "the first group to give up")
-        launchers.pop(1).crash()
-        until(lambda: any("rank 4 is stepping" in spare.out for spare in spares), "a takeover")
-        self.stop_file.touch()
-        self.expect([*launchers, *spares], 1)
+        self.stepping(launchers, 6).pop(1).crash()
+        self.expect([*launchers, *spares], 1, "lost host 1, and no restarts are left")
 
-    def test_a_rank_whose_finalize_only_its_launcher_has_heard_of_lets_the_others_finish(self):
+    def test_a_rank_whose_finalize_only_its_launcher_has_heard_of_costs_at_most_a_restart(self):
         self.expect(self.hosts(3, 3, PROGRAMS / "launch_unheard_leaver", options=RESTARTS, STARTUP_TIMEOUT="1000s"), 0)
 
     def test_output_that_a_drained_host_has_lost_fails_the_job(self):
@@ -140,12 +136,12 @@ class Patience(EndingsTest):
 class StartUp(EndingsTest):
     """Rank 1 calls halyard_init only once a file exists."""
 
-    def start_job(self, *options):
+    def start_job(self, *options, timeout="1000s"):
         self.gate = self.folder / "gate"
         self.job = 3, 3, "sh", "-c", f"""
             echo started; until [ $HALYARD_RANK != 1 -o -e {self.gate} ]; do sleep 0.05; done
             exec {MEMBER} resilient {self.stop_file}"""
-        self.keywords = {"options": [*RESTARTS, *options], "STARTUP_TIMEOUT": "1000s", "GRACE": "0"}
+        self.keywords = {"options": [*RESTARTS, *options], "STARTUP_TIMEOUT": timeout, "GRACE": "0"}
         self.launchers = self.hosts(*self.job, **self.keywords)
         for launcher in self.launchers:
             launcher.wait_for("started")
@@ -210,7 +206,7 @@ class StartUp(EndingsTest):
         self.expect(self.launchers, 0)
 
     def test_with_no_room_either_the_job_ends(self):
-        self.start_job("--max-guests", 0)
+        self.start_job("--max-guests", 0, timeout="20s")
         self.launchers.pop(1).crash()
         self.expect(self.launchers, 1, "lost host.* 1")
 
@@ -239,7 +235,7 @@ class InputTest(EndingsTest):
 
 
 class DrainAsTheJobFinalizes(EndingsTest):
-    """A known bug. Host 1's ranks have no checkpoints, and wait in halyard_finalize. The delay widens the window."""
+    """Host 1's ranks have no checkpoints, and wait in halyard_finalize. The delay widens the window."""
 
     def test_it_does_not_fail_the_job(self):
         job = 3, 12, "sh", "-c", (f'[ $((HALYARD_RANK / 4)) = 0 ] && stop={self.stop_file} || stop=/; '
@@ -252,27 +248,19 @@ class DrainAsTheJobFinalizes(EndingsTest):
         self.stop_file.touch()
         time.sleep(1.8)  # about nine delays
         self.start([HALYARD, "drain", 1, "--pid", launchers[1].process.pid])
-        patience = time.monotonic() + 30
-        until(lambda: launchers[0].exited or time.monotonic() > patience, "the job's end")
-        self.assertNotRegex(launchers[0].err, "lost host.* 1", "the drain has failed the job")
+        self.expect([launchers[0], launchers[2]], 0)
 
 
 class MappedInput(InputTest):
-    """A known bug."""
-
-    def test_a_drain_is_refused_if_rank_0_has_mapped_an_input_that_cannot_be_had(self):
+    def test_rank_0_maps_the_same_input_after_a_drain(self):
         with open(self.folder / "large", "wb") as file:
             file.truncate(30 << 20)
         job = self.job("python3 -c 'import mmap; print(mmap.mmap(0, 0, prot=mmap.PROT_READ)[0])' || cat")
         launchers, other = self.start_with_input(job, stdin=self.enterContext(open(self.folder / "large")))
-        self.stepping(launchers)
-        self.waiting_spare(*job, options=RESTARTS, streams={"stdin": other}, GRACE="0")
-        drain = self.start([HALYARD, "drain", 0], SECRET=self.secret)
-        drain.wait()
-        self.assertIn("standard input", drain.err, "the drain was not refused")
+        self.move_rank_0(job, launchers, other)[0].wait_for("read 0\n")
 
 
-class ChangedInputTest(InputTest):
+class ChangedInput(InputTest):
     def start_and_change(self, text, before="true", after="cat"):
         """Rank 0 runs `before` on the first contents of its input, and `after` on `text`."""
         model, gate = self.folder / "model", self.folder / "gate"
@@ -287,31 +275,19 @@ class ChangedInputTest(InputTest):
     def expect_on_a_spare(self, text, *started):
         spare = self.move_rank_0(*started)[0]
         spare.wait_for("read ")
-        self.assertIn(f"read {text}\n", spare.out, "it was given another input")
+        for launcher in started[1][0], spare:
+            self.assertIn(f"read {text}\n", launcher.out, "it was given another input")
 
+    def test_every_incarnation_reads_the_file_as_it_was_at_the_launch(self):
+        self.expect_on_a_spare("1", *self.start_and_change("2\n"))
 
-class InputChangedEarly(ChangedInputTest):
-    """A known bug."""
+    def test_even_by_opening_it_anew(self):
+        self.expect_on_a_spare("1", *self.start_and_change("2\n", after="cat /dev/stdin"))
 
-    def test_a_spare_gives_what_the_predecessor_read_by_opening_it_anew(self):
-        self.expect_on_a_spare("2", *self.start_and_change("2\n", after="cat /dev/stdin"))
-
-
-class ChangedInput(ChangedInputTest):
-    def test_a_spare_gives_what_the_predecessor_read(self):
-        self.expect_on_a_spare("2", *self.start_and_change("2\n"))
-
-    def test_so_does_the_same_machine(self):
-        launcher = self.start_and_change("2\n")[1][0]
+    def test_and_on_the_same_machine_having_read_before_the_change_and_after(self):
+        launcher = self.start_and_change("2\n", "cat /dev/stdin")[1][0]
         launcher.signal_rank(0, signal.SIGKILL)
-        launcher.wait_for("read 2\n", 2)
-
-    def test_but_not_if_the_rank_had_read_the_old_bytes_too(self):
-        launchers = self.start_and_change("2\n", "cat /dev/stdin")[1]
-        launchers[0].signal_rank(0, signal.SIGKILL)
-        until(lambda: launchers[0].exited or launchers[0].out.count("read ") > 1, "the replacement's read")
-        self.assertEqual(launchers[0].out.count("read "), 1, "it was given another input")
-        self.expect(launchers, 1, "rank 0 needs the job's standard input")
+        launcher.wait_for("read 1\n1\n", 2)
 
     def test_a_change_after_the_reading_is_not_copied_though_others_read_it(self):
         self.expect_on_a_spare("1", *self.start_and_change("2\n", "cat", f"cat {self.folder}/model >/dev/null"))
@@ -319,9 +295,8 @@ class ChangedInput(ChangedInputTest):
     def test_nor_if_the_rank_had_opened_it_anew(self):
         self.expect_on_a_spare("1", *self.start_and_change("2\n", "cat /dev/stdin", f"cat {self.folder}/model >/dev/null"))
 
-    def test_a_drain_is_refused_if_the_file_has_become_too_large_to_copy(self):
-        launchers = self.move_rank_0(*self.start_and_change("2" * (30 << 20), after="wc -c"), must_be_forced=True)
-        self.expect(launchers, 1, "standard input")
+    def test_nor_if_the_file_has_become_large(self):
+        self.expect_on_a_spare("2", *self.start_and_change("2" * (30 << 20), after="wc -c"))
 
 
 class Input(InputTest):
@@ -347,9 +322,21 @@ class Input(InputTest):
     def test_a_replacement_does_not_read_a_file_that_has_changed(self):
         for text in "2\n", "1\n2\n", "":
             job = self.replace_rank_0_after_writing(text)
-            self.assertNotEqual(job.wait(), 0, job)
-            self.assertIn("rank 0 needs the job's standard input", job.err)
-            self.assertEqual(re.findall("read .*", job.out), ["read 1"])
+            job.wait_for("is stepping", 6)
+            self.assertEqual(re.findall("read .*", job.out), ["read 1"] * 2)
+
+    def test_a_pipe_that_has_not_ended_cannot_be_read_again(self):
+        job = self.run_job(*self.job("head -1")[1:], options=RESTARTS, streams={"stdin": subprocess.PIPE})
+        self.enterContext(job.process.stdin).write(b"the model\n")
+        job.process.stdin.flush()
+        self.stepping([job], 3)[0].signal_rank(1, signal.SIGKILL)
+        self.expect(job, 1, "rank 0 needs the job's standard input")
+
+    def test_a_file_outlives_its_host(self):
+        (self.folder / "model").write_text("the model\n")
+        launchers, _ = self.start_with_input(self.job(), stdin=self.enterContext(open(self.folder / "model")))
+        self.stepping(launchers).pop(0).crash()
+        until(lambda: any("read the model\n" in launcher.out for launcher in launchers), lambda: f"the input: {launchers[0]}")
 
     def test_a_file_that_is_written_again_with_the_same_bytes_or_is_not_read_stops_no_replacement(self):
         for text, reader in ("1\n", "cat"), ("2\n", "echo 1"):
@@ -395,28 +382,13 @@ class Input(InputTest):
         self.stop_file.touch()
         self.expect(launchers, 0)
 
-    def move_with_a_large_file(self, same):
-        with open(self.folder / "large", "wb") as file:
-            file.truncate(30 << 20)
-        launchers, other = self.start_with_input(self.job("wc -c"), stdin=self.enterContext(open(self.folder / "large")))
-        return self.move_rank_0(self.job("wc -c"), launchers, self.enterContext(open(self.folder / "large")) if same else other,
-                                must_be_forced=not same)
-
-    def test_a_file_that_is_too_large_to_copy_is_taken_from_a_spare_that_has_the_same(self):
-        self.move_with_a_large_file(same=True)[0].wait_for(f"read {30 << 20}\n")
-
-    def test_a_drain_is_refused_if_that_file_has_changed_since_the_spare_came(self):
-        with open(large := self.folder / "large", "wb") as file:
-            file.truncate(30 << 20)
-        job = self.job("wc -c")
-        self.stepping(self.start_with_input(job, stdin=self.enterContext(open(large)))[0])
-        self.waiting_spare(*job, options=RESTARTS, streams={"stdin": self.enterContext(open(large))})
-        with open(large, "r+b") as file:
-            file.write(b"changed")
-        self.expect(self.start([HALYARD, "drain", 0], SECRET=self.secret), 1, "standard input")
-
-    def test_but_not_from_one_that_has_another(self):
-        self.expect(self.move_with_a_large_file(same=False), 1, "standard input")
+    def test_a_large_file_reaches_a_spare_whose_own_input_differs(self):
+        (self.folder / "large").write_bytes(contents := os.urandom(30 << 20))
+        job = self.job("sha256sum")
+        launchers, other = self.start_with_input(job, stdin=self.enterContext(open(self.folder / "large")))
+        self.stepping(launchers)
+        (self.folder / "large").write_text("changed")
+        self.move_rank_0(job, launchers, other)[0].wait_for(f"read {hashlib.sha256(contents).hexdigest()}")
 
 
 class Waits(EndingsTest):
@@ -435,9 +407,17 @@ class Waits(EndingsTest):
         job.process.kill()
         self.expect(job, -signal.SIGKILL)
 
-    def test_no_host_is_drained_if_another_was_started_without_restarts(self):
+    def test_a_host_that_was_started_without_restarts_has_the_others_and_outlives_a_drain(self) -> None:
         job = 3, 3, MEMBER, "steps", self.stop_file
         launchers = self.stepping([self.host(index, *job, options=RESTARTS if index < 2 else []) for index in range(3)])
+        self.expect(self.start([HALYARD, "drain", "--pid", launchers[0].process.pid, 1]), 0)
+        launchers[2].wait_for("rank 2 is stepping", 2)
+        self.stop_file.touch()
+        self.expect(launchers, 0)
+
+    def test_no_host_is_drained_in_a_job_without_restarts(self):
+        job = 3, 3, MEMBER, "steps", self.stop_file
+        launchers = self.stepping(self.hosts(*job))
         self.expect(self.start([HALYARD, "drain", "--pid", launchers[0].process.pid, 1]), 1, "--restarts")
         self.stop_file.touch()
         self.expect(launchers, 0)

@@ -1,246 +1,12 @@
-import contextlib
-import os
 import re
-import resource
-import select
 import signal
-import socket
-import struct
-import subprocess
-import threading
 import time
 import unittest
 
-from launching import HALYARD, MEMBER, LaunchTest, until
+from harness import send_signal
+from launching import MEMBER, LaunchTest, until
 
 WRAPPER = ["sh", "-c", '"$@"; exit', "wrapper"]  # through which a launcher cannot see that a rank is stopped
-
-
-class Relay:
-    """Stands between a launcher and the rendezvous, records what passes, and can break its connections."""
-
-    def __init__(self, test):
-        self._target = ("127.0.0.1", test.port)
-        self._listener = socket.create_server(("127.0.0.1", 0))
-        self.address = "%s:%d" % self._listener.getsockname()
-        self.sent = []  # by the launcher, on each connection
-        self.received = b""
-        self.break_on = lambda answer: False
-        self.change = lambda answer: answer
-        self._closing = False
-        thread = threading.Thread(target=self._run)
-        thread.start()
-        test.addCleanup(thread.join)
-        test.addCleanup(setattr, self, "_closing", True)
-
-    def _run(self):
-        with self._listener:
-            while not self._closing:
-                if select.select([self._listener], [], [], 0.05)[0]:
-                    try:
-                        with self._listener.accept()[0] as caller, socket.create_connection(self._target) as hub:
-                            self._carry(caller, hub)
-                    except OSError:
-                        pass  # the launcher will call again
-
-    def _carry(self, caller, hub):
-        self.sent.append(b"")
-        self.hub = hub
-        while not self._closing:
-            for source in select.select([caller, hub], [], [], 0.05)[0]:
-                data = source.recv(1 << 16)
-                if not data or (source is hub and self.break_on(data)):
-                    return
-                if source is caller:
-                    self.sent[-1] += data
-                else:
-                    self.received += data
-                    data = self.change(data)
-                (hub if source is caller else caller).sendall(data)
-
-
-class Meeting(LaunchTest):
-    def test_ranks_lie_in_blocks_that_need_not_be_even(self):
-        launchers = self.hosts(3, 8, "sh", "-c", f"{MEMBER} && {MEMBER}")
-        self.expect(launchers, 0)
-        for host, block in enumerate([(0, 1, 2), (3, 4, 5), (6, 7)]):
-            self.assertCountEqual(launchers[host].out.splitlines(),
-                                  [f"rank {rank} of 8 on host {host}, incarnation 0" for rank in block] * 2)
-
-    def test_the_rendezvous_may_be_a_name_and_host_0_may_come_last(self):
-        launchers = []
-        for index in 2, 1, 0:
-            launchers.append(self.host(index, 3, 3, MEMBER, rendezvous=f"localhost:{self.port}"))
-            time.sleep(0.8)  # so that those before have been refused several times
-        self.expect(launchers, 0)
-
-    def test_ranks_listen_where_the_other_hosts_can_reach_them(self):
-        if subprocess.run(["unshare", "-rn", "true"], capture_output=True).returncode != 0:
-            self.skipTest("cannot make a network namespace")
-        # "127.1" stands for a machine's own name, which resolves to loopback on that machine alone.
-        run = f"{HALYARD} run -n 2 --hosts 2"
-        show = "printenv HALYARD_INTERFACES"
-        job = self.start(["unshare", "-rn", "sh", "-c", f"""
-            ip link set lo up; ip address add 10.1.1.1/32 dev lo
-            {run} --host-index 0 --rendezvous 127.1:7000 -- {show} &
-            HALYARD_INTERFACES=lo {run} --host-index 1 --rendezvous 10.1.1.1:7000 -- {show}
-            wait"""], SECRET=self.secret)
-        self.expect(job, 0)
-        self.assertCountEqual(job.out.split(), ["10.1.1.1", "lo"], job)
-
-    def test_more_hosts_than_the_soft_limit_on_descriptors(self):
-        self.expect(self.hosts(40, 50, "true", before=["prlimit", "--nofile=24:"]), 0)
-
-    def test_one_entry_of_a_list_is_enough(self):
-        taken = self.enterContext(socket.create_server(("127.0.0.1", 0)))  # and never answers
-        entries = f"127.0.0.1:{taken.getsockname()[1]},127.0.0.1:{self.port},127.0.0.1:{self.reserve_port()}"
-        self.expect(self.hosts(3, 4, MEMBER, rendezvous=entries), 0)
-
-    def test_nobody_waits_at_the_end_for_a_launcher_that_reached_only_one_entry(self):
-        first = self.host(0, 2, 2, "sleep", 1, rendezvous=f"127.0.0.1:{self.port},127.0.0.1:{self.reserve_port()}")
-        self.expect(self.host(1, 2, 2, "sleep", 1), 0)
-        ended = time.monotonic()
-        self.expect(first, 0)
-        self.assertLess(time.monotonic() - ended, 15)  # the second hub would wait 20 s for host 1
-
-    def test_jobs_can_follow_each_other_on_one_port(self):
-        def many_jobs(index):
-            for _ in range(5):
-                statuses.append(self.host(index, 3, 3, MEMBER, options=["--restarts", 1]).wait())
-        statuses = []
-        threads = [threading.Thread(target=many_jobs, args=[index]) for index in range(3)]
-        for action in threading.Thread.start, threading.Thread.join:
-            for thread in threads:
-                action(thread)
-        self.assertEqual(statuses, [0] * 15)
-
-    def test_hosts_that_never_turn_up_are_named(self):
-        launchers = [self.host(index, 5, 5, MEMBER, STARTUP_TIMEOUT="5s") for index in (0, 2, 3)]
-        self.expect(launchers, 1, "hosts 1 and 4 did not turn up")
-
-    def test_a_rendezvous_that_does_not_answer_is_named(self):
-        self.expect(self.host(1, 2, 2, MEMBER, STARTUP_TIMEOUT="500ms"), 1, f"answers at 127.0.0.1:{self.port}")
-
-    def test_launchers_that_do_not_fit_are_refused_and_do_no_harm(self):
-        first = self.host(0, 2, 2, MEMBER)
-        self.listening()
-        self.expect(self.host(1, 2, 3, MEMBER), 1, "host 0 was started with -n 2 --hosts 2, and this one with -n 3")
-        self.expect(self.host(1, 2, 2, MEMBER, "hello"), 1, "host 0 and host 1 were started with different commands")
-        self.expect(self.host(0, 2, 2, MEMBER), 1, "also started with --host-index 0")
-        self.expect(self.host(1, 2, 2, MEMBER, SECRET="another long enough secret"), 1, "does not have this host's HALYARD_SECRET")
-        self.expect([self.host(1, 2, 2, MEMBER), first], 0)
-
-    def test_a_host_with_another_failure_timeout_is_refused_by_name(self):
-        first = self.host(0, 2, 2, MEMBER)
-        self.listening()
-        self.expect(self.host(1, 2, 2, MEMBER, FAILURE_TIMEOUT="10s"), 1,
-                    "host 1 has HALYARD_FAILURE_TIMEOUT=10s, and host 0 has 2s")
-        self.expect([first, self.host(1, 2, 2, MEMBER, FAILURE_TIMEOUT="2000ms")], 0)
-
-    def test_so_is_a_rank_whose_wrapper_sets_another(self):
-        script = f"[ $HALYARD_RANK = 3 ] && export HALYARD_FAILURE_TIMEOUT=off; exec {MEMBER}"
-        launchers = self.hosts(2, 4, "sh", "-c", script)
-        self.expect(launchers, 9)
-        self.assertIn("rank 3 on host 1 has HALYARD_FAILURE_TIMEOUT=off", launchers[0].err)
-
-    def test_hosts_may_run_different_commands_if_all_say_so(self):
-        self.expect([self.host(index, 2, 2, "echo", index, options=["--mixed"]) for index in range(2)], 0)
-
-    def bench(self, index, *options):
-        return self.start([HALYARD, "bench", "halo", "-n", 2, "--hosts", 2, "--host-index", index, *options,
-                           "--rendezvous", f"127.0.0.1:{self.port}"], SECRET=self.secret)
-
-    def test_benchmarks_with_different_options_do_not_meet(self):
-        self.bench(0, "--steps", 10)
-        self.listening()
-        self.expect(self.bench(1, "--steps", 11), 1, "different commands")
-
-    def test_benchmarks_may_differ_in_their_restarts(self):
-        self.expect([self.bench(index, "--steps", 10, "--restarts", index) for index in range(2)], 0)
-
-    def test_a_connection_that_breaks_at_each_answer_is_made_again(self):
-        relay = Relay(self)
-        broken = set()
-
-        def once_for_each_kind(answer):
-            kinds = set()
-            while len(relay.sent[-1]) > 64 and len(answer) > 4:  # past the handshake
-                length, kind = struct.unpack_from("<IB", answer)
-                kinds.add(kind)
-                answer = answer[4 + length + 16:]  # past its proof
-            fresh = kinds - broken
-            broken.update(sorted(fresh)[:1])
-            return bool(fresh)
-        relay.break_on = once_for_each_kind
-        first = self.host(0, 2, 4, MEMBER)
-        self.listening()
-        self.expect([first, self.host(1, 2, 4, MEMBER, rendezvous=relay.address)], 0)
-        self.assertGreaterEqual(len(relay.sent), 4)
-
-    def test_strangers_cannot_stop_a_job_and_the_secret_is_not_on_the_wire(self):
-        relay = Relay(self)
-        self.expect([self.host(0, 2, 2, MEMBER), self.host(1, 2, 2, MEMBER, rendezvous=relay.address)], 0)
-        recording = max(relay.sent, key=len)
-        self.assertNotIn(self.secret.encode(), recording + relay.received)
-
-        first = self.host(0, 2, 2, MEMBER, "steps", self.stop_file, before=["prlimit", "--nofile=512"])
-        self.listening()
-        limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
-
-        def harass():
-            for count in range(min(2000, limit // 3)):
-                stranger = self.enterContext(socket.create_connection(("127.0.0.1", self.port)))
-                stranger.sendall({0: recording, 1: recording[:64], 2: os.urandom(500)}.get(count % 10, b""))
-        harass()
-        second = self.host(1, 2, 2, MEMBER, "steps", self.stop_file)
-        harass()
-        second.wait_for("is stepping")
-        self.stop_file.touch()
-        self.expect([first, second], 0)
-
-    def test_a_call_that_is_passed_on_from_another_hubs_address_is_refused(self):
-        relay = Relay(self)
-        self.expect(self.hosts(2, 2, MEMBER, rendezvous=f"{relay.address},127.0.0.1:{self.port}"), 0)
-        self.assertEqual(relay.received, b"")
-
-    def test_a_message_that_is_changed_on_its_way_is_not_believed(self):
-        relay = Relay(self)
-        refusal = b"\3\1" + struct.pack("<I", 6) + b"forged"  # a final one
-
-        def forge_once(answer):
-            if len(relay.sent[-1]) <= 64:  # in the handshake
-                return answer
-            relay.change = lambda answer: answer
-            return struct.pack("<I", len(refusal)) + refusal + bytes(16) + answer
-        relay.change = forge_once
-        first = self.host(0, 2, 2, MEMBER)
-        self.listening()
-        self.expect([first, self.host(1, 2, 2, MEMBER, rendezvous=relay.address)], 0)
-        self.assertGreaterEqual(len(relay.sent), 2)
-
-    def test_a_launcher_of_another_version_is_named_as_the_reason_for_waiting(self, version=2):
-        first = self.host(0, 2, 2, MEMBER, STARTUP_TIMEOUT="3s")
-        self.listening()
-
-        def call_as_the_old_version():
-            with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", self.port)) as old:
-                old.sendall(struct.pack("<4sBB", b"HLYD", version, 3).ljust(64, b"\0"))
-            return first.exited
-        until(call_as_the_old_version, "the launcher to give up")
-        self.assertIn("its version of Halyard differs", first.err)
-
-    def test_so_is_one_whose_messages_for_the_input_and_for_leaving_were_shorter(self):
-        self.test_a_launcher_of_another_version_is_named_as_the_reason_for_waiting(version=3)
-
-    def test_a_stranger_learns_nothing_that_depends_on_the_secret(self):
-        self.host(0, 2, 2, MEMBER)
-        self.listening()
-        for version in 1, 2, 3, 4:
-            hello = struct.pack("<4sBB", b"HLYD", version, 3).ljust(32, b"\0") + os.urandom(32)
-            with socket.create_connection(("127.0.0.1", self.port)) as stranger, contextlib.suppress(ConnectionError):
-                stranger.sendall(hello)
-                self.assertFalse(any(stranger.recv(1000)))
 
 
 class Failing(LaunchTest):
@@ -333,7 +99,7 @@ class Failing(LaunchTest):
         took = re.search(r"the abort took (\S+) s", launchers[2].out)
         if took and float(took[1]) < 0.5:  # or else this machine is so busy that the call has given up
             for launcher in launchers:
-                self.assertNotIn("replacing it", launcher.err)
+                self.assertNotIn("restarting", launcher.err)
 
     def test_an_abort_does_not_wait_long_for_a_launcher_that_is_stopped(self):
         launchers = self.abort_while_the_hub_is_stopped()
@@ -384,16 +150,15 @@ class Replacing(LaunchTest):
         self.running()
         for _ in range(2):
             ranks = [pid for rank in range(8) for pid in self.launchers[rank // 2].pids_of(rank)]
-            for blow in (signal.SIGSTOP, signal.SIGKILL):  # so that none lives to admit another's replacement
-                for pid in ranks:
-                    os.kill(pid, blow)
+            for blow in (signal.SIGSTOP, signal.SIGKILL):  # so that none lives to report another's failure
+                send_signal(ranks, blow)
             self.steps_again()
         self.finishes()
 
-    def test_every_rank_of_every_host_can_exit_while_admitting_the_first_replacements(self):
+    def test_every_rank_of_every_host_can_exit_while_the_restart_begins(self):
         self.running()
         for pid in [pid for rank in (2, 4, 1, 0, 6, 3, 7, 5) for pid in self.launchers[rank // 2].pids_of(rank)]:
-            os.kill(pid, signal.SIGKILL)
+            send_signal([pid], signal.SIGKILL)
             time.sleep(0.003)
         self.steps_again()
         self.finishes()
@@ -436,80 +201,59 @@ class Replacing(LaunchTest):
         self.finishes()
         self.assertEqual([launcher.err for launcher in self.launchers], [""] * 4)
 
-    def run_out_of_restarts_in_one_group(self, hosts):
-        """Rank 1 is killed twice, and there is one restart. Ranks 4 to 7 are another group, and step on."""
-        each = 8 // hosts
-        launchers = self.hosts(hosts, 8, MEMBER, "groups", self.stop_file, options=["--restarts", 1], GRACE="0")
-        for launcher in launchers:
-            launcher.wait_for("is stepping", each)
-        home = launchers[1 // each]
-        home.signal_rank(1, signal.SIGKILL)
-        home.wait_for("rank 1 is stepping", 2)
-        home.signal_rank(1, signal.SIGKILL)
-        for rank in 0, 2, 3:
-            launchers[rank // each].wait_for(f"rank {rank}: .*no replacement came")
-        self.stop_file.touch()
-        self.expect(launchers, 1, f"lost rank 1, of host {1 // each}: rank 1 was killed by SIGKILL, and no restarts are left")
-        for rank in range(4, 8):
-            self.assertIn(f"rank {rank} has finished", launchers[rank // each].out)
+    def test_with_no_restarts_a_group_that_has_lost_nobody_finishes(self):
+        for hosts in 2, 8:
+            each = 8 // hosts
+            launchers = self.hosts(hosts, 8, MEMBER, "groups", self.stop_file, GRACE="1000s")
+            for launcher in launchers:
+                launcher.wait_for("is stepping", each)
+            launchers[1 // each].signal_rank(1, signal.SIGKILL)
+            launchers[-1].wait_for("the other ranks have")
+            self.stop_file.touch()
+            self.expect(launchers, 137, "rank 1 was killed by SIGKILL")
+            for rank in range(4, 8):
+                self.assertIn(f"rank {rank} has finished", launchers[rank // each].out)
+            self.stop_file.unlink()
 
-    def test_a_group_that_runs_out_of_restarts_does_not_end_one_on_another_host(self):
-        self.run_out_of_restarts_in_one_group(hosts=2)
+    def test_the_hosts_share_the_restarts(self):
+        self.running(restarts=1)
+        self.launchers[0].signal_rank(1, signal.SIGKILL)
+        self.steps_again()
+        self.launchers[2].signal_rank(5, signal.SIGKILL)
+        self.expect(self.launchers, 137, "rank 5 was killed by SIGKILL.*, and no restarts are left")
 
-    def test_a_host_whose_only_rank_runs_out_of_restarts_does_not_end_another_group(self):
-        self.run_out_of_restarts_in_one_group(hosts=8)
-
-    def test_a_rank_that_has_used_up_its_restarts_leaves_another_group_on_its_host_theirs(self):
-        job = self.run_job(8, MEMBER, "groups", self.stop_file, options=["--restarts", 1], GRACE="0")
-        job.wait_for("is stepping", 8)
-        job.signal_rank(1, signal.SIGKILL)
-        job.wait_for("rank 1 is stepping", 2)
-        job.signal_rank(1, signal.SIGKILL)
-        job.wait_for("the ranks that do not need it carry on")
-        for rank, recoveries in (5, 1), (6, 2):
-            job.signal_rank(rank, signal.SIGKILL)
-            job.wait_for(f"rank {rank} is stepping", 1 + recoveries)
-        self.stop_file.touch()
-        self.expect(job, 1, "lost rank 1, of host 0: rank 1 was killed by SIGKILL, and no restarts are left")
-        self.assertEqual(job.out.count("has finished"), 4, job)
-
-    def lose_a_rank_on_a_host_with_no_subgroup(self, replacement):
-        """Host 0's ranks are a group. Rank 5, of host 1, is killed, and its replacements run that shell command."""
+    def restart_with(self, command):
+        """Rank 5, of host 1, is killed, and from then on that host's ranks run the shell command."""
         broken = self.folder / "broken"
         keywords = {"options": ["--restarts", 1, "--mixed"], "STARTUP_TIMEOUT": "8s", "GRACE": "0"}
-        grouped = self.host(0, 2, 8, MEMBER, "groups", self.stop_file, **keywords)
-        other = self.host(1, 2, 8, "sh", "-c", f"[ -e {broken} ] && {replacement}; exec {MEMBER} steps {self.stop_file}",
-                          **keywords)
-        grouped.wait_for("is stepping", 4)
-        other.wait_for("incarnation 0", 4)
+        launchers = [self.host(0, 2, 8, MEMBER, "groups", self.stop_file, **keywords),
+                     self.host(1, 2, 8, "sh", "-c", f"[ -e {broken} ] && {command}; exec {MEMBER} steps {self.stop_file}", **keywords)]
+        launchers[0].wait_for("is stepping", 4)
+        launchers[1].wait_for("incarnation 0", 4)
         broken.touch()
-        other.signal_rank(5, signal.SIGKILL)
-        other.wait_for("the ranks that do not need it carry on")
-        self.stop_file.touch()
-        self.expect([grouped, other], 1, "lost rank 5, of host 1")
-        self.assertEqual(grouped.out.count("has finished"), 4, grouped)
+        launchers[1].signal_rank(5, signal.SIGKILL)
+        return launchers
 
-    def test_a_hung_replacement_on_a_host_with_no_subgroup_does_not_end_a_group_elsewhere(self):
-        self.lose_a_rank_on_a_host_with_no_subgroup("exec sleep 600")
+    def test_a_restart_that_hangs_before_init_ends_the_job(self):
+        launchers = self.restart_with("exec sleep 600")
+        self.expect(launchers, 9, "no restarts are left")
+        self.assertIn("did not call halyard_init", launchers[0].err)
 
-    def test_a_host_with_no_subgroup_that_runs_out_of_restarts_does_not_end_a_group_elsewhere(self):
-        self.lose_a_rank_on_a_host_with_no_subgroup(f"exec {MEMBER} crash-replacement")
+    def test_so_does_one_that_fails_there(self):
+        self.expect(self.restart_with("exit 7"), 7, "exited with status 7.*, and no restarts are left")
 
-    def test_replacements_that_keep_failing_before_init_do_not_end_a_group_elsewhere(self):
-        self.lose_a_rank_on_a_host_with_no_subgroup("exit 7")
-
-    def test_a_job_of_one_group_that_loses_a_host_for_good_ends_though_its_ranks_are_busy(self):
+    def test_a_job_that_loses_a_host_for_good_ends_though_its_ranks_are_busy(self):
         launchers = self.hosts(3, 3, MEMBER, "stubborn", options=["--restarts", 1, "--max-guests", 0],
                                STARTUP_TIMEOUT="8s", GRACE="0")
         for launcher in launchers:
             launcher.wait_for("is stepping")
         launchers.pop().process.kill()
-        self.expect(launchers, 1, "rank 2 failed, and no replacement joined within 8s")
+        self.expect(launchers, 1, "lost host 2, and no host had room")
 
     def test_the_job_gives_up_on_a_replacement_that_never_comes(self):
         self.running(STARTUP_TIMEOUT="8s")
         self.launchers.pop(0).process.kill()
-        self.expect(self.launchers, 1, "rank [01] failed, and no replacement joined within 8s")
+        self.expect(self.launchers, 1, "lost host 0, and no host had room")
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import test_program
+from harness import send_signal, test_program
 from launching import HALYARD, MEMBER, HANG_SECONDS, LaunchTest, until
 
 
@@ -254,6 +254,14 @@ class CloseSignals(LaunchTest):
         self.stop_file.touch()
         self.expect(jobs, 0)
 
+    def test_a_launcher_that_is_exiting_does_not_die_of_a_notice(self):
+        for _ in range(10):
+            job = self.run_job(1, "sh", "-c", "echo waiting; exec sleep 100")
+            job.wait_for("waiting")
+            while not job.exited:
+                os.kill(job.process.pid, signal.SIGTERM)
+            self.expect(job, 128 + signal.SIGTERM)
+
 
 class Restarting(LaunchTest):
     def stepping(self, restarts, *wrapper):
@@ -272,7 +280,7 @@ class Restarting(LaunchTest):
             job.wait_for(f"rank 1 of 4 on host 0, incarnation {incarnation}")
             job.wait_for("is stepping", 4 * (incarnation + 1))
         job.signal_rank(3, signal.SIGKILL)
-        self.expect(job, 137, "rank 3 was killed by SIGKILL, and no restarts are left")
+        self.expect(job, 137, "rank 3 was killed by SIGKILL.*, and no restarts are left")
 
     def test_a_paused_rank_is_killed_and_replaced(self):
         job = self.stepping(1)
@@ -293,7 +301,7 @@ class Restarting(LaunchTest):
     def test_a_wrappers_next_command_is_not_taken_for_the_replacement(self):
         job = self.stepping(1, "sh", "-c", f'"$@"; [ -e {self.stop_file} ] || "$@" | sed -u "s/^/the next: /"', "wrapper")
         os.kill(next(pid for pid in job.pids_of(2) if Path(f"/proc/{pid}/exe").resolve() == Path(MEMBER).resolve()), signal.SIGKILL)
-        job.wait_for("rank 2 died inside its wrapper; replacing it")
+        job.wait_for("rank 2 died inside its wrapper.*; restarting")
         job.wait_for("is stepping", 8)
         self.finishes(job)
         self.assertNotIn("the next: ", job.out)
@@ -302,21 +310,22 @@ class Restarting(LaunchTest):
         job = self.stepping(4)
         pids = [pid for rank in range(4) for pid in job.pids_of(rank)]
         for blow in signal.SIGSTOP, signal.SIGKILL:
-            for pid in pids:
-                os.kill(pid, blow)
+            send_signal(pids, blow)
         job.wait_for("is stepping", 8)
         self.finishes(job)
 
     def test_a_rank_that_is_paused_before_the_ranks_have_met_is_replaced(self):
         pause = f"[ $HALYARD_RANK = 1 ] && mkdir {self.folder / 'first'} && kill -STOP $$"
         job = self.stepping(1, "sh", "-c", f'{pause}; exec "$@"', "wrapper")
-        self.assertEqual(re.findall(r"rank (\d) .*replacing it", job.err), ["1"], job)
+        self.assertEqual(re.findall(r"rank (\d) .*restarting", job.err), ["1"], job)
         self.finishes(job)
 
-    def test_one_that_uses_mpi_is_waited_for(self):
+    def test_so_is_one_that_uses_mpi(self):
         ask = 'echo "cmd=$1" >&$PMI_FD && read -r <&$PMI_FD'
-        script = f'ask() {{ {ask}; }}; ask "init pmi_version=1"; (sleep 5; kill -CONT $$) & kill -STOP $$; ask finalize'
-        self.expect(self.run_job(1, "bash", "-c", script, options=["--restarts", 1]), 0)
+        script = f'ask() {{ {ask}; }}; ask "init pmi_version=1"; mkdir {self.stop_file} && kill -STOP $$; ask finalize'
+        job = self.run_job(1, "bash", "-c", script, options=["--restarts", 1])
+        self.expect(job, 0)
+        self.assertRegex(job.err, "rank 0 was paused for too long.*; restarting")
 
     def test_nor_is_the_next_command_after_one_that_left_its_checkpoints_with_status_0(self):
         workload = f"{test_program('checkpoint_moves_workload')} stop={self.stop_file} quit={self.folder / 'quit'}"
@@ -334,15 +343,14 @@ class Restarting(LaunchTest):
         job = self.stepping(2, "sh", "-c", f'{pause}; exec "$@"', "wrapper")
         job.signal_rank(1, signal.SIGKILL)
         job.wait_for("is stepping", 8)
-        self.assertIn("rank 1 was paused for too long; replacing it (2 of 2)", job.err)
+        self.assertRegex(job.err, r"rank 1 was paused for too long.*; restarting every rank \(2 of 2\)")
         self.finishes(job)
 
     def test_a_paused_rank_is_replaced_though_all_who_could_judge_it_have_exited(self):
         job = self.stepping(4)
         for rank in range(4):
             job.signal_rank(rank, signal.SIGSTOP)
-        for rank in 1, 2, 3:
-            job.signal_rank(rank, signal.SIGKILL)
+        send_signal([pid for rank in (1, 2, 3) for pid in job.pids_of(rank)], signal.SIGKILL)
         job.wait_for("rank 0 of 4 on host 0, incarnation 1")
         self.finishes(job)
 
@@ -355,7 +363,7 @@ class Restarting(LaunchTest):
     def test_a_rank_that_exits_with_0_is_replaced_once_the_others_wait_for_it(self):
         job = self.run_job(4, MEMBER, "desert-once", self.stop_file, options=["--restarts", 1])
         job.wait_for("is stepping", 4)
-        self.assertIn("rank 3 exited without finalizing; replacing it (1 of 1)", job.err)
+        self.assertRegex(job.err, r"rank 3 exited without finalizing.*; restarting every rank \(1 of 1\)")
         self.finishes(job)
 
     def test_a_program_whose_ranks_all_exit_with_0_and_do_not_finalize_runs_once(self):
@@ -364,9 +372,9 @@ class Restarting(LaunchTest):
             self.expect(job, 0)
             self.assertEqual(job.out.count("incarnation"), 4, job)
 
-    def test_replacements_that_cannot_join_use_no_restarts(self):
+    def test_starts_that_fail_in_init_are_tried_again(self):
         down = self.folder / "down"
-        job = self.stepping(1, "sh", "-c", f'[ -e {down} ] && export HALYARD_INTERFACES=nothing0; exec "$@"', "wrapper")
+        job = self.stepping(100, "sh", "-c", f'[ -e {down} ] && export HALYARD_INTERFACES=nothing0; exec "$@"', "wrapper")
         down.touch()
         job.signal_rank(1, signal.SIGKILL)
         job.wait_for("no interface that is up", 4)
@@ -374,30 +382,31 @@ class Restarting(LaunchTest):
         job.wait_for("is stepping", 8)
         self.finishes(job)
 
-    def test_a_rank_whose_replacements_always_crash_ends_the_job_and_the_first_failure_is_named(self):
+    def test_a_program_that_can_no_longer_start_ends_the_job_and_the_first_failure_is_named(self):
         broken = self.folder / "broken"
         job = self.run_job(2, "sh", "-c", f'[ -e {broken} ] && exit 5; exec {MEMBER} steps {self.stop_file}',
                            options=["--restarts", 20], STARTUP_TIMEOUT="6s", GRACE="0")
         job.wait_for("is stepping", 2)
         broken.touch()
         job.signal_rank(1, signal.SIGKILL)
-        self.expect(job, 137, "rank 1 was killed by SIGKILL, and no replacement joined.*last attempt exited with status 5")
+        self.expect(job, 5, "exited with status 5.*, and no restarts are left")
+        self.assertRegex(job.err, r"rank 1 was killed by SIGKILL.*\(1 of 20\)")
 
-    def test_ranks_that_await_a_replacement_are_told_when_the_restarts_have_run_out(self):
+    def test_the_other_ranks_are_told_when_the_restarts_have_run_out(self):
         script = f'mkdir {self.folder}/$HALYARD_RANK 2>/dev/null && exec {MEMBER} steps {self.stop_file}'
-        job = self.run_job(3, "sh", "-c", f"{script}; exec {MEMBER} crash-replacement", options=["--restarts", 1], GRACE="600s",
+        job = self.run_job(3, "sh", "-c", f"{script}; exec {MEMBER} crash-again", options=["--restarts", 1], GRACE="600s",
                            STARTUP_TIMEOUT="600s")
         job.wait_for("is stepping", 3)
         job.signal_rank(1, signal.SIGKILL)
-        self.expect(job, 137, "rank 1 was killed by SIGKILL, and no restarts are left")
+        self.expect(job, 137, "rank 1 was killed by SIGKILL.*, and no restarts are left")
         for rank in 0, 2:
-            self.assertRegex(job.err, f"rank {rank}: .*no replacement came before the launchers gave the rank up")
+            self.assertEqual(job.err.count(f"rank {rank}: peer failed: rank 1"), 2, job)
 
     def test_groups_within_the_world_do_not_keep_a_job_alive_that_is_out_of_restarts(self):
         job = self.run_job(3, MEMBER, "nested", options=["--restarts", 1], GRACE="0")
         job.wait_for("is stepping", 3)
         job.signal_rank(1, signal.SIGKILL)
-        self.expect(job, 137, "rank 1 was killed by SIGKILL, and no restarts are left")
+        self.expect(job, 137, "rank 1 was killed by SIGKILL.*, and no restarts are left")
 
     def test_a_wrappers_second_program_is_not_blamed_for_the_exit_of_its_first(self):
         go, in_init = self.folder / "go", self.folder / "in-init"
@@ -415,7 +424,13 @@ class Restarting(LaunchTest):
     def test_a_rank_that_has_finalized_is_not_replaced(self):
         job = self.run_job(2, "sh", "-c", f"{MEMBER}; exit 7", options=["--restarts", 5])
         self.expect(job, 7)
-        self.assertNotIn("replacing", job.err)
+        self.assertNotIn("restarting", job.err)
+
+    def test_unless_it_is_killed_before_it_has_written_its_result(self):
+        job = self.run_job(2, "sh", "-c", f"{MEMBER} || exit; mkdir {self.stop_file} 2>/dev/null && kill -KILL $$; echo result",
+                           options=["--restarts", 1])
+        self.expect(job, 0)
+        self.assertEqual(job.out.count("incarnation 1"), 2, job)
 
 
 if __name__ == "__main__":

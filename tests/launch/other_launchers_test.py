@@ -113,14 +113,6 @@ class Mpich(UnderAnotherLauncher, LaunchTest):
         self.assertEqual(self.mpirun(3, PROGRAMS / "launch_global_exit").wait(), 7)
 
 
-class AbortAfterMpi(LaunchTest):
-    """A known bug."""
-
-    def test_it_ends_the_job(self):
-        job = self.start([*Mpich.LAUNCHER, "-n", 2, PROGRAMS / Mpich.PROGRAM, "callback", 3, "finalized"])
-        self.assertEqual(job.wait(), 42, job)
-
-
 class GroupsOnLocalDisks(LaunchTest):
     """Two groups under mpiexec. A machine is a host name, and a working directory unless the disk is shared."""
 
@@ -143,45 +135,16 @@ class GroupsOnLocalDisks(LaunchTest):
 
 
 class Reordered(GroupsOnLocalDisks):
-    def test_on_each_others_machines_they_are_told_and_can_resume_on_their_own(self):
-        for first, wrong, right in ("abcd", "cdab", "badc"), ("eeff", "ffee", "eeff"):
-            self.assert_restores(self.run_on(first), "0 start")
-            for _ in range(2):
-                job = self.run_on(wrong)
-                self.assertNotIn("restored", job.out)
-                self.assertIn("give the machines in their earlier order", job.out)
-            self.assert_restores(self.run_on(right), "20 directory")
+    def test_a_directory_that_is_not_shared_is_refused_at_the_start(self):
+        for machines in "abcd", "ef":
+            job = self.run_on(machines)
+            self.assertNotEqual(job.wait(), 0, job)
+            self.assertNotIn("restored", job.out)
+            self.assertIn("--checkpoint-dir", job.out + job.err)
 
-    def test_so_is_one_that_joins_another_on_its_machine(self):
-        self.assert_restores(self.run_on("aabb"), "0 start")
-        job = self.run_on("aaaa")
-        self.assertNotIn("restored 0 start", job.out)
-        self.assertIn("give the machines in their earlier order", job.out)
-        self.assert_restores(self.run_on("aabb"), "20 directory")
-
-    def test_with_other_arguments_they_are_warned(self):
-        self.run_on("ab")
-        job = self.run_on("ba", "input=1")
-        self.assert_restores(job, "0 start")
-        self.assertIn("give the machines in their earlier order", job.err)
-
-    def test_they_start_afresh_once_the_checkpoints_are_removed_or_if_the_disk_is_shared(self):
-        self.run_on("ab")
-        for path in self.folder.glob("*/saved/*/*.ckpt"):
-            path.unlink()
-        self.assert_restores(self.run_on("ba"), "0 start")
-        self.run_on("ab", disk="shared")
-        for path in self.folder.glob("shared/saved/group-1.0/*.ckpt"):
-            path.unlink()
-        self.assertRegex(self.run_on("ba", disk="shared").out, "1 restored 0 start")
-
-
-class ReorderedResume(GroupsOnLocalDisks):
-    """A known bug."""
-
-    def test_they_resume_from_each_others_machines(self):
-        self.run_on("ab")
-        self.assert_restores(self.run_on("ba"), "20 directory")
+    def test_on_a_shared_disk_they_resume_from_each_others_machines(self):
+        self.assert_restores(self.run_on("ab", disk="shared"), "0 start")
+        self.assert_restores(self.run_on("ba", disk="shared"), "20 directory")
 
 
 class ServingPmi(LaunchTest):
@@ -198,25 +161,18 @@ class ServingPmi(LaunchTest):
         self.assertCountEqual("".join(launcher.out for launcher in launchers).splitlines(),
                               [f"rank {r}: {2 if r < 4 else 1} on its host, MPI 10, Halyard -1" for r in range(5)])
 
-    def test_an_open_mpi_program_is_refused_and_does_not_run_as_several_jobs_of_one(self):
-        program = [*SHARED_MEMORY_ONLY, PROGRAMS / "launch_with_ompi-c", "never"]
-        for options in [], ["--restarts", 3]:
-            job = self.run_job(4, *program, options=options)
-            self.expect(job, 1, "uses Open MPI.*mpirun")
-            self.assertEqual(job.out, "")
-            self.assertNotIn("replacing", job.err)
-        self.expect(self.run_job(1, *program), 0)
-
-    def test_so_is_one_whose_mpi_init_lets_it_start_alone(self):
-        program = [*SHARED_MEMORY_ONLY, "env", "-u", "OMPI_MCA_ess_singleton_server", PROGRAMS / "launch_with_ompi-c"]
-        for use in "callback", "launcher":
-            job = self.run_job(2, *program, use)
-            self.expect(job, 9)
-            self.assertIn("MPI_COMM_WORLD has one rank in place of 2", job.err)
-            self.expect(self.run_job(1, *program, use), 0)
-
     def test_mpi_abort_reaches_every_host(self):
-        self.expect(self.hosts(2, 2, *self.PROGRAM, "abort"), 42, "rank 1 aborted")
+        for options in [], ["--restarts", 3]:
+            launchers = self.hosts(2, 2, *self.PROGRAM, "abort", options=options)
+            self.expect(launchers, 42, "rank 1 aborted")
+            self.assertNotIn("restarting", launchers[0].err)
+
+    def test_an_mpich_program_restarts(self):
+        launchers = self.hosts(3, 5, *self.PROGRAM, "crash", options=["--restarts", 1])
+        self.expect(launchers, 0)
+        self.assertRegex(launchers[0].err, "rank 4 was killed by SIGKILL.*; restarting")
+        self.assertCountEqual(re.findall("(?m)^rank.*", "".join(launcher.out for launcher in launchers)),
+                              [f"rank {r}: {2 if r < 4 else 1} on its host, MPI 10, Halyard 10" for r in range(5)])
 
     def test_a_rank_that_never_enters_the_barrier_ends_the_job(self):
         launchers = self.hosts(2, 2, "sh", "-c", '[ $PMI_RANK = 0 ] || exec "$@"', "sh", *self.PROGRAM, "never", GRACE="0")

@@ -1,6 +1,8 @@
 // Which load reports get a host moved. The hosts have two cores and four ranks, unless a test says otherwise.
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "launcher/slow_hosts/policy.h"
 
 namespace halyard::launcher::slow_hosts {
@@ -16,27 +18,36 @@ constexpr HostLoad kSharedWithAnotherProgram{
 
 class SlowHostPolicy : public testing::Test {
  protected:
-  // Reviews windows for so long, and returns the hosts that were moved.
+  // Reviews windows for so long, and returns the hosts that were moved. A move changes neither the loads nor the pace.
   std::vector<HostIndex> run(Duration span, const std::map<HostIndex, HostLoad>& unusual,
                              const HostLoad& usual = kHeldBack) {
-    std::map<HostIndex, HostLoad> loads = unusual;
-    for (HostIndex host = 0; host < hosts_; ++host) loads.try_emplace(host, usual);
+    window_.loads = unusual;
+    for (HostIndex host = 0; host < hosts_; ++host) window_.loads.try_emplace(host, usual);
+    window_.typical = typical_load(window_.loads);
     std::vector<HostIndex> moved;
-    for (const Time end = now_ + span; now_ < end; now_ += kWindow) {
-      const std::optional<Policy::Finding> finding = policy_.review(loads, typical_load(loads), spares_, now_);
-      if (!finding) continue;
-      moved.push_back(finding->host);
-      policy_.note_move(finding->host, now_);
+    for (; span > 0s; span -= kWindow) {
+      policy_.note_pace(pace_);
+      const std::optional<Move> move = policy_.review(window_);
+      if (!move) continue;
+      policy_.expect(*move);
+      for (const HostIndex host : move->hosts) {
+        moved.push_back(host);
+        policy_.note_new_machine(host);
+      }
     }
     return moved;
   }
 
   using Moves = std::vector<HostIndex>;
   HostIndex hosts_ = 16;
-  size_t spares_ = 2;
-  Time now_{1h};
+  double pace_ = 100;
+  Window window_{.has_every_host = true, .spares = 2, .start_up = 1s};
   Policy policy_;
 };
+
+constexpr HostLoad at_speed(float speed) {
+  return {.busy = 1, .cpu = 2, .delay = 2, .speed = speed, .cores = 2, .threads = 4};
+}
 
 TEST_F(SlowHostPolicy, MovesAHostAtHalfSpeedWhateverTheCause) {
   const std::map<std::string, HostLoad> causes{
@@ -86,11 +97,25 @@ TEST_F(SlowHostPolicy, IgnoresADisturbanceThatComesAndGoes) {
   }
 }
 
-TEST_F(SlowHostPolicy, MovesSeveralSlowHostsOneAtATimeAndTheSlowestFirst) {
-  HostLoad slower = kSharedWithAnotherProgram;
-  slower.speed = 0.8F;
-  EXPECT_EQ(run(21s, {{2, kSharedWithAnotherProgram}, {9, slower}}), Moves{9});
-  EXPECT_EQ(run(15s, {{2, kSharedWithAnotherProgram}}), Moves{2});
+TEST_F(SlowHostPolicy, MovesSeveralSlowHostsInOneRestart) {
+  EXPECT_EQ(run(21s, {{2, at_speed(0.5F)}, {9, at_speed(0.4F)}}), (Moves{9, 2}));
+}
+
+TEST_F(SlowHostPolicy, LeavesASlowHostIfOneThatWouldRemainIsNearlyAsSlow) {
+  EXPECT_EQ(run(10min, {{2, at_speed(0.71F)}, {9, at_speed(0.78F)}}), Moves());
+  EXPECT_EQ(run(1min, {{2, at_speed(0.71F)}}), Moves{2});
+}
+
+TEST_F(SlowHostPolicy, AllowsForHostsThatHaveNotReported) {
+  window_.has_every_host = false;
+  EXPECT_EQ(run(10min, {{2, at_speed(0.71F)}}), Moves());
+  EXPECT_EQ(run(1min, {{2, at_speed(0.5F)}}), Moves{2});
+}
+
+TEST_F(SlowHostPolicy, WaitsLongerIfARestartCostsMore) {
+  window_.start_up = 35s;
+  EXPECT_EQ(run(3min, {{5, at_speed(0.5F)}}), Moves());
+  EXPECT_EQ(run(1min, {{5, at_speed(0.5F)}}), Moves{5});
 }
 
 // Each host is as busy as its machine is slow.
@@ -106,16 +131,126 @@ std::map<HostIndex, HostLoad> machines_from_half_to_full_speed(HostIndex hosts) 
 
 TEST_F(SlowHostPolicy, MovesNothingIfMoreHostsAreAsSlowThanThereAreSpares) {
   hosts_ = 960;
-  spares_ = 40;
+  window_.spares = 40;
   std::map<HostIndex, HostLoad> loads = machines_from_half_to_full_speed(hosts_);
   EXPECT_EQ(run(5min, loads), Moves());
   loads[700] = {.busy = 1, .cpu = 2, .delay = 2, .speed = 0.3F, .cores = 2, .threads = 4};
   EXPECT_EQ(run(1min, loads), Moves{700});
 }
 
-TEST_F(SlowHostPolicy, BacksOffIfMovingDoesNotHelp) {
-  EXPECT_EQ(run(2min, {{5, kSharedWithAnotherProgram}}).size(), 1U);
-  EXPECT_LE(run(1h, {{5, kSharedWithAnotherProgram}}).size(), 4U);
+TEST_F(SlowHostPolicy, StopsOnceAMoveHasNotHelpedUnlessAHostIsFarSlower) {
+  EXPECT_EQ(run(1h, {{5, kSharedWithAnotherProgram}}), Moves{5});
+  EXPECT_EQ(run(1h, {{6, kSharedWithAnotherProgram}}), Moves());
+  HostLoad mostly_waits = kHeldBack;
+  mostly_waits.busy = 0.1F;
+  EXPECT_EQ(run(1h, {{7, at_speed(0.2F)}}, mostly_waits), Moves{7});
+}
+
+TEST_F(SlowHostPolicy, GoesOnAfterAMoveThatHelped) {
+  for (const HostIndex host : {5, 6, 7}) {
+    pace_ = 50;
+    EXPECT_EQ(run(18s, {{host, kSharedWithAnotherProgram}}), Moves{host});
+    pace_ = 100;
+    EXPECT_EQ(run(1min, {}, kHealthy), Moves());
+  }
+}
+
+TEST_F(SlowHostPolicy, DoesNotTakeALostHostForAMove) {
+  EXPECT_EQ(run(1min, {}, kHealthy), Moves());
+  policy_.note_new_machine(3);
+  EXPECT_EQ(run(1min, {}, kHealthy), Moves());
+  EXPECT_EQ(run(24s, {{5, kSharedWithAnotherProgram}}), Moves{5});
+}
+
+class RelayedHosts : public SlowHostPolicy {
+ protected:
+  Moves cut(Duration span, double pace, const std::set<Cut>& cuts) {
+    window_.cuts = cuts;
+    pace_ = pace;
+    return run(span, {}, kHealthy);
+  }
+  void SetUp() override { cut(1min, 100, {}); }
+};
+
+TEST_F(RelayedHosts, OneEndMovesOnceIfTheJobStaysSlow) { EXPECT_EQ(cut(1h, 50, {{3, 8}}), Moves{8}); }
+
+TEST_F(RelayedHosts, StayIfTheJobKeepsItsPace) { EXPECT_EQ(cut(1h, 90, {{3, 8}}), Moves()); }
+
+TEST_F(RelayedHosts, StayIfTheCutsAreBrief) {
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_EQ(cut(12s, 20, {{3, 8}}), Moves());
+    EXPECT_EQ(cut(9s, 100, {}), Moves());
+  }
+}
+
+TEST_F(RelayedHosts, TheHostThatIsInEveryCutMoves) { EXPECT_EQ(cut(1min, 50, {{3, 8}, {2, 3}, {3, 4}}), Moves{3}); }
+
+TEST_F(RelayedHosts, StayUntilThereAreSparesForAllTheCuts) {
+  const std::set<Cut> cuts{{0, 1}, {2, 3}, {4, 5}};
+  EXPECT_EQ(cut(10min, 50, cuts), Moves());
+  window_.spares = 3;
+  EXPECT_EQ(cut(1min, 50, cuts), (Moves{5, 3, 1}));
+}
+
+// 216 machines differ twofold, and each takes a new speed about once a minute. Ten more are spares.
+class RestlessMachines {
+ public:
+  explicit RestlessMachines(uint32_t seed) : random_(seed) {
+    for (float& speed : speeds_) speed = draw();
+  }
+
+  // For an hour. Host 100's first machine is ruined after ten minutes, if so wished. Returns the moves.
+  std::vector<HostIndex> run(bool ruins_one) {
+    std::vector<HostIndex> moved;
+    for (Duration time = 0s; time < 1h; time += kWindow) {
+      for (float& speed : speeds_)
+        if (random_() % (1min / kWindow) == 0) speed = draw();
+      if (ruins_one && time > 10min && std::ranges::count(moved, 100) == 0) speeds_[100] = 0.2F;
+      policy_.note_pace(std::ranges::min(speeds_));
+      const std::optional<Move> move = policy_.review(window(10 - moved.size()));
+      if (!move) continue;
+      policy_.expect(*move);
+      for (const HostIndex host : move->hosts) {
+        moved.push_back(host);
+        speeds_[host] = draw();
+        policy_.note_new_machine(host);
+      }
+    }
+    return moved;
+  }
+
+ private:
+  // Few are near either end.
+  float draw() {
+    const auto part = [&] { return static_cast<float>(random_() % 1000) / 4000; };
+    return 0.5F + part() + part();
+  }
+
+  Window window(size_t spares) const {
+    Window window{.spares = spares, .start_up = 1500ms};
+    const float slowest = std::ranges::min(speeds_);
+    for (HostIndex host = 0; host < speeds_.size(); ++host) {
+      const float busy = slowest / speeds_[host];
+      window.loads[host] = {
+          .busy = busy, .cpu = 2 * busy, .delay = 2 * busy, .speed = speeds_[host], .cores = 2, .threads = 4};
+    }
+    window.typical = typical_load(window.loads);
+    std::erase_if(window.loads, [&](const auto& each) {
+      return each.first % 7 != 0 && !is_slow_machine(each.second, window.typical);
+    });
+    return window;
+  }
+
+  std::minstd_rand random_;
+  std::array<float, 216> speeds_{};
+  Policy policy_;
+};
+
+TEST(SlowHostsAmongRestlessMachines, OnlyOneThatIsRuinedMoves) {
+  for (uint32_t seed = 1; seed <= 3; ++seed) {
+    EXPECT_EQ(RestlessMachines(seed).run(false), std::vector<HostIndex>()) << seed;
+    EXPECT_EQ(RestlessMachines(seed).run(true), std::vector<HostIndex>{100}) << seed;
+  }
 }
 
 }  // namespace

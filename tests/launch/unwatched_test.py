@@ -60,8 +60,6 @@ class InInit(InInitTest):
 
 
 class LateInInit(InInitTest):
-    """A known bug."""
-
     def test_the_ranks_are_told_within_3_s(self):
         launchers = self.lose_once_the_table_is_out(2, [])
         until(lambda: launchers[0].err, "the answer")
@@ -75,20 +73,22 @@ class Wrapped(EndingsTest):
             self.expect(job, status, f"rank 0 {account} inside its wrapper")
 
     def test_a_replacement_that_is_stopped_before_it_has_joined_is_replaced(self):
-        job = self.run_job(2, "sh", "-c", f"{MEMBER} steps {self.stop_file}; exit", options=RESTARTS, STARTUP_TIMEOUT="1000s")
+        hold = self.folder / "hold"  # keeps rank 0 out of halyard_init, so that nobody gives a verdict on rank 1
+        script = f"while [ $HALYARD_RANK = 0 -a -e {hold} ]; do sleep 0.05; done; {MEMBER} steps {self.stop_file}; exit"
+        job = self.run_job(2, "sh", "-c", script, options=RESTARTS, STARTUP_TIMEOUT="1000s")
         job.wait_for("is stepping", 2)
         first = set(job.pids_of(1))
-        job.signal_rank(0, signal.SIGSTOP)  # so that nobody lets the replacement in, or gives a verdict on it
+        hold.touch()
         job.signal_rank(1, signal.SIGKILL)
-        stopped = until(lambda: has_mapped("halyard-flags", set(job.pids_of(1)) - first), "a replacement")
+        stopped = until(lambda: has_mapped("memfd:halyard", set(job.pids_of(1)) - first), "a restart")
+        time.sleep(0.5)  # nothing shows that it has given its endpoint; the test holds either way
         send_signal(stopped, signal.SIGSTOP)
-        until(lambda: has_mapped("halyard-flags", set(job.pids_of(1)) - {*first, *stopped}), lambda: f"another: {job}")
-        self.assertIn("rank 1 was paused for too long", job.err)
+        job.wait_for("rank 1 was paused for too long")
+        hold.unlink()
+        job.wait_for("is stepping", 4)
 
 
 class NoRankLeft(EndingsTest):
-    """A known bug."""
-
     def test_a_spare_takes_a_host_that_is_lost_as_every_other_rank_crashes(self):
         job, keywords = (3, 3, MEMBER, "steps", self.stop_file), {"options": RESTARTS, "GRACE": "0", "STARTUP_TIMEOUT": "15s"}
         launchers = self.stepping(self.hosts(*job, **keywords))
@@ -102,12 +102,12 @@ class NoRankLeft(EndingsTest):
 
 
 class AbortTest(EndingsTest):
-    def abort_with_the_launcher_stopped(self, *wrapper):
-        launchers = self.stepping(self.hosts(3, 3, *wrapper, MEMBER, "quit", self.stop_file, options=RESTARTS))
+    def abort_with_the_launcher_stopped(self):
+        launchers = self.stepping(self.hosts(3, 3, MEMBER, "quit", self.stop_file, options=RESTARTS))
         launchers[2].process.send_signal(signal.SIGSTOP)
         self.stop_file.touch()
-        until(lambda: any(launcher.exited or "replacing it" in launcher.err for launcher in launchers), "the other ranks to fail")
-        self.assertNotIn("replacing it", launchers[0].err + launchers[1].err, "a rank was replaced after the abort")
+        until(lambda: any(launcher.exited or "restarting" in launcher.err for launcher in launchers), "the other ranks to fail")
+        self.assertNotIn("restarting", launchers[0].err + launchers[1].err, "the job was restarted after the abort")
         return launchers
 
 
@@ -117,13 +117,6 @@ class Abort(AbortTest):
         self.expect(launchers[:2], 42, "rank 2 aborted")
         launchers[2].process.send_signal(signal.SIGCONT)
         self.expect(launchers[2], 42, "rank 2 aborted")
-
-
-class LateAbort(AbortTest):
-    """A known bug."""
-
-    def test_nor_if_the_caller_cannot_reach_the_other_launchers_either(self):
-        self.abort_with_the_launcher_stopped("env", "HALYARD_STATUS_PORT=0")
 
 
 class StalledEventLog(EndingsTest):
@@ -140,14 +133,6 @@ class StalledEventLog(EndingsTest):
         self.stop_file.touch()
         self.assertEqual(job.wait(), 0, job)
         self.assertRegex((folder / "events").read_text(), r"(?s) rank 1 was killed .* joined 1 1\n.* succeeded\n\S+ ended 0\n$")
-
-
-class ReapedAtOnce(EndingsTest):
-    """A known bug, before Linux 6.15."""
-
-    def test_a_wrapped_rank_that_calls_underscore_exit_with_0_has_not_died(self):
-        job = self.run_job(8, "sh", "-c", f"{MEMBER} quick-exit; exit", GRACE="0")
-        self.assertEqual(job.wait(), 0, job)
 
 
 if __name__ == "__main__":

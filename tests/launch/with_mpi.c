@@ -3,12 +3,15 @@
  *   never      not at all
  *   callback   the even ranks and the odd ranks each form a Halyard job, from a communicator
  *   launcher   all of them form one, and Halyard asks the launcher, as MPI did
+ *   crash      as launcher, but in the first incarnation the last rank is killed while the others are in MPI
+ *   pause      as launcher, but the first incarnation never ends
+ *   desert     the last rank exits without MPI_Finalize
  *   abort      the last rank calls MPI_Abort
  *
- * A second argument makes the last rank call halyard_abort, while the others compute for that many seconds. With a
- * third, all have called MPI_Finalize before.
+ * A second argument makes the last rank call halyard_abort, while the others compute for that many seconds.
  */
 #include <mpi.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -42,6 +45,7 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
   if (strcmp(argv[1], "abort") == 0 && rank == ranks - 1) MPI_Abort(MPI_COMM_WORLD, 42);
+  if (strcmp(argv[1], "desert") == 0 && rank == ranks - 1) return 0;
   MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &part);
   MPI_Comm_size(part, &neighbours);
 
@@ -51,11 +55,18 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "callback") == 0) {
     MPI_Comm_split(MPI_COMM_WORLD, rank % 2, rank, &part);
     start_from(part);
-  } else if (strcmp(argv[1], "launcher") == 0) {
+  } else if (strcmp(argv[1], "launcher") == 0 || strcmp(argv[1], "crash") == 0 || strcmp(argv[1], "pause") == 0) {
+    uint32_t incarnation = 0;
     require(halyard_init(NULL));
+    require(halyard_incarnation(&incarnation));
+    if (strcmp(argv[1], "crash") == 0 && rank == ranks - 1 && incarnation == 0) raise(SIGKILL);
+    if (strcmp(argv[1], "pause") == 0 && incarnation == 0) {
+      fputs("pausing\n", stderr);
+      for (;;) pause();
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
   }
   if (argc > 2) {
-    if (argc > 3) MPI_Finalize();
     if (rank == ranks - 1) halyard_abort(42);
     sleep((unsigned)atoi(argv[2]));
     puts("a rank has gone on");

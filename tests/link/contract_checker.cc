@@ -88,7 +88,7 @@ Operation ContractChecker::prepare(Record& record) {
   operation.use_second_path = record.use_second_path;
   operation.exceeds_cache = record.id % 2 == 0;
   if (is_request(record)) operation.destination = {record.place, length};
-  if (is_request(record) && !record.blocking) operation.owner_thread = record.id + 1;
+  if (is_request(record) && !record.blocking) operation.cancel_tag = record.id + 1;
   switch (record.kind) {
     case Intent::Kind::kPut:
       operation.header = {.kind = FrameKind::kWrite,

@@ -55,8 +55,8 @@ struct Record : Intent {
 class ContractChecker {
  public:
   Record& add(const Intent& intent);
-  Record& owned_by(OwnerThread owner_thread) {
-    return records_.at(owner_thread - 1);
+  Record& owned_by(CancelTag cancel_tag) {
+    return records_.at(cancel_tag - 1);
   }  // each request has an owner thread of its own
   // Gives the operation a buffer, the one most lately used if it fits, and says how to ask a link for it.
   Operation prepare(Record& record);

@@ -18,7 +18,8 @@ struct PathModel {
   Duration jitter{};
   double drop = 0;
   double duplicate = 0;
-  TcpNetwork tcp;  // only for a reliable path
+  bool relayed = false;  // the kernel knows only of the hop to a relay, which takes everything at once
+  TcpNetwork tcp;        // only for a reliable path
 
   bool reliable() const { return jitter == Duration::zero() && drop == 0 && duplicate == 0; }
 };

@@ -11,7 +11,10 @@ constexpr Duration kTimeToFinish = 120s;
 class Simulation {
  public:
   Simulation(uint64_t seed, Variation variation)
-      : world_(seed, first_sequence(seed)), programs_{{{world_, 0}, {world_, 1}}}, tcp_(variation.tcp) {
+      : world_(seed, first_sequence(seed)),
+        programs_{{{world_, 0}, {world_, 1}}},
+        tcp_(variation.tcp),
+        relays_(variation.relays) {
     world_.quiets_fail = variation.quiets_fail;
     for (const int side : {0, 1}) world_.side(side).link().set_packet_bytes(variation.packet_bytes);
     world_.longest_read = dice_.one_of<size_t>({7, 100, 3000, 70'000, SIZE_MAX});
@@ -96,6 +99,7 @@ class Simulation {
       model.drop = faults_stopped_ ? 0 : dice_.one_of({0.0, 0.01, 0.1, 0.5});
       model.duplicate = dice_.one_of({0.0, 0.01, 0.3});
     }
+    model.relayed = relays_ && dice_.chance(0.75);
     world_.open(model, dice_.below(100));
   }
 
@@ -109,10 +113,19 @@ class Simulation {
     PathId path = dice_.below(kMaxPaths);
     for (int tries = 0; tries < 8 && !world_.exists(path); ++tries) path = dice_.below(kMaxPaths);
     if (!world_.exists(path)) return;
+    if (world_.pipe(path, side).model.relayed && dice_.chance(0.5)) return harm_relay(path, span);
     if (dice_.chance(0.3)) return world_.reset(path, side, span);
     const Time until = dice_.chance(0.25) ? kNever : world_.now + span;
     cut(path, side, until);
     if (dice_.chance(0.5)) cut(path, 1 - side, until);
+  }
+
+  // It pauses for seconds, or stops for good. In that case its machine may close the connections, and lose what it
+  // holds.
+  void harm_relay(PathId path, Duration unnoticed_for) {
+    const Time until = dice_.chance(0.5) ? kNever : world_.now + dice_.up_to(4s);
+    for (const int from : {0, 1}) cut(path, from, until);
+    if (until == kNever && dice_.chance(0.5)) world_.reset(path, static_cast<int>(dice_.below(2)), unnoticed_for);
   }
 
   void cut(PathId path, int from, Time until) {
@@ -130,6 +143,7 @@ class Simulation {
   Dice& dice_ = world_.dice;
   std::array<Program, 2> programs_;
   bool tcp_;
+  bool relays_;
   bool impaired_ = dice_.chance(0.6);
   bool faults_stopped_ = false;
   Time connect_at_{};

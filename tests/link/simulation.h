@@ -17,7 +17,8 @@ struct Totals {
 struct Variation {
   bool quiets_fail = false;
   size_t packet_bytes = 0;
-  bool tcp = false;  // every path is a modelled TCP connection, whose packets can be lost
+  bool tcp = false;     // every path is a modelled TCP connection, whose packets can be lost
+  bool relays = false;  // most paths lead through relays, which die, stall and deliver late with no sign to either end
 };
 
 // Runs two programs under random faults, then stops the faults and requires that they finish. Everything follows from

@@ -47,6 +47,8 @@ TEST(Simulation, KeepsThemWhenPutsAreHalved) { run_seeds({.quiets_fail = true, .
 
 TEST(Simulation, KeepsThemOverTcpThatLosesPackets) { run_seeds({.quiets_fail = true, .tcp = true}); }
 
+TEST(Simulation, KeepsThemThroughRelaysThatDieStallAndDeliverLate) { run_seeds({.quiets_fail = true, .relays = true}); }
+
 TEST(Simulation, ReplaysFromItsSeed) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     Totals once;

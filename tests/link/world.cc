@@ -55,7 +55,7 @@ bool Process::complete_before(StreamId stream, OperationId end) {
 
 bool Process::detached(StreamId stream, OperationId end, SourceCopies& copies) {
   if (!link_.detach(stream, end, copies,
-                    [&](OwnerThread owner_thread) { world_.checker.owned_by(owner_thread).cancelled = true; }))
+                    [&](CancelTag cancel_tag) { world_.checker.owned_by(cancel_tag).cancelled = true; }))
     return false;
   for (Record* record : incomplete_[stream])
     if (record->operation_id < end && !record->blocking) world_.checker.take_back(*record);
@@ -92,6 +92,10 @@ void Process::send(PathId path, const Header& header, ByteView payload) {
 PathStats Process::stats(PathId path) {
   // TCP learns what has arrived from its own acknowledgements, which need the other direction.
   const Pipe& back = world_.pipe(path, 1 - side_);
+  if (back.model.relayed)
+    return {.delivered = true,
+            .bytes_acked = counters_.bytes_sent.get() + counters_.probes.get(),
+            .min_round_trip = back.model.latency};
   if (back.model.tcp.mtu == 0 && world_.now < back.stalled_until) return {.in_flight = true};
   return world_.pipe(path, side_).stats(world_.now);
 }
@@ -109,7 +113,7 @@ PathId World::open(const PathModel& model, uint32_t order) {
   for (const int index : {0, 1}) {
     pipe(path, index).model = model;
     if (model.tcp.mtu != 0) pipe(path, index).carry_by(tcp(path), index);
-    side(index).link().on_path_up(path, order, model.reliable());
+    side(index).link().on_path_up(path, order + (model.relayed ? kRelayedOrder : 0), model.reliable());
     woken_[index] = true;
   }
   return path;

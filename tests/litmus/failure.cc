@@ -1,4 +1,4 @@
-// Answer and Fencing. Rank 0 fails while it streams strips to rank 1, and is replaced.
+// Answer and Fencing. Rank 0 fails while it streams strips to rank 1, and the job starts again.
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -90,23 +90,33 @@ void survive(Stream& stream) {
   for (Strip& strip : stream.strips) strip.fill(0);
   std::ranges::fill(stream.arrived, 0);
 
-  // The failure stays, though a replacement has started by now. Operations among the living go on.
+  // The failure stays. Operations among the living go on.
   std::this_thread::sleep_for(1500ms);
   must_blame(0, halyard_put(kContext, &stream.read, &next, sizeof next, 0));
   require(get(stream.never_set, 3 - rank) == 0);
 }
 
-void outlive(void (&fault)()) {
-  Stream& stream = symmetric<Stream>();
-  uint32_t incarnation = 0;
-  must(halyard_incarnation(&incarnation));
-  if (rank == 0 && incarnation == 0) fail_in_mid_stream(stream, fault);
-  if (rank != 0) survive(stream);
-
-  must(halyard_recover(HALYARD_WORLD));
-  barrier();
+void require_untouched(const Stream& stream) {
   for (const Strip& strip : stream.strips) require(is_all(strip, 0));
   require(is_all(stream.arrived, 0) && peek(stream.never_set) == 0);
+}
+
+void outlive(void (&fault)()) {
+  uint32_t incarnation = 0;
+  must(halyard_incarnation(&incarnation));
+  if (incarnation == 0) {
+    Stream& stream = symmetric<Stream>();
+    if (rank == 0) fail_in_mid_stream(stream, fault);
+    survive(stream);
+    const std::array survivors{1, 2};
+    halyard_group both = nullptr;
+    halyard_group_create(survivors.data(), survivors.size(), 0, &both);  // neither leaves before the other's get
+    require_untouched(stream);
+    must(halyard_rejoin());
+  }
+  const Stream& stream = symmetric<Stream>();
+  barrier();
+  require_untouched(stream);
 }
 
 void stream_through(void (&interruption)()) {

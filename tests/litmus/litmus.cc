@@ -95,7 +95,8 @@ Registration::Registration(const char* name, void (*test)()) { tests().emplace(n
 int main(int argc, char** argv) {
   using namespace litmus;
   require(argc == 2 && tests().contains(argv[1]));
-  must(halyard_init(nullptr));
+  const halyard_init_options options{.size = sizeof options, .will_rejoin = 1};
+  must(halyard_init(&options));
   must(halyard_rank(&rank));
   tests().at(argv[1])();
   must(halyard_finalize());

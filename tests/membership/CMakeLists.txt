@@ -1,4 +1,4 @@
-add_library(membership_world STATIC sim/world.cc sim/trial.cc sim/faults.cc sim/restarts.cc sim/spares.cc
+add_library(membership_world STATIC sim/world.cc sim/trial.cc sim/faults.cc sim/sequels.cc sim/spares.cc
                                     sim/splits.cc sim/one_side.cc sim/large_losses.cc)
 target_link_libraries(membership_world PUBLIC halyard_layers)
 
@@ -24,21 +24,20 @@ foreach(seed 36396 95364 7024189 7092540 101043444 105091164) # each once evicte
   add_test(NAME membership_seed_${seed} COMMAND membership_sim ${seed} 1)
 endforeach()
 add_test(NAME membership_splits_seed_401071 COMMAND membership_sim splits 401071 1) # once kept a lease while forming
-add_test(NAME membership_splits_seed_100016248 COMMAND membership_sim splits 100016248 1) # once replaced a rank that acted
+add_test(NAME membership_splits_seed_100016248 COMMAND membership_sim splits 100016248 1) # once wrote off a rank that acted
 foreach(seed 104007850 104138098) # each once named a healthy rank as its own cut healed
   add_test(NAME membership_seed_${seed} COMMAND membership_sim ${seed} 1)
 endforeach()
 add_test(NAME membership_seed_8027366 COMMAND membership_sim 8027366 1) # once blamed a rank on its own side
 add_test(NAME membership_spares_seed_31000088 COMMAND membership_sim spares 31000088 1) # once left a plain cut unconfirmed
-add_test(NAME membership_seed_41087926 COMMAND membership_sim 41087926 1) # once took 28 s to replace every rank
 add_test(NAME membership_scale COMMAND membership_sim scale)
-set_tests_properties(membership_scale PROPERTIES LABELS unsanitized)
-set_tests_properties(membership_sim membership_spares membership_splits membership_scale PROPERTIES TIMEOUT 600)
+add_test(NAME membership_sampled COMMAND membership_sim sampled 9 3) # broken pairs; `scale` loses whole hosts
+set_tests_properties(membership_scale membership_sampled PROPERTIES LABELS unsanitized)
+set_tests_properties(membership_sim membership_spares membership_splits membership_scale membership_sampled
+                     PROPERTIES TIMEOUT 600)
 
 set(open_bug $<TARGET_FILE:membership_test> --gtest_also_run_disabled_tests)
 halyard_known_bug(healthy_end_is_evicted SHOWS "the majority did not go on" COMMAND ${open_bug} --gtest_filter=OpenBug.*TheMajorityGoesOn*)
 halyard_known_bug(second_cut_under_congestion SHOWS "the answer is late" COMMAND ${open_bug} --gtest_filter=OpenBug.*ASecondCut*)
-halyard_known_bug(pause_that_stops_every_clock SHOWS "acts beside its replacement" COMMAND ${open_bug} --gtest_filter=OpenBug.*ClocksAllStoodStill*)
-halyard_known_bug(error_names_a_healthy_rank SHOWS "a healthy rank was named" COMMAND ${open_bug} --gtest_filter=OpenBug.*NoUnconfirmedError*)
-halyard_known_bug(two_pauses_in_turn SHOWS "a healthy rank was lost" COMMAND ${open_bug} --gtest_filter=OpenBug.*TwoShortPauses*)
 halyard_known_bug(two_hosts_lose_tcp_together SHOWS "a rank of the majority was evicted" COMMAND ${open_bug} --gtest_filter=OpenBug.*LoseTheirDataTogether*)
+halyard_known_bug(acts_after_it_is_written_off SHOWS "taken to have stopped" COMMAND $<TARGET_FILE:membership_sim> splits 6136 1)

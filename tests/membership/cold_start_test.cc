@@ -37,7 +37,7 @@ class ColdStart : public testing::Test {
 
   Dice dice_{1};
   World world_{even_placement(kHosts, 1), 2s, dice_};
-  const std::vector<Rank> observers_ = fixed_observers(View(world_.first_endpoints(), 0), 0);
+  const std::vector<Rank> observers_ = fixed_observers(View(world_.endpoints(), 0), 0);
 };
 
 TEST_F(ColdStart, WaitsOnlyTenSecondsForOneObserverThatCannotBeHeard) {
@@ -50,7 +50,7 @@ TEST_F(ColdStart, WaitsOnlyTenSecondsForOneObserverThatCannotBeHeard) {
 TEST_F(ColdStart, WaitsWhileMostOfAHostsObserversCannotBeHeard) {
   world_.is_cut = [&](HostIndex from, HostIndex to) { return to == 0 && from != 0 && Rank(from) != observers_[0]; };
   world_.run_for(15s);
-  EXPECT_FALSE(world_.processes[0].incarnation);
+  EXPECT_FALSE(world_.processes[0].ready);
 }
 
 TEST_F(ColdStart, EvictsNobodyIfASlowRouteStallsAgain) {

@@ -9,17 +9,13 @@ constexpr Rank kRanks = 8;
 constexpr HostIndex kHosts = 4;
 
 Datagram full_datagram() {
-  Endpoint endpoint{.incarnation = 1, .host = 3};
-  endpoint.addresses.add(IpAddress::from_v4(1));
-  return {.header = {.first_host = 1, .from = {1, 2}, .to = {3, 4}, .stamp = 5s, .log_next = 3, .log_size = 3},
-          .verdicts = {{{7, 1}, HALYARD_CAUSE_PAUSED}},
-          .admissions = {{.rank = 2, .endpoint = endpoint}},
+  return {.header = {.from = {1}, .to = {3}, .stamp = 5s, .log_next = 3, .log_size = 3},
+          .verdicts = {{{7}, HALYARD_CAUSE_PAUSED}},
           .broadcasts = {{.topic = 9, .round = 2, .author = {0, 0}}},
-          .hosts = {1, 2, kOldest},
+          .voters = {{0, 0}, {1, 3}, {2, 4}, {kOldest, kOldest}},
           .indirect_probes = {{.rank = 5}},
           .reports = {{.reporter = 1, .target = 6}},
-          .standings = {{{7, 1}, Standing::Kind::kExpired}},
-          .in_touch = {3, 4, kOldest},
+          .standings = {{{7}, Standing::Kind::kExpired}},
           .informed = {5}};
 }
 
@@ -45,23 +41,18 @@ TEST(Datagram, IsRefusedIfAnyFieldIsOutOfRange) {
            [](Datagram& d) { d.header.from.rank = kNoRank; },
            [](Datagram& d) { d.header.to.rank = kRanks; },
            [](Datagram& d) { d.header.stamp = Duration::max(); },
-           [](Datagram& d) { d.header.first_host = 2; },
-           [](Datagram& d) { d.header.first_host = UINT32_MAX; },
            [](Datagram& d) { d.header.log_next = 4; },
            [](Datagram& d) { d.verdicts[0].cause = HALYARD_CAUSE_NONE; },
-           [](Datagram& d) { d.verdicts[0].process.incarnation = UINT32_MAX; },
-           [](Datagram& d) { d.admissions[0].endpoint.host = kHosts; },
-           [](Datagram& d) { d.admissions[0].endpoint.addresses = {}; },
+           [](Datagram& d) { d.verdicts[0].process.incarnation = 1; },
            [](Datagram& d) { d.broadcasts[0].author.rank = -2; },
            [](Datagram& d) { d.indirect_probes[0].rank = kRanks; },
            [](Datagram& d) { d.reports[0].target = kRanks; },
            [](Datagram& d) { d.header.echo = -1s; },
            [](Datagram& d) { d.standings[0].process.rank = kRanks; },
-           [](Datagram& d) { d.standings[0].kind = Standing::Kind{3}; },
+           [](Datagram& d) { d.standings[0].kind = Standing::Kind{2}; },
            [](Datagram& d) { d.standings[0].rival = kHosts; },
-           [](Datagram& d) { d.in_touch.push_back(0); },
+           [](Datagram& d) { d.voters.emplace_back(); },
            [](Datagram& d) { d.informed.push_back(0); },
-           [](Datagram& d) { d.fenced.resize(kRanks / 8 + 2); },
        }) {
     Datagram datagram = full_datagram();
     damage(datagram);

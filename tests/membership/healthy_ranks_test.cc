@@ -23,25 +23,6 @@ TEST(BareMajority, LosesNoRankThoughOneMissedAHostJustBeforeTheCut) {
   }
 }
 
-// Each survivor has one vote, and the spare's two ranks are slow to be heard.
-TEST(Takeover, CountsNoSilenceAgainstASpareFromBeforeItsAdmission) {
-  Trial trial(1, std::vector<HostIndex>{0, 1, 1, 2});
-  World& world = trial.world;
-  trial.start_job();
-  world.kill(world.processes[2]);
-  world.run_for(2s);
-  world.kill(world.processes[1]);
-  world.run_for(3500ms);  // the alert is still on
-  const Machine spare = world.add_machine();
-  world.queueing = [=](Machine, Machine to) { return to == spare ? 300ms : 0ms; };
-  Processes joiners;
-  for (const Rank rank : {1, 2})
-    joiners.push_back(&world.start_replacement(rank, {}, world.first_endpoints(), Site{1, spare}));
-  trial.expect_joined(joiners);
-  EXPECT_FALSE(world.processes[0].out || world.processes[3].out);
-  EXPECT_THAT(world.violations, testing::IsEmpty());
-}
-
 TEST(IdleCut, EvictsNobodyIfOneEndHasGoneOnToAGroupWithoutTheOther) {
   Trial trial(1, even_placement(3, 1));
   World& world = trial.world;
@@ -87,19 +68,17 @@ TEST(SlowFirstContact, SettlesThoughTheProgramSendsLessThanOnceASecond) {
   EXPECT_TRUE(world.processes[0].out || world.processes[13].out);
 }
 
-TEST(Joiners, FindTheLastTwoMembersOfALargeJob) {
+TEST(Exits, LeaveTheLastTwoMembersOfALargeJobInIt) {
   Trial trial(1, even_placement(64, 1));
   World& world = trial.world;
   trial.start_job();
   for (Rank rank = 2; rank < trial.size(); ++rank) {
     world.kill(world.processes[rank]);
-    world.announce_exit(world.processes[rank], world.first_endpoints());
+    world.announce_exit(world.processes[rank]);
     world.run_for(10ms);
   }
-  Processes joiners;
-  for (Rank rank = 2; rank < trial.size(); ++rank)
-    joiners.push_back(&world.start_replacement(rank, 0, world.first_endpoints()));
-  trial.expect_joined(joiners);
+  world.run_for(10s);
+  EXPECT_TRUE(world.processes[0].in_job() && world.processes[1].in_job());
   EXPECT_THAT(world.violations, testing::IsEmpty());
 }
 

@@ -21,11 +21,10 @@ class LostObserver : public testing::Test {
 
   void crash(Process& process) {
     world_.kill(process);
-    world_.announce_exit(process, world_.first_endpoints());
+    world_.announce_exit(process);
   }
-  Process& replace(Rank rank) { return world_.start_replacement(rank, 0, world_.first_endpoints()); }
 
-  void stop_and_expect_an_answer(Process& process, Incarnation incarnation) {
+  void stop_and_expect_an_answer(Process& process) {
     world_.pause(process, 60s);
     world_.after(1900ms, [this] {
       for (Process& other : world_.processes)
@@ -33,7 +32,7 @@ class LostObserver : public testing::Test {
     });
     world_.run_for(3s);
     const auto untold = [&](const Process& other) {
-      return !other.dead && other.told_of({process.rank, incarnation}) == kNever;
+      return !other.dead && other.told_of(process.identity()) == kNever;
     };
     EXPECT_EQ(std::ranges::count_if(world_.processes, untold), 0);
   }
@@ -42,21 +41,12 @@ class LostObserver : public testing::Test {
   World world_{even_placement(kHosts, 2), 2s, dice_};
 };
 
-TEST_F(LostObserver, DelaysNoAnswerForARankThatStartedLate) { stop_and_expect_an_answer(world_.processes[0], 0); }
+TEST_F(LostObserver, DelaysNoAnswerForARankThatStartedLate) { stop_and_expect_an_answer(world_.processes[0]); }
 
-TEST_F(LostObserver, DelaysNoAnswerForAReplacementThatHasOnlyJustBeenAdmitted) {
-  world_.run_for(10s);
-  crash(world_.processes[0]);
-  Process& replacement = replace(0);
-  while (!world_.processes[1].joined.contains(0)) world_.run_for(10us);
-  stop_and_expect_an_answer(replacement, 1);
-}
-
-TEST_F(LostObserver, DelaysNoAnswerThoughTheWitnessCameAfterTheStop) {
+TEST_F(LostObserver, DelaysNoAnswerThoughTheWitnessCrashesAfterTheStop) {
   world_.run_for(10s);
   world_.after(800ms, [this] { crash(world_.processes[1]); });
-  world_.after(1200ms, [this] { replace(1); });
-  stop_and_expect_an_answer(world_.processes[0], 0);
+  stop_and_expect_an_answer(world_.processes[0]);
 }
 
 }  // namespace

@@ -219,19 +219,18 @@ TEST(ObserverGraph, GivesEveryHostFourOthersWhateverTheSize) {
 TEST(View, IsTheSameInWhateverOrderTheFactsCome) {
   const std::vector<Endpoint> endpoints(4);
   const std::vector<Update> facts{
-      Verdict{{1, 0}, HALYARD_CAUSE_EXITED},
-      Admission{.rank = 1, .endpoint = {.incarnation = 1, .token = 5}},
-      Admission{.rank = 1, .endpoint = {.incarnation = 2, .token = 6}},
-      Admission{.rank = 2, .endpoint = {.incarnation = 1, .token = 7}},
-      Admission{.rank = 2, .endpoint = {.incarnation = 1, .token = 8}},
+      Verdict{{1}, HALYARD_CAUSE_EXITED},     Verdict{{1}, HALYARD_CAUSE_SILENT},
+      Verdict{{2}, HALYARD_CAUSE_SILENT},     EpochBroadcast{.topic = 7, .round = 1},
+      EpochBroadcast{.topic = 7, .round = 2},
   };
   std::array order{0, 1, 2, 3, 4};
   std::set<uint64_t> digests;
   do {
     View view(endpoints, 0);
     for (const int index : order) std::visit([&](const auto& update) { view.add(update); }, facts[index]);
-    EXPECT_TRUE(view.living(Identity{1, 2}));
-    EXPECT_FALSE(view.living(2)) << "of two joiners admitted at once, neither may stay";
+    EXPECT_TRUE(view.has_stopped({1}));
+    EXPECT_EQ(view.unstopped(), std::set<Rank>{2});
+    EXPECT_EQ(view.round_of(7), 2);
     digests.insert(view.digest());
   } while (std::next_permutation(order.begin(), order.end()));
   EXPECT_EQ(digests.size(), 1);

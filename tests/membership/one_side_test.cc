@@ -14,10 +14,7 @@ struct Job : Trial {
   Process& operator[](Rank rank) { return world.processes[rank]; }
   void crash(Rank rank) {
     world.kill((*this)[rank]);
-    world.announce_exit((*this)[rank], world.first_endpoints());
-  }
-  Process& replace(Rank rank, HostIndex host) {
-    return world.start_replacement(rank, {}, world.first_endpoints(), Site{host, host});
+    world.announce_exit((*this)[rank]);
   }
 };
 
@@ -32,7 +29,6 @@ TEST(OneSide, AMinorityThatIsCutOffInTwoStagesStopsWhateverTheGap) {
     };
     job.world.run_until(second + 3s);
     EXPECT_TRUE(job[0].out && job[1].out) << gap / 1ms << " ms";
-    job.replace(0, 2);
     job.world.run_for(5s);
     EXPECT_THAT(job.world.violations, IsEmpty()) << gap / 1ms << " ms";
   }
@@ -53,14 +49,14 @@ TEST(OneSide, ABareMajorityGoesOnThoughACutInStagesCostsItAHost) {
                ((lower == 0 && higher == minority) || job.world.now() >= second);
       };
       job.world.run_until(second + 3s);
-      job.expect_joined({&job.replace(0, hosts - 1)});
+      job.expect_written_off(job[0]);
       EXPECT_TRUE(job[0].out && job[job.size() - 1].in_job()) << hosts << " hosts, " << gap / 1ms << " ms";
       EXPECT_THAT(job.world.violations, IsEmpty()) << hosts << " hosts, " << gap / 1ms << " ms";
     }
   }
 }
 
-TEST(OneSide, ABareMajorityGoesOnThoughTheRankThatItLostIsStillBeingReplaced) {
+TEST(OneSide, ABareMajorityGoesOnThoughTheCutIsCompletedAfterItsEviction) {
   Job job({0, 1, 2});
   job.world.start_flow(job[0], job[1]);
   job.world.run_for(500ms);
@@ -68,7 +64,8 @@ TEST(OneSide, ABareMajorityGoesOnThoughTheRankThatItLostIsStillBeingReplaced) {
   job.world.run_for(2900ms);
   ASSERT_TRUE(job[1].out);
   job.world.is_cut = [](Machine from, Machine to) { return from == 0 || to == 0; };
-  job.expect_joined({&job.replace(1, 1)});
+  job.expect_written_off(job[0]);
+  EXPECT_TRUE(job[2].in_job());
   EXPECT_THAT(job.world.violations, IsEmpty());
 }
 
@@ -89,24 +86,22 @@ TEST(OneSide, TheMajorityLosesNobodyIfACutIsCompletedJustBeforeItsEviction) {
   }
 }
 
-TEST(OneSide, ReplacementsThatTheOtherSideNeverHeardOfMakeNoMajority) {
+TEST(OneSide, RanksThatHaveCrashedMakeNoMajority) {
   Job job({0, 0, 0, 1, 1});
   for (const Rank rank : {1, 2}) job.crash(rank);
   job.world.run_for(300ms);
   job.world.is_cut = [](Machine, Machine) { return true; };
-  for (const Rank rank : {1, 2}) job.replace(rank, 0);
   job.world.run_for(8s);
   EXPECT_TRUE(job[0].out);
   EXPECT_TRUE(job[3].in_job() && job[4].in_job());
 }
 
-TEST(OneSide, AHostThatIsNotHeardHasStoppedBeforeItIsReplacedThoughItHearsNothingOfItsVerdict) {
+TEST(OneSide, AHostThatIsNotHeardHasStoppedBeforeItIsWrittenOffThoughItHearsNothingOfItsVerdict) {
   Job job({0, 1, 2});
   const Time deaf_from = job.world.now() + 2s;
   job.world.is_cut = [&](Machine from, Machine to) { return from == 0 || (to == 0 && job.world.now() >= deaf_from); };
-  const Process& replacement = job.replace(0, 1);
   job.world.run_for(4s);
-  EXPECT_TRUE(replacement.in_job());
+  EXPECT_TRUE(job.is_written_off(job[0]));
   EXPECT_THAT(job.world.violations, IsEmpty());
 }
 
@@ -116,26 +111,6 @@ TEST(OneSide, TwoProcessesOfOneMachineThatEachHaveAVerdictOnTheOtherDoNotBothGoO
   for (const Rank rank : {0, 1}) job.world.broadcast_epoch(job[rank], {.topic = 1, .round = 1, .author = {rank, 0}});
   job.world.run_for(5s);
   EXPECT_TRUE(job[0].out || job[1].out);
-}
-
-TEST(OneSide, AJoinerDoesNotStartAJobOfItsOwnBesideOneThatAnotherJoinerGotInto) {
-  Job job({0, 1, 2});
-  job.crash(0);
-  job.crash(1);
-  job.world.run_for(100ms);
-  job.world.is_cut = [](Machine from, Machine to) { return from == 2 || to == 2; };
-  const Process& first = job.world.start_replacement(0, 0, job.world.first_endpoints());
-  const Process& second = job.world.start_replacement(1, 0, job.newest_endpoints());
-  job.world.run_for(300ms);
-  job.world.is_cut = [](Machine from, Machine to) { return from == 0 || to == 0; };
-  job.world.run_for(300ms);
-  ASSERT_TRUE(second.in_job());
-  job.crash(2);
-  job.world.is_cut = [](Machine from, Machine to) { return from + to == 1 || (from == 2 && to == 1); };
-  job.world.start_replacement(2, 0, job.newest_endpoints());
-  job.world.run_for(5s);
-  EXPECT_FALSE(first.in_job());
-  EXPECT_THAT(job.world.violations, IsEmpty());
 }
 
 // Host 0 is lost, and the programs on host 1 exit as soon as they hear of it.
@@ -152,9 +127,8 @@ TEST(OneSide, ProgramsThatExitOnAVerdictDoNotTakeTheMajorityWithThem) {
         if (!job[rank].dead && !job[rank].verdicts.empty()) job.crash(rank);
     }
     for (Rank rank = 2 * third; rank < job.size(); ++rank) EXPECT_TRUE(job[rank].in_job()) << each << ", rank " << rank;
-    const Process& replacement = job.replace(0, 3 * each - 1);
     job.world.run_for(5s);
-    EXPECT_TRUE(replacement.in_job()) << each;
+    EXPECT_TRUE(job.is_written_off(job[0])) << each;
   }
 }
 
@@ -209,7 +183,7 @@ TEST(UnheardVerdict, IsNotHeldBackByLaterOnes) {
   for (Rank evicted = 5; evicted < 8; ++evicted) {
     const Datagram notice{.header = {.kind = Datagram::Kind::kFailureNotice, .to = {1, 0}},
                           .verdicts = {{{evicted, 0}, HALYARD_CAUSE_UNREACHABLE}}};
-    job[1].received.push_back({&job[1].endpoint, notice.encode(), true});
+    job[1].received.push_back({notice.encode(), true});
     job.world.run_for(200ms);
   }
   EXPECT_NE(job[0].told_of({5, 0}), kNever);

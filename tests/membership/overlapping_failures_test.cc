@@ -1,4 +1,4 @@
-// A replacement joins while ranks elsewhere go silent, each before the last has its verdict.
+// A rank crashes while ranks elsewhere go silent, each before the last has its verdict.
 #include <gtest/gtest.h>
 
 #include "membership/sim/trial.h"
@@ -8,7 +8,7 @@ namespace {
 
 class OverlappingFailures : public testing::TestWithParam<int> {};
 
-TEST_P(OverlappingFailures, HoldUpAReplacementOnlyUntilTheVerdictOnThoseThatCameBeforeIt) {
+TEST_P(OverlappingFailures, DelayNoAnswer) {
   Trial trial(GetParam(), even_placement(24, 2));
   World& world = trial.world;
   world.conditions = {.loss = 0.01, .delay = 1ms, .jitter = 2ms, .lag = 5ms};
@@ -17,13 +17,12 @@ TEST_P(OverlappingFailures, HoldUpAReplacementOnlyUntilTheVerdictOnThoseThatCame
     world.after(1s * index, [&world, index] { world.pause(world.processes[4 + 4 * index], 1h); });
   world.run_for(1500ms);
 
-  const Time killed = world.now();
   world.kill(world.processes[0]);
-  world.announce_exit(world.processes[0], world.first_endpoints());
-  const Process& replacement = world.start_replacement(0, 0, world.first_endpoints());
+  world.announce_exit(world.processes[0]);
   world.run_for(3s);
-  EXPECT_TRUE(replacement.in_job());
-  EXPECT_GT(replacement.ready_at, killed + 1s);  // a rank that stopped before the kill has not fenced the predecessor
+  for (const Process& process : world.processes)
+    for (const Rank failed : {0, 4, 8})
+      EXPECT_TRUE(process.dead || process.paused_until > world.now() || process.told_of({failed}) != kNever);
   EXPECT_EQ(world.violations, std::vector<std::string>());
 }
 

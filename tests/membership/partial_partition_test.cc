@@ -27,36 +27,18 @@ class PartialPartition : public testing::TestWithParam<int> {
     };
   }
 
-  // As a launcher does, replaces every process that is excluded. Flows between hosts 6 and 7 start again.
-  void run_with_restarts(Duration span) {
-    for (const Time end = world_.now() + span; world_.now() < end; world_.run_for(50ms)) {
-      for (Process* process : trial_.everyone()) {
-        if (process->out) restart(*process);
-        if (!process->in_job() || process->incarnation == 0U || process->machine() < 6) continue;
-        if (reconnected_.insert(process).second)
-          world_.start_flow(*process, *trial_.on_hosts({process->machine() ^ 1U}).front());
-      }
-    }
-  }
-
-  Process& restart(Process& process) {
-    world_.kill(process);
-    world_.announce_exit(process, world_.first_endpoints());
-    return world_.start_replacement(process.rank, process.incarnation, world_.first_endpoints());
-  }
-
-  void expect_a_replacement_joins_promptly() {
-    const Time killed = world_.now();
-    const Process& replacement = restart(world_.processes[0]);
-    run_with_restarts(5s);
-    EXPECT_LT(replacement.ready_at, killed + 1s);
-    EXPECT_TRUE(replacement.in_job());
+  void expect_prompt_news_of_a_crash() {
+    world_.kill(world_.processes[0]);
+    world_.announce_exit(world_.processes[0]);
+    world_.run_for(1s);
+    for (const Process* process : trial_.everyone()) EXPECT_TRUE(process->out || process->told_of({0}) != kNever);
+    world_.run_for(4s);
+    for (const Process* process : trial_.everyone()) EXPECT_TRUE(process->in_job() || process->machine() >= 6);
     EXPECT_EQ(world_.violations, std::vector<std::string>());
   }
 
   Trial trial_{uint64_t(GetParam()), even_placement(8, kRanksEach)};
   World& world_ = trial_.world;
-  std::set<Process*> reconnected_;
 };
 
 TEST_P(PartialPartition, BetweenHostsThatExchangeNoDataEvictsNobody) {
@@ -99,16 +81,16 @@ TEST_P(PartialPartition, DoesNotTurnAShortPauseIntoAFailure) {
   EXPECT_EQ(world_.violations, std::vector<std::string>());
 }
 
-TEST_P(PartialPartition, BetweenTwoGroupsDoesNotHoldUpAReplacementInAThird) {
+TEST_P(PartialPartition, BetweenTwoGroupsDoesNotHoldUpNewsOfACrashInAThird) {
   cut(4, 7);
-  run_with_restarts(4s + 300ms * GetParam());
-  expect_a_replacement_joins_promptly();
+  world_.run_for(4s + 300ms * GetParam());
+  expect_prompt_news_of_a_crash();
 }
 
-TEST_P(PartialPartition, InsideOneGroupDoesNotHoldUpAReplacementInAnother) {
+TEST_P(PartialPartition, InsideOneGroupDoesNotHoldUpNewsOfACrashInAnother) {
   cut(6, 7);
-  run_with_restarts(4s + 300ms * GetParam());
-  expect_a_replacement_joins_promptly();
+  world_.run_for(4s + 300ms * GetParam());
+  expect_prompt_news_of_a_crash();
 }
 
 TEST_P(PartialPartition, EvictsOnlyOneOfThePairThatExchangesData) {

@@ -9,14 +9,9 @@ namespace {
 
 // A rank's history, in order. The verdicts may be false, so the process that they name may still run. One that has
 // stopped has named a rival, which a side may or may not have heard of.
-enum Stage { kRuns, kHasVerdict, kStopped, kNamedRival, kAdmitted, kVotes, kReplacementHasVerdict, kJoinerHasVerdict };
+enum Stage { kRuns, kHasVerdict, kStopped, kNamedRival };
 
-struct Truth {
-  Stage stage;
-  bool crossed;  // its replacement runs on the other side of the cut
-};
-constexpr std::array<Truth, 6> kTruths{
-    {{kRuns, false}, {kStopped, false}, {kAdmitted, false}, {kAdmitted, true}, {kVotes, false}, {kVotes, true}}};
+constexpr std::array kTruths{kRuns, kStopped};
 
 // Counts through every choice of one digit below each limit. Returns false after the last.
 bool next(std::vector<size_t>& digits, FunctionRef<size_t(size_t)> limit) {
@@ -42,8 +37,8 @@ class CutJob {
     Rank member = kNoRank;
     std::vector<std::vector<Stage>> beliefs;
     for (Rank rank = 0; rank < std::ssize(truths_); ++rank) {
-      const Stage stage = truths_[rank].stage;
-      if ((stage == kRuns || stage == kVotes) && is_on(side, present_host(rank))) member = rank;
+      const Stage stage = truths_[rank];
+      if (stage == kRuns && is_on(side, endpoints_[rank].host)) member = rank;
       beliefs.push_back(possible_beliefs(rank, side));
     }
     if (member == kNoRank) return false;
@@ -63,41 +58,27 @@ class CutJob {
 
  private:
   bool is_on(bool side, HostIndex host) const { return (host < cut_) == side; }
-  HostIndex present_host(Rank rank) const {
-    const HostIndex home = endpoints_[rank].host;
-    return !truths_[rank].crossed ? home : home < cut_ ? cut_ : 0;
-  }
 
-  // A side knows what has happened on its own hosts. Nobody takes a running process to have stopped, and a replacement
-  // votes only when every process that acts has seen its admission.
+  // A side knows what has happened on its own hosts. Nobody takes a running process to have stopped.
   std::vector<Stage> possible_beliefs(Rank rank, bool side) const {
-    const Stage truth = truths_[rank].stage;
-    if (is_on(side, present_host(rank)) && truth == kStopped) return {kStopped, kNamedRival};
-    if (is_on(side, present_host(rank))) return {truth};
+    const Stage truth = truths_[rank];
+    if (is_on(side, endpoints_[rank].host) && truth == kStopped) return {kStopped, kNamedRival};
+    if (is_on(side, endpoints_[rank].host)) return {truth};
     if (truth == kRuns) return {kRuns, kHasVerdict};
-    if (truth == kVotes) return {kAdmitted, kJoinerHasVerdict, kVotes, kReplacementHasVerdict};
-    std::vector<Stage> beliefs{kStopped, kNamedRival};
-    if (!is_on(side, endpoints_[rank].host)) beliefs.insert(beliefs.end(), {kRuns, kHasVerdict});
-    if (truth == kAdmitted) beliefs.insert(beliefs.end(), {kAdmitted, kJoinerHasVerdict});
-    return beliefs;
+    return {kRuns, kHasVerdict, kStopped, kNamedRival};
   }
 
   void tell(View& view, Rank rank, Stage belief) const {
-    Endpoint replacement{.incarnation = 1};
-    replacement.set_host(present_host(rank), endpoints_[rank].host);
     if (belief >= kHasVerdict) view.add(Verdict{{rank, 0}, HALYARD_CAUSE_SILENT});
     if (belief >= kStopped) view.add(Standing{{rank, 0}, Standing::Kind::kExpired});
     const HostIndex rival = rivals_ >> rank & 1 ? endpoints_.back().host : 0;
     if (belief >= kNamedRival) view.add(Standing{{rank, 0}, Standing::Kind::kExited, rival});
-    if (belief >= kAdmitted) view.add(Admission{.rank = rank, .endpoint = replacement});
-    if (belief == kVotes || belief == kReplacementHasVerdict) view.add(Standing{{rank, 1}, Standing::Kind::kVoter});
-    if (belief >= kReplacementHasVerdict) view.add(Verdict{{rank, 1}, HALYARD_CAUSE_SILENT});
   }
 
   HostIndex cut_;
   uint32_t rivals_;  // by rank, the side that its rival is on
   std::vector<Endpoint> endpoints_;
-  std::vector<Truth> truths_;
+  std::vector<Stage> truths_;
 };
 
 class Quorum : public testing::TestWithParam<std::vector<HostIndex>> {};
@@ -108,8 +89,7 @@ TEST_P(Quorum, IsNeverOnBothSidesOfACut) {
   for (HostIndex cut = 1; cut <= placement.back(); ++cut) {
     std::vector<size_t> truths(placement.size());
     do {
-      for (const uint32_t rivals : {0b01010, 0b10101}) {
-        if (placement.size() > 4 && rivals % 2 != cut % 2) continue;  // to save time
+      for (uint32_t rivals = 0; rivals < 1U << placement.size(); ++rivals) {
         const CutJob job(placement, cut, truths, rivals);
         const int sides = int{job.can_have_majority(true)} + int{job.can_have_majority(false)};
         ASSERT_LE(sides, 1) << "cut before host " << cut << ", truths " << testing::PrintToString(truths);
@@ -118,6 +98,48 @@ TEST_P(Quorum, IsNeverOnBothSidesOfACut) {
     } while (next(truths, [](size_t) { return kTruths.size(); }));
   }
   EXPECT_GT(with_a_majority, 0);
+}
+
+TEST(Voters, LeaveNoMajorityOnceAllTheirRanksHaveExited) {
+  std::vector<Endpoint> endpoints(3 * thresholds::kMostVoters);
+  for (HostIndex host = 0; host < endpoints.size(); ++host) endpoints[host].host = host;
+  const Rank own = View(endpoints, 0).votes(0) ? 1 : 0;
+  View view(endpoints, own);
+  const Timing timing(2s, 60s, view.host_count());
+  const JobClock clock(Time(1h), timing.tick);
+  HeartbeatVector vector(timing, view, clock, own);
+  vector.note_alive(static_cast<Rank>(view.voters().back()), 1s);
+  for (const HostIndex voter : view.voters()) {
+    view.add(Verdict{{static_cast<Rank>(voter)}, HALYARD_CAUSE_EXITED});
+    EXPECT_EQ(vector.quorum_since(Time(1h)), view.place_of(voter) == view.voters().size() - 2);
+  }
+  vector.note_exit(view.voters().back(), false, Time(1h) + 1s);
+  EXPECT_FALSE(vector.quorum_since(Time(1h))) << "both sides of a cut may have heard of that exit";
+}
+
+// A tie does not show that two sides know of the same ranks that never counted.
+TEST(Voters, AloneCanBreakATie) {
+  std::vector<Endpoint> endpoints(3 * thresholds::kMostVoters);
+  for (HostIndex host = 0; host < endpoints.size(); ++host) endpoints[host].host = host;
+  View view(endpoints, 100);
+  const Identity bystander{view.votes(0) ? 1 : 0};
+  view.add(Verdict{bystander, HALYARD_CAUSE_UNREACHABLE});
+  view.add(Standing{bystander, Standing::Kind::kExited, view.voters().back()});
+  EXPECT_EQ(view.tie_breaker(), std::nullopt);
+}
+
+// A fair sample gives one zone of three over half about once in 5,000 sizes. A fixed stride gives it all.
+TEST(Voters, AreAFairSampleWhenHostsAreDealtToZonesInTurn) {
+  for (HostIndex hosts = thresholds::kMostVoters; hosts <= 2048; ++hosts) {
+    std::vector<Endpoint> endpoints(hosts);
+    for (HostIndex host = 0; host < hosts; ++host) endpoints[host].host = host;
+    const View view(endpoints, 0);
+    for (const HostIndex zones : {3, 4}) {
+      std::vector<size_t> held(zones);
+      for (const HostIndex voter : view.voters()) ++held[voter % zones];
+      EXPECT_LT(5 * std::ranges::max(held), 3 * view.voters().size()) << hosts << " hosts in " << zones << " zones";
+    }
+  }
 }
 
 using Placement = std::vector<HostIndex>;

@@ -74,9 +74,7 @@ class FirstPairOfASpreadingCut : public testing::TestWithParam<bool> {
     trial_.fault({&faulty_});
   }
 
-  std::vector<Rank> observers_of(Rank rank) const {
-    return fixed_observers(View(world_.first_endpoints(), rank), rank);
-  }
+  std::vector<Rank> observers_of(Rank rank) const { return fixed_observers(View(world_.endpoints(), rank), rank); }
   void expect_only_the_faulty_host_lost_in_time() {
     trial_.await_answers();
     trial_.expect_told(trial_.all_but({&faulty_}), {&faulty_});
@@ -135,13 +133,12 @@ TEST(HaloJob, ThatLosesHostsOverFiveSecondsLosesNoOtherAndIsAnsweredInTime) {
   EXPECT_TRUE(HaloJob(1, loss).suffer_loss().is_flawless());
 }
 
-TEST(Takeover, EvictsNobodyThoughEveryNewRouteTakesSecondsToOpen) {
+TEST(HaloJob, EvictsNobodyThoughEveryNewRouteTakesSecondsToOpen) {
   EXPECT_TRUE(HaloJob(1, {.hosts = 48, .lost = 2, .first_contact = 6s, .lag = 60ms}).suffer_loss().is_flawless());
 }
 
 // Host 0 loses the others one at a time, so slowly that each pair is alone when it is due. Nothing tells the ends of
-// the first pair apart. After that, host 0 explains all the pairs, though the first has since been evicted and
-// replaced.
+// the first pair apart. After that, host 0 explains all the pairs, though the first has since been evicted.
 TEST(SlowlySpreadingCut, EvictsTheCommonHostAndNotOneFromEachPair) {
   Trial trial(1, even_placement(8, 1));
   World& world = trial.world;
@@ -156,66 +153,43 @@ TEST(SlowlySpreadingCut, EvictsTheCommonHostAndNotOneFromEachPair) {
   world.run_for(3s);
   ASSERT_TRUE(world.processes[1].out);
   world.kill(world.processes[1]);
-  world.start_replacement(1, 0, world.first_endpoints());
   world.run_for(9s);
   for (Rank rank : {0, 2, 3}) EXPECT_EQ(world.processes[rank].out.has_value(), rank == 0) << "rank " << rank;
 }
 
-// Each cut has one host in all of its broken pairs, which is the one that should go.
-TEST(HealedHost, IsNotBlamedForTheNextCut) {
-  Trial trial(1, even_placement(7, 1));
-  World& world = trial.world;
-  trial.start_job();
-  const auto cut_off = [&](Machine host, Machine one, Machine other) {
-    world.is_cut = [=](Machine from, Machine to) {
-      return (from == host && (to == one || to == other)) || (to == host && (from == one || from == other));
-    };
-  };
-  for (const Rank rank : {2, 3}) world.start_flow(world.processes[6], world.processes[rank]);
-  world.run_for(500ms);
-  cut_off(6, 2, 3);
-  world.run_for(3500ms);
-  ASSERT_FALSE(world.processes[6].in_job());
-  world.is_cut = [](Machine, Machine) { return false; };
-  Process& healed = world.start_replacement(6, 0, world.first_endpoints());
-  world.run_for(700ms);
-  ASSERT_TRUE(healed.in_job());
-  world.start_flow(world.processes[0], healed);
-  world.start_flow(world.processes[0], world.processes[1]);
-  world.run_for(300ms);
-  cut_off(0, 6, 1);
-  world.run_for(4s);
-  EXPECT_TRUE(healed.in_job()) << "the healed host was blamed";
-}
-
-// As the outside check met it: heartbeats pass, and each host in turn loses all its data.
-TEST(HealedHost, KeepsItsNewRanksWhenTheNextHostLosesItsData) {
-  for (uint64_t seed = 1; seed <= 6; ++seed) {
-    Trial trial(seed, even_placement(3 + seed % 3, 2));
+// Each cut has one host in all of its broken pairs, which is the one that should go. Each is in a new incarnation.
+TEST(CommonHost, IsTheOneToGoInACutFromTwoOthers) {
+  for (const auto& [host, one, other] : {std::array<Machine, 3>{6, 2, 3}, {0, 6, 1}}) {
+    Trial trial(1, even_placement(7, 1));
     World& world = trial.world;
     trial.start_job();
-    Processes holders = trial.everyone();
-    const auto lose_data_of = [&](Machine host) {
-      for (Process* one : holders)
-        for (Process* other : holders)
-          if (one->machine() == host && other->machine() != host) world.start_flow(*one, *other);
-      world.run_for(300ms);
-      for (Rank one = 0; one < trial.size(); ++one)
-        for (Rank other = one; other < trial.size(); ++other)
-          if ((holders[one]->machine() == host) != (holders[other]->machine() == host))
-            world.black_holes.emplace(one, other);
-      world.run_for(3500ms);
-      world.black_holes.clear();
+    for (const Machine end : {one, other}) world.start_flow(world.processes[host], world.processes[end]);
+    world.run_for(host == 6 ? 500ms : 300ms);
+    world.is_cut = [common = host, ends = std::set{one, other}](Machine from, Machine to) {
+      return (from == common && ends.contains(to)) || (to == common && ends.contains(from));
     };
-    lose_data_of(2);
-    for (const Rank rank : {4, 5}) {
-      ASSERT_FALSE(holders[rank]->in_job());
-      holders[rank] = &world.start_replacement(rank, 0, world.first_endpoints());
+    world.run_for(3500ms);
+    for (const Process& process : world.processes) EXPECT_EQ(process.in_job(), process.machine() != host);
+  }
+}
+
+TEST(CommonHost, IsTheOneToGoWhenItLosesAllItsDataThoughHeartbeatsPass) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    for (const Machine host : {2, 0}) {
+      Trial trial(seed, even_placement(3 + seed % 3, 2));
+      World& world = trial.world;
+      trial.start_job();
+      const Processes inside = trial.on_hosts({host});
+      const Processes outside = trial.all_but(inside);
+      for (Process* one : inside)
+        for (Process* other : outside) world.start_flow(*one, *other);
+      world.run_for(300ms);
+      for (Process* one : inside)
+        for (Process* other : outside) world.black_holes.insert(std::minmax(one->rank, other->rank));
+      world.run_for(3500ms);
+      for (const Process& process : world.processes)
+        EXPECT_EQ(process.in_job(), process.machine() != host) << "rank " << process.rank << ", seed " << seed;
     }
-    world.run_for(700ms);
-    lose_data_of(0);
-    for (const Process* process : holders)
-      EXPECT_EQ(process->in_job(), process->machine() != 0) << "rank " << process->rank << ", seed " << seed;
   }
 }
 

@@ -63,18 +63,6 @@ TEST(Unconfirmed, ARankThatLivesOnIsNeverSaidToHaveFailed) {
   }
 }
 
-// Rank 2 returns just as rank 0, which has all but timed its silence, is cut off.
-TEST(OpenBug, DISABLED_NoUnconfirmedErrorNamesARankThatLivesOn) {
-  for (Duration gap = 1300ms; gap <= 2300ms; gap += 100ms) {
-    Ring ring(3);
-    ring.isolate({2});
-    ring.world.run_for(gap);
-    ring.isolate({0});
-    ring.world.run_for(8s);
-    EXPECT_FALSE(ring[2].in_job() && !ring.causes(0, 2).empty()) << "a healthy rank was named, " << gap / 1ms << " ms";
-  }
-}
-
 // The first host returns just as rank 0 and its other observers are cut off.
 TEST(Unconfirmed, ARankThatIsCutOffWithAllItsObserversNamesNoRankThatLivesOn) {
   for (Duration gap = 1800ms; gap <= 2500ms; gap += 100ms) {

@@ -30,7 +30,7 @@ TEST(Waking, FramesThatWaitedThroughAPauseRenewNoLease) {
   job.read_old_frames(paused);
   job.world.run_for(150ms);
   job.world.pause(paused, 1900ms);
-  job.expect_joined({&job.world.start_replacement(0, {}, job.world.first_endpoints(), Site{1, 1})});
+  job.expect_written_off(job.world.processes[0]);
   EXPECT_THAT(job.world.violations, testing::IsEmpty());
 }
 
@@ -106,8 +106,33 @@ TEST(Waking, AProcessWhoseClocksStoodStillLearnsThatFromTheFirstDatagram) {
   const Time deaf_from = job.world.now() + 2s;
   job.world.is_cut = [&](Machine from, Machine to) { return from == 0 || (to == 0 && job.world.now() >= deaf_from); };
   job.world.freeze(job.world.processes[0], 1800ms);
-  job.expect_joined({&job.world.start_replacement(0, {}, job.world.first_endpoints(), Site{1, 1})});
+  job.expect_written_off(job.world.processes[0]);
   EXPECT_THAT(job.world.violations, testing::IsEmpty());
+}
+
+TEST(Waking, ShortPausesOfFiveHostsInTurnFailNobody) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    Trial trial(seed, even_placement(12, 4));
+    trial.start_job();
+    World& world = trial.world;
+    // They have no flows, which would stall: the kernel of a stopped process goes on answering pings.
+    for (Process& process : world.processes)
+      for (const Rank distance : {1, 13, 35, 47})
+        process.membership->monitor_data_peer({(process.rank + distance) % trial.size()}, true, kLongAgo, world.now());
+    world.run_for(2s);
+    const Time began = world.now();
+    for (const int host : trial.dice.some(5, 12)) {
+      for (Process* process : trial.on_hosts({HostIndex(host)})) {
+        world.pause(*process, 1500ms);
+        // The agent's last word before the pause is read only after it.
+        const Identity peer{(process->rank + 13) % trial.size()};
+        if (world.now() == began) world.after(1600ms, [=] { process->membership->heard(peer, began); });
+      }
+      world.run_for(400ms);
+    }
+    trial.finish();
+    EXPECT_EQ(world.violations, std::vector<std::string>()) << "seed " << seed;
+  }
 }
 
 TEST(Waking, AMachineWhoseClocksStoodStillForAShortPauseGoesOn) {

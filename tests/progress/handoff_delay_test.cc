@@ -19,11 +19,6 @@ TEST(HandoffDelay, IsShortOnlyForAWhileAfterItWasNeeded) {
   EXPECT_EQ(delay.length(kStart + 1s), kLongHandoff);
 }
 
-// An open bug: journal/bugs/progress-lags-by-8-ms.md.
-TEST(HandoffDelay, DISABLED_IsNeverLong) {
-  EXPECT_LE(HandoffDelay().length(kStart), kShortHandoff) << "a write can wait for the long delay";
-}
-
 TEST(HandoffDelay, IsZeroForAProgramThatCallsAsSoonAsALateDeliveryIsMadeAndThenIsTriedShort) {
   HandoffDelay delay;
   delay.on_call(kStart);

@@ -17,16 +17,26 @@ def odd_one(pair):
     return pair[RANK == 1]
 
 
+def everyone():
+    """A group for a mistake to break."""
+    return halyard.Group(range(SIZE))
+
+
+def begin_another_job():
+    halyard.finalize()
+    halyard.init()
+
+
 class Types(unittest.TestCase):
     def test_collective_calls_compare_dtypes(self):
         for pair in *SAME_SIZE, ("M8[s]", "M8[ms]"), ("i4,f4", "f4,i4"):
             mine = np.ones(3, odd_one(pair))
-            self.assertRaises(halyard.Mismatch, world.allgather, mine)
-            self.assertRaises(halyard.Mismatch, world.broadcast, mine)
+            self.assertRaises(halyard.Mismatch, everyone().allgather, mine)
+            self.assertRaises(halyard.Mismatch, everyone().broadcast, mine)
             np.testing.assert_array_equal(mine, np.ones(3, odd_one(pair)))
-        self.assertRaisesRegex(halyard.Mismatch, "dtype", world.allgather, odd_one((0, 2.5)))
-        self.assertRaises(halyard.Mismatch, world.allreduce, odd_one((0, 2.5)))
-        self.assertRaises(halyard.Mismatch, world.allreduce, odd_one((np.ones(2), np.ones(1, complex))))
+        self.assertRaisesRegex(halyard.Mismatch, "dtype", everyone().allgather, odd_one((0, 2.5)))
+        self.assertRaises(halyard.Mismatch, everyone().allreduce, odd_one((0, 2.5)))
+        self.assertRaises(halyard.Mismatch, everyone().allreduce, odd_one((np.ones(2), np.ones(1, complex))))
 
     def test_two_forms_of_the_same_values_agree(self):
         records = np.full(2, RANK, "i4,f8")
@@ -40,46 +50,44 @@ class Types(unittest.TestCase):
                 mine = odd_one((good, bad))
                 self.assertRaises(TypeError if mine is bad else halyard.Mismatch, call, mine)
                 self.assertRaises(halyard.Mismatch, (lambda: call(good)) if is_repeated else world.sync)
-                halyard.Group(range(world.size)).close()  # a recovery would change the error of a slower member
-                world.recover()
-                self.assertEqual(world.allreduce(1.0), world.size)
+                begin_another_job()
 
-    def test_an_exchange_that_one_member_refuses_may_be_repeated_and_not_skipped(self):
+    def test_a_call_that_one_member_skips_shifts_no_later_one(self):
+        group = everyone()
+        if RANK != 1:
+            self.assertRaises(halyard.Mismatch, group.allgather, np.ones(2))
+        self.assertRaises(halyard.Mismatch, group.broadcast, np.ones(2))
+        self.assertRaises(halyard.Mismatch, group.broadcast, np.ones(2))
+
+    def test_an_exchange_that_one_member_refuses_breaks_the_grid(self):
         grid = halyard.Grid(SIZE, periodic=True)
         cells = grid.zeros(1)
         field = grid.add_field(cells, 1)
         grid.commit()
-        for step, is_repeated in (1, True), (2, False):
-            cells[1] = step
-            if RANK == 1:
-                self.assertRaises(TypeError, grid.exchange, cells)
-                cells[1] += not is_repeated
-            if is_repeated:
-                grid.exchange(field)
-                self.assertEqual(cells.tolist(), [step] * 3)
-                world.sync()
-            else:
-                self.assertRaises((halyard.Mismatch, halyard.PeerFailed), grid.exchange, field)
-        world.recover()
+        cells[1] = 1
+        if RANK == 1:
+            self.assertRaises(TypeError, grid.exchange, list(cells))
+        self.assertRaises(halyard.Mismatch, grid.exchange, field)
+        self.assertEqual(cells.tolist(), [0, 1, 0])
         grid.close()
 
-    def test_a_group_that_one_member_refuses_and_then_uses_is_not_taken_for_the_next(self):
-        group = halyard.Group(range(SIZE), 5)
-        group.close()
+    def test_a_group_that_one_member_refuses_is_not_taken_for_the_next(self):
         if RANK == 1:
             self.assertRaises(TypeError, halyard.Group, [0, 1, None], 5)
-            self.assertRaises(halyard.Error, group.sync)
-        self.assertRaisesRegex(halyard.Mismatch, "rank 1 has gone on", halyard.Group, range(SIZE), 5)
-        halyard.Group(range(SIZE), 6).close()
-        world.recover()
+        self.assertRaisesRegex(halyard.Mismatch, "rank 1 can make no more groups", halyard.Group, range(SIZE), 5)
+        begin_another_job()
 
     def test_collective_calls_compare_shapes(self):
-        for call in world.allgather, world.broadcast, world.allreduce:
+        for call in halyard.Group.allgather, halyard.Group.broadcast, halyard.Group.allreduce:
             for pair in ((2, 3), (3, 2)), ((6,), (3, 2)):
-                self.assertRaises(halyard.Mismatch, call, np.ones(odd_one(pair)))
+                self.assertRaisesRegex(halyard.Mismatch, "shape|called", call, everyone(), np.ones(odd_one(pair)))
 
     def test_a_masked_value_is_not_taken_for_its_data(self):
-        self.assertRaisesRegex(TypeError, "mask", world.allreduce, np.ma.array([1.0, 1e20], mask=[False, True]))
+        self.assertRaisesRegex(TypeError, "mask", everyone().allreduce, np.ma.array([1.0, 1e20], mask=[False, True]))
+
+    def test_symmetric_memory_holds_no_objects(self):
+        self.assertRaisesRegex(TypeError, "objects", halyard.zeros, 4, object)
+        begin_another_job()
 
     def test_a_commit_compares_dtypes(self):
         for pair in SAME_SIZE:

@@ -102,7 +102,6 @@ class Transfers(unittest.TestCase):
                 (ValueError, "negative stride", lambda: halyard.put(inbox[::-1], np.zeros(4), NEXT)),
                 (ValueError, "read-only", lambda: halyard.get(inbox, NEXT, np.frombuffer(bytes(32)))),
                 (ValueError, "'>='", lambda: halyard.wait(signal[:1], "=>", 1)),
-                (TypeError, "objects", lambda: halyard.zeros(4, object)),
                 (halyard.InvalidArgument, "symmetric", lambda: halyard.put(np.zeros(4), inbox, NEXT)),
                 (halyard.InvalidArgument, "rank", lambda: halyard.put(inbox, inbox, SIZE)),
                 (halyard.HeapFull, "HALYARD_HEAP_SIZE", lambda: halyard.zeros(1 << 40))):
@@ -148,7 +147,7 @@ class Collectives(unittest.TestCase):
             equal(world.allreduce(mine.T), wanted.T)
             self.assertIs(world.allreduce(mine, out=mine), mine)
             equal(mine, wanted)
-        self.assertRaises(TypeError, world.allreduce, np.zeros(2, "int8"))
+        self.assertRaises(TypeError, halyard.Group(range(SIZE)).allreduce, np.zeros(2, "int8"))
 
     def test_a_group(self):
         group = halyard.Group(range(RANK % 2, SIZE, 2), within=world)
@@ -156,10 +155,10 @@ class Collectives(unittest.TestCase):
         equal(group.broadcast(values(RANK, 5), root=1), values(group.rank_of(1), 5))
         equal(group.allgather(RANK), [RANK % 2, 2 + RANK % 2])
         group.close()
-        self.assertRaises(halyard.InvalidArgument, group.sync)
+        self.assertRaises(halyard.InvalidArgument, group.rank_of, 0)
 
     def test_a_mismatch_is_raised_at_every_member(self):
-        self.assertRaises(halyard.Mismatch, world.allreduce, np.zeros(1 + RANK))
+        self.assertRaises(halyard.Mismatch, halyard.Group(range(SIZE)).allreduce, np.zeros(1 + RANK))
 
 
 class Exchanges(unittest.TestCase):
@@ -173,6 +172,31 @@ class Exchanges(unittest.TestCase):
             halo.wait()
             for edge, other in enumerate((left, right)):
                 equal(halo.inbox(edge), 0 if other is None else values(other, (4, 8)) * step + 1 - edge)
+        halo.close()
+
+    def test_a_halo_sends_what_was_packed_last(self):
+        left, right = (RANK - 1 if RANK > 0 else None), (RANK + 1 if RANK < SIZE - 1 else None)
+        halo = halyard.Halo([halyard.Edge(left, (4, 8), "float32", 0, 1), halyard.Edge(right, (4, 8), "float32", 1, 0)])
+        received = np.full((8, 4), -1, "float32").T
+        for step, way in enumerate("pack pack none none refuse pack none ask pack none write pack".split()):
+            strip = values(RANK + step, (4, 8), "float32")
+            if way == "pack":
+                halo.pack(1, np.asfortranarray(strip))
+            elif way == "refuse":
+                self.assertRaises(ValueError, halo.pack, 1, strip[0])
+                self.assertRaises(ValueError, halo.pack, 1, strip.astype(float))
+                self.assertRaises(ValueError, halo.unpack, 0, strip.astype(float))
+                self.assertRaises(halyard.InvalidArgument, halo.pack, 2, strip)
+            elif way == "ask":
+                outbox = halo.outbox(1)
+            elif way == "write":
+                outbox[...] = strip
+            if way in ("pack", "write"):
+                written = step
+            halo.start()
+            halo.wait()
+            halo.unpack(0, received)
+            equal(received, -1 if left is None else values(left + written, (4, 8), "float32"))
         halo.close()
 
     def test_a_grid_fills_ghost_cells_as_padding_the_whole_array_would(self):
@@ -200,6 +224,7 @@ class Exchanges(unittest.TestCase):
                 covered[part] += 1
             equal(covered[field.owned], 1)
             self.assertEqual(covered.sum(), covered[field.owned].size)
+            self.assertRaisesRegex(halyard.Error, "row_cells", field.regions, 0)
             self.assertRaisesRegex(ValueError, "strides", field.bind, np.zeros(np.add(padded, 1), dtype))
             grid.close()
 
@@ -208,18 +233,17 @@ class Exchanges(unittest.TestCase):
         self.assertRaisesRegex(ValueError, r"\(6, 6\), not \(4, 4\)", grid.add_field, np.zeros(grid.block.shape), 1)
         grid.close()
 
-    def test_a_checkpoint_follows_arrays_that_are_swapped_or_replaced(self):
-        state = SimpleNamespace(a=values(RANK, 9), b=-values(RANK, 9))
-        checkpoint = halyard.Checkpoint(state)
+    def test_a_checkpoint_restores_into_the_programs_arrays(self):
+        a, b = values(RANK, 9), -values(RANK, 9)
+        checkpoint = halyard.Checkpoint(SimpleNamespace(a=a, b=b))
         self.assertRaises(halyard.NoCheckpoint, checkpoint.restore)
-        state.a, state.b = state.b, state.a
         checkpoint.save(5)
         checkpoint.wait()
-        state.a, state.b = np.zeros(9), state.a
+        a[:] = b[:] = 0
         self.assertEqual(checkpoint.restore(), 5)
-        equal([state.a, state.b], [-values(RANK, 9), values(RANK, 9)])
+        equal([a, b], [values(RANK, 9), -values(RANK, 9)])
         self.assertEqual((checkpoint.info.saved_step, checkpoint.info.origin), (5, "memory"))
-        state.a = np.zeros(8)
+        a.shape = 3, 3
         self.assertRaisesRegex(ValueError, "'a' has changed", checkpoint.step, 6)
         checkpoint.close()
 

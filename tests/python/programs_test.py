@@ -29,10 +29,10 @@ class WithFolder(unittest.TestCase):
     def setUp(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
 
-    def output_of(self, *command, **environment):
+    def output_of(self, *command, status=0, **environment):
         run = subprocess.run(list(map(str, command)), env=os.environ | environment, cwd=self.folder, text=True,
                              capture_output=True, stdin=subprocess.DEVNULL, timeout=LoopbackJob.LONGEST)
-        self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
+        self.assertEqual(run.returncode, status, run.stdout + run.stderr)
         return run.stdout
 
 
@@ -364,12 +364,60 @@ class EarlierExceptions(unittest.TestCase):
             self.assertNotIn("halyard.finalize", "".join(job.errors))
 
 
+class RareEndings(unittest.TestCase):
+    def assert_is_a_failure(self, ending, first=""):
+        """The others wait for each other, so a rank that merely finalizes does not end their waits."""
+        with start(3, (PYTHON, "-c", first + script(f"""
+            import ctypes
+            halyard.init()
+            never = halyard.signals()
+            halyard.world.barrier()
+            if halyard.rank() == 1:
+                exec({ending!r})
+            try:
+                halyard.wait(never, "==", 1, timeout=6)
+            except halyard.PeerFailed:
+                print("told")
+            """)[-1]), HALYARD_GRACE="60s") as job:
+            self.assertNotEqual(job.finish(), 0, job)
+            self.assertEqual(job.lines, ["told"] * 2, job)
+
+    def test_an_exit_whose_class_has_its_own_code_and_getattribute(self):
+        self.assert_is_a_failure("class Leaving(SystemExit): code, __getattribute__ = 3, lambda *call: object.__getattribute__(*call)\n"
+                                 "raise Leaving")
+
+    def test_an_exception_whose_hook_has_another_printed(self):
+        self.assert_is_a_failure("def hook(*_): sys.excepthook = sys.__excepthook__; ctypes.pythonapi.PyRun_SimpleString(b'1 / 0')\n"
+                                 "sys.excepthook = hook; raise OSError")
+
+    def test_an_exit_that_was_kept_in_a_list(self):
+        self.assert_is_a_failure("kept[0](3)", "import sys; kept = [sys.exit]\n")
+
+    def test_pythons_own_exit_is_left_as_it_was(self):
+        with start(1, (PYTHON, "-c", "import sys; own = lambda: (sys.exit, dict(vars(SystemExit))); before = own(); "
+                                     "import halyard; halyard.init(); print(own() == before)")) as job:
+            self.assertEqual((job.finish(), job.lines), (0, ["True"]), job)
+
+    def test_a_registered_array_serves_its_peers_when_the_interpreter_has_gone(self):
+        with start(2, script("""
+            halyard.init()
+            cells = np.full(1 << 22, halyard.rank())
+            halyard.register(cells)
+            if halyard.rank() == 0:
+                try:
+                    halyard.wait_any([(cells[:1], "==", 9)], ranks=[1])
+                except halyard.Mismatch:  # rank 1 is finalizing
+                    print(halyard.get(cells, 1).sum())
+            """), HALYARD_PATHS="tcp") as job:
+            self.assertEqual((job.finish(), job.lines), (0, [str(1 << 22)]), job)
+
+
 class Interrupts(unittest.TestCase):
     """Rank 0 blocks for good, and gets SIGINT. Rank 1 is alive, and does not take part."""
 
     def interrupted(self, call, afterwards="pass", peer="halyard.wait(word, '==', 1)"):
         job = self.enterContext(start(2, script(f"""
-            import asyncio, atexit, signal, threading
+            import asyncio, signal, threading
             signal.signal(signal.SIGINT, signal.default_int_handler)  # a test runner may have had it ignored
             halyard.init()
             word = halyard.signals()
@@ -434,10 +482,20 @@ class Interrupts(unittest.TestCase):
         self.assertIn("KeyboardInterrupt", job.errors, job)
         self.assertNotEqual(status, 0)
 
-    def test_so_does_the_one_at_exit(self):
-        status, job = self.interrupted("atexit._run_exitfuncs()", peer="time.sleep(600)")
-        self.assertIn("KeyboardInterrupt", job.errors, job)
-        self.assertNotEqual(status, 0)
+    def test_one_at_exit_ends_the_process(self):
+        with start(2, script("""
+            import signal
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            halyard.init()
+            word, pids = halyard.signals(), halyard.world.allgather(os.getpid())
+            if halyard.rank() == 1:
+                try:
+                    halyard.wait(word, "==", 1, ranks=[0])
+                except halyard.Mismatch:  # rank 0 is finalizing
+                    os.kill(pids[0], signal.SIGINT)
+                    time.sleep(600)
+            """), HALYARD_GRACE="1s") as job:
+            self.assertEqual(job.finish(), 130, job)
 
     def test_an_interrupted_init_raises(self):
         """Rank 1 never calls it, or stops inside it, before rank 0 has come."""
@@ -482,6 +540,26 @@ class Interrupts(unittest.TestCase):
         self.assertEqual(run.stdout, "before the timeout\n", run.stderr)
 
 
+class CtrlCInMpi(unittest.TestCase):
+    def test_ends_the_process_and_says_why(self):
+        """The communicator's Allgather waits for a mutex. Like MPI's, it goes on through a signal."""
+        with start(1, script("""
+            import ctypes, functools, signal, threading, types
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            lock, mutex = ctypes.CDLL(None).pthread_mutex_lock, (ctypes.c_int * 16)()
+            lock.argtypes = ctypes.c_void_p, ctypes.py_object, ctypes.py_object
+            lock(mutex, None, None)
+            def interrupt():
+                while mutex[0] != 2:  # which says that it has a waiter
+                    time.sleep(0.05)
+                os.kill(os.getpid(), signal.SIGINT)
+            threading.Thread(target=interrupt).start()
+            halyard.init(types.SimpleNamespace(Get_rank=lambda: 0, Get_size=lambda: 2, Allgather=functools.partial(lock, mutex)))
+            """)) as job:
+            self.assertEqual(job.finish(), 130, job)
+            self.assertIn("KeyboardInterrupt", job.errors)
+
+
 class Recovery(WithFolder):
     def wave(self, ranks, *arguments, **more):
         with start(ranks, ["env", "-C", self.folder, PYTHON, WAVE, "--steps", 200, *arguments], restarts=1, **more) as job:
@@ -496,47 +574,16 @@ class Recovery(WithFolder):
             self.assertEqual((lines[-1], again), (result, picture))
             self.assertRegex(lines[-2], "starting at step (50|100)$")
 
-    def lose_a_rank_in_the_second_job(self, skips):
-        with start(2, script(f"""
-            def run(job):
-                if {skips} and os.path.exists(f"{self.folder}/{{job}}"): return
+    def test_a_process_that_repeats_the_first_job_is_not_let_into_the_second(self):
+        with start(2, script("""
+            for job in 1, 2:
                 halyard.init(resilient=True)
                 if job == 2 and halyard.rank() == 1 and halyard.incarnation() == 0: os._exit(3)
-                try:
-                    halyard.world.barrier()
-                except halyard.PeerFailed:
-                    halyard.world.recover()
-                print(job, halyard.world.allreduce(job))
+                halyard.Checkpoint({}).run(lambda first: print(job, halyard.world.allreduce(job)))
                 halyard.finalize()
-                open(f"{self.folder}/{{job}}", "w").close()
-            run(1)
-            run(2)"""), restarts=1, HALYARD_GRACE="0") as job:
-            return job.finish(), sorted(job.lines), "\n".join(job.errors)
-
-    def test_a_replacement_that_comes_to_the_second_jobs_line_is_let_in(self):
-        status, lines, errors = self.lose_a_rank_in_the_second_job(skips=True)
-        self.assertEqual((status, lines), (0, ["1 2", "1 2", "2 4", "2 4"]), errors)
-
-    def test_one_that_comes_to_the_first_jobs_line_is_not(self):
-        status, lines, errors = self.lose_a_rank_in_the_second_job(skips=False)
-        self.assertEqual((status, lines), (1, ["1 2", "1 2"]), errors)
-        self.assertIn("not known to be meant for", errors)
-
-    def test_nor_is_one_of_a_script_that_was_edited_between_two_runs_of_one_command(self):
-        program = self.folder / "program.py"
-        program.write_text("import halyard, os\nhalyard.init()\nhalyard.finalize()\n")
-        (self.folder / "edited.py").write_text(textwrap.dedent("""
-            import halyard, os
-            halyard.init(resilient=True)
-            if halyard.incarnation() > 0: halyard.abort(7)
-            if halyard.rank() == 1: os._exit(3)
-            try: halyard.world.barrier()
-            except halyard.PeerFailed: halyard.world.recover()"""))
-        run = f"{PYTHON} {program}"
-        wrapper = f"{run} && cp {self.folder}/edited.py {program}$$ && mv {program}$$ {program} && exec {run}"
-        with start(2, ["sh", "-c", wrapper], restarts=1, HALYARD_GRACE="0") as job:
-            self.assertNotIn(job.finish(), (0, 7), job)
-            self.assertNotIn("replacing it", "".join(job.errors))
+            """), restarts=1, HALYARD_GRACE="0") as job:
+            self.assertNotEqual(job.finish(), 0, job)
+            self.assertEqual(set(job.lines), {"1 2"}, job)
 
     def test_kills_at_random_moments_change_no_bit(self):
         """The ranks step until told to stop, and then compare their state with that of one process that did it all."""
@@ -545,28 +592,26 @@ class Recovery(WithFolder):
             halyard.init(resilient=True)
             initial = np.random.default_rng(1).integers(0, 1 << 63, (48, 40), "uint64")
             grid = halyard.Grid(initial.shape, periodic=True)
-            state = dict(u=grid.zeros(1, "uint64"), new=grid.zeros(1, "uint64"))
-            field = grid.add_field(state["u"], 1)
+            levels = halyard.Levels(grid.zeros(1, "uint64"), grid.zeros(1, "uint64"))
+            field = grid.add_field(levels, 1)
             grid.commit()
-            state["u"][field.owned] = initial[grid.block.slices]
-            checkpoint = halyard.Checkpoint(state, interval_steps=7)
+            levels[0][field.owned] = initial[grid.block.slices]
+            checkpoint = halyard.Checkpoint(dict(u=levels), interval_steps=7)
             def mixed(u):
                 return 3 * u[1:-1, 1:-1] + (u[2:, 1:-1] ^ u[:-2, 1:-1] >> 7) + (u[1:-1, 2:] ^ u[1:-1, :-2] >> 5)
             def work(first):
                 for step in range(first, 1 << 60):
                     checkpoint.step(step)
-                    field.bind(state["u"])
                     if step == first + 20 and halyard.rank() == 0:
                         print("stepping")
                     if step % 20 == 0 and halyard.world.allreduce(int(os.path.exists("{stop}"))):
                         break
-                    grid.exchange()
-                    state["new"][field.owned] = mixed(state["u"])
-                    state["u"], state["new"] = state["new"], state["u"]
+                    grid.exchange(levels[step])
+                    levels[step + 1][field.owned] = mixed(levels[step])
                 whole = initial
                 for _ in range(step):
                     whole = mixed(np.pad(whole, 1, "wrap"))
-                print("right" if (field.array[field.owned] == whole[grid.block.slices]).all() else "wrong")
+                print("right" if (levels[step][field.owned] == whole[grid.block.slices]).all() else "wrong")
             checkpoint.run(work)
             """), restarts=8, hosts=3, OMP_NUM_THREADS="1") as job:
             for kill in range(8):
@@ -577,15 +622,10 @@ class Recovery(WithFolder):
             stop.touch()
             self.assertEqual((job.finish(), job.count("right"), job.count("wrong")), (0, 6, 0), job)
 
-    def test_a_newcomers_mistakes_are_explained_in_pythons_own_terms(self):
-        for text, advice in (
-                ("halyard.init(); halyard.Checkpoint({})", "init(resilient=True)"),
-                ("halyard.init(resilient=True); halyard.Checkpoint({'time': 0.0})", "an array of one element"),
-                ("halyard.init(resilient=True); halyard.world.barrier(); os._exit(1)",
-                 "from the set-up into the checkpoint loop")):
-            with self.subTest(advice), start(1, script(text), restarts=1) as job:
-                self.assertEqual(job.finish(), 1, job)
-                self.assertIn(advice, "".join(job.errors))
+    def test_a_newcomers_mistake_is_explained_in_pythons_own_terms(self):
+        with start(1, script("halyard.init(resilient=True); halyard.Checkpoint({'time': 0.0})"), restarts=1) as job:
+            self.assertEqual(job.finish(), 1, job)
+            self.assertIn("an array of one element", "".join(job.errors))
 
     def test_a_new_job_resumes_from_a_directory_only_with_the_same_blocks_and_types(self):
         def run(placement="last_fastest", dtype="float64"):
@@ -608,21 +648,57 @@ class Recovery(WithFolder):
         self.assertIn("Mismatch", run(placement="first_fastest"))
         self.assertIn("Mismatch", run(dtype="int64"))
 
-    def test_a_loop_of_the_programs_own(self):
+    def test_a_loop_of_the_programs_own_rejoins_and_keeps_its_memory(self):
         with start(3, script("""
-            halyard.init(resilient=True)
-            if halyard.incarnation() > 0:
-                halyard.world.recover()
-            elif halyard.rank() == 1:
+            halyard.init(will_rejoin=True)
+            born_in = halyard.incarnation()
+            if (halyard.rank(), born_in) == (1, 0):
                 os._exit(3)
             while True:
                 try:
-                    print(halyard.world.allreduce(halyard.incarnation() + 1))
+                    print(halyard.world.allreduce(born_in + 1), halyard.incarnation())
                     break
                 except halyard.PeerFailed:
-                    assert halyard.world.recover()
+                    halyard.rejoin()
             """), restarts=1) as job:
-            self.assertEqual((job.finish(), job.lines), (0, ["4"] * 3), job)
+            self.assertEqual((job.finish(), job.lines), (0, ["4 1"] * 3), job)
+
+    def test_one_that_rejoins_makes_its_objects_again_and_goes_on_from_its_checkpoint(self):
+        with start(3, script("""
+            halyard.init(resilient=True, will_rejoin=True)
+            def work(first):
+                for step in range(first, 10):
+                    checkpoint.step(step)
+                    checkpoint.wait()
+                    total[0] += halyard.world.allreduce(step)
+                    if (halyard.rank(), halyard.incarnation(), step) == (1, 0, 7):
+                        os._exit(3)
+                return first
+            while True:
+                try:
+                    total = halyard.zeros(1, int)
+                    checkpoint = halyard.Checkpoint(dict(total=total), interval_steps=5)
+                    print(checkpoint.run(work), total[0])
+                    break
+                except halyard.PeerFailed:
+                    halyard.rejoin()
+                    try:
+                        checkpoint.step(7)
+                    except halyard.InvalidArgument:
+                        print("gone", total[0] > 0)
+            """), restarts=1) as job:
+            self.assertEqual((job.finish(), sorted(job.lines)), (0, ["5 135"] * 3 + ["gone True"] * 2), job)
+
+    def test_a_rejoin_that_is_refused_names_its_cure_and_leaves_the_job_intact(self):
+        for option, restarts, cure in (False, 1, "will_rejoin"), (True, 0, "--restarts"):
+            with self.subTest(cure), start(2, script(f"""
+                halyard.init(will_rejoin={option})
+                try:
+                    halyard.rejoin()
+                except halyard.Error as error:
+                    print("{cure}" in str(error), halyard.world.allreduce(1))
+                """), restarts) as job:
+                self.assertEqual((job.finish(), job.lines, job.errors), (0, ["True 2"] * 2, []), job)
 
 
 class Starting(WithFolder):
@@ -633,17 +709,49 @@ class Starting(WithFolder):
         program = "import atexit; atexit.register(lambda: print(halyard.is_out())); import halyard; halyard.init(); halyard.abort(0)"
         self.assertEqual(self.output_of(PYTHON, "-c", program, **PACKAGE), "True\n")
 
-    def test_from_mpi4py_communicators(self):
+    def under_mpi(self, text, status=0):
         if subprocess.run([PYTHON, "-c", "import mpi4py"], capture_output=True).returncode:
             self.skipTest(f"{PYTHON} has no mpi4py")
-        output = self.output_of("mpirun.openmpi", "--oversubscribe", "--mca", "btl", "self,vader", "-n", 4, *script("""
+        return self.output_of("mpirun.openmpi", "--oversubscribe", "--mca", "btl", "self,vader", "-n", 4, *script(text), status=status,
+                              **PACKAGE, TMPDIR=str(self.folder), OMPI_ALLOW_RUN_AS_ROOT="1", OMPI_ALLOW_RUN_AS_ROOT_CONFIRM="1")
+
+    def test_beside_mpi4py_a_wait_for_a_rank_that_has_exited_ends(self):
+        self.assertEqual(self.under_mpi("""
+            from mpi4py import MPI
+            halyard.init(MPI.COMM_WORLD)
+            word = halyard.signals()
+            if halyard.rank() > 0:
+                sys.exit()
+            try:
+                halyard.wait(word, "==", 1, ranks=[1])
+            except halyard.Mismatch as error:
+                print(error.rank)
+            halyard.finalize()
+            """), "1\n")
+
+    def test_so_do_two_waits_that_name_no_rank_after_an_exit_with_an_error(self):
+        self.assertEqual(self.under_mpi("""
+            from mpi4py import MPI
+            halyard.init(MPI.COMM_WORLD)
+            word, rest = halyard.signals(), MPI.COMM_WORLD.Split(halyard.rank() == 1)
+            if halyard.rank() == 1:
+                sys.exit(3)
+            try:
+                halyard.wait(word, "==", 1)
+            except halyard.Mismatch as error:
+                if told := rest.gather(error.rank):
+                    print(told)
+            """, status=3).splitlines()[0], "[1, 1, 1]")
+
+    def test_from_mpi4py_communicators(self):
+        output = self.under_mpi("""
             from mpi4py import MPI
             rank = MPI.COMM_WORLD.rank
             halyard.init(MPI.COMM_WORLD.Split(rank % 2))
             sums = MPI.COMM_WORLD.gather(halyard.world.allreduce(rank))
             if rank == 0:
                 print(sums)
-            """), **PACKAGE, TMPDIR=str(self.folder), OMPI_ALLOW_RUN_AS_ROOT="1", OMPI_ALLOW_RUN_AS_ROOT_CONFIRM="1")
+            """)
         self.assertEqual(output, "[2, 4, 2, 4]\n")
 
 

@@ -2,6 +2,7 @@
 
 It advances one quantity for each way of holding time levels, each with a random grid, dtype, order and view. Each step
 also makes a collective call on a random view. Every rank is killed once, at a random step.
+A second argument names an empty folder, in which they note that.
 """
 import os
 import random
@@ -25,7 +26,8 @@ def whole_numbers(array):
 
 
 class Quantity:
-    """Two time levels, ``now`` and ``before``, in the state. A subclass says how a step makes the next two."""
+    """Time levels in the state. A subclass says how many there are, and how a step exchanges the present one."""
+    count = 2
 
     def __init__(self):
         shape = [dice.randint(6, 9) for _ in range(dice.randint(1, 3))]
@@ -37,27 +39,26 @@ class Quantity:
         self.shape = [first + stride * length for length in self.grid.zeros(self.ghost).shape]
         self.cells = (slice(first, None, stride),) * len(shape)
         self.owned = (slice(self.ghost, -self.ghost),) * len(shape)
-        self.start = self.now = self.level(self.input[self.grid.block.slices])
-        self.before = self.level(0)
-        self.field = self.grid.add_field(self.now[self.cells], self.ghost)
+        self.levels = state[type(self).__name__] = halyard.Levels(*(self.level(0) for _ in range(self.count)))
+        self.level(self.input[self.grid.block.slices], self.levels[0])
+        self.field = self.grid.add_field(self.levels[0][self.cells], self.ghost)
         self.grid.commit()
-
-    now = property(lambda self: state[f"{type(self).__name__} now"],
-                   lambda self, array: state.update({f"{type(self).__name__} now": array}))
-    before = property(lambda self: state[f"{type(self).__name__} before"],
-                      lambda self, array: state.update({f"{type(self).__name__} before": array}))
 
     def level(self, values, array=None):
         array = np.zeros(self.shape, self.dtype, self.order) if array is None else array
         array[self.cells][self.owned] = values
         return array
 
-    def next_values(self, step, now, before, source=None, binds=True):
-        if binds:
-            self.field.bind(now[self.cells])
-        self.grid.exchange()
-        source = self.input[self.grid.block.slices] if source is None else whole_numbers(source[self.cells][self.owned])
-        return self.rule(step, whole_numbers(now[self.cells]), whole_numbers(before[self.cells]), self.owned, source)
+    def exchange(self, view):
+        self.grid.exchange(view)
+
+    def next_values(self, step, now, before):
+        self.exchange(now[self.cells])
+        return self.rule(step, whole_numbers(now[self.cells]), whole_numbers(before[self.cells]), self.owned,
+                         self.input[self.grid.block.slices])
+
+    def advance(self, step):
+        self.level(self.next_values(step, self.levels[step], self.levels[step - 1]), self.levels[step + 1])
 
     def rule(self, step, now, before, owned, source):
         axis = step % now.ndim
@@ -67,87 +68,62 @@ class Quantity:
         now, before = self.input, 0
         for step in range(STEPS):
             now, before = self.rule(step, now, before, ..., self.input), now
-        return np.array_equal(self.now[self.cells][self.owned], now[self.grid.block.slices])
+        return np.array_equal(self.levels[STEPS][self.cells][self.owned], now[self.grid.block.slices])
 
 
 class Copied(Quantity):
-    """It never binds, and reads its first array by another name."""
+    """The present level is always the first, and the exchange names no array."""
+
+    def exchange(self, view):
+        self.grid.exchange()
 
     def advance(self, step):
-        values = self.next_values(step, self.start, self.before, binds=False)
-        self.before[...] = self.now
-        self.level(values, self.now)
+        now, before = self.levels
+        values = self.next_values(step, now, before)
+        before[...] = now
+        self.level(values, now)
 
 
-class Swapped(Quantity):
-    def advance(self, step):
-        self.level(self.next_values(step, self.now, self.before), self.before)
-        self.now, self.before = self.before, self.now
+class TwoLevels(Quantity):
+    pass
 
 
-class Replaced(Quantity):
-    """The array that it started from is still read at each step."""
-
-    def advance(self, step):
-        now = self.now.copy(order="K")
-        self.now, self.before = self.level(self.next_values(step, now, self.before, self.start)), self.now
+class ThreeLevels(Quantity):
+    count = 3
 
 
-class BoundAfterwards(Quantity):
-    def advance(self, step):
-        self.now, self.before = self.level(self.next_values(step, self.now, self.before, binds=False)), self.now
-        self.field.bind(self.now[self.cells])
+class Bound(Quantity):
+    def exchange(self, view):
+        self.field.bind(view)
+        self.grid.exchange(self.field)
 
 
-class SharedInTheStep(Quantity):
-    def advance(self, step):
-        older, self.before = self.before, self.now
-        self.now = self.level(self.next_values(step, self.now, older))
-
-
-class ViewedInTheStep(Quantity):
-    def advance(self, step):
-        older, self.before = self.before, self.now[:]
-        self.now = self.level(self.next_values(step, self.now, older), older)
-
-
-class WithASpare(Quantity):
-    """Three arrays take turns, and the one that is about to be overwritten is not in the state."""
-
-    def advance(self, step):
-        spare = self.level(self.next_values(step, self.now, self.before), getattr(self, "spare", None))
-        self.spare, self.before, self.now = self.before, self.now, spare
-
-
-class WithAView(Quantity):
-    """A third entry is a view of the second, and is written in its place."""
+class WithViews(Quantity):
+    """Another entry has views of the levels, and is written in their place."""
 
     def __init__(self):
         super().__init__()
-        state["view"] = self.before.T
+        state["views"] = halyard.Levels(*(level.T for level in self.levels))
 
     def advance(self, step):
-        self.level(self.next_values(step, self.now, self.before), state["view"].T)
-        self.now, self.before = self.before.copy(order="K"), self.now
-        state["view"] = self.before.T
+        self.level(self.next_values(step, self.levels[step], self.levels[step - 1]), state["views"][step + 1].T)
 
 
 class Masked:
-    """One cell is masked at each step: in place in one entry, and in a copy in the other."""
+    """One cell is masked at each step."""
 
     def __init__(self):
-        for key in "masked in place", "masked anew":
-            state[key] = np.ma.array(np.zeros(2 * STEPS), hard_mask=dice.random() < 0.5)
+        for key in "soft", "hard":
+            state[key] = np.ma.array(np.zeros(2 * STEPS), hard_mask=key == "hard")
 
     def advance(self, step):
-        state["masked anew"] = state["masked anew"].copy()
-        for key in "masked in place", "masked anew":
+        for key in "soft", "hard":
             state[key] += 1
             state[key][step] = np.ma.masked
 
     def is_right(self):
         return all(state[key].data.tolist() == [min(cell + 1, STEPS) for cell in range(2 * STEPS)] and
-                   state[key].count() == STEPS for key in ("masked in place", "masked anew"))
+                   state[key].count() == STEPS for key in ("soft", "hard"))
 
 
 def collective_call_is_right(seed):
@@ -176,7 +152,8 @@ def work(first):
         checkpoint.wait()
         assert collective_call_is_right(seeds[step]), step
         for quantity in quantities:
-            if halyard.incarnation() == 0 and deaths[RANK] == (step, quantity):
+            if deaths[RANK] == (step, quantity) and not os.path.exists(note := f"{sys.argv[2]}/{RANK}"):
+                os.mkdir(note)
                 os.kill(os.getpid(), signal.SIGKILL)
             quantity.advance(step)
 

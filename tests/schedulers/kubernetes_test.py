@@ -34,6 +34,9 @@ class Kubernetes(unittest.TestCase):
         elif model.startswith("V1"):
             kind = getattr(client, model)
             fields = {key: name for name, key in kind.attribute_map.items()}
+            if "successPolicy" in value and "successPolicy" not in fields:  # it is newer than Debian 12's client
+                self.assertEqual(value["successPolicy"], {"rules": [{"succeededCount": 1}]})
+                value = {key: item for key, item in value.items() if key != "successPolicy"}
             self.assertLessEqual(value.keys(), fields.keys(), where)
             kind(**{fields[key]: item for key, item in value.items()})  # raises if a required field is missing
             for key, item in value.items():
@@ -47,7 +50,7 @@ class Kubernetes(unittest.TestCase):
 
     def test_the_command_that_applies_it_puts_the_secret_on_no_command_line(self):
         (command,) = re.findall(r"(?m)^# +(.*\| kubectl .*)", MANIFEST.read_text())
-        self.assertIn(command, (MANIFEST.parents[2] / "docs/kubernetes.md").read_text())
+        self.assertIn(command, (MANIFEST.parents[2] / "docs/schedulers.md").read_text())
         done = subprocess.run(["bash", "-c", f"kubectl() {{ cat; }}; set -x; {command}"], cwd=MANIFEST.parent,
                               capture_output=True, text=True, check=True)
         secret = next(yaml.safe_load_all(done.stdout))["stringData"]["secret"]
@@ -91,6 +94,8 @@ class Kubernetes(unittest.TestCase):
         launchers[0] = start(0, network[pods])
         launchers[0].wait_for("in place of host 0")
         launchers[0].wait_for(" saved ", 4)
+        subprocess.run([f"{os.environ['BINARIES']}/halyard", "drain", "3"], env={"HALYARD_SECRET": secret}, check=True, timeout=120)
+        self.assertEqual(launchers.pop().wait(), 143, "a drained pod would complete the Job")
         (folder / "stop").touch()
         for launcher in launchers:
             self.assertEqual(launcher.wait(), 0, launcher)

@@ -12,6 +12,7 @@ from harness import LoopbackJob as Job, program
 from seismic_test import WithFolder, checksum, checksum_of, read_traces, start
 
 X, Y, Z = 9, 4, 7
+REVISION_2 = [(3501, "B", 2), (3297, "i", 0x01020304)]
 STEPS = ("--steps", 60, "--frequency", 12)
 
 
@@ -21,27 +22,32 @@ def speed(x, y, z):
 
 
 def write_segy(path, *, inline=189, crossline=193, order="inline", scale=1, interval=0, feet=False, step=None, width=Y,
-               speed=speed, text=b"", trace_kind=0):
-    """`step` is the distance between traces along x and y, in the file's unit. Its grid is rotated."""
+               speed=speed, text=b"C 1 Domain: depth", trace_kind=0, endian=">", fields=(), extended_text=b"",
+               extension=b""):
+    """`step` is the distance between traces along x and y, in the file's unit. Its grid is rotated.
+
+    `fields` lists more of the binary header, as (byte, format, value)."""
     header = bytearray(text.ljust(3600, b"\0"))
-    struct.pack_into(">H2xh2xh", header, 3216, interval, Z, 5)
-    struct.pack_into(">h", header, 3254, 2 if feet else 0)
+    struct.pack_into(endian + "H2xh2xh", header, 3216, interval, Z, 5)
+    struct.pack_into(endian + "h", header, 3254, 2 if feet else 0)
+    for byte, form, value in fields:
+        struct.pack_into(endian + form, header, byte - 1, value)
     places = sorted(itertools.product(range(X), range(width)), key={
         "inline": lambda place: place[::-1], "crossline": lambda place: place,
         "descending": lambda place: (-place[1], -place[0]), "shuffled": lambda place: (7 * place[0] + 5 * place[1]) ** 3 % 41}[order])
     traces = []
     for x, y in places:
         trace = bytearray(240)
-        struct.pack_into(">h", trace, 28, trace_kind)
+        struct.pack_into(endian + "h", trace, 28, trace_kind)
         for byte, number in (inline, 100 + 2 * y), (crossline, 500 + x):
             if byte:
-                struct.pack_into(">i", trace, byte - 1, number)
+                struct.pack_into(endian + "i", trace, byte - 1, number)
         if step:
             along, across = x * step[0], y * step[1]
-            struct.pack_into(">h", trace, 70, -100)
-            struct.pack_into(">ii", trace, 180, round(7e6 + 60 * along - 80 * across), round(80 * along + 60 * across))
-        traces.append(trace + struct.pack(f">{Z}f", *(scale * speed(x, y, z) for z in range(Z))))
-    path.write_bytes(header + b"".join(traces))
+            struct.pack_into(endian + "h", trace, 70, -100)
+            struct.pack_into(endian + "ii", trace, 180, round(7e6 + 60 * along - 80 * across), round(80 * along + 60 * across))
+        traces.append(trace + extension + struct.pack(f"{endian}{Z}f", *(scale * speed(x, y, z) for z in range(Z))))
+    path.write_bytes(header + extended_text + b"".join(traces))
     return path
 
 
@@ -108,29 +114,50 @@ class Models(WithModel):
         self.assert_refused("the same CDP number", option, path)
         self.assert_refused("not sorted", *self.segy(crossline=None, order="shuffled"))
 
-    def test_a_model_that_may_be_in_time_is_refused(self):
-        for encoding in "ascii", "cp037":
-            self.assert_refused("may be in time", *self.segy(interval=5000, text="C 1 Two-way time".encode(encoding)))
-            self.assertIn("10x10x4 m", self.outcome(*self.segy(interval=4000, text="C 1 Depth".encode(encoding)))[0])
-        self.assert_refused("may be 4 ms", *self.segy(interval=4000))
-        self.assertIn("10x10x4 m", self.outcome(*self.segy(interval=4000), "--depth-spacing", 4)[0])
-
-    def test_a_lesser_sign_of_time_is_answered_only_by_the_depth_of_the_samples(self):
-        for text in b"Sampled at 12 ms", b"Interval 12.0MSEC", b"Stacking velocities", b"For time migration":
-            self.assert_refused("may be 12 ms", *self.segy(interval=12000, text=b"C 1 " + text + b". Water depth 80 m"))
-            self.assertIn("10x10x12 m", self.outcome(*self.segy(interval=12000, text=b"C 1 " + text + b". In depth"))[0])
-        self.assert_refused("may be 4 ms", *self.segy(interval=4000, text=b"C 1 Source depth: 6 m  Cable  depth: 8 m"))
-        for text in b"C 1 Common shot depth migration", b"C 1 Whole depth range":
-            self.assertIn("10x10x4 m", self.outcome(*self.segy(interval=4000, text=text))[0])
-        self.assertIn("10x10x12 m", self.outcome(*self.segy(interval=12000, text=b"C 1 Sweep of 112 ms"))[0])
+    def test_a_model_that_does_not_say_it_is_in_depth_needs_the_option(self):
+        for interval in 0, 10, 3000, 4000:
+            self.assert_refused("give --depth-spacing", *self.segy(interval=interval, text=b""))
+        self.assertIn("10x10x4 m", self.outcome(*self.segy(interval=3000, text=b""), "--depth-spacing", 4)[0])
+        for text in ("Two-way time", "Sampled at 12 ms. Water depth 80 m", "Source depth: 6 m", "Stacking velocities",
+                     "For time migration", "Tied to depth markers, and converted to TWT", "In TWT, for time-to-depth conversion",
+                     "In two-way time, prior to depth conversion", "To be converted to depth", "Depth model, sampled at 4 ms",
+                     "Input domain: depth. Output domain: time", "PSDM velocities"):
+            for encoding in "ascii", "cp037":
+                self.assert_refused("may be in time", *self.segy(interval=12000, text=f"C 1 {text}".encode(encoding)))
 
     def test_a_model_that_says_it_is_in_depth_needs_no_option(self):
         for signs in (dict(text=b"C 1 Converted from TWT to depth"), dict(text=b"C 1 From PSTM. Domain: depth"),
-                      dict(text=b"C 1 PSDM velocities"), dict(trace_kind=25), dict(trace_kind=130, text=b"C 1 RMS velocities")):
+                      dict(text="C 1 Interval velocity in depth".encode("cp037")), dict(trace_kind=25, text=b""),
+                      dict(trace_kind=130, text=b"C 1 RMS velocities")):
             self.assertIn("10x10x4 m", self.outcome(*self.segy(interval=4000, **signs))[0])
-        for text in (b"Tied to depth markers, and converted to TWT", b"In TWT, for time-to-depth conversion",
-                     b"In two-way time, prior to depth conversion", b"In TWT, to be converted to depth"):
-            self.assert_refused("may be in time", *self.segy(interval=5000, text=b"C 1 " + text))
+
+    def revision_2(self, *fields, **how):
+        return self.segy(fields=REVISION_2 + list(fields), **{"interval": 5, "step": (12.5, 15), **how})
+
+    def test_every_form_of_revision_2_gives_the_same_run(self):
+        wanted = self.outcome(*self.segy(interval=5, step=(12.5, 15)))
+        stanzas = "((A: B))".ljust(3200) + "((SEG: EndText))".ljust(3200)
+        extension = bytes(232) + b"SEG00001"
+        for endian, (fields, how) in itertools.product("<>", [
+                ([], {}), ([(3505, "h", 2)], dict(extended_text=bytes(6400))),
+                ([(3505, "h", -1)], dict(extended_text=stanzas.encode("ascii"))),
+                ([(3505, "h", -1)], dict(extended_text=stanzas.encode("cp037"))),
+                ([(3521, "Q", 3700)], dict(extended_text=bytes(100))),
+                ([(3507, "i", 2)], dict(extension=extension + bytes(240))),
+                ([(3502, "B", 1), (3507, "h", 1), (3509, "h", 7)], dict(extension=extension)),
+                ([(3221, "h", 0), (3269, "i", Z), (3273, "d", 5)], dict(interval=0))]):
+            self.assertEqual(self.outcome(*self.revision_2(*fields, endian=endian, **how)), wanted, (endian, fields))
+        self.assertEqual(self.outcome(*self.revision_2(endian="<", inline=223), "--inline-byte", 223), wanted)
+
+    def test_a_feature_of_revision_2_that_is_not_supported_is_named(self):
+        self.assert_refused("sample format 6", *self.revision_2((3225, "h", 6)))
+        self.assert_refused("trailer records", *self.revision_2((3529, "i", 1)))
+        self.assert_refused("swapped in pairs", *self.revision_2((3297, "i", 0x02010403)))
+        self.assert_refused("no EndText", *self.revision_2((3505, "h", -1)))
+        for byte, option in (145, "--depth-spacing"), (161, "--spacing"):
+            model = self.revision_2((3507, "i", 1), extension=(bytes(byte - 1) + struct.pack(">d", 5)).ljust(240, b"\0"))
+            self.assert_refused(f"not supported; give {option}", *model)
+            self.outcome(*model, option, 10)
 
     def test_a_volume_is_never_taken_for_a_section(self):
         for crossline, order in itertools.product((None, 21), ("inline", "crossline")):
@@ -198,14 +225,6 @@ class Models(WithModel):
             with start(2, "--size", "8x4x8", "--steps", 5, "--frequency", frequency) as job:
                 checksum_of(job)
                 self.assertEqual(sum("too coarse" in line for line in job.errors), warnings, job)
-
-
-class SilentModelInTime(WithModel):
-    """A known bug. Its samples are 3 ms apart."""
-
-    def test(self):
-        with start(1, *STEPS, *self.segy(interval=3000)) as job:
-            self.assertNotEqual(job.finish(), 0, "it was taken for a model in depth")
 
 
 class Positions(WithModel):
@@ -278,11 +297,9 @@ class Outputs(WithModel):
                     received = reader.read(1)
                     job.kill(victim)
                     received += reader.read()
-                if victim == 1:
-                    self.assertEqual((job.finish(), len(received)), (0, 3600 + 200 * (240 + 4 * 60)), job)
-                else:
-                    self.assertEqual(job.finish(), 1, job)
-                    self.assertIn("only a part", "".join(job.errors))
+                self.assertEqual(job.finish(), 1, job)
+                self.assertIn("only a part", "".join(job.errors))
+                self.assertLessEqual(len(received), 3600 + 200 * (240 + 4 * 60))
 
     def test_a_failed_write_leaves_what_was_there(self):
         if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8k", "tmpfs", self.folder], capture_output=True).returncode:

@@ -70,7 +70,7 @@ def cut_to(seconds, work, ranks, *arguments, **more):
 
 def write_model(path, lines):
     """`lines` holds, for each inline, its columns of speeds."""
-    header = bytearray(3600)
+    header = bytearray(b"C 1 Domain: depth".ljust(3600, b"\0"))
     struct.pack_into(">h2xh", header, 3220, len(lines[0][0]), 5)
     path.write_bytes(header + b"".join(struct.pack(f">188xi48x{len(column)}f", number + 1, *column)
                                        for number, line in enumerate(lines) for column in line))
@@ -98,6 +98,12 @@ class Answers(WithFolder):
             total = checksum(ranks, *SMALL, "--image", files[0], "--traces", files[1], HALYARD_PATHS=paths)
             results.add((total, *(file.read_bytes() for file in files)))
         self.assertEqual(len(results), 1)
+
+    def test_the_way_that_deep_rows_are_cut_changes_nothing(self):
+        deep = "--size", "2x2x220", "--steps", 30, "--noise-sources", 200
+        with start(2, *deep, "--blocks", "0x1x1") as job:
+            self.assertEqual(checksum_of(job), checksum(2, *deep, "--blocks", "1x1x2"))
+            self.assertIn("in 2x1x1 blocks", job.lines[0])
 
     def test_a_bad_network_changes_nothing(self):
         self.assertEqual(checksum(4, *SMALL, HALYARD_PATHS="tcp", HALYARD_IMPAIR="drop=0.01,dup=0.01,jitter=1ms,seed=7"),
@@ -216,6 +222,11 @@ class Crashes(WithFolder):
         total, _, files = outputs("calm")
         self.assertEqual(outputs("crash", "--crash", "0@70"), (total, 1, files))
 
+    def test_checkpoints_that_are_compressed_for_other_hosts_change_nothing(self) -> None:
+        with start(2, *SMALL, "--crash", "1@50", "0@90", restarts=2, hosts=2) as job:
+            self.assertEqual(checksum_of(job), undisturbed(*SMALL))
+            self.assertEqual([job.count(f"back at the checkpoint of step {step}") for step in (40, 80)], [1, 1], job)
+
     def test_a_crash_before_the_first_checkpoint_starts_again(self):
         with start(4, *SMALL, "--crash", "2@10", restarts=1) as job:
             self.assertEqual(checksum_of(job), undisturbed(*SMALL))
@@ -226,15 +237,28 @@ class Crashes(WithFolder):
             self.assertEqual(checksum_of(job), undisturbed(*SMALL))
             self.assertEqual(job.count("checkpoint of step 60"), 2, job)
 
-    def test_a_failure_in_one_shot_does_not_touch_the_others(self):
+    def test_a_failure_in_one_shot_changes_no_shot(self):
         def checksums(job):
             self.assertEqual(job.finish(), 0, job)
-            return sorted(line for line in job.lines if "checksum" in line)
+            return {line for line in job.lines if "checksum" in line}  # a shot that had finished prints its own again
 
         with start(3, *SMALL, "--shots", 3) as calm, start(6, *SMALL, "--shots", 3, "--crash", "3@50", restarts=1) as job:
             self.assertEqual(checksums(job), checksums(calm))
             self.assertEqual(len({line.split()[-1] for line in checksums(job)}), 3)
-            self.assertEqual([line[:6] for line in job.lines if "recovered" in line], ["shot 2"])
+            self.assertCountEqual([line[:6] for line in job.lines if "recovered" in line], ["shot 1", "shot 2", "shot 3"])
+
+    def test_interleaved_shots_give_the_same_outputs_across_a_crash(self):
+        def outputs(name, *more):
+            with start(6, *SMALL[:4], "--checkpoint-every", 25, "--noise-sources", 9, "--shots", 2,
+                       "--traces", self.folder / f"{name}.sgy", *more, restarts=1) as job:
+                self.assertEqual(job.finish(), 0, job)
+                self.assertEqual(job.count("checkpoint of step 75"), 2 if more else 0, job)
+                return (sorted(line for line in job.lines if "checksum" in line),
+                        [(self.folder / f"{name}-{shot}.sgy").read_bytes() for shot in (1, 2)])
+
+        wanted = outputs("apart")
+        for every in 1, 2:
+            self.assertEqual(outputs(every, "--interleave", "--crash", "4@90", "--exchange-every", every), wanted)
 
 
 class SetUp(unittest.TestCase):
@@ -244,7 +268,7 @@ class SetUp(unittest.TestCase):
                 self.assertEqual(job.finish(), 0, job)
                 return sorted(line for line in job.lines if "checksum" in line), job.count("recovered")
 
-        self.assertEqual(checksums(LD_PRELOAD=program("../lib/libcrasher.so")), (checksums()[0], 1))
+        self.assertEqual(checksums(LD_PRELOAD=program("../lib/libcrasher.so")), (checksums()[0], 2))
 
 
 class Faults(unittest.TestCase):
@@ -257,12 +281,12 @@ class Faults(unittest.TestCase):
             self.assertEqual(checksum_of(job), undisturbed(*long_run()))
             self.assertEqual(job.count("back at the checkpoint"), 1, job)
 
-    def test_losing_more_than_a_checkpoint_survives_starts_again(self):
+    def test_losing_most_of_the_ranks_loses_no_checkpoint(self):
         with start(5, *long_run(), "--checkpoint-every", 20, restarts=3) as job:
             job.wait_for(A_TENTH_DONE)
             job.kill(1, 2, 3)
             self.assertEqual(checksum_of(job), undisturbed(*long_run()))
-            self.assertGreater(job.count("starting again"), 0, job)
+            self.assertEqual(job.count("starting again"), 0, job)
 
     def test_losing_all_of_a_hosts_ranks_loses_no_checkpoint(self):
         with start(5, *long_run(), "--checkpoint-every", 20, restarts=2, hosts=3) as job:
@@ -285,22 +309,22 @@ class Resuming(WithFolder):
 
     def test_it_does_not_start_again_over_files_that_it_cannot_use(self):
         checksum(2, *SMALL, "--checkpoint-dir", self.folder)
-        for path in self.folder.glob("shot-1.1/*.ckpt"):
+        for path in self.folder.glob("*/members/1/*.part"):
             path.unlink()
-        before = set(self.folder.glob("*/*.ckpt"))
+        before = set(self.folder.glob("**/*.part"))
         with start(2, *SMALL, "--checkpoint-dir", self.folder) as job:
             self.assertEqual((job.finish(), job.count("checksum")), (2, 0), job)
             self.assertIn("are missing or damaged", "".join(job.errors))
-        self.assertEqual(set(self.folder.glob("*/*.ckpt")), before)
+        self.assertEqual(set(self.folder.glob("**/*.part")), before)
 
-    def test_the_checkpoints_of_another_model_or_size_are_refused(self):
+    def test_the_checkpoints_of_another_model_or_ghost_width_are_refused(self):
         checksum(4, *SMALL, "--checkpoint-dir", self.folder)
-        for words, ranks, more in ("this run is of", 4, ["--frequency", 17]), ("group of 4 ranks", 2, []):
+        for words, ranks, more in ("this run is of", 4, ["--frequency", 17]), ("group of 4 ranks", 2, ["--exchange-every", 2]):
             with start(ranks, *SMALL, "--checkpoint-dir", self.folder, *more, restarts=1) as job:
                 self.assertNotEqual(job.finish(), 0, job)
                 ours = [line for line in job.errors if line.startswith("halyard-seismic:")]
                 self.assertEqual((len(ours), job.count("checksum")), (1, 0), job)
-                self.assertRegex(ours[0], f"{self.folder}/shot-1.0/.*{words}")
+                self.assertRegex(ours[0], f"{self.folder}/shot-1.checkpoints/.*{words}")
 
 
 class KillsDuringCheckpoints(unittest.TestCase):

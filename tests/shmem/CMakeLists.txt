@@ -6,7 +6,8 @@ endfunction()
 set(families rma atomic wait collective alltoall team heap lock thread)
 list(TRANSFORM families REPLACE ".+" "families/\\0.c" OUTPUT_VARIABLE sources)
 shmem_program(families families/main.c ${sources})
-foreach(program lifecycle victim recovering early_crash plain_crash late_mode looping node_teams thread_teams idle_pointer late_pointer late_pointer_threads node_pointers)
+foreach(program lifecycle victim recovering resuming never_recovers lock_in_a_loop early_crash plain_crash late_mode looping node_teams
+                thread_teams idle_pointer late_pointer late_pointer_threads node_pointers)
   shmem_program(${program} programs/${program}.c)
 endforeach()
 
@@ -29,8 +30,7 @@ target_link_libraries(shmem_library_fork PRIVATE shmem_forking_library)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND NOT HALYARD_SANITIZE)
   shmem_program(instruction_fork programs/bare_fork.c)
   target_compile_definitions(shmem_instruction_fork PRIVATE BY_INSTRUCTION)
-  halyard_known_bug(shmem.InstructionFork SHOWS "not so: waitpid"
-                    COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 -- $<TARGET_FILE:shmem_instruction_fork>)
+  halyard_job_test(shmem.InstructionFork RANKS 2 ENV HALYARD_SHARE_VARIABLES=off COMMAND $<TARGET_FILE:shmem_instruction_fork>)
 endif()
 halyard_python_tests(shmem endings_test.py Exits Locks Handles Forks)
 set_tests_properties(shmem.Forks PROPERTIES LABELS unsanitized) # a sanitizer must be started before the library
@@ -53,21 +53,14 @@ endforeach()
 halyard_job_test(shmem.alltoall.relayed RANKS 67 COMMAND $<TARGET_FILE:shmem_families> alltoall)
 set_tests_properties(shmem.alltoall.relayed PROPERTIES PROCESSORS 8)
 
-halyard_python_tests(shmem jobs_test.py Lifecycle AddressLimit Failure Recovery)
+halyard_python_tests(shmem jobs_test.py Lifecycle AddressLimit Failure Recovery SpreadNodeTeams NodePointersOnASpare)
 halyard_job_test(shmem.LatePointer RANKS 2 ENV HALYARD_IMPAIR=delay=100ms COMMAND $<TARGET_FILE:shmem_late_pointer>)
 halyard_job_test(shmem.LatePointerAmongThreads RANKS 2 ENV HALYARD_IMPAIR=delay=100ms COMMAND $<TARGET_FILE:shmem_late_pointer_threads>)
-halyard_known_bug(shmem.TeamInTheLoop SHOWS "SIGALRM|PE [0-9]" ENV HALYARD_GRACE=0
-                  COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 -- $<TARGET_FILE:shmem_looping> again)
-halyard_known_bug(shmem.SpreadNodeTeams SHOWS "ended with status"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/jobs_test.py SpreadNodeTeams)
-halyard_known_bug(shmem.NodePointersOnASpare SOMETIMES SHOWS "not so: shmem_ptr"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/jobs_test.py NodePointersOnASpare)
 set_tests_properties(shmem.AddressLimit PROPERTIES LABELS unsanitized) # a sanitizer needs terabytes of address space
 
-shmem_program(never_recovers programs/never_recovers.c)
-shmem_program(lock_in_a_loop programs/lock_in_a_loop.c)
-target_link_libraries(shmem_lock_in_a_loop PRIVATE halyard)
-foreach(class NeverRecovers LockInALoop)
-  halyard_known_bug(shmem.${class} SOMETIMES SHOWS "the bug has shown"
-                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py ${class})
-endforeach()
+pkg_check_modules(mpich REQUIRED IMPORTED_TARGET mpich)
+shmem_program(resuming_with_mpi programs/resuming.c)
+target_compile_definitions(shmem_resuming_with_mpi PRIVATE WITH_MPI)
+target_link_libraries(shmem_resuming_with_mpi PRIVATE PkgConfig::mpich)
+halyard_python_tests(shmem jobs_test.py RecoveryBesideMpich)
+set_tests_properties(shmem.RecoveryBesideMpich PROPERTIES LABELS unsanitized) # MPICH does not run clean there

@@ -33,10 +33,7 @@ class Exits(Case):
 class Locks(Case):
     def test_polling_a_lock_tells_of_its_holders_failure_wherever_the_lock_lives(self):
         for lock in "012":
-            self.ends(Job(3, "endings", "dead-lock-holder", lock, options=["--restarts", "1"]), 0, "replacing it")
-
-    def test_a_lock_is_free_after_4096_recoveries(self):
-        self.ends(Job(1, "endings", "many-recoveries"), 0)
+            self.ends(Job(3, "endings", "dead-lock-holder", lock, options=["--restarts", "1"]), 0, "restarting every rank", "it was told")
 
 
 class Handles(Case):

@@ -10,6 +10,7 @@ import unittest
 import harness
 from harness import Started, program, test_program, until
 
+RESTARTED = "restarting every rank"
 PATHS = {
     "shm": {},
     "tcp": {"HALYARD_PATHS": "tcp"},
@@ -139,18 +140,12 @@ class Failure(Case):
         self.is_answered("return", "barrier", "shm")
 
 
-@contextlib.contextmanager
-def node_teams_after_a_lost_host():
-    with harness.Job(3, 6) as job:
-        job.launch_all("run", "--restarts", 3, "--mixed", program=[test_program("shmem_node_teams")])
-        job.await_matches("set up", 6)
-        job.launchers.pop(2).signal_all(signal.SIGKILL)
-        yield job
-
-
 class SpreadNodeTeams(Case):
     def test_the_job_finishes(self):
-        with node_teams_after_a_lost_host() as job:
+        with harness.Job(3, 6) as job:
+            job.launch_all("run", "--restarts", 3, "--mixed", program=[test_program("shmem_node_teams")])
+            job.await_matches("set up", 6)
+            job.launchers.pop(2).signal_all(signal.SIGKILL)
             job.await_exit(harness.HANG_SECONDS)
 
 
@@ -167,52 +162,63 @@ class NodePointersOnASpare(Case):
             job.await_exit(harness.HANG_SECONDS)
 
 
+class RecoveryBesideMpich(Case):
+    def test_a_loop_with_teams_locks_and_mpi_goes_on_from_its_checkpoint(self) -> None:
+        job = Job(4, "resuming_with_mpi", options=["--restarts", "1"], UCX_TLS="sm,self")
+        self.ends(job, 0, RESTARTED, "counted 160, total 6240")
+
+
 class Recovery(Case):
     def test_locks_and_teams_work_after_each_recovery(self):
         for path, settings in PATHS.items():
             with self.subTest(path):
                 self.ends(Job(4, "recovering", options=["--restarts", "3"], **settings), 0, "recovered")
 
-    def test_replacements_that_are_spread_over_other_hosts_and_make_other_node_teams_do_not_hang(self):
-        with node_teams_after_a_lost_host() as job:
-            job.await_exit(harness.HANG_SECONDS, success=False)
-            self.assertIn("has not had this team since a recovery", "".join(each.err for each in job.launchers.values()))
+    def test_a_loop_with_teams_and_locks_goes_on_from_its_checkpoint(self):
+        for path, settings in PATHS.items():
+            with self.subTest(path):
+                self.ends(Job(4, "resuming", options=["--restarts", "1"], **settings), 0, RESTARTED, "counted 160, total 3120")
+
+    def test_no_lock_outlives_a_restart(self):
+        job = Job(2, "lock_in_a_loop", options=["--restarts", "2"])
+        self.ends(job, 0, RESTARTED)
+        self.assertNotIn("a lock is still held", job.output)
 
     def test_a_fence_does_not_fail_for_a_pe_that_the_caller_only_has_a_pointer_to(self):
-        self.ends(Job(3, "idle_pointer", options=["--restarts", "1"]), 0)
+        self.ends(Job(3, "idle_pointer", options=["--restarts", "1"]), 0, "fenced")
 
-    def test_a_collective_on_a_team_that_a_replacement_lacks_is_an_error(self):
-        job = Job(3, "node_teams", "later", options=["--restarts", "1"])
-        self.assertNotEqual(job.status, 0)
-        self.assertIn("PE 2 has not had this team since a recovery", job.output)
+    def test_a_restart_may_leave_a_team_out(self):
+        self.ends(Job(3, "node_teams", "later", options=["--restarts", "1"]), 0, RESTARTED)
 
-    def test_teams_are_paired_rightly_though_a_replacements_threads_made_them_in_another_order(self):
+    def test_teams_are_paired_rightly_though_a_restarts_threads_made_them_in_another_order(self):
         for more in [], ["later"], ["again"], ["skipped"]:
             with self.subTest(more):
-                self.ends(Job(3, "thread_teams", *more, options=["--restarts", "1"]), 0, "replacing it")
+                self.ends(Job(3, "thread_teams", *more, options=["--restarts", "1"]), 0, RESTARTED)
 
-    def test_a_replacement_in_a_program_that_never_recovers_passes_no_barrier(self):
-        job = Job(3, "plain_crash", options=["--restarts", "3"])
-        self.assertNotIn("passed the barrier", job.output)
-        self.assertIn("never calls shmemx_recover", job.output)
-        self.assertNotEqual(job.status, 0)
+    def test_a_program_with_no_checkpoints_starts_again_quietly_and_skips_no_barrier(self):
+        for ranks, name, restarts in (3, "plain_crash", "3"), (2, "never_recovers", "2"):
+            job = Job(ranks, name, options=["--restarts", restarts])
+            self.ends(job, 0, RESTARTED)
+            self.assertEqual(re.findall(r"passed the barrier in incarnation (\d)", job.output), ["1"] * ranks)
+            self.assertNotIn("peer failed", job.output)
 
     def test_one_that_chooses_its_failure_mode_after_a_barrier_recovers(self):
-        self.ends(Job(2, "late_mode", options=["--restarts", "1"]), 0, "replacing it")
+        self.ends(Job(2, "late_mode", options=["--restarts", "1"]), 0, RESTARTED)
 
     def test_one_that_has_recovered_by_the_checkpoint_loop_waits_in_barriers(self):
-        self.ends(Job(2, "looping", options=["--restarts", "1"]), 0, "replacing it")
+        self.ends(Job(2, "looping", options=["--restarts", "1"]), 0, RESTARTED)
 
     def test_and_makes_a_new_team_with_the_others(self):
-        self.ends(Job(2, "looping", "team", options=["--restarts", "1"]), 0, "replacing it")
+        self.ends(Job(2, "looping", "team", options=["--restarts", "1"]), 0, RESTARTED)
 
-    def test_but_makes_alone_one_that_the_others_have(self):
-        self.ends(Job(2, "looping", "once", options=["--restarts", "1"]), 0, "replacing it")
+    def test_or_makes_teams_in_the_loop(self):
+        for how in "once", "again":
+            self.ends(Job(2, "looping", how, options=["--restarts", "1"]), 0, RESTARTED)
 
     def test_a_crash_during_set_up_can_be_outlived(self):
         for call in range(5):
             with self.subTest(call):
-                self.ends(Job(4, "early_crash", str(call), options=["--restarts", "1"]), 0, "replacing it")
+                self.ends(Job(4, "early_crash", str(call), options=["--restarts", "1"]), 0, RESTARTED)
 
 
 if __name__ == "__main__":

@@ -40,13 +40,13 @@ class Campaign:
               lambda: f"machines {machines} to become spares: {self.job}", 30)
 
     def bring_back(self):
-        """Starts a launcher on each machine that has none. It has joined once it has called the backup hubs."""
+        """Starts a launcher on each machine that has none."""
         job = self.job
         missing = [each for each in range(MACHINES) if each not in job.launchers or job.launchers[each].exited]
         for machine in missing:
             job.power_on(machine)
             job.start_spare(machine)
-        until(lambda: all(len(job.network[each].connections()) >= 2 for each in missing), lambda: f"spares: {job}", 30)
+        until(lambda: all("waits as a spare" in job.launchers[each].out for each in missing), lambda: f"spares: {job}", 30)
 
     # Each fault returns once it has begun, or else yields there and is finished after the job steps again.
 

@@ -1,42 +1,30 @@
-"""A process that is moved or evicted leaves its shards with its launcher, so that it is none of a checkpoint's losses."""
-import contextlib
+"""A host that leaves hands its shards to the others, so that it is none of a checkpoint's losses."""
 import re
 import signal
 import time
 import unittest
 
 import spares_test
-from harness import Network, TimedOut, enter_private_namespaces, send_signal, test_program, until
+from harness import Network, enter_private_namespaces, send_signal, test_program, until
 from moves_test import MoveTest
 
 
 class HandOverTest(MoveTest):
-    def start_behind_gate(self, hosts, ranks, *arguments, **keywords):
-        """Replacements will join the job, and then wait for `open_gate`."""
-        job = self.start(hosts, ranks, "gate={}/gate", *arguments, stepping=False, **keywords)
-        self.open_gate()
-        job.await_stepping()
-        (job.folder / "gate").unlink()
-        return job
-
-    def open_gate(self):
-        (self.job.folder / "gate").touch()
-
-    def await_replacement(self, machine, ranks):
+    def await_start(self, machine, ranks):
         for rank in ranks:
             self.job.launchers[machine].wait_for(f"{rank} has joined")
 
     def newest_saved(self, rank):
         return max(map(int, re.findall(rf"(?m)^{rank} saved (\d+)", self.job.everything_said())))
 
-    def expect_restore(self, rank, origin):
-        """The rank's replacement, which has yet to restore, gets the newest step that was saved."""
+    def expect_restore(self, rank):
+        """The rank's new process, which has yet to restore, gets the newest step that was saved."""
         saved = self.newest_saved(rank)
         self.job.forget_events()
         self.open_gate()
         outcomes = until(lambda: re.findall(rf"(?m)^{rank} (?:restored (\d+) (\w+)|error)", self.job.events()),
                          lambda: f"a restore: {self.job}")
-        self.assertEqual(outcomes[0][1], origin, self.job)
+        self.assertIn(outcomes[0][1], ("memory", "directory"), self.job)
         self.assertGreaterEqual(int(outcomes[0][0]), saved, self.job)
 
 
@@ -44,10 +32,9 @@ class FailuresInMoves(HandOverTest):
     def test_a_group_of_two_survives_the_crash_of_one_while_the_other_is_on_its_way(self):
         job = self.start_behind_gate(3, 3, "shape=011", spares=[5])
         drain = self.begin_drain(2)
-        self.await_replacement(5, [2])
+        self.await_start(5, [2])
         job.kill(1)
-        self.assertFalse(drain.exited or job.launchers[2].exited, f"the machine was let go while it was needed: {job}")
-        self.expect_restore(1, "memory")
+        self.expect_restore(1)
         self.assertEqual((drain.wait(), job.launchers[2].wait()), (0, 0), job)
         self.settled()
         job.finish()
@@ -55,19 +42,19 @@ class FailuresInMoves(HandOverTest):
     def test_a_group_on_three_hosts_survives_the_loss_of_both_that_stay_while_the_third_has_notice(self):
         job = self.start_behind_gate(4, 4, "shape=0111", spares=[5])
         job.launchers[3].process.terminate()
-        self.await_replacement(5, [3])
+        self.await_start(5, [3])
         job.kill(1, 2)
-        self.expect_restore(1, "memory")
+        self.expect_restore(1)
         self.assertEqual(job.launchers[3].wait(), 143, job)
         self.settled()
         job.finish()
 
-    def test_the_files_on_a_drained_machine_serve_if_the_host_that_stays_is_lost_with_its_disk(self):
+    def test_a_drained_machines_checkpoint_survives_if_the_host_that_stays_is_lost_with_its_disk(self):
         job = self.start_behind_gate(4, 4, "shape=0011", spares=[5, 6], local_disks=True)
         drain = self.begin_drain(3)
         until(lambda: re.search(r"(?m)^3 has joined", "".join(job.launchers[each].out for each in (5, 6))), "a replacement")
         job.power_off(2)
-        self.expect_restore(2, "directory")
+        self.expect_restore(2)
         self.assertEqual((drain.wait(), job.launchers[3].wait()), (0, 0), job)
         self.settled()
         job.finish()
@@ -83,7 +70,7 @@ class LastRanksInMoves(HandOverTest):
                 until(lambda: job.launchers[5].pids_of(drained), lambda: f"a replacement: {job}")
                 job.forget_events()
                 job.kill(1 - drained)
-                job.launchers[1 - drained].wait_for("replacing it")
+                job.launchers[1 - drained].wait_for("SIGKILL")
                 (job.folder / "unborn").unlink()
                 self.assertEqual(drain.wait(), 0, job)
                 self.settled()
@@ -93,26 +80,23 @@ class LastRanksInMoves(HandOverTest):
 
 class WholeGroups(HandOverTest):
     def test_a_notice_to_the_only_host_of_a_group_loses_nothing(self):
-        for keywords, origin in ({}, "memory"), ({"local_disks": True}, "directory"):
-            with self.subTest(origin):
-                job = self.start_behind_gate(3, 6, "shape=000011", spares=[5], **keywords)
+        for local_disks in False, True:
+            with self.subTest(local_disks=local_disks):
+                job = self.start_behind_gate(3, 6, "shape=000011", spares=[5], local_disks=local_disks)
                 job.launchers[2].process.terminate()
-                self.await_replacement(5, [4, 5])
-                self.expect_restore(4, origin)
+                self.await_start(5, [4, 5])
+                self.expect_restore(4)
                 self.assertEqual(job.launchers[2].wait(), 143, job)
-                self.assertIn("what ranks 4 and 5 had saved was handed over", job.launchers[2].out)
                 self.settled()
                 job.finish()
 
-    def test_nothing_is_fetched_from_a_machine_that_has_gone_since_its_offer(self):
+    def test_nor_does_one_whose_machine_goes_early(self):
         job = self.start_behind_gate(3, 6, "shape=000011", "start_again=1", spares=[5])
         job.launchers[2].process.terminate()
-        self.await_replacement(5, [4, 5])
+        self.await_start(5, [4, 5])
         job.power_off(2)
-        time.sleep(1.5)  # for its last offers to be read
-        self.open_gate()
-        job.launchers[5].wait_for("4 restored 0 lost")
-        self.assertNotIn("has stopped answering", job.launchers[5].out)
+        time.sleep(1.5)
+        self.expect_restore(4)
         self.settled()
         job.finish()
 
@@ -125,38 +109,34 @@ class WholeGroups(HandOverTest):
         job.finish()
 
 
-class ReplacementsInTheirSetUp(HandOverTest):
+class RanksInTheirSetUp(HandOverTest):
     def give_notice_to_a_whole_group(self):
         job = self.start_behind_gate(3, 6, "shape=000011", spares=[5, 6])
         job.launchers[2].process.terminate()
-        job.await_matches("has joined", 8)
+        job.await_matches("has joined", 12)
         return job, next(machine for machine in (5, 6) if "4 has joined" in job.launchers[machine].out)
 
     def expect_nothing_lost(self):
-        self.expect_restore(4, "memory")
+        self.expect_restore(4)
         self.assertEqual(self.job.launchers[2].wait(), 143, self.job)
         self.job.await_stepping()
 
     def test_may_be_given_notice_too(self):
         job, spare = self.give_notice_to_a_whole_group()
         job.launchers[spare].process.terminate()
-        job.await_matches("has joined", 10)
+        job.await_matches("has joined", 18)
         self.expect_nothing_lost()
 
     def test_may_all_crash(self):
         job, _ = self.give_notice_to_a_whole_group()
         job.kill(4, 5)
-        job.await_matches("has joined", 10)
+        job.await_matches("has joined", 18)
         self.expect_nothing_lost()
 
-    def test_are_not_drained_while_the_machine_with_their_checkpoint_runs_out_of_time(self):
-        job, spare = self.give_notice_to_a_whole_group()
-        drain = self.begin_drain(2)
-        time.sleep(5)
-        self.assertEqual(job.ranks_on(spare), [4, 5], job)
+    def test_may_be_drained(self):
+        job, _ = self.give_notice_to_a_whole_group()
+        self.assertEqual(self.begin_drain(2).wait(), 0, job)
         self.expect_nothing_lost()
-        self.assertNotEqual(drain.wait(), 0, job)
-        self.assertIn("a checkpoint could not be restored", drain.out)
 
 
 class Pauses(HandOverTest):
@@ -164,10 +144,10 @@ class Pauses(HandOverTest):
         for hosts, ranks in (2, 2), (4, 4), (1, 2):
             with self.subTest(hosts=hosts):
                 job = self.start_behind_gate(hosts, ranks)
-                self.assertRegex(job.everything_said(), rf"(?m)^0 saved \d+ \d {ranks // 2} ")
+                self.assertRegex(job.everything_said(), rf"(?m)^0 saved \d+ \d {ranks} ")
                 send_signal([job.pid_of(rank) for rank in range(ranks // 2, ranks)], signal.SIGSTOP)
-                job.await_matches("has joined", ranks + ranks // 2)
-                self.expect_restore(ranks - 1, "memory")
+                job.await_matches("has joined", 2 * ranks)
+                self.expect_restore(ranks - 1)
                 self.settled()
                 job.finish()
 
@@ -176,51 +156,46 @@ class Pauses(HandOverTest):
         (job.folder / "hold").touch()
         time.sleep(0.5)
         send_signal([job.pid_of(1)], signal.SIGSTOP)
-        job.await_matches("has joined", 3)
+        job.await_matches("has joined", 4)
         (job.folder / "hold").unlink()
-        self.expect_restore(1, "memory")
+        self.expect_restore(1)
         self.settled()
         job.finish()
 
 
-class NoticeInAnOutage(HandOverTest):
-    """A known bug."""
-
+class MovesWithNoRankLeft(HandOverTest):
     def test_the_job_goes_on_after_a_host_has_had_notice_while_the_whole_network_was_down(self):
         job = self.cluster(running=False, hosts=5, ranks=5).start_all(spares=[5])
-        with contextlib.suppress(TimedOut):  # a starved job shows nothing
-            job.await_matches(r"(?m)^\d saved ", 10, 8)
-            job.network.drop("ether type ip")
-            time.sleep(0.5)
-            job.launchers[3].process.terminate()
-            time.sleep(4.5)
-            job.forget_events()
-            job.network.heal()
-            with contextlib.suppress(TimedOut):
-                until(lambda: " restored " in job.events(), "a restore", 12)
-            self.assertIn(" restored ", job.events(), "no replacement was admitted")
+        job.await_matches(r"(?m)^\d saved ", 10)
+        job.network.drop("ether type ip")
+        time.sleep(0.5)
+        job.launchers[3].process.terminate()
+        time.sleep(4.5)
+        job.forget_events()
+        job.network.heal()
+        until(lambda: " restored " in job.events(), lambda: f"a restore: {job}", 12)
+        self.assertEqual((job.launchers[3].wait(), self.losses()), (143, []), job)
 
-
-class NoticeAsTheJobStartsAfresh(HandOverTest):
-    """A known bug."""
-
-    def test_the_rank_of_a_spare_that_takes_over_just_then_finds_the_other_replacements(self):
+    def test_a_spare_can_take_over_just_after_every_rank_has_crashed(self):
         job = self.cluster(running=False, hosts=5, ranks=5)
-        job.program = [test_program("checkpoint_moves_workload"), f"stop={job.stop_file}", f"gate={job.folder}/gate"]
-        self.open_gate()
-        job.start_all(spares=[5])
-        with contextlib.suppress(TimedOut):  # a starved job shows nothing
-            job.await_matches(r"(?m)^\d saved ", 5, 8)
-            job.forget_events()
-            pids = [pid for rank in range(5) for pid in job.launchers[rank].pids_of(rank)]
-            send_signal(pids, signal.SIGSTOP)
-            send_signal(pids, signal.SIGKILL)
-            time.sleep(1.3)  # the replacements join after 1.4 s
-            job.launchers[3].process.terminate()
-            job.await_matches("in place of host 3", 1, 5)
-            with contextlib.suppress(TimedOut):
-                until(lambda: "has joined" in job.launchers[5].out, "the spare's rank", 8)
-            self.assertIn("has joined", job.launchers[5].out, "the spare's rank never joined")
+        job.program = [test_program("checkpoint_moves_workload"), f"stop={job.stop_file}"]
+        job.start_all(spares=[5]).await_matches(r"(?m)^\d saved ", 5)
+        job.kill(*range(5))
+        time.sleep(1.3)
+        job.launchers[3].process.terminate()
+        job.await_matches("in place of host 3", 1, 5)
+        until(lambda: "has joined" in job.launchers[5].out, lambda: f"the spare's rank: {job}", 8)
+
+    def test_an_index_can_move_twice_while_a_rank_is_paused(self):
+        job = self.start(3, 3, "shape=012", spares=[3, 4], shared_disk=True)
+        job.forget_events()
+        send_signal(job.launchers[1].pids_of(1), signal.SIGSTOP)
+        time.sleep(0.6)
+        job.launchers[0].process.terminate()
+        until(lambda: self.takers_of(0), lambda: f"a takeover: {job}", 10)
+        drain = self.begin_drain(0)
+        until(lambda: "1 restored" in job.events(), lambda: f"rank 1 to start again: {job}", 15)
+        self.assertEqual((drain.wait(), self.losses()), (0, []), job)
 
 
 if __name__ == "__main__":

@@ -107,12 +107,14 @@ class Healing(MovedJob):
         self.finishes(self.spares)
 
 
-class TwoJobs(MovedJob):
-    """A known bug."""
-
-    def test_no_rank_runs_twice(self):
-        self.start_with_empty_disks_behind_a_cut()
-        self.assertNotIn("is stepping", "".join(launcher.out for launcher in self.returned), "a second job has started")
+class Rejoining(MovedJob):
+    def test_as_spares_founds_no_job_even_with_empty_disks_behind_a_cut(self):
+        for note in NOTES.iterdir():
+            note.unlink()
+        self.cut()
+        self.returned = [self.job.start_spare(machine) for machine in range(3)]
+        time.sleep(3)
+        self.stand_by_once_the_cut_heals()
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ import unittest
 from pathlib import Path
 
 from cluster import Cluster
-from harness import Network, enter_private_namespaces, expect, program, send_signal, test_program, until
+from harness import Failed, Network, enter_private_namespaces, expect, program, send_signal, test_program, until
 
 MEMBER = test_program("launch_member")
 network = None
@@ -23,14 +23,6 @@ def slow_down(pids, is_enough, job):
         for number, seconds in (signal.SIGSTOP, 0.1), (signal.SIGCONT, 0.05):
             send_signal(pids, number)
             time.sleep(seconds)
-
-
-def has_been_welcomed(pid):
-    """The last thing that a rank gets from its launcher in `halyard_init` is the file of flags."""
-    try:
-        return "halyard-flags" in Path(f"/proc/{pid}/maps").read_text()
-    except OSError:
-        return False
 
 
 class ClusterTest(unittest.TestCase):
@@ -52,8 +44,19 @@ class ClusterTest(unittest.TestCase):
                 if f"in place of host {index}\n" in launcher.out]
 
     def settled(self, machines=None):
+        """The placement is judged between moves. Guests go to a machine that has come back at a time of its choosing."""
+        def moves():
+            return self.job.everything_said().count("a spare has come for")
+
+        before = moves()
         self.job.await_stepping()
-        self.job.check_placement(machines)
+        try:
+            self.job.check_placement(machines)
+        except Failed:
+            self.job.await_stepping()
+            if moves() == before:
+                raise
+            self.settled(machines)
 
 
 class Takeover(ClusterTest):
@@ -127,7 +130,7 @@ class Takeover(ClusterTest):
         job.drain(1)  # which shows that the returned machine has joined, since it takes the index
         returned.wait_for("in place of host 1")
         idle = job.start_spare(7)
-        until(lambda: len(network[7].connections()) >= 3, "the spare to call the backup hubs")
+        idle.wait_for("waits as a spare")
         job.launchers[3].process.send_signal(signal.SIGINT)
         self.assertEqual([each.wait() for each in (returned, idle, job.launchers[5])], [130] * 3, job)
 
@@ -168,14 +171,19 @@ class YieldingToSpare(ClusterTest):
     def test_with_no_other_spare_it_leaves_its_ranks_to_the_hosts(self):
         job = self.job_with_a_broken_spare()
         self.assertEqual(job.drain(1).returncode, 0, job)
-        self.assertEqual(job.launchers[5].wait(), 1, job)
+        job.launchers[5].wait_for("stands by as a spare")
         self.settled()
         self.assertNotRegex(job.everything_said(), r"restored \d+ lost")
         job.finish()
 
-    def test_a_drain_fails_if_the_job_does_before_the_ranks_are_back(self):
+    def test_with_no_room_either_the_checkpoint_waits_for_a_better_spare(self):
         job = self.job_with_a_broken_spare(options=["--max-guests", 0], STARTUP_TIMEOUT="8s")
-        self.assertNotEqual(job.drain(1).returncode, 0, job)
+        self.assertEqual(job.drain(1).returncode, 0, job)
+        time.sleep(9)
+        job.start_spare(6)
+        self.settled()
+        self.assertRegex(job.launchers[6].out, r"2 restored [1-9]\d* memory")
+        job.finish()
 
     def test_a_spare_on_which_the_program_cannot_run_gives_way_to_the_next(self):
         job = self.job_with_a_broken_spare()
@@ -187,14 +195,14 @@ class YieldingToSpare(ClusterTest):
         job.finish()
 
     def test_one_of_two_hosts_that_stay_cut_from_each_other_gives_way(self):
-        job = self.cluster(spares=[5])
+        job = self.cluster(spares=[5], RELAY="off")
         network.drop(network.between([network[3]], [network[4]]), network.between([network[4]], [network[3]]))
         until(lambda: self.takers_of(3) + self.takers_of(4), lambda: f"a takeover: {job}", 30)
         self.settled()
         job.finish()
 
     def test_so_does_one_whose_other_ranks_are_in_a_group_that_steps_on(self):
-        job = self.cluster(running=False, hosts=4, ranks=12, STARTUP_TIMEOUT="1000s")
+        job = self.cluster(running=False, hosts=4, ranks=12, STARTUP_TIMEOUT="1000s", RELAY="off")
         job.program = [MEMBER, "groups", job.stop_file]
         job.start_all(spares=[5]).await_matches("is stepping", 12)
         network.drop(network.between([network[1]], [network[2]]), network.between([network[2]], [network[1]]))
@@ -225,10 +233,10 @@ class YieldingToSpare(ClusterTest):
 
 
 class Returning(ClusterTest):
-    def test_a_coordinator_that_missed_a_former_holders_return_does_not_evict_its_ranks(self):
+    def test_a_launcher_that_missed_a_former_holders_return_catches_up(self):
         job = self.cluster(running=False).start_all(spares=[5])
         job.await_stepping()
-        returning, coordinator = job.launchers[1], job.launchers[3]
+        returning, sleeper = job.launchers[1], job.launchers[3]
         job.signal(signal.SIGSTOP, 1)
         job.launchers[5].wait_for("restored", 2)
         job.signal(signal.SIGCONT, 1)
@@ -237,53 +245,43 @@ class Returning(ClusterTest):
 
         restores = returning.out.count("restored")
         job.power_off(5)
-        # Only the launcher is stopped, and just before the verdict. Unless a hub speaks in between, it then reads its
-        # ranks' reports before the hubs' messages when it wakes.
+        # Only the launcher is stopped, and just before the verdict.
         time.sleep(2.05)
-        coordinator.process.send_signal(signal.SIGSTOP)
+        sleeper.process.send_signal(signal.SIGSTOP)
         returning.wait_for("restored", restores + 2)
         job.forget_events()
-        coordinator.process.send_signal(signal.SIGCONT)
-        job.await_stepping()
-        job.await_stepping()
-        self.assertNotRegex(job.events(), "replacing it|(?m:^[23] (interrupted|error))", job)
+        sleeper.process.send_signal(signal.SIGCONT)
+        until(lambda: job.ranks_on(3) == [6, 7], lambda: f"its ranks to return: {job}")
+        self.settled()
+        self.assertEqual(job.ranks_on(1), [2, 3])
+        self.assertNotRegex(job.events(), r"(?m)^\d+ (restored \d+ lost|error)", job)
         job.finish()
 
-    def test_replacements_that_a_deposed_launcher_started_behind_a_cut_are_evicted_when_they_join(self):
-        job = self.cluster(running=False)
-        gate = job.stop_file.with_name("gate")
-        job.program = ["sh", "-c", 'until [ -e "${GATE:-/}" ]; do sleep 0.05; done; exec "$@"', "wrapper", *job.program]
-        job.environment["GATE"] = str(gate)  # the spare's ranks wait, so that the deposed launcher's join first
-        job.start_spare(5)
-        del job.environment["GATE"]
-        job.start_all().await_stepping()
-
+    def test_a_launcher_behind_a_cut_does_not_start_its_ranks_again(self):
+        job = self.cluster(spares=[5])
         deposed = job.launchers[1]
-        founders = {*deposed.pids_of(2), *deposed.pids_of(3)}
         network[1].plug(False)
-        for number in signal.SIGSTOP, signal.SIGKILL:  # so that neither sees the other exit, and evicts itself
-            send_signal(founders, number)
-        for rank in 2, 3:
-            until(lambda: any(map(has_been_welcomed, set(deposed.pids_of(rank)) - founders)), lambda: f"a replacement: {job}")
-        deposed.process.send_signal(signal.SIGSTOP)  # so that it cannot kill them itself
-        job.launchers[5].wait_for("in place of host 1")
-        self.assertEqual(job.ranks_on(1), [2, 3])
+        job.kill(2, 3)
+        until(lambda: not job.ranks_on(1), "its ranks to end")
+        until(lambda: job.ranks_on(1) or self.takers_of(1), lambda: f"a takeover: {job}")
+        self.assertEqual(job.ranks_on(1), [])
+        deposed.process.send_signal(signal.SIGSTOP)
         network[1].plug(True)
-        until(lambda: not job.ranks_on(1), lambda: f"the deposed launcher's ranks to be evicted: {job}", 40)
-        gate.touch()
         self.settled([0, 2, 3, 4, 5])
         deposed.process.send_signal(signal.SIGCONT)
         deposed.wait_for("stands by as a spare")
+        self.settled()
         job.finish()
 
     def test_a_paused_host_that_wakes_after_its_spare_took_over_becomes_a_spare(self):
         job = self.cluster(spares=[5])
         job.signal(signal.SIGSTOP, 2)
         self.settled([0, 1, 3, 4, 5])
+        job.forget_events()
         job.signal(signal.SIGCONT, 2)
         job.launchers[2].wait_for("stands by as a spare")
         self.settled()
-        self.assertNotIn("replacing it", job.launchers[2].out)
+        self.assertNotIn(" restored ", job.events())
         job.power_off(4)
         self.settled()
         self.assertEqual(job.ranks_on(2), [8, 9])
@@ -417,19 +415,14 @@ class Guests(ClusterTest):
         self.settled()
         job.finish()
 
-    def test_a_host_lost_for_good_ends_only_its_own_group(self):
+    def test_a_host_that_is_lost_with_no_room_for_its_ranks_ends_the_job(self):
         job = self.cluster(running=False, hosts=6, ranks=12, options=["--max-guests", 0], STARTUP_TIMEOUT="8s", GRACE="0")
         job.program = [MEMBER, "groups", job.stop_file]
         job.start_all().await_matches("is stepping", 12)
         job.power_off(3)
-        until(lambda: not job.ranks_on(2), lambda: f"the lost host's group to give up: {job}")
-        job.kill(1)  # a healthy group still recovers from its own failures
-        job.launchers[0].wait_for("rank 1 is stepping", 2)
-        job.stop_file.touch()
         for launcher in job.launchers.values():
             self.assertEqual(launcher.wait(), 1, job)
-            self.assertRegex(launcher.out.splitlines()[-1], "lost ranks 6 and 7, of host 3")
-        self.assertCountEqual(map(int, re.findall(r"rank (\d+) has finished", job.output())), [0, 1, 2, 3, 8, 9, 10, 11])
+            self.assertRegex(launcher.out.splitlines()[-1], "lost host 3, and no host had room")
 
 
 class MixedCommands(ClusterTest):
@@ -481,6 +474,20 @@ class SlowHosts(ClusterTest):
         self.assertIn("interrupted", job.everything_said())
         self.assertEqual(re.findall(r"draining host (\d+)", job.everything_said()), ["3"])
         self.assertEqual(job.steps_computed_twice(), 0, job)
+        job.finish()
+
+
+class SlowHostsBehindARelay(ClusterTest):
+    def test_one_end_of_a_cut_is_moved_if_its_relays_slow_the_job(self):
+        job = self.cluster(spares=[4], hosts=4, ranks=4)
+        time.sleep(10)  # the launchers measure the job's pace in windows of 3 s
+        network.drop(network.between([network[0]], [network[1]]), network.between([network[1]], [network[0]]))
+        slow_down([job.launchers[relay].process.pid for relay in (2, 3)], lambda: self.takers_of(1), job)
+        self.assertIn("host 1 holds the job back: it reaches another host only through a relay", job.everything_said())
+        job.await_stepping()
+        self.assertEqual(re.findall(r"draining host (\d+)", job.everything_said()), ["1"])
+        self.assertEqual(job.steps_computed_twice(), 0, job)
+        network.heal()
         job.finish()
 
 
@@ -585,15 +592,13 @@ class Draining(ClusterTest):
         self.assertEqual(job.steps_computed_twice(), 0, job)
         job.finish()
 
-    def test_a_restore_during_a_drain_puts_no_shards_on_hosts_that_are_ready_to_leave(self):
+    def test_a_rank_can_crash_while_three_hosts_are_ready_to_leave(self):
         job = self.cluster(running=False)
         job.program = [job.program[0], f"stop={job.stop_file}", "every=1", "step_us=500000", "start_again=1"]
         job.start_all(spares=[5, 6, 7]).await_stepping()
         self.give_notice_and_hold(1, 2, 3, quiet_seconds=1.5)
         job.forget_events()
         job.kill(0)
-        until(lambda: re.search(r"(?ms)^0 restored .*^0 saved ", job.events()), lambda: f"the rebuild: {job}", 40,
-              interval=0.01)
         self.release_and_expect_no_loss(1, 2, 3)
         job.finish()
 

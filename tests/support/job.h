@@ -12,6 +12,8 @@ namespace halyard::test {
 
 int my_rank();
 int job_size();
+// For a test that has broken the world's group. Every handle and allocation goes.
+void begin_another_job();
 
 inline std::string last_message() { return halyard_last_error()->message; }
 

@@ -31,6 +31,11 @@ class InStep : public testing::EmptyTestEventListener {
 int my_rank() { return own_rank; }
 int job_size() { return ranks; }
 
+void begin_another_job() {
+  require(halyard_finalize(), "halyard_finalize");
+  require(halyard_init(nullptr), "halyard_init");
+}
+
 }  // namespace halyard::test
 
 int main(int argc, char** argv) {

@@ -1,4 +1,4 @@
-/* The manual's pattern for a grid and a checkpoint loop, with one recovery. As there, `status` and `step` are not set
+/* The manual's pattern for a grid and a checkpoint loop, and then a restore. As there, `status` and `step` are not set
  * before the loop. */
 #include <halyard.h>
 
@@ -16,15 +16,12 @@ int main(void) {
 
   halyard_status status;
   uint64_t step;
-  for (int pass = 0; halyard_checkpoint_loop(checkpoint, &status, &step); ++pass) {
+  while (halyard_checkpoint_loop(checkpoint, &status, &step)) {
     for (; step < 8 && !status; ++step) {
       status = halyard_checkpoint_step(checkpoint, step);
       if (!status) status = halyard_grid_exchange(grid, NULL, 0);
       u[1] = u[0] + 1;
     }
-    if (pass > 0) continue;
-    halyard_recover(HALYARD_WORLD);
-    status = HALYARD_PEER_FAILED;
   }
-  return status || halyard_finalize();
+  return status || halyard_checkpoint_restore(checkpoint, &step) || halyard_finalize();
 }

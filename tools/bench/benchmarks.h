@@ -19,6 +19,7 @@ struct HaloOptions {
   std::array<int, 3> grid{};  // zeros let the library choose
   bool wave = false;          // strips like a wavefield's, in place of random bytes
   bool stamp = false;
+  bool boxes = false;  // the outboxes and inboxes, in place of the calls that lend
   bool shuffle = false;
   bool uneven = false;
   bool quiet = false;

@@ -50,22 +50,55 @@ void HaloExchange::restart(uint64_t epoch, uint64_t first, uint64_t end) {
 }
 
 Duration HaloExchange::step() {
-  for (int edge = 0; edge < kEdges; ++edge) write_strip(edge);
-
-  Time began = now();
-  must(halyard_halo_start(halo_));
-  if (options_.compute > Duration::zero()) {
-    const Time started = now();
-    compute_for(compute_time());
-    began += now() - started;
-  }
-  must(halyard_halo_wait(halo_));
+  own_work_ = {};
+  const Time began = now();
+  start();
+  if (options_.compute > Duration::zero()) as_own_work([&] { compute_for(compute_time()); });
+  wait();
   if (options_.quiet) must(halyard_halo_quiet(halo_));
-  const Duration took = now() - began;
-
-  for (int edge = 0; edge < kEdges; ++edge) check_strip(edge);
   ++step_;
-  return took;
+  return now() - began - own_work_;
+}
+
+void HaloExchange::as_own_work(FunctionRef<void()> work) {
+  const Time began = now();
+  work();
+  own_work_ += now() - began;
+}
+
+// Stamps are not timed apart, since reading the clock would cost as much as they do.
+void HaloExchange::start() {
+  const halyard_pack pack = [](size_t edge, void* strip, size_t bytes, void* argument) {
+    HaloExchange& self = *static_cast<HaloExchange*>(argument);
+    const auto write = [&] {
+      self.write_strip(static_cast<int>(edge), {static_cast<std::byte*>(strip), bytes - kTrailer});
+    };
+    self.options_.stamp ? write() : self.as_own_work(write);
+  };
+  if (!options_.boxes) return must(halyard_halo_start_with(halo_, pack, this));
+  for (int edge = 0; edge < kEdges; ++edge) {
+    void* outbox = nullptr;
+    must(halyard_halo_outbox(halo_, edge, &outbox));
+    pack(edge, outbox, edges_[edge].send_bytes, this);
+  }
+  must(halyard_halo_start(halo_));
+}
+
+void HaloExchange::wait() {
+  const halyard_unpack unpack = [](size_t edge, const void* strip, size_t bytes, void* argument) {
+    HaloExchange& self = *static_cast<HaloExchange*>(argument);
+    const auto check = [&] {
+      self.check_strip(static_cast<int>(edge), {static_cast<const std::byte*>(strip), bytes - kTrailer});
+    };
+    self.options_.stamp ? check() : self.as_own_work(check);
+  };
+  if (!options_.boxes) return must(halyard_halo_wait_with(halo_, unpack, this));
+  must(halyard_halo_wait(halo_));
+  for (int edge = 0; edge < kEdges; ++edge) {
+    const void* inbox = nullptr;
+    must(halyard_halo_inbox(halo_, edge, &inbox));
+    unpack(edge, inbox, edges_[edge].receive_bytes, this);
+  }
 }
 
 int HaloExchange::edges_leaving_host() const {
@@ -83,10 +116,7 @@ Duration HaloExchange::compute_time() const {
   return Duration(mix(options_.seed, step_, rank_) % (2 * options_.compute.count()));
 }
 
-void HaloExchange::write_strip(int edge) {
-  void* outbox = nullptr;
-  must(halyard_halo_outbox(halo_, edge, &outbox));
-  const std::span body(static_cast<std::byte*>(outbox), edges_[edge].send_bytes - kTrailer);
+void HaloExchange::write_strip(int edge, std::span<std::byte> body) {
   const uint64_t seed = mix(epoch_, step_, rank_ * kEdges + edge);
   if (wavefield_)
     wavefield_->fill(body, mix(epoch_, rank_ * kEdges + edge), step_);
@@ -95,10 +125,7 @@ void HaloExchange::write_strip(int edge) {
   store_word(body.data() + body.size(), seed ^ end_);
 }
 
-void HaloExchange::check_strip(int edge) {
-  const void* inbox = nullptr;
-  must(halyard_halo_inbox(halo_, edge, &inbox));
-  const std::span body(static_cast<const std::byte*>(inbox), edges_[edge].receive_bytes - kTrailer);
+void HaloExchange::check_strip(int edge, std::span<const std::byte> body) {
   const uint64_t sender = edges_[edge].member * kEdges + (edge ^ 1), seed = mix(epoch_, step_, sender);
   uint64_t wrong = wavefield_ ? wavefield_->count_wrong(body, mix(epoch_, sender), step_)
                               : (options_.stamp ? count_wrong_stamps : count_wrong)(body, seed);

@@ -6,6 +6,7 @@
 #include <array>
 #include <optional>
 
+#include "base/function_ref.h"
 #include "bench/benchmarks.h"
 #include "bench/wavefield.h"
 
@@ -38,8 +39,12 @@ class HaloExchange {
   uint64_t diameter() const { return std::max(1, shape_[0] / 2 + shape_[1] / 2 + shape_[2] / 2); }
   size_t strip_bytes(int sender, int edge) const;
   Duration compute_time() const;
-  void write_strip(int edge);
-  void check_strip(int edge);
+  void as_own_work(FunctionRef<void()> work);
+  void start();
+  void wait();
+  // The trailer follows `body`.
+  void write_strip(int edge, std::span<std::byte> body);
+  void check_strip(int edge, std::span<const std::byte> body);
 
   const HaloOptions& options_;
   std::optional<Wavefield> wavefield_;
@@ -51,6 +56,7 @@ class HaloExchange {
   uint64_t step_ = 0;
   uint64_t end_ = 0;
   uint64_t wrong_bytes_ = 0;
+  Duration own_work_{};  // in this step
 };
 
 }  // namespace halyard::bench

@@ -44,7 +44,7 @@ Time common_moment() {
 class HaloRun {
  public:
   explicit HaloRun(const HaloOptions& options)
-      : options_(options), exchange_(options), leader_(my_rank() == 0), bar_(leader_ && options.terminal) {}
+      : options_(options), leader_(my_rank() == 0), bar_(leader_ && options.terminal) {}
 
   Json run() {
     uint32_t incarnation = 0;
@@ -52,19 +52,29 @@ class HaloRun {
     new_here_ = incarnation > 0;
     for (bool broken = new_here_;; broken = true) {
       try {
-        broken ? rejoin() : begin();
+        exchange_.emplace(options_);
+        broken ? resume() : begin();
         step_to_the_end();
         return report();
       } catch (const Failure& failure) {
         if (!survives(failure)) throw;
-        outages_.note(failure);
+        outages_.note(cause_of(failure));
         bar_.abandon();
       }
+      rejoin();
     }
   }
 
  private:
   bool timed() const { return options_.seconds > 0; }
+
+  // A neighbour may have exited only to rejoin. The world's error names the first rank that failed.
+  static Failure cause_of(const Failure& failure) {
+    if (failure.cause != HALYARD_CAUSE_EXITED || halyard_barrier(HALYARD_WORLD) != HALYARD_PEER_FAILED) return failure;
+    Failure first(*halyard_last_error());
+    first.unix_time = failure.unix_time;
+    return first;
+  }
 
   bool survives(const Failure& failure) const {
     if (failure.status != HALYARD_PEER_FAILED) return false;
@@ -74,8 +84,8 @@ class HaloRun {
   }
 
   void begin() {
-    exchange_.restart(0, 0, options_.warmup);
-    exchange_.step();
+    exchange_->restart(0, 0, options_.warmup);
+    exchange_->step();
     must(halyard_sync(HALYARD_WORLD));
     // The host that was launched last has waited least.
     const double time = unix_now();
@@ -83,13 +93,26 @@ class HaloRun {
     position_.startup = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(startup));
     position_.first_step_unix = first_step;
     if (leader_) print_heading();
-    while (!exchange_.ended()) exchange_.step();
+    while (!exchange_->ended()) exchange_->step();
   }
 
+  // The survivors stay, since what they have measured is in their private memory.
   void rejoin() {
+    measurements_ = with_this_incarnation();
+    exchange_.reset();
+    compression_before_ = {};
+    must(halyard_rejoin());
+  }
+
+  Measurements with_this_incarnation() const {
+    Measurements latest{.wrong_bytes = exchange_ ? exchange_->wrong_bytes() : 0,
+                        .compression = Compression::read() - compression_before_};
+    latest.read_process();
+    return latest += measurements_;
+  }
+
+  void resume() {
     if (began_ != kNever) position_.elapsed = now() - began_;
-    must(halyard_recover(HALYARD_WORLD));
-    must(halyard_barrier(HALYARD_WORLD));
     position_ = reduced(position_, kFurthest);
     outages_.close(new_here_);
     new_here_ = false;
@@ -99,7 +122,7 @@ class HaloRun {
   }
 
   void step_to_the_end() {
-    exchange_.restart(outages_.count() + 1, position_.steps, timed() ? HaloExchange::kNoEnd : options_.steps);
+    exchange_->restart(outages_.count() + 1, position_.steps, timed() ? HaloExchange::kNoEnd : options_.steps);
     const std::chrono::duration<double> period(options_.rate > 0 ? 1 / options_.rate : 0);
     must(halyard_sync(HALYARD_WORLD));
     const Time origin = options_.rate > 0 ? common_moment() : now();
@@ -110,18 +133,17 @@ class HaloRun {
     std::this_thread::sleep_until(origin);
     if (cpu_began_ == Duration::max()) compression_before_ = Compression::read();
     cpu_began_ = std::min(cpu_began_, cpu_time(CLOCK_PROCESS_CPUTIME_ID));
-    for (Time time = now(); !exchange_.ended(); time = now()) {
+    for (Time time = now(); !exchange_->ended(); time = now()) {
       if (options_.rate > 0 && time - next_tick() >= period) mark_late(position_.steps);
-      if (timed() && in_seconds(time - began_) >= options_.seconds) exchange_.ask_to_end();
+      if (timed() && in_seconds(time - began_) >= options_.seconds) exchange_->ask_to_end();
       if (bar_.due(time)) draw_progress(time);
-      measurements_.exchange.add(exchange_.step());
-      position_.steps = exchange_.next_step();
+      measurements_.exchange.add(exchange_->step());
+      position_.steps = exchange_->next_step();
       ++made;
       if (options_.rate > 0) std::this_thread::sleep_until(next_tick());
     }
     measurements_.elapsed = now() - began_;
     measurements_.cpu = cpu_time(CLOCK_PROCESS_CPUTIME_ID) - cpu_began_;
-    measurements_.compression = Compression::read() - compression_before_;
     draw_progress(now());
   }
 
@@ -148,7 +170,7 @@ class HaloRun {
 
   void print_heading() const {
     say(fmt::format("Halo exchange: {}", describe_job()));
-    say(fmt::format("{} grid{}, six strips of {}{} a step, {}", fmt::join(exchange_.shape(), "x"),
+    say(fmt::format("{} grid{}, six strips of {}{} a step, {}", fmt::join(exchange_->shape(), "x"),
                     options_.shuffle ? " (shuffled)" : "", options_.uneven ? "about " : "",
                     readable_bytes(options_.bytes),
                     options_.stamp  ? "only one word in each 4 KiB written and checked"
@@ -157,10 +179,9 @@ class HaloRun {
   }
 
   Json report() {
-    measurements_.wrong_bytes = exchange_.wrong_bytes();
-    measurements_.edges_between_hosts = exchange_.edges_leaving_host();
-    measurements_.read_process();
-    const Measurements job = reduced(measurements_, kSum);
+    Measurements mine = with_this_incarnation();
+    mine.edges_between_hosts = exchange_->edges_leaving_host();
+    const Measurements job = reduced(mine, kSum);
     const uint64_t late_steps = count_late_steps();
     Json result = to_json(job, late_steps);
     if (leader_) print_table(job, result);
@@ -170,7 +191,7 @@ class HaloRun {
   Json to_json(const Measurements& job, uint64_t late_steps) const {
     Json result{{"ranks", job_size()},
                 {"hosts", host_count()},
-                {"grid", exchange_.shape()},
+                {"grid", exchange_->shape()},
                 {"bytes", options_.bytes},
                 {"rate", options_.rate},
                 {"compute_us", in_microseconds(options_.compute)},
@@ -224,10 +245,10 @@ class HaloRun {
   }
 
   const HaloOptions& options_;
-  HaloExchange exchange_;
+  std::optional<HaloExchange> exchange_;  // made again in each incarnation
   bool leader_;
   ProgressBar bar_;
-  bool new_here_ = false;  // a replacement that no outage records yet
+  bool new_here_ = false;  // a new process that no outage records yet
   Position position_;
   Time began_ = kNever;  // when the timed steps began, on this host's clock
   Duration cpu_began_ = Duration::max();

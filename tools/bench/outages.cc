@@ -28,10 +28,10 @@ std::string list_briefly(std::span<const int> ranks) {
 
 void Outages::note(const Failure& failure) {
   if (answers_.empty()) announce(failure);
-  answers_.push_back({failure.unix_time, failure.cause == HALYARD_CAUSE_RECOVERING ? -1 : failure.rank});
+  answers_.push_back({failure.unix_time, failure.rank});
 }
 
-// Replacements have no record, and a second failure may have let only some ranks finish the last entry.
+// New processes have no record, and a second failure may have let only some ranks finish the last entry.
 void Outages::catch_up() {
   const auto [count, fullest] = reduced(std::array{static_cast<int>(outages_.size()), my_rank()}, kMax);
   if (count == 0) return;

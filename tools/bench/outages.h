@@ -12,7 +12,7 @@ class Outages {
  public:
   // Notes that a call has just failed here, and announces it at once, in case the job never recovers.
   void note(const Failure& failure);
-  // Collective, after a recovery: makes one outage of what every rank has noted, and of who is `new_here`.
+  // Collective, after a restart: makes one outage of what every rank has noted, and of who is `new_here`.
   void close(bool new_here);
 
   size_t count() const { return outages_.size(); }
@@ -37,7 +37,7 @@ class Outages {
   };
   struct Answer {
     double time;
-    int named;  // -1 if the call was only told of a recovery
+    int named;  // -1 if the error names no rank
   };
 
   void catch_up();

@@ -28,13 +28,13 @@ int launch_ranks(const JobOptions& job, std::span<char*> command_line) {
   return status == 0 && wrong ? 1 : status;
 }
 
-int run_as_rank(bool print_json, FunctionRef<Json()> benchmark) {
-  // This does not depend on --restarts, which may differ between hosts. The first step reports a failure in any case.
-  const halyard_init_options options{.size = sizeof options, .set_up_despite_failure = 1};
-  must(halyard_init(&options));
+int run_as_rank(const CommonOptions& common, FunctionRef<Json()> benchmark) {
+  const halyard_init_options options{.size = sizeof options, .will_rejoin = common.job.restarts > 0};
+  const halyard_status joined = halyard_init(&options);
+  must(joined == HALYARD_PEER_FAILED && options.will_rejoin ? halyard_rejoin() : joined);
   try {
     const Json result = benchmark();
-    if (print_json && my_rank() == 0) say(result.dump());
+    if (common.json && my_rank() == 0) say(result.dump());
     // Every rank has the result by now, so a peer's failure during finalize does not invalidate it.
     if (const halyard_status left = halyard_finalize(); left != HALYARD_PEER_FAILED) must(left);
     return result.number("wrong") == 0 ? 0 : 1;
@@ -48,7 +48,7 @@ int run_as_rank(bool print_json, FunctionRef<Json()> benchmark) {
 }  // namespace
 
 int run(const CommonOptions& options, std::span<char*> command_line, FunctionRef<Json()> benchmark) {
-  return options.launched_unix == 0 ? launch_ranks(options.job, command_line) : run_as_rank(options.json, benchmark);
+  return options.launched_unix == 0 ? launch_ranks(options.job, command_line) : run_as_rank(options, benchmark);
 }
 
 }  // namespace halyard::bench

@@ -37,14 +37,11 @@ std::string_view name_of(halyard_cause cause) {
       return "no majority";
     case HALYARD_CAUSE_LEFT:
       return "left";
-    case HALYARD_CAUSE_RECOVERING:
-      return kRecoveringCause;
     case HALYARD_CAUSE_UNCONFIRMED:
       return "unconfirmed";
-    case HALYARD_CAUSE_NONE:
-      break;
+    default:
+      return "";
   }
-  return "";
 }
 
 }  // namespace
@@ -113,7 +110,7 @@ void CallRecorder::report(ApiCall call) {
   if (error.status != HALYARD_PEER_FAILED) throw std::runtime_error(fmt::format("{}: {}", name_of(call), message));
 
   Process named{error.rank, error.incarnation};
-  halyard_host_of(named.rank, &named.host);  // fails only if start-up did
+  halyard_current_host_of(named.rank, &named.host);  // fails only if start-up did
   note({.kind = Event::Kind::kTold,
         .time = time,
         .process = named,

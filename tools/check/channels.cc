@@ -73,9 +73,4 @@ uint64_t Channels::digest_writes_of(int rank) const {
   return digest;
 }
 
-void Channels::wipe() {
-  for (size_t channel = 0; channel < count(); ++channel) std::memset(base(channel), 0, kWordBytes + 2 * area_bytes_);
-  std::ranges::fill(shared().pools, 0);
-}
-
 }  // namespace halyard::check

@@ -55,8 +55,6 @@ class Channels {
 
   // A digest of all the memory here that `rank` alone writes to.
   uint64_t digest_writes_of(int rank) const;
-  // Zeroes everything but the zombie_counter. Nothing may be in flight.
-  void wipe();
 
  private:
   static constexpr size_t kWordBytes = round_up(sizeof(ChannelWords), kCacheLine);

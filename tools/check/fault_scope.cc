@@ -69,12 +69,33 @@ bool breaks_group(const Fault& fault, const Event& joined) {
   return near > 0 && far > 0;
 }
 
-// A process that was killed leaves no last event, so its end is known only from the fault that hit it.
+const ProcessLog* successor_of(const Records& records, const Process& process) {
+  const ProcessLog* found = nullptr;
+  for (const ProcessLog& log : records.logs)
+    if (log.process.rank == process.rank && log.process > process && (!found || log.process < found->process))
+      found = &log;
+  return found;
+}
+
+const ProcessLog* predecessor_of(const Records& records, const Process& process) {
+  const ProcessLog* found = nullptr;
+  for (const ProcessLog& log : records.logs)
+    if (log.process.rank == process.rank && log.process < process && (!found || log.process > found->process))
+      found = &log;
+  return found;
+}
+
+// A process that was killed leaves no last event, so its end is known only from its successor, or the fault that hit
+// it.
 bool is_alive(const Records& records, const ProcessLog& log, UnixTime time) {
   const Event* joined = log.first(Event::Kind::kJoined);
   if (!joined || joined->time > time) return false;
   if (log.events.back().time >= time) return true;
-  return !log.first(Event::Kind::kEnded) && std::ranges::none_of(records.faults, [&](const Fault& earlier) {
+  if (log.first(Event::Kind::kEnded)) return false;
+  if (const ProcessLog* next = successor_of(records, log.process);
+      next && next->first(Event::Kind::kJoined)->time < time)
+    return false;
+  return std::ranges::none_of(records.faults, [&](const Fault& earlier) {
     return earlier.at < time && (must_fail(earlier) || earlier.kind == Fault::Kind::kDrain) && hits(earlier, log);
   });
 }
@@ -84,9 +105,7 @@ bool is_working(const ProcessLog& log, UnixTime time) {
   for (const Event& event : log.events) {
     if (event.time > time) break;
     if (event.kind == Event::Kind::kResumed) working = true;
-    if (event.kind == Event::Kind::kTold || event.kind == Event::Kind::kRestoring ||
-        event.kind == Event::Kind::kCompleted)
-      working = false;
+    if (event.kind == Event::Kind::kTold || event.kind == Event::Kind::kCompleted) working = false;
   }
   return working;
 }

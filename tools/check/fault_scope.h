@@ -23,6 +23,10 @@ bool touches_group(const Fault& fault, const Event& joined);
 // Does it take away a member, or come between two?
 bool breaks_group(const Fault& fault, const Event& joined);
 
+// The first incarnation after that of `process` in which its rank has a log, and the last one before. They may be null.
+const ProcessLog* successor_of(const Records& records, const Process& process);
+const ProcessLog* predecessor_of(const Records& records, const Process& process);
+
 // Whether the process had joined by then, and had not ended.
 bool is_alive(const Records& records, const ProcessLog& log, UnixTime time);
 // Whether it had resumed by then, and had neither been told of a failure since, nor finished.

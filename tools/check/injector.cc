@@ -34,7 +34,6 @@ std::filesystem::path fault_file(const std::filesystem::path& records, int host)
 Injector::Injector(const Workload& workload, const JobOptions& job, std::vector<Step> schedule)
     : workload_(workload),
       ranks_(job.ranks),
-      restarts_(workload.may_run_out_of_restarts ? job.restarts : INT64_MAX),
       schedule_(std::move(schedule)),
       faults_(fault_file(workload.records, workload.host)) {
   const auto ranks = job.block_of(job.host_index);
@@ -69,7 +68,7 @@ void Injector::run() {
   const UnixTime began = unix_now();  // long after the origin, if this host is a replacement
   for (const Step& step : schedule_) {
     if (*origin + step.at < began - kMostLateness) continue;
-    if (out_of_restarts_ || !sleep_until(*origin + step.at)) break;
+    if (!sleep_until(*origin + step.at)) break;
     if (step.during == Step::During::kRecovery) await_recovery(step.rank);
     if (step.during == Step::During::kRestore) await_restore(step.rank);
     if (step.during == Step::During::kSave) await([&] { return pages_.at(step.rank)->saving.load(); }, kBriefPhase);
@@ -110,20 +109,20 @@ void Injector::await_order_taken(int rank) {
   await([&] { return pages_.at(rank)->order == Order::kNone; });
 }
 
-// Waits until the group's ranks on this host are in halyard_recover, except for one, which may be computing.
+// Waits until the group's ranks on this host are in halyard_rejoin, except for one that was killed and one that
+// computes.
 void Injector::await_recovery(int rank) {
   const Range group = workload_.group_of(rank, ranks_);
   const auto outside = [&](const auto& item) {
     return group.contains(item.first) && item.second->call != ApiCall::recover;
   };
-  await([&] { return pages_.at(rank)->call == ApiCall::recover && std::ranges::count_if(pages_, outside) <= 1; });
+  await([&] { return pages_.at(rank)->call == ApiCall::recover && std::ranges::count_if(pages_, outside) <= 2; });
 }
 
-// The replacement of the rank that was just killed is among those that must have entered the loop.
 void Injector::await_restore(int rank) {
   const Range group = workload_.group_of(rank, ranks_);
   const auto outside = [&](const auto& item) {
-    return group.contains(item.first) && item.second->call != ApiCall::recover;
+    return group.contains(item.first) && item.second->call != ApiCall::restore;
   };
   await([&] { return std::ranges::none_of(pages_, outside); }, kBriefPhase);
 }
@@ -174,8 +173,6 @@ void Injector::carry_out(const Step& step) {
               .at = at,
               .until = at + step.seconds,
               .process = Process{step.rank, page->incarnation, workload_.host}};
-  fault.out_of_restarts = must_fail(fault) && ++restarts_used_[workload_.groups > 1 ? step.rank : 0] > restarts_;
-  out_of_restarts_ |= fault.out_of_restarts;
   send_signal(process, fault.kind == Fault::Kind::kKill ? SIGKILL : SIGSTOP);
   lock.unlock();  // the launcher takes it at each exit, and must not wait for a disk
   if (fault.kind == Fault::Kind::kKill)

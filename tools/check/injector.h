@@ -48,9 +48,6 @@ class Injector {
 
   const Workload& workload_;
   int ranks_;
-  int64_t restarts_;
-  std::map<int, int64_t> restarts_used_;  // by the faults so far: by rank, or all under 0 if the job is one group
-  bool out_of_restarts_ = false;
   std::vector<Step> schedule_;
   UnixTime back_at_ = 0;  // when a disk last let it go on after a long wait
   std::map<int, WorkerPage> pages_;

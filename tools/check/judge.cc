@@ -17,6 +17,7 @@ Judgement judge(const Records& records, const JudgeOptions& options) {
   if (options.faults_known) {
     judge_apart(records, judgement);
     judge_answers(records, options, judgement);
+    judge_incarnations(records, options, judgement);
     judge_failures(records, options, judgement);
   }
   return judgement;

@@ -18,11 +18,12 @@ struct Violation {
 // How the job answered one fault. Times count from the fault's start.
 struct Answer {
   Fault fault;
-  std::string_view phase;            // see phase.h
-  int answered = 0;                  // processes that had to be told, and were
-  double slowest = 0;                // leaving out those that were computing or paused themselves
-  std::map<std::string, int> calls;  // which calls told them
-  std::optional<double> replaced;    // when the last replacement had joined
+  std::string_view phase;  // see phase.h
+  int answered = 0;        // processes that had to be told, and were
+  double slowest = 0;      // leaving out those that were computing or paused themselves
+  std::map<std::string, int>
+      calls;                       // which calls told them; "recover" counts those that were already in halyard_rejoin
+  std::optional<double> replaced;  // when the last rank had joined the next incarnation that ran
   std::optional<double> running_again;
 };
 
@@ -35,9 +36,10 @@ struct Judgement {
   uint64_t steps = 0;                         // of the stencil load, summed over the ranks
   std::map<std::string, uint64_t> restores;   // by origin, summed over the ranks
   uint64_t restores_that_had_to_succeed = 0;  // by a group that had lost no more than its checkpoint's level allows
-  uint64_t clean_drains = 0;                  // with no other fault in the group
+  uint64_t clean_drains = 0;                  // with no other fault in the job
   uint64_t disk_errors = 0;                   // summed over the ranks
   uint64_t apart_checks = 0;
+  bool ran_out_of_restarts = false;  // so the job had to fail
   std::vector<Violation> violations;
   std::vector<Violation> excused;  // violations but for the waits for the disk of the records
   std::vector<std::string> false_failures;
@@ -51,6 +53,8 @@ struct JudgeOptions {
   double skew = 0;
   // Whether these are the records of one host, which may have been a spare that was never needed.
   bool may_be_empty = false;
+  // Whether the launcher is known to have exited with status 0.
+  bool succeeded = false;
 };
 
 // The records may be those of some hosts only, and may lack their traffic.
@@ -64,6 +68,7 @@ void judge_checkpoints(const Records& records, const JudgeOptions& options, Judg
 void judge_disk(const Records& records, const JudgeOptions& options, Judgement& judgement);
 void judge_apart(const Records& records, Judgement& judgement);
 void judge_answers(const Records& records, const JudgeOptions& options, Judgement& judgement);
+void judge_incarnations(const Records& records, const JudgeOptions& options, Judgement& judgement);
 void judge_failures(const Records& records, const JudgeOptions& options, Judgement& judgement);
 
 std::string describe(const Process& process);

@@ -14,16 +14,6 @@ using Kind = Event::Kind;
 
 // How long a process may take to get back into a call, once it has stopped computing or has been woken.
 constexpr double kReturnSeconds = 0.5;
-// Silence is counted from a victim's last heartbeat. So of two faults within one heartbeat period, the later may be
-// found first, and a call returns only one error.
-constexpr double kSimultaneousSeconds = 0.2;
-
-// Such a call depends on its target alone.
-bool is_one_sided(const Event& told) {
-  return told.call == "put" || told.call == "get" || told.call == "atomic" || told.call == "quiet";
-}
-
-bool enters_recovery(const Event& event) { return event.kind == Kind::kRecovering || event.kind == Kind::kRestoring; }
 
 // A process that is waiting for the disk of its records at the deadline, or was just before, must first get back.
 UnixTime after_disk_waits(const ProcessLog& log, UnixTime deadline) {
@@ -49,13 +39,11 @@ class AnswerJudge {
   void judge_victim(const ProcessLog& log);
   void judge_member(const ProcessLog& log);
   void judge_stickiness(const ProcessLog& log);
-  void time_recovery(const ProcessLog& log, UnixTime told);
+  void time_restart(int64_t failed);
 
-  bool victim_was_restarted_in_time() const;
-  const Event* find_answer(const ProcessLog& log) const;
+  void judge_incarnation(const std::vector<const ProcessLog*>& members);
   Deadline deadline_of(const ProcessLog& log) const;
   bool was_away(const ProcessLog& log, UnixTime told) const;
-  bool was_restoring(const ProcessLog& log) const;
   void violate(std::string promise, const ProcessLog& log, std::string_view what) {
     judgement_.violations.push_back(
         {std::move(promise), fmt::format("{} at {:.3f}: {} {}", fault_.name, fault_.at, describe(log.process), what)});
@@ -70,14 +58,28 @@ class AnswerJudge {
 
 Answer AnswerJudge::judge() {
   if (!must_fail(fault_)) return answer_;
-  for (const ProcessLog& log : records_.logs) {
-    if (!is_alive(records_, log, fault_.at)) continue;
-    const Event& joined = *log.first(Kind::kJoined);
-    const bool hit = hits(fault_, log);
-    if (hit) judge_victim(log);
-    if (breaks_group(fault_, joined) && (!hit || fault_.kind == Fault::Kind::kCut)) judge_member(log);
-  }
+  std::map<int64_t, std::vector<const ProcessLog*>> alive;  // by incarnation
+  for (const ProcessLog& log : records_.logs)
+    if (is_alive(records_, log, fault_.at)) alive[log.process.incarnation].push_back(&log);
+  for (const auto& [incarnation, members] : alive)
+    if (!fault_.process || fault_.process->incarnation == incarnation) judge_incarnation(members);
+  if (!answer_.calls.empty()) time_restart(fault_.process ? fault_.process->incarnation : alive.rbegin()->first);
   return answer_;
+}
+
+// With restarts, every member must be told of any group's failure.
+void AnswerJudge::judge_incarnation(const std::vector<const ProcessLog*>& members) {
+  const bool is_hit = std::ranges::any_of(members, [&](const ProcessLog* log) { return hits(fault_, *log); });
+  // The ranks of a host may all be guests elsewhere.
+  if (!is_hit && std::ssize(members) == members.front()->first(Kind::kJoined)->job_size) return;
+  const auto is_broken = [&](const ProcessLog* log) { return breaks_group(fault_, *log->first(Kind::kJoined)); };
+  const bool is_over = members.front()->first(Kind::kJoined)->recovers &&
+                       ((is_hit && fails_all(fault_)) || std::ranges::any_of(members, is_broken));
+  for (const ProcessLog* log : members) {
+    const bool hit = hits(fault_, *log);
+    if (hit) judge_victim(*log);
+    if ((is_over || is_broken(log)) && (!hit || fault_.kind == Fault::Kind::kCut)) judge_member(*log);
+  }
 }
 
 // A process that the fault must fail is either killed, or is told that it has been evicted.
@@ -91,48 +93,6 @@ void AnswerJudge::judge_victim(const ProcessLog& log) {
     violate("Fencing", log, "should have failed, and carried on");
   else if (told && told->time > after_disk_waits(log, limit) && !log.first(Kind::kComputed, fault_.at))
     violate("Answer", log, fmt::format("was told only {:.3f} s after the fault had ended", told->time - fault_.until));
-}
-
-// This shows that the failure was found in time, since a replacement is started only after that.
-bool AnswerJudge::victim_was_restarted_in_time() const {
-  return std::ranges::any_of(records_.logs, [&](const ProcessLog& next) {
-    const UnixTime started = next.events.front().time;
-    return started > fault_.at && started <= fault_.at + kAnswerSeconds &&
-           std::ranges::any_of(records_.logs, [&](const ProcessLog& victim) {
-             return victim.process.rank == next.process.rank && is_alive(records_, victim, fault_.at) &&
-                    hits(fault_, victim);
-           });
-  });
-}
-
-// A call that depends on this victim, and brings news of a later fault, has not answered this one. A process that
-// enters recover for another fault may have taken this one in with it; but if that recover then fails naming this
-// victim, only that is the answer.
-const Event* AnswerJudge::find_answer(const ProcessLog& log) const {
-  const auto names_victim = [&](const Event& told) {
-    return told.cause != kRecoveringCause && hits(fault_, told.process, 0);
-  };
-  // No group resumes before it knows of all its failures, and has had them replaced.
-  const auto may_stand_for_both = [&](const Event& told) {
-    return log.first(Kind::kResumed, told.time) && victim_was_restarted_in_time();
-  };
-  const auto of_a_later_fault = [&](const Event& told) {
-    return told.cause != kRecoveringCause && !is_one_sided(told) &&
-           std::ranges::any_of(records_.faults, [&](const Fault& later) {
-             return later.at > fault_.at + (may_stand_for_both(told) ? kSimultaneousSeconds : 0) &&
-                    later.at <= told.time && may_fail(later) && hits(later, told.process, 0);
-           });
-  };
-  const Event* answer = nullptr;
-  bool first = true;
-  for (const Event& event : log.events) {
-    if (answer && (event.kind == Kind::kResumed || !fault_.process)) break;
-    if (event.time < start_ || (event.kind != Kind::kTold && !enters_recovery(event))) continue;
-    if (event.kind == Kind::kTold && names_victim(event)) return &event;
-    if (!answer && (event.kind == Kind::kTold ? !of_a_later_fault(event) : first)) answer = &event;
-    first = false;
-  }
-  return answer;
 }
 
 AnswerJudge::Deadline AnswerJudge::deadline_of(const ProcessLog& log) const {
@@ -151,17 +111,16 @@ AnswerJudge::Deadline AnswerJudge::deadline_of(const ProcessLog& log) const {
   return deadline;
 }
 
-// The contract lets a call wait if its purpose is to wait for replacements, as that of halyard_checkpoint_loop is.
-bool AnswerJudge::was_restoring(const ProcessLog& log) const {
-  const auto after = std::ranges::upper_bound(log.events, fault_.at, {}, &Event::time);
-  return after != log.events.begin() && std::prev(after)->kind == Kind::kRestoring;
-}
-
+// A process leaves its incarnation at its first error, whichever fault that names. It then makes no call but
+// halyard_rejoin, whose purpose is to wait.
 void AnswerJudge::judge_member(const ProcessLog& log) {
-  if (was_restoring(log)) return time_recovery(log, fault_.at);
+  const Event* answer = log.first(Kind::kTold);
+  if (answer && answer->time < start_) {
+    if (log.first(Kind::kRecovering)) ++answer_.calls["recover"];
+    return;
+  }
   judge_stickiness(log);
   const Deadline deadline = deadline_of(log);
-  const Event* answer = find_answer(log);
   const bool late = !answer || answer->time > deadline.time;
   if (late && deadline.failed_too) return;
   if (!answer) {
@@ -174,8 +133,7 @@ void AnswerJudge::judge_member(const ProcessLog& log) {
   if (late) violate("Answer", log, fmt::format("was told after {:.3f} s", delay));
   if (late || !was_away(log, answer->time)) answer_.slowest = std::max(answer_.slowest, delay);
   ++answer_.answered;
-  ++answer_.calls[answer->kind == Kind::kTold ? answer->call : "recover"];
-  time_recovery(log, answer->time);
+  ++answer_.calls[answer->call];
 }
 
 // Whether it computed, waited for its disk or was paused at some time between the fault and its answer.
@@ -195,14 +153,17 @@ void AnswerJudge::judge_stickiness(const ProcessLog& log) {
   }
 }
 
-void AnswerJudge::time_recovery(const ProcessLog& log, UnixTime told) {
-  const Event* resumed = log.first(Kind::kResumed, told);
-  if (!resumed || resumed->time - fault_.at <= answer_.running_again) return;
-  answer_.running_again = resumed->time - fault_.at;
-  for (const ProcessLog& other : records_.logs) {
-    const Event* joined = other.first(Kind::kJoined, start_);
-    if (joined && joined->time <= resumed->time && touches_group(fault_, *joined))
-      answer_.replaced = std::max(answer_.replaced.value_or(0), joined->time - fault_.at);
+// An incarnation whose start failed does not count.
+void AnswerJudge::time_restart(int64_t failed) {
+  int64_t next = INT64_MAX;
+  for (const ProcessLog& log : records_.logs)
+    if (log.process.incarnation > failed && log.first(Kind::kResumed, fault_.at))
+      next = std::min(next, log.process.incarnation);
+  for (const ProcessLog& log : records_.logs) {
+    const Event* resumed = log.first(Kind::kResumed);
+    if (log.process.incarnation != next || !resumed) continue;
+    answer_.replaced = std::max(answer_.replaced.value_or(0), log.first(Kind::kJoined)->time - fault_.at);
+    answer_.running_again = std::max(answer_.running_again.value_or(0), resumed->time - fault_.at);
   }
 }
 

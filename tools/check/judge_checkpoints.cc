@@ -12,7 +12,7 @@ namespace {
 
 using Kind = Event::Kind;
 
-// What the records say of one group between two recoveries.
+// What the records say of one group in one incarnation.
 struct EpochSummary {
   const std::vector<Member>* members = nullptr;
   const Event* latest_saved = nullptr;
@@ -56,16 +56,12 @@ std::map<int, Epochs> summarise_by_group(const Records& records) {
   return groups;
 }
 
-// Whether the checkpoint's level covers the loss of every process that held it and is not among `now`.
+// The launchers hold a checkpoint, so its level must cover each that ran a member then, and runs none now.
 bool must_survive(const Level& level, const std::vector<Member>& holders, const std::vector<Member>& now) {
-  std::set<int> lost_hosts;
-  int lost_ranks = 0;
-  for (size_t index = 0; index < holders.size() && index < now.size(); ++index) {
-    if (holders[index].incarnation == now[index].incarnation) continue;
-    lost_hosts.insert(holders[index].host);
-    ++lost_ranks;
-  }
-  return std::ssize(lost_hosts) <= level.hosts || lost_ranks <= level.ranks;
+  std::set<uint64_t> lost;
+  for (const Member& member : holders) lost.insert(member.launcher_id);
+  for (const Member& member : now) lost.erase(member.launcher_id);
+  return std::ssize(lost) <= level.hosts;
 }
 
 class CheckpointJudge {
@@ -146,7 +142,8 @@ void CheckpointJudge::judge_survival(const EpochSummary& saved_in, uint64_t epoc
   const bool covered =
       saved.level.in_directory || (saved_in.members && must_survive(saved.level, *saved_in.members, *restored.members));
   judgement_.restores_that_had_to_succeed += covered;
-  if (!covered || restored.first_step >= saved.step) return;
+  // Beyond the level it may be lost, but an older one from memory would be a step back in silence.
+  if (restored.first_step >= saved.step || !(covered || restored.origins.contains("memory"))) return;
   violate("Saved", fmt::format("step {} was reported saved at {:.3f}, against the loss of {} hosts or {} ranks{}, but "
                                "epoch {} went back to step {}",
                                saved.step, saved.time, saved.level.hosts, saved.level.ranks,
@@ -166,14 +163,14 @@ void CheckpointJudge::judge_origin(uint64_t epoch, const EpochSummary& restored,
                                  in_directory, epoch, restored.first_step));
 }
 
-// Applies only if drains were the only harm to the group between the two epochs.
+// Applies only if drains were the only harm to the job between the two epochs.
 void CheckpointJudge::judge_drain(const EpochSummary& before, uint64_t epoch, const EpochSummary& after) {
-  const Event group{.group = {after.members->front().rank, after.members->back().rank},
-                    .group_hosts = {0, std::numeric_limits<int>::max()}};
+  constexpr Range kAll{0, std::numeric_limits<int>::max()};
+  const Event job{.group = kAll, .group_hosts = kAll};
   bool drained = false;
   for (const Fault& fault : records_.faults) {
     if (fault.at > after.resumed || fault.until < before.resumed || !may_fail(fault)) continue;
-    if (!touches_group(fault, group)) continue;
+    if (!touches_group(fault, job)) continue;
     if (fault.kind != Fault::Kind::kDrain) return;
     drained = true;
   }

@@ -26,8 +26,7 @@ bool was_left_uninformed(const ProcessLog& log, const Event& saved) {
   const bool stepped_on =
       log.traffic && !log.traffic->empty() && log.traffic->back().time > saved.time + kAnswerSeconds;
   return stepped_on && std::ranges::none_of(log.events, [&](const Event& event) {
-           return (event.kind == Kind::kDiskFull || event.kind == Kind::kRestoring) &&
-                  std::abs(event.time - saved.time) <= kAnswerSeconds;
+           return event.kind == Kind::kDiskFull && std::abs(event.time - saved.time) <= kAnswerSeconds;
          });
 }
 

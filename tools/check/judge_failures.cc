@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <set>
 
 #include "check/fault_scope.h"
 #include "check/judge.h"
@@ -38,7 +37,11 @@ class FailureJudge {
   bool explained(const Process& process, UnixTime started, UnixTime time) const;
   bool may_have_been_ended(const ProcessLog& log) const;
   bool has_left(const Process& process, UnixTime time) const;
-  bool group_was_hurt(const Range& group, UnixTime from, UnixTime to) const;
+  bool was_hit_while_rejoining(const Process& process, UnixTime time) const;
+  bool may_have_left_unrecorded(const ProcessLog& witness, const Event& told) const;
+  void judge_closing(const ProcessLog& log, UnixTime time, std::string_view source);
+  bool was_sent_home(const ProcessLog& log) const;
+  bool was_job_hit(UnixTime from, UnixTime to) const;
 
   const Records& records_;
   const JudgeOptions& options_;
@@ -53,12 +56,11 @@ FailureJudge::FailureJudge(const Records& records, const JudgeOptions& options, 
   for (const ProcessLog& log : records.logs) {
     logs_.emplace(log.process.rank, &log);
     const Event* ended = log.first(Kind::kEnded);
-    if (ended && ended->ending == Ending::kGaveUp && log.first(Kind::kResumed))
+    if (ended && ended->ending == Ending::kGaveUp && log.first(Kind::kResumed) && !log.first(Kind::kJoined)->recovers)
       abandoned_ = std::min(abandoned_, ended->time);
   }
   // The launcher may then end the other ranks, but not before they have had their answer.
-  for (const Fault& fault : records.faults)
-    if (fault.out_of_restarts) abandoned_ = std::min(abandoned_, fault.at + kAnswerSeconds);
+  if (judgement.ran_out_of_restarts) abandoned_ = std::min(abandoned_, records.faults.back().at + kAnswerSeconds);
 }
 
 void FailureJudge::claim(const Process& process, UnixTime time, std::string source) {
@@ -75,10 +77,8 @@ bool FailureJudge::explained(const Process& process, UnixTime started, UnixTime 
 
 // Whether a fault may have ended it where its record stops.
 bool FailureJudge::may_have_been_ended(const ProcessLog& log) const {
-  UnixTime last = log.events.back().time;
-  if (log.traffic && !log.traffic->empty()) last = std::max(last, log.traffic->back().time);
   return std::ranges::any_of(records_.faults, [&](const Fault& fault) {
-    return may_fail(fault) && hits(fault, log) && last <= fault.until + kAnswerSeconds;
+    return may_fail(fault) && hits(fault, log) && log.last_time() <= fault.until + kAnswerSeconds;
   });
 }
 
@@ -87,98 +87,108 @@ bool FailureJudge::has_left(const Process& process, UnixTime time) const {
   const auto [begin, end] = logs_.equal_range(process.rank);
   return std::any_of(begin, end, [&](const auto& item) {
     const ProcessLog& log = *item.second;
-    const Event* ended = log.first(Kind::kEnded);
+    const Event* left = log.first(log.first(Kind::kRecovering) ? Kind::kRecovering : Kind::kEnded);
     const bool may_be_it = log.process == process || log.process.incarnation < 0;
-    return may_be_it && ended && ended->time <= time + options_.skew;
+    return may_be_it && left && left->time <= time + options_.skew;
   });
 }
 
-bool FailureJudge::group_was_hurt(const Range& group, UnixTime from, UnixTime to) const {
-  const auto begin = logs_.lower_bound(group.first);
-  const auto end = logs_.upper_bound(group.last);
-  const bool all_on_record =
-      std::count_if(begin, end, [](const auto& item) { return item.second->process.incarnation == 0; }) == group.size();
-  return !all_on_record || std::any_of(begin, end, [&](const auto& item) {
-    return std::ranges::any_of(item.second->events, [&](const Event& event) {
-      const bool real = event.kind == Kind::kJoined || (event.kind == Kind::kTold && event.cause != kRecoveringCause);
-      return real && event.time >= from && event.time <= to;
-    });
+// Every survivor leaves once a fault has ended its incarnation, and a host that judges alone lacks the others' records.
+bool FailureJudge::may_have_left_unrecorded(const ProcessLog& witness, const Event& told) const {
+  const Event* joined = witness.first(Kind::kJoined);
+  if (!joined || !joined->recovers || told.cause != "exited" || logs_.contains(told.process.rank)) return false;
+  return std::ranges::any_of(records_.faults, [&](const Fault& fault) {
+    return may_fail(fault) && fault.process && fault.process->incarnation == told.process.incarnation &&
+           fault.process->rank != told.process.rank && told.time >= fault.at - options_.skew &&
+           told.time <= fault.until + kAnswerSeconds;
+  });
+}
+
+// Such a fault is recorded against the incarnation that the process had left, and may fail the one that it was joining.
+bool FailureJudge::was_hit_while_rejoining(const Process& process, UnixTime time) const {
+  const ProcessLog* before = predecessor_of(records_, process);
+  const Event* left = before ? before->first(Kind::kRecovering) : nullptr;
+  return left && std::ranges::any_of(records_.faults, [&](const Fault& fault) {
+           return may_fail(fault) && hits(fault, *before) && fault.until >= left->time &&
+                  time >= fault.at - options_.skew && time <= fault.until + kAnswerSeconds;
+         });
+}
+
+bool FailureJudge::was_job_hit(UnixTime from, UnixTime to) const {
+  return std::ranges::any_of(records_.faults, [&](const Fault& fault) {
+    return may_fail(fault) && fault.at - options_.skew <= to && fault.until + kAnswerSeconds >= from;
+  });
+}
+
+// The job restarts for a guest as soon as its own host, or a spare, has come. A new fault may take that away again.
+bool FailureJudge::was_sent_home(const ProcessLog& log) const {
+  const Event* joined = log.first(Kind::kJoined);
+  const ProcessLog* next = joined && joined->is_guest ? successor_of(records_, log.process) : nullptr;
+  if (!next) return false;
+  const Event& arrived = *next->first(Kind::kJoined);
+  return !arrived.is_guest || std::ranges::any_of(records_.faults, [&](const Fault& fault) {
+    return may_fail(fault) && fault.at > joined->time && fault.at < arrived.time;
   });
 }
 
 // An error for lack of a majority is a report of the caller's own failure, though it names a rank that is out of reach.
 // So is an unconfirmed one, if the caller then goes out.
 void FailureJudge::judge_reports(const ProcessLog& log) {
+  const Event* told = log.first(Kind::kTold);
+  if (!told) return;
+  const bool went_out = log.ending() == Ending::kOut;
+  const bool is_own = told->cause == "no majority" || told->process.rank == log.process.rank ||
+                      (told->cause == "unconfirmed" && went_out);
+  const std::string source = fmt::format("{} was told in {}: {}", describe(log.process), told->call, told->message);
+  if (is_own || went_out) claim(log.process, told->time, source);
+  if (is_own) return;
+  if (told->process.rank < 0) return judge_closing(log, told->time, source);
+  if (!may_have_left_unrecorded(log, *told)) claim(told->process, told->time, source);
   const Event* joined = log.first(Kind::kJoined);
-  const Event* ended = log.first(Kind::kEnded);
-  UnixTime epoch_start = 0;
-  for (auto event = log.events.begin(); event != log.events.end(); ++event) {
-    if (event->kind == Kind::kResumed) epoch_start = static_cast<double>(event->epoch) / 1e6;
-    if (event->kind != Kind::kTold) continue;
-    const bool is_last =
-        std::none_of(event + 1, log.events.end(), [](const Event& e) { return e.kind == Kind::kTold; });
-    const bool went_out = is_last && ended && ended->ending == Ending::kOut;
-    const bool is_own = event->cause == "no majority" || event->process.rank == log.process.rank ||
-                        (event->cause == "unconfirmed" && went_out);
-    const std::string source = fmt::format("{} was told in {}: {}", describe(log.process), event->call, event->message);
-    if (is_own || went_out) claim(log.process, event->time, source);
-    if (is_own) continue;
-    if (event->cause == kRecoveringCause) {
-      const bool has_a_cause =
-          spans_job(*event) || group_was_hurt(joined->group, epoch_start - options_.skew, event->time + kAnswerSeconds);
-      if (!has_a_cause) judgement_.false_failures.push_back(fmt::format("at {:.3f} {}", event->time, source));
-    } else {
-      claim(event->process, event->time, source);
-      if (!spans_job(*event) && !joined->group.contains(event->process.rank))
-        judgement_.violations.push_back({"Apart", source + ", but that rank is in another group"});
-    }
-  }
+  if (!spans_job(*told) && !joined->recovers && !joined->group.contains(told->process.rank))
+    judgement_.violations.push_back({"Apart", source + ", but that rank is in another group"});
+}
+
+// The news that the incarnation has ended names nobody, and may outrun the verdict.
+void FailureJudge::judge_closing(const ProcessLog& log, UnixTime time, std::string_view source) {
+  const auto gives_a_cause = [&](const ProcessLog& other) {
+    const Event* told = other.first(Kind::kTold);
+    return other.process.incarnation == log.process.incarnation &&
+           ((told && told->process.rank >= 0) || was_sent_home(other));
+  };
+  if (!was_job_hit(log.events.front().time, time) && std::ranges::none_of(records_.logs, gives_a_cause))
+    judgement_.false_failures.push_back(fmt::format("nothing had happened, yet at {:.3f} {}", time, source));
 }
 
 void FailureJudge::judge_claims() {
   for (const auto& [process, claim] : claims_) {
-    UnixTime started = 0;
+    const ProcessLog* log = nullptr;
     for (auto [item, end] = logs_.equal_range(process.rank); item != end; ++item)
-      if (item->second->process == process) started = item->second->events.front().time;
-    if (explained(process, started, claim.time) || has_left(process, claim.time) || claim.time > abandoned_) continue;
+      if (item->second->process == process) log = item->second;
+    if (explained(process, log ? log->events.front().time : 0, claim.time) || has_left(process, claim.time)) continue;
+    if (claim.time > abandoned_ || was_hit_while_rejoining(process, claim.time) || (log && was_sent_home(*log)))
+      continue;
     judgement_.false_failures.push_back(
         fmt::format("nothing had happened to {}, yet at {:.3f} {}", describe(process), claim.time, claim.source));
   }
 }
 
+// A fault anywhere in the job fails a start, and its launchers then end the processes that have not joined.
 void FailureJudge::judge_end(const ProcessLog& log) {
-  const Event* ended = log.first(Kind::kEnded);
+  const auto violate = [&](std::string promise, std::string_view what) {
+    judgement_.violations.push_back({std::move(promise), fmt::format("{} {}", describe(log.process), what)});
+  };
   const bool doomed = abandoned_ != std::numeric_limits<UnixTime>::max();
-  if (!ended && !may_have_been_ended(log) && !doomed) {
-    judgement_.violations.push_back(
-        {"Answer", fmt::format("{} crashed, hung or was killed, though no fault hit it", describe(log.process))});
-  }
-  const bool could_not_join = !log.first(Kind::kJoined) && may_have_been_ended(log);
-  if (ended && ended->ending == Ending::kError && !could_not_join)
-    judgement_.violations.push_back({"Answer", fmt::format("{} failed in {}", describe(log.process), ended->message)});
-}
-
-// A rank is given up exactly when no restart is left for it.
-void judge_restarts(const Records& records, Judgement& judgement) {
-  const auto last = std::ranges::find_if(records.faults, &Fault::out_of_restarts);
-  const bool ran_out = last != records.faults.end();
-  for (const ProcessLog& log : records.logs) {
-    const Event* ended = log.first(Kind::kEnded);
-    if (ended && ended->ending == Ending::kNoReplacement && (!ran_out || ended->time < last->at))
-      judgement.violations.push_back(
-          {"Restarts", fmt::format("restarts were left, but {} failed in {}", describe(log.process), ended->message)});
-    if (ran_out && last->process && log.process.rank == last->process->rank && log.process > *last->process)
-      judgement.violations.push_back(
-          {"Restarts", fmt::format("{} joined though no restart was left", describe(log.process))});
-  }
-}
-
-// Membership gives each incarnation to one process, so two spares that both took a rank would show here.
-void judge_identities(const Records& records, Judgement& judgement) {
-  std::set<Process> joined;
-  for (const ProcessLog& log : records.logs)
-    if (log.process.incarnation >= 0 && !joined.insert(log.process).second)
-      judgement.violations.push_back({"Spares", fmt::format("two processes joined as {}", describe(log.process))});
+  if (!log.first(Kind::kJoined) && was_job_hit(log.events.front().time, log.last_time() + kAnswerSeconds)) return;
+  const Ending ending = log.ending();
+  if (ending == Ending::kError) violate("Answer", "failed in " + log.first(Kind::kEnded)->message);
+  if ((ending != Ending::kNone && ending != Ending::kNoReplacement) || doomed || may_have_been_ended(log) ||
+      was_sent_home(log))
+    return;
+  if (ending == Ending::kNone)
+    violate("Answer", "crashed, hung or was killed, though no fault hit it");
+  else
+    violate("Restarts", "had restarts left, but failed in " + log.first(Kind::kEnded)->message);
 }
 
 }  // namespace
@@ -190,8 +200,6 @@ void judge_failures(const Records& records, const JudgeOptions& options, Judgeme
     judge.judge_end(log);
   }
   judge.judge_claims();
-  judge_identities(records, judgement);
-  judge_restarts(records, judgement);
 }
 
 }  // namespace halyard::check

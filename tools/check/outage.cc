@@ -17,24 +17,30 @@ void add_naming(Outage& outage, const Process& process, const Outage::Naming& na
   known.last = std::max(known.last, naming.last);
 }
 
-void add_outages(const ProcessLog& log, std::vector<Outage>& outages) {
-  bool running = true;
-  for (const Event& event : log.events) {
-    if (event.kind == Event::Kind::kTold) {
-      if (std::exchange(running, false)) outages.push_back({event.time, event.time, 1});
-      if (event.cause != kRecoveringCause)
-        add_naming(outages.back(), event.process, {event.time, event.time, event.cause});
-    } else if (event.kind == Event::Kind::kResumed && !std::exchange(running, true)) {
-      outages.back().running_again = event.time;
-    }
+// By incarnation: when the last of its ranks was running.
+std::map<int64_t, UnixTime> find_resumptions(const Records& records) {
+  std::map<int64_t, UnixTime> times;
+  for (const ProcessLog& log : records.logs) {
+    const Event* resumed = log.first(Event::Kind::kResumed);
+    if (resumed) times[log.process.incarnation] = std::max(times[log.process.incarnation], resumed->time);
   }
+  return times;
 }
 
 }  // namespace
 
 std::vector<Outage> find_outages(const Records& records) {
   std::vector<Outage> each;
-  for (const ProcessLog& log : records.logs) add_outages(log, each);
+  const std::map<int64_t, UnixTime> resumptions = find_resumptions(records);
+  for (const ProcessLog& log : records.logs) {
+    const Event* told = log.first(Event::Kind::kTold);
+    if (!told) continue;
+    Outage& outage = each.emplace_back(Outage{told->time, told->time, 1});
+    if (told->process.rank >= 0) add_naming(outage, told->process, {told->time, told->time, told->cause});
+    if (const auto next = resumptions.upper_bound(std::max(log.process.incarnation, told->process.incarnation));
+        next != resumptions.end())
+      outage.running_again = next->second;
+  }
   std::ranges::sort(each, {}, &Outage::first_told);
 
   // Processes that never resume have outages of no length, so a short gap does not separate two.

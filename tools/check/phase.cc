@@ -17,10 +17,11 @@ Phase phase_of(const ProcessLog& log, UnixTime time) {
   uint64_t saving = 0;
   for (const Event& event : log.events) {
     if (event.time > time) break;
-    if (event.kind == Kind::kRestoring || event.kind == Kind::kTold) phase = kRestore;
+    if (event.kind == Kind::kTold) return kTakeover;
+    if (event.kind == Kind::kRestoring) phase = kRestore;
     if (event.kind == Kind::kRestored) phase = event.origin == "start" || event.origin == "lost" ? kSteps : kRebuild;
     if (event.kind == Kind::kRestored || event.kind == Kind::kSaving) saving = event.step;
-    if (event.kind == Kind::kSaving && phase == kSteps) phase = kSave;
+    if (event.kind == Kind::kSaving) phase = kSave;
     if (event.kind == Kind::kSaved && phase > kRestore) phase = event.step >= saving ? kSteps : kSave;
   }
   return phase;

@@ -7,8 +7,8 @@
 
 namespace halyard::check {
 
-// One of "takeover" (a member was missing), "restore", "rebuild" (of a restored checkpoint's redundancy), "save" and
-// "steps". It is empty unless the fault hit a group that keeps checkpoints.
+// One of "takeover" (the job was between incarnations), "restore", "rebuild" (from then until the next save, while the
+// hosts repair the checkpoint), "save" and "steps". It is empty unless the fault hit a group that keeps checkpoints.
 std::string_view phase_at(const Records& records, const Fault& fault);
 
 }  // namespace halyard::check

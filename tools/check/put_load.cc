@@ -1,4 +1,4 @@
-// `--load puts`: the group exchanges uneven batches of puts, and recovers by hand after each failure.
+// `--load puts`: the group exchanges uneven batches of puts, and after a failure looks for late writes.
 #include <map>
 #include <thread>
 
@@ -37,7 +37,10 @@ class PutLoad final : public Load {
         recorder_(worker.recorder()),
         self_(worker.self()),
         channels_(workload_, recorder_),
-        resources_(workload_, channels_, recorder_) {}
+        resources_(workload_, channels_, recorder_) {
+    const std::vector<int> peers = channels_.peers();
+    recorder_.call(ApiCall::set_up, [&] { return halyard_connect(peers.data(), peers.size()); });
+  }
 
   void run() override;
 
@@ -48,8 +51,6 @@ class PutLoad final : public Load {
     std::vector<std::string> passed;
   };
 
-  void start();
-  void recover();
   void snapshot_writes_of_failed(const PeerFailed& failure);
   void compare_snapshots();
   void write_as_zombie();
@@ -64,63 +65,39 @@ class PutLoad final : public Load {
 };
 
 void PutLoad::run() {
-  start();
-  for (bool healthy = self_.incarnation == 0;; healthy = false) {
-    try {
-      if (!healthy) recover();
-      const uint64_t epoch = worker_.agree_on_epoch(channels_.group());
-      recorder_.note(Event{.kind = Event::Kind::kResumed, .epoch = epoch});
-      Traffic({workload_, channels_, recorder_, epoch}, resources_).run(worker_.deadline());
-      break;
-    } catch (const PeerFailed& failure) {
-      snapshot_writes_of_failed(failure);
-      if (workload_.recover && !is_evicted()) continue;
-      if (is_evicted()) write_as_zombie();
-      std::this_thread::sleep_for(100ms);  // time for a late write to show
-      compare_snapshots();
-      throw;
-    }
+  try {
+    const uint64_t epoch = worker_.agree_on_epoch(channels_.group());
+    recorder_.note(Event{.kind = Event::Kind::kResumed, .epoch = epoch});
+    Traffic({workload_, channels_, recorder_, epoch}, resources_).run(worker_.deadline());
+  } catch (const PeerFailed& failure) {
+    snapshot_writes_of_failed(failure);
+    if (is_evicted()) write_as_zombie();
+    // Time for a late write to show. The restart waits for this, and a process that has exited can begin no more.
+    std::this_thread::sleep_for(workload_.recover && failure.cause == HALYARD_CAUSE_EXITED ? 20ms : 100ms);
+    compare_snapshots();
+    throw;
   }
-}
-
-// The job's origin is when the last rank was ready.
-void PutLoad::start() {
-  if (self_.incarnation > 0) return worker_.start_work(std::nullopt);
-  const std::vector<int> peers = channels_.peers();
-  recorder_.call(ApiCall::set_up, [&] { return halyard_connect(peers.data(), peers.size()); });
-  UnixTime origin = unix_now();
-  recorder_.call(ApiCall::set_up,
-                 [&] { return halyard_allreduce(HALYARD_WORLD, &origin, &origin, 1, HALYARD_DOUBLE, HALYARD_MAX); });
-  worker_.start_work(origin);
-}
-
-void PutLoad::recover() {
-  recorder_.note(Event{.kind = Event::Kind::kRecovering});
-  recorder_.call(ApiCall::recover, [&] { return halyard_recover(channels_.group()); });
-  compare_snapshots();
-  channels_.wipe();
-  const std::vector<int> peers = channels_.peers();
-  recorder_.call(ApiCall::set_up, [&] { return halyard_connect(peers.data(), peers.size()); });
 }
 
 // A lost host takes several ranks, and the failed call names only one. So this asks about each peer too.
 void PutLoad::snapshot_writes_of_failed(const PeerFailed& failure) {
-  const auto take = [&](const Process& failed, halyard_cause cause) {
-    if (cause == HALYARD_CAUSE_RECOVERING || failed.rank == self_.rank || snapshots_.contains(failed)) return;
+  const auto take = [&](const Process& failed) {
+    if (failed.rank == self_.rank || snapshots_.contains(failed)) return;
     const uint64_t digest = channels_.digest_writes_of(failed.rank);
     snapshots_[failed] = {digest, calls_that_pass(failed.rank, channels_)};
   };
-  take(failure.named, failure.cause);
+  take(failure.named);
   for (const int peer : channels_.peers()) {
     const halyard_wait_options options{.size = sizeof options, .ranks = &peer, .rank_count = 1};
     if (halyard_wait(&channels_.shared().zombie_counter, HALYARD_GE, 0, &options, nullptr) != HALYARD_PEER_FAILED)
       continue;
     const halyard_error error = *halyard_last_error();
-    take({error.rank, error.incarnation, host_of(error.rank)}, error.cause);
+    Process failed{error.rank, error.incarnation};
+    halyard_current_host_of(failed.rank, &failed.host);
+    take(failed);
   }
 }
 
-// Replacements write nothing before the barrier that follows, so any change was made by a failed process.
 void PutLoad::compare_snapshots() {
   for (const auto& [failed, snapshot] : std::exchange(snapshots_, {})) {
     recorder_.note(Event{.kind = Event::Kind::kFenced,

@@ -34,6 +34,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Event::Ending, {{Event::Ending::kNone, "none"},
                                              {Event::Ending::kFinished, "finished"},
                                              {Event::Ending::kOut, "out"},
                                              {Event::Ending::kGaveUp, "gave up"},
+                                             {Event::Ending::kRejoined, "rejoined"},
                                              {Event::Ending::kNoReplacement, "no replacement"},
                                              {Event::Ending::kError, "error"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(Fault::Kind, {{Fault::Kind::kKill, "kill"},
@@ -47,11 +48,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Range, first, last)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, rank, host, incarnation, launcher_id, step, history)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Level, hosts, ranks, in_directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Event, kind, time, began, process, machine, group, group_hosts,
-                                                job_size, recovers, epoch, step, members, origin, wrong, level, call,
-                                                cause, message, passed, changed, ending, counters)
+                                                job_size, is_guest, recovers, restarts, epoch, step, members, origin,
+                                                wrong, level, call, cause, message, passed, changed, ending, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, load, strip_bytes, state_bytes, checkpoint_every, checkpoint_directory,
                                    machine, launcher_id, seed, seconds, groups, rate, round, batch_bytes, recover,
-                                   may_run_out_of_restarts, share_faults, records, pages, host)
+                                   restarts, share_faults, records, pages, host)
 
 namespace {
 
@@ -67,7 +68,6 @@ std::string line_of(const Event& event) {
 std::string line_of(const Fault& fault) {
   json line{{"kind", fault.kind}, {"name", fault.name}, {"at", fault.at}, {"until", fault.until}};
   if (fault.process) line["process"] = *fault.process;  // the injector hits nothing larger
-  if (fault.out_of_restarts) line["out_of_restarts"] = true;
   return line.dump() + '\n';
 }
 
@@ -88,7 +88,6 @@ Fault parse_fault(const json& line) {
     line.at("hosts").get_to(fault.hosts);
   fault.others = line.value("others", fault.others);
   fault.others_may_fail = line.value("others_may_fail", true);
-  fault.out_of_restarts = line.value("out_of_restarts", false);
   std::ranges::sort(fault.hosts);
   std::ranges::sort(fault.others);
   return fault;
@@ -151,6 +150,15 @@ std::vector<Process> processes_hit(const Fault& fault, const std::vector<Process
 const Event* ProcessLog::first(Event::Kind kind, UnixTime from) const {
   const auto found = std::ranges::find_if(events, [&](const Event& e) { return e.kind == kind && e.time >= from; });
   return found == events.end() ? nullptr : &*found;
+}
+
+Event::Ending ProcessLog::ending() const {
+  const Event* ended = first(Event::Kind::kEnded);
+  return ended ? ended->ending : Event::Ending::kNone;
+}
+
+UnixTime ProcessLog::last_time() const {
+  return std::max(events.back().time, traffic && !traffic->empty() ? traffic->back().time : 0);
 }
 
 bool ProcessLog::waited_for_disk(UnixTime from, UnixTime to) const {

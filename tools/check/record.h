@@ -1,6 +1,7 @@
 // What a checked run leaves on disk. The workers and the injector write it, and the judge reads nothing else.
 //
-// Each process appends to three files with one write() for each item, so being killed loses nothing:
+// Each process appends to three files with one write() for each item, so being killed loses nothing. One that has
+// rejoined begins three more, so a log is that of one rank in one incarnation.
 //   RANK-START.events    a few JSON lines: its start and end, and every failure that it was told of
 //   RANK-START.traffic   fixed-size entries: what it issued and what it saw
 //   RANK-START.waits     JSON lines, and usually none: when the disk of these files held it up
@@ -38,7 +39,7 @@ struct Entry {
   };
 
   UnixTime time = 0;
-  uint64_t epoch = 0;  // names the stretch between two recoveries of one group
+  uint64_t epoch = 0;  // names one group's work in one incarnation
   uint64_t number = 0;
   uint64_t bytes = 0;
   uint64_t digest = 0;
@@ -62,7 +63,7 @@ struct Process {
   int64_t incarnation = -1;  // unknown until it has joined
   int host = -1;
 
-  // The host is left out, because a report of a failure names only the host that the rank started on.
+  // The host is left out, because a report of a failed start cannot name it.
   auto operator<=>(const Process& other) const {
     return std::pair(rank, incarnation) <=> std::pair(other.rank, other.incarnation);
   }
@@ -98,13 +99,13 @@ struct Level {
 struct Event {
   enum class Kind {
     kStarted,     // `process`, which is this one, and its `machine`
-    kJoined,      // `process`, `group`, `group_hosts`, `job_size`, and whether it `recovers` from failures
+    kJoined,      // `process`, `is_guest`, `group`, `group_hosts`, `job_size`, `recovers` and `restarts`
     kResumed,     // the group is running, in `epoch`, from `step`; one process on each host lists the `members`
     kComputed,    // it made no call from `began` on; `passed` lists the call after that, if it succeeded
     kTold,        // `call` returned peer-failed with `process`, `cause` and `message`
-    kRecovering,  // it is entering recover
+    kRecovering,  // it is entering halyard_rejoin, which outlasts further failures without telling it
     kFenced,      // since being told of `process`, has its memory `changed`, and which calls to it have `passed`?
-    kRestoring,   // it is entering halyard_checkpoint_loop, which recovers as often as it must without telling it
+    kRestoring,   // it is entering halyard_checkpoint_loop
     kRestored,    // that gave it `step` from `origin`, with so many bytes `wrong`
     kSaving,      // a checkpoint of `step` is due
     kSaved,       // the library has reported `step` as saved, at that `level`
@@ -112,7 +113,15 @@ struct Event {
     kCompleted,   // its group's work is over
     kEnded,       // `ending`, `message`, and some of the library's `counters`
   };
-  enum class Ending { kNone, kFinished, kOut, kGaveUp, kNoReplacement, kError };
+  enum class Ending {
+    kNone,
+    kFinished,
+    kOut,
+    kGaveUp,         // after a failure, with no restarts or in halyard_finalize
+    kRejoined,       // the process goes on, in a new log
+    kNoReplacement,  // halyard_rejoin said that no incarnation follows for it
+    kError,
+  };
 
   Kind kind = Kind::kStarted;
   UnixTime time = 0;
@@ -122,7 +131,9 @@ struct Event {
   Range group;
   Range group_hosts;
   int job_size = 0;
-  bool recovers = false;
+  bool is_guest = false;  // its host runs it in place of one that was lost
+  bool recovers = false;  // a failure restarts the job
+  int64_t restarts = -1;  // how many are allowed in a row, if that is to be judged
   uint64_t epoch = 0;
   uint64_t step = 0;
   std::vector<Member> members;
@@ -138,9 +149,6 @@ struct Event {
   std::vector<std::pair<std::string, uint64_t>> counters;
 };
 
-// The cause in a kTold event that names no failure: the rank only waits for this one to recover too.
-inline constexpr std::string_view kRecoveringCause = "recovering";
-
 struct Fault {
   enum class Kind { kKill, kPause, kCut, kDrain, kFullDisk };
 
@@ -153,7 +161,6 @@ struct Fault {
   std::vector<Process> on_machines;   // (the processes that were there; `load_records` fills this in)
   std::vector<int> hosts;             // ...or the hosts with these indices
   std::vector<int> others;            // if not empty, a cut parts `hosts` from these only
-  bool out_of_restarts = false;       // no restart was left for `process`
   bool others_may_fail = true;        // false if `hosts` alone are to blame
 };
 
@@ -163,7 +170,7 @@ struct DiskWait {
   UnixTime ended = 0;
 };
 
-// Everything that one process recorded.
+// Everything that one process recorded in one incarnation, and while it waited for the next.
 struct ProcessLog {
   Process process;
   std::vector<Event> events;
@@ -171,6 +178,8 @@ struct ProcessLog {
   std::vector<DiskWait> disk_waits;
 
   const Event* first(Event::Kind kind, UnixTime from = 0) const;
+  Event::Ending ending() const;
+  UnixTime last_time() const;  // of an event or an entry
   bool waited_for_disk(UnixTime from, UnixTime to) const;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "check/outage.h"
@@ -94,7 +95,7 @@ std::string outage_line(const Outage& outage) {
   for (const auto& [process, naming] : outage.named)
     if (names.size() < kMostNames) names.push_back(fmt::format("{}, {}", describe(process), naming.cause));
   if (outage.named.size() > kMostNames) names.push_back(fmt::format("{} more", outage.named.size() - kMostNames));
-  if (names.empty()) names.emplace_back("a recovery");
+  if (names.empty()) names.emplace_back("a restart");
   const std::string again = outage.running_again ? fmt::format("at {:.3f}", *outage.running_again) : "never";
   return fmt::format("{:.3f} to {:.3f}: {} told of {}; running again {}\n", outage.first_told, outage.last_told,
                      outage.told, fmt::join(names, "; "), again);
@@ -140,7 +141,8 @@ std::string report_as_json(const Records& records, const JudgeOptions& options, 
               {"clean_drains", judgement.clean_drains},
               {"disk_errors", judgement.disk_errors},
               {"apart_checks", judgement.apart_checks},
-              {"processes", records.logs.size()},
+              {"processes",
+               records.logs.size() - std::ranges::count(records.logs, Event::Ending::kRejoined, &ProcessLog::ending)},
               {"counters", counters},
               {"excused", excuses(judgement)},
               {"complaints", complaints(judgement)}};

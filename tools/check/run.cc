@@ -14,6 +14,7 @@
 #include "check/batch.h"
 #include "check/injector.h"
 #include "check/report.h"
+#include "common/temporary_folder.h"
 
 namespace halyard::check {
 namespace {
@@ -29,18 +30,13 @@ struct Outcome {
 Outcome judge_and_report(const Options& options, const std::vector<fs::path>& places) {
   Records records = load_records(places);
   const Judgement judgement = judge_with_and_without_waits(records, options.judging);
-  return {judgement.violations.empty() && judgement.false_failures.empty(),
-          std::ranges::any_of(records.faults, &Fault::out_of_restarts),
+  return {judgement.violations.empty() && judgement.false_failures.empty(), judgement.ran_out_of_restarts,
           (options.json ? report_as_json : report_as_text)(records, options.judging, judgement)};
 }
 
 // Records of an earlier run would be judged with this one's.
 fs::path prepare_folder(const fs::path& wanted) {
-  if (wanted.empty()) {
-    std::string name = fs::temp_directory_path() / "halyard-check-XXXXXX";
-    if (!mkdtemp(name.data())) fail_errno("make a folder for the records");
-    return name;
-  }
+  if (wanted.empty()) return make_temporary_folder("halyard-check");
   fs::create_directories(wanted);
   if (!fs::is_empty(wanted)) fail(HALYARD_INVALID_ARGUMENT, "--records: {} is not empty", wanted.string());
   return fs::absolute(wanted);
@@ -55,7 +51,8 @@ std::vector<Step> complete_workload(Options& options) {
   if (workload.batch_bytes < 64 || workload.batch_bytes > 256 * kMiB)
     fail(HALYARD_INVALID_ARGUMENT, "--bytes must be from 64 to 256MiB");
   workload.recover = job.restarts > 0;
-  workload.may_run_out_of_restarts = workload.recover && job.restarts != JobOptions::kEndlessRestarts && job.hosts == 1;
+  if (workload.recover && job.restarts != JobOptions::kEndlessRestarts && job.hosts == 1)
+    workload.restarts = job.restarts;
   workload.host = job.spare ? -1 : static_cast<int>(job.host_index);
 
   if (workload.strip_bytes < 64 || workload.strip_bytes > 256 * kMiB || workload.state_bytes < 64)
@@ -116,6 +113,7 @@ int run(Options options) {
   }
   if (status != 0) fmt::print(stderr, "halyard: the job ended with status {}\n", status);
   options.judging.may_be_empty = options.job.hosts > 1;
+  options.judging.succeeded = status == 0;
   const Outcome outcome = judge_and_report(options, {workload.records});
   const bool was_ended = status == 128 + SIGINT || status == 128 + SIGTERM;  // as the injector does, if it hangs
   const bool right = outcome.right && (outcome.ran_out_of_restarts ? status != 0 && !was_ended : status == 0);

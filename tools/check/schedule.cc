@@ -17,7 +17,7 @@ enum Loads : uint8_t {
   kBoth = kPuts | kStencil
 };
 
-// As a step's rank, it stands for every member but rank 0. That is more than a checkpoint survives, in a group of four.
+// As a step's rank, it stands for every member but rank 0.
 constexpr int kAllOthers = 3;
 
 struct Script {
@@ -42,7 +42,7 @@ const std::vector<Script>& scripts() {
       // It wakes after the verdict, but before its launcher has got round to killing it.
       {"pause-mid-copy", 4, 3, kPuts, {{0, kOrder, 0, 0.6, Order::kFloodNear}, {0.3, kPause, 0, 2.55}}},
       {"pause-full-window", 4.5, 3, kPuts, {{0, kOrder, 1, 3.5, Order::kFloodNext}, {0.3, kPause, 0, 3.5}}},
-      // A rank that computes holds the recovery open for the second fault.
+      // A rank that computes holds the restart open for the second fault.
       {"kill-in-recovery", 3.5, 3, kBoth, {{0, kOrder, 2, 3, Order::kCompute}, first_kill, in_recovery(kKill, 0)}},
       {"pause-in-recovery", 5, 5, kBoth, {{0, kOrder, 2, 4, Order::kCompute}, first_kill, in_recovery(kPause, 3.5)}},
       {"quick-restart", 4.5, 2, kBoth, {{0, kOrder, 1, 3.6, Order::kCompute}, {0.3, kKill, 0}}},
@@ -54,7 +54,7 @@ const std::vector<Script>& scripts() {
        3,
        kStencil,
        {first_kill, {.at = 0.3, .action = kKill, .rank = 1, .during = Step::During::kRestore}}},
-      // A rank that computes keeps the group from recovering between the kills.
+      // A rank that computes keeps the job from restarting between the kills.
       {"kill-beyond-level", 2.5, 4, kNeither, {{0, kOrder, 0, 1, Order::kCompute}, {0.3, kKill, kAllOthers}}},
       {"full-disk", 3, 1, kNeither, {{0, kFillDisk, 0, 1.5}}},
       {"kill-on-full-disk",

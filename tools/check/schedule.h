@@ -21,7 +21,7 @@ struct Step {
   double seconds = 0;  // how long the order, the pause or the full disk lasts
   Order order = Order::kNone;
   std::string_view name;  // what the fault is counted as
-  // The step is put off until the rank's group is in halyard_recover, or until the rank is saving a checkpoint, or
+  // The step is put off until the rank's group is in halyard_rejoin, or until the rank is saving a checkpoint, or
   // until all of its group's ranks on this host are restoring one.
   enum class During { kAnything, kRecovery, kSave, kRestore };
   During during = During::kAnything;

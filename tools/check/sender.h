@@ -16,7 +16,7 @@ struct Epoch {
   uint64_t round = 1;
 };
 
-// What a sender keeps from one epoch to the next, because a failure can leave the library still using it.
+// What a sender keeps beyond its epoch, because a failure can leave the library still using it.
 struct SenderResources {
   halyard_context context = HALYARD_DEFAULT_CONTEXT;
   std::unique_ptr<std::byte[]> source;

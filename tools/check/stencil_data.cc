@@ -108,11 +108,6 @@ void StencilState::advance(uint64_t epoch) {
   ++header_.step;
 }
 
-void StencilState::spoil() {
-  std::ranges::fill(memory_, std::byte{0xee});
-  std::ranges::fill(writable_bytes_of(header_), std::byte{0xee});
-}
-
 uint64_t StencilState::count_wrong(uint64_t step) const {
   uint64_t wrong = header_.step == step ? 0 : sizeof header_.step;
   Bytes expected;

@@ -42,8 +42,6 @@ class StencilState {
   size_t level_bytes() const { return level_bytes_; }
 
   void advance(uint64_t epoch);
-  // Overwrites everything, so that a restore which leaves something out is detected.
-  void spoil();
   // How many bytes differ from what this rank's state was at `step`, given the header's history.
   uint64_t count_wrong(uint64_t step) const;
 

@@ -55,7 +55,7 @@ class StencilLoad final : public Load {
  private:
   void make_halo();
   void make_checkpoint();
-  bool enter_loop(halyard_status status);
+  bool call_loop();
   void resume();
   std::vector<Member> gather_members();
   void step_to_the_end();
@@ -129,28 +129,28 @@ void StencilLoad::make_checkpoint() {
   }
 }
 
+// The object is left to halyard_finalize, since a restart after this group has finished needs its checkpoint.
 void StencilLoad::run() {
-  worker_.start_work(std::nullopt);
-  for (halyard_status status = HALYARD_OK; enter_loop(status);) {
+  recorder_.note(Event{.kind = Event::Kind::kRestoring});
+  while (call_loop()) {
     try {
       resume();
       step_to_the_end();
-      status = HALYARD_OK;
     } catch (const PeerFailed&) {
       note_new_save();
-      if (!workload_.recover) throw;
-      state_.spoil();
-      status = HALYARD_PEER_FAILED;
+      halyard_status status = HALYARD_PEER_FAILED;
+      if (halyard_checkpoint_loop(checkpoint_, &status, &step_))
+        throw std::runtime_error("restore: the loop went on after a failure");
+      throw;
     }
   }
-  recorder_.call(ApiCall::part, [&] { return halyard_checkpoint_destroy(checkpoint_); });
 }
 
-bool StencilLoad::enter_loop(halyard_status status) {
+bool StencilLoad::call_loop() {
   recorder_.page()->saving = false;
-  recorder_.note(Event{.kind = Event::Kind::kRestoring});
   bool runs = false;
-  recorder_.call(ApiCall::recover, [&] {
+  recorder_.call(ApiCall::restore, [&] {
+    halyard_status status = HALYARD_OK;
     runs = halyard_checkpoint_loop(checkpoint_, &status, &step_) != 0;
     return status;
   });

@@ -123,14 +123,13 @@ void Traffic::take_order() {
 
   const auto near = std::ranges::find_if(senders_, [&](const Sender& sender) {
     int host = -1;
-    halyard_host_of(sender.receiver(), &host);
+    halyard_current_host_of(sender.receiver(), &host);
     return host == epoch_.workload.host;
   });
   (order == Order::kFloodNear && near != senders_.end() ? *near : senders_.front()).flood(until);
 }
 
-// The call after it names the members one by one. Unlike a wait on the group, it does not fail merely because others
-// have entered recover, so it shows whether a failure was sticky.
+// The call after it would succeed at once, so it shows whether a failure was sticky.
 void Traffic::compute(UnixTime until) {
   Event event{.kind = Event::Kind::kComputed, .began = unix_now()};
   while (unix_now() < until) {

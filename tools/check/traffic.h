@@ -6,7 +6,7 @@
 
 namespace halyard::check {
 
-// The buffers and contexts of a member, which last from one epoch to the next.
+// The buffers and contexts of a member, which a failure can leave the library still using.
 struct TrafficResources {
   TrafficResources(const Workload& workload, const Channels& channels, CallRecorder& recorder);
 

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <cmath>
 #include <fstream>
+#include <limits>
 #include <numeric>
 #include <sstream>
 
@@ -28,6 +28,97 @@ std::vector<std::pair<std::string, uint64_t>> read_counters() {
   return counters;
 }
 
+int host_of(int rank) {
+  int host = -1;
+  halyard_host_of(rank, &host);
+  return host;
+}
+
+// One process, through all the incarnations that it is a member of.
+class WorkerProcess {
+ public:
+  WorkerProcess(const Workload& workload, int rank) : workload_(workload), rank_(rank) { begin_log(); }
+
+  // Returns only if the job has finished.
+  void run();
+
+ private:
+  using Ending = Event::Ending;
+
+  void begin_log();
+  bool work_in_incarnation(bool is_first);
+  void rejoin();
+  [[noreturn]] void exit(Ending ending, std::string message = {});
+
+  const Workload& workload_;
+  const int rank_;
+  std::unique_ptr<CallRecorder> recorder_;
+  std::unique_ptr<Worker> worker_;
+  std::unique_ptr<Load> load_;  // outlives the calls that may still use its buffers
+};
+
+void WorkerProcess::begin_log() {
+  recorder_ = std::make_unique<CallRecorder>(workload_, rank_);
+  recorder_->note(Event{
+      .kind = Event::Kind::kStarted, .process = {.rank = rank_, .host = workload_.host}, .machine = workload_.machine});
+}
+
+void WorkerProcess::run() {
+  try {
+    for (bool is_first = true; !work_in_incarnation(is_first); is_first = false) rejoin();
+    const Event ended{.kind = Event::Kind::kEnded, .ending = Ending::kFinished, .counters = read_counters()};
+    recorder_->call(ApiCall::finalize, [] { return halyard_finalize(); });
+    recorder_->note(ended);
+  } catch (const PeerFailed&) {
+    exit(is_evicted() ? Ending::kOut : Ending::kGaveUp);
+  } catch (const std::exception& error) {
+    exit(Ending::kError, error.what());
+  }
+}
+
+// Returns false if the incarnation has failed, and this process is to join the next.
+bool WorkerProcess::work_in_incarnation(bool is_first) {
+  try {
+    const halyard_init_options options{.size = sizeof options, .will_rejoin = workload_.recover};
+    const auto init = workload_.load == Workload::kStencil ? halyard_init_resilient : halyard_init;
+    if (is_first) recorder_->call(ApiCall::init, [&] { return init(&options); });
+    worker_ = std::make_unique<Worker>(workload_, *recorder_, rank_);
+    load_ = workload_.load == Workload::kStencil ? make_stencil_load(*worker_) : make_put_load(*worker_);
+    worker_->start_work();
+    load_->run();
+    worker_->leave();
+    return true;
+  } catch (const PeerFailed&) {
+    if (!workload_.recover || is_evicted()) throw;
+    return false;
+  }
+}
+
+void WorkerProcess::rejoin() {
+  const Event ended{.kind = Event::Kind::kEnded, .ending = Ending::kRejoined, .counters = read_counters()};
+  recorder_->page()->saving = false;
+  recorder_->note(Event{.kind = Event::Kind::kRecovering});
+  recorder_->call(ApiCall::recover, [&] {
+    const halyard_status status = halyard_rejoin();
+    if (status == HALYARD_LAUNCH_FAILED)
+      exit(Ending::kNoReplacement, fmt::format("recover: {}", halyard_last_error()->message));
+    return status;
+  });
+  load_.reset();
+  worker_.reset();
+  recorder_->note(ended);
+  begin_log();
+}
+
+void WorkerProcess::exit(Ending ending, std::string message) {
+  recorder_->page()->pid = 0;  // a launcher that is held up would leave it there to be hit
+  const bool cannot_start = halyard_last_error()->status == HALYARD_NO_RESOURCES && recorder_->page()->origin == 0;
+  recorder_->note(
+      Event{.kind = Event::Kind::kEnded, .message = std::move(message), .ending = ending, .counters = read_counters()});
+  if (ending == Ending::kError) halyard_abort(1);  // a restart would only meet the same error
+  _exit(cannot_start ? kWorkerCannotStart : 1);    // the library is still running, and may still be using our buffers
+}
+
 }  // namespace
 
 bool is_evicted() {
@@ -36,18 +127,8 @@ bool is_evicted() {
   return out != 0;
 }
 
-int host_of(int rank) {
-  int host = -1;
-  halyard_host_of(rank, &host);
-  return host;
-}
-
 Worker::Worker(const Workload& workload, CallRecorder& recorder, int rank)
-    : workload_(workload), recorder_(recorder), self_{.rank = rank, .host = workload.host} {
-  recorder.note(Event{.kind = Event::Kind::kStarted, .process = self_, .machine = workload.machine});
-  recorder.call(ApiCall::init, [&] {
-    return workload.load == Workload::kStencil ? halyard_init_resilient(nullptr) : halyard_init(nullptr);
-  });
+    : workload_(workload), recorder_(recorder), self_{.rank = rank} {
   uint32_t incarnation = 0;
   int ranks = 0;
   halyard_incarnation(&incarnation);
@@ -60,7 +141,9 @@ Worker::Worker(const Workload& workload, CallRecorder& recorder, int rank)
                       .group = members_,
                       .group_hosts = {host_of(members_.first), host_of(members_.last)},
                       .job_size = ranks,
-                      .recovers = workload.recover});
+                      .is_guest = self_.host != host_of(rank),
+                      .recovers = workload.recover,
+                      .restarts = workload.restarts});
 }
 
 halyard_group Worker::make_group() const {
@@ -72,29 +155,30 @@ halyard_group Worker::make_group() const {
   return group;
 }
 
-void Worker::start_work(std::optional<UnixTime> origin) {
+// The origin is when the last rank was first ready. Later incarnations have it from the pages of the hosts that stayed.
+void Worker::start_work() {
   const WorkerPage& page = recorder_.page();
-  origin_ = origin.value_or(page->origin > 0 ? page->origin.load() : unix_now());  // until `agree_on_epoch` corrects it
+  double greatest[2] = {unix_now(), page->origin > 0 ? -page->origin : std::numeric_limits<double>::lowest()};
+  recorder_.call(ApiCall::set_up,
+                 [&] { return halyard_allreduce(HALYARD_WORLD, greatest, greatest, 2, HALYARD_DOUBLE, HALYARD_MAX); });
+  origin_ = std::min(greatest[0], -greatest[1]);
   page->incarnation = self_.incarnation;
   page->pid = getpid();
 }
 
-// An epoch is named by the time, since a count would start again if a whole group were replaced.
+// An epoch is named by the time, since a count would start again in a job that resumes from files.
 uint64_t Worker::agree_on_epoch(halyard_group group) {
-  double latest[2] = {std::floor(unix_now() * 1e6), -origin_};  // whole microseconds, whatever the rounding mode
+  auto latest = static_cast<uint64_t>(unix_now() * 1e6);
   recorder_.call(ApiCall::allreduce,
-                 [&] { return halyard_allreduce(group, latest, latest, 2, HALYARD_DOUBLE, HALYARD_MAX); });
+                 [&] { return halyard_allreduce(group, &latest, &latest, 1, HALYARD_UINT64, HALYARD_MAX); });
   recorder_.call(ApiCall::barrier, [&] { return halyard_barrier(group); });
-  recorder_.page()->origin = origin_ = -latest[1];
-  return static_cast<uint64_t>(latest[0]);
+  recorder_.page()->origin = origin_;
+  return latest;
 }
 
-// Calls over the whole job fail while another group's failures are unacknowledged, so the job recovers as one first.
 void Worker::leave() {
   recorder_.page()->pid = 0;
   recorder_.note(Event{.kind = Event::Kind::kCompleted});
-  if (workload_.groups > 1 && workload_.recover)
-    recorder_.call(ApiCall::part, [&] { return halyard_recover(HALYARD_WORLD); });
   if (workload_.share_faults) share_faults();
 }
 
@@ -117,33 +201,8 @@ void Worker::share_faults() {
 }
 
 int run_worker(const Workload& workload, int rank) {
-  CallRecorder recorder(workload, rank);
-  Event ended{.kind = Event::Kind::kEnded};
-  std::optional<Worker> worker;
-  std::unique_ptr<Load> load;  // outlives the calls that may still use its buffers
-  try {
-    worker.emplace(workload, recorder, rank);
-    load = workload.load == Workload::kStencil ? make_stencil_load(*worker) : make_put_load(*worker);
-    load->run();
-    worker->leave();
-    ended.counters = read_counters();
-    recorder.call(ApiCall::finalize, [] { return halyard_finalize(); });
-    ended.ending = Event::Ending::kFinished;
-    recorder.note(ended);
-    return 0;
-  } catch (const PeerFailed&) {
-    ended.ending = is_evicted() ? Event::Ending::kOut : Event::Ending::kGaveUp;
-  } catch (const std::exception& error) {
-    const bool is_unreplaced = workload.may_run_out_of_restarts && halyard_last_error()->status == HALYARD_TIMED_OUT;
-    ended.ending = is_unreplaced ? Event::Ending::kNoReplacement : Event::Ending::kError;
-    ended.message = error.what();
-  }
-  recorder.page()->pid = 0;  // a launcher that is held up would leave it there to be hit
-  const bool cannot_start = halyard_last_error()->status == HALYARD_NO_RESOURCES && recorder.page()->origin == 0;
-  ended.counters = read_counters();
-  recorder.note(ended);
-  if (ended.ending == Event::Ending::kError) halyard_abort(1);  // a replacement would only meet the same error
-  _exit(cannot_start ? kWorkerCannotStart : 1);  // the library is still running, and may still be using our buffers
+  WorkerProcess(workload, rank).run();
+  return 0;
 }
 
 }  // namespace halyard::check

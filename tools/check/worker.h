@@ -1,4 +1,4 @@
-// What a rank of a checked run does whatever its load: joining, naming epochs, and leaving.
+// What a rank of a checked run does in each incarnation, whatever its load: joining, naming its epoch, and leaving.
 #pragma once
 
 #include <memory>
@@ -12,13 +12,13 @@ namespace halyard::check {
 class Load {
  public:
   virtual ~Load() = default;
-  // Returns when the group's work is over. Throws PeerFailed if this process cannot recover, or is not meant to.
+  // Returns when the group's work is over. Throws PeerFailed.
   virtual void run() = 0;
 };
 
 class Worker {
  public:
-  // Joins the job.
+  // The process has just joined an incarnation.
   Worker(const Workload& workload, CallRecorder& recorder, int rank);
 
   const Workload& workload() const { return workload_; }
@@ -28,9 +28,9 @@ class Worker {
 
   // Collective over the job. Returns this rank's group.
   halyard_group make_group() const;
-  // Lets the injector aim at this process. `origin` is when the job began to run, if this process knows.
-  void start_work(std::optional<UnixTime> origin);
-  // Collective. Agrees on the name of a new epoch, and on the job's origin.
+  // Collective over the job. Agrees on its origin, and lets the injector aim at this process.
+  void start_work();
+  // Collective over the group.
   uint64_t agree_on_epoch(halyard_group group);
   UnixTime deadline() const { return origin_ + workload_.seconds; }
   // Collective over the job, once this rank's group has finished.
@@ -50,6 +50,5 @@ std::unique_ptr<Load> make_put_load(Worker& worker);
 std::unique_ptr<Load> make_stencil_load(Worker& worker);
 
 bool is_evicted();
-int host_of(int rank);
 
 }  // namespace halyard::check

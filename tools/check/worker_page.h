@@ -14,10 +14,11 @@ namespace halyard::check {
 // clang-format off
 #define HALYARD_CHECKED_CALLS(X)                                                                  \
   X(none) X(init) X(set_up) X(put) X(get) X(atomic) X(fence) X(quiet) X(wait) X(test) X(allreduce) \
-  X(allgather) X(barrier) X(halo) X(checkpoint) X(recover) X(part) X(finalize)
+  X(allgather) X(barrier) X(halo) X(checkpoint) X(restore) X(recover) X(part) X(finalize)
 // clang-format on
 
-// `part` stands for the calls that a worker makes after its load has ended and before it finalizes.
+// `restore` is halyard_checkpoint_loop, and `recover` is halyard_rejoin. `part` stands for the calls that a worker
+// makes after its load has ended and before it finalizes.
 enum class ApiCall {
 #define HALYARD_NAME(name) name,
   HALYARD_CHECKED_CALLS(HALYARD_NAME)

@@ -26,7 +26,7 @@ struct Workload {
   std::string checkpoint_directory;
 
   bool recover = true;
-  bool may_run_out_of_restarts = false;
+  int64_t restarts = -1;      // as in Event
   bool share_faults = false;  // at the end, tell every host what the others' injectors did
   // Each host's own.
   std::filesystem::path records;

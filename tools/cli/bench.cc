@@ -116,6 +116,9 @@ void add_halo(CLI::App& bench, Invocation invocation) {
   // 5,183. Off because real programs touch every byte, and a torn strip would be missed. Turn it on to compare with
   // programs that stamp. See journal/benchmark-strips.md, and journal/performance-record.md for the figures.
   command->add_flag("--stamp", options->stamp, "Write and check only one word in each 4 KiB");
+  // Shows what the copies of halyard_halo_outbox and halyard_halo_inbox cost. Off because the calls that lend are
+  // faster. Turn it on to predict a program that keeps its pointers. See journal/fewer-passes.md.
+  command->add_flag("--boxes", options->boxes, "Use the outboxes and inboxes, and not the calls that lend the strips");
   // These two show whether a speed depends on a regular job: together they undid the 13% that pinning had gained.
   // Neither was measured alone. Off because the job that the benchmark stands for is regular. Turn them on to try a
   // tuning. See journal/binding.md.

@@ -24,7 +24,7 @@ void add_load_options(CLI::App& command, Options& options) {
       ->group(group);
   command
       .add_option("--groups", workload.groups,
-                  "Split the ranks into G groups, which fail independently [2 from 8 ranks on]")
+                  "Split the ranks into G groups, which exchange no data [2 from 8 ranks on]")
       ->type_name("G")
       ->check(CLI::PositiveNumber.description(""))
       ->group(group);
@@ -103,7 +103,7 @@ void halyard::add_check_command(CLI::App& app, int& exit_status) {
   add_load_options(command, *options);
   add_stencil_options(command, options->workload);
   command.add_option("--worker", options->worker)->group("");
-  command.footer("Example:\n  halyard check -n 8 --seconds 60 --seed 7\ndocs/testing.md says more.");
+  command.footer("Example:\n  halyard check -n 8 --seconds 60 --seed 7\ndocs/benchmarks.md says more.");
   command.callback([options, &command, &exit_status] {
     options->job.work = describe_work(command, {"--json", "--machine", "--records", "--seconds", "--skew"});
     exit_status = run(*options);

@@ -2,6 +2,7 @@
 
 #include "base/text.h"
 #include "cli/commands.h"
+#include "launcher/hostfile/tether.h"
 
 namespace {
 
@@ -31,6 +32,7 @@ int main(int argc, char** argv) {
 
   halyard::add_run_command(app, exit_status, {argv, argv + argc});
   halyard::add_drain_command(app);
+  halyard::add_checkpoint_command(app, exit_status);
   halyard::add_check_command(app, exit_status);
   halyard::add_bench_command(app, exit_status, {argv, argv + argc});
   halyard::add_inspect_commands(app, exit_status);
@@ -39,6 +41,7 @@ int main(int argc, char** argv) {
   halyard::respell_np(app, {argv, argv + argc});
 
   try {
+    if (argc == 2 && argv[1] == halyard::launcher::hostfile::kAwaitOrders) halyard::launcher::hostfile::await_orders();
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageError;

@@ -4,21 +4,39 @@
 
 #include <algorithm>
 
+#include "base/error.h"
+#include "base/text.h"
 #include "launcher/slurm.h"
 
 namespace halyard {
+namespace {
+
+Duration parse_notice(const std::string& text) {
+  try {
+    return parse_duration(text);
+  } catch (const Error& error) {
+    throw CLI::ValidationError("--notice", error.what());
+  }
+}
+
+}  // namespace
 
 void add_job_options(CLI::App& command, JobOptions& options) {
   command.add_option("-n,--ranks,--np", options.ranks, "How many ranks the whole job has; -np works too")
       ->type_name("N")
       ->required(options.ranks == 0);
   // Lets a job outlive its failures, and with checkpoints keep its work: journal/useful-steps.md has 66% to 89% of the
-  // steps kept while hosts were lost. Off because a replacement is of use only to a program that recovers. Turn it on
-  // for such a program. See journal/exits-and-restarts.md.
+  // steps kept while hosts were lost. Off because a restart repeats whatever the program has done since its latest
+  // checkpoint, its output too. Turn it on for a program that can bear that. See journal/restarts.md.
   command
       .add_option("--restarts", options.restarts,
-                  "Replace failed ranks, up to K times on each host; in a job of several groups, K times for each rank")
+                  "After a failure start every rank again, up to K times in a row with no new checkpoint")
       ->type_name("K");
+  command
+      .add_option_function<std::string>(
+          "--notice", [&options](const std::string& text) { options.notice = parse_notice(text); },
+          "How long this machine lives after SIGTERM; 30s by default")
+      ->type_name("TIME");
   // Gains up to 13% on a crowded machine over shared memory, but nothing once ranks are shuffled and uneven. Off
   // because the paced exchange over TCP took 29% more CPU, and because it confines a rank's threads and puts two jobs
   // on the same cores. Turn it on for an even job that has its machine to itself. See journal/binding.md.
@@ -50,19 +68,27 @@ void add_job_options(CLI::App& command, JobOptions& options) {
                   "With no spare, run at most this many of a lost host's ranks here; by default, as many as fit")
       ->type_name("N")
       ->group(kManyHosts);
+  // Lets a scheduler take any launcher's 0 for the job's success, a gain with no figure. Off because a drain is no
+  // failure. Turn it on where the job is to complete though some host never reports. No journal entry covers it.
+  command.add_option("--drained-status", options.drained_status, "Exit with this when drained, in place of 0")
+      ->type_name("N")
+      ->check(CLI::Range(0, 255).description(""))
+      ->group(kManyHosts);
 
-  command.parse_complete_callback([=, &options] {
+  command.parse_complete_callback([=, &options, &command] {
+    if (const CLI::Option* file = command.get_option_no_throw("--hostfile"); file && *file) return;
     if (*index || *spare || place_in_slurm_step(options, hosts->count() > 0)) return;
     if (*rendezvous) throw CLI::ValidationError("--rendezvous", "it needs --hosts, and --host-index or --spare");
   });
 }
 
 std::string describe_work(const CLI::App& command, std::vector<std::string> per_host_options) {
-  per_host_options.insert(per_host_options.end(), {"--host-index", "--spare", "--max-guests", "--rendezvous",
-                                                   "--restarts", "--bind", "--event-log"});
+  per_host_options.insert(per_host_options.end(),
+                          {"--host-index", "--spare", "--max-guests", "--rendezvous", "--restarts", "--bind",
+                           "--event-log", "--notice", "--drained-status"});
   std::string work = command.get_name();
   for (const CLI::Option* option : command.get_options())
-    if (std::ranges::count(per_host_options, option->get_name()) == 0)
+    if (!option->get_group().empty() && std::ranges::count(per_host_options, option->get_name()) == 0)
       work += fmt::format("\n{}", fmt::join(option->results(), "\t"));
   return work;
 }

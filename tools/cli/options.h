@@ -14,7 +14,7 @@ constexpr const char* kManyHosts = "On several hosts (start the command once on 
 void add_job_options(CLI::App& command, JobOptions& options);
 
 // For JobOptions::work: the subcommand and the options that it was given, except those that may differ between hosts.
-// `per_host_options` names such options of this subcommand.
+// `per_host_options` names such options of this subcommand. Hidden ones are left out too.
 std::string describe_work(const CLI::App& command, std::vector<std::string> per_host_options);
 
 // An option that one of the library's own parsers reads.

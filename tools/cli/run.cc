@@ -5,37 +5,118 @@
 #include "base/digest.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "launcher/hostfile/front.h"
+#include "rehearsal/rehearse.h"
 
 namespace halyard {
+namespace {
+
+namespace hostfile = launcher::hostfile;
+
+constexpr const char* kFromOneMachine = "On several hosts, with one command";
+
+const CLI::Option* add_host_file_options(CLI::App& run, hostfile::Request& request, JobOptions& options) {
+  CLI::Option* file = run.add_option("--hostfile", request.file,
+                                     "Start on these machines, through ssh; those beyond --hosts are spares");
+  file->type_name("FILE")->group(kFromOneMachine)->excludes("--host-index", "--spare", "--mixed", "--rehearse");
+  run.add_option("--ssh", request.ssh, "Call each machine with this in place of ssh, as in 'ssh -p 2222'")
+      ->type_name("COMMAND")
+      ->group(kFromOneMachine)
+      ->needs(file);
+  run.add_option("-x,--env", request.variables, "Pass on this variable too; may be repeated")
+      ->type_name("NAME[=VALUE]")
+      ->allow_extra_args(false)
+      ->group(kFromOneMachine)
+      ->needs(file);
+  const auto tether = [&options](const std::string& output) {
+    options.tethered = true;
+    options.front_has_terminal = output == "terminal";
+  };
+  run.add_option_function<std::string>("--tether", tether)->group("");
+  return file;
+}
+
+// The arguments that each machine's launcher is to have as they were given.
+std::vector<std::string> arguments_to_pass_on(const CLI::App& run, const std::vector<std::string>& command) {
+  std::vector<std::string> arguments;
+  for (const CLI::Option* option : run.get_options()) {
+    const std::string name = option->get_name();
+    if (!option->nonpositional() || option->get_group() == kFromOneMachine || name == "--hosts" ||
+        name == "--rendezvous" || name == "--metrics")
+      continue;
+    for (const std::string& value : option->results()) {
+      arguments.push_back(name);
+      if (option->get_expected_min() > 0) arguments.push_back(value);
+    }
+  }
+  arguments.emplace_back("--");
+  arguments.insert(arguments.end(), command.begin(), command.end());
+  return arguments;
+}
+
+}  // namespace
 
 void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_line) {
   const auto options = std::make_shared<JobOptions>();
   CLI::App* run = app.add_subcommand("run", "Run a program as a job");
   add_job_options(*run, *options);
+  // Lets checkpoints outlive the job. Off because a job leaves no file unasked. Turn it on if the whole job may be
+  // stopped, and is then to resume. See journal/the-store.md.
+  run->add_option("--checkpoint-dir", options->checkpoint_dir, "Keep this host's checkpoints in a directory too")
+      ->type_name("DIR");
+  // Finds state that a checkpoint lacks. Off because it runs the program five times, and keeps no checkpoint. Turn it
+  // on for a small model, whenever the program's state has changed. See journal/rehearsal.md.
+  const CLI::Option* rehearse =
+      run->add_flag("--rehearse")
+          ->description("Run the program with and without restarts; fail if they change anything");
   // Shows which rank said what; that gain was not measured. Off because it changes the program's output, which a script
   // may read. Turn it on to debug. No journal entry covers it.
   run->add_flag("--tag-output", options->tag_output, "Start each line of output with its rank, as in [3]");
   // Lets one job be made of different commands; that gain has no figure. Off because hosts that were given different
   // commands by mistake once formed one job in silence. Turn it on when they differ on purpose. See
   // journal/rendezvous.md.
-  const CLI::Option* mixed =
+  CLI::Option* mixed =
       run->add_flag("--mixed")->description("Let the hosts run different programs or arguments")->group(kManyHosts);
+  CLI::Option* tasks = run->add_option("--tasks", options->tasks,
+                                       "Run the program T times, with HALYARD_TASK from 0, on a pool of N ranks")
+                           ->type_name("T")
+                           ->check(CLI::Range(1, 1'000'000'000).description(""))
+                           ->excludes(mixed);
+  tasks->needs(run->add_option("--ranks-per-task", options->ranks_per_task, "How many ranks each task has")
+                   ->type_name("R")
+                   ->needs(tasks));
+  // Lets a dashboard or an alert follow the job. Off because it opens a port that asks for no secret. Turn it on for a
+  // long job that nobody watches. See journal/metrics.md.
+  run->add_option("--metrics", options->metrics, "Serve /metrics there, for Prometheus")
+      ->type_name("ADDR:PORT")
+      ->excludes("--rehearse");
+  const auto request = std::make_shared<hostfile::Request>();
+  const CLI::Option* host_file = add_host_file_options(*run, *request, *options);
   CLI::Option* program = run->add_option("PROGRAM", "The program and its arguments");
   program->expected(1, -1)->allow_extra_args()->required();
   run->positionals_at_end();
   run->footer(
       "Examples:\n"
       "  halyard run -n 8 -- ./wave --steps 1000\n"
+      "  halyard run -n 32 --tasks 500 --ranks-per-task 4 --restarts 2 -- ./migrate\n"
+      "  halyard run -n 64 --hosts 16 --hostfile machines --restarts 2 -- ./wave\n"
       "  halyard run -n 64 --hosts 16 --host-index 3 --rendezvous 10.0.0.1:7000 --restarts 2 -- ./wave\n"
       "  halyard run -n 64 --hosts 16 --spare --rendezvous 10.0.0.1:7000 --restarts 2 -- ./wave\n"
       "  srun --nodes=18 --ntasks-per-node=1 halyard run -n 64 --hosts 16 --restarts 2 -- ./wave");
   run->callback([=, &exit_status] {
     // CLI11's own copy of the words will not do, since it takes one such as "[a,b]" for a list.
     const std::span<char*> words = command_line.last(std::ranges::count(run->parse_order(), program));
-    if (!*mixed) options->work = describe_work(*run, {"--tag-output"});
+    if (!*mixed) options->work = describe_work(*run, {"--tag-output", "--checkpoint-dir", "--metrics"});
     for (const std::string_view word : *mixed ? words : std::span<char*>())
       options->command = mix(options->command, digest(std::as_bytes(std::span(word))));
-    exit_status = launch(*options, {words.begin(), words.end()});
+    const std::vector<std::string> command(words.begin(), words.end());
+    if (*host_file) {
+      request->hosts_given = run->count("--hosts") > 0;
+      request->arguments = arguments_to_pass_on(*run, command);
+      exit_status = hostfile::run_front(*request, *options);
+    } else {
+      exit_status = *rehearse ? rehearsal::rehearse(*options, command) : launch_before_exit(*options, command);
+    }
   });
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "inspect/metrics.h"
+#include "inspect/task_board.h"
 #include "inspect/terminal.h"
 #include "inspect/trace.h"
 #include "inspect/why.h"
@@ -18,16 +20,27 @@ class Sampler {
       : surveyor_(options.choice), interval_(options.interval), after_(surveyor_.take(Detail::kBrief)) {}
 
   Time due() const { return taken_at_ + interval_; }
+  pid_t launcher() const { return surveyor_.launcher(); }
 
-  // Valid until the next call. Nothing once no rank is to be seen.
+  // Valid until the next call. Nothing once no rank is to be seen, and no restart has brought any.
   std::optional<Top> next() {
-    taken_at_ = now();
-    before_ = std::exchange(after_, surveyor_.take(needs_recent_writes() ? Detail::kRecentWrites : Detail::kBrief));
-    if (std::ranges::none_of(after_.ranks, &std::optional<Snapshot>::has_value)) return std::nullopt;
-    return Top(before_, after_);
+    for (const Time asked = now();; std::this_thread::sleep_for(kRestartCheck)) {
+      if (surveyor_.follow_restart()) {
+        take();
+        std::this_thread::sleep_until(due());
+      }
+      take();
+      if (std::ranges::any_of(after_.ranks, &std::optional<Snapshot>::has_value)) return Top(before_, after_);
+      if (!surveyor_.may_restart() || now() - asked > kLongestRestart) return std::nullopt;
+    }
   }
 
  private:
+  void take() {
+    taken_at_ = now();
+    before_ = std::exchange(after_, surveyor_.take(needs_recent_writes() ? Detail::kRecentWrites : Detail::kBrief));
+  }
+
   // The tables of recent writes can be large, and are needed only to explain a long wait for a program's own word.
   bool needs_recent_writes() const {
     return std::ranges::any_of(after_.ranks, [](const std::optional<Snapshot>& rank) {
@@ -52,7 +65,9 @@ bool print_top(Sampler& sampler, const Options& options) {
     if (!top) return false;
     top->sort(options.order);
     if (options.json) {
-      fmt::print("{}\n", top->in_json().dump());
+      Json json = top->in_json();
+      json.set("metrics", metrics_in_json(sampler.launcher()));
+      fmt::print("{}\n", json.dump());
     } else {
       if (done > 0) fmt::print("\n");
       for (const std::string& line : top->summary()) fmt::print("{}\n", line);
@@ -103,12 +118,17 @@ bool show_top(Sampler& sampler, Order order) {
 
 }  // namespace
 
-void run_top(const Options& options) {
-  Sampler sampler(options);
-  const bool live = !options.json && !options.count && Terminal::available();
-  if (live ? show_top(sampler, options.order) : print_top(sampler, options)) return;
-  if (!live && options.count != 0U) fail(HALYARD_NOT_STARTED, "the job has ended");
+bool is_live(const Options& options) { return !options.json && !options.count && Terminal::available(); }
+
+void report_end_of_job(const Options& options) {
+  if (!is_live(options) && options.count != 0U) fail(HALYARD_NOT_STARTED, "the job has ended");
   fmt::print(stderr, "halyard: the job has ended\n");
+}
+
+void run_top(const Options& options) {
+  if (show_tasks(options)) return;
+  Sampler sampler(options);
+  if (!(is_live(options) ? show_top(sampler, options.order) : print_top(sampler, options))) report_end_of_job(options);
 }
 
 int run_why(const Options& options) {

@@ -22,6 +22,11 @@ struct Options {
   std::string file;
 };
 
+// Whether `halyard top` takes over the terminal.
+bool is_live(const Options& options);
+// Says so, or throws if a fixed number of samples was wanted.
+void report_end_of_job(const Options& options);
+
 void run_top(const Options& options);
 // Returns the exit status: this for a deadlock that involves no guess, and otherwise 0.
 constexpr int kDeadlockStatus = 3;

@@ -31,6 +31,14 @@ bool descends_from(pid_t pid, pid_t ancestor) {
   return pid == ancestor;
 }
 
+bool is_launcher(pid_t pid) { return read_proc_file(pid, "comm") == "halyard\n"; }
+
+pid_t launcher_above(pid_t pid) {
+  do pid = read_process(pid).value_or(KernelStatus()).parent;
+  while (pid > 0 && !is_launcher(pid));
+  return pid;
+}
+
 pid_t inner_pid(pid_t pid) {
   const std::string text = read_proc_file(pid, "status");
   for (const std::string_view line : split(text, '\n'))

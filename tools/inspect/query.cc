@@ -13,18 +13,19 @@ pollfd Query::interest() const {
   return {socket_.get(), static_cast<short>(sending() || handshake_.wants_to_write() ? POLLOUT : POLLIN), 0};
 }
 
-void Query::pump(HostIndex host) {
+void Query::pump(std::optional<HostIndex> host) {
   if (!closed_ && !proven()) {
     const auto stage = [&] { return std::pair(handshake_.state(), handshake_.wants_to_write()); };
     const auto before = stage();
     const auto is_for_us = [&](const Hello& hello) {
-      return hello.purpose == Purpose::kStatus && hello.to == launcher_of(host);
+      return hello.purpose == Purpose::kRelay ||
+             (hello.purpose == Purpose::kStatus && (!host || hello.to == launcher_of(*host)));
     };
     closed_ = handshake_.pump(socket_, is_for_us) == HandshakePump::Result::kFailed;
     error_ = handshake_.error();
     if (stage() != before) last_progress_ = now();
   }
-  if (!proven()) return;
+  if (!proven() || handshake_.hello().purpose == Purpose::kRelay) return;
   flush();
   for (std::array<std::byte, 16 * kKiB> buffer; !closed_;) {
     const size_t count = receive(buffer);

@@ -24,8 +24,13 @@ class Query {
 
   pollfd interest() const;
   // Moves what bytes it can. `host` is the one that is asked: its launcher hangs up on a question for another.
-  void pump(HostIndex host);
+  void pump(std::optional<HostIndex> host);
   void send_answer(Bytes answer);
+  // For a proven call to the relay, of which nothing beyond the handshake has been read.
+  Fd take_socket() {
+    closed_ = true;
+    return std::move(socket_);
+  }
 
   const HandshakePump& handshake() const { return handshake_; }
   bool proven() const { return handshake_.proven(); }

@@ -20,6 +20,7 @@ class Reader {
   bool shares_job_with(const ProcessInfo& facts, const Secret& secret) const;
   std::vector<HostRecord> hosts() const;
 
+  const Counters& counters() const { return page().counters; }
   Snapshot read(Detail detail) const;
 
  private:

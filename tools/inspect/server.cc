@@ -10,11 +10,12 @@
 
 namespace halyard::inspect {
 
-Server::Server(const Secret& secret, HostIndex host, IpAddress address, PortRange ports,
-               std::function<void(const AbortNotice&)> on_abort)
+Server::Server(const Secret& secret, std::optional<HostIndex> host, IpAddress address, PortRange ports,
+               std::function<void(const AbortNotice&)> on_abort, RelayCall on_relay_call)
     : secret_(secret),
       host_(host),
       on_abort_(std::move(on_abort)),
+      on_relay_call_(std::move(on_relay_call)),
       listener_(bind_socket(SOCK_STREAM, address, ports)),
       wake_event_(Fd::checked(eventfd(0, EFD_CLOEXEC), "make an eventfd")) {
   // A connection is not accepted until it has sent data, so a silent one cannot displace a client.
@@ -63,9 +64,14 @@ void Server::serve(Client& client) {
   if (client.query.handshake().state() == Handshake::State::kWantsProof && question.purpose == Purpose::kAbort)
     return on_abort_(AbortNotice::from(question));
   if (!client.query.proven() || std::exchange(client.answered, true)) return;
+  if (question.purpose == Purpose::kRelay) {
+    if (on_relay_call_) on_relay_call_(client.query.take_socket(), question);
+    return;
+  }
   std::vector<Snapshot> snapshots;
   for (const Reader* reader : finder_.find())
-    if (reader->facts().job == question.job && reader->facts().host == host_ && reader->secret().same_as(secret_))
+    if (reader->facts().job == question.job && launcher_of(reader->facts().host) == question.to &&
+        reader->secret().same_as(secret_))
       snapshots.push_back(reader->read(static_cast<Detail>(question.ordinal)));
   client.query.send_answer(encode(snapshots));
 }

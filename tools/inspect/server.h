@@ -1,5 +1,6 @@
 // Shows one host's ranks to tools on the job's other hosts. It lives in the launcher, on a thread and a port of its
-// own, so that a question never holds up a restart and does not depend on any other host.
+// own, so that a question never holds up a restart and does not depend on any other host. Ranks know that port,
+// so it also takes their calls to other hosts' launchers, and hands them on.
 #pragma once
 
 #include <functional>
@@ -15,9 +16,10 @@ namespace halyard::inspect {
 
 class Server {
  public:
-  // `on_abort` is called on the server's thread.
-  Server(const Secret& secret, HostIndex host, IpAddress address, PortRange ports,
-         std::function<void(const AbortNotice&)> on_abort);
+  using RelayCall = std::function<void(Fd socket, const Hello& proven)>;
+  // The handlers are called on the server's thread. A host of a pool has no one number, since each task counts its own.
+  Server(const Secret& secret, std::optional<HostIndex> host, IpAddress address, PortRange ports,
+         std::function<void(const AbortNotice&)> on_abort, RelayCall on_relay_call = {});
   ~Server();
 
   uint16_t port() const { return listener_.port; }
@@ -33,8 +35,9 @@ class Server {
   void serve(Client& client);
 
   const Secret secret_;
-  const HostIndex host_;
+  const std::optional<HostIndex> host_;
   const std::function<void(const AbortNotice&)> on_abort_;
+  const RelayCall on_relay_call_;
   BoundSocket listener_;
   Fd wake_event_;
   std::atomic<bool> stopping_{false};

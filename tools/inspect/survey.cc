@@ -6,9 +6,11 @@
 #include <algorithm>
 #include <cstring>
 #include <list>
+#include <thread>
 
 #include "inspect/proc.h"
 #include "inspect/query.h"
+#include "inspect/thresholds.h"
 #include "inspect/wording.h"
 #include "path/sockets.h"
 
@@ -16,6 +18,11 @@ namespace halyard::inspect {
 namespace {
 
 using Jobs = std::vector<const Reader*>;  // one rank of each
+
+// See record::job_id_of.
+bool is_restart_of(JobId later, JobId earlier) {
+  return later >> 32 == earlier >> 32 && static_cast<int32_t>(later - earlier) > 0;
+}
 
 void add_if_new(Jobs& jobs, const Reader* reader) {
   const auto same_job = [&](const Reader* known) { return reader->shares_job_with(known->facts(), known->secret()); };
@@ -51,6 +58,11 @@ const Reader& choose(const std::vector<const Reader*>& readers, const JobChoice&
         (choice.pid == 0 || descends_from(reader->pid(), choice.pid)))
       add_if_new(chosen, reader);
   }
+  std::erase_if(chosen, [before = chosen](const Reader* job) {
+    return std::ranges::any_of(before, [&](const Reader* other) {
+      return is_restart_of(other->facts().job, job->facts().job) && other->secret().same_as(job->secret());
+    });
+  });
   prefer_own_secret(chosen);
   if (all.empty())
     fail(HALYARD_NOT_STARTED,
@@ -120,13 +132,41 @@ void Survey::add(Snapshot snapshot) {
   if (!place || snapshot.age(snapshot.facts.started) < place->age(place->facts.started)) place = std::move(snapshot);
 }
 
-Surveyor::Surveyor(const JobChoice& choice) : timeout_(choice.timeout) {
-  const Reader& reader = choose(finder_.find(), choice);
+Surveyor::Surveyor(const JobChoice& choice) : timeout_(choice.timeout), chosen_pid_(choice.pid) {
+  std::vector<const Reader*> readers = finder_.find();
+  const auto is_chosen = [&](const Reader* each) { return descends_from(each->pid(), choice.pid); };
+  const Time deadline = now() + kForRanksOfLauncher;
+  for (;; readers = finder_.find()) {
+    const bool may_wait = choice.pid != 0 && is_launcher(choice.pid) && read_process(choice.pid) && now() < deadline;
+    try {
+      turn_to(choose(readers, choice));
+      return;
+    } catch (const Error&) {
+      if (!may_wait || std::ranges::any_of(readers, is_chosen)) throw;
+    }
+    std::this_thread::sleep_for(kRestartCheck);
+  }
+}
+
+void Surveyor::turn_to(const Reader& reader) {
+  launcher_ = launcher_above(reader.pid());
   facts_ = reader.facts();
   secret_ = reader.secret();
   hosts_ = reader.hosts();
-  if (choice.pid != 0) only_host_ = facts_.host;
+  if (chosen_pid_ != 0) only_host_ = facts_.host;
 }
+
+bool Surveyor::follow_restart() {
+  const std::vector<const Reader*> readers = finder_.find();
+  const auto later = std::ranges::find_if(readers, [&](const Reader* each) {
+    return is_restart_of(each->facts().job, facts_.job) && each->secret().same_as(secret_.value()) &&
+           (chosen_pid_ == 0 || descends_from(each->pid(), launcher_));
+  });
+  if (later != readers.end()) turn_to(**later);
+  return later != readers.end();
+}
+
+bool Surveyor::may_restart() const { return launcher_ != 0 && read_process(launcher_); }
 
 Survey Surveyor::take(Detail detail) {
   Survey survey{.job = facts_.job,
@@ -170,10 +210,11 @@ void Surveyor::ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) 
   for (const size_t most = most_connections(); !hosts.empty() || !queries.empty();) {
     for (; !hosts.empty() && queries.size() < most; hosts.pop_back()) {
       const HostRecord& host = hosts_[hosts.back()];
+      if (host.ranks == 0) continue;  // they are guests elsewhere
       if (host.port == 0) {
         give_up(hosts.back(), "has no launcher to ask, so it can be seen only from there");
       } else if (Fd socket = connect_tcp(host.address, host.port)) {
-        const size_t longest = (2 * host.ranks + 1) * sizeof(StatusPage);  // each rank may have a replacement
+        const size_t longest = (2 * host.ranks + 1) * sizeof(StatusPage);  // each rank may have two incarnations
         question.to = launcher_of(hosts.back());
         queries.emplace_back(hosts.back(), Query(std::move(socket), Handshake(secret_.value(), question), longest));
       } else {

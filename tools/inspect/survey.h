@@ -15,7 +15,7 @@ struct Survey {
   Rank size() const { return static_cast<Rank>(ranks.size()); }
   // A rank with no snapshot has exited, unless this finds its host.
   const UnseenHost* unseen_host_of(Rank rank) const;
-  // Where a rank has a replacement and a predecessor, the replacement counts.
+  // Where a rank has processes of two incarnations, the later counts.
   void add(Snapshot snapshot);
 
   JobId job = 0;
@@ -40,12 +40,20 @@ class Surveyor {
   explicit Surveyor(const JobChoice& choice);
 
   Survey take(Detail detail);
+  // Turns to a later incarnation of the job, if one has a rank on this machine.
+  bool follow_restart();
+  // Whether the launcher that started the job's ranks here is still there.
+  bool may_restart() const;
+  pid_t launcher() const { return launcher_; }
 
  private:
+  void turn_to(const Reader& reader);
   void ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) const;
 
   Finder finder_;
   Duration timeout_;
+  pid_t chosen_pid_;
+  pid_t launcher_ = 0;
   ProcessInfo facts_;
   std::optional<Secret> secret_;
   std::optional<HostIndex> only_host_;

@@ -31,4 +31,10 @@ constexpr int kClientTimeoutSeconds = 10;
 // After running out of descriptors or memory, the launcher's server waits this long, so that it does not spin.
 constexpr Duration kRetryAfterShortage = 100ms;
 
+// While a launcher has no ranks, `halyard top` looks so often for new ones, and for so long.
+constexpr Duration kRestartCheck = 200ms;
+constexpr Duration kLongestRestart = 20s;
+// A launcher that is asked for, and has no rank in a job, may be between two incarnations for this long.
+constexpr Duration kForRanksOfLauncher = 5s;
+
 }  // namespace halyard::inspect

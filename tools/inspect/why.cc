@@ -20,11 +20,10 @@ std::string location_line(const Snapshot& rank, Cause cause) {
 
 // The verdict on a rank, if any rank that is still running has recorded one.
 std::string verdict_line(Rank rank, const Survey& survey) {
-  const Incarnation present = survey.ranks[rank] ? survey.ranks[rank]->incarnation : 0;
   for (const std::optional<Snapshot>& observer : survey.ranks) {
     if (!observer || observer->halted()) continue;
     for (const VerdictRecord& heard : observer->verdicts)
-      if (heard.verdict.process.rank == rank && heard.verdict.process.incarnation >= present)
+      if (heard.verdict.process.rank == rank)
         return fmt::format("  {} ago the job was told that rank {} {}\n", duration_text(observer->age(heard.time)),
                            rank, describe(heard.verdict.cause));
   }

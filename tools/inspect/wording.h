@@ -23,7 +23,7 @@ std::string address_text(Address address);                    // heap+0x40
 std::string value_text(uint64_t value, uint16_t type);        // as a word of that type
 std::string job_text(JobId job);
 
-// The step that a wait in a halo exchange belongs to. Steps count from 1, and start again at each recovery.
+// The step that a wait in a halo exchange belongs to. Steps count from 1, and start again in each incarnation.
 inline uint64_t halo_step_of(const WaitRecord& wait) { return wait.awaited.round; }
 
 // As in "rank 17 has been stopped for 1.2 s; 6 ranks wait on it and 18 on them".

@@ -16,12 +16,7 @@ namespace halyard {
 namespace {
 
 void check_options(const JobOptions& options, const Settings& settings) {
-  constexpr Rank kMaxRanks = 1 << 20;
-  if (options.ranks < 1 || options.ranks > kMaxRanks)
-    fail(HALYARD_INVALID_ARGUMENT, "-n must be from 1 to {}", kMaxRanks);
-  if (options.hosts < 1 || options.hosts > static_cast<HostIndex>(options.ranks))
-    fail(HALYARD_INVALID_ARGUMENT, "--hosts must be from 1 to {}, since -n counts the ranks of the whole job",
-         options.ranks);
+  check_size_of_job(options);
   if (options.host_index >= options.hosts)
     fail(HALYARD_INVALID_ARGUMENT, "--host-index must be from 0 to {}", options.hosts - 1);
   if (options.spare && options.hosts == 1)
@@ -31,28 +26,30 @@ void check_options(const JobOptions& options, const Settings& settings) {
     fail(HALYARD_INVALID_ARGUMENT, "a job on several hosts needs --rendezvous ADDR:PORT, and --host-index or --spare");
   if (settings.secret.empty()) fail(HALYARD_BAD_SETTING, "{}", kSecretNeeded);
   if (!settings.use_tcp) fail(HALYARD_BAD_SETTING, "HALYARD_PATHS: a job on several hosts needs tcp");
+  const Rank own = options.block_of(options.host_index).count;
+  if (!options.spare && settings.ports.first != 0 && settings.ports.last - settings.ports.first < own)
+    fail(HALYARD_BAD_SETTING, "HALYARD_PORTS needs {} ports: one for each rank of this host, and one for its launcher",
+         own + 1);
   if (!settings.interfaces.empty()) select_addresses(settings);
-}
-
-// A standard descriptor that was closed would be taken by one of ours.
-void fill_standard_descriptors() {
-  for (int standard = STDIN_FILENO; standard <= STDERR_FILENO; ++standard)
-    if (fcntl(standard, F_GETFD) < 0) open("/dev/null", O_RDWR);
 }
 
 }  // namespace
 
-RankRange JobOptions::block_of(HostIndex host) const {
-  const auto index = static_cast<Rank>(host);
-  const Rank each = ranks / static_cast<Rank>(hosts);
-  const Rank larger = ranks % static_cast<Rank>(hosts);
-  return {.first = index * each + std::min(index, larger), .count = each + (index < larger)};
+void check_size_of_job(const JobOptions& options) {
+  constexpr Rank kMaxRanks = 1 << 20;
+  if (options.ranks < 1 || options.ranks > kMaxRanks)
+    fail(HALYARD_INVALID_ARGUMENT, "-n must be from 1 to {}", kMaxRanks);
+  if (options.hosts < 1 || options.hosts > static_cast<HostIndex>(options.ranks))
+    fail(HALYARD_INVALID_ARGUMENT, "--hosts must be from 1 to {}, since -n counts the ranks of the whole job",
+         options.ranks);
+  if (options.tasks > 0 && (options.ranks_per_task < 1 || options.ranks_per_task > options.ranks))
+    fail(HALYARD_INVALID_ARGUMENT, "--ranks-per-task must be from 1 to {}, since -n is the size of the whole pool",
+         options.ranks);
 }
 
-HostIndex JobOptions::host_of(Rank rank) const {
-  const Rank each = ranks / static_cast<Rank>(hosts);
-  const Rank larger = ranks % static_cast<Rank>(hosts);
-  return rank < larger * (each + 1) ? rank / (each + 1) : (rank - larger) / each;
+void fill_standard_descriptors() {
+  for (int standard = STDIN_FILENO; standard <= STDERR_FILENO; ++standard)
+    if (fcntl(standard, F_GETFD) < 0) open("/dev/null", O_RDWR);
 }
 
 int launch(const JobOptions& options, const std::vector<std::string>& command, const LaunchHooks& hooks) {
@@ -62,6 +59,11 @@ int launch(const JobOptions& options, const std::vector<std::string>& command, c
   if (settings.secret.empty()) settings.secret = random_passphrase();
   fill_standard_descriptors();
   return launcher::Launcher(options, settings, command, hooks).run();
+}
+
+int launch_before_exit(const JobOptions& options, const std::vector<std::string>& command) {
+  launcher::Signals::hold_back();
+  return launch(options, command);
 }
 
 }  // namespace halyard

@@ -1,229 +1,249 @@
 #include "launcher/launcher.h"
 
+#include <fmt/format.h>
+
 #include <system_error>
+
+#include "launcher/core/descriptors.h"
+#include "launcher/process/thresholds.h"
 
 namespace halyard::launcher {
 
-using rendezvous::Topic;
-
-// The supervisor is made last, since it uses all the rest. `ranks_` only keeps a reference to it until then.
 Launcher::Launcher(const JobOptions& options, const Settings& settings, const std::vector<std::string>& command,
                    const LaunchHooks& hooks)
-    : self_{options, settings, random_word() | Token{1} << 63, options.spare ? kNoHost : options.host_index},
+    : token_(random_word() | Token{1} << 63),
+      timing_{settings.failure_timeout == 0s ? settings.rejoin_timeout : settings.failure_timeout,
+              settings.startup_timeout},
       spawner_(options, settings, command),
-      orphan_killer_(options.ranks),
-      output_(loop_, hooks, options, [this] { on_reader_left(); }),
+      children_(options.ranks, settings),
+      slots_(options.tasks > 0 ? options.block_of(0).count : 0),
+      output_(loop_, hooks, options),
       signals_(loop_, [this](int signal) { on_signal(signal); }),
-      input_(loop_, options,
-             {.on_copied = [this] { rendezvous_.send_to(placement::kEveryone, input_.copy()); },
-              .on_unavailable = [this] { supervisor_.on_input_unavailable(); }}),
-      pmi_(loop_, options, *this),
-      trace_(self_),
-      admissions_(self_),
-      rendezvous_(loop_, self_, *this),
-      placement_(loop_, self_, rendezvous_, *this, [this] { on_placement_changed(); }),
-      ranks_(loop_, {spawner_, orphan_killer_, input_, output_, pmi_, hooks}, settings, supervisor_),
-      shutdown_(loop_, self_, ranks_, output_, rendezvous_, [this](const Ending& ending) { on_shutdown(ending); }),
-      restarts_(loop_, self_,
-                {ranks_, output_, admissions_, placement_, rendezvous_, shutdown_,
-                 [this](Rank rank, std::string reason) { missing_ranks_.note_abandoned(rank, std::move(reason)); }}),
-      missing_ranks_(loop_, self_, {ranks_, output_, admissions_, restarts_, shutdown_, rendezvous_}),
-      files_(loop_, self_, rendezvous_),
-      takeover_(loop_, self_,
-                {spawner_, input_, ranks_, output_, admissions_, rendezvous_, placement_, shutdown_, restarts_,
-                 missing_ranks_, files_, [this](const AbortNotice& notice) { supervisor_.on_abort_notice(notice); }}),
-      drains_(loop_, self_,
-              {ranks_, output_, pmi_, admissions_, rendezvous_, placement_, shutdown_, restarts_, files_}),
-      slow_hosts_(loop_, self_, {ranks_, output_, admissions_, rendezvous_, placement_, drains_}),
-      supervisor_(loop_, self_,
-                  {ranks_, output_, pmi_, admissions_, rendezvous_, placement_, shutdown_, restarts_, missing_ranks_,
-                   takeover_, drains_, files_, trace_}) {
-  rendezvous_.subscribe<rendezvous::Awaited>([this](Token, rendezvous::Awaited&) { restarts_.note_awaited(); });
+      tether_(options.tethered ? std::make_unique<hostfile::Tether>(loop_, output_, settings) : nullptr),
+      metrics_server_(options.metrics.empty() ? nullptr : std::make_unique<metrics::Server>(options.metrics)),
+      input_(loop_, options),
+      trace_(settings.trace_file),
+      mesh_(loop_, settings, token_,
+            descriptors_for(options.block_of(options.host_index).count) +
+                (metrics_server_ ? metrics::Server::kMostClients : 0)),
+      store_(loop_, mesh_,
+             {.self = token_,
+              .timing = timing_,
+              .directory = options.checkpoint_dir,
+              .command = fmt::format("{}", fmt::join(command, " ")),
+              .window = settings.checkpoint_window_bytes},
+             {.on_change = [] {}, .on_warning = [this](const std::string& text) { output_.say(text); }}),
+      relay_(loop_, Secret(settings.secret), [this](const std::string& text) { output_.say(text); }),
+      host_{options,
+            settings,
+            Secret(settings.secret),
+            token_,
+            loop_,
+            output_,
+            trace_,
+            {spawner_, children_, input_, output_, hooks, slots_},
+            gathers_,
+            store_,
+            relay_},
+      clerk_(options.tasks > 0 ? std::make_unique<TaskClerk>(host_, command) : nullptr),
+      rendezvous_(loop_, settings, mesh_, {options.rendezvous, options.ranks, options.hosts, options.work},
+                  {{token_}, options.spare ? kNoHost : options.host_index, options.restarts, options.command}, *this) {
+  mesh_.subscribe(Channel::kRecord, [this](Token from, ByteView message) {
+    if (node_) node_->handle(from, message, now());
+  });
 }
 
 int Launcher::run() {
-  output_.events().record("launched {}", self_.name());
-  run_until_the_end();
-  drains_.finish_leaving();
-  let_finished_job_outrun_signal();
-  while (now() < shutdown_.better_account_due()) loop_.run_once(shutdown_.better_account_due());
-  if (shutdown_.ending() && shutdown_.ending()->exit_status == 0) flush_output();
-  const Ending ending = final_ending();
-  placement_.retire();
-  rendezvous_.leave();
-  if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);
-  if (ending.exit_status != 0) output_.say(ending.text);
-  if (ending.exit_status == 0 && !is_drained()) output_.events().record("succeeded");
-  output_.events().record("ended {}", ending.exit_status);
-  flush_output();
-  return ending.exit_status;
-}
-
-// A host whose ranks have ended waits for the others. That gives them all one exit status, and keeps this host's hubs
-// and its vote for as long as they are needed. A spare simply waits until the hosts are done.
-void Launcher::run_until_the_end() {
-  for (;; loop_.run_once()) {
-    check_output();
-    rendezvous_.set_starting(starting_phase());
-    rendezvous_.set_cut_off(restarts_.is_confirming() && !admissions_.any_member());
-    if (!shutdown_.ending() && !admissions_.empty() && rendezvous_.all_done_without_it()) takeover_.drop_job();
-    if (rendezvous_.has_reported_done() && !local_work_done()) rendezvous_.rejoin();
-    if (!shutdown_.ending() && !rendezvous_.has_reported_done() && local_work_done()) {
-      while (!shutdown_.ending() && !output_.flushed()) loop_.run_once(now() + 1ms);
-      check_output();
-      if (!shutdown_.ending() && output_.error() == EPIPE) on_reader_left();  // with no more output to show it
-      if (!shutdown_.ending() && local_work_done()) rendezvous_.report_done(missing_ranks_.describe_end());
-      if (admissions_.over()) placement_.retire();
-    }
-    if (!ranks_.empty()) continue;
-    if (shutdown_.ending()) return;
-    if ((admissions_.empty() || local_work_done()) && rendezvous_.finished()) return;
+  output_.events().record("launched {}", name_of_host(host_.options.spare ? kNoHost : host_.options.host_index));
+  post_metrics();
+  for (;;) {
+    const Time next = node_ ? keep_record() : kNever;
+    if (tether_) tether_->update();
+    if (output_.error() == EPIPE) shutdown_.on_reader_left(own_record());
+    if (std::optional<Cause> outcome = shutdown_.outcome(is_member_ ? node_.get() : nullptr, input_copies_.is_serving(),
+                                                         store_.is_writing() || (clerk_ && clerk_->is_writing())))
+      return finish(std::move(*outcome));
+    loop_.run_once(std::min(next, now() + kDeadlineCheck));
   }
 }
 
-// A signal to some launcher can cross the last host's report. A host that hears of the signal first never reports, so
-// if they all have, the job had finished. Every launcher then goes by that, in whichever order the news reaches it.
-void Launcher::let_finished_job_outrun_signal() {
-  const std::optional<Ending>& ending = shutdown_.ending();
-  if (!ending || !ending->is_signal()) return;
-  if (!rendezvous_.has_reported_done() && !(admissions_.empty() && shutdown_.is_following())) return;
-  for (const Time limit = now() + kForLastReports; !rendezvous_.all_done() && now() < limit;) loop_.run_once(limit);
-  has_outrun_signal_ = rendezvous_.all_done();
+void Launcher::on_met(const mesh::Meeting& meeting) {
+  station_.set_route(meeting.route);
+  noted_ = 0;
+  if (meeting.founders.empty()) {
+    node_ = std::make_unique<record::Node>(meeting.self, timing_, meeting.members, now());
+    if (!host_.options.spare) latecomer_.emplace(host_);
+    return;
+  }
+  const record::Tasks tasks{.count = host_.options.tasks, .ranks = host_.options.ranks_per_task};
+  node_ = std::make_unique<record::Node>(
+      meeting.self, timing_, record::found_job(meeting.job, host_.options.ranks, meeting.founders, tasks), now());
+  latecomer_.reset();
+  if (host_.options.host_index == 0 && !clerk_) input_.claim(node_->record()->restarts > 0);
+  note_version(*node_->record());
+  // An empty first report would say that this host's disk holds nothing.
+  node_->set_report(
+      {.done_earlier = clerk_ ? clerk_->done_earlier(*node_->record()) : record::TaskSet(), .store = store_.report()},
+      0);
 }
 
-// Zero is the status only of a launcher that was drained, or that knows that every rank has done its work.
-Ending Launcher::final_ending() const {
-  const std::optional<Ending> early = has_outrun_signal_ ? std::nullopt : shutdown_.ending();
-  if (early && early->exit_status != 0) return *early;
-  std::string loss = output_loss_;
-  if (loss.empty() && !is_drained()) loss = takeover_.describe_duplicate();
-  if (loss.empty() && !early) loss = rendezvous_.loss();
-  if (loss.empty() && !early) loss = missing_ranks_.describe_end().loss;
-  return {.exit_status = loss.empty() ? 0 : 1, .text = loss};
+void Launcher::on_failure(int exit_status, const std::string& text) {
+  has_failed_to_meet_ = true;
+  shutdown_.end_job({.kind = Cause::Kind::kAbort, .exit_status = exit_status, .text = text});
 }
 
-// The only other early ending with status 0 is an abort, which names its rank.
-bool Launcher::is_drained() const {
-  const std::optional<Ending>& ending = shutdown_.ending();
-  return ending && ending->exit_status == 0 && ending->rank == kNoRank;
+// Returns when the node is next due. With one keeper, a report makes a new version at once.
+Time Launcher::keep_record() {
+  Time next = poll_node();
+  for (std::optional<record::Version> followed; followed != noted_;) {
+    followed = noted_;
+    node_->set_report(follow_record(), noted_);
+    next = poll_node();
+  }
+  const Time lease_end = node_->lease_end();
+  const Time duty = now() < lease_end ? lease_end : lease_end + record::kWatchedBeyondLease;
+  return now() < duty ? std::min(next, duty) : next;
 }
 
-// The other hosts are told at once, since this one may have left by the time that the job ends.
-void Launcher::check_output() {
-  if (const int error = output_.error(); error != 0 && error != EPIPE)
-    note_output_lost(std::generic_category().message(error));
+Time Launcher::poll_node() {
+  const Time next = node_->poll(now());
+  if (const Record* record = node_->record(); record && record->version != noted_) note_version(*record);
+  for (record::Outgoing& each : node_->take_outbox()) mesh_.send(each.to, Channel::kRecord, std::move(each.message));
+  return next;
 }
 
-void Launcher::note_output_lost(std::string_view reason) {
-  if (output_loss_.empty()) output_loss_ = fmt::format("some output was lost: {}", reason);
-  rendezvous_.announce_loss(output_loss_);
+void Launcher::note_version(const Record& record) {
+  for (const auto& [token, member] : record.members) mesh_.learn(member.applicant.contact);
+  // One that has only just left has yet to be told so.
+  for (const record::Departure& each : record.departures)
+    if (each.host != token_ && each.version + kVersionsBeforeForgetting > noted_ &&
+        each.version + kVersionsBeforeForgetting <= record.version)
+      mesh_.forget(each.host);
+  mesh_.set_relays(record.keepers);
+  noted_ = record.version;
+
+  const record::Member* self = record.member(token_);
+  if (self && !std::exchange(is_member_, true)) {
+    output_.events().record("met");
+    post_metrics();  // so that the front hears of it before any rank's output
+  }
+  if (!is_member_) return;
+  std::vector<Applicant> keepers;
+  for (const Token keeper : record.keepers)
+    if (const record::Member* member = record.member(keeper)) keepers.push_back(member->applicant);
+  record.ending ? rendezvous_.end_job(record.ending->exit_status, record.ending->text) : rendezvous_.follow(keepers);
+  if (!clerk_) store_.set_record(record);
+  narrator_.follow(record);
+  meter_.follow(record);
+  if (latecomer_) latecomer_->follow(record);
+  station_.set_index(self ? self->index : kNoHost);
+  clerk_ ? clerk_->follow(record) : slow_hosts_.follow(record);
+  for (const auto& [id, world] : record.worlds)
+    if (world.uses(token_)) worlds_.try_emplace(id, host_, id);
+}
+
+record::HostReport Launcher::follow_record() {
+  record::HostReport report{.most_guests = station_.most_guests()};
+  const Record* record = own_record();
+  if (!record) return report;
+  if (const auto reason = latecomer_ ? latecomer_->reason_to_leave() : std::nullopt) shutdown_.leave(*reason);
+  shutdown_.follow(*node_);
+  rendezvous_.set_cut_off(shutdown_.is_cut_off());
+  const Circumstances circumstances{now() < node_->lease_end(),
+                                    now() - record::kWatchedBeyondLease >= node_->lease_end(),
+                                    input_copies_.update(*record), shutdown_.stop()};
+  for (auto& [id, world] : worlds_) world.free_slots();
+  for (auto& [id, world] : worlds_) {
+    world.update(*record, circumstances);
+    if (world.report()) report.worlds.push_back(*world.report());
+  }
+  if (clerk_) {
+    std::erase_if(worlds_, [](const auto& each) { return each.second.is_over(); });
+    clerk_->update(*record);
+    report.done_earlier = clerk_->done_earlier(*record);
+  }
+  shutdown_.add_to(report);
+  report.is_slow = slow_hosts_.is_slow();
+  report.drains = drains_.update(*record);
+  report.store = store_.report();
+  report.flaw = output_.loss();  // after the worlds, which finish only once their output is written
+  if (record->restarts > 0 && input_.is_bound_here() && record->worlds.at(0).runs_on(0, token_))
+    report.objection = "rank 0 has read a standard input that could not be given to it again";
+  return report;
+}
+
+int Launcher::finish(Cause outcome) {
+  if (!node_ && !has_failed_to_meet_) rendezvous_.announce_failure(outcome.exit_status, outcome.text);
+  loop_.run_once(now());  // for the store's last warnings
+  mesh_.flush(kTimeForLastOutput);
+  rendezvous_.leave();
+  if (outcome.exit_status == 0 && latecomer_) outcome = latecomer_->disclaimer().value_or(outcome);
+  if (outcome.exit_status == 0 && !flush_output()) outcome = {.text = "some output was lost: nothing was reading it"};
+  if (outcome.exit_status == 0 && !output_.loss().empty()) outcome = {.text = output_.loss()};
+  if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);
+  say_last_line(outcome);
+  output_.events().record("ended {}", outcome.exit_status);
+  flush_output();
+  return outcome.exit_status;
+}
+
+// Under --hostfile the front says it, once for all hosts.
+void Launcher::say_last_line(const Cause& outcome) {
+  const bool is_drained = outcome.kind == Cause::Kind::kMove;
+  if (outcome.exit_status == 0 && !is_drained)
+    output_.events().record("succeeded");
+  else
+    tether_ ? output_.events().record("said {}", outcome.text) : output_.say(outcome.text);
+  if (!tether_) return;
+  const Record* record = own_record();
+  const record::Departure* departure = record ? record->departure_of(token_) : nullptr;
+  tether_->finish({record && record->ending && (!departure || departure->lost), outcome.exit_status, outcome.text});
+}
+
+void Launcher::post_metrics() {
+  metrics_due_.set(metrics::kInterval, [this] { post_metrics(); });
+  const Record* record = own_record();
+  const inspect::Metrics metrics = record ? meter_.read(*record) : inspect::Metrics();
+  if (metrics_server_) metrics_server_->publish(metrics);
+  if (tether_) tether_->report(record ? &metrics : nullptr);
 }
 
 // A slow reader is waited for, but a launcher that has been signalled gives it no more time than it gave the ranks.
-void Launcher::flush_output() {
+bool Launcher::flush_output() {
   const Time earliest = now() + kTimeForLastOutput;
-  while (!output_.flushed()) {
-    if (now() >= std::max(earliest, shutdown_.exit_deadline())) return note_output_lost("nothing was reading it");
-    loop_.run_once(now() + 1ms);
-  }
-  check_output();
-}
-
-// A job that replaces no ranks gains nothing by knowing early of a host that is lost before they have met.
-rendezvous::Starting::Phase Launcher::starting_phase() const {
-  using Phase = rendezvous::Starting::Phase;
-  if (admissions_.any_joining()) return Phase::kJoining;
-  const bool is_starting = admissions_.awaits_first_job() || admissions_.any_starting();
-  return is_starting && admissions_.replaces_ranks() ? Phase::kGathering : Phase::kOver;
-}
-
-bool Launcher::local_work_done() const {
-  return !admissions_.empty() && ranks_.empty() && !restarts_.pending() && !drains_.in_progress();
-}
-
-void Launcher::on_begin(const IpAddress& address, bool founder) {
-  output_.events().record("met");
-  self_.came_as_spare = !founder;
-  drains_.begin();
-  founder ? files_.expect_early_spares() : files_.ask_for_runs();
-  takeover_.begin(address, founder);
-}
-
-void Launcher::on_gathered(Topic topic, ByteView bytes) {
-  if (topic == Topic::kLaunchers) return takeover_.on_launchers_gathered(bytes);
-  if (topic == Topic::kPmi) return pmi_.release(bytes);
-  output_.events().record("endpoints");
-  admissions_.admit(bytes);
-  takeover_.on_ranks_met();
-  missing_ranks_.review();
-  placement_.allow_backup_hubs();
-}
-
-void Launcher::on_placement_changed() {
-  output_.events().record("placement {}", self_.placement->version());
-  rendezvous_.note_placement();
-  takeover_.on_placement_changed();
-  // Another launcher may already have taken the table that this one will now refuse.
-  if (admissions_.awaits_first_table() && rendezvous_.renew_endpoints()) takeover_.ask_for_missed_table();
-  supervisor_.on_hosts_lost();
-  drains_.on_placement_changed();
-  slow_hosts_.on_placement_changed();
-}
-
-void Launcher::on_barrier_entered() {
-  supervisor_.review_waits();
-  if (self_.placement && self_.placement->version() > placement::kFirstVersion) supervisor_.on_hosts_lost();
-}
-
-void Launcher::on_shutdown(const Ending& ending) {
-  if (ending.exit_status != 0) trace_.on_failure();
-  placement_.retire();
-  supervisor_.review_waits();
+  while (!output_.flushed() && now() < std::max(earliest, shutdown_.exit_deadline())) loop_.run_once(now() + 1ms);
+  return output_.flushed();
 }
 
 void Launcher::on_signal(int signal) {
   switch (signal) {
     case SIGCHLD:
-      return ranks_.reap();
+      return children_.reap();
     case SIGPIPE:
       return;
     case SIGTSTP:
       return suspend();
     case SIGUSR1:
     case SIGUSR2:
-      return ranks_.signal_all(signal);
+      for (auto& [id, world] : worlds_) world.ranks().signal_all(signal);
+      return;
     default:
-      return on_interrupt(signal);
+      return shutdown_.on_signal(signal, own_record());
   }
 }
 
 // On one host this stops the whole job, so its ranks are told that the pause is no failure. On several, the other hosts
 // run on, and rightly give these ranks up.
 void Launcher::suspend() {
-  const Rank ranks_told = self_.options.hosts == 1 ? self_.options.ranks : 0;
-  for (Rank rank = 0; rank < ranks_told; ++rank) admissions_.flags().set(rank, kJobSuspended);
-  ranks_.signal_all(SIGSTOP);
+  for (auto& [id, world] : worlds_) {
+    world.set_suspended(host_.options.hosts == 1);
+    world.ranks().signal_all(SIGSTOP);
+  }
   raise(SIGSTOP);
-  ranks_.signal_all(SIGCONT);
-  suspension_over_.set(self_.settings.failure_timeout, [this, ranks_told] {
-    for (Rank rank = 0; rank < ranks_told; ++rank) admissions_.flags().clear(rank, kJobSuspended);
+  for (auto& [id, world] : worlds_) world.ranks().signal_all(SIGCONT);
+  suspension_over_.set(host_.settings.failure_timeout, [this] {
+    for (auto& [id, world] : worlds_) world.set_suspended(false);
   });
-}
-
-// Ctrl-C means the whole job, except on a spare. The other signals mean this host, whose ranks another can take if the
-// job replaces ranks.
-void Launcher::on_interrupt(int signal) {
-  if (shutdown_.is_repeated_signal() || (signal != SIGINT && drains_.leave_on(signal))) return;
-  const bool whole_job = !admissions_.empty() && (signal == SIGINT || !admissions_.replaces_ranks());
-  shutdown_.end_by_signal(signal, whole_job ? Tell::kEveryHost : Tell::kNobody);
-}
-
-// The reader is often an ssh or a scheduler's daemon that is dying with this machine, so a job that can replace the
-// host goes on without it.
-void Launcher::on_reader_left() {
-  const bool whole_job = !admissions_.empty() && !admissions_.replaces_ranks();
-  shutdown_.end({.kind = Ending::Kind::kAbort, .exit_status = 128 + SIGPIPE, .text = "nothing reads the output"},
-                whole_job ? Tell::kEveryHost : Tell::kNobody);
 }
 
 }  // namespace halyard::launcher

@@ -2,47 +2,75 @@
 
 #include <csignal>
 
-#include "launcher/wording.h"
+#include "launcher/core/wording.h"
+#include "launcher/process/thresholds.h"
 
 namespace halyard::launcher {
+namespace {
 
-Shutdown::Shutdown(Loop& loop, const Self& self, LocalRanks& ranks, Output& output, rendezvous::Rendezvous& rendezvous,
-                   std::function<void(const Ending&)> on_ending)
-    : self_(self),
-      ranks_(ranks),
-      output_(output),
-      rendezvous_(rendezvous),
-      on_ending_(std::move(on_ending)),
-      explainer_(loop),
-      killer_(loop) {}
-
-void Shutdown::end(Ending ending, Tell tell) {
-  if (ending.is_signal() && outcome_.first()) ending.firsthand = false;
-  carry_out(ending, tell);
+bool is_ctrl_c(const Cause& cause) {
+  return cause.kind == Cause::Kind::kInterrupt && cause.exit_status == 128 + SIGINT;
 }
 
-void Shutdown::carry_out(const Ending& ending, Tell tell) {
-  if (!outcome_.consider(ending)) return;
-  ranks_.cancel_starts();
-  if (tell == Tell::kEveryHost) rendezvous_.announce(ending);
-  rendezvous_.stop_reconnecting();
-  if (ending.kind == Ending::Kind::kFailure) kill_after(self_.settings.grace);
-  if (ending.kind == Ending::Kind::kInterrupt) kill_after(kAfterInterrupt);
-  if (ending.kind == Ending::Kind::kAbort) kill_after(kAfterAbort);
-  on_ending_(ending);
+// Any host of a pool may be given a task at any moment.
+bool runs_ranks_on(const Record& record, Token host) {
+  return record.has_tasks() ||
+         std::ranges::any_of(record.worlds, [&](const auto& each) { return each.second.uses(host); });
 }
 
-Ending Shutdown::ending_for(int signal) const {
-  return {.kind = signal == SIGINT ? Ending::Kind::kInterrupt : Ending::Kind::kFailure,
-          .exit_status = 128 + signal,
-          .text = fmt::format("{} was ended by {}", self_.options.hosts > 1 ? self_.name() : "the job",
-                              signal_name(signal))};
+bool can_do_without(const Record& record, Token host) {
+  return !record.ending && (!runs_ranks_on(record, host) || (record.outlives_failures() && record.hosts > 1));
 }
 
-void Shutdown::end_by_signal(int signal, Tell tell) {
-  ranks_.signal_all(signal);
-  ranks_.signal_all(SIGCONT);
-  end(ending_for(signal), tell);
+// Returns for how long the condition has held.
+Duration time_while(bool holds, Time& since) {
+  since = holds ? std::min(since, now()) : kNever;
+  return holds ? now() - since : 0s;
+}
+
+}  // namespace
+
+// The record has no version after its ending, so a Ctrl-C that comes later goes straight to the other launchers.
+Shutdown::Shutdown(const Host& host, mesh::Mesh& mesh, Worlds& worlds)
+    : host_(host), mesh_(mesh), worlds_(worlds), index_(host.options.spare ? kNoHost : host.options.host_index) {
+  mesh.subscribe(Channel::kEnding, [this](Token /*from*/, ByteView message) {
+    if (!message.empty() && stop_) interrupt_ranks();
+  });
+}
+
+// Ctrl-C means the whole job, except on a spare. The other signals mean this host. If the job cannot do without it,
+// only SIGTERM leaves the ranks time to save.
+void Shutdown::on_signal(int signal, const Record* record) {
+  if (is_repeated_signal()) return;
+  const std::string name = host_.options.hosts > 1 ? name_of_host(index_) : "the job";
+  const Cause cause{.kind = Cause::Kind::kInterrupt,
+                    .host = host_.token,
+                    .exit_status = 128 + signal,
+                    .text = fmt::format("{} was ended by {}", name, signal_name(signal))};
+  if (record && !stop_ && (signal != SIGINT || !runs_ranks_on(*record, host_.token))) {
+    const bool can_save = signal == SIGTERM && std::ranges::any_of(worlds_, [](const auto& each) {
+                            return each.second.keeps_checkpoints();
+                          });
+    if (can_save || can_do_without(*record, host_.token)) {
+      if (has_ranks())
+        host_.output.say(can_do_without(*record, host_.token)
+                             ? fmt::format("draining {}, on {}", name, signal_name(signal))
+                             : "ending the job at a checkpoint, on SIGTERM");
+      return leave(cause, signal);
+    }
+  }
+  signal_ranks(signal);
+  signal_ranks(SIGCONT);
+  end_job(cause);
+  if (!record || !record->ending || signal != SIGINT || is_ctrl_c(*record->ending)) return;
+  for (const auto& [token, member] : record->members) mesh_.send(token, Channel::kEnding, encoding::encode(signal));
+}
+
+// The reader is often an ssh or a scheduler's daemon that is dying with this machine, so a job that can do without the
+// host goes on.
+void Shutdown::on_reader_left(const Record* record) {
+  const Cause cause{.kind = Cause::Kind::kAbort, .exit_status = 128 + SIGPIPE, .text = "nothing reads the output"};
+  if (!leaving_) record&& can_do_without(*record, host_.token) ? leave(cause) : end_job(cause);
 }
 
 bool Shutdown::is_repeated_signal() {
@@ -51,29 +79,166 @@ bool Shutdown::is_repeated_signal() {
     return false;
   }
   if (now() - signalled_at_ <= kSameSignal) return true;
-  kill_after(0s);
-  ranks_.cut_core_dumps_short();
+  if (leaving_) leaving_->save_by = leaving_->exit_by = now();
+  if (stop_) stop_->kill_time = now();
+  for (auto& [id, world] : worlds_) world.ranks().cut_core_dumps_short();
   return true;
 }
 
-void Shutdown::follow(const Ending& ending) {
-  if (!outcome_.first()) is_following_ = true;
-  if (ending.kind == Ending::Kind::kInterrupt && signalled_at_ == kNever) {
-    signalled_at_ = now();
-    ranks_.signal_all(SIGINT);
-  }
-  carry_out(ending, Tell::kNobody);
+void Shutdown::end_job(const Cause& cause) {
+  if (!ending_ && !stop_) ending_ = cause;
+  begin_to_stop(cause);
 }
 
-void Shutdown::kill_after(Duration grace) {
-  if (now() + grace >= kill_time_) return;
-  kill_time_ = now() + grace;
-  killer_.set(grace, [this] { ranks_.kill_all(); });
+void Shutdown::leave(const Cause& cause, int signal) {
+  if (leaving_) return;
+  const Duration notice = host_.options.notice;
+  leaving_ = signal == SIGTERM ? Leaving{cause, now() + notice * kPercentOfNoticeToSave / 100,
+                                         now() + notice * kPercentOfNoticeToExit / 100}
+                               : Leaving{cause, now(), now() + kLeavingTimeout};
+  for (auto& [id, world] : worlds_) world.give_notice(cause, signal);
+}
+
+void Shutdown::interrupt_ranks() {
+  if (signalled_at_ == kNever) {
+    signalled_at_ = now();
+    signal_ranks(SIGINT);
+  }
+  if (stop_) stop_within(kAfterInterrupt, stop_->cause);
+}
+
+void Shutdown::signal_ranks(int signal) {
+  for (auto& [id, world] : worlds_) world.ranks().signal_all(signal);
+  // These have left it to their launcher to say what the signal means.
+  for (auto& [id, world] : worlds_)
+    for (auto& [rank, process] : world.ranks().processes())
+      if (signal == SIGTERM && process.is_resilient()) process.kill_soon();
+}
+
+bool Shutdown::has_ranks() const {
+  return std::ranges::any_of(worlds_, [](auto& each) { return !each.second.ranks().empty(); });
+}
+
+void Shutdown::begin_to_stop(const Cause& cause) {
+  stop_within(cause.kind == Cause::Kind::kAbort ? kAfterAbort
+              : is_ctrl_c(cause)                ? kAfterInterrupt
+                                                : host_.settings.grace,
+              cause);
+}
+
+void Shutdown::stop_within(Duration grace, const Cause& cause) {
+  if (!stop_) stop_ = {cause};
+  if (stop_->cause.kind < Cause::Kind::kExit && cause.kind > stop_->cause.kind && cause.kind <= Cause::Kind::kExit)
+    stop_->cause = cause;
+  if (now() + grace >= stop_->kill_time) return;
+  stop_->kill_time = now() + grace;
   if (grace <= kBeforeExplaining) return explainer_.cancel();
   explainer_.set(kBeforeExplaining, [this, grace] {
-    if (const std::optional<Ending>& first = ending(); first && !ranks_.empty())
-      output_.say(fmt::format("{}; the other ranks have {:g}s to exit", first->text, in_seconds(grace)));
+    if (stop_ && !stop_->cause.text.empty() && has_ranks())  // a job that is done may still wait for a core dump
+      host_.output.say(fmt::format("{}; the other ranks have {:g}s to exit", stop_->cause.text, in_seconds(grace)));
   });
+}
+
+void Shutdown::follow(const record::Node& node) {
+  const Record& record = *node.record();
+  if (const record::Member* self = record.member(host_.token); self && (self->index != kNoHost || self->stays()))
+    index_ = self->index;
+  if (leaving_ && now() >= leaving_->exit_by) stop_within(0s, leaving_->cause);
+  if (!record.ending) {
+    follow_own_failures(record);
+    return limit_time_out_of_touch(node);
+  }
+  begin_to_stop(*record.ending);
+  if (stop_) stop_->cause = *record.ending;
+  if (is_ctrl_c(*record.ending)) interrupt_ranks();
+}
+
+// No restart can follow these, so the ranks need not wait for the keepers to agree.
+void Shutdown::follow_own_failures(const Record& record) {
+  for (const auto& [id, world] : worlds_) {
+    const record::WorldReport* report = world.report();
+    if (report && report->failure && !record.outlives_failures()) begin_to_stop(*report->failure);
+  }
+}
+
+// While the ranks' own detector is content, the launchers may merely be stopped, or starved by a full link.
+void Shutdown::limit_time_out_of_touch(const record::Node& node) {
+  const Record& record = *node.record();
+  const bool is_watched = std::ranges::any_of(
+      worlds_, [](const auto& each) { return each.second.report() && each.second.report()->watched; });
+  std::vector<HostIndex> lost;
+  size_t gone = 0;
+  for (const Token keeper : record.keepers) {
+    if (!mesh_.is_gone(keeper)) continue;
+    ++gone;
+    if (const record::Member* member = record.member(keeper); member && member->index != kNoHost)
+      lost.push_back(member->index);
+  }
+  std::ranges::sort(lost);
+  const bool have_gone = !is_watched && 2 * gone >= record.keepers.size();
+  const bool must_answer = must_answer_init(node);
+  if (time_while(have_gone, keepers_gone_since_) > kWithoutKeepers || (have_gone && must_answer))
+    begin_to_stop({.kind = Cause::Kind::kHostLost,
+                   .text = lost.empty() ? "the job's other launchers have gone" : describe_lost_hosts(lost)});
+  if (must_answer)
+    begin_to_stop({.kind = Cause::Kind::kHostLost,
+                   .text = "lost touch with half or more of the job's hosts during halyard_init"});
+
+  if (!std::exchange(was_cut_off_, is_cut_off()) && was_cut_off_ && record.outlives_failures() && !stop_)
+    host_.output.say(fmt::format("this machine is cut off from the job, and keeps trying for {:g}s",
+                                 in_seconds(host_.settings.rejoin_timeout)));
+  const Duration patience = record.outlives_failures() ? host_.settings.rejoin_timeout : kSilenceWithoutRestarts;
+  if (time_while(!is_watched && now() >= node.lease_end(), unleased_since_) > patience)
+    begin_to_stop(
+        {.kind = Cause::Kind::kHostLost,
+         .text = fmt::format("lost touch with half or more of the job's hosts for {:g}s{}", in_seconds(patience),
+                             record.outlives_failures() ? " (HALYARD_REJOIN_TIMEOUT)" : "")});
+}
+
+// With restarts, such ranks are killed when the lease ends.
+bool Shutdown::must_answer_init(const record::Node& node) {
+  if (node.lease_end() == kNever || node.record()->outlives_failures() || stop_) return false;
+  const bool is_renewed = std::exchange(lease_end_, node.lease_end()) != node.lease_end();
+  const Duration unrenewed = time_while(!is_renewed && now() + kLastOfLease >= lease_end_, unrenewed_since_);
+  const auto waits_in_init = [](const auto& each) {
+    return each.second.report() && each.second.report()->waits_in_init;
+  };
+  if (std::ranges::none_of(worlds_, waits_in_init)) return false;
+  init_check_.set(kDeadlineCheckInInit, [] {});
+  return unrenewed > kUnrenewedInInit;
+}
+
+bool Shutdown::is_cut_off() const { return unleased_since_ != kNever && now() - unleased_since_ > kBeforeCutOff; }
+
+void Shutdown::add_to(record::HostReport& report) const {
+  report.ending = ending_;
+  if (!leaving_) return;
+  report.notice = leaving_->cause;
+  report.cannot_wait = now() >= leaving_->save_by;
+}
+
+std::optional<Cause> Shutdown::outcome(const record::Node* node, bool serves_input, bool is_writing) {
+  if (!node) return stop_ ? std::optional(stop_->cause) : std::nullopt;
+  const Record& record = *node->record();
+  const record::Departure* departure = record.departure_of(host_.token);
+  const bool has_left = departure && !departure->lost;
+  if (has_ranks() || (!stop_ && !has_left)) return std::nullopt;
+  const Duration waited = time_while(true, ranks_gone_at_);
+  const bool must_go = leaving_ ? now() >= leaving_->exit_by : waited > kLeastWaitForEnding && now() >= exit_deadline();
+
+  if (has_left || record.ending) {
+    const bool is_needed = !node->may_exit(now()) || is_writing || (has_left && serves_input);
+    if (is_needed && !must_go && waited < host_.settings.startup_timeout) return std::nullopt;
+    if (!has_left) return record.ending;
+    return leaving_ ? leaving_->cause
+                    : Cause{.kind = Cause::Kind::kMove,
+                            .exit_status = host_.options.drained_status,
+                            .text = name_of_host(index_) + " is drained"};
+  }
+  if (!must_go && waited < (now() < node->lease_end() ? kMostWaitForEnding : kLeastWaitForEnding)) return std::nullopt;
+  Cause own = stop_ ? stop_->cause : Cause{};
+  if (own.exit_status == 0 || own.kind < Cause::Kind::kExit) own.exit_status = 1;
+  return own;
 }
 
 }  // namespace halyard::launcher

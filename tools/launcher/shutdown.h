@@ -1,57 +1,69 @@
-// How the job ends on this host when it ends early: why, whom to tell, and how long the ranks have left.
+// How a launcher ends: what it makes of signals, how long its ranks have left, when it may exit, and with what status.
+// That comes from the record. A launcher that cannot learn the record's ending fails, with the best account that it
+// has.
 #pragma once
 
-#include "launcher/local_ranks.h"
-#include "launcher/rendezvous/rendezvous.h"
-#include "launcher/thresholds.h"
+#include "launcher/mesh/mesh.h"
+#include "launcher/record/node.h"
+#include "launcher/world_part.h"
 
 namespace halyard::launcher {
 
-// A launcher that may be the one that is cut off keeps an ending to itself, so that it takes no healthy host with it.
-enum class Tell { kEveryHost, kNobody };
-
 class Shutdown {
  public:
-  // `on_ending` is called whenever `end` has changed anything.
-  Shutdown(Loop& loop, const Self& self, LocalRanks& ranks, Output& output, rendezvous::Rendezvous& rendezvous,
-           std::function<void(const Ending&)> on_ending);
+  Shutdown(const Host& host, mesh::Mesh& mesh, Worlds& worlds);
 
-  void end(Ending ending, Tell tell);
-  // This launcher has been sent a signal that ends it. A second one kills the ranks at once.
-  void end_by_signal(int signal, Tell tell);
-  // Another launcher, or the rendezvous, has ended the job.
-  void follow(const Ending& ending);
-  // Returns whether a signal came earlier, and if this one is not just a duplicate of it, kills the ranks.
-  bool is_repeated_signal();
-  // The ending is known only from a verdict so far, and the failed rank's own launcher is about to send its exit
-  // status.
-  void expect_exit_status() { exit_status_due_ = now() + kForExitStatus; }
+  // `record` is null unless this launcher has been a member of it.
+  void on_signal(int signal, const Record* record);
+  void on_reader_left(const Record* record);
+  // The whole job is to end.
+  void end_job(const Cause& cause);
+  // This launcher is to go, and the job to run on.
+  void leave(const Cause& cause, int signal = 0);
 
-  const std::optional<Ending>& ending() const { return outcome_.first(); }
-  // The ending came from another launcher.
-  bool is_following() const { return is_following_; }
-  // Until when it is worth waiting for a better account of the ending.
-  Time better_account_due() const { return ending() && !ending()->firsthand ? exit_status_due_ : Time{}; }
+  // To be called after each pass of the loop, once this launcher has been a member.
+  void follow(const record::Node& node);
+  const std::optional<Circumstances::Stop>& stop() const { return stop_; }
+  void add_to(record::HostReport& report) const;
+  bool is_cut_off() const;
+  // The status and the last line, once it is time to exit. `node` is as `record` above.
+  std::optional<Cause> outcome(const record::Node* node, bool serves_input, bool is_writing);
   // When a launcher that has been signalled is to be gone; kNever for any other.
-  Time exit_deadline() const { return signalled_at_ == kNever ? kNever : kill_time_; }
-  Ending ending_for(int signal) const;
+  Time exit_deadline() const { return signalled_at_ != kNever && stop_ ? stop_->kill_time : kNever; }
 
  private:
-  void carry_out(const Ending& ending, Tell tell);
-  void kill_after(Duration grace);
+  struct Leaving {
+    Cause cause;
+    Time save_by;
+    Time exit_by;
+  };
 
-  const Self& self_;
-  LocalRanks& ranks_;
-  Output& output_;
-  rendezvous::Rendezvous& rendezvous_;
-  std::function<void(const Ending&)> on_ending_;
-  Outcome outcome_;
-  bool is_following_ = false;
+  bool is_repeated_signal();
+  void interrupt_ranks();
+  void signal_ranks(int signal);
+  bool has_ranks() const;
+  void begin_to_stop(const Cause& cause);
+  void stop_within(Duration grace, const Cause& cause);
+  void follow_own_failures(const Record& record);
+  void limit_time_out_of_touch(const record::Node& node);
+  bool must_answer_init(const record::Node& node);
+
+  const Host& host_;
+  mesh::Mesh& mesh_;
+  Worlds& worlds_;
+  HostIndex index_;              // the latest that this launcher has held, or asked for
+  std::optional<Cause> ending_;  // that it wants the job to have
+  std::optional<Leaving> leaving_;
+  std::optional<Circumstances::Stop> stop_;
   Time signalled_at_ = kNever;
-  Time exit_status_due_{};
-  Time kill_time_ = kNever;
-  Timer explainer_;
-  Timer killer_;
+  bool was_cut_off_ = false;
+  Time unleased_since_ = kNever;  // as this launcher has seen it, since it may itself have been stopped
+  Time keepers_gone_since_ = kNever;
+  Time ranks_gone_at_ = kNever;
+  Time lease_end_ = kLongAgo;
+  Time unrenewed_since_ = kNever;
+  Timer init_check_{host_.loop};
+  Timer explainer_{host_.loop};
 };
 
 }  // namespace halyard::launcher

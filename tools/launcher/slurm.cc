@@ -14,14 +14,10 @@
 #include "base/proc.h"
 #include "base/settings.h"
 #include "base/text.h"
+#include "launcher/mesh/hub_address.h"
 
 namespace halyard {
 namespace {
-
-// Any one is enough, so the job can still take in a spare after losing two of these nodes.
-constexpr size_t kRendezvousNodes = 3;
-// Below Linux's ephemeral ports, and above most services'.
-constexpr PortRange kDefaultPorts{10000, 16000};
 
 std::string_view variable(const char* name) {
   const char* value = std::getenv(name);
@@ -71,12 +67,12 @@ std::string address_of(const std::string& node) {
 
 // The ports depend on the step, so that jobs that share a node seldom collide, and hardly ever on all of their ports.
 std::string choose_rendezvous() {
-  const PortRange allowed = Settings::from_environment().ports, ports = allowed.first ? allowed : kDefaultPorts;
+  const PortRange allowed = Settings::from_environment().ports;
   const uint64_t step = mix(number_in("SLURM_JOB_ID"), number_in("SLURM_STEP_ID"), number_in("SLURM_RESTART_COUNT"));
   std::vector<std::string> entries;
-  for (const std::string& node : expand_host_list(variable("SLURM_STEP_NODELIST"), kRendezvousNodes))
-    entries.push_back(fmt::format("{}:{}", address_of(node),
-                                  ports.first + mix(step, entries.size()) % (ports.last - ports.first + 1)));
+  for (const std::string& node : expand_host_list(variable("SLURM_STEP_NODELIST"), launcher::mesh::kChosenHubs))
+    entries.push_back(
+        fmt::format("{}:{}", address_of(node), launcher::mesh::choose_hub_port(allowed, mix(step, entries.size()))));
   return fmt::format("{}", fmt::join(entries, ","));
 }
 

@@ -11,15 +11,18 @@ except ImportError as _error:
     raise ImportError(f"halyard needs NumPy and cffi, and {_sys.executable} has no {_error.name}. Install it with pip, "
                       "or use Debian's /usr/bin/python3 with python3-numpy and python3-cffi.") from _error
 
+from . import _exit  # noqa: F401, it registers the exit handler
 from ._checkpoint import Checkpoint, CheckpointInfo
 from ._errors import (BadSetting, Cause, Error, HeapFull, InvalidArgument, LaunchFailed, Mismatch, NoCheckpoint,
                       NoResources, NotStarted, PeerFailed, TimedOut)
 from ._grid import Block, Field, Grid
 from ._group import Group, world
 from ._halo import Edge, Halo
-from ._job import abort, connect, counter, finalize, host_of, incarnation, init, is_out, rank, size
+from ._job import abort, connect, counter, finalize, host_of, incarnation, init, is_out, rank, rejoin, size
+from ._levels import Levels
 from ._library import ffi as _ffi, lib as _lib
 from ._memory import free, register, signals, zeros
+from ._saved import SavedField
 from ._transfer import Context, default_context as _default
 from ._wait import test, wait, wait_all, wait_any
 
@@ -29,8 +32,8 @@ put, signal, get, atomic, fence, quiet = (
     _default.put, _default.signal, _default.get, _default.atomic, _default.fence, _default.quiet)
 
 __all__ = [
-    "init", "finalize", "abort", "rank", "size", "incarnation", "host_of", "is_out", "connect", "counter",
-    "Grid", "Field", "Block", "Checkpoint", "CheckpointInfo", "Group", "world", "Halo", "Edge",
+    "init", "rejoin", "finalize", "abort", "rank", "size", "incarnation", "host_of", "is_out", "connect", "counter",
+    "Grid", "Field", "Block", "Levels", "Checkpoint", "CheckpointInfo", "SavedField", "Group", "world", "Halo", "Edge",
     "zeros", "signals", "free", "register", "put", "signal", "get", "atomic", "fence", "quiet", "Context",
     "wait", "wait_any", "wait_all", "test",
     "Error", "PeerFailed", "TimedOut", "InvalidArgument", "HeapFull", "NoResources", "Mismatch", "BadSetting",

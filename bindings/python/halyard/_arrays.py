@@ -8,7 +8,7 @@ from typing import Any, Sequence, Union
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from ._library import ffi
+from ._library import BYTES, ffi, from_buffer
 
 Array = NDArray[Any]
 Shape = Union[int, Sequence[int]]
@@ -29,12 +29,25 @@ def checked(array: Any, what: str, writable: bool = False) -> Array:
 def first_element(array: Array) -> Any:
     """A pointer to the element whose indices are all 0."""
     if array.flags.c_contiguous and array.dtype.kind not in "mM":  # times have no buffer interface
-        return ffi.from_buffer(array)
+        return from_buffer(BYTES, array)
     return ffi.cast("char*", array.ctypes.data)
+
+
+def address_of(array: Array) -> int:
+    return int(array.__array_interface__["data"][0])
+
+
+def layout_of(array: Array) -> tuple[tuple[int, ...], tuple[int, ...], np.dtype[Any]]:
+    return array.shape, array.strides, array.dtype
 
 
 def contiguous(array: Any, what: str, writable: bool = False) -> Any:
     """A pointer to an array that must be one block in C order."""
+    if type(array) is np.ndarray and not array.dtype.hasobject:
+        try:
+            return from_buffer(BYTES, array, writable)
+        except (BufferError, ValueError):
+            pass  # what follows says why
     if not checked(array, what, writable).flags.c_contiguous:
         raise ValueError(f"{what} must be contiguous, in C order")
     return first_element(array)

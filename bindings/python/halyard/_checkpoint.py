@@ -1,19 +1,23 @@
-"""Checkpoints, and the loop that recovers from failures."""
+"""Checkpoints, and the loop that goes on from them."""
 from __future__ import annotations
 
 import dataclasses
+import math
 import os
 import sys
 from types import SimpleNamespace
-from typing import Callable, Literal, MutableMapping, TypeVar
+from typing import Any, Callable, Literal, TypeVar
+
+import numpy as np
+from numpy.typing import ArrayLike
 
 from . import _job
-from ._arrays import Array
+from ._arrays import Array, address_of, checked
 from ._errors import Error, check, result_of
-from ._grid import _grids
+from ._grid import Field, Grid
 from ._group import Group, world
 from ._library import c_string, choose, ffi, lib, sized
-from ._state import State
+from ._state import Entries, State
 
 Result = TypeVar("Result")
 
@@ -40,31 +44,29 @@ class CheckpointInfo:
 class Checkpoint:
     """A group's state, saved in the background to other hosts' memory and restored after a failure.
 
-    The job must have been joined by ``init(resilient=True)``. Every member gives the same options.
+    Every member gives the same options. Each object of one group needs its own ``name`` or ``description``.
 
     Args:
-        state: A dict or a ``SimpleNamespace`` of contiguous arrays. It is looked at afresh at each save and restore,
-            so its entries may be swapped, or replaced by others of the same shape and dtype. Use the arrays through
-            it: a variable that is swapped elsewhere is not followed. Keep a number in an array of one element.
-            A restore writes into the arrays of entries that have at most been swapped.
-            An entry that has been replaced is given a new array. Fields are bound to the entries as at the save.
+        state: A dict or a ``SimpleNamespace`` of contiguous arrays and :class:`Levels`. Each name is fixed to the array
+            that it has now, and a restore writes into that. If an entry is rebound, the next step raises ValueError.
+            Keep a number in an array of one element. A job of another size resumes if every entry is a field's, or is marked.
         directory: Each checkpoint is also written here, and a new job resumes from the newest whole one.
-        name: Tells apart the objects that share a directory.
+        name: Tells apart the objects that share a group or a directory.
         description: Whatever must be equal for a checkpoint to be valid, such as the model and its size.
         interval_steps: Save whenever the step is a multiple of this. With 0 the library chooses.
         seconds_between_failures: Its first guess for that choice. 0 means 600.
-        hosts_lost: How many hosts may be lost at once. 0 means 2.
+        hosts_lost: How many hosts may be lost at once. With 0 the library chooses.
         start_again_if_lost: If more than that is lost, go back to the initial state instead of raising
             :class:`NoCheckpoint`.
     """
 
-    def __init__(self, state: MutableMapping[str, Array] | SimpleNamespace, *, group: Group = world,
+    def __init__(self, state: Entries | SimpleNamespace, *, group: Group = world,
                  directory: str | os.PathLike[str] | None = None, name: str | None = None, description: str | None = None,
                  interval_steps: int = 0, seconds_between_failures: float = 0, hosts_lost: int = 0,
                  redundancy: Literal["default", "copies", "erasure_code"] = "default",
                  start_again_if_lost: bool = False) -> None:
         # `start_again_if_lost` is off by default: halyard/checkpoint.h says why, and when to turn it on.
-        self._group, self._state = group, State(vars(state) if isinstance(state, SimpleNamespace) else state)
+        self._state = State(vars(state) if isinstance(state, SimpleNamespace) else state, group)
         texts = {"directory": directory and os.fspath(directory), "name": name, "description": description,
                  "program": _program()}
         strings = {key: c_string(text or None) for key, text in texts.items()}
@@ -72,60 +74,101 @@ class Checkpoint:
                         seconds_between_failures=seconds_between_failures, start_again_if_lost=start_again_if_lost,
                         redundancy=choose("redundancy", redundancy, _REDUNDANCIES))
         self._handle = result_of("halyard_checkpoint", lib.halyard_checkpoint_create, group._handle, options)
-        _checkpoints.add(self)
-        check(lib.halyard_checkpoint_set_shape(self._handle, c_string(repr(self._state.names()))))
-        errors: list[BaseException] = []
-        self._restore_errors = errors  # the callback must not refer to this object, or the state would outlive it
-        self._on_start, self._on_restore = (
-            ffi.callback("void(void)", function, onerror=lambda _type, error, _traceback: errors.append(error))
-            for function in (self._state.copy_symmetric_arrays_again, self._state.restore_symmetric_arrays))
-        check(lib.halyard_checkpoint_on_start(self._handle, self._on_start))
-        check(lib.halyard_checkpoint_on_restore(self._handle, self._on_restore))
-        self._added = self._has_looped = self._is_start_unread = self._is_in_work = False
+        self._parts, self._is_in_work = list(self._state.parts()), False
+        _job.open_checkpoints.add(self)
+        for part_name, part in self._parts:
+            check(lib.halyard_checkpoint_add(self._handle, c_string(part_name), ffi.cast("void*", address_of(part)), part.nbytes))
+        self._marked: set[str] = set()  # the parts that need no search for fields
+
+    def mark_alike(self, name: str) -> None:
+        """Says that every member holds this entry alike, so that a job of any size can resume with it."""
+        self._mark(name, lib.halyard_checkpoint_mark_alike)
+
+    def mark_field(self, name: str, field: Field) -> None:
+        """Says that this entry is laid out as the field. The arrays that were given to :meth:`Grid.add_field` need no mark."""
+        for array in self._state.arrays_of(name):
+            field._alike(array)
+        self._mark(name, lib.halyard_checkpoint_mark_field, field._grid._handle, field._index)
+
+    def mark_cells(self, name: str, grid: Grid, cells: ArrayLike, axis: int = 0) -> None:
+        """Says that along ``axis`` this entry has values for those cells of the member's block, such as receivers' traces.
+
+        ``cells`` has a row of global indices for each. There may be none.
+        """
+        places = np.asarray(cells, np.int64).reshape(-1, len(grid.shape))
+        array = self._state.arrays_of(name)[0]
+        if not array.flags.c_contiguous or array.shape[axis] != len(places):
+            raise ValueError(f"{name!r} must be in C order, and {len(places)} long along axis {axis}")
+        if ((places < grid.block.first) | (places >= np.add(grid.block.first, grid.block.shape))).any():
+            raise ValueError(f"the cells of {name!r} must lie in this member's block, and be given by their global indices")
+        boxes = [{"low": low, "high": high} for low, high in zip(places.tolist(), (places + 1).tolist())]
+        self._mark(name, lib.halyard_checkpoint_mark_cells, grid._handle, boxes, len(boxes),
+                   array.itemsize * math.prod(array.shape[axis:][1:]), math.prod(array.shape[:axis]))
+
+    def _mark(self, name: str, function: Any, *arguments: Any) -> None:
+        for part_name in self._state.part_names(name):
+            check(function(self._handle, c_string(part_name), *arguments))
+            self._marked.add(part_name)
+
+    def _prepare_restore(self) -> None:
+        self._state.prepare()
+        for part_name, part in self._parts:
+            for field in [] if part_name in self._marked else self._state.fields_in(part):
+                check(lib.halyard_checkpoint_mark_field(self._handle, c_string(part_name), field._grid._handle, field._index))
+            self._marked.add(part_name)
+
+    def track(self, name: str) -> None:
+        """For a large entry that changes little: a save then copies it only where :meth:`changed` has said.
+
+        Call it before :meth:`run` or :meth:`restore`.
+        """
+        for part_name in self._state.part_names(name):
+            check(lib.halyard_checkpoint_track(self._handle, c_string(part_name)))
+
+    def changed(self, view: Array) -> None:
+        """Says that this view of a tracked entry, such as ``snapshots[k]``, has been written.
+
+        Call it after each write, and before the next :meth:`step` or :meth:`save`. A change that is not named may be
+        missing after a restore. A save that notices one raises an error, but it can overlook a small one.
+        """
+        view = checked(view, "what has changed", writable=False)
+        if view.size:
+            reaches = [(extent - 1) * stride for extent, stride in zip(view.shape, view.strides)]
+            lowest = address_of(view) + sum(min(reach, 0) for reach in reaches)
+            span = sum(abs(reach) for reach in reaches) + view.itemsize
+            check(lib.halyard_checkpoint_changed(self._handle, ffi.cast("void*", lowest), span))
 
     def close(self) -> None:
         """Destroys the object. Its files stay."""
         status = lib.halyard_checkpoint_destroy(self._handle)
-        _checkpoints.discard(self)
-        self._state.close()
+        _job.open_checkpoints.discard(self)
         check(status)
 
     def run(self, work: Callable[[int], Result]) -> Result | None:
         """Calls ``work(first_step)`` until it has returned at every member, and returns its result. Collective.
 
-        When a member fails, ``work`` is left by :class:`PeerFailed`. The group then recovers, the state is restored,
-        and ``work`` is called again with the checkpoint's step. It must call :meth:`step` before each step. Write the
-        results inside it: a replacement that comes after the others have finished never calls it, and gets None.
+        ``first_step`` is that of the checkpoint from which the state has been restored, or 0. ``work`` must call
+        :meth:`step` before each step, and should write the results.
 
-        If ``work`` raises an exception of its own, calling this again takes every member back to the latest checkpoint.
+        When a member fails, ``work`` is left by :class:`PeerFailed`. Under ``halyard run --restarts`` the process then
+        ends inside this call, with only its standard streams flushed, so open files in a ``with`` inside ``work``.
+        Otherwise, or after ``init(will_rejoin=True)``, this call raises the error.
         """
         status, first = ffi.new("halyard_status*"), ffi.new("uint64_t*")
         result, failure = None, None
-        self._add_state()
+        self._prepare_restore()
         if self._is_in_work:  # the library would take the work that an exception has left for work that has succeeded
-            lib.halyard_checkpoint_loop(self._handle, ffi.new("halyard_status*", lib.HALYARD_INTERNAL_ERROR), first)
-        while True:
-            self._state.prepare_restore(as_copies=not self._has_looped)  # the first call reads the initial state
-            self._is_in_work = True
-            has_work = lib.halyard_checkpoint_loop(self._handle, status, first)
-            self._has_looped |= bool(has_work)  # a call that has failed may not have read it
-            self._is_start_unread = not self._has_looped
-            self._raise_restore_error()
-            if not has_work:
-                break
-            self._state.finish_restore(first[0])
+            self._loop(ffi.new("halyard_status*", lib.HALYARD_INTERNAL_ERROR), first)
+        while self._loop(status, first):
+            self._state.finish_restore()
             try:
-                self._state.turns.share(self._group)
                 result, failure = work(first[0]), None
-                self._state.end_work()
             except Error as error:
                 status[0], failure = error.status, error
             except SystemExit as leaving:
-                if leaving.code:  # an exit handler cannot see the status, and would finalize as if all were well
+                if leaving.code:  # the work is unfinished, so the rank must not finalize
                     _job.failing = True
                 raise
-        self._is_in_work = False
-        self._state.release()
         if failure and failure.status == status[0]:
             raise failure
         check(status[0])
@@ -133,14 +176,12 @@ class Checkpoint:
 
     def step(self, step: int) -> None:
         """Every member calls it when the state is that from which ``step`` is computed. It saves if that is due."""
-        self._add_state()
-        self._state.begin_step(step)
+        self._state.prepare()
         check(lib.halyard_checkpoint_step(self._handle, step))
 
     def save(self, step: int) -> None:
         """Copies the state now, and starts to save it in the background. Collective."""
-        self._add_state()
-        self._state.begin_save(step)
+        self._state.prepare()
         check(lib.halyard_checkpoint_save(self._handle, step))
 
     def wait(self) -> None:
@@ -150,17 +191,11 @@ class Checkpoint:
     def restore(self) -> int:
         """For a loop of your own: restores the state and returns its step, or raises :class:`NoCheckpoint`.
 
-        Collective. Call it before the first save, and after each :meth:`Group.recover`.
+        Collective. Call it before the first save.
         """
-        self._add_state()
-        self._state.prepare_restore(as_copies=self._is_start_unread)
-        try:
-            step = int(result_of("uint64_t", lib.halyard_checkpoint_restore, self._handle))
-            self._is_start_unread = False
-        finally:
-            self._raise_restore_error()
-        self._state.finish_restore(step)
-        self._state.turns.share(self._group)
+        self._prepare_restore()
+        step = int(result_of("uint64_t", lib.halyard_checkpoint_restore, self._handle))
+        self._state.finish_restore()
         return step
 
     @property
@@ -172,20 +207,11 @@ class Checkpoint:
         origin = ffi.string(ffi.cast("halyard_origin", info.origin)).removeprefix("HALYARD_ORIGIN_").lower()
         return CheckpointInfo(**values | {"origin": origin, "in_directory": bool(info.in_directory)})
 
-    def _raise_restore_error(self) -> None:
-        """An exception, such as KeyboardInterrupt, cannot pass through the library."""
-        del self._restore_errors[1:]
-        if self._restore_errors:
-            raise self._restore_errors.pop()
-
-    def _add_state(self) -> None:
-        """The arrays are added at the first use, when the program has made its grids. Their names hold their types."""
-        if self._added:
-            return
-        parts = list(self._state.begin([field for grid in _grids for field in grid._fields], self._group))
-        self._added = True
-        for name, pointer, size in parts:
-            check(lib.halyard_checkpoint_add_pointer(self._handle, c_string(name), pointer, size))
+    def _loop(self, status: Any, first: Any) -> bool:
+        _job.flush_streams()  # the library may end the process, even if it learns of a failure only in this call
+        self._is_in_work = True  # in case Ctrl-C is raised as the call returns
+        self._is_in_work = bool(lib.halyard_checkpoint_loop(self._handle, status, first))
+        return self._is_in_work
 
 
 def _program() -> str:
@@ -194,6 +220,3 @@ def _program() -> str:
     if spec and spec.name != "__main__":
         return str(spec.name).removesuffix(".__main__")
     return os.path.basename(os.path.abspath(sys.argv[0]).removesuffix("/__main__.py")) if sys.argv[0] else ""
-
-
-_checkpoints: set[Checkpoint] = set()  # the library holds pointers into them until they are closed

@@ -17,7 +17,7 @@ class Cause(enum.IntEnum):
     UNREACHABLE = lib.HALYARD_CAUSE_UNREACHABLE
     NO_MAJORITY = lib.HALYARD_CAUSE_NO_MAJORITY
     LEFT = lib.HALYARD_CAUSE_LEFT
-    RECOVERING = lib.HALYARD_CAUSE_RECOVERING
+    OWN_ERROR = lib.HALYARD_CAUSE_OWN_ERROR
     UNCONFIRMED = lib.HALYARD_CAUSE_UNCONFIRMED
 
 
@@ -31,7 +31,7 @@ class Error(Exception):
 
 
 class PeerFailed(Error):
-    """A rank that the call involves has failed. Calls that involve it go on failing until its group has recovered."""
+    """A rank that the call involves has failed. Calls that involve it go on failing, until the process exits or rejoins."""
 
 
 class TimedOut(Error, TimeoutError):
@@ -89,13 +89,6 @@ def check(status: int) -> None:
     raise error
 
 
-def invalid_argument(message: str) -> InvalidArgument:
-    """The error for a mistake that the binding has found, and not the library."""
-    error = InvalidArgument(message)
-    error.status = lib.HALYARD_INVALID_ARGUMENT
-    return error
-
-
 def mismatch(message: str) -> Mismatch:
     """The error for a disagreement that the binding has found, and not the library."""
     error = Mismatch(message)
@@ -120,6 +113,7 @@ class CollectiveArguments:
 
 def result_of(c_type: str, function: Any, *arguments: Any) -> Any:
     """Calls a function whose last parameter points to its result."""
-    result = ffi.new(f"{c_type}*")
-    check(function(*arguments, result))
+    result = ffi.new(c_type + "*")
+    if status := function(*arguments, result):
+        check(status)
     return result[0]

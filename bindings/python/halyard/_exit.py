@@ -1,126 +1,76 @@
-"""An exit with an error, whose status no exit handler can see.
-
-The rank still finalizes, so that ranks which all end that way keep their status and are not replaced. But others may be
-waiting for it, so after a moment it resigns, which is a failure to them.
-
-Python takes the status from the ``code`` of the SystemExit that nothing has caught, and then shuts down at once. So this
-module watches that attribute. The latest reading was Python's own if the program's code has not moved on since.
-"""
+"""Leaving the job when the program ends without having finalized."""
 from __future__ import annotations
 
 import atexit
-import contextlib
 import ctypes
 import functools
-import gc
 import importlib
 import os
+import signal
 import sys
 import threading
-from types import FrameType, ModuleType
-from typing import Any
+from typing import Callable
 
-from ._library import lib
-
-_GRACE_SECONDS = 2
-
-_original = sys.exit
-_code = vars(SystemExit)["code"]
-# Where the main thread last read a code, and whether that was an error. A reading from outside any frame is kept apart, since
-# a __del__ may read another code after it.
-_latest: dict[bool, tuple[object, bool]] = {}
-_is_watching = False
-has_error = False  # such an exit is ending the program
+from . import _job
+from ._errors import Error
+from ._library import at_exit, lib
 
 
-def _position(frame: FrameType | None) -> object:
-    return frame and (id(frame), frame.f_lasti)
+def _has_failed() -> bool:
+    """Whether the program is known to have failed. If it is not, its exit status decides.
+
+    Python keeps the latest exception that it has printed. That ended the program if no caller was left to go on.
+    """
+    if _job.failing:
+        return True
+    traceback = getattr(sys, "last_traceback", None)
+    is_at_a_prompt = hasattr(sys, "ps1") and (
+        sys.flags.inspect or os.environ.get("PYTHONINSPECT") or sys.argv[:1] in ([], [""], ["-"]))
+    return traceback is not None and traceback.tb_frame.f_back is None and not is_at_a_prompt
 
 
-def _note(code: object, reader: FrameType | None) -> object:
-    if threading.get_ident() == threading.main_thread().ident:
-        _latest[reader is None] = _position(reader), not (code is None or (isinstance(code, int) and code == 0))
-    return code
-
-
-def _read_code(leaving: SystemExit) -> object:
-    return _note(_code.__get__(leaving), sys._getframe().f_back)
-
-
-def _read_attribute(leaving: SystemExit, name: str) -> object:
-    """For subclasses, whose own ``code`` hides the property."""
-    value = super(SystemExit, leaving).__getattribute__(name)
-    return _note(value, sys._getframe().f_back) if name == "code" else value
-
-
-def _set_attribute(name: str, value: object) -> None:
-    gc.get_referents(vars(SystemExit))[0][name] = value  # a built-in class takes no assignment
-    ctypes.pythonapi.PyType_Modified(ctypes.py_object(SystemExit))
-
-
-def _watch_subclasses() -> None:
-    """A later class inherits the method. One that exists looks it up again, for its own subclasses too, after an assignment."""
-    _set_attribute("__getattribute__", _read_attribute)
-    atexit.register(_set_attribute, "__getattribute__", BaseException.__getattribute__)
-    for subclass in SystemExit.__subclasses__():
-        if "__getattribute__" not in vars(subclass):
-            with contextlib.suppress(TypeError):  # it is built in
-                type.__setattr__(subclass, "__getattribute__", _read_attribute)
-                type.__delattr__(subclass, "__getattribute__")
-
-
-def watch() -> None:
-    global _is_watching
-    if not _is_watching and sys.implementation.name == "cpython":
-        _is_watching = True
-        _set_attribute("code", property(_read_code, _code.__set__, _code.__delete__, _code.__doc__))
-        atexit.register(_set_attribute, "code", _code)
-        _watch_subclasses()
-
-
-class _Exit:
-    """Before Python 3.12, ``sys.exit`` makes its exception only if something handles it, and there is no code to read."""
-
-    def __call__(self, status: Any = None, /) -> None:
-        try:
-            _original(status)
-        except SystemExit:
-            raise
-
-    def __reduce__(self) -> str:
-        return "exit"
-
-
-def _replace_exit() -> None:
-    """In ``sys``, and in each module that has already imported it from there."""
-    replacement = functools.update_wrapper(_Exit(), _original)
-    for module in list(sys.modules.values()):
-        if type(module) is ModuleType and vars(module) is not globals():
-            vars(module).update({name: replacement for name, value in list(vars(module).items()) if value is _original})
-
-
-if sys.version_info < (3, 12):  # now, since sys.exit(main()) looks it up before main can call init
-    _replace_exit()
-
-
-def on_end_of_program(is_joined: bool, caller: FrameType | None) -> None:
-    """``caller`` is the program's frame, if there still is one."""
-    global has_error
-    has_error = is_joined and _latest.get(caller is None) == (_position(caller), True)
-    if not has_error:
-        return
-    timer = threading.Timer(_GRACE_SECONDS, lib.halyard_resign)
-    timer.daemon = True
-    try:
-        timer.start()
-    except RuntimeError:  # Python 3.12.0 to 3.12.2 start no thread this late
+def _resign_before_joining_threads(join_threads: Callable[[], None]) -> None:
+    """Python joins the program's threads before any exit handler runs, and one may be waiting for another rank."""
+    if _job.is_joined() and _has_failed():
         lib.halyard_resign()
+    join_threads()
 
 
-def end_with_status(status: int) -> None:
-    """For an exit handler. Python still closes the program's files, and glibc lets its own handler call ``exit`` again."""
-    libc = ctypes.CDLL(None)
-    if not hasattr(libc, "gnu_get_libc_version") or libc["__cxa_atexit"](libc.exit, ctypes.c_void_p(status), None) != 0:
-        os._exit(status)
-    if "mpi4py.MPI" in sys.modules:  # whose MPI_Finalize would wait for a rank that has failed
-        importlib.import_module("mpi4py.run").set_abort_status(status)
+def _leave() -> None:
+    if not _job.is_joined():
+        return
+    if _has_failed():
+        lib.halyard_resign()  # so that no write lands in an array that the interpreter is about to free
+    elif _mpi_will_wait():
+        _finalize_before_mpi()
+    else:
+        in_use = _job.open_grids, _job.open_checkpoints, _job._keep_alive, _job.open_contexts
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(in_use))  # their arrays must outlive the interpreter
+        at_exit.halyard_python_finalize_at_exit(_finalize, lib.halyard_resign, lib.halyard_last_error)
+
+
+def _mpi_will_wait() -> bool:
+    mpi = sys.modules.get("mpi4py.MPI")
+    return bool(mpi and mpi.Is_initialized() and not mpi.Is_finalized() and mpi.COMM_WORLD.size > 1)
+
+
+def _finalize_before_mpi() -> None:
+    """mpi4py's MPI_Finalize comes before the status is known, and waits for ranks that may be waiting for this call."""
+    try:
+        _job.finalize()
+    except Error as error:  # an exception here would leave the exit status at 0
+        with _job.despite_a_lost_stream():
+            print(f"halyard.finalize: {error}", file=sys.stderr, flush=True)
+        at_exit.halyard_python_fail_at_exit()
+        importlib.import_module("mpi4py.run").set_abort_status(1)
+    except KeyboardInterrupt:
+        with _job.despite_a_lost_stream():
+            print("KeyboardInterrupt", file=sys.stderr, flush=True)
+        os._exit(128 + signal.SIGINT)
+
+
+_finalize = lib.halyard_finalize  # the C function, which `init` wraps for Ctrl-C
+atexit.register(_leave)
+# No public hook comes early enough, since a program may replace sys.excepthook.
+if hasattr(threading, "_shutdown"):
+    setattr(threading, "_shutdown", functools.partial(_resign_before_joining_threads, threading._shutdown))

@@ -2,21 +2,19 @@
 from __future__ import annotations
 
 import dataclasses
-import sys
-import traceback
-import zlib
-from typing import Any, Callable, Literal, Sequence, Tuple, Union
+import os
+from typing import Any, Literal, Sequence, Tuple, Union
 
 import numpy as np
 from numpy.typing import DTypeLike
 
 from . import _job
-from ._arrays import Array, Shape, as_shape, checked, first_element
+from ._arrays import Array, Shape, address_of, as_shape, checked, first_element, layout_of
 from ._errors import CollectiveArguments, check, result_of
 from ._group import Group, world
 from ._halo import NO_MEMBER
+from ._levels import Levels
 from ._library import c_string, choose, ffi, lib, sized
-from ._mistakes import ForgottenBind
 
 Ghost = Union[int, Sequence[Union[int, Tuple[int, int]]]]
 Slices = Tuple[slice, ...]
@@ -25,6 +23,7 @@ _ORDERS = {"C": lib.HALYARD_ORDER_C, "F": lib.HALYARD_ORDER_FORTRAN}
 _FILLS = {"faces": lib.HALYARD_FILL_FACES, "edges": lib.HALYARD_FILL_EDGES, "corners": lib.HALYARD_FILL_CORNERS}
 _PLACEMENTS = {"by_host": lib.HALYARD_PLACE_BY_HOST, "last_fastest": lib.HALYARD_PLACE_LAST_FASTEST,
                "first_fastest": lib.HALYARD_PLACE_FIRST_FASTEST}
+_SCATTER, _GATHER, _READ_NPY, _WRITE_NPY = range(4)  # see src/api/binding_calls.h
 _REAL_TYPES = {np.dtype("float32"): lib.HALYARD_FIELD_FLOAT, np.dtype("float64"): lib.HALYARD_FIELD_DOUBLE,
                np.dtype("complex64"): lib.HALYARD_FIELD_FLOAT_COMPLEX,
                np.dtype("complex128"): lib.HALYARD_FIELD_DOUBLE_COMPLEX}
@@ -72,18 +71,15 @@ class Grid:
                         order=choose("order", order, _ORDERS), placement=choose("placement", placement, _PLACEMENTS))
         self._handle = result_of("halyard_grid", lib.halyard_grid_create, group._handle, options)
         self._fields: list[Field] = []
-        self._forgotten_bind = ForgottenBind()
-        self._moved: dict[Field, Array] = {}  # by a restore, with the arrays that the library still points into
         self.block = self.block_of(group.member)  #: this member's block
-        _grids.append(self)
+        _job.open_grids.append(self)
 
     def close(self) -> None:
         """Destroys the object. Collective if it was committed."""
         status = lib.halyard_grid_destroy(self._handle)
-        if self in _grids:
-            _grids.remove(self)
+        if self in _job.open_grids:
+            _job.open_grids.remove(self)
         check(status)
-        self._forgotten_bind.on_end()
 
     def block_of(self, member: int) -> Block:
         """Any member's block."""
@@ -97,20 +93,25 @@ class Grid:
         """An ordinary array for this member's block and its ghost cells."""
         return np.zeros(self._padded_shape(self._widths(ghost)), dtype, self._order)
 
-    def add_field(self, array: Array, ghost: Ghost, *, fill: Literal["faces", "edges", "corners"] = "faces",
+    def add_field(self, array: Array | Levels, ghost: Ghost, *, fill: Literal["faces", "edges", "corners"] = "faces",
                   name: str | None = None) -> Field:
         """Adds a field, whose array holds this member's block and its ghost cells. It may be a strided view.
 
         Args:
-            array: A further, last axis holds the components of each cell, side by side in memory.
+            array: A further, last axis holds the components of each cell, side by side in memory. With :class:`Levels`,
+                each exchange must be given the level that it is to fill.
             ghost: The width of the ghost region: one number, one for each axis, or a (low, high) pair for each.
             fill: ``"faces"`` is enough for a star stencil, and a box stencil needs ``"corners"``.
             name: For error messages.
         """
+        levels = list(array) if isinstance(array, Levels) else [array]
+        array = levels[0]
         widths, axes = self._widths(ghost), len(self.shape)
         wanted = self._padded_shape(widths)
         if checked(array, "the field", writable=True).shape[:axes] != wanted or array.ndim > axes + 1:
             raise ValueError(f"the block {self.block.shape} and its ghost cells need the shape {wanted}, not {array.shape}")
+        for level in levels:
+            checked(level, "each level", writable=True)
         components = array.shape[axes] if array.ndim > axes else 1
         if components == 0 or (components > 1 and array.strides[axes] != array.itemsize):
             raise ValueError("the components of a cell must lie side by side in memory")
@@ -120,15 +121,18 @@ class Grid:
         described = sized("halyard_field", name=kept_name, type=_field_type(array.dtype), components=components,
                           ghost=widths, fill=choose("fill", fill, _FILLS), data=first_element(array), extent=wanted,
                           stride=array.strides[:axes])
-        self._fields.append(Field(self, result_of("int", lib.halyard_grid_add_field, self._handle, described), array, widths))
+        self._fields.append(Field(self, result_of("int", lib.halyard_grid_add_field, self._handle, described), levels, widths))
         return self._fields[-1]
 
     def commit(self) -> None:
         """Compares the members' fields, and opens the paths to the neighbours. Collective."""
         check(lib.halyard_grid_commit(self._handle))
 
-    def start(self, *fields: Field) -> None:
-        """Starts to fill the ghost cells of these fields, or of all. The block's own cells may be changed at once."""
+    def start(self, *fields: Array | Field) -> None:
+        """Starts to fill the ghost cells of these arrays or fields, or of all. The block's own cells may be changed at once.
+
+        An array is exchanged as the field that was made with it or is bound to it, or else as the only one with its layout.
+        """
         check(lib.halyard_grid_start(self._handle, self._prepare(fields), len(fields)))
 
     def wait(self) -> None:
@@ -139,22 +143,37 @@ class Grid:
         """Completes the exchange and returns True if every neighbour's cells have arrived. It does not wait."""
         return bool(result_of("int", lib.halyard_grid_test, self._handle))
 
-    def exchange(self, *fields: Field) -> None:
+    def exchange(self, *fields: Array | Field) -> None:
         """:meth:`start`, and then :meth:`wait`."""
         check(lib.halyard_grid_exchange(self._handle, self._prepare(fields), len(fields)))
 
-    def _prepare(self, fields: Sequence[Field]) -> Any:
+    def _prepare(self, given: Sequence[Array | Field]) -> Any:
         """Returns the list of fields for an exchange."""
         with CollectiveArguments(lib.halyard_grid_start, self._handle, ffi.NULL, 1):
-            for field in list(self._moved):
-                field.bind(field._array)
-            if not all(isinstance(field, Field) and field._grid is self for field in fields):
-                raise TypeError("give the fields that this grid's add_field returned")
-            self._forgotten_bind.on_exchange(fields or self._fields)
-            for field in fields or self._fields:
-                for observer in field._observers:
-                    observer(field)
-        return [field._index for field in fields] or ffi.NULL
+            indices = []
+            for each in given or self._fields:
+                field, array = (each, each.array) if isinstance(each, Field) else (self._field_of(each), each)
+                if field._grid is not self:
+                    raise TypeError("give the fields that this grid's add_field returned")
+                if array is not field._array:
+                    if field._index in indices:
+                        raise ValueError("an exchange takes one array of each field; exchange them in turn, or add a field for each")
+                    field._lend(array)
+                indices.append(field._index)
+        return indices if given else ffi.NULL
+
+    def _field_of(self, array: Array) -> Field:
+        layout = layout_of(checked(array, "what is exchanged, unless it is a field,", writable=True))
+        fields = [field for field in self._fields if field._layout == layout]
+        if not fields:
+            raise ValueError("no field of this grid has the shape, strides and dtype {}, {} and {}".format(*layout))
+        if len(fields) > 1:
+            address = address_of(array)
+            fields = ([field for field in fields if address in field._levels] or
+                      [field for field in fields if address == address_of(field._array)])
+        if len(fields) != 1:
+            raise ValueError("this array could be that of several fields; call field.bind(array), and exchange that field")
+        return fields[0]
 
     def _for_each_axis(self, value: Any, what: str) -> list[Any]:
         values = [value] * len(self.shape) if np.isscalar(value) else list(value)
@@ -173,73 +192,94 @@ class Grid:
 class Field:
     """One quantity on a grid. :meth:`Grid.add_field` makes it."""
 
-    def __init__(self, grid: Grid, index: int, array: Array, widths: list[tuple[int, int]]) -> None:
-        self._grid, self._index, self._array, self._widths = grid, index, array, widths
-        self._made_at = _place_in_the_code()
-        self._binds = 0
-        self._was_held = self._was_asked = False  # its present array, by the program
-        self._observers: list[Callable[[Field], None]] = []  # of its exchanges
-        self._layout = array.shape, array.strides, array.dtype
+    def __init__(self, grid: Grid, index: int, levels: list[Array], widths: list[tuple[int, int]]) -> None:
+        self._grid, self._index, self._widths = grid, index, widths
+        self._levels = {address_of(level): level for level in levels}
+        self._array = levels[0]  # the one that the library points into
+        self._is_bound = len(levels) == 1  # whether a call that names no array means that one
+        self._layout = layout_of(self._array)
+        self._whole_shape = (*grid.shape, *self._array.shape[len(grid.shape):])
         #: Selects the block's own cells from the field's array.
         self.owned = self._slices([0] * 3, grid.block.shape)
 
     @property
     def array(self) -> Array:
-        """The array that the field is bound to."""
-        self._was_asked = True
+        """The array that the field is bound to. It raises ValueError if only the program can know which that is."""
+        if not self._is_bound:
+            raise ValueError("this field has several arrays, so name the one that you mean, as in grid.exchange(u[step]) or "
+                             "field.gather(u[step]); in a checkpoint's loop, field.bind lasts only until the next step or save")
         return self._array
 
     def bind(self, array: Array) -> None:
-        """Moves the field to another array of the same layout, between exchanges, as when time levels rotate."""
-        if (checked(array, "the field", writable=True).shape, array.strides, array.dtype) != self._layout:
+        """Moves the field to another array of the same layout, between exchanges.
+
+        A checkpoint does not save the binding, so one that is made in its loop lasts only until its next step or save.
+        """
+        check(lib.halyard_grid_bind(self._grid._handle, self._index, first_element(self._alike(array, writable=True)), 0))
+        self._array, self._is_bound = array, True
+
+    def _lend(self, array: Array) -> None:
+        """Binds the field for one exchange. If that moves it, a later call must name its array too."""
+        stays_bound = self._is_bound and address_of(array) == address_of(self._array)
+        self.bind(array)
+        self._is_bound = stays_bound
+
+    def _alike(self, array: Array, writable: bool = False) -> Array:
+        if layout_of(checked(array, "the field", writable)) != self._layout:
             raise ValueError("the shape, strides and dtype must be {}, {} and {}".format(*self._layout))
-        check(lib.halyard_grid_bind(self._grid._handle, self._index, first_element(array), 0))
-        self._grid._forgotten_bind.on_bind(self)
-        self._array = array
-        self._binds += 1
-        self._was_held = self._was_asked = False
-        self._grid._moved.pop(self, None)
+        return array
 
-    def _move(self, entry: Array, offset: int) -> None:
-        """Binds the field to a place in ``entry`` before the next exchange. Its group may not have recovered yet."""
-        shape, strides, dtype = self._layout
-        self._grid._moved.setdefault(self, self._array)
-        self._array = entry if (entry.shape, entry.strides, entry.dtype) == self._layout else np.ndarray(
-            shape, dtype, np.asarray(entry).reshape(-1, order="A"), offset, strides)
+    def regions(self, row_cells: int = 1) -> tuple[Slices, list[Slices]]:
+        """Returns the interior, which a stencil can compute during an exchange, and the parts that must wait for it.
 
-    def _has_moved(self) -> bool:
-        return self._grid._moved.get(self, self._array) is not self._array
-
-    def regions(self) -> tuple[Slices, list[Slices]]:
-        """Returns the interior, which a stencil can compute during an exchange, and the parts that must wait for it."""
+        No row, along the contiguous axis, is cut into parts shorter than ``row_cells``. The interior may then be empty.
+        """
         regions = ffi.new("halyard_regions*")
-        check(lib.halyard_grid_regions(self._grid._handle, [self._index], 1, regions))
+        check(lib.halyard_grid_vector_regions(self._grid._handle, [self._index], 1, row_cells, regions))
         return (self._slices(regions.interior.low, regions.interior.high),
                 [self._slices(box.low, box.high) for box in regions.boundary[0:regions.boundary_count]])
 
-    def gather(self) -> Array:
-        """Returns the whole field, without ghost cells, at every member. Collective. It is for small grids."""
-        grid, cell = self._grid, self._array.shape[len(self._grid.shape):]
-        blocks = [grid.block_of(member) for member in range(grid.group.size)]
-        mine = np.zeros((*np.max([block.shape for block in blocks], axis=0), *cell), self._array.dtype)
-        mine[tuple(map(slice, grid.block.shape))] = self._array[self.owned]
-        whole = np.empty((*grid.shape, *cell), mine.dtype)
-        for block, part in zip(blocks, grid.group.allgather(mine)):
-            whole[block.slices] = part[tuple(map(slice, block.shape))]
-        return whole
+    def gather(self, array: Array | None = None, *, root: int | None = None) -> Any:
+        """Returns the whole field, without ghost cells, at the member ``root``, and None at the others. Collective.
+
+        With no ``root`` every member gets it, which is for small grids. ``array`` holds this member's block, here and
+        in the next three methods. By default it is the one that the field is bound to.
+        """
+        group = self._grid.group
+        with group._arguments():
+            whole = np.empty(self._whole_shape, self._array.dtype) if root in (None, group.member) else None
+        self._move(_GATHER, array, whole, root or 0)
+        return group.broadcast(whole) if root is None and whole is not None else whole
+
+    def scatter(self, whole: Array | None, array: Array | None = None, *, root: int = 0) -> None:
+        """Gives each member its cells of ``whole``, which only the member ``root`` needs. Collective."""
+        with self._grid.group._arguments():
+            if root == self._grid.group.member:
+                whole = checked(whole, "the whole field")
+                if (whole.shape, whole.dtype) != (self._whole_shape, self._array.dtype):
+                    raise ValueError(f"the whole field must be {self._array.dtype} of shape {self._whole_shape}, "
+                                     f"not {whole.dtype} of shape {whole.shape}")
+            dense = np.ascontiguousarray(whole) if root == self._grid.group.member else None
+        self._move(_SCATTER, array, dense, root)
+
+    def read_npy(self, path: str | os.PathLike[str], array: Array | None = None) -> None:
+        """Gives each member its cells of a ``.npy`` file of the field's shape and dtype. Collective."""
+        self._move(_READ_NPY, array, path, 0)
+
+    def write_npy(self, path: str | os.PathLike[str], array: Array | None = None) -> None:
+        """Writes the whole field as one ``.npy`` file. Collective. Only member 0 opens it, and holds 2 MiB at a time."""
+        self._move(_WRITE_NPY, array, path, 0)
+
+    def _move(self, call: int, array: Array | None, other: Any, root: int) -> None:
+        with self._grid.group._arguments():
+            array = self._alike(self.array if array is None else array, writable=call in (_SCATTER, _READ_NPY))
+            root, size = int(ffi.new("int*", root)[0]), getattr(other, "nbytes", 0)
+            pointer = c_string(os.fsdecode(other)) if call >= _READ_NPY else ffi.NULL if other is None else first_element(other)
+        check(lib.halyard_grid_move(self._grid._handle, self._index, call, first_element(array), array.dtype.str.encode(),
+                                    pointer, size, root))
 
     def _slices(self, low: Sequence[int], high: Sequence[int]) -> Slices:
         return tuple(slice(ghost + start, ghost + stop) for (ghost, _), start, stop in zip(self._widths, low, high))
-
-
-def _place_in_the_code() -> int:
-    """A digest of the calls that have led here. Once the program has been edited, no line stands for another."""
-    digest = 0
-    for frame, line in traceback.walk_stack(sys._getframe(1)):
-        code = frame.f_code
-        lines = code.co_linetable if sys.version_info >= (3, 10) else code.co_lnotab
-        digest = zlib.crc32(ascii((code.co_name, (line or 0) - code.co_firstlineno)).encode() + code.co_code + lines, digest)
-    return digest
 
 
 def _field_type(dtype: np.dtype[Any]) -> int:
@@ -250,12 +290,5 @@ def _field_type(dtype: np.dtype[Any]) -> int:
     return int(getattr(lib, f"HALYARD_FIELD_INT{8 * dtype.itemsize}"))
 
 
-_grids: list[Grid] = _job.open_grids
-
-
-def _check_open_grids() -> None:
-    for grid in _grids:
-        grid._forgotten_bind.on_end()
-
-
-_job.final_checks.append(_check_open_grids)
+def open_fields() -> list[Field]:
+    return [field for grid in list(_job.open_grids) for field in grid._fields]

@@ -1,20 +1,23 @@
-"""Groups of ranks, their collective calls, and recovery."""
+"""Groups of ranks, and their collective calls."""
 from __future__ import annotations
 
-import zlib
+import functools
+import math
 from typing import Any, Iterable, Literal, overload
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from ._arrays import Array, checked, contiguous, first_element, signature
-from ._errors import Cause, CollectiveArguments, Mismatch, PeerFailed, check, mismatch, result_of
-from ._job import foreign_ranks, is_out
+from ._arrays import Array, contiguous, first_element, signature
+from ._errors import CollectiveArguments, Mismatch, check, result_of
+from ._job import PYTHON, foreign_ranks
 from ._library import choose, ffi, lib
 from ._transfer import default_context
 
 Reduction = Literal["sum", "min", "max"]
 
+_NULL = ffi.NULL
+_MAY_OVERFLOW = -1
 _REDUCTIONS = {"sum": lib.HALYARD_SUM, "min": lib.HALYARD_MIN, "max": lib.HALYARD_MAX}
 _TYPES = {np.dtype(name): getattr(lib, f"HALYARD_{c_name}") for name, c_name in {
     "int32": "INT32", "uint32": "UINT32", "int64": "INT64", "uint64": "UINT64", "float32": "FLOAT", "float64": "DOUBLE",
@@ -31,8 +34,7 @@ class Group:
     _handle: Any
 
     def __init__(self, ranks: Iterable[int], tag: int = 0, *, within: Group | None = None) -> None:
-        known_tag = int(tag) % 2 ** 64 if isinstance(tag, (int, np.integer)) else 0
-        with CollectiveArguments(lib.halyard_group_create, ffi.NULL, 0, known_tag, ffi.NULL):
+        with CollectiveArguments(lib.halyard_group_create, ffi.NULL, 0, 0, ffi.NULL):
             listed, tag = ffi.new("int[]", list(ranks)), int(ffi.new("uint64_t*", tag)[0])
             parent = [] if within is None else [within._handle]
         create = lib.halyard_group_create if within is None else lib.halyard_group_create_within
@@ -62,25 +64,36 @@ class Group:
 
     def barrier(self) -> None:
         """Completes the default context's operations with the members, and then syncs."""
-        covered = default_context._in_use and default_context._in_use_with([*map(self.rank_of, range(self.size))])
-        default_context._release(list(covered), lib.halyard_barrier(self._handle))
+        if not default_context._in_use:
+            return check(lib.halyard_barrier(self._handle))
+        covered = default_context._in_use_with([*map(self.rank_of, range(self.size))])
+        default_context._release(covered, lib.halyard_barrier(self._handle))
 
     def broadcast(self, array: Array, root: int = 0) -> Array:
         """Overwrites ``array`` with that of the member ``root``, and returns it. Its dtype and shape must agree."""
-        with self._arguments(lib.halyard_broadcast, ffi.NULL, 0, -1):
-            pointer = contiguous(array, "the array", writable=True)
-            root = int(ffi.new("int*", root)[0])
-        self._agree("broadcast", array)
-        check(lib.halyard_broadcast(self._handle, pointer, array.nbytes, root))
+        try:
+            pointer = contiguous(array, "the array", True)
+            if type(root) is not int or root >> 31:
+                root = int(ffi.new("int*", root)[0])
+        except Exception:
+            self._refuse()
+            raise
+        compared = _compared(array.dtype, array.shape)
+        if status := lib.halyard_private_broadcast(self._handle, pointer, array.nbytes, root, compared, _NULL):
+            _fail(status, array)
         return array
 
     def allgather(self, mine: ArrayLike, out: Array | None = None) -> Array:
         """Returns every member's value, stacked along a new first axis. Their dtypes and shapes must agree."""
-        with self._arguments(lib.halyard_allgather, ffi.NULL, ffi.NULL, 1):
-            array = _value(mine)
-            out = _output(out, (self.size, *array.shape), array.dtype)
-        self._agree("allgather", array)
-        check(lib.halyard_allgather(self._handle, first_element(array), first_element(out), array.nbytes))
+        try:
+            array, given = _value(mine)
+            out, wanted = _output(out, (self.size, *array.shape), array.dtype)
+        except Exception:
+            self._refuse()
+            raise
+        compared = _compared(array.dtype, array.shape)
+        if status := lib.halyard_private_allgather(self._handle, given, wanted, array.nbytes, compared, _NULL):
+            _fail(status, array)
         return out
 
     @overload
@@ -94,92 +107,82 @@ class Group:
         A sum of integers that does not fit their dtype, which is int64 for Python's own, raises OverflowError. Only
         NumPy's unsigned integers wrap around, as a checksum needs.
         """
-        with self._arguments():
-            array = _value(mine)
-            kind = array.dtype.kind
-            if array.dtype not in _TYPES or (kind == "c" and op != "sum"):
-                raise TypeError(f"there is no {op} of {array.dtype}; use an integer or a float of 32 or 64 bits")
-            reduction, result = choose("op", op, _REDUCTIONS), _output(out, array.shape, array.dtype)
-        may_overflow = False
-        if kind != "f" or array.ndim > 1:  # or else the library's own comparison of type and count is enough
-            is_exact = kind == "i" or (kind == "u" and not isinstance(mine, (np.ndarray, np.generic)))
-            largest = max(-int(array.min()), int(array.max())) if is_exact and op == "sum" and array.size else 0
-            may_overflow = self._agree(op, np.atleast_1d(array), largest > 0 and largest * self.size > np.iinfo(array.dtype).max)
-        if may_overflow:
+        try:
+            array, given = _value(mine)
+            count, datatype, reduction, compared, kind = _reduction(array.dtype, array.shape, op)
+            result, wanted = _output(out, array.shape, array.dtype)
+        except Exception:
+            self._refuse()
+            raise
+        is_exact = kind == "i" or (kind == "u" and not isinstance(mine, (np.ndarray, np.generic)))
+        is_exact = is_exact and op == "sum" and not self._is_mixed()
+        if status := lib.halyard_private_allreduce(self._handle, given, wanted, count, datatype, reduction, compared, is_exact):
+            if status != _MAY_OVERFLOW:
+                _fail(status, array)
             result[...] = self._exact_sum(array)
-        else:
-            self._reduce(array, result, reduction)
-        return result.item() if np.isscalar(mine) and out is None else result
+        return result.item() if out is None and np.isscalar(mine) else result
 
-    def _arguments(self, function: Any = None, *invalid: Any) -> CollectiveArguments:
-        """Each of the calls that carry data begins with a reduction, unless the group is mixed."""
-        if function and self._is_mixed():
-            return CollectiveArguments(function, self._handle, *invalid)
-        return CollectiveArguments(lib.halyard_allreduce, self._handle, ffi.NULL, ffi.NULL, 1, 0, 0)
+    def _arguments(self) -> CollectiveArguments:
+        """An exception inside it breaks the group. Short calls do without it, since it would double their cost."""
+        return CollectiveArguments(self._refuse)
 
-    def _reduce(self, array: Array, result: Array, reduction: int) -> None:
-        check(lib.halyard_allreduce(self._handle, first_element(array), first_element(result),
-                                    array.size * (2 if array.dtype.kind == "c" else 1), _TYPES[array.dtype], reduction))
+    def _refuse(self) -> None:
+        lib.halyard_broadcast(self._handle, _NULL, 0, -1)
 
     def _is_mixed(self) -> bool:
-        """Whether a member is in another language. Only what C compares can then be compared."""
+        """Whether a member is in another language, where a sum wraps around."""
         return bool(foreign_ranks) and any(self.rank_of(member) in foreign_ranks for member in range(self.size))
-
-    def _agree(self, call: str, array: Array, flag: bool = False) -> bool:
-        """Raises at every member unless their arrays have one dtype and shape. Returns whether any has set ``flag``."""
-        if self._is_mixed():
-            return False
-        mine = signature(array.dtype, array.shape) << 32 | zlib.crc32(call.encode())
-        words = np.array([mine, -mine, flag], np.int64)
-        self._reduce(words, words, lib.HALYARD_MAX)
-        if words[0] != -words[1]:
-            raise mismatch(f"the members differ in the call, or in the dtype or shape of its array: here it is the {call} "
-                           f"of {array.shape} {array.dtype}; values are never converted")
-        return bool(words[2])
 
     def _exact_sum(self, array: Array) -> Array:
         """Sums the high and the low 32 bits apart, which cannot overflow."""
         wide = array.reshape(-1).astype(array.dtype.kind + "8")
         halves = np.array([wide >> 32, wide & 0xFFFFFFFF], np.int64)
-        self._reduce(halves, halves, lib.HALYARD_SUM)
+        words = first_element(halves)
+        check(lib.halyard_private_allreduce(self._handle, words, words, halves.size, lib.HALYARD_INT64, lib.HALYARD_SUM, 0, False))
         sums, limits = (halves[0].astype(object) << 32) + halves[1].astype(object), np.iinfo(array.dtype)
         for total in sums.min(), sums.max():
             if not limits.min <= total <= limits.max:
                 raise OverflowError(f"the sum {total} does not fit in {array.dtype}")
         return np.array(sums, array.dtype).reshape(array.shape)
 
-    def recover(self) -> bool:
-        """Waits for the replacements of failed members, and resets the group. Collective, replacements included.
 
-        It tries again if another member fails meanwhile. It returns False if a member has already finalized. Reset your
-        own signals afterwards, and pass a barrier before any put. :meth:`Checkpoint.run` calls it for you.
-        """
-        while True:
-            try:
-                check(lib.halyard_recover(self._handle))
-                return True
-            except PeerFailed:
-                if is_out():
-                    raise
-            except Mismatch as error:
-                if error.cause != Cause.LEFT:
-                    raise
-                return False
+@functools.lru_cache(1024)
+def _compared(dtype: np.dtype[Any], shape: tuple[int, ...]) -> int:
+    """What the members compare in a call's own messages."""
+    return PYTHON << 56 | signature(dtype, shape)
 
 
-def _value(mine: ArrayLike) -> Array:
-    if isinstance(mine, np.ma.MaskedArray) and np.any(mine.recordmask):
+@functools.lru_cache(1024)
+def _reduction(dtype: np.dtype[Any], shape: tuple[int, ...], op: str) -> tuple[int, int, int, int, str]:
+    if dtype not in _TYPES or (dtype.kind == "c" and op != "sum"):
+        raise TypeError(f"there is no {op} of {dtype}; use an integer or a float of 32 or 64 bits")
+    count = math.prod(shape) * (2 if dtype.kind == "c" else 1)
+    return count, _TYPES[dtype], choose("op", op, _REDUCTIONS), _compared(dtype, shape or (1,)), dtype.kind
+
+
+def _fail(status: int, array: Array) -> None:
+    try:
+        check(status)
+    except Mismatch as error:
+        error.args = (f"{error}; here the array has the shape {array.shape} and the dtype {array.dtype}",)
+        raise
+
+
+def _value(mine: Any) -> tuple[Array, Any]:
+    """It as an array, and a pointer to that."""
+    if type(mine) is not np.ndarray and isinstance(mine, np.ma.MaskedArray) and np.any(mine.recordmask):
         raise TypeError("the value has masked elements, which would be sent without their mask; use its filled()")
-    return checked(np.asarray(mine, order="C"), "the value")
+    array = np.asarray(mine, None, "C")
+    return array, contiguous(array, "the value")
 
 
-def _output(out: Array | None, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Array:
+def _output(out: Array | None, shape: tuple[int, ...], dtype: np.dtype[Any]) -> tuple[Array, Any]:
     if out is None:
-        return np.empty(shape, dtype)
-    contiguous(out, "out", writable=True)
-    if (out.shape, out.dtype) != (shape, dtype):
+        out = np.empty(shape, dtype)
+    pointer = contiguous(out, "out", True)
+    if out.shape != shape or out.dtype != dtype:
         raise ValueError(f"out must be {shape} of {dtype}, not {out.shape} of {out.dtype}")
-    return out
+    return out, pointer
 
 
 world = Group.__new__(Group)

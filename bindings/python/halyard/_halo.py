@@ -8,10 +8,10 @@ from typing import Any, Sequence
 import numpy as np
 from numpy.typing import DTypeLike
 
-from ._arrays import Array, Shape, as_shape, bytes_for, signature, view
+from ._arrays import Array, Shape, as_shape, bytes_for, checked, signature, view
 from ._errors import CollectiveArguments, Mismatch, check, result_of
 from ._group import Group, world
-from ._library import ffi, lib
+from ._library import ffi, lib, private
 
 NO_MEMBER = -1  # HALYARD_NO_MEMBER
 
@@ -35,13 +35,16 @@ class Edge:
 class Halo:
     """An exchange of one strip along each edge at each step. Making one is collective over the group.
 
-    Each step is: fill each :meth:`outbox`, :meth:`start`, compute, :meth:`wait`, and read each :meth:`inbox`.
+    Each step is: :meth:`pack` each strip, :meth:`start`, compute, :meth:`wait`, and :meth:`unpack` each strip. A program
+    may instead fill each :meth:`outbox` and read each :meth:`inbox`, which costs more copies.
     """
 
     def __init__(self, edges: Sequence[Edge], group: Group = world) -> None:
         with CollectiveArguments(lib.halyard_halo_create, group._handle, ffi.NULL, 0, ffi.NULL):
-            self._sent = [(edge.shape, edge.dtype) for edge in edges]
-            self._received = [(edge.shape if edge.receive_shape is None else edge.receive_shape, edge.dtype) for edge in edges]
+            self._sent = [(as_shape(edge.shape), np.dtype(edge.dtype)) for edge in edges]
+            self._received = [(as_shape(edge.shape if edge.receive_shape is None else edge.receive_shape), np.dtype(edge.dtype))
+                              for edge in edges]
+            self._has_neighbour = [edge.member not in (None, NO_MEMBER) for edge in edges]
             tag = functools.partial(_tag, group._is_mixed())
             described = ffi.new("halyard_edge[]", [
                 (NO_MEMBER if edge.member is None else edge.member, tag(edge.send_tag, *sent), tag(edge.receive_tag, *received),
@@ -55,11 +58,34 @@ class Halo:
         # Making an array costs more than the C call, so each is made once.
         self._outboxes: dict[int, Array] = {}
         self._inboxes: dict[int, Array] = {}
+        self._buffers: dict[tuple[int, bool, Any], Array] = {}  # the program never sees these
         self._strip = ffi.new("void**")
 
     def close(self) -> None:
         """Destroys the object. Collective. Its strips must not be used afterwards."""
         check(lib.halyard_halo_destroy(self._handle))
+
+    def pack(self, edge: int, array: Array) -> None:
+        """Copies an array of the edge's shape and dtype, with any strides, to the strip that the next start sends."""
+        if 0 <= edge < len(self._sent):
+            _require_like(array, self._sent[edge])
+        if status := private.halyard_private_halo_outbox(self._handle, edge, self._strip):  # which gives up the last strip
+            check(status)
+        self._buffer(edge, True)[...] = array
+
+    def unpack(self, edge: int, array: Array) -> None:
+        """Copies the strip that the latest wait received to such an array. At an open end the array stays as it is."""
+        if status := private.halyard_private_halo_inbox(self._handle, edge, self._strip):
+            check(status)
+        _require_like(array, self._received[edge])
+        if self._has_neighbour[edge]:
+            np.asarray(array)[...] = self._buffer(edge, False)
+
+    def _buffer(self, edge: int, is_sent: bool) -> Array:
+        key = edge, is_sent, self._strip[0]
+        if (strip := self._buffers.get(key)) is None:
+            strip = self._buffers[key] = view(self._strip[0], *(self._sent if is_sent else self._received)[edge])
+        return strip
 
     def outbox(self, edge: int) -> Array:
         """Where to write the strip that the next start sends along that edge. It is the same array at every step."""
@@ -89,6 +115,13 @@ class Halo:
     def test(self) -> bool:
         """Completes the step and returns True if every strip has arrived. It does not wait."""
         return bool(result_of("int", lib.halyard_halo_test, self._handle))
+
+
+def _require_like(array: Array, strip: tuple[tuple[int, ...], np.dtype[Any]]) -> None:
+    if not isinstance(array, np.ndarray) or (array.shape, array.dtype) != strip:
+        checked(array, "the strip")
+        raise ValueError(f"the edge's strip has the shape {strip[0]} and the dtype {strip[1]}, "
+                         f"but the array has {array.shape} and {array.dtype}; nothing is broadcast or converted")
 
 
 def _tag(is_mixed: bool, tag: int, shape: Shape, dtype: DTypeLike) -> int:

@@ -24,11 +24,12 @@ from typing import Any, Callable
 from ._library import lib
 
 _GRACE_SECONDS = 0.5
-_WAITING_CALLS = """sync barrier broadcast allgather allreduce recover group_create group_create_within alloc free register quiet
-    quiet_ranks halo_create_typed halo_destroy halo_wait grid_commit grid_destroy grid_wait grid_exchange checkpoint_loop
-    checkpoint_step checkpoint_save checkpoint_wait checkpoint_restore init finalize""".split()
+_WAITING_CALLS = """sync barrier private_broadcast private_allgather private_allreduce group_create group_create_within alloc
+    free register quiet quiet_ranks halo_create_typed halo_destroy halo_wait grid_commit grid_destroy grid_wait grid_exchange
+    grid_move checkpoint_loop checkpoint_step checkpoint_save checkpoint_wait checkpoint_restore init rejoin finalize""".split()
 
 _read_end = _write_end = -1
+_unread = select.poll()  # the main thread's way to ask whether the pipe holds anything
 _main_thread = 0  # or 0 in a forked child, which has no watcher
 _lock = threading.RLock()  # held from reading the pipe until its owner has what was read; a signal handler may make a call
 _owner = -1  # the descriptor from which the call that is under way has borrowed
@@ -41,6 +42,7 @@ def start() -> None:
     if _read_end != -1 or threading.current_thread() is not threading.main_thread():
         return
     _read_end, _write_end = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    _unread.register(_read_end, select.POLLIN)
     _main_thread = threading.get_ident()
     if (earlier := signal.set_wakeup_fd(_write_end, warn_on_full_buffer=False)) != -1:
         signal.set_wakeup_fd(earlier)
@@ -57,31 +59,26 @@ def _after_fork() -> None:
 
 
 def _call_interruptibly(function: Callable[..., int], *arguments: Any) -> int:
-    global _owner, _is_in_waiting_call, _has_resigned
+    global _owner, _is_in_waiting_call, _has_resigned, _calls
     if threading.get_ident() != _main_thread:
         return function(*arguments)
-    _forget_earlier_signals()
+    with _lock:
+        if _unread.poll(0):  # their handlers have run before the call begins, so these signals are not meant for it
+            with contextlib.suppress(OSError):
+                os.read(_read_end, 4096)
+        _calls += 1
     earlier = signal.set_wakeup_fd(_write_end, warn_on_full_buffer=False)
     try:
         _owner, _is_in_waiting_call, _has_resigned = -1 if earlier == _write_end else earlier, True, False
         status = function(*arguments)
     finally:
         _is_in_waiting_call = False
-        if earlier not in (_write_end, -1):
+        if earlier != _write_end and earlier != -1:
             signal.set_wakeup_fd(earlier)
             _pass_on_signals(is_last=True)
     if _has_resigned:  # and the handler, which has run by now, has not raised
         raise KeyboardInterrupt
     return status
-
-
-def _forget_earlier_signals() -> None:
-    """Their handlers have run before the call begins, so they are not meant for it."""
-    global _calls
-    with _lock:
-        with contextlib.suppress(OSError):
-            os.read(_read_end, 4096)
-        _calls += 1
 
 
 def _pass_on_signals(*, is_last: bool = False) -> tuple[bytes, int]:

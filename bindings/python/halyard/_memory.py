@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _job, _places
+from . import _job
 from ._arrays import Array, Shape, bytes_for, contiguous, view
 from ._errors import CollectiveArguments, check, result_of
 from ._library import ffi, lib
@@ -23,7 +23,6 @@ def zeros(shape: Shape, dtype: DTypeLike = float) -> Array:
     with CollectiveArguments(lib.halyard_alloc, 0, 0, ffi.NULL):
         size = max(1, bytes_for(shape, dtype))
     pointer = result_of("void*", lib.halyard_alloc, size, 0)
-    _places.add_block(_address(pointer), is_in_heap=True)
     return view(pointer, shape, dtype)
 
 
@@ -38,7 +37,6 @@ def free(array: Array) -> None:
         pointer = contiguous(array, "the array")
     if array.nbytes:
         check(lib.halyard_free(pointer))
-        _places.remove_block(_address(pointer), array.nbytes)
 
 
 def register(array: Array) -> None:
@@ -46,13 +44,7 @@ def register(array: Array) -> None:
     with CollectiveArguments(lib.halyard_register, ffi.NULL, 1):
         pointer = contiguous(array, "the array", writable=True)
     check(lib.halyard_register(pointer, array.nbytes))
-    if array.nbytes:
-        _places.add_block(_address(pointer))
     _job._keep_alive.append(array)
-
-
-def _address(pointer: Any) -> int:
-    return int(ffi.cast("uintptr_t", pointer))
 
 
 def word_of(array: Any, what: str, widths: tuple[int, ...] = (8,)) -> Any:

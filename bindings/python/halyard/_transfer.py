@@ -11,13 +11,13 @@ from ._arrays import Array, checked, first_element
 from ._errors import check, result_of
 from ._library import BYTES, WORDS, choose, ffi, from_buffer, lib
 from ._memory import SIGNAL, bits_of, word_of
-from ._places import out_of_turn, require_in_turn
 
 SignalOp = Literal["set", "add"]
 AtomicOp = Literal["set", "add", "and", "or", "xor", "compare_swap", "read"]
 
 _SIGNAL_OPS = {"set": lib.HALYARD_SIGNAL_SET, "add": lib.HALYARD_SIGNAL_ADD}
-_put_signal = lib.halyard_put_signal
+_ARRAY = np.ndarray
+_put, _put_signal, _quiet_at_once = lib.halyard_put, lib.halyard_put_signal, lib.halyard_private_quiet_at_once
 _ATOMIC_OPS = {name: getattr(lib, f"HALYARD_ATOMIC_{name.upper()}")
                for name in ("set", "add", "and", "or", "xor", "compare_swap", "read")}
 
@@ -48,7 +48,7 @@ def _strided_parts(remote: Array, local: Array) -> Iterator[tuple[Any, Any, Any]
     block = remote.itemsize
     while axes and axes[0][:2] == (block, block):
         block *= axes.pop(0)[2]
-    far_strides, near_strides, counts = zip(*(axes[:2] + [(0, 0, 1)] * 2)[1::-1])
+    far_strides, near_strides, counts = zip(*(axes[:2] + [(0, 0, 1)] * 2)[:2])
     strides = ffi.new("halyard_strides*", [block, counts, near_strides, far_strides])
     far_first, near_first, outer = first_element(remote), first_element(local), axes[2:]
     for index in np.ndindex(*(length for _, _, length in outer)):
@@ -68,12 +68,12 @@ class Context:
         self._handle = result_of("halyard_context", lib.halyard_context_create) if _handle is None else _handle
         self._lock = threading.Lock()
         self._in_use: list[tuple[int, Array]] = []  # by non-blocking calls, with their ranks
-        _contexts.add(self)
+        _job.open_contexts.add(self)
 
     def close(self) -> None:
         """Completes the context's operations, and destroys it."""
         status = lib.halyard_context_destroy(self._handle)
-        _contexts.discard(self)
+        _job.open_contexts.discard(self)
         check(status)
 
     def __enter__(self) -> Context:
@@ -89,19 +89,18 @@ class Context:
         It returns when ``source`` may be changed, which says nothing about arrival. With ``blocking=False``, leave
         ``source`` alone until the next :meth:`quiet`.
         """
-        if out_of_turn:
-            require_in_turn(target, signal)
         # The usual case, in as few steps as possible. Whatever is unusual or wrong falls through to the general one.
         try:
-            usual = (blocking and signal is not None and signal.dtype is SIGNAL and signal.shape == (1,) and value >= 0
-                     and target.dtype is source.dtype and target.shape == source.shape)
-            if usual:
-                far, near, word = from_buffer(BYTES, target), from_buffer(BYTES, source), from_buffer(WORDS, signal)
-                how = _SIGNAL_OPS[op]
+            if usual := blocking and target.dtype is source.dtype and target.shape == source.shape:
+                far, near = from_buffer(BYTES, target), from_buffer(BYTES, source)
+                if signal is not None:
+                    usual = signal.dtype is SIGNAL and signal.shape == (1,) and value >= 0
+                    word, how = from_buffer(WORDS, signal), _SIGNAL_OPS[op]
         except (AttributeError, KeyError, TypeError, ValueError):
             usual = False
-        if usual:
-            if status := _put_signal(self._handle, far, near, len(near), word, value, how, rank):
+        if usual and type(source) is _ARRAY and type(target) is _ARRAY:
+            if status := (_put(self._handle, far, near, len(near), rank) if signal is None else
+                          _put_signal(self._handle, far, near, len(near), word, value, how, rank)):
                 check(status)
             return
 
@@ -125,8 +124,6 @@ class Context:
 
     def signal(self, signal: Array, value: int, rank: int, op: SignalOp = "set") -> None:
         """Updates ``signal`` at ``rank``, with no data."""
-        if out_of_turn:
-            require_in_turn(signal)
         check(lib.halyard_put_signal(self._handle, ffi.NULL, ffi.NULL, 0, word_of(signal, "the signal"),
                                      bits_of(value, signal, op), choose("op", op, _SIGNAL_OPS), rank))
 
@@ -135,10 +132,16 @@ class Context:
 
         With ``blocking=False`` it is filled by the next :meth:`quiet`.
         """
-        if out_of_turn:
-            require_in_turn(target)
         if out is None:
             out = np.empty_like(checked(target, "the symmetric array"))
+        try:  # as in put
+            if usual := blocking and type(target) is _ARRAY and target.dtype is out.dtype and target.shape == out.shape:
+                far, near = from_buffer(BYTES, target), from_buffer(BYTES, out, True)
+        except (AttributeError, BufferError, TypeError, ValueError):
+            usual = False
+        if usual and not out.dtype.hasobject:
+            check(lib.halyard_get(self._handle, near, far, len(near), rank))
+            return out
         if not _check_pair(target, out, "out", writable=True):
             if _meet(target, out, rank):
                 np.asarray(out)[...] = self.get(target, rank, np.empty(out.shape, out.dtype))
@@ -156,8 +159,6 @@ class Context:
 
         ``"compare_swap"`` sets it to ``operand`` if it equals ``expected``.
         """
-        if out_of_turn:
-            require_in_turn(word)
         pointer = word_of(word, "the word", (4, 8))
         old, mask = np.empty(1, word.dtype), (1 << 8 * word.itemsize) - 1
         check(lib.halyard_atomic(self._handle, choose("op", op, _ATOMIC_OPS), pointer, word.itemsize,
@@ -170,6 +171,8 @@ class Context:
 
     def quiet(self, ranks: Iterable[int] | None = None) -> None:
         """Returns when the earlier operations, or those with ``ranks``, are complete and visible to every process."""
+        if ranks is None and not self._in_use and (status := _quiet_at_once(self._handle)) != -1:
+            return check(status) if status else None  # there was no wait, for Ctrl-C to end
         listed = None if ranks is None else list(ranks)
         covered = self._in_use_with(listed)
         status = (lib.halyard_quiet(self._handle) if listed is None else
@@ -195,5 +198,4 @@ class Context:
         check(status)
 
 
-_contexts: set[Context] = set()  # keeps the arrays of unfinished operations alive if the program drops a context
 default_context = Context(ffi.NULL)

@@ -1,7 +1,9 @@
 """Waiting for words in this process's symmetric memory."""
 from __future__ import annotations
 
+import itertools
 import math
+import signal as signals
 import threading
 import time
 from typing import Any, Callable, Iterable, Literal, Sequence, Tuple
@@ -26,8 +28,9 @@ _SLICE_SECONDS = 0.1
 # When a wait gives up on ranks that have all finalized. It leaves a Ctrl-C in one of them time to be reported first.
 _ABANDONED_SECONDS = 6
 # A last slice that takes so long has let go the members that waited for this one at a save. The wait then begins again, as in C.
-_RELEASE_SECONDS = 2
+_RELEASE_SECONDS = 1
 _DEFAULT_OPTIONS = sized("halyard_wait_options", timeout_ns=int(1e9 * _SLICE_SECONDS), is_slice=1)
+_wait_numbers = itertools.count(2)  # for is_slice
 _new, _WORD = ffi._backend.newp, ffi.typeof("uint64_t*")
 
 
@@ -37,13 +40,23 @@ def _conditions(conditions: Sequence[Condition]) -> Any:
          _WORD_TYPES[word.dtype.kind, word.itemsize]) for word, compare, value in conditions])
 
 
-def _require_a_writer(began: float, listed: list[int] | None = None) -> None:
-    """For a wait with no timeout, after a slice has timed out. Only Python's threads could still write, and not NumPy's."""
+def _is_the_only_thread() -> bool:
+    """Only Python's threads could write, and not NumPy's or MPI's."""
+    return sum(thread.name != "halyard-interrupt" for thread in threading.enumerate()) == 1
+
+
+def _handles_signals() -> bool:
+    handlers = map(signals.getsignal, range(1, signals.NSIG))
+    return any(callable(handler) and handler is not signals.default_int_handler for handler in handlers)
+
+
+def _require_a_writer(began: float, listed: list[int] | None) -> None:
+    """For a wait with no timeout, after a slice has timed out."""
     details = lib.halyard_last_error()
     if details.cause != lib.HALYARD_CAUSE_LEFT or time.monotonic() - began < _ABANDONED_SECONDS:
         return
     depends_on_itself = listed is None or rank() in listed
-    if not depends_on_itself or sum(thread.name != "halyard-interrupt" for thread in threading.enumerate()) == 1:
+    if not depends_on_itself or _is_the_only_thread():
         error = mismatch(ffi.string(details.message).decode())
         error.rank, error.incarnation, error.cause = details.rank, details.incarnation, Cause.LEFT
         raise error
@@ -53,21 +66,19 @@ def _call(function: Callable[[Any], Any], ranks: Iterable[int] | None, group: Gr
           spent: float = 0) -> None:
     """Calls `function` with wait options, again after each slice of the timeout, of which `spent` has passed already."""
     if ranks is None and group is world and timeout is None:
-        began = None
-        while (status := function(_DEFAULT_OPTIONS)) == lib.HALYARD_TIMED_OUT:
-            _require_a_writer(began := began or time.monotonic())
-        return check(status)
+        if (status := function(_DEFAULT_OPTIONS)) != lib.HALYARD_TIMED_OUT:
+            return check(status)
     options = sized("halyard_wait_options", group=group._handle)
     listed = None if ranks is None else list(ranks)
     if listed is not None:
         options.ranks = kept = ffi.new("int[]", listed or 1)  # noqa: F841, it owns the memory
         options.rank_count = len(listed)
     left = math.inf if timeout is None else timeout - spent
-    began = time.monotonic()
+    began, number, is_alone = time.monotonic(), next(_wait_numbers), False
     deadline, again = began + left, left + spent - _RELEASE_SECONDS / 2
     while True:
         options.timeout_ns = max(1, int(1e9 * min(left, _SLICE_SECONDS)))
-        options.is_slice, called = left > _SLICE_SECONDS, time.monotonic()
+        options.is_slice, called = number if is_alone else left > _SLICE_SECONDS, time.monotonic()
         status = function(options)
         if not options.is_slice and again > 0 and time.monotonic() - called > _RELEASE_SECONDS:
             deadline, again = time.monotonic() + again, 0
@@ -75,6 +86,7 @@ def _call(function: Callable[[Any], Any], ranks: Iterable[int] | None, group: Gr
             return check(status)
         if left == math.inf:
             _require_a_writer(began, listed)
+            is_alone = _is_the_only_thread() and not _handles_signals()
 
 
 def wait(signal: Array, compare: Compare, value: int, *, ranks: Iterable[int] | None = None, group: Group = world,
@@ -111,8 +123,8 @@ def wait_all(conditions: Sequence[Condition], *, ranks: Iterable[int] | None = N
     for left in range(len(listed), 0, -1):
         _call(lambda options: lib.halyard_wait_any(listed, left, options, index), ranks, group, timeout, time.monotonic() - began)
         listed[index[0]] = listed[left - 1]
-        if timeout and time.monotonic() - began > timeout + _RELEASE_SECONDS / 2:  # that wait has begun again
-            began += timeout + _RELEASE_SECONDS / 2
+        if timeout and time.monotonic() - began > timeout + _RELEASE_SECONDS - _SLICE_SECONDS:  # that wait has begun again
+            began += timeout + _RELEASE_SECONDS
 
 
 def test(word: Array, compare: Compare, value: int, *, ranks: Iterable[int] | None = None, group: Group = world) -> bool:

@@ -1,4 +1,4 @@
-// Makes the rounds of rounds.h, and recovers from each failure, until FOLDER/stop exists. It needs three ranks or more.
+// Makes the rounds of rounds.h until FOLDER/stop exists, or a rank fails. It needs three ranks or more.
 //
 // usage: audit_calls_client FOLDER [memory=1] [routes=1] [mistake=KIND] [threads=NUMBER]
 #include <unistd.h>
@@ -20,15 +20,15 @@ class Client {
   Client(Recorder& recorder, const std::string& folder, const Options& options)
       : recorder_(recorder), stop_file_(folder + "/stop"), options_(options), rounds_(recorder) {}
 
-  void work(bool is_replacement) {
-    for (bool is_broken = is_replacement;; is_broken = true) {
-      try {
-        if (is_broken) must(halyard_recover(HALYARD_WORLD));
-        make_rounds();
-        break;
-      } catch (const CallFailed&) {
-        if (note_error(recorder_, "told") != HALYARD_PEER_FAILED || is_out()) give_up(recorder_);
-      }
+  void work() {
+    try {
+      make_rounds();
+    } catch (const CallFailed&) {
+      note_failure(recorder_);
+      if (is_out()) give_up(recorder_);
+      sleep_for(0.1);  // for the other threads to meet the failure
+      getters_.clear();
+      _exit(1);
     }
     getters_.clear();
     must(halyard_finalize());
@@ -76,8 +76,9 @@ int main(int argc, char** argv) {
     must(halyard_incarnation(&incarnation));
     recorder.note("joined", R"("incarnation":%u)", incarnation);
     Client client(recorder, argv[1], options);
-    client.work(incarnation != 0);
+    client.work();
   } catch (const CallFailed&) {
-    give_up(recorder);
+    note_failure(recorder);
+    _exit(1);
   }
 }

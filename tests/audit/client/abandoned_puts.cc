@@ -19,12 +19,12 @@ std::span<uint64_t> map_words(size_t count) {
 
 }  // namespace
 
-AbandonedPuts::AbandonedPuts(const Team& team, const Recorder& recorder, uint64_t stamp, bool broken)
+AbandonedPuts::AbandonedPuts(const Team& team, const Recorder& recorder, uint64_t stamp)
     : team_(team),
       recorder_(recorder),
       words_(map_words(kSourceWords + kDecoyWords + team.size() * (kReplyWords + 1))) {
   const uint64_t key = mix(stamp, team.me);
-  const bool barrier = broken && key % 3 == 0;
+  const bool barrier = key % 3 == 0;
   const bool destroy = !barrier && variants.rare_calls && mix(key, 1) % 2 == 0;
   const halyard_context shared = barrier ? HALYARD_DEFAULT_CONTEXT : team.side;
   halyard_context context = shared;
@@ -57,7 +57,6 @@ std::span<uint64_t> AbandonedPuts::reply(int member) const {
   return words_.subspan(kSourceWords + kDecoyWords + member * kReplyWords, kReplyWords);
 }
 
-// A member that refuses these calls refuses the parting put too, and so is not expected to have either.
 bool AbandonedPuts::send(halyard_context context, int member, uint64_t stamp) const {
   PeerArea& area = team_.my_area();
   const int rank = team_.ranks[member];
@@ -70,13 +69,12 @@ bool AbandonedPuts::send(halyard_context context, int member, uint64_t stamp) co
   if (variants.rare_calls)
     halyard_atomic_nbi(context, HALYARD_ATOMIC_ADD, &area.abandoned_signal, 8, 0, 0,
                        &words_[words_.size() - 1 - member], rank);
-  if (halyard_get_nbi(context, answer.data(), area.parting, answer.size_bytes(), rank) == HALYARD_OK) return true;
+  if (halyard_get_nbi(context, answer.data(), area.spare_words, answer.size_bytes(), rank) == HALYARD_OK) return true;
   answer.back() = 0;
   return false;
 }
 
-// Waits for each living target without a recovery, and looks on another context, so that only the quiet orders the
-// look.
+// Waits for each living target, and looks on another context, so that only the quiet orders the look.
 void AbandonedPuts::await_arrival(halyard_context context, const std::vector<int>& targets, uint64_t stamp) const {
   const halyard_context other = context == team_.side ? HALYARD_DEFAULT_CONTEXT : team_.side;
   int landed = 0, missing = 0;
@@ -96,7 +94,7 @@ int AbandonedPuts::fetch_from_each(halyard_context context) const {
   int cut_short = 0;
   for (const int rank : team_.ranks) {
     std::vector<uint64_t> answer(kReplyWords, kUnanswered);
-    if (halyard_get(context, answer.data(), team_.my_area().parting, kReplyWords * 8, rank) == HALYARD_OK)
+    if (halyard_get(context, answer.data(), team_.my_area().spare_words, kReplyWords * 8, rank) == HALYARD_OK)
       cut_short += std::ranges::count(answer, kUnanswered) != 0;
     else
       cut_short += halyard_last_error()->rank != rank && !is_out();
@@ -108,11 +106,6 @@ void AbandonedPuts::inspect() {
   mprotect(words_.data(), words_.size_bytes(), PROT_READ);
   recorder_.note("inspected", R"("when_given_back":"%)" PRIx64 R"(","now":"%)" PRIx64 R"(","gets_cut_short":%d)",
                  digest_, digest(words_.data(), words_.size_bytes()), gets_cut_short_.get());
-}
-
-bool AbandonedPuts::landed(const PeerArea& area, uint64_t stamp) {
-  return area.abandoned_signal == stamp &&
-         std::ranges::all_of(area.abandoned_data, [&](uint64_t word) { return word == stamp; });
 }
 
 }  // namespace audit

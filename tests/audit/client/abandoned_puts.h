@@ -14,15 +14,13 @@ namespace audit {
 
 class AbandonedPuts {
  public:
-  // Sends `stamp` to every member that will take it. A barrier is tried only if the team is known to be `broken`.
-  AbandonedPuts(const Team& team, const Recorder& recorder, uint64_t stamp, bool broken);
+  // Sends `stamp` to every member that will take it.
+  AbandonedPuts(const Team& team, const Recorder& recorder, uint64_t stamp);
   AbandonedPuts(const AbandonedPuts&) = delete;
   ~AbandonedPuts();
 
   // Records whether the buffers have been left alone.
   void inspect();
-  // Whether `area` holds all of the abandoned puts with this stamp.
-  static bool landed(const PeerArea& area, uint64_t stamp);
 
  private:
   static constexpr size_t kSourceWords = sizeof(PeerArea::abandoned_data) / 8, kDecoyWords = 512, kReplyWords = 4096;

@@ -25,8 +25,15 @@ void give_up(const Recorder& recorder) {
   _exit(1);
 }
 
+halyard_status note_failure(const Recorder& recorder) {
+  if (halyard_last_error()->status != HALYARD_PEER_FAILED) give_up(recorder);
+  return note_error(recorder, "told");
+}
+
+bool one_in(uint64_t times) { return mix(static_cast<uint64_t>(now() * 1e6)) % times == 0; }
+
 void stagger(const Recorder& recorder, const char* call) {
-  if (!variants.despite) return;
+  if (!variants.slow_set_up) return;
   recorder.note("setting up", R"("call":"%s")", call);
   sleep_for(static_cast<double>(mix(static_cast<uint64_t>(now() * 1e6)) % 50) / 1000);
 }

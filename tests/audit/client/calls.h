@@ -27,6 +27,10 @@ inline bool is_out() {
 halyard_status note_error(const Recorder& recorder, const char* event);
 // The same, and ends the process.
 [[noreturn]] void give_up(const Recorder& recorder);
+// Records the last error as what the process was told, and gives up unless that is a peer's failure.
+halyard_status note_failure(const Recorder& recorder);
+
+bool one_in(uint64_t times);
 
 // Says that a call of the set-up is next, and lets the members come to it at different times.
 void stagger(const Recorder& recorder, const char* call);

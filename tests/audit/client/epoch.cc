@@ -19,8 +19,7 @@ uint64_t swaps_in(uint64_t step) {
 
 }  // namespace
 
-Epoch::Epoch(const Team& team, Recorder& recorder, BackgroundWriter& writer, WaitingThreads& waiters, uint64_t seed,
-             const std::vector<uint64_t>& partings)
+Epoch::Epoch(const Team& team, Recorder& recorder, BackgroundWriter& writer, WaitingThreads& waiters, uint64_t seed)
     : team_(team),
       recorder_(recorder),
       writer_(writer),
@@ -31,12 +30,9 @@ Epoch::Epoch(const Team& team, Recorder& recorder, BackgroundWriter& writer, Wai
       key_(mix(seed, id_)),
       messages_(team, recorder, key_),
       halo_steps_(team, recorder) {
-  recorder_.drop_phase();
-  recorder_.note("running", R"("epoch":%)" PRIu64 R"(,"incarnations":%s,"partings":%s)", id_,
-                 listed(incarnations_).c_str(), listed(partings).c_str());
+  recorder_.note("running", R"("epoch":%)" PRIu64 R"(,"incarnations":%s)", id_, listed(incarnations_).c_str());
 }
 
-// The epoch is named after the time, since every member that knew the last one's name may have been replaced.
 uint64_t Epoch::meet() {
   must(halyard_barrier(team_.group));
   const uint64_t incarnation = team_.incarnation;
@@ -58,7 +54,6 @@ void Epoch::run(Requests& requests, double until, RareCalls* rare_calls) {
     if (variants.variables && mix(key, 3 + team_.me) % 16 == 0) try_fork(team_, recorder_);
     for (uint64_t step = 0; step < kStepsPerPhase; ++step) {
       if (requests.compute.exchange(false)) compute(kComputeSeconds);
-      if (requests.roll_back.exchange(false)) throw RollBack{};
       messages_.step();
       check_background_writes();
       for (uint64_t swap = 0; swap < swaps_in(step); ++swap) halo_steps_.step(mix(key + swap, step));

@@ -1,4 +1,4 @@
-// The work between one recovery and the next, in phases. Members run freely within a phase, and meet at its end.
+// The work of one incarnation, in phases. Members run freely within a phase, and meet at its end.
 #pragma once
 
 #include "background_writer.h"
@@ -11,17 +11,13 @@ namespace audit {
 
 // What signals ask of the process.
 struct Requests {
-  std::atomic<bool> stop, compute, roll_back;
+  std::atomic<bool> stop, compute;
 };
-
-// Thrown when the process has been asked to recover its team although nothing has failed.
-struct RollBack {};
 
 class Epoch {
  public:
-  // Collective. `partings` is what this member found when it last recovered, for the record.
-  Epoch(const Team& team, Recorder& recorder, BackgroundWriter& writer, WaitingThreads& waiters, uint64_t seed,
-        const std::vector<uint64_t>& partings);
+  // Collective.
+  Epoch(const Team& team, Recorder& recorder, BackgroundWriter& writer, WaitingThreads& waiters, uint64_t seed);
 
   // Returns when some member has been asked to stop, or has seen the time `until`. `rare_calls` may be null.
   void run(Requests& requests, double until, RareCalls* rare_calls);

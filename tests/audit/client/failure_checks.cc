@@ -2,18 +2,17 @@
 
 #include <unistd.h>
 
-#include <algorithm>
 #include <cinttypes>
+#include <optional>
 
 #include "variables.h"
 
 namespace audit {
 namespace {
 
-// Long enough for a replacement to have started, and short enough to be done before the launcher ends one that is out.
+// Long enough for a write that is under way to land, and short enough to be done before the launcher ends one that is
+// out.
 constexpr double kLinger = 0.25;
-
-bool one_in(uint64_t times) { return mix(static_cast<uint64_t>(now() * 1e6)) % times == 0; }
 
 halyard_status test_rank(const Team& team, int member) {
   halyard_wait_options options = team.whole();
@@ -31,7 +30,7 @@ FailureChecks::FailureChecks(const Team& team, Recorder& recorder, BackgroundWri
 
 void FailureChecks::examine(Epoch* epoch) {
   freeze(*halyard_last_error());
-  if (note_error(recorder_, "told") != HALYARD_PEER_FAILED) give_up(recorder_);
+  note_failure(recorder_);
   find_the_failed();
   if (is_out()) take_back_sources(epoch);
   if (one_in(4)) sleep_for(kLinger);
@@ -40,23 +39,25 @@ void FailureChecks::examine(Epoch* epoch) {
     try_calls(member);
   }
   exit_if_out();
-  leave(epoch, true);
-}
-
-void FailureChecks::leave(Epoch* epoch, bool broken) {
   writer_.suspend();
-  if (epoch != nullptr) abandoned_.emplace(team_, recorder_, epoch->id(), broken);
+  std::optional<AbandonedPuts> abandoned;
+  if (epoch != nullptr) abandoned.emplace(team_, recorder_, epoch->id());
   take_back_sources(epoch);
-  if (epoch != nullptr) part(epoch->id());
+  sleep_for(kLinger);
+  for (int member = 0; epoch != nullptr && member < team_.size(); ++member) epoch->messages().check_in_flight(member);
+  if (abandoned) abandoned->inspect();
+  waiters_.expect_failed(!fenced_.empty());
+  check_frozen();
 }
 
 // A quiet frees the sources of the non-blocking puts, whatever it returns.
 void FailureChecks::take_back_sources(Epoch* epoch) {
   halyard_quiet(team_.side);
+  halyard_quiet(HALYARD_DEFAULT_CONTEXT);
   if (epoch != nullptr) epoch->messages().spoil_sources();
 }
 
-// From now until the recovery, the peer area of the process that `error` names must not change.
+// From now on, the peer area of the process that `error` names must not change.
 void FailureChecks::freeze(const halyard_error& error) {
   const int member = team_.failed_member(error);
   if (member >= 0 && !fenced_.contains(member))
@@ -83,43 +84,6 @@ void FailureChecks::try_calls(int member) {
                             halyard_sync(team_.inner),
                             halyard_halo_start(team_.halo)};
   recorder_.note("tried", R"("rank":%d,"statuses":%s)", rank, listed(statuses).c_str());
-}
-
-// Puts that nothing but the recovery completes.
-void FailureChecks::part(uint64_t epoch) {
-  const std::vector<uint64_t> stamps(std::size(team_.my_area().parting), epoch);
-  std::vector<int> accepted;
-  for (const int rank : team_.ranks)
-    if (halyard_put(team_.side, team_.my_area().parting, stamps.data(), kStripBytes, rank) == HALYARD_OK)
-      accepted.push_back(rank);
-  recorder_.note("parted", R"("epoch":%)" PRIu64 R"(,"ranks":%s)", epoch, listed(accepted).c_str());
-}
-
-bool FailureChecks::try_to_recover() {
-  recorder_.note("recovering", R"("team":%d)", team_.number);
-  if (halyard_recover(team_.group) == HALYARD_OK && halyard_recover(team_.inner) == HALYARD_OK) return true;
-  freeze(*halyard_last_error());
-  if (note_error(recorder_, "told") != HALYARD_PEER_FAILED) give_up(recorder_);
-  return false;
-}
-
-std::vector<uint64_t> FailureChecks::recover(Epoch* epoch) {
-  // Half of the attempts are made on a thread that has made no other call.
-  while (!std::async(one_in(2) ? std::launch::async : std::launch::deferred, [this] { return try_to_recover(); }).get())
-    exit_if_out();
-  std::vector<uint64_t> partings(team_.size());
-  for (int member = 0; member < team_.size(); ++member) {
-    const uint64_t stamp = std::ranges::min(team_.areas[member].parting);
-    partings[member] = AbandonedPuts::landed(team_.areas[member], stamp) ? stamp : 0;
-    if (epoch != nullptr) epoch->messages().check_in_flight(member);
-  }
-  if (abandoned_) abandoned_->inspect();
-  abandoned_.reset();
-  recorder_.note("recovered", R"("team":%d)", team_.number);
-  waiters_.expect_failed(!fenced_.empty());
-  check_frozen();
-  team_.wipe();
-  return partings;
 }
 
 void FailureChecks::check_frozen() {

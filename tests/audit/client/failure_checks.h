@@ -1,8 +1,8 @@
-// From a failed call until the team has recovered: what the process was told, and what it found when it tried things.
+// From a failed call until the process leaves its incarnation: what it was told, and what it found when it tried
+// things.
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "abandoned_puts.h"
 #include "epoch.h"
@@ -13,12 +13,8 @@ class FailureChecks {
  public:
   FailureChecks(const Team& team, Recorder& recorder, BackgroundWriter& writer, WaitingThreads& waiters);
 
-  // Call it straight after the failed call. `epoch` is null if none had begun.
+  // Call it straight after the failed call. `epoch` is null if none had begun. Ends the process if that is out.
   void examine(Epoch* epoch);
-  // Stops all writing, but for the parting puts. `examine` ends with it.
-  void leave(Epoch* epoch, bool broken);
-  // Returns the stamp of each member's parting put. Ends the process if that is out.
-  std::vector<uint64_t> recover(Epoch* epoch);
 
  private:
   struct Fenced {
@@ -30,8 +26,6 @@ class FailureChecks {
   void find_the_failed();
   void try_calls(int member);
   void take_back_sources(Epoch* epoch);
-  void part(uint64_t epoch);
-  bool try_to_recover();
   void check_frozen();
   void exit_if_out();
 
@@ -40,7 +34,6 @@ class FailureChecks {
   BackgroundWriter& writer_;
   WaitingThreads& waiters_;
   std::map<int, Fenced> fenced_;  // by member
-  std::optional<AbandonedPuts> abandoned_;
 };
 
 }  // namespace audit

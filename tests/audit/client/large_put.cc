@@ -19,7 +19,9 @@ void LargePut::transfer(uint64_t key) {
   if (team_.me == sender) send(key, team_.ranks[receiver]);
   if (team_.me != receiver) return;
   team_.wait(team_.rare_memory->large_put_signal, HALYARD_EQ, key);
-  verify_and_clear();
+  verify();
+  team_.rare_memory->large_put_signal = 0;
+  std::memset(team_.rare_memory->large_put_data, 0, kLargePutBytes);
 }
 
 void LargePut::send(uint64_t key, int rank) {
@@ -34,16 +36,14 @@ void LargePut::send(uint64_t key, int rank) {
 }
 
 // The whole buffer is read, so a late write from an earlier put shows too.
-void LargePut::verify_and_clear() {
-  RareCallMemory& memory = *team_.rare_memory;
+void LargePut::verify() {
+  const RareCallMemory& memory = *team_.rare_memory;
   if (const uint64_t key = peek(memory.large_put_signal); key != 0) {
     const uint64_t found = digest(memory.large_put_data);
     Bytes image(kLargePutBytes);
     std::ranges::copy(noise(key, bytes_of(key)), &image[offset_of(key)]);
     recorder_.expect(Promise::LargePut, found, digest(image), "a put of over 1 MiB");
   }
-  memory.large_put_signal = 0;
-  std::memset(memory.large_put_data, 0, kLargePutBytes);
 }
 
 }  // namespace audit

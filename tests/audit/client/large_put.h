@@ -11,8 +11,8 @@ class LargePut {
 
   // Every member calls it. `key` chooses the two that act.
   void transfer(uint64_t key);
-  // If the signal is there, the bytes must be. It clears the buffer.
-  void verify_and_clear();
+  // If the signal is there, the bytes must be.
+  void verify();
 
  private:
   void send(uint64_t key, int rank);

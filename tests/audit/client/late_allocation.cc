@@ -41,9 +41,4 @@ void LateAllocation::allocate(size_t bytes, size_t alignment) {
   recorder_.expect(Promise::Heap, reinterpret_cast<uintptr_t>(block) % alignment, 0, "the alignment of a new block");
 }
 
-void LateAllocation::free_leftover() {
-  if (block_ != nullptr && halyard_free(block_) != HALYARD_OK && !is_out()) give_up(recorder_);
-  block_ = nullptr;
-}
-
 }  // namespace audit

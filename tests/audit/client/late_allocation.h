@@ -10,8 +10,6 @@ class LateAllocation {
   LateAllocation(const Team& team, Recorder& recorder) : team_(team), recorder_(recorder) {}
 
   void exercise(uint64_t key);
-  // Frees what a failure has left, so that this process comes to the recovery with what a replacement has.
-  void free_leftover();
 
  private:
   void allocate(size_t bytes, size_t alignment);

@@ -1,4 +1,4 @@
-// The messages of one epoch, which lasts from one recovery to the next.
+// The messages of one epoch.
 //
 // Each pair of members has two slots, used in turn. The receiver reads a message, wipes it, and lets the sender go on;
 // when the next one comes, the first slot must still be blank. So anything that lands late or twice is seen.
@@ -19,7 +19,7 @@ class Messages {
   void check_idle(int sender);
   // Only after a quiet of the side context, whatever that returned.
   void spoil_sources();
-  // After `sender` has failed, or a recovery: if its last message's signal is there, the bytes must be too.
+  // After a failure: if `sender`'s last message's signal is there, the bytes must be too.
   void check_in_flight(int sender);
 
  private:

@@ -39,11 +39,6 @@ void RareCalls::run(uint64_t key) {
 
 void RareCalls::settle(uint64_t key) { settle_contest(team_, recorder_, key); }
 
-void RareCalls::after_recovery() {
-  large_put_.verify_and_clear();
-  replies_.clear();
-}
-
 // Several gets are under way at once, each between margins that must stay blank.
 void RareCalls::fetch(uint64_t key) {
   for (const Bytes& reply : replies_)

@@ -15,9 +15,7 @@ class RareCalls {
   // All members give the same key, and pass a barrier between `run` and `settle`, and another after it.
   void run(uint64_t key);
   void settle(uint64_t key);
-  // Each only once the side context has had a quiet, whatever that returned.
-  void before_recovery() { late_allocation_.free_leftover(); }
-  void after_recovery();
+  void after_a_failure() { large_put_.verify(); }
 
  private:
   void fetch(uint64_t key);

@@ -30,7 +30,8 @@ void sleep_for(double seconds) { std::this_thread::sleep_for(std::chrono::durati
 
 Recorder::Recorder(const std::string& folder, int rank) {
   std::filesystem::create_directories(folder);
-  const std::string path = folder + "/" + std::to_string(rank) + "-" + std::to_string(now()) + ".record";
+  const std::string path =
+      folder + "/" + std::to_string(rank) + "-" + std::to_string(now()) + "-" + std::to_string(getpid()) + ".record";
   file_ = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_APPEND | O_CLOEXEC, 0644);
   if (file_ < 0) throw std::system_error(errno, std::generic_category(), path);
   note("started", R"("rank":%d,"pid":%d)", rank, getpid());
@@ -74,7 +75,7 @@ void Recorder::close_phase(uint64_t epoch, uint64_t phase) {
   note("phase",
        R"("epoch":%)" PRIu64 R"(,"number":%)" PRIu64 R"(,"puts":%)" PRIu64 R"(,"batched_sends":%s,"accounts":{%s})",
        epoch, phase, puts_, std::to_string(batched_sends).c_str(), accounts.c_str());
-  drop_phase();
+  accounts_ = {};
   puts_ = 0;
 }
 

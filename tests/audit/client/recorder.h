@@ -47,7 +47,6 @@ class Recorder {
   void count_put() { ++puts_; }
 
   void close_phase(uint64_t epoch, uint64_t phase);
-  void drop_phase() { accounts_ = {}; }
 
  private:
   struct Account {

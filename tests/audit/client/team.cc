@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <cstring>
+#include <memory>
 #include <stdexcept>
 
 #include "variables.h"
@@ -16,14 +17,18 @@ int team_of(int rank, int teams) {
   return host % teams;
 }
 
+// Registered memory must stay until the process has left its incarnation, so the next team frees it.
+std::vector<std::unique_ptr<void, decltype(&std::free)>> registered_blocks;
+
 void* symmetric(size_t bytes, bool registered) {
-  void* memory = registered ? std::calloc(bytes, 1) : nullptr;
+  void* memory = registered ? registered_blocks.emplace_back(std::calloc(bytes, 1), &std::free).get() : nullptr;
   must(registered ? halyard_register(memory, bytes) : halyard_alloc(bytes, 0, &memory));
   return memory;
 }
 
 PeerArea* make_areas(bool registered) {
   if (!variants.variables) return static_cast<PeerArea*>(symmetric(kMostMembers * sizeof(PeerArea), registered));
+  std::memset(variables.areas, 0, sizeof variables.areas);
   must(halyard_register(&variables, sizeof variables));
   return variables.areas;
 }
@@ -31,6 +36,7 @@ PeerArea* make_areas(bool registered) {
 }  // namespace
 
 Team::Team(const Recorder& recorder, int teams, bool registered) {
+  registered_blocks.clear();
   int rank = 0, job = 0;
   must(halyard_rank(&rank));
   must(halyard_size(&job));
@@ -62,7 +68,7 @@ Team::Team(const Recorder& recorder, int teams, bool registered) {
 
 int Team::failed_member(const halyard_error& error) const {
   const int member = static_cast<int>(std::ranges::find(ranks, error.rank) - ranks.begin());
-  return error.cause == HALYARD_CAUSE_RECOVERING || member == size() || member == me ? -1 : member;
+  return member == size() || member == me ? -1 : member;
 }
 
 halyard_wait_options Team::whole() const {
@@ -88,11 +94,6 @@ bool Team::direct() const {
     int can = 0;
     return rank != ranks[me] && halyard_can_point_to(areas, rank, &can) == HALYARD_OK && can;
   });
-}
-
-void Team::wipe() const {
-  for (int member = 0; member < size(); ++member) std::memset(&areas[member], 0, offsetof(PeerArea, parting));
-  *shared = {};
 }
 
 }  // namespace audit

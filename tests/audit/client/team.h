@@ -1,4 +1,4 @@
-// A team is a group that works and recovers by itself, and the symmetric memory that its members write to.
+// A team is a group that works by itself, and the symmetric memory that its members write to.
 #pragma once
 
 #include <array>
@@ -58,7 +58,7 @@ struct PeerArea {
   uint64_t passive, alarm;
   AtomicWords atomic_words;
   uint8_t passive_data[kStripBytes];
-  uint64_t parting[kStripBytes / 8];  // from here on, the peer area outlasts a recovery
+  uint64_t spare_words[kStripBytes / 8];  // for the gets that are made after a failure
   uint64_t abandoned_signal, abandoned_data[12 << 10];
 };
 
@@ -78,7 +78,7 @@ struct RareCallMemory {
 };
 
 struct Team {
-  // Hosts are dealt to the teams in turn. This is all of the set-up, which a replacement repeats.
+  // Hosts are dealt to the teams in turn. This is all of the set-up.
   Team(const Recorder& recorder, int teams, bool registered);
 
   int size() const { return static_cast<int>(ranks.size()); }
@@ -91,7 +91,6 @@ struct Team {
   uint64_t wait(const uint64_t& word, halyard_compare compare, uint64_t value) const;
   halyard_wait_options whole() const;
   void signal(int member, uint64_t& word, uint64_t value, halyard_signal_op op = HALYARD_SIGNAL_SET) const;
-  void wipe() const;
   // Whether another member's peer areas are mapped here.
   bool direct() const;
 

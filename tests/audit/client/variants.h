@@ -6,16 +6,16 @@
 namespace audit {
 
 struct Variants {
-  bool bulk = false;        // every message has 32 to 256 KiB, most are non-blocking, and each step swaps large strips
-  bool variables = false;   // the peer areas are static variables, which halyard_init is told of, and members fork
-  bool despite = false;     // set_up_despite_failure, with a set-up that is slow enough to be hit
-  bool rare_calls = false;  // each phase ends with the rarer calls; with one team, it also allocates and frees
-  bool strips = false;      // mostly halo steps, with six other members; some are started by a thread that then ends
+  bool bulk = false;         // every message has 32 to 256 KiB, most are non-blocking, and each step swaps large strips
+  bool variables = false;    // the peer areas are static variables, which halyard_init is told of, and members fork
+  bool slow_set_up = false;  // the set-up is slow enough to be hit
+  bool rare_calls = false;   // each phase ends with the rarer calls; with one team, it also allocates and frees
+  bool strips = false;       // mostly halo steps, with six other members; some are started by a thread that then ends
 
   void enable(std::string_view variant) {
     bulk |= variant == "bulk";
     variables |= variant == "variables";
-    despite |= variant == "despite";
+    slow_set_up |= variant == "slow-set-up";
     rare_calls |= variant == "rare-calls";
     strips |= variant == "strips";
   }

@@ -54,7 +54,7 @@ void WaitingThreads::release() {
 void WaitingThreads::expect_failed(bool member_failed) {
   if (reports_.empty()) return;
   for (const Scope scope : {Group, InnerGroup, Ranks})
-    if (scope != Ranks || member_failed) expect_back(scope, Promise::Answer, "a wait that slept through a recovery");
+    if (scope != Ranks || member_failed) expect_back(scope, Promise::Answer, "a wait that slept through a failure");
   release();
 }
 

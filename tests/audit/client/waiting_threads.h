@@ -1,5 +1,5 @@
 // Threads that do nothing but wait, each depending on the team in another way. They stay in their calls while the main
-// thread works, computes and recovers, so a failure or a recovery must reach every one of them.
+// thread works and computes, so a failure must reach every one of them.
 #pragma once
 
 #include <future>
@@ -16,7 +16,7 @@ class WaitingThreads {
   void start();
   // Ends their waits with a signal, and returns once they are outside the library.
   void release();
-  // After a recovery, or once this process is out: their waits must have failed by themselves. Only the failure of a
+  // After a failure, or once this process is out: their waits must have failed by themselves. Only the failure of a
   // member need end the wait that lists its ranks.
   void expect_failed(bool member_failed);
 

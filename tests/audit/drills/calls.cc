@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <numeric>
 #include <thread>
 #include <vector>
 
@@ -140,7 +141,11 @@ void threads(Drill& drill) {
 // turn.
 void left_out(Drill& drill, bool is_refused) {
   const int size = drill.size();
+  std::vector<int> everyone(size);
+  std::iota(everyone.begin(), everyone.end(), 0);
   for (int round = 0; round < 12; ++round) {
+    halyard_group group{};
+    must(halyard_group_create(everyone.data(), everyone.size(), 0, &group));
     const bool is_odd = drill.draw(size) == static_cast<uint64_t>(drill.rank);
     const uint64_t odd_turn = drill.draw(3);
     for (uint64_t turn = 0, kind = 0; turn < 8; ++turn) {
@@ -150,17 +155,15 @@ void left_out(Drill& drill, bool is_refused) {
       const uint64_t mine = mix(round, turn) / size;
       std::vector<uint64_t> found(size, mine);
       uint64_t* const result = errs ? nullptr : found.data();
-      const halyard_status status =
-          kind == 0   ? halyard_broadcast(HALYARD_WORLD, result, 8, round % size)
-          : kind == 1 ? halyard_allgather(HALYARD_WORLD, &mine, result, 8)
-                      : halyard_allreduce(HALYARD_WORLD, &mine, result, 1, HALYARD_UINT64, HALYARD_SUM);
+      const halyard_status status = kind == 0 ? halyard_broadcast(group, result, 8, round % size)
+                                    : kind == 1
+                                        ? halyard_allgather(group, &mine, result, 8)
+                                        : halyard_allreduce(group, &mine, result, 1, HALYARD_UINT64, HALYARD_SUM);
       drill.expect(status != HALYARD_OK || (found.back() == mine && found[0] == mine * (kind == 2 ? size : 1) &&
                                             std::ranges::count(found, mine) >= size - 1),
                    "another turn's data");
     }
-    while (halyard_recover(HALYARD_WORLD) == HALYARD_PEER_FAILED && !is_out()) {
-    }
-    must(halyard_barrier(HALYARD_WORLD));
+    must(halyard_group_destroy(group));
   }
 }
 
@@ -205,7 +208,7 @@ std::vector<std::pair<const char*, halyard_status>> calls_of_every_kind() {
           {"grid", halyard_grid_create(HALYARD_WORLD, &rod, &grid)},
           {"checkpoint", halyard_checkpoint_create(HALYARD_WORLD, nullptr, &checkpoint)},
           {"connect", halyard_connect(&number, 1)},
-          {"recover", halyard_recover(HALYARD_WORLD)},
+          {"rejoin", halyard_rejoin()},
           {"resign", halyard_resign()},
           {"finalize", halyard_finalize()}};
 }
@@ -230,7 +233,7 @@ void last_error(Drill& drill) {
   const char* const text = error->message;
   const std::string copy = text;
   for (int round = 0; round < 20; ++round) {
-    std::jthread([] { halyard_alloc(8, 3, nullptr); }).join();
+    std::jthread([] { halyard_rank(nullptr); }).join();
     must(halyard_barrier(HALYARD_WORLD));
     drill.expect(error->status == HALYARD_INVALID_ARGUMENT && copy == text && copy == error->message, "the last error");
   }

@@ -111,7 +111,6 @@ const bool added = add_drills({
     {"mistaken_loop", mistaken_loop},
     {"overlapping", overlapping},
     {"sync_in", [](Drill& drill) { must(halyard_barrier(groups.at(drill.number))); }},
-    {"recover_in", [](Drill& drill) { must(halyard_recover(groups.at(drill.number))); }},
 });
 
 }  // namespace

@@ -93,8 +93,9 @@ def collectives(seed):
         expect((world.allgather(everyones[RANK].T) == everyones.transpose(0, 2, 1)).all(), f"a gather of {dtype}")
     usual = np.ones((2, 4), "i4")
     for odd, call in itertools.product([np.ones((2, 4), "f4"), np.ones((2, 4), ">i4"), np.ones((4, 2), "i4"), np.ones((2, 2), "i8")],
-                                       [world.allgather, lambda array: world.broadcast(array, 0)]):
-        raises(halyard.Mismatch, f"{odd.dtype} {odd.shape}", call, (odd if draws.randrange(size) == RANK else usual).copy())
+                                       [halyard.Group.allgather, halyard.Group.broadcast]):
+        raises(halyard.Mismatch, f"{odd.dtype} {odd.shape}", call, halyard.Group(range(size)),
+               (odd if draws.randrange(size) == RANK else usual).copy())
     raises(OverflowError, "a sum that does not fit", world.allreduce, np.full(2, 2 ** 31 - 1, "i4"), "sum")
 
 
@@ -123,7 +124,7 @@ WORDS = {"init": lambda _: halyard.init(), "resilient": lambda _: halyard.init(r
          "wait": lambda _: halyard.wait(kept["word"], "==", 1), "allreduce": lambda _: halyard.world.allreduce(1),
          "exchange": lambda _: kept["grid"].exchange(), "zeros": lambda _: halyard.zeros(5),
          "get": lambda rank: halyard.get(kept["table"], rank),
-         "recover": lambda _: halyard.world.recover(), "readable": lambda _: expect((kept["table"] == 7).all(), "kept memory"),
+         "readable": lambda _: expect((kept["table"] == 7).all(), "kept memory"),
          "hold": lambda _: signal.sigwait([signal.SIGUSR1]), "raise": lambda _: 1 / 0, "exit": sys.exit, "print": print,
          **{drill.__name__: drill for drill in (views, refusals, collectives, signals, tick, exit_in_run)}}
 

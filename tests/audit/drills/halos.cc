@@ -55,23 +55,13 @@ class KeptStrips {
   std::vector<const void*> inboxes_;
 };
 
-// Makes 200 steps in a row, through any failures. It is the whole of a resilient program's work.
 void kept_strips(Drill& drill) {
   KeptStrips strips(drill);
-  uint32_t incarnation = 0;
-  must(halyard_incarnation(&incarnation));
-  for (bool is_broken = incarnation != 0;; is_broken = true) {
-    try {
-      if (is_broken) must(halyard_recover(HALYARD_WORLD));
-      auto key = static_cast<uint64_t>(now() * 1e6);
-      must(halyard_broadcast(HALYARD_WORLD, &key, sizeof key, 0));
-      drill.recorder.note("calling", R"("word":"steps")");
-      for (int step = 0; step < 200; ++step) strips.step(drill, mix(key, step));
-      return must(halyard_barrier(HALYARD_WORLD));
-    } catch (const CallFailed&) {
-      if (note_error(drill.recorder, "told") != HALYARD_PEER_FAILED || is_out()) throw;
-    }
-  }
+  auto key = static_cast<uint64_t>(now() * 1e6);
+  must(halyard_broadcast(HALYARD_WORLD, &key, sizeof key, 0));
+  drill.recorder.note("calling", R"("word":"steps")");
+  for (int step = 0; step < 200; ++step) strips.step(drill, mix(key, step));
+  must(halyard_barrier(HALYARD_WORLD));
 }
 
 void wrong_edges(Drill& drill) {
@@ -152,7 +142,7 @@ void different_fields(Drill& drill) {
                        return sides[0] == odd || sides[1] == odd;
                      });
   const halyard_status status = halyard_grid_exchange(grid, &listed, 1);
-  drill.expect(!meets || status == HALYARD_MISMATCH || halyard_last_error()->cause == HALYARD_CAUSE_RECOVERING,
+  drill.expect(!meets || status == HALYARD_MISMATCH || halyard_last_error()->cause == HALYARD_CAUSE_OWN_ERROR,
                "an exchange of other fields");
   drill.value = status == HALYARD_MISMATCH;
 }

@@ -52,10 +52,12 @@ class CallsJudge(Judge):
 
     def processes_end_for_a_reason(self):
         """One that lacks memory may have to leave the job, but it is told so, and does not crash."""
+        self.require(self.shape.arguments.get("memory") or len(self.first_members) <= 1 + len(self.noted("kill")),
+                     "No false failure", f"there were {len(self.first_members)} incarnations")
         for process in self.processes:
             was_killed = any(process.rank in kill["ranks"] and process.events[-1]["at"] < kill["until"] + 0.1
                              and process.started < kill["at"] for kill in self.noted("kill"))
             error = process.first("gave up")
             has_left = error and self.shape.arguments.get("memory") and error["status"] in (PEER_FAILED, NO_RESOURCES)
-            self.require(was_killed or has_left or process.first("finished") or self.noted("stalled"), "No crash",
+            self.require(was_killed or has_left or process.all("told", "finished") or self.noted("stalled"), "No crash",
                          f"{process} ended with {process.events[-1]}")

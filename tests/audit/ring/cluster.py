@@ -4,15 +4,18 @@ import dataclasses
 import json
 import os
 import random
+import re
 import secrets
+import shutil
 import subprocess
+import threading
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import records
 from harness import Network, Started, TimedOut, send_signal, until
 
-# Only the waits for what will never come are shortened. The start-up deadline must outlast the 10 s before guests.
+# Only the waits for what will never come are shortened.
 SETTINGS = {"HALYARD_STARTUP_TIMEOUT": "16s", "HALYARD_REJOIN_TIMEOUT": "16s", "HALYARD_GRACE": "2s"}
 NO_RESOURCES, MISMATCH, NO_CHECKPOINT = REFUSALS = 5, 6, 11
 SETTLE_SECONDS = 45
@@ -31,6 +34,14 @@ class Shape:
     shared: bool = False  # whether the machines have one disk
     rendezvous_hosts: int = 3
     settings: dict = dataclasses.field(default_factory=dict)
+    tasks: int = 0
+    ranks_per_task: int = 0
+    descriptors: int = 0  # a cap on each process's
+
+    @property
+    def has_local_disks(self):
+        """Those are the launchers' to use. The program is given only a shared directory."""
+        return bool(self.arguments.get("directory")) and not self.shared
 
     def host_of(self, rank):
         """If the ranks do not divide evenly, the first hosts take one more each."""
@@ -53,6 +64,7 @@ class Cluster:
         self.machines = list(range(shape.hosts + shape.spares))
         self.launchers = {}  # by machine
         self.sides = []  # for each cut: when it was made, and the machines on one side
+        self.network_lock = threading.Lock()
         self.job, self.tail = -1, records.Tail(folder)
         folder.mkdir(parents=True)
         (folder / "shape.json").write_text(json.dumps(dataclasses.asdict(shape)))
@@ -62,11 +74,23 @@ class Cluster:
         path.mkdir(parents=True, exist_ok=True)
         return path
 
+    def copy_disks(self) -> None:
+        """As a backup would, while the job writes."""
+        for machine in self.machines * self.shape.has_local_disks:
+            copy = self.folder / "copies" / str(machine)
+            shutil.rmtree(copy, ignore_errors=True)
+            with contextlib.suppress(shutil.Error):  # some files were superseded meanwhile
+                shutil.copytree(self.disk(machine), copy)
+
+    def put_back_disk(self, machine: int) -> None:
+        shutil.rmtree(self.disk(machine))
+        shutil.copytree(self.folder / "copies" / str(machine), self.disk(machine), dirs_exist_ok=True)
+
     def start_job(self, machines, absent=(), **arguments):
         """The first machines are the hosts, in that order. The spares start first, so that they are there in time."""
         hosts, spares = machines[:self.shape.hosts], machines[self.shape.hosts:]
         self.job += 1
-        self.arguments = self.shape.arguments | arguments
+        self.arguments = self.shape.arguments | arguments | ({"directory": 0} if self.shape.has_local_disks else {})
         self.usual_index = {machine: index for index, machine in enumerate(hosts)}
         self.rendezvous = hosts[:self.shape.rendezvous_hosts]
         self.port = 7000 + secrets.randbelow(20000)
@@ -85,10 +109,14 @@ class Cluster:
         """With its usual command, unless it is to be a spare."""
         index = None if as_spare else self.usual_index.get(machine)
         rendezvous = ",".join(f"{self.network[each].address}:{self.port}" for each in self.rendezvous)
-        command = [*self.network[machine].enter, *self.boot(), *WITHOUT_OVERRIDE, self.halyard, "run", "-n", self.shape.ranks,
+        cap = ["prlimit", f"--nofile={self.shape.descriptors}"] * bool(self.shape.descriptors)
+        command = [*self.network[machine].enter, *cap, *self.boot(), *WITHOUT_OVERRIDE, self.halyard, "run", "-n", self.shape.ranks,
+                   *["--tasks", self.shape.tasks, "--ranks-per-task", self.shape.ranks_per_task,
+                     "--event-log", self.folder / f"machine{machine}.events"] * bool(self.shape.tasks),
                    "--hosts", self.shape.hosts, *(["--spare"] if index is None else ["--host-index", index]),
-                   "--rendezvous", rendezvous, "--restarts", self.shape.restarts, "--", *self.client,
-                   self.folder, *(f"{name}={int(value)}" for name, value in self.arguments.items())]
+                   "--rendezvous", rendezvous, "--restarts", self.shape.restarts,
+                   *["--checkpoint-dir", "checkpoints"] * self.shape.has_local_disks, "--", *self.client, self.folder,
+                   *(f"{name}={int(value)}" for name, value in self.arguments.items())]
         log = self.folder / f"machine{machine}.log"
         with open(log, "a") as file:
             print(f"--- {time.time():.3f} job {self.job}, index {index}", file=file)
@@ -125,6 +153,10 @@ class Cluster:
     def holders(self):
         return [machine for machine in self.running() if self.ranks_on([machine])]
 
+    def level(self) -> int:
+        """How many hosts every group's latest checkpoint is said to survive."""
+        return min(process.all("saved")[-1]["hosts_lost"] for process in self.processes().values())
+
     def note(self, kind, fails="none", **more):
         records.note_fault(self.folder, {"kind": kind, "fails": fails, "job": self.job, "machines": [], "ranks": [],
                                          "at": time.time(), "until": time.time()} | more)
@@ -132,7 +164,8 @@ class Cluster:
     @contextlib.contextmanager
     def noted(self, kind, fails, machines, **more):
         """`fails` is as for records.note_fault, or "moved"."""
-        fault = {"machines": list(machines), "ranks": self.ranks_on(machines), "at": time.time(), **more}
+        fault = {"machines": list(machines), "ranks": self.ranks_on(machines), "launchers": self.running(),
+                 "at": time.time(), **more}
         try:
             yield fault
         finally:
@@ -140,7 +173,7 @@ class Cluster:
 
     def kill_ranks(self, pids):
         """`pids` is by rank."""
-        with self.noted("kill", "all", [], ranks=sorted(pids)):
+        with self.noted("kill", "all", [], ranks=sorted(pids), killed=list(pids.values())):
             send_signal(pids.values(), SIGSTOP)
             send_signal(pids.values(), SIGKILL)
 
@@ -159,11 +192,18 @@ class Cluster:
         """`only` is an nftables expression."""
         self.sides.append((time.time(), list(these)))
         sides = [[self.network[machine] for machine in side] for side in (these, those)]
-        self.network.drop(*(f"{Network.between(*way)} {only}" for way in (sides, sides[::-1])))
+        with self.network_lock:
+            self.network.drop(*(f"{Network.between(*way)} {only}" for way in (sides, sides[::-1])))
 
     def isolate(self, machines):
         self.sides.append((time.time(), list(machines)))
-        self.network.isolate([self.network[machine] for machine in machines])
+        with self.network_lock:
+            self.network.isolate([self.network[machine] for machine in machines])
+
+    def heal(self) -> None:
+        """It ends every cut, so of two that overlap one ends early."""
+        with self.network_lock:
+            self.network.heal()
 
     def power_off(self, machines, silently=False):
         """Nothing outlives anything else. If it is silent, the machines stay cut off until the network is healed."""
@@ -203,9 +243,9 @@ class Cluster:
             processes = self.processes().values()
             if sum(map(is_working, processes)) == self.shape.ranks:
                 return "settled"
-            if any(error["at"] > since and error["status"] in REFUSALS for process in processes
+            if any(error["at"] > since and error["status"] in REFUSALS for process in self.tail.everyone()
                    for error in process.all("gave up")):
-                return time.sleep(1) or "refused"  # its replacements would be told the same until the restarts ran out
+                return time.sleep(1) or "refused"  # later incarnations would be told the same until the restarts ran out
             return not self.running() and "ended"
 
         since = time.time()
@@ -213,8 +253,13 @@ class Cluster:
             kind = until(outcome, "the ranks to work again", SETTLE_SECONDS, interval=0.1)
         except TimedOut:
             kind = "stalled"
-        self.note(kind)
+        self.note(kind, went_back=self.warnings_of_going_back())
         return kind == "settled"
+
+    def warnings_of_going_back(self) -> list[tuple[int, int]]:
+        """The step that could not be had, and the one that was taken, as the latest launchers have said."""
+        said = "".join(path.read_text(errors="replace").rpartition("--- ")[2] for path in self.folder.glob("machine*.log"))
+        return sorted({(int(lost), int(taken)) for lost, taken in re.findall(r"step (\d+) .*goes back to step (\d+)", said)})
 
     def await_end(self):
         """Notes how each launcher ends, and what it leaves behind."""

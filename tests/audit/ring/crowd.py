@@ -60,6 +60,5 @@ class CrowdJudge(Judge):
             self.require(fault, "No false failure", f"{process} had {told}")
             for each in fault:
                 self.measure(f"answer to a {each['kind']}", told["at"] - each["at"])
-        for process, error in self.each("gave up"):
-            self.require(any(process.rank in fault["ranks"] for fault in self.faults), "No false failure",
-                         f"{process} had {error}")
+        self.require(len(self.first_members) <= 1 + len(self.faults), "No false failure",
+                     f"there were {len(self.first_members)} incarnations for {len(self.faults)} faults")

@@ -11,6 +11,7 @@ def shape(draws):
     groups = draws.choice([1, 1, 2, min(hosts, 3)])
     return Shape(hosts, ranks, draws.randint(0, 2), shared=True,
                  settings={"HALYARD_PATHS": draws.choice(["shm,tcp", "shm,tcp", "tcp"]),
+                           "HALYARD_RELAY": "off",  # or a partial cut would be no fault
                            "HALYARD_STARTUP_TIMEOUT": "30s"},  # a rank must not be given up while the longest cut lasts
                  arguments={"input": 1, "groups": groups, "striped": draws.random() < 0.3, "directory": 1,
                             "interval": 16, "pace_us": 20000, "neighbours": draws.random() < 0.3})

@@ -14,7 +14,7 @@ from stencil.history import shares_of
 ANSWER = 3.0
 NEXT_CALL = 0.5  # for a process that was itself stopped when the answer was due
 PEER_FAILED = 1
-EXITED, SILENT, PAUSED, UNREACHABLE, NO_MAJORITY, UNCONFIRMED = 1, 2, 3, 4, 5, 8
+EXITED, SILENT, PAUSED, UNREACHABLE, UNCONFIRMED = 1, 2, 3, 4, 8
 START, MEMORY, DIRECTORY, LOST = range(4)
 OUTCOMES = ("settled", "stalled", "refused", "ended")
 NOT_FAULTS = (*OUTCOMES, "end", "foreign files", "job killed", "another run", "starved")
@@ -31,6 +31,13 @@ def right_state(run, process, step):
     return [run, process.rank, step, values * step * (step + 1) // 2]
 
 
+def leaves_a_majority(faults):
+    """Whether most of the launchers were untouched. Votes belong to hosts and spares, whatever ranks they run."""
+    launchers = set(faults[0].get("launchers", ())) if faults else set()
+    lost = launchers & {machine for fault in faults for machine in fault["machines"]}
+    return not lost or 2 * len(lost) < len(launchers)
+
+
 class Judge(Findings):
     def __init__(self, shape, processes, notes):
         super().__init__()
@@ -43,6 +50,8 @@ class Judge(Findings):
         other_run = {note["job"] for note in self.noted("another run")}
         self.processes = [process for process in processes if process.job not in other_run]
         self.members = [process for process in self.processes if process.joined]
+        self.first_members = {(process.job, process.joined["incarnation"]): process
+                              for process in sorted(self.members, key=lambda each: -each.joined["at"])}
         self.faults = [note for note in notes if note["kind"] not in NOT_FAULTS]
 
     @classmethod
@@ -50,7 +59,7 @@ class Judge(Findings):
         return cls(Shape(**json.loads((pathlib.Path(folder) / "shape.json").read_text())), *records.load([folder]))
 
     def checks(self):
-        return (self.data, self.states, self.one_side, self.partitions, self.majorities, self.blame, self.answers,
+        return (self.data, self.states, self.one_side, self.partitions, self.blame, self.answers, self.survivors_are_told,
                 self.saved, self.survival, self.moves, self.foreign_files, self.endings, self.statuses)
 
     def verdict(self):
@@ -78,11 +87,13 @@ class Judge(Findings):
                                       for line in share.all("stepped")[-1:])
 
     def successor(self, process):
-        return min((other for other in self.members if (other.job, other.rank) == (process.job, process.rank)
-                    and other.joined["at"] > process.joined["at"]), key=lambda other: other.joined["at"], default=None)
+        """The first process to join a later incarnation."""
+        return min((other for (job, incarnation), other in self.first_members.items()
+                    if job == process.job and incarnation > process.joined["incarnation"]),
+                   key=lambda other: other.joined["at"], default=None)
 
     def one_side(self):
-        """No process acts once its replacement has joined."""
+        """No process acts once any other has joined a later incarnation."""
         for name, count in collections.Counter((process.job, str(process)) for process in self.members).items():
             self.require(count == 1, "One side", f"{count} processes joined as {name}")
         for process in self.members:
@@ -95,34 +106,14 @@ class Judge(Findings):
                                                    f"{replaced}: {late[:1]}")
 
     def partitions(self):
-        """From 3 s after a partition is complete, at most one side acts. A slow cut may evict ranks on its way, and
-        the side with most of the living may then be the smaller. Otherwise it is the larger."""
+        """From 3 s after a partition is complete, only a side with most of the launchers acts."""
         for cut in (fault for fault in self.faults if "isolated" in fault):
             self.seen["partitions"] += 1
             acting = {process.machine in cut["machines"]: str(process) for process, act in self.each("acted", "stepped")
                       if cut["isolated"] + ANSWER < act["began"] < cut["healed"]}
-            has_gained = not cut.get("survivable") and any(
-                error["rank"] not in cut["ranks"] and cut["at"] < error["at"] < cut["isolated"] + NEXT_CALL
-                for _, error in self.each("told", "gave up"))
-            is_minority = 2 * len(cut["ranks"]) <= self.shape.ranks and not has_gained
-            self.require(True not in acting or not (is_minority or False in acting), "One side",
-                         f"{sorted(acting.values())} acted during {cut}")
-
-    def majorities(self):
-        """The other side goes on if it has most of the living. A quick cut evicts none of its ranks."""
-        for cut in (fault for fault in self.faults if "isolated" in fault and 2 * len(fault["ranks"]) < self.shape.ranks):
-            if any(cut["at"] < note["until"] and note["at"] < cut["healed"] for note in self.noted("starved")):
-                continue
-            ends = {process.rank: (process.first("gave up") or {}).get("cause")  # one that is evicted may be killed first
-                    for process in self.members if process.rank not in cut["ranks"]
-                    and process.started < cut["at"] < process.events[-1]["at"] < cut["healed"]}
-            evicted = sum(cause != NO_MAJORITY for cause in ends.values())
-            living = self.shape.ranks - evicted
-            self.seen["partitions with a larger side"] += 1
-            self.seen["of those, with ranks of that side lost"] += bool(ends)
-            self.require(not (cut.get("survivable") and ends), "Peers", f"the ranks {sorted(ends)} were lost to {cut}")
-            self.require(len(ends) == evicted or 2 * len(cut["ranks"]) >= living, "Majority",
-                         f"these ranks ended, with these causes: {ends}, in {cut}")
+            for is_inside, process in acting.items():
+                side = [machine for machine in cut["launchers"] if (machine in cut["machines"]) == is_inside]
+                self.require(2 * len(side) > len(cut["launchers"]), "One side", f"{process} acted during {cut}")
 
     def woke_into(self, process, act, replaced):
         """The wait was for a strip that was sent while its caller was stopped, so it returned after the pause."""
@@ -169,6 +160,15 @@ class Judge(Findings):
                     self.require(returned <= min(involved, start + ANSWER) + ANSWER, "Answer",
                                  f"{process} was held for {returned - start:.2f} s from {start}")
 
+    def survivors_are_told(self):
+        """A process that no fault hit sees its error before it is ended."""
+        ends = {note["job"] for note in self.noted("end")}
+        for process in (each for each in self.members if each.first("running") and (each.job in ends or self.successor(each))):
+            was_hit = any(fault["fails"] != "none" and process.started < fault["until"]
+                          and (process.rank in fault["ranks"] or process.machine in fault["machines"]) for fault in self.faults)
+            self.require(was_hit or process.all("told", "gave up", "worked") or self.noted("starved"), "Answer",
+                         f"{process} was ended without an error, after {process.events[-1]}")
+
     def involved_at(self, process, faults, returned):
         """When the faults first hit a wait that lists its neighbours: they failed one of the three, came between them,
         or left them with no majority. Until then it has 3 s more, from when its neighbours were to be told."""
@@ -211,20 +211,22 @@ class Judge(Findings):
         return [fault for fault in self.faults if calm <= fault["at"] < at]
 
     def is_within_level(self, group, at):
-        """Whether the group's losses since the last calm are ones that its checkpoint was said to survive. A drain is
-        no loss, but a notice cannot be refused. Any process may be evicted by a cut."""
-        faults = [fault for fault in self.since_calm(at) if fault["fails"] != "none" and fault["kind"] != "drain"]
+        """Whether the hosts that were lost since the last calm are as few as the group's checkpoint was said to survive.
+        One that is drained, or given notice, hands its shards over first."""
+        faults = [fault for fault in self.since_calm(at) if fault["fails"] in ("all", "any") and fault["machines"]]
         if not faults:
             return True
         before = [save for process in self.members if process.group == group
                   for save in process.all("saved") if save["at"] < faults[0]["at"]]
-        if not before or any(fault["fails"] == "any" for fault in faults):
-            return False
-        machines = {process.rank: process.machine for process in self.members if process.joined["at"] < faults[0]["at"]}
-        level, ranks = max(before, key=lambda save: save["at"]), {rank for fault in faults for rank in fault["ranks"]}
-        if 2 * len(ranks) < self.shape.ranks:  # or else other groups' losses count too, since they end the job
-            ranks &= set(group)
-        return len({machines.get(rank) for rank in ranks}) <= level["hosts_lost"] or len(ranks) <= level["ranks_lost"]
+        lost = {machine for fault in faults for machine in fault["machines"]}
+        return bool(before) and len(lost) <= max(before, key=lambda save: save["at"])["hosts_lost"]
+
+    def went_back_aloud(self, restored: dict, saved_step: int) -> bool:
+        """Whether local disks had lost more files than the level allows, and a warning named both steps."""
+        had_cause = any(fault.get("unreadable") or fault.get("beyond") for fault in self.since_calm(restored["at"]))
+        outcome = next((note for note in self.noted(*OUTCOMES) if note["at"] > restored["at"]), {})
+        return self.shape.has_local_disks and had_cause and any(
+            lost >= saved_step and taken == restored["step"] for lost, taken in outcome.get("went_back", []))
 
     def saved(self):
         """Follows each group's newest saved step from job to job."""
@@ -235,13 +237,13 @@ class Judge(Findings):
                 given = {(share.restored["step"], share.restored["origin"]) for share in shares}
                 self.require(len(given) == 1, "Saved", f"the members of {group} were given {given} at {restored['at']}")
                 is_within = self.is_within_level(group, restored["at"])
-                floors = [in_memory] * (is_within and this_job == job)
+                floors = [in_memory] * ((is_within or restored["origin"] != LOST) and this_job == job)
                 floors += [on_disk] * (is_within or self.shape.shared or this_job != job)
                 floor = max([step for step in floors if step is not None], default=0)
                 if in_memory is not None:
                     self.seen["restores in a new job" if this_job != job else
                               f"restores {'within' if is_within else 'beyond'} the level"] += 1
-                self.require(restored["step"] >= floor, "Saved",
+                self.require(restored["step"] >= floor or self.went_back_aloud(restored, floor), "Saved",
                              f"{group} of job {this_job} went back from the saved step {floor}: {restored}")
                 self.require(restored["origin"] != START or not (on_disk if this_job != job else in_memory), "Saved",
                              f"{group} of job {this_job} was told at {restored['at']} that nothing had been saved")
@@ -258,19 +260,17 @@ class Judge(Findings):
             latest = [fault for fault in faults if fault["kind"] == "resumption"][-1:]
             if latest:
                 self.seen["resumptions that were refused"] += 1
-                self.require(latest[0]["foreign"] or latest[0].get("unreadable"), "Resume",
+                self.require(latest[0]["foreign"] or latest[0].get("unreadable") or latest[0].get("beyond"), "Resume",
                              f"the job was {outcome['kind']} after {latest}")
                 self.require(outcome["kind"] != "stalled", "No hang", f"the job stalled after {latest}")
                 continue
             self.seen["jobs that stopped"] += 1
-            lost = {rank for fault in faults if fault["fails"] in ("all", "any") for rank in fault["ranks"]}
-            has_majority = 2 * len(lost) < self.shape.ranks
-            is_within = all(self.is_within_level(group, outcome["at"]) for group in self.attempts())
-            if any(fault["fails"] == "any" and not fault.get("survivable") for fault in faults):
+            gone = [fault for fault in faults if fault["kind"] == "lost host"]  # a host that is cut off or paused comes back
+            is_within = not gone or self.shape.shared or all(self.is_within_level(group, outcome["at"]) for group in self.attempts())
+            if any(fault["kind"].endswith("in a storm") for fault in faults):
                 continue
-            if has_majority:
-                self.require(not is_within and not self.shape.shared, "Recover",
-                             f"the job was {outcome['kind']} at {outcome['at']} after {faults}")
+            if leaves_a_majority(gone):
+                self.require(not is_within, "Recover", f"the job was {outcome['kind']} at {outcome['at']} after {faults}")
             else:
                 self.require(not is_within or self.has_directory, "Saved",
                              f"the checkpoint was lost with its job, within its level, after {faults}")
@@ -344,6 +344,4 @@ class Judge(Findings):
             self.require(is_done, "Recover", facts)
 
     def can_be_survived(self, faults):
-        """A result that is written after halyard_finalize cannot be computed again."""
-        lost = {rank for fault in faults if fault["machines"] for rank in fault["ranks"]}
-        return self.shape.restarts and not self.shape.arguments.get("late") and 2 * len(lost) < self.shape.ranks
+        return self.shape.restarts and leaves_a_majority(faults)

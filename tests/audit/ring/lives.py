@@ -18,15 +18,16 @@ def shape(draws):
     return Shape(hosts, ranks, draws.randint(0, 2), shared=directory and draws.random() < 0.25,
                  arguments={"input": 1, "groups": draws.choice([1, 1, 2, min(hosts, 3)]), "striped": draws.random() < 0.3,
                             "directory": directory, "interval": 8, "pace_us": 25000,
-                            "start_again": draws.random() < 0.5}, settings=some_impairment(draws))
+                            "start_again": draws.random() < 0.5},
+                 settings=some_impairment(draws) | {"HALYARD_RELAY": "off"})  # or cut_pair would be no fault
 
 
 def contents(folder):
-    """The digests of the files that are large enough to be a checkpoint's."""
+    """The digests of the files that are large enough to be a checkpoint's. One that ends in .new was never saved."""
     found = set()
     for path in folder.rglob("*"):
         try:
-            if path.is_file() and len(data := path.read_bytes()) > 4096:
+            if path.is_file() and path.suffix != ".new" and len(data := path.read_bytes()) > 4096:
                 found.add(hashlib.sha256(data).hexdigest())
         except FileNotFoundError:
             pass  # the running job has superseded it
@@ -36,7 +37,6 @@ def contents(folder):
 class Life:
     def __init__(self, cluster, draws):
         self.cluster, self.draws, self.shape = cluster, draws, cluster.shape
-        self.has_local_disks = self.shape.arguments["directory"] and not self.shape.shared
         self.foreign = {}  # by machine: the contents of the other run's disk that it has been given
 
     def kinds(self):
@@ -60,9 +60,6 @@ class Life:
 
     def _index_of(self, machine):
         return self.cluster.processes()[self.cluster.ranks_on([machine])[0]].all("restored")[-1]["host"]
-
-    def _level(self):
-        return min(process.all("saved")[-1]["hosts_lost"] for process in self.cluster.processes().values())
 
     def _drain(self, count, meanwhile=lambda: None):
         machines = self._holders(count)
@@ -102,7 +99,7 @@ class Life:
 
     def lose(self):
         """As many hosts as the checkpoint is said to survive."""
-        if machines := self._holders(min(self._level(), self.draws.randint(1, 2))):
+        if machines := self._holders(min(self.cluster.level(), self.draws.randint(1, 2))):
             with self.cluster.noted("lost host", "all", machines):
                 self.cluster.power_off(machines, silently=True)
                 time.sleep(3)
@@ -110,7 +107,7 @@ class Life:
 
     def _cut_off(self, kind, harm):
         """One host is at fault, so the loss is within any level but 0. `harm` is given it, and the others."""
-        for machine in self._holders(min(self._level(), 1)):
+        for machine in self._holders(min(self.cluster.level(), 1)):
             others = [other for other in self.cluster.holders() if other != machine]
             with self.cluster.noted(kind, "all", [machine]):
                 harm(machine, self.draws.sample(others, len(others)))
@@ -169,7 +166,7 @@ class Life:
             away = self.cluster.rendezvous
         machines = self.draws.sample(away, self.draws.choice([1, 1, len(away)]))
         for machine in machines:
-            disk = self.draws.choice(["old", "old", "empty", "foreign"]) if self.has_local_disks else "old"
+            disk = self.draws.choice(["old", "old", "empty", "foreign"]) if self.shape.has_local_disks else "old"
             if disk != "old":
                 self._empty_disk(machine)
             if disk == "foreign":
@@ -193,7 +190,7 @@ class Life:
 
     def resume(self, is_settled=True):
         """Every machine comes back. If the job refuses another run's files, the operator removes them."""
-        emptied = self._holders(min(self._level(), self.draws.randint(0, 2))) if is_settled and self.has_local_disks else []
+        emptied = self._holders(min(self.cluster.level(), self.draws.randint(0, 2))) if is_settled and self.shape.has_local_disks else []
         self._kill_job()
         for machine in emptied:
             self._empty_disk(machine)
@@ -231,7 +228,7 @@ class Life:
 
 def deal(cluster, draws, kinds=None):
     life = Life(cluster, draws)
-    if life.has_local_disks:
+    if cluster.shape.has_local_disks:
         life.run_another_job()
     cluster.start_job(cluster.machines)
     is_settled = cluster.settle()

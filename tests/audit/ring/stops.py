@@ -1,5 +1,4 @@
-"""Stops that docs/debugging.md calls harmless: Ctrl-Z and fg on one host, and debuggers. They must cost no process."""
-import collections
+"""Stops that docs/inspecting.md calls harmless: Ctrl-Z and fg on one host, and debuggers. They must cost no process."""
 import contextlib
 import ctypes
 import os
@@ -137,6 +136,6 @@ class StopsJudge(Judge):
         for process, error in self.each("told", "gave up"):
             self.require(any(fault["fails"] == "all" for fault in self.since_calm(error["at"])), "No false failure",
                          f"{process} had {error}")
-        victims = collections.Counter(rank for fault in self.faults if fault["fails"] == "all" for rank in fault["ranks"])
-        replaced = collections.Counter(process.rank for process in self.members if self.successor(process))
-        self.require(replaced <= victims, "No false failure", f"these ranks were replaced: {replaced}")
+        failures = sum(fault["fails"] == "all" for fault in self.faults)
+        self.require(len(self.first_members) <= 1 + failures, "No false failure",
+                     f"there were {len(self.first_members)} incarnations for {failures} failures")

@@ -7,10 +7,11 @@ from signal import SIGKILL, SIGSTOP
 
 from harness import send_signal
 from ring.cluster import Shape, some_impairment
-from ring.judge import Judge
+from ring.judge import Judge, leaves_a_majority
 
 KINDS = ["kill", "kill", "kill_newest", "kill_launcher", "reboot", "pause", "pause_launcher", "pause_ranks", "cut", "mute",
          "resets", "notice", "drain", "drain"]
+RANKS_ONLY = "kill", "kill_newest", "pause_ranks"
 
 
 def shape(draws):
@@ -22,8 +23,6 @@ def shape(draws):
 
 class Blow:
     """One fault, of one machine. It runs on a thread of its own, and its seconds were drawn beforehand."""
-
-    network_lock = threading.Lock()
 
     def __init__(self, cluster, machine, seconds):
         self.cluster, self.machine, self.seconds = cluster, machine, seconds
@@ -64,13 +63,11 @@ class Blow:
         self.cluster.pause([self.machine], self.seconds, pids=self._ranks())
 
     def _drop(self, *directions):
-        """Healing ends every cut, so some end early."""
         address = self.cluster.network[self.machine].address
-        with self.network_lock:
+        with self.cluster.network_lock:
             self.cluster.network.drop(*(f"ip {direction} {address}" for direction in directions))
         time.sleep(self.seconds)
-        with self.network_lock:
-            self.cluster.network.heal()
+        self.cluster.heal()
 
     def cut(self):
         self._drop("saddr", "daddr")
@@ -142,9 +139,8 @@ class StormsJudge(Judge):
             self.require(len({each["status"] for each in end["launchers"] if each["machine"] in used - hit}) <= 1,
                          "Same status", f"{end['launchers']} after {self.faults}")
         self.require(not self.noted("stalled"), "No hang", f"the job neither worked nor ended after {self.faults}")
-        ranks = {rank for fault in self.faults for rank in range(self.shape.ranks)
-                 if rank in fault["ranks"] or self.shape.host_of(rank) in fault["machines"]}
+        blows = [fault for fault in self.faults if fault["kind"].endswith("in a storm") and fault["kind"].split()[0] not in RANKS_ONLY]
         has_begun = any(note["at"] < self.faults[0]["at"] for note in self.noted("settled"))
-        if has_begun and 2 * (len(ranks) + len(self.noted("kill_newest in a storm"))) < self.shape.ranks:
+        if has_begun and leaves_a_majority(blows):
             self.seen["storms that had to be survived"] += 1
             self.require(not self.noted("refused", "ended"), "Recover", f"the job stopped after {self.faults}")

@@ -17,7 +17,6 @@ program ring_client
   integer(int64), pointer :: flat(:), inbox(:, :, :), arrived(:)
   integer(int64) :: counting(words), epoch, saves = 0, since = 0
   integer :: record, rank, neighbours(2), first, stat, i
-  logical :: has_result = .false.
   character(4096) :: folder
   type(halyard_group) :: group
   type(halyard_checkpoint) :: checkpoint
@@ -43,7 +42,6 @@ program ring_client
   call note('finished', '')
   if (option('late') == 0) stop
   call pause_for(100000)
-  if (.not. has_result) error stop 1
   call note('result', described())
 
 contains
@@ -80,7 +78,6 @@ contains
   subroutine attempt()
     type(halyard_checkpoint_info) :: info
     integer :: host, step
-    has_result = .false.
     since = microseconds()
     epoch = since
     arrived = 0
@@ -101,7 +98,6 @@ contains
       step = step + 1
     end do
     if (stat /= HALYARD_OK) return
-    has_result = .true.
     call note('worked', '')
     if (option('late') == 0) call note('result', described())
   end subroutine

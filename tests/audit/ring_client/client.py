@@ -1,6 +1,6 @@
 """The ring client again, through the Python package. Its options and its record are those of main.cc.
 
-Its strips are strided views, and its state is in two arrays that swap roles at each step."""
+Its strips are strided views, and its state is in two time levels."""
 import itertools
 import json
 import os
@@ -34,10 +34,11 @@ class Client:
         self.group = halyard.Group(ranks) if groups > 1 else halyard.world
         self.neighbours = ranks[ranks.index(RANK) - 1], ranks[(ranks.index(RANK) + 1) % len(ranks)]
         self.inbox, self.arrived = halyard.zeros((2, len(WORDS), 2), np.int64), halyard.signals(2)
-        self.state = {"now": np.zeros(len(WORDS), np.int64), "next": np.zeros(len(WORDS), np.int64)}
-        self.fill(self.state["now"], [OPTIONS["input"], RANK, 0, 0])
+        self.levels = halyard.Levels(np.zeros(len(WORDS), np.int64), np.zeros(len(WORDS), np.int64))
+        self.now = self.levels[0]
+        self.fill(self.now, [OPTIONS["input"], RANK, 0, 0])
         self.checkpoint = halyard.Checkpoint(
-            self.state, group=self.group, directory="checkpoints" if OPTIONS["directory"] else None,
+            {"head": self.levels}, group=self.group, directory="checkpoints" if OPTIONS["directory"] else None,
             interval_steps=OPTIONS["interval"], start_again_if_lost=bool(OPTIONS.get("start_again")))
         self.saves, self.since = 0, 0
 
@@ -47,8 +48,8 @@ class Client:
         array[:4] = head
 
     def described(self):
-        head = self.state["now"][:4].tolist()
-        return {"state": head, "whole": bool((self.state["now"] == WORDS + sum(head))[4:].all())}
+        head = self.now[:4].tolist()
+        return {"state": head, "whole": bool((self.now == WORDS + sum(head))[4:].all())}
 
     def note_saves(self):
         if (info := self.checkpoint.info).saves != self.saves:
@@ -63,12 +64,12 @@ class Client:
         self.since = began = time.time()
         halyard.wait(counter, ">=", 2 * (steps // 2 + 1), group=self.group,
                      ranks=self.neighbours if OPTIONS.get("neighbours") else None)
-        self.since, head = time.time(), self.state["now"][:4].tolist()
+        self.since, head = time.time(), self.now[:4].tolist()
         for side, rank in enumerate(self.neighbours):
             if (self.inbox[half, :, side] != WORDS + epoch + value_of(rank, step)).any():
                 note("wrong", promise="Arrival", step=step)
-        self.fill(self.state["next"], [*head[:2], head[2] + 1, head[3] + int(self.inbox[half, 0].sum()) - 2 * epoch])
-        self.state["now"], self.state["next"] = self.state["next"], self.state["now"]
+        self.now = self.levels[step + 1]
+        self.fill(self.now, [*head[:2], head[2] + 1, head[3] + int(self.inbox[half, 0].sum()) - 2 * epoch])
         if steps % 8 == 0 or self.since - began > 0.1:
             note("stepped", step=step + 1, steps=steps + 1, began=began)
 
@@ -78,7 +79,7 @@ class Client:
         return step % 32 == 0 and self.group.allreduce(int(os.path.exists(f"{FOLDER}/stop")), "max")
 
     def attempt(self, first):
-        self.since, self.arrived[:] = time.time(), 0
+        self.since, self.arrived[:], self.now = time.time(), 0, self.levels[first]
         note("restored", step=first, origin=ORIGINS.index(self.checkpoint.info.origin),
              host=halyard.host_of(RANK, current=True), **self.described())
         try:
@@ -93,12 +94,11 @@ class Client:
         except halyard.Error as error:
             note_error("told", error, since=self.since, returned=time.time())
             self.note_saves()
-            self.state["now"][4:] = 0
+            self.now[4:] = 0
             raise
         note("worked")
         if not OPTIONS.get("late"):
             note("result", **self.described())
-        return True
 
 
 def note_error(event, error, **fields):
@@ -112,7 +112,7 @@ def main():
     try:
         halyard.init(resilient=True)
         client = Client()
-        has_result = client.checkpoint.run(client.attempt)
+        client.checkpoint.run(client.attempt)
         note("finalizing")
         halyard.finalize()
     except halyard.Error as error:
@@ -121,8 +121,6 @@ def main():
     note("finished")
     if OPTIONS.get("late"):
         time.sleep(0.1)
-        if not has_result:
-            sys.exit(1)
         note("result", **client.described())
 
 

@@ -1,18 +1,21 @@
 // A ring in a checkpoint loop, light enough that many jobs of it can run at once.
 //
 // usage: audit_ring_client FOLDER [NAME=NUMBER]...
-//   input        what the initial state is made from
+//   input        what the initial state is made from; a task adds its number
+//   doomed       a run with this input exits with 3 before its first step
 //   groups       how many rings; with striped=1 their ranks alternate
 //   steps        how many; with 0 it goes on until FOLDER/stop exists
 //   interval, start_again   the checkpoint's options; with directory=1 it has one, under the working directory
 //   pace_us      how long a step computes
 //   neighbours   with 1, a wait lists the neighbours and not the group
 //   late         with 1, the result is written after halyard_finalize
+//   rejoin       with N, each rank that is a multiple of N rejoins after a failure, and begins another record
 //   calm         with 1, no thread keeps making calls
 #include <unistd.h>
 
 #include <cinttypes>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <thread>
 #include <utility>
@@ -23,6 +26,11 @@
 
 namespace audit {
 namespace {
+
+int task() {
+  const char* number = getenv("HALYARD_TASK");
+  return number != nullptr ? std::stoi(number) : 0;
+}
 
 std::vector<int> ring_of(int rank, const Options& options) {
   int size = 0;
@@ -69,7 +77,7 @@ class Client {
         ranks_(ring_of(rank, options)),
         group_(join(recorder, ranks_, options.number("groups", 1) == 1)),
         ring_(recorder, group_, ranks_, rank, options.number("neighbours")),
-        state_(options.number("input"), rank) {
+        state_(options.number("input") + task(), rank) {
     halyard_checkpoint_options saving{};
     saving.size = sizeof saving;
     saving.directory = options.number("directory") ? "checkpoints" : nullptr;
@@ -96,11 +104,7 @@ class Client {
     must(status);
   }
 
-  // False in a replacement that came after the work was over.
-  bool write_result() {
-    if (has_result_) recorder_.note("result", "%s", described().c_str());
-    return has_result_;
-  }
+  void write_result() { recorder_.note("result", "%s", described().c_str()); }
 
  private:
   halyard_checkpoint_info info() const {
@@ -131,7 +135,7 @@ class Client {
   }
 
   void attempt(uint64_t step) {
-    has_result_ = false;
+    if (rank_ == 0 && std::cmp_equal(state_.input, options_.number("doomed", -1))) _exit(3);
     last_success = now();
     int host = 0;
     halyard_current_host_of(rank_, &host);
@@ -144,7 +148,6 @@ class Client {
       ring_.step(state_);
       sleep_for(static_cast<double>(options_.number("pace_us")) / 1e6);
     }
-    has_result_ = true;
     recorder_.note("worked", R"("step":%)" PRIu64, step);
     if (!options_.number("late")) write_result();
   }
@@ -159,8 +162,22 @@ class Client {
   State state_;
   halyard_checkpoint checkpoint_ = nullptr;
   uint64_t saves_ = 0;
-  bool has_result_ = false;
 };
+
+halyard_status init(bool will_rejoin) {
+  halyard_init_options options{};
+  options.size = sizeof options, options.will_rejoin = will_rejoin;
+  return halyard_init_resilient(&options);
+}
+
+void finish(Client& client, const Recorder& recorder, const Options& options) {
+  recorder.note("finalizing", R"("status":0)");
+  must(halyard_finalize());
+  recorder.note("finished", R"("status":0)");
+  if (!options.number("late")) return;
+  sleep_for(0.1);
+  client.write_result();
+}
 
 }  // namespace
 }  // namespace audit
@@ -169,19 +186,18 @@ int main(int argc, char** argv) {
   using namespace audit;
   const Options options(std::span(argv + 2, argv + argc));
   const int rank = std::stoi(getenv("HALYARD_RANK"));
-  Recorder recorder(argv[1], rank);
-  recorder.note("placed", R"("machine":%s,"job":%s)", getenv("AUDIT_MACHINE"), getenv("AUDIT_JOB"));
-  try {
-    must(halyard_init_resilient(nullptr));
-    Client client(recorder, argv[1], options, rank);
-    client.work();
-    recorder.note("finalizing", R"("status":0)");
-    must(halyard_finalize());
-    recorder.note("finished", R"("status":0)");
-    if (!options.number("late")) return 0;
-    sleep_for(0.1);
-    return client.write_result() ? 0 : 1;
-  } catch (const CallFailed&) {
-    give_up(recorder);
+  const bool will_rejoin = options.number("rejoin") != 0 && rank % options.number("rejoin") == 0;
+  std::optional<Client> client;  // its state must outlive its checkpoint object
+  for (bool is_first = true;; is_first = false) {
+    Recorder recorder(argv[1], rank);
+    recorder.note("placed", R"("machine":%s,"job":%s,"task":%d)", getenv("AUDIT_MACHINE"), getenv("AUDIT_JOB"), task());
+    try {
+      must(is_first ? init(will_rejoin) : halyard_rejoin());
+      client.emplace(recorder, argv[1], options, rank).work();
+      finish(*client, recorder, options);
+      return 0;
+    } catch (const CallFailed&) {
+      if (note_error(recorder, "gave up") != HALYARD_PEER_FAILED || !will_rejoin) _exit(1);
+    }
   }
 }

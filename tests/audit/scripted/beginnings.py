@@ -5,7 +5,7 @@ import time
 
 from scripted.case import OK, scripted_case
 
-SCRIPT = "resilient alloc recover barrier finalize"
+SCRIPT = "brittle resilient alloc barrier finalize"
 
 
 @scripted_case("Set-up", how=["cut", "stop", "reboot"], seconds=[1, 4.5, 8], hubs=[1, 3], victim=[1, 3])

@@ -9,7 +9,7 @@ from scripted.case import NOT_OK, OK, PEER_FAILED, scripted_case
 from scripted.drills import open_on
 
 SHMEM = {"client": "audit_shmem_drills"}
-RETURNS, CARRIES_ON = 1, 2
+RETURNS = 1
 INTERRUPTED = 2
 
 
@@ -52,16 +52,15 @@ def shmem_failure(case, call, how):
         case.require(len(re.findall(rf"PE {rank}: peer failed", case.job.output())) == 1, f"it said {case.job.output()}")
 
 
-@scripted_case("OpenSHMEM", call=["wait", "lock"], how=["kill", "stop"], mode=[RETURNS, CARRIES_ON])
-def shmem_recovery(case, call, how, mode):
-    set_up, after = f"mode={mode} init split", "recover barrier#2 locks teams ordering finalize"
-    open_on(case, 3, f"{set_up} barrier {call} failed {after}", {2: f"{set_up} lock barrier hold"}, restarts=1, **SHMEM)
+@scripted_case("OpenSHMEM", call=["wait", "lock"], how=["kill", "stop"])
+def shmem_restart(case, call, how):
+    set_up = f"mode={RETURNS} init split"
+    open_on(case, 3, f"{set_up} barrier {call} failed hold", {2: f"{set_up} lock barrier hold"}, restarts=1, **SHMEM)
     case.reach(call, case.but(2))
     case.reach("hold", [2])
-    case.set_script(2, f"{set_up} {after}")
+    case.set_scripts(f"{set_up} barrier#2 locks teams ordering finalize")
     case.answered(case.but(2), call, case.inject(how, 2)[0])
     case.returns(case.but(2), "failed", PEER_FAILED, value=2)
-    case.returns(case.but(), "recover", OK, value=0)
     for word in "locks", "teams", "ordering":
         case.passes(word)
     case.ends(0)
@@ -93,7 +92,7 @@ def python_exit(case, word):
     case.ends(1 if is_failure else int(word[-1]), since=at, within=10)
 
 
-@scripted_case("Python", call=["wait", "barrier", "allreduce", "exchange", "zeros", "get=5", "recover", "finalize"])
+@scripted_case("Python", call=["wait", "barrier", "allreduce", "exchange", "zeros", "get=5", "finalize"])
 def python_interrupt(case, call):
     """Rank 5 is stopped, so rank 0's call blocks. Its other thread runs on."""
     open_python(case, 3, "init signals hold", {0: f"init signals tick hold {call} hold#2"}, failure_timeout="off")

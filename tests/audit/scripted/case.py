@@ -37,7 +37,7 @@ class ScriptedJob(AuditJob):
     """It has one rendezvous, and on one host none. It knows when each launcher ended."""
 
     def __init__(self, options, restarts, wrapper):
-        super().__init__(options, restarts, wrapper, launched=False)
+        super().__init__(options, restarts, wrapper, launched=False, launcher_options=())
         self.rendezvous, self.ended = self.rendezvous.split(",")[0], {}
 
     def host_arguments(self, host):
@@ -107,6 +107,11 @@ class Case:
         draft.write_text(script)
         draft.replace(self.job.folder / f"{rank}.script")
 
+    def set_scripts(self, script):
+        """The script of the next incarnation."""
+        for rank in self.but():
+            self.set_script(rank, script)
+
     def but(self, *ranks):
         return [rank for rank in range(self.job.size) if rank not in ranks]
 
@@ -116,9 +121,15 @@ class Case:
 
     def reach(self, word, ranks=None, kind="calling"):
         """Waits until these ranks are in that call, and returns when the last of them came to it."""
-        ranks = self.but() if ranks is None else ranks
-        self.job.await_(lambda: all(self.event(kind, rank, word) for rank in ranks), f"ranks {ranks} to reach {word}")
-        return max(self.event(kind, rank, word)["at"] for rank in ranks)
+        return max(event["at"] for event in self.await_events(kind, self.but() if ranks is None else ranks, word))
+
+    def await_events(self, kind: str, ranks: list[int], word: str) -> list[dict]:
+        """They are read once, since a restart may replace their processes at any moment."""
+        def found() -> list[dict]:
+            events = [self.event(kind, rank, word) for rank in ranks]
+            return events * all(events)
+
+        return until(found, f"ranks {ranks} to reach {word}", WAIT_SECONDS, interval=0.02)
 
     def signal(self, number, ranks):
         pids, at = self.job.pids(ranks), time.time()
@@ -160,9 +171,7 @@ class Case:
         """Each rank's call must end so, from `after` to `within` seconds from `since`, or else from its own start.
 
         The status and the other fields are each one value, or a collection of those that will do."""
-        self.reach(word, ranks, "called")
-        for rank in ranks:
-            call = self.event("called", rank, word)
+        for rank, call in zip(ranks, self.await_events("called", ranks, word)):
             seconds = call["at"] - (since or call["began"])
             right = all(among(call[name], wanted) for name, wanted in (fields | {"status": status}).items())
             timely = within is None or after - records.TICK <= seconds <= within

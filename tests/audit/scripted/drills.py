@@ -45,15 +45,17 @@ def left_out(case, how, hosts):
 @scripted_case("Drills", hosts=[1, 3, 6])
 def kept_strips(case, hosts):
     word = f"kept_strips={case.draws.randrange(1 << 30)}"
-    open_on(case, hosts, f"resilient {word} hold", restarts=10)
+    open_on(case, hosts, f"brittle resilient {word} hold", restarts=10)
     for _ in range(3):
         since = time.time()
         case.job.await_(lambda: sum(any(event["word"] == "steps" and event["at"] > since or event["event"] == "called"
-                                        and event["word"] == word for event in process.all("calling", "called"))
+                                        and event["word"] == word and event["status"] == OK for event in process.all("calling", "called"))
                                     for process in case.job.tail.newest(joined=False).values()) == 6, "the steps")
         if any(case.event("called", rank, word) for rank in case.but()):
             break
+        pids = set(case.job.pids(case.but()))
         case.inject("kill", case.draws.randrange(6))
+        case.job.await_(lambda: pids.isdisjoint(case.job.pids(case.but())), "a restart")
     case.passes(word)
 
 
@@ -146,8 +148,7 @@ def contexts_are_independent(case, how):
 def all_ranks_exit(case, hosts, how):
     open_on(case, hosts, "resilient alloc barrier hold exit=3", restarts=6)
     case.reach("hold")
-    for rank in case.but():
-        case.set_script(rank, "resilient alloc recover barrier#2 finalize")
+    case.set_scripts("resilient alloc barrier#2 finalize")
     case.faults[how] += 6
     case.signal(signal.SIGKILL if how == "kill" else signal.SIGUSR1, case.but())
     case.returns(case.but(), "barrier#2", OK)
@@ -155,34 +156,25 @@ def all_ranks_exit(case, hosts, how):
 
 
 @scripted_case("Recover", hosts=[1, 3])
-def groups_recover_apart(case, hosts):
-    """Rank 3 is in both groups. Once the first has recovered, the second is still broken, but puts arrive."""
-    set_up, second = "resilient alloc overlapping", "sync_in=1#broken hold#2 recover_in=1 sync_in=1 hold#3"
-    first = "recover_in=0 send=3,1 quiet sync_in=0"
-    open_on(case, hosts, f"{set_up} barrier wait {first} hold#2 hold#3",
-            {2: f"{set_up} barrier wait {first} {second}", 4: f"{set_up} barrier wait hold {second}",
-             5: f"{set_up} barrier wait hold {second}"}, restarts=1)
+def group_that_lost_nobody_goes_on(case, hosts):
+    """There are no restarts. Ranks 2 and 3 are in both groups, and rank 5 only in the second."""
+    set_up = "resilient alloc overlapping barrier wait"
+    open_on(case, hosts, f"{set_up} sync_in=1 sync_in=0 hold", {0: f"{set_up} sync_in=0 hold", 1: f"{set_up} sync_in=0 hold",
+                                                                4: f"{set_up} sync_in=1 hold"})
     case.reach("wait")
-    case.set_script(3, f"{set_up} recover_in=0 sync_in=0 read=1 {second}")
-    case.inject("kill", 3)
-    case.returns([3], "read=1", OK, value=3)
-    case.reach("hold", [4, 5])
-    case.release([4, 5])
-    case.returns([2, 3, 4, 5], "sync_in=1#broken", PEER_FAILED)
-    case.release()
-    case.returns([2, 3, 4, 5], "sync_in=1", OK)
+    case.inject("kill", 5)
+    case.returns([2, 3, 4], "sync_in=1", PEER_FAILED)
+    case.returns([0, 1, 2, 3], "sync_in=0", OK)
 
 
 @scripted_case("Saved", hosts=[1, 3, 6])
 def own_loop(case, hosts):
     """Two ranks die once the wait has returned, and two more after each restore, with no new save between."""
-    rounds = [f"recover#{turn} restore#{turn} saved#{turn} wait#{turn}" for turn in range(3)]
-    open_on(case, hosts, "resilient alloc checkpoints=0 restore save=3 save=5 saved wait " + " ".join(rounds), restarts=6)
+    open_on(case, hosts, "resilient alloc checkpoints=0 restore save=3 save=5 saved wait exit=1", restarts=6)
     for turn in range(3):
         case.reach(f"wait#{turn - 1}" if turn else "wait")
         victims = case.draws.sample(range(6), 2)
-        for rank in victims:
-            case.set_script(rank, "resilient alloc checkpoints=0 " + " ".join(rounds[turn:]))
+        case.set_scripts(f"resilient alloc checkpoints=0 restore#{turn} saved#{turn} wait#{turn} exit=1")
         case.faults["kill"] += 2
         case.signal(signal.SIGSTOP, victims)
         case.signal(signal.SIGKILL, victims)
@@ -214,9 +206,3 @@ def mistaken_loop(case, mistake, hosts):
     open_on(case, hosts, f"resilient {word} finalize")
     case.returns(case.but(), word, NOT_OK)
     case.returns([1], word, [INVALID_ARGUMENT, MISMATCH])
-
-
-@scripted_case("Mistakes")
-def checkpoints_need_a_resilient_start(case):
-    open_on(case, 1, "init checkpoints=0 finalize", restarts=1)
-    case.returns(case.but(), "checkpoints=0", INVALID_ARGUMENT)

@@ -57,9 +57,9 @@ def failure_after_finalize(case):
 
 @scripted_case("Exit status")
 def restarts_run_out(case):
-    open_on(case, 3, f"{READY} wait recover barrier#2 hold", restarts=1)
+    open_on(case, 3, f"{READY} wait exit=1", restarts=1)
     case.reach("wait")
-    case.set_script(2, "init alloc recover barrier#2 hold")
+    case.set_scripts("init alloc barrier#2 hold")
     case.inject("kill", 2)
     case.returns(case.but(), "barrier#2", OK)
     case.ends(NOT_OK, since=case.inject("kill", 3)[0], after=GRACE, within=GRACE + SLACK)

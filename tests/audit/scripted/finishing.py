@@ -1,8 +1,8 @@
-"""halyard_finalize, the recoveries that end badly, and ranks that leave without either."""
+"""halyard_finalize, restarts that come late or end badly, and ranks that leave without finalizing."""
 import time
 
 from judge import ANSWER
-from scripted.case import EXITED, FAULTS, MISMATCH, NOT_OK, NOT_STARTED, OK, PEER_FAILED, READY, TIMED_OUT, scripted_case
+from scripted.case import EXITED, FAULTS, NOT_OK, NOT_STARTED, OK, PEER_FAILED, READY, Case, scripted_case
 
 DEADLINE = 5  # HALYARD_STARTUP_TIMEOUT, where a scripted case waits for it
 
@@ -29,17 +29,10 @@ def second_job(case, hosts):
     case.ends_well()
 
 
-@scripted_case("Finalize", hosts=[1, 3], how=["kill", "stop"])
-def second_job_after_a_recovery(case, hosts, how):
-    """The replacement is an ordinary rank of it, and its failure there is answered as any other's."""
-    rest = "recover barrier#1 finalize init#2 alloc#2 barrier#2 wait#2 hold"
-    case.open(f"{READY} wait {rest}", hosts=hosts, each=6 // hosts, restarts=1, grace="4s")
-    case.reach("wait")
-    case.set_script(3, f"init alloc {rest}")
-    case.inject("kill", 3)
-    case.returns(case.but(), "barrier#2", OK)
-    case.answered(case.but(3), "wait#2", case.inject(how, 3)[0], named=3)
-    case.ends(NOT_OK, saying=r"rank 3\b")
+@scripted_case("Finalize", hosts=[1, 3])
+def no_second_job_with_restarts(case, hosts):
+    case.open(f"{READY} finalize init#2", hosts=hosts, each=6 // hosts, restarts=1)
+    case.returns(case.but(), "init#2", NOT_OK, within=ANSWER)
 
 
 def all_but_one_finalize(case, **options):
@@ -65,30 +58,31 @@ def failure_in_finalize(case, how, whom):
 
 
 @scripted_case("Finalize", how=FAULTS, whom=["late", "waiting"])
-def replacement_in_finalize(case, how, whom):
+def restart_in_finalize(case, how, whom):
     late, other = all_but_one_finalize(case, restarts=4)
     victim = late if whom == "late" else other
-    for rank in case.but():
-        case.set_script(rank, "init alloc sleep=1 finalize#replacement")
-    _, hit = case.inject(how, victim)
+    old = case.job.tail.newest(joined=False)
+    case.set_scripts("brittle init alloc sleep=1 finalize#again")
+    at, hit = case.inject(how, victim)
     if how == "cut":
         time.sleep(3.5)
         case.heal(how, victim)
-    case.reach("sleep=1", hit)
-    if late not in hit:
-        case.release([late])
-    case.returns(case.but(*hit), "finalize", OK, case.reach("finalize#replacement", hit), within=ANSWER)
-    case.returns(hit, "finalize#replacement", OK)
+    case.returns(case.but(), "finalize#again", OK, case.reach("finalize#again"), within=ANSWER)
+    for rank in case.but(late, *hit):
+        call = old[rank].all("called")[-1]
+        case.require((call["word"], call["status"]) == ("finalize", PEER_FAILED) and call["at"] <= at + ANSWER, f"rank {rank} had {call}")
     case.ends(0)
 
 
-@scripted_case("Finalize", call=["finalize", "recover"])
-def replacement_that_never_joins(case, call):
-    case.open(f"{READY} wait {call} hold", restarts=1, startup_timeout=f"{DEADLINE}s", grace="2s")
+@scripted_case("Finalize", call=["init#2", "rejoin"])
+def rank_that_never_joins_again(case, call):
+    case.open("init_to_rejoin alloc barrier wait rejoin exit=1" if call == "rejoin" else f"{READY} wait exit=1",
+              restarts=1, startup_timeout=f"{DEADLINE}s", grace="2s")
     case.reach("wait")
+    case.set_scripts("init#2 sleep=1 exit=1")
     case.set_script(3, "hold")
     at, _ = case.inject("kill", 3)
-    case.returns(case.but(3), call, PEER_FAILED if call == "finalize" else TIMED_OUT, at, DEADLINE, DEADLINE + 1)
+    case.returns(case.but(3), call, NOT_OK, at, DEADLINE, DEADLINE + 1)
     case.ends(NOT_OK)
 
 
@@ -114,7 +108,7 @@ def death_at_the_last_barrier(case, restarts, take):
                {victim: f"{READY} hold barrier#2 die={case.draws.uniform(0, 0.0002 * 2**take):.6f} finalize hold#2"},
                restarts=restarts, startup_timeout=f"{DEADLINE}s")
     case.reach("hold")
-    case.set_script(victim, "init alloc finalize")
+    case.set_scripts("init alloc finalize")
     case.faults["kill"] += 1
     at = case.release()
     case.returns(case.but(victim), "finalize", [OK, PEER_FAILED], at, within=ANSWER + restarts * DEADLINE)
@@ -129,8 +123,7 @@ def silence_at_the_last_barrier(case, how, restarts, victim):
                startup_timeout=f"{DEADLINE}s", grace="2s")
     case.reach("finalize", case.but(late))
     case.reach("hold", [late])
-    for rank in case.but():
-        case.set_script(rank, "init alloc finalize")
+    case.set_scripts("brittle init alloc finalize")
     time.sleep(0.2)
     at, _ = case.inject(how, victim)
     case.release([late])
@@ -139,28 +132,36 @@ def silence_at_the_last_barrier(case, how, restarts, victim):
     case.returns(case.but(victim), "finalize", [OK, PEER_FAILED], at, within=ANSWER + (DEADLINE if restarts else 0))
     case.ends(range(256))
     case.returns([victim], "init", OK)  # if it was replaced, the job must have waited for that
-    statuses = list(case.job.statuses().values())
-    case.require(len(set(statuses)) == 1, f"the launchers exited with {statuses}")
+    statuses = case.job.statuses()
+    if how == "cut" and statuses[victim] == 1:  # that of a launcher which cannot learn the ending from a majority
+        del statuses[victim]
+    case.require(len(set(statuses.values())) == 1, f"the launchers exited with {statuses}")
 
 
-@scripted_case("Finalize")
-def recovery_meets_finalize(case):
-    case.open(f"{READY} recover finalize", {4: f"{READY} finalize"})
-    case.returns(case.but(4), "recover", MISMATCH, within=ANSWER)
-    case.reach("finalize", kind="called")
+@scripted_case("Rejoin", hosts=[1, 3])
+def rejoined_rank_lives_on(case: Case, hosts: int) -> None:
+    """The time for which its launcher would have waited passes."""
+    after = f"alloc#2 sleep={DEADLINE + 1} barrier#2 finalize"
+    case.open(f"init_to_rejoin alloc barrier wait sleep=0.3 rejoin {after}", hosts=hosts, each=6 // hosts, restarts=1,
+              startup_timeout=f"{DEADLINE}s")
+    case.reach("wait")
+    case.set_scripts(f"init {after}")
+    case.inject("kill", 3)
+    case.ends(0)
 
 
-@scripted_case("Finalize")
-def replacement_that_lacks_a_block(case):
-    """It can add what it left out, and all can try again. Its memory starts as zeros."""
-    case.open(f"{READY} send=3,0 quiet barrier#1 hold recover recover#2 barrier#2 finalize", restarts=1)
+@scripted_case("Rejoin", hosts=[1, 3])
+def heap_is_blank_after_a_rejoin(case, hosts):
+    after = "alloc#2 get=2 barrier#2 finalize"
+    case.open(f"init_to_rejoin alloc barrier send=2,0 quiet barrier#1 hold barrier#broken rejoin {after}", hosts=hosts,
+              each=6 // hosts, restarts=1)
     case.reach("hold")
-    case.set_script(3, "init recover alloc recover#2 get=3 barrier#2 finalize")
+    pids = case.job.pids(case.but(3))
+    case.set_script(3, f"init {after}")
     case.inject("kill", 3)
     case.release(case.but(3))
-    case.returns(case.but(), "recover", MISMATCH)
-    case.returns(case.but(), "recover#2", OK)
-    case.returns([3], "get=3", OK, value=0)
+    case.returns(case.but(), "get=2", OK, value=0)
+    case.require(case.job.pids(case.but(3)) == pids, "a process that would rejoin was ended")
     case.ends(0)
 
 
@@ -189,10 +190,10 @@ def exit_before_init(case, hosts, status, first):
 
 
 @scripted_case("Early exit")
-def early_exit_is_replaced(case):
-    case.open(f"{READY} wait recover barrier#2 finalize", {2: f"{READY} hold exit=0"}, restarts=1)
+def early_exit_restarts_the_job(case):
+    case.open("init_to_rejoin alloc barrier wait rejoin alloc#2 barrier#2 finalize", {2: f"{READY} hold exit=0"}, restarts=1)
     case.reach("wait", case.but(2))
-    case.set_script(2, "init alloc recover barrier#2 finalize")
+    case.set_script(2, "init alloc barrier#2 finalize")
     case.faults["early exit"] += 1
     case.answered(case.but(2), "wait", case.release([2]), named=2)
     case.returns(case.but(), "finalize", OK)

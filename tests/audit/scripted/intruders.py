@@ -92,7 +92,7 @@ def pass_on(listener, machine, address, passed):
 @scripted_case("Relays", place=[0, 1])
 def relay_between_hubs(case, place):
     """One entry of --rendezvous is the stranger's, who passes its calls on to the other. They must get nowhere."""
-    case.open(f"{READY} wait recover {WORK}", absent=range(3), restarts=1)
+    case.open(f"{READY} wait exit=1", absent=range(3), restarts=1)
     job, passed = case.job, []
     entries = [job.rendezvous]
     entries.insert(place, f"{job.spare.address}:7000")
@@ -104,7 +104,7 @@ def relay_between_hubs(case, place):
         for host in range(3):
             job.launch(host)
         case.reach("wait")
-        case.set_script(3, f"init alloc recover {WORK}")
+        case.set_scripts(f"init alloc {WORK}")
         case.inject("kill", 3)
         case.ends(0)
         listener.shutdown(socket.SHUT_RDWR)

@@ -57,7 +57,7 @@ def whole_lines(case, hosts):
 @scripted_case("Input", source=["file", "pipe"], fault=["kill", "lose"])
 def input_is_read_again(case, source, fault):
     """Something has read the first line before the launcher."""
-    open_on(case, 3, f"{READY} input wait recover hold", restarts=1, absent=[0])
+    open_on(case, 3, f"{READY} input wait exit=1", restarts=1, absent=[0])
     (case.job.folder / "input").write_text("1\n22\n333\n")
     reading = 'exec <"$0"; read _; exec "$@"' if source == "file" else 'exec < <(tail -n 2 "$0"); exec "$@"'
     case.job.prefix = ["bash", "-c", reading, case.job.folder / "input"]
@@ -68,8 +68,7 @@ def input_is_read_again(case, source, fault):
     case.returns(case.but(0), "input", OK, value=0)
     case.reach("wait")
     time.sleep(1)  # for the spare to find the job
-    for rank in 0, 1:
-        case.set_script(rank, "init alloc input#2 input#3 recover hold")
+    case.set_scripts("init alloc input#2 input#3 hold")
     case.inject("kill", 0) if fault == "kill" else signal_launcher(case, 0, signal.SIGKILL)
     case.returns([0], "input#2", OK, value=22)
     case.returns([0], "input#3", OK, value=333)
@@ -86,7 +85,7 @@ def spare_with_no_job(case):
 @scripted_case("Spares", host=[0, 1])
 def host_lost_before_its_first_heartbeat(case, host):
     """Its ranks have the others' addresses, but nobody has heard them."""
-    open_on(case, 3, "resilient recover barrier finalize", restarts=5, absent=range(3), startup_timeout="20s")
+    open_on(case, 3, "brittle resilient barrier finalize", restarts=5, absent=range(3), startup_timeout="20s")
     case.job.rendezvous = ",".join(f"{machine.address}:7000" for machine in case.job.machines)
     case.job.launcher_options = ["--event-log", events := case.job.folder.resolve() / "events"]
     case.job.machines[host].filter(outgoing="meta l4proto udp drop")
@@ -101,11 +100,9 @@ def host_lost_before_its_first_heartbeat(case, host):
 
 @scripted_case("Spares")
 def members_agree_on_a_guests_host(case):
-    after = "recover host_of=4 host_of=5 hold"
-    open_on(case, 3, f"{READY} wait {after}", restarts=1)
+    open_on(case, 3, f"{READY} wait exit=1", restarts=1)
     case.reach("wait")
-    for rank in 4, 5:
-        case.set_script(rank, f"init alloc {after}")
+    case.set_scripts("init alloc host_of=4 host_of=5 hold")
     signal_launcher(case, 2, signal.SIGKILL)
     for word in "host_of=4", "host_of=5":
         case.reach(word, kind="called")
@@ -117,15 +114,14 @@ def members_agree_on_a_guests_host(case):
 def host_that_cannot_start_ranks_yields(case):
     """Once the file exists, its ranks fail before they join."""
     sick = pathlib.Path(case.options.records).with_suffix(".sick")
-    open_on(case, 3, f"{READY} wait recover barrier#2 finalize", restarts=5, absent=[1],
+    open_on(case, 3, f"{READY} wait exit=1", restarts=5, absent=[1],
             wrapper=["sh", "-c", '[ ! -e "$SICK" ] && exec "$@"', "sh"])
     case.job.launch_spare()
     case.job.prefix = ["env", f"SICK={sick}"]
     case.job.launch(1)
     case.reach("wait")
     sick.touch()
-    for rank in case.but():
-        case.set_script(rank, "init alloc recover barrier#2 finalize")
+    case.set_scripts("brittle init alloc barrier#2 finalize")
     case.inject("kill", 2)
     case.job.await_(lambda: case.job.launchers["spare"].pids_of(2) or case.job.launchers["spare"].exited, "a move")
     case.require("host 1" in case.job.launchers["spare"].out, f"the spare said {case.job.launchers['spare'].out}")

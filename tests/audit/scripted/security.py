@@ -1,4 +1,4 @@
-"""The table "Defended" in docs/security.md. Where a case looks for something, it first shows that it could find it."""
+""""Defended" in docs/security.md. Where a case looks for something, it first shows that it could find it."""
 import contextlib
 import pathlib
 import re
@@ -83,14 +83,14 @@ def what_a_neighbour_sees(case, paths, hosts):
 @scripted_case("Security")
 def secret_is_never_sent(case):
     """Nor to a replacement, nor by a tool."""
-    taps = open_overheard(case, f"{READY} wait recover {WORK}", restarts=1)
+    taps = open_overheard(case, f"{READY} wait exit=1", restarts=1)
     case.reach("wait")
     job, secret = case.job, case.job.environment["HALYARD_SECRET"]
     why = subprocess.run(job.machines[1].enter + [case.options.halyard, "why", "--timeout", "10s", "--pid",
                                                   str(job.pids([2])[0])], env=job.environment,
                          capture_output=True, text=True)
     case.require(why.stdout and "cannot be seen" not in why.stdout, f"halyard why said {why}")
-    case.set_script(3, f"init alloc recover {WORK}")
+    case.set_scripts(f"init alloc {WORK}")
     case.inject("kill", 3)
     case.ends(0)
     forms = secret[:12].encode(), secret[-12:].encode(), bytes.fromhex(secret)[:8]
@@ -146,7 +146,8 @@ def stranger(case):
     case.reach("hold")
     job, draws, found = case.job, case.draws, ports(case)
     pids = job.pids(case.but())
-    doors = [(job.spare, (machine.address, each.address[1])) for machine, each in found if each.kind == "tcp"]
+    doors = [(machine, each.address) if each.address[0] == "127.0.0.1" else (job.spare, (machine.address, each.address[1]))
+             for machine, each in found if each.kind == "tcp"]
     doors += [(machine, each.address) for machine, each in found if each.kind == "u_str"]
     calls = [(*door, data) for door in doors for data in (draws.randbytes(48), draws.randbytes(4096), bytes(4096))]
     overheard = {call for tap in taps for call in tap.calls()}

@@ -27,7 +27,7 @@ def timeout(case, call):
 def failure_timeout(case, seconds, how):
     """The times scale: a pause of 0.75 times it is no failure, and the answer comes within 1.5 times it."""
     victim = case.draws.randrange(6)
-    case.open(f"{READY} wait hold", restarts=int(how != "cut"), failure_timeout=f"{seconds}s")
+    case.open("init_to_rejoin alloc barrier wait hold", restarts=int(how != "cut"), failure_timeout=f"{seconds}s")
     time.sleep(case.reach("wait") + 1 - time.time())
     case.inject("stop", victim)
     time.sleep(0.75 * seconds)
@@ -80,7 +80,7 @@ def bad_setting(case, flaw):
 
 def strangers_to_each_other(case, call, only="ip protocol tcp", **settings):
     """Rank 5 is about to make `call`, its first contact with rank 3, to which TCP does not pass, or nothing does."""
-    case.open("init alloc wait finalize", {5: f"init alloc hold {call} hold#2"}, hosts=8, each=1, **settings)
+    case.open("init alloc wait finalize", {5: f"init alloc hold {call} hold#2"}, hosts=8, each=1, relay="off", **settings)
     case.reach("wait", case.but(5))
     case.reach("hold", [5])
     case.faults["cut of TCP" if only else "route that is not open"] += 1
@@ -133,13 +133,10 @@ def halo_quiet(case, how):
 
 @scripted_case("Failed quiet", call=["quiet", "destroy"], size=[1, 80])
 def puts_left_to_a_stopped_rank(case, call, size):
-    """They go on from copies. After a destroy, only the recovery can wait for them."""
-    after = "quiet_rank=2 " * (call == "quiet") + "recover barrier#2 finalize"
-    case.open(f"{READY} wait recover barrier#2 finalize",
-               {0: f"{READY} context get=2 get=4 hold send=4,0 send=2,{size} {call} {after}",
-                2: f"{READY} hold recover read={size} barrier#2 finalize"}, restarts=1, failure_timeout="6s")
+    """They go on from copies, in a job without restarts."""
+    case.open(f"{READY} hold", {0: f"{READY} context get=2 get=4 hold send=4,0 send=2,{size} {call} {'quiet_rank=2' * (call == 'quiet')} hold#2",
+                                2: f"{READY} hold sleep=4 read={size} hold#2"}, failure_timeout="6s", grace="30s")
     case.reach("hold", [0, 2])
-    case.set_script(4, "init alloc recover barrier#2 finalize")
     case.inject("stop", 2)
     case.inject("stop", 4)
     case.release([0, 2])
@@ -150,7 +147,6 @@ def puts_left_to_a_stopped_rank(case, call, size):
     if call == "quiet":
         case.returns([0], "quiet_rank=2", OK, woken, within=10)
     case.returns([2], f"read={size}", OK, value=1)
-    case.ends(0)
 
 
 @scripted_case("Cut in set-up", call=["alloc", "group=6", "halo"])
@@ -166,9 +162,9 @@ def cut_in_set_up(case, call):
     case.answered(hit, "barrier", at)
 
 
-@scripted_case("Cut in set-up", host=[0, 2], end=["healed", "never"])
+@scripted_case("Cut in set-up", host=[0, 2], end=["brief", "healed", "never"])
 def cut_before_init(case, host, end):
-    """Until the ranks have joined, only the start-up deadline applies."""
+    """Only the launchers can notice it. One that heals after 1.5 s fails nobody, and one of 4 s is answered."""
     case.open("hold init alloc barrier finalize", grace="2s", startup_timeout=f"{DEADLINE if end == 'never' else 60}s")
     case.reach("hold")
     case.inject("cut", 2 * host)
@@ -176,6 +172,6 @@ def cut_before_init(case, host, end):
     if end == "never":
         case.returns(case.but(), "init", NOT_OK, at, within=DEADLINE + ANSWER)
     else:
-        time.sleep(4)
+        time.sleep(1.5 if end == "brief" else 4)
         case.heal("cut", 2 * host)
-        case.ends_well()
+        case.ends_well() if end == "brief" else case.returns(case.but(), "init", NOT_OK, at, within=ANSWER)

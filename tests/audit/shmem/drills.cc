@@ -93,7 +93,6 @@ const bool added = add_drills({
     {"wait", [](Drill&) { shmem_long_wait_until(&global, SHMEM_CMP_EQ, -1); }},
     {"lock", [](Drill&) { shmem_set_lock(&lock); }},
     {"failed", [](Drill& drill) { drill.value = shmemx_failed_pe(); }},
-    {"recover", [](Drill& drill) { drill.value = shmemx_recover(); }},
     {"bad_address", [](Drill& drill) { shmem_uint64_p(&drill.value, 1, right()); }},
     {"bad_pe", [](Drill&) { shmem_long_p(&global, 1, shmem_n_pes()); }},
     {"bad_handle", [](Drill&) { shmem_ctx_long_p(SHMEM_CTX_INVALID, &global, 1, right()); }},

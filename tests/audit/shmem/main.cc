@@ -1,5 +1,6 @@
 // The audit's OpenSHMEM client. Given only a folder, it knows nothing of failure, and works until the library ends it:
-// openshmem.py runs it so. Given the other client's arguments, it recovers, and keeps a record for the same judge.
+// openshmem.py runs it so. Given the other client's arguments, it has failures returned, and records them for the same
+// judge.
 #include <unistd.h>
 
 #include <cstdlib>
@@ -13,28 +14,15 @@ namespace {
 
 volatile std::sig_atomic_t stop = 0;
 
-void recover(const Recorder& recorder) {
-  if (shmemx_recover() == 0) return recorder.note("recovered", R"("team":0)");
-  if (!is_out()) give_up(recorder);
-  recorder.note("out", R"("team":0)");
-  _exit(1);
-}
-
 void work(Recorder& recorder) {
   shmem_init();
-  Rounds rounds(recorder);
+  trust();
+  static Rounds rounds(recorder);  // a failure must not free the source of a put
+  trust();
   std::vector<int> everyone(shmem_n_pes());
   std::iota(everyone.begin(), everyone.end(), 0);
   recorder.note("joined", R"("incarnation":%d,"ranks":%s,"direct":0)", shmemx_incarnation(), listed(everyone).c_str());
-  for (bool broken = shmemx_incarnation() != 0;; broken = true) {
-    if (broken) recover(recorder);
-    try {
-      rounds.run(stop);
-      break;
-    } catch (const CallFailed&) {
-      note_error(recorder, "told");
-    }
-  }
+  rounds.run(stop);
   shmem_finalize();
   recorder.note("finished", R"("retransmits":0)");
 }
@@ -46,10 +34,16 @@ int main(int count, char** arguments) {
   const char* rank = std::getenv("HALYARD_RANK");
   if (count < 2 || rank == nullptr) return 2;
   for (int i = 5; i < count; ++i) audit::variants.enable(arguments[i]);
-  if (count > 2) shmemx_set_failure_mode(audit::variants.despite ? SHMEMX_FAILURE_CARRIES_ON : SHMEMX_FAILURE_RETURNS);
+  if (count > 2) shmemx_set_failure_mode(SHMEMX_FAILURE_RETURNS);
   // Every third PE keeps its variables private, so that its neighbours mix direct stores with frames.
   if (std::atoi(rank) % 3 == 2) setenv("HALYARD_SHARE_VARIABLES", "off", 1);
   std::signal(SIGUSR1, [](int) { audit::stop = 1; });
   audit::Recorder recorder(arguments[1], std::atoi(rank));
-  audit::work(recorder);
+  try {
+    audit::work(recorder);
+  } catch (const audit::CallFailed&) {
+    audit::note_failure(recorder);
+    if (audit::is_out()) recorder.note("out", R"("team":0)");
+    _exit(1);
+  }
 }

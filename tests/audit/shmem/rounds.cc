@@ -42,13 +42,10 @@ void Rounds::run(const volatile std::sig_atomic_t& stop) {
   }
 }
 
-// The lock is left as it is: a recovery must have freed it.
 uint64_t Rounds::meet() {
-  guarded = turns = word = arrived = fenced = heap_words_[0] = heap_words_[1] = 0;
   shmem_barrier_all();
   const uint64_t epoch = greatest(static_cast<uint64_t>(now() * 1e6));
-  recorder_.drop_phase();
-  recorder_.note("running", R"("epoch":%)" PRIu64 R"(,"incarnations":[],"partings":[])", epoch);
+  recorder_.note("running", R"("epoch":%)" PRIu64 R"(,"incarnations":[])", epoch);
   return epoch;
 }
 

@@ -34,7 +34,7 @@ class Rounds {
   uint8_t* inbox_;
   uint64_t* heap_words_;
   shmem_team_t team_{};
-  Bytes source_;  // of non-blocking puts, which a failure leaves to the recovery
+  Bytes source_;  // of non-blocking puts
 };
 
 }  // namespace audit

@@ -41,50 +41,50 @@ def values(dtype, places, epoch, step):
 
 
 class Quantity:
-    """A field of a grid whose last axis is open. Two of its arrays swap roles, and each is a strided view of one."""
+    """A field of a grid whose last axis is open. It is a strided view of each of two time levels."""
 
     def __init__(self, grid, shape, dtype, ghost, fill, state):
-        self.dtype, self.name, self.state = dtype, np.dtype(dtype).name, state
+        self.dtype, self.name = dtype, np.dtype(dtype).name
         local = np.meshgrid(*(np.arange(-ghost, cells + ghost) for cells in grid.block.shape), indexing="ij")
         where = [index + first for index, first in zip(local, grid.block.first)]
         outside = sum((index < 0) | (index >= cells) for index, cells in zip(local, grid.block.shape))
         self.own = outside == 0
         self.filled = (outside <= (3 if fill == "corners" else 1)) & (where[2] >= 0) & (where[2] < shape[2])
         self.places = sum(index % cells * weight for index, cells, weight in zip(where, shape, (7, 3, 1)))
-        for level in "old", "new":
-            state[f"{level} {self.name}"] = np.zeros((*self.own.shape, 2), dtype)
-        self.field = grid.add_field(state[f"new {self.name}"][..., 1], ghost=ghost, fill=fill)
+        self.levels = state[self.name] = halyard.Levels(*(np.zeros((*self.own.shape, 2), dtype) for _ in range(2)))
+        grid.add_field(self.levels[0][..., 1], ghost=ghost, fill=fill)
 
     def prepare(self, epoch, step):
-        old, new = f"old {self.name}", f"new {self.name}"
-        self.state[old], self.state[new] = self.state[new], self.state[old]
-        array, sent = self.state[new], values(self.dtype, self.places, epoch, step)
+        """Returns the view to exchange."""
+        array, sent = self.levels[step], values(self.dtype, self.places, epoch, step)
         array.view(np.uint8)[...] = FILLER
         self.expected = array.copy()
         array[..., 1][self.own] = sent[self.own]
         self.expected[..., 1][self.filled] = sent[self.filled]
-        self.field.bind(array[..., 1])
+        return array[..., 1]
 
-    def is_right(self):
-        return self.state[f"new {self.name}"].tobytes() == self.expected.tobytes()
+    def is_right(self, step):
+        return self.levels[step].tobytes() == self.expected.tobytes()
 
 
 class Client:
     def __init__(self, seed):
         size, shape = halyard.size(), [20 + seed % 5, 24, 8 * halyard.size() + 1]
-        note("joined", incarnation=halyard.incarnation(), host=halyard.host_of(RANK), ranks=list(range(size)))
+        note("joined", incarnation=halyard.incarnation(), host=halyard.host_of(RANK),
+             current_host=halyard.host_of(RANK, current=True), ranks=list(range(size)))
         self.inboxes, self.signals = halyard.zeros((2, 300, 3), np.int64), halyard.signals(2)
         self.grid = halyard.Grid(shape, periodic=(True, True, False), min_block=2, order="CF"[seed % 2])
         self.state = {"head": np.zeros(4, np.uint64)}  # steps, the latest epoch, the sum of all epochs, a digest
         self.quantities = [Quantity(self.grid, shape, *kind, self.state) for kind in
                            ((np.float32, 2, "corners"), (np.float64, 1, "faces"), (np.int32, 1, "corners"))]
+        self.levels = [level for quantity in self.quantities for level in quantity.levels]
         self.grid.commit()
         self.state["head"][3] = self.digest()
         self.checkpoint = halyard.Checkpoint(self.state, seconds_between_failures=10)
         self.saves, self.begun = 0, 0
 
     def digest(self):
-        return zlib.crc32(b"".join(self.state[name].tobytes() for name in sorted(self.state) if name != "head"), RANK)
+        return zlib.crc32(b"".join(level.tobytes() for level in self.levels), RANK)
 
     def note_saves(self):
         info = self.checkpoint.info
@@ -94,9 +94,7 @@ class Client:
                  in_directory=info.in_directory)
 
     def step(self, epoch, step, totals):
-        for quantity in self.quantities:
-            quantity.prepare(epoch, step)
-        self.grid.start()
+        self.grid.start(*(quantity.prepare(epoch, step) for quantity in self.quantities))
         message, half = np.arange(900)[::-3] * (RANK + 1) + step + epoch, step % 2
         halyard.put(self.inboxes[half, :, 1], message, (RANK + 1) % halyard.size(),
                     signal=self.signals[half:half + 1], value=epoch + step)
@@ -108,14 +106,14 @@ class Client:
         halyard.world.sync()  # the inbox may now be written again
         for quantity in self.quantities:
             totals.values += int(quantity.filled.sum() - quantity.own.sum())
-            if not quantity.is_right():
+            if not quantity.is_right(step):
                 note("wrong", promise="Ghost cells", which=quantity.name, step=step)
         steps, _, lineage, _ = self.state["head"].tolist()
         self.state["head"][:] = np.array([steps + 1, epoch, (lineage + epoch) % 2**64, self.digest()], np.uint64)
 
     def steps_from(self, first):
         *state, digest = self.state["head"].tolist()
-        note("restored", step=first, origin=ORIGINS.index(self.checkpoint.info.origin), host=halyard.host_of(RANK),
+        note("restored", step=first, origin=ORIGINS.index(self.checkpoint.info.origin), host=halyard.host_of(RANK, current=True),
              state=state, whole=digest == self.digest())
         epoch = int(halyard.world.allreduce(int(time.time() * 1e6), "max"))
         note("running", epoch=epoch)
@@ -142,7 +140,7 @@ class Client:
             note_error("told", error)
             note("stopped", begun=self.begun)
             self.note_saves()
-            for array in self.state.values():
+            for array in self.state["head"], *self.levels:
                 array.view(np.uint8)[...] = 0xee
             raise
 

@@ -50,7 +50,6 @@ class History:
         self.groups = {group: [found[number] for number in sorted(found)] for group, found in epochs.items()}
         self.members = [process for process in processes if process.joined]
         self._lives = {process: (process.started, self._replaced(process)) for process in processes}
-        self._groups_hit = {id(fault): self._find_groups_hit(fault) for fault in faults}
 
     @classmethod
     def load(cls, folders, skew=0.0):
@@ -61,12 +60,6 @@ class History:
         """Each machine notes its own part of a fault. This leaves one note of each."""
         return [fault for before, fault in zip([None, *self.faults], self.faults) if not before
                 or before["kind"] != fault["kind"] or before["machine"] == fault["machine"] or fault["at"] - before["at"] > 0.5]
-
-    def keep_only(self, ranks):
-        """Forgets the other groups."""
-        self.processes = [process for process in self.processes if process.rank in ranks]
-        self.members = [process for process in self.members if process.rank in ranks]
-        self.groups = {group: epochs for group, epochs in self.groups.items() if group[0] in ranks}
 
     def successor(self, process):
         """The next process to join with its rank."""
@@ -81,31 +74,17 @@ class History:
     def replaced_at(self, process):
         return self._lives[process][1]
 
-    def was_a_guest(self, process):
-        """It came to a machine that ran another index's ranks. Guests are moved on when their index has a holder."""
-        return any(other.machine == process.machine and other.joined["host"] != process.joined["host"]
-                   and other.started < process.started < self.replaced_at(other) and not any(
-                       self.hits(fault, other) and fault["whole"] and fault["at"] < process.started
-                       and fault["fails"] in ("all", "moved", "job") for fault in self.faults)
-                   for other in self.members)
-
     def hits(self, fault, process):
         born, replaced = self._lives[process]
         return (fault["machine"] == process.machine and (fault["whole"] or process.rank in fault["ranks"])
                 and born <= fault["until"] and fault["at"] <= replaced)
 
-    def _find_groups_hit(self, fault):
-        def groups_on(machine):
-            ranks = {process.rank for process in self.processes if self.hits(fault | {"machine": machine}, process)}
-            return {group for group in self.groups if set(group) & ranks}
-        killed = set() if fault["whole"] else {group for group in self.groups if set(group) & set(fault["ranks"])}
-        return killed | groups_on(fault["machine"]) & groups_on(fault.get("other", fault["machine"]))
-
-    def hits_group(self, fault, group):
-        """A cut between two machines bears only on a group that is on both."""
-        return group in self._groups_hit[id(fault)]
-
-    def harm(self, group, start, end):
-        """The faults that may have broken the group between the two times."""
-        return [fault for fault in self.faults if fault["fails"] != "none" and self.hits_group(fault, group)
+    def harm(self, start, end):
+        """The faults that may have ended an incarnation between the two times."""
+        return [fault for fault in self.faults if fault["fails"] != "none"
                 and fault["at"] - self.skew <= end and start <= fault["until"] + self.skew]
+
+    def had_guests(self, process):
+        """Whether its incarnation had any. Guests are moved on when their index has a holder."""
+        return any((other.job, other.joined["incarnation"]) == (process.job, process.joined.get("incarnation"))
+                   and other.joined["host"] != other.joined["current_host"] for other in self.members)

@@ -9,8 +9,8 @@ from findings import Findings
 from stencil.history import LINGER, History
 
 ANSWER = 3.0
-HEALTHY_GAP = 5.0  # the longest that a group on healthy hosts may stand still, though it has lost a process
-RECOVERY_GAP = 15.0  # the same from the end of any other fault; it allows for the 10 s before there are guests
+HEALTHY_GAP = 5.0  # the longest that a job on healthy hosts may stand still, though it has lost a process
+RECOVERY_GAP = 15.0  # the same from the end of any other fault
 PEER_FAILED = 1
 START, MEMORY, DIRECTORY, LOST = range(4)
 
@@ -70,20 +70,18 @@ class Judge(Findings):
                 self.require(lineage == (inherited + author * (step - first)) % 2**64, "Saved",
                              f"epoch {epoch.number} began with a state that was never computed")
 
-    def within_level(self, group, save, end):
-        """Whether the processes that were replaced between the save and `end` are few enough."""
-        lost = [process for process in self.history.members
-                if process.group == group and save["at"] < self.history.replaced_at(process) <= end]
-        return (len({process.machine for process in lost}) <= save["hosts_lost"]
-                or len({process.rank for process in lost}) <= save["ranks_lost"])
+    def within_level(self, save, end):
+        """Whether the machines that failed between the save and `end` are few enough."""
+        return len({fault["machine"] for fault in self.history.harm(save["at"], end)
+                    if fault["whole"] and fault["fails"] != "moved"}) <= save["hosts_lost"]
 
     def saved(self):
-        for group, epochs in self.history.groups.items():
+        for epochs in self.history.groups.values():
             saves = []  # since the group last had to go back
             for epoch in epochs:
                 step, latest = epoch.restored["step"], max(saves, key=lambda save: (save["step"], save["at"]), default=None)
                 promised = max((save["step"] for save in saves if save["in_directory"]), default=0)
-                if latest and latest["job"] == epoch.job and self.within_level(group, latest, epoch.began):
+                if latest and latest["job"] == epoch.job and (epoch.restored["origin"] != LOST or self.within_level(latest, epoch.began)):
                     promised = latest["step"]
                 elif latest:
                     self.seen["restores beyond the level"] += 1
@@ -112,8 +110,8 @@ class Judge(Findings):
             self.seen["epochs with guests"] += any(s.restored["host"] != s.process.joined["host"] for s in epoch.shares)
 
     def drains(self):
-        for group, before, after in self.successive_epochs():
-            faults = [fault for fault in self.history.harm(group, before.began, after.began)
+        for _, before, after in self.successive_epochs():
+            faults = [fault for fault in self.history.harm(before.began, after.began)
                       if fault["at"] > before.began or fault["fails"] in ("any", "moved")]
             if faults and all(fault["fails"] == "moved" for fault in faults):
                 self.seen["resumptions after a drain"] += 1
@@ -129,7 +127,8 @@ class Judge(Findings):
                       if other is not fault and other["at"] < fault["until"] and fault["at"] < other["until"] + 1]
             if fault["kind"] not in ("lost host", "killed launcher") or not fault["ranks"] or others or not self.spares:
                 continue
-            started = [process for process in self.history.processes if fault["at"] < process.started < fault["until"]]
+            started = [process for process in self.history.processes if process.rank in fault["ranks"]
+                       and fault["at"] < process.started < fault["until"]]
             self.require(len({process.machine for process in started}) == 1
                          and {process.rank for process in started} == set(fault["ranks"]), "Spares",
                          f"{[(process.rank, process.machine) for process in started]} were started after {fault}")
@@ -137,11 +136,11 @@ class Judge(Findings):
 
     def answers(self):
         for fault in (fault for fault in self.history.faults if fault["fails"] == "all"):
-            for epochs in self.history.groups.values():
-                for epoch in [epoch for epoch in epochs if epoch.began < fault["at"]][-1:]:
-                    if any(self.history.hits(fault, share.process) for share in epoch.shares):
-                        for share in epoch.shares:
-                            self.answer(fault, share)
+            shares = [share for epochs in self.history.groups.values()
+                      for epoch in [epoch for epoch in epochs if epoch.began < fault["at"]][-1:] for share in epoch.shares]
+            if any(self.history.hits(fault, share.process) for share in shares):
+                for share in shares:
+                    self.answer(fault, share)
 
     def answer(self, fault, share):
         """It is owed to each member that was at work, and was not itself killed, stopped or moved."""
@@ -149,27 +148,24 @@ class Judge(Findings):
         told = min((line["at"] for line in share.all("told")), default=math.inf)
         own = [other for other in self.history.faults if self.history.hits(other, process)
                and other["at"] < min(start + ANSWER, told) and other["until"] > share.restored["at"]]
-        at_work = share.all("running")[0]["at"] < start < told
-        moved = told == math.inf and self.history.was_a_guest(process) and process.events[-1]["at"] < start
-        if not at_work or moved or not all(other.get("cut") for other in own):
+        at_work = share.all("running")[0]["at"] < start < min(told, self.history.replaced_at(process))
+        if not at_work or not all(other.get("cut") for other in own):
             return
         self.measure("answer when cut off" if own else "answer", told - start)
         self.require(told <= start + ANSWER + self.history.skew, "Answer",
                      f"{process} was told {told - start:.2f} s after {fault}")
 
     def disturbances(self):
-        """Each error, and each lost process, must be explained by a fault in its own group."""
-        for process, told in self.each("told"):
-            began = max(line["at"] for line in process.all("restored") if line["at"] <= told["at"])
+        """A fault must explain each error, and each process that ended without one."""
+        for process, told in self.each("told", "gave up"):
             self.require(told["status"] == PEER_FAILED, "Recover", f"{process} got {told}")
-            self.require(self.history.harm(process.group, began - LINGER, told["at"]),
-                         "Apart" if len(self.history.groups) > 1 else "No false failure", f"{process} got {told}")
+            self.require(self.history.harm(process.started - LINGER, told["at"]) or self.history.had_guests(process),
+                         "No false failure", f"{process} got {told}")
         for process in self.history.members:
-            if not process.first("finished"):
+            if process.first("running") and not process.all("told", "finished"):
                 last = process.events[-1]["at"]
                 self.require(any(self.history.hits(fault, process) and fault["fails"] != "none"
-                                 and last <= fault["until"] + 2 * LINGER
-                                 for fault in self.history.faults) or self.history.was_a_guest(process),
+                                 and last <= fault["until"] + 2 * LINGER for fault in self.history.faults),
                              "No false failure", f"{process} on machine {process.machine} ended with {process.events[-2:]}")
 
     def stalls(self):
@@ -178,24 +174,18 @@ class Judge(Findings):
             for start, end in itertools.pairwise(times):
                 if end - start > 0.5:
                     self.stall(group, start, end)
-            self.seen["faults in other groups"] += sum(
-                fault["fails"] != "none" and not self.history.harm(group, fault["at"], fault["until"])
-                for fault in self.history.distinct_faults())
 
     def stall(self, group, start, end):
-        faults = self.history.harm(group, start - 0.5, end)
+        faults = self.history.harm(start - 0.5, end)
         healthy = all(not fault["whole"] for fault in faults)
         since = max([start] + [fault["until"] for fault in faults if fault["until"] < end or healthy]
                     + [end for fault in faults if fault["until"] >= end])
         name = "stall" if not faults else "stall after a rank's fault" if healthy else "stall after a host's fault"
         self.measure(name, end - since)
-        self.require(end - since <= (HEALTHY_GAP if healthy else RECOVERY_GAP), "Apart" if healthy else "Recover",
+        self.require(end - since <= (HEALTHY_GAP if healthy else RECOVERY_GAP), "Recover",
                      f"the group of rank {group[0]} stood still from {start} to {end}, after {faults[-1:]}")
 
     def endings(self):
-        for process, error in self.each("gave up"):
-            excused = not process.joined and any(self.history.hits(fault, process) for fault in self.history.faults)
-            self.require(excused, "Recover", f"{process} gave up: {error}")
         finished = {process.rank for process, line in self.each("finished") if line["status"] == 0}
         self.require(self.history.groups, "Recover", "no group ever ran")
         for group in self.history.groups:

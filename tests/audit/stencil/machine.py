@@ -42,7 +42,8 @@ class Operator:
         guests = [] if options.max_guests is None else ["--max-guests", options.max_guests]
         command = [*self.enter, options.halyard, "run", "-n", options.hosts * options.ranks_per_host,
                    "--hosts", options.hosts, *role, "--rendezvous", rendezvous, "--restarts", options.restarts,
-                   *guests, "--", *options.client.split(), self.folder, *options.arguments]
+                   *guests, *["--checkpoint-dir", "checkpoints"] * options.checkpoint_dir,
+                   "--", *options.client.split(), self.folder, *options.arguments]
         self.log = self.folder / f"machine{self.number}.log"
         with open(self.log, "a") as log:
             print(f"--- started at {time.time():.2f} with {role}", file=log)

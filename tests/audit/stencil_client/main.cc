@@ -35,19 +35,21 @@ uint64_t counter(const char* name) {
 
 // Groups are runs of ranks. With `striped` they are dealt in turn, and so share hosts.
 halyard_group join(const Options& options, int rank, const Recorder& recorder) {
-  int size = 0, home = 0;
+  int size = 0, home = 0, host = 0;
   uint32_t incarnation = 0;
   must(halyard_init_resilient(nullptr));
   must(halyard_size(&size));
   must(halyard_incarnation(&incarnation));
   must(halyard_host_of(rank, &home));
+  must(halyard_current_host_of(rank, &host));
   const int groups = options.number("groups", 1);
   const auto group_of = [&](int one) { return options.number("striped") != 0 ? one % groups : one * groups / size; };
   std::vector<int> ranks;
   for (int other = 0; other < size; ++other) {
     if (group_of(other) == group_of(rank)) ranks.push_back(other);
   }
-  recorder.note("joined", R"("incarnation":%u,"host":%d,"ranks":%s)", incarnation, home, listed(ranks).c_str());
+  recorder.note("joined", R"("incarnation":%u,"host":%d,"current_host":%d,"ranks":%s)", incarnation, home, host,
+                listed(ranks).c_str());
   halyard_group group = HALYARD_WORLD;
   if (groups > 1) must(halyard_group_create(ranks.data(), ranks.size(), 0, &group));
   return group;

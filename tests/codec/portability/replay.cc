@@ -1,5 +1,6 @@
-// usage: replay encode|decode vector|portable FILE
+// usage: replay [encode|decode SET FILE]
 // Encodes every test stream into the file, or decodes the file and compares it with the streams.
+// With no arguments it lists the instruction sets.
 #include <cfenv>
 #include <cstdio>
 #include <fstream>
@@ -32,9 +33,15 @@ void flush_denormals_and_round_up() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc != 4) return 2;
-  const bool encoding = argv[1] == std::string_view("encode"), vector = argv[2] == std::string_view("vector");
-  const Kernels& kernels = vector ? vector_kernels() : portable_kernels();
+  const std::vector<InstructionSet> sets = instruction_sets();
+  if (argc != 4) {
+    for (const InstructionSet& set : sets) std::puts(set.name);
+    return argc == 1 ? 0 : 2;
+  }
+  const bool encoding = argv[1] == std::string_view("encode");
+  const auto set = std::ranges::find(sets, std::string_view(argv[2]), &InstructionSet::name);
+  if (set == sets.end()) return 2;
+  const Kernels& kernels = *set->kernels;
   std::fstream file(argv[3], std::ios::binary | (encoding ? std::ios::out : std::ios::in));
   const std::string recorded(encoding ? std::istreambuf_iterator<char>() : std::istreambuf_iterator<char>(file), {});
   ByteView rest = std::as_bytes(std::span(recorded));
@@ -63,7 +70,6 @@ int main(int argc, char** argv) {
       }
     }
   }
-  std::printf("%s: %zu bytes as %zu\n", vector ? instruction_sets().front().name : "portable", raw_bytes,
-              message_bytes);
+  std::printf("%s: %zu bytes as %zu\n", set->name, raw_bytes, message_bytes);
   return rest.empty() && message_bytes < raw_bytes * 3 / 4 ? 0 : 1;  // stored strips would prove nothing
 }

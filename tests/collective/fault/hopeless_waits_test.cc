@@ -35,11 +35,10 @@ halyard_status ring_step(uint64_t* counts, uint64_t step, Style style) {
 class Ring : public testing::TestWithParam<Style> {};
 INSTANTIATE_TEST_SUITE_P(Listed, Ring, testing::Values(Style::kWait, Style::kShortWaits, Style::kTests));
 
-TEST_P(Ring, RecoversThoughMostWaitsDoNotListTheFailedRank) {
-  const uint32_t incarnation = join();
-  auto* counts = allocate<uint64_t>(2);
+TEST_P(Ring, RestartsThoughMostWaitsDoNotListTheFailedRank) {
+  const uint32_t incarnation = join(&kWillRejoin);
   const auto run = [&] {
-    counts[0] = counts[1] = 0;
+    auto* counts = allocate<uint64_t>(2);
     halyard_status status = halyard_barrier(HALYARD_WORLD);
     for (uint64_t step = 0; step < 100 && !status; ++step) {
       if (step == 50 && my_rank() == 3 && incarnation == 0) crash();
@@ -49,87 +48,36 @@ TEST_P(Ring, RecoversThoughMostWaitsDoNotListTheFailedRank) {
   };
   if (incarnation == 0) {
     EXPECT_STATUS(run(), HALYARD_PEER_FAILED);
+    ASSERT_OK(halyard_rejoin());
   }
-  ASSERT_OK(recover(HALYARD_WORLD));
   EXPECT_OK(run());
   EXPECT_OK(halyard_finalize());
 }
 
-TEST(Listed, AWaitForAMemberThatIsNotRecoveringGoesOn) {
+TEST(Listed, AWaitGoesOnBesideABrokenGroup) {
   join();
   auto* word = allocate<uint64_t>();
-  halyard_sync(HALYARD_WORLD);
+  const halyard_group group = make_group(ranks_from(0, job_size()));
   const int writer = 1;
   const halyard_wait_options options{sizeof options, &writer, 1};
   if (my_rank() == 0) {
     EXPECT_OK(halyard_wait(word, HALYARD_EQ, 1, &options, nullptr));
   }
   if (my_rank() == writer) std::this_thread::sleep_for(2500ms), signal_to(0, word);
-  ASSERT_OK(halyard_recover(HALYARD_WORLD));
+  if (my_rank() == 2) break_group(group);
   EXPECT_OK(halyard_finalize());
 }
 
-// Rank 0 polls many words that rank 1 might write, and the last of them again with only the recovering rank listed.
-TEST(Listed, PollsOfManyWordsLearnOfARecovery) {
-  constexpr int kWords = 500, kIdle = 1, kRecovering = 2;
-  join();
-  auto* words = allocate<uint64_t>(kWords);
-  halyard_sync(HALYARD_WORLD);
-  const auto poll = [&](int word, int writer) {
-    const halyard_wait_options options{sizeof options, &writer, 1};
-    int met = 0;
-    return halyard_test(&words[word], HALYARD_EQ, 1, &options, &met, nullptr);
-  };
-  if (my_rank() == 0) {
-    halyard_status status = HALYARD_OK;
-    for (const auto end = std::chrono::steady_clock::now() + 20s; !status && std::chrono::steady_clock::now() < end;) {
-      for (int word = 0; word < kWords && !status; ++word) status = poll(word, kIdle);
-      if (!status) status = poll(kWords - 1, kRecovering);
-    }
-    EXPECT_STATUS(status, HALYARD_PEER_FAILED);
-    EXPECT_EQ(halyard_last_error()->cause, HALYARD_CAUSE_RECOVERING);
-  }
-  if (my_rank() == 0) signal_to(kIdle, words);
-  while (my_rank() == kIdle && std::atomic_ref(*words).load() == 0) std::this_thread::sleep_for(1ms);
-  ASSERT_OK(halyard_recover(HALYARD_WORLD));
-  EXPECT_OK(halyard_finalize());
-}
-
-TEST(Listed, ASlowPassOverMoreWordsThanAreFollowedLearnsOfARecovery) {
-  constexpr int kWords = 70'000, kPoller = 0, kRecovering = 1;
-  join();
-  auto* words = allocate<uint64_t>(kWords);
-  halyard_sync(HALYARD_WORLD);
-  halyard_status status = HALYARD_OK;
-  for (int pass = 0; my_rank() == kPoller && pass < 10 && !status; ++pass) {
-    std::this_thread::sleep_for(1200ms);
-    for (int word = 0, met = 0; word < kWords && !status; ++word) {
-      const halyard_wait_options options{sizeof options, word == 0 ? &kRecovering : &kPoller, 1};
-      status = halyard_test(&words[word], HALYARD_EQ, 1, &options, &met, nullptr);
-    }
-  }
-  EXPECT_STATUS(status, my_rank() == kPoller ? HALYARD_PEER_FAILED : HALYARD_OK);
-  ASSERT_OK(halyard_recover(HALYARD_WORLD));
-  EXPECT_OK(halyard_finalize());
-}
-
-// Rank 1 recovers on a second thread, and its first goes on answering. No poll is unsatisfied for long.
-TEST(Listed, PollsThatAreAnsweredGoOnBesideARecovery) {
+TEST(Listed, PollsGoOnBesideABrokenGroup) {
   join();
   auto* count = allocate<uint64_t>();
   const halyard_group group = make_group({0, 1});
-  ASSERT_OK(halyard_sync(HALYARD_WORLD));
-  std::jthread recoverer;
-  if (my_rank() == 1) recoverer = std::jthread([&] { EXPECT_OK(halyard_recover(group)); });
+  if (my_rank() == 1) break_group(group);
   for (uint64_t turn = 1; turn <= 250; ++turn) {
     if (my_rank() == 1) std::this_thread::sleep_for(8ms);
     signal_to(1 - my_rank(), count);
     ASSERT_OK(await_neighbours(count, turn, Style::kTests));
   }
-  if (my_rank() == 0) {
-    EXPECT_OK(halyard_recover(group));
-  }
-  recoverer = {};
   EXPECT_OK(halyard_finalize());
 }
 
@@ -190,40 +138,17 @@ TEST(Finalize, AnswersACollectiveCallOnAnotherGroup) {
   EXPECT_OK(halyard_finalize());
 }
 
-TEST(Finalize, OfAReplacementThatNeverMadeTheGroupEndsItsRecovery) {
-  if (join() == 0 && my_rank() < 2) {
-    const halyard_group group = make_group({0, 1});
-    lose(1, group);
-    expect_abandoned(halyard_recover(group));
-    EXPECT_EQ(halyard_last_error()->rank, 1);
-  }
-  EXPECT_OK(halyard_finalize());
-}
-
-// Ranks 0 to 2 destroy a group in each order, which rank 1's replacement does not make. Then rank 3 is lost for good.
-TEST(Unreplaced, FinalizeEndsThoughAReplacementLacksADestroyedGroup) {
-  const uint32_t incarnation = join();
-  auto* cue = allocate<uint64_t>();
-  if (my_rank() == 3) {
-    if (incarnation > 0) crash();
-    make_group({3});
-    const int writer = 0;
-    const halyard_wait_options options{sizeof options, &writer, 1};
-    EXPECT_OK(halyard_wait(cue, HALYARD_EQ, 1, &options, nullptr));
-    crash();
-  }
+// Ranks 0 to 2 make a group in each order, and rank 1 keeps those that the others destroy.
+TEST(Unreplaced, FinalizeEndsThoughMembersHaveDestroyedDifferentGroups) {
+  join();
   std::vector<int> order{0, 1, 2};
-  const halyard_group shot = make_group(order);
-  if (incarnation == 0) {
-    while (std::ranges::next_permutation(order).found) EXPECT_OK(halyard_group_destroy(make_group(order)));
-    lose(1, shot);
+  make_group(my_rank() == 3 ? std::vector{3} : order);
+  while (my_rank() != 3 && std::ranges::next_permutation(order).found) {
+    if (const halyard_group group = make_group(order); my_rank() != 1) {
+      EXPECT_OK(halyard_group_destroy(group));
+    }
   }
-  ASSERT_OK(recover(shot));
-  ASSERT_OK(halyard_barrier(shot));
-  if (my_rank() == 0) signal_to(3, cue);
-  const int lost = 3;
-  const halyard_wait_options options{sizeof options, &lost, 1};
-  expect_blame(halyard_wait(cue, HALYARD_EQ, 2, &options, nullptr), 3);
+  lose(3, HALYARD_WORLD);
   expect_blame(halyard_finalize(), 3);
 }
 
@@ -239,20 +164,12 @@ TEST(OneThread, BarriersInDifferentGroupsAreAMismatch) {
   EXPECT_OK(halyard_finalize());
 }
 
-TEST(OneThread, RecoveriesInDifferentOrdersAreAMismatch) {
-  join();
-  const halyard_group other = make_group(ranks_from(0, job_size()));
-  expect_deadlock(halyard_recover(my_rank() == 1 ? other : HALYARD_WORLD));
-  EXPECT_OK(halyard_finalize());
-}
-
 TEST(OneThread, AnExchangeAgainstABarrierIsAMismatch) {
   join();
   Exchange exchange(HALYARD_WORLD, torus(HALYARD_WORLD, 100));
   ASSERT_OK(exchange.step(0));
   expect_deadlock(my_rank() == 1 ? exchange.step(1) : halyard_barrier(HALYARD_WORLD));
-  ASSERT_OK(halyard_recover(HALYARD_WORLD));
-  EXPECT_OK(exchange.step(2));
+  EXPECT_STATUS(exchange.step(2), HALYARD_MISMATCH);
   EXPECT_OK(halyard_finalize());
 }
 
@@ -271,9 +188,8 @@ TEST(OneThread, ExchangesInDifferentOrdersAreAMismatch) {
     Exchange first(pair, edges), second(pair, edges);
     ASSERT_OK(first.step(0));
     expect_deadlock(my_rank() == 0 ? first.step(1) : second.step(0));
-    ASSERT_OK(halyard_recover(pair));
-    EXPECT_OK(first.step(2));
-    EXPECT_OK(second.step(2));
+    EXPECT_STATUS(first.step(2), HALYARD_MISMATCH);
+    EXPECT_STATUS(second.step(2), HALYARD_MISMATCH);
     if (my_rank() == 0) signal_to(2, cue);
   }
   EXPECT_OK(halyard_finalize());

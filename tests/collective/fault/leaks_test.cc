@@ -35,8 +35,7 @@ TEST(NewGroup, ThatTimesOutGivesItsAddressesBack) {
   EXPECT_OK(halyard_finalize());
 }
 
-// Rank 0 is no member. Its recovery of the parent interrupts the creation at each point in turn, and lets every write
-// land.
+// Rank 0 is no member. It breaks the parent, which interrupts the creation at each point in turn.
 void expect_no_leak_from_interruptions(bool of_halo_objects) {
   join();
   const halyard_group alone = make_group({my_rank()});
@@ -44,20 +43,24 @@ void expect_no_leak_from_interruptions(bool of_halo_objects) {
   const std::vector<int> ranks = ranks_from(1, job_size());
   const std::vector<halyard_edge> edges{{my_rank() % 3}, {(my_rank() + 1) % 3}};
   for (int round = 0; round < 600; ++round) {
+    const halyard_group parent = make_group(ranks_from(0, job_size()));
     halyard_group group = nullptr;
     halyard_halo halo = nullptr;
-    const auto make = [&] { return halyard_group_create_within(HALYARD_WORLD, ranks.data(), ranks.size(), 0, &group); };
+    const auto make = [&] { return halyard_group_create_within(parent, ranks.data(), ranks.size(), 0, &group); };
     if (my_rank() != 0 && of_halo_objects) {
       ASSERT_OK(make());
     }
     halyard_sync(HALYARD_WORLD);
     std::this_thread::sleep_for(my_rank() == 0 ? round % 100 * 15us : 500us);
     if (my_rank() != 0) of_halo_objects ? halyard_halo_create(group, edges.data(), edges.size(), &halo) : make();
-    ASSERT_OK(halyard_recover(HALYARD_WORLD));
+    if (my_rank() == 0) break_group(parent);
+    ASSERT_OK(halyard_sync(HALYARD_WORLD));
+    EXPECT_OK(halyard_group_destroy(parent));
     if (halo) halyard_halo_destroy(halo);
     if (group) halyard_group_destroy(group);
   }
-  ASSERT_OK(halyard_recover(HALYARD_WORLD));
+  // The last closing notices may still be on their way.
+  for (int tries = 0; tries < 1000 && longest_strip(alone) != before; ++tries) std::this_thread::sleep_for(10ms);
   EXPECT_EQ(longest_strip(alone), before);
   EXPECT_OK(halyard_finalize());
 }
@@ -66,10 +69,12 @@ TEST(Interrupted, AGroupsCreationGivesItsAddressesBack) { expect_no_leak_from_in
 TEST(Interrupted, AHaloObjectsCreationGivesItsAddressesBack) { expect_no_leak_from_interruptions(true); }
 
 // Grids are the cheapest objects to fill the table with. The last that was made is destroyed to give room.
+// A refused halo object breaks its group, and a refused group breaks them all, so that comes last.
 TEST(NoHandle, NoObjectIsLeftBehind) {
   join();
   const halyard_group alone = make_group({0});
-  const size_t before = longest_strip(alone);
+  const halyard_group gauge = make_group({0});
+  const size_t before = longest_strip(gauge);
   const halyard_grid_options options{.size = sizeof options, .dimensions = 1, .cells = {1}};
   halyard_grid grid = nullptr;
   while (halyard_grid_create(HALYARD_WORLD, &options, &grid) == HALYARD_OK) continue;
@@ -78,7 +83,6 @@ TEST(NoHandle, NoObjectIsLeftBehind) {
   halyard_group group = nullptr;
   halyard_halo halo = nullptr;
   halyard_context context = nullptr;
-  EXPECT_STATUS(halyard_group_create(&self, 1, 0, &group), HALYARD_NO_RESOURCES);
   EXPECT_STATUS(halyard_halo_create(alone, nullptr, 0, &halo), HALYARD_NO_RESOURCES);
   const size_t allocated = mallinfo2().uordblks;
   for (int attempt = 0; attempt < 10'000; ++attempt)
@@ -86,8 +90,11 @@ TEST(NoHandle, NoObjectIsLeftBehind) {
   EXPECT_LT(mallinfo2().uordblks, allocated + 500'000);
 
   ASSERT_OK(halyard_grid_destroy(grid));
-  EXPECT_EQ(longest_strip(alone), before);
-  EXPECT_OK(halyard_group_destroy(alone));
+  EXPECT_EQ(longest_strip(gauge), before);
+
+  ASSERT_OK(halyard_grid_create(HALYARD_WORLD, &options, &grid));
+  EXPECT_STATUS(halyard_group_create(&self, 1, 0, &group), HALYARD_NO_RESOURCES);
+  EXPECT_OK(halyard_group_destroy(alone));  // it is refused if the group has a halo object
   EXPECT_OK(halyard_finalize());
 }
 
@@ -113,20 +120,6 @@ TEST(Destroyed, GroupsOfManyListsAndTheirChildrenLeaveNothingBehind) {
     ASSERT_OK(halyard_group_destroy(round % 2 ? child : parent));
   }
   EXPECT_LE(mallinfo2().uordblks, allocated + 100'000) << "the groups have left records";
-  EXPECT_OK(halyard_finalize());
-}
-
-// The replacement comes to the first group when the others are in halyard_finalize.
-TEST(Destroyed, AGroupThatIsForgottenStillCannotBeRecovered) {
-  const uint32_t incarnation = join();
-  const std::vector<int> ranks = ranks_from(0, job_size());
-  if (incarnation == 0) {
-    for (uint64_t tag = 0; tag < 300; ++tag) ASSERT_OK(halyard_group_destroy(make_group(ranks, tag)));
-    lose(1, HALYARD_WORLD);
-  } else {
-    EXPECT_STATUS(halyard_recover(make_group(ranks, 0)), HALYARD_MISMATCH);
-    EXPECT_EQ(halyard_last_error()->cause, HALYARD_CAUSE_LEFT);
-  }
   EXPECT_OK(halyard_finalize());
 }
 

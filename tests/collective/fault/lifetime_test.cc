@@ -3,12 +3,21 @@
 namespace halyard::test {
 namespace {
 
-TEST(Init, HeapsOfDifferentSizesCannotAllocate) {
+TEST(Init, HeapsOfDifferentSizesAllocateWhatFitsInAll) {
   const halyard_init_options options{sizeof options, size_t{my_rank() == 1 ? 8U : 4U} << 20};
-  ASSERT_OK(halyard_init(&options));
+  join(&options);
   void* memory = nullptr;
-  EXPECT_STATUS(halyard_alloc(8, 0, &memory), HALYARD_MISMATCH);
-  EXPECT_THAT(last_message(), testing::HasSubstr("heap of 8388608 bytes"));
+  EXPECT_STATUS(halyard_alloc(6 << 20, 0, &memory), HALYARD_HEAP_FULL);
+  EXPECT_THAT(last_message(), testing::HasSubstr(my_rank() == 1 ? "the heap of rank 2" : "heap of 4194304 bytes"));
+
+  // The gap at the end is the best fit in the small heaps, and the one at the start in the large.
+  char* const first = allocate<char>(3 << 20);
+  allocate<char>(64);
+  ASSERT_OK(halyard_free(first));
+  auto* word = allocate<uint64_t>();
+  signal_to((my_rank() + 1) % job_size(), word);
+  ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+  EXPECT_EQ(*word, 1U);
   EXPECT_OK(halyard_finalize());
 }
 
@@ -36,24 +45,8 @@ TEST(Init, MayFollowFinalize) {
   }
 }
 
-// The group has recovered before and is gone, so the round that the replacement requests is an old one.
-TEST(Finalize, TurnsAwayARecoveryThatComesTooLate) {
-  const uint32_t incarnation = join();
-  const halyard_group group = make_group(ranks_from(0, 4));
-  if (incarnation == 0) {
-    ASSERT_OK(halyard_recover(group));
-    ASSERT_OK(halyard_group_destroy(group));
-    lose(2, HALYARD_WORLD);
-  } else {
-    EXPECT_STATUS(halyard_recover(group), HALYARD_MISMATCH);
-    EXPECT_THAT(last_message(), testing::HasSubstr("halyard_finalize"));
-    EXPECT_EQ(halyard_last_error()->cause, HALYARD_CAUSE_LEFT);
-  }
-  EXPECT_OK(halyard_finalize());
-}
-
 // Rank 3 holds the others in halyard_finalize until it has heard that rank 0 died there.
-TEST(Finalize, WaitsForTheReplacementOfARankThatDiedInIt) {
+TEST(Finalize, FailsForARankThatDiedInIt) {
   const uint32_t incarnation = join();
   auto* never = allocate<uint64_t>();
   std::jthread killer;
@@ -64,18 +57,20 @@ TEST(Finalize, WaitsForTheReplacementOfARankThatDiedInIt) {
       crash();
     });
   }
-  if (my_rank() == 3) expect_blame(halyard_wait(never, HALYARD_NE, 0, nullptr, nullptr), 0);
+  if (my_rank() == 3 && incarnation == 0) expect_blame(halyard_wait(never, HALYARD_NE, 0, nullptr, nullptr), 0);
+  if (incarnation == 0) expect_blame(halyard_finalize(), 0), start_again();
   EXPECT_OK(halyard_finalize());
 }
 
 // Rank 2 has said that it has come, and stops. Rank 3 comes before anyone has noticed.
-TEST(Finalize, WaitsForTheReplacementOfARankThatFellSilentInIt) {
+TEST(Finalize, FailsForARankThatFellSilentInIt) {
   const uint32_t incarnation = join();
   std::jthread stopper;
   if (incarnation == 0) halyard_sync(HALYARD_WORLD);
   if (my_rank() == 2 && incarnation == 0)
     stopper = std::jthread([] { std::this_thread::sleep_for(200ms), kill(getpid(), SIGSTOP); });
   if (my_rank() == 3) std::this_thread::sleep_for(600ms);
+  if (incarnation == 0) expect_blame(halyard_finalize(), 2), start_again();
   EXPECT_OK(halyard_finalize());
 }
 
@@ -95,7 +90,6 @@ TEST(Finalize, AnswersACollectiveCallThatItWillNeverMake) {
   if (my_rank() != 1) {
     EXPECT_STATUS(halyard_sync(HALYARD_WORLD), HALYARD_MISMATCH);
     EXPECT_THAT(last_message(), testing::HasSubstr("rank 1 called halyard_finalize"));
-    EXPECT_STATUS(halyard_recover(HALYARD_WORLD), HALYARD_MISMATCH);
   }
   EXPECT_OK(halyard_finalize());
 }

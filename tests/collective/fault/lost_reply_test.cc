@@ -1,6 +1,4 @@
-// Rank 1 dies before it has answered a non-blocking get, and the group recovers before the get's context is quieted.
-#include <functional>
-
+// Rank 1 dies before it has answered a non-blocking get or a put, and another thread is told first.
 #include "collective/fault/scenario.h"
 
 namespace halyard::test {
@@ -10,12 +8,10 @@ constexpr int kVictim = 1;
 
 enum class Lost { kReply, kPut };
 
-void lose_a_reply(const std::function<void(halyard_context)>& recover_and_quiet, Lost lost = Lost::kReply) {
-  const halyard_init_options resilient{.size = sizeof resilient, .set_up_despite_failure = 1};
-  const uint32_t incarnation = join(&resilient);
-  auto* pid = allocate<pid_t>(1);
-  *pid = getpid();
-  if (incarnation == 0) {
+void expect_every_quiet_to_fail(Lost lost) {
+  if (join(&kWillRejoin) == 0) {
+    auto* pid = allocate<pid_t>(1);
+    *pid = getpid();
     ASSERT_OK(halyard_barrier(HALYARD_WORLD));
     while (my_rank() == kVictim) pause();
     halyard_context context = nullptr;
@@ -28,40 +24,41 @@ void lose_a_reply(const std::function<void(halyard_context)>& recover_and_quiet,
     ASSERT_OK(lost == Lost::kPut ? halyard_put(context, pid, &victim, sizeof victim, kVictim)
                                  : halyard_get_nbi(context, &never_filled, pid, sizeof never_filled, kVictim));
     kill(victim, SIGKILL);
-    recover_and_quiet(context);
-  } else {
-    ASSERT_OK(recover(HALYARD_WORLD));
+    std::jthread([&] { expect_blame(halyard_quiet(context), kVictim); }).join();
+    for (int turn = 0; turn < 2; ++turn) {
+      expect_blame(halyard_quiet_ranks(context, &kVictim, 1), kVictim);
+      expect_blame(halyard_quiet(context), kVictim);
+    }
+    std::jthread([] { ASSERT_OK(halyard_rejoin()); }).join();
+    EXPECT_STATUS(halyard_quiet(context), HALYARD_INVALID_ARGUMENT);
   }
   EXPECT_OK(halyard_finalize());
 }
 
-void recover_after_the_error() {
-  expect_blame(halyard_sync(HALYARD_WORLD), kVictim);
-  ASSERT_OK(recover(HALYARD_WORLD));
-}
+TEST(LostReply, FailsEveryQuiet) { expect_every_quiet_to_fail(Lost::kReply); }
+TEST(LostPut, FailsEveryQuiet) { expect_every_quiet_to_fail(Lost::kPut); }
 
-TEST(LostReply, FailsOneQuietThoughAnotherThreadHasRecovered) {
-  lose_a_reply([](halyard_context context) {
-    std::jthread(recover_after_the_error).join();
-    expect_blame(halyard_quiet_ranks(context, &kVictim, 1), kVictim);
-    EXPECT_OK(halyard_quiet(context));
-  });
-}
-
-TEST(LostReply, FailsNoQuietOfTheThreadThatHasRecovered) {
-  lose_a_reply([](halyard_context context) {
-    recover_after_the_error();
-    EXPECT_OK(halyard_quiet(context));
-  });
-}
-
-// A known bug.
-TEST(LostPut, FailsAQuietThoughAnotherThreadHasRecovered) {
-  const auto quiet_afterwards = [](halyard_context context) {
-    std::jthread(recover_after_the_error).join();
-    EXPECT_NE(halyard_quiet(context), HALYARD_OK) << "the quiet has passed over a lost put";
-  };
-  lose_a_reply(quiet_afterwards, Lost::kPut);
+// The free gives up a get from a living rank, so the quiets must say that it was not filled.
+TEST(Unreplaced, AFailedFreeDoesNotHideThatAReplyWasLost) {
+  constexpr int kSlow = 1;
+  join();
+  auto* pid = allocate<pid_t>();
+  *pid = getpid();
+  if (my_rank() != 2) make_group({0, 1, 3});  // so that rank 1 stays
+  pid_t slow = 0;
+  ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+  ASSERT_OK(halyard_get(nullptr, &slow, pid, sizeof slow, kSlow));
+  lose(2, HALYARD_WORLD);
+  if (my_rank() == 0) {
+    pid_t fetched = 0;
+    kill(slow, SIGSTOP);
+    await_stopped(slow);
+    ASSERT_OK(halyard_get_nbi(nullptr, &fetched, pid, sizeof fetched, kSlow));
+    expect_blame(halyard_free(pid), 2);
+    kill(slow, SIGCONT);
+    for (int turn = 0; turn < 2; ++turn) expect_blame(halyard_quiet_ranks(nullptr, &kSlow, 1), 2);
+  }
+  expect_blame(halyard_finalize(), 2);
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 namespace halyard::test {
 namespace {
 
-// A rank that merely exited would be replaced, and the mistake forgotten.
+// A rank that merely exited would be started again, and the mistake forgotten.
 class EndTheJob : public testing::EmptyTestEventListener {
   void OnTestPartResult(const testing::TestPartResult& result) override {
     if (!result.failed()) return;
@@ -25,8 +25,13 @@ int my_rank() { return std::atoi(std::getenv("HALYARD_RANK")); }
 int job_size() { return ranks; }
 
 uint32_t join(const halyard_init_options* options) {
+  const halyard_status status = halyard_init(options);
+  EXPECT_OK(status == HALYARD_PEER_FAILED && options && options->will_rejoin ? halyard_rejoin() : status);
+  return learn_about_the_job();
+}
+
+uint32_t learn_about_the_job() {
   uint32_t incarnation = 0;
-  EXPECT_OK(halyard_init(options));
   EXPECT_OK(halyard_size(&ranks));
   EXPECT_OK(halyard_incarnation(&incarnation));
   return incarnation;

@@ -11,8 +11,7 @@ namespace halyard::test {
 namespace {
 
 constexpr size_t kWords = 3000;
-constexpr int kSetUpCalls = 9;
-constexpr int kCalls = kSetUpCalls + 4;
+constexpr int kCalls = 13;
 constexpr int kInner = 4;  // of 11 ranks, it has a parent and a child in the world's tree
 constexpr int kLatecomer = 2;
 
@@ -39,66 +38,63 @@ class Program {
  public:
   Program(int victim, int point, std::function<void()> harm) : victim_(victim), point_(point), harm_(std::move(harm)) {}
 
+  // Only a file can tell the victim, before it has joined, that it has been started again.
   void run() {
-    start();
-    set_up();
-    if (incarnation_ == 0) {
-      if (allocate_later() == HALYARD_OK) expect_blame(halyard_wait(words_, HALYARD_NE, 0, nullptr, nullptr), victim_);
-      EXPECT_OK(halyard_free(later_));  // back to what a replacement has
-    }
-    if (my_rank() % 2 != victim_ % 2) {  // the unharmed half need not wait
-      EXPECT_OK(in_half_->step(0));
-      EXPECT_OK(halyard_barrier(half_));
-    }
-    for (const halyard_group group : {HALYARD_WORLD, inner_}) ASSERT_OK(recover(group));
-    if (my_rank() % 2 == victim_ % 2) {
-      ASSERT_OK(recover(half_));
+    const auto mark = std::filesystem::temp_directory_path() / ("halyard-set-up-" + std::to_string(getppid()));
+    const bool is_victim = my_rank() == victim_;
+    is_first_ = !is_victim || std::filesystem::create_directory(mark);
+    if (!is_first_) std::filesystem::remove(mark);
+
+    int32_t is_doomed = is_victim && is_first_;
+    halyard_status status = make_calls();
+    if (!status) status = halyard_allreduce(HALYARD_WORLD, &is_doomed, &is_doomed, 1, HALYARD_INT32, HALYARD_MAX);
+    if (!status && is_doomed) status = halyard_wait(words_, HALYARD_NE, 0, nullptr, nullptr);
+    if (status) {
+      // A call on the unharmed half may name a member that has exited since. The world names the first to fail.
+      ASSERT_STATUS(status, HALYARD_PEER_FAILED);
+      expect_blame(job_size() > 0 ? halyard_sync(HALYARD_WORLD) : status, victim_);
+      start_again();
     }
     use_everything();
     EXPECT_OK(halyard_finalize());
   }
 
  private:
-  void reach_call() {
-    if (calls_++ == point_ && incarnation_ == 0) harm_();
+  static halyard_status allocate_words(uint64_t*& words) {
+    return halyard_alloc(8 * kWords, 0, reinterpret_cast<void**>(&words));
   }
 
-  // Only a file can tell the victim's replacement, before it has joined, that it is one.
-  void start() {
-    const auto mark = std::filesystem::temp_directory_path() / ("halyard-set-up-" + std::to_string(getppid()));
-    const bool first = my_rank() != victim_ || std::filesystem::create_directory(mark);
-    if (first) reach_call();
-    const halyard_init_options options{.size = sizeof options, .set_up_despite_failure = 1};
-    incarnation_ = join(&options);
-    if (first) return;
-    if (incarnation_ == 0) crash();  // the first died too early for the job to notice
-    std::filesystem::remove(mark);
+  static halyard_status make_exchange(std::optional<Exchange>& exchange, halyard_group group, size_t bytes) {
+    halyard_status status = HALYARD_OK;
+    exchange.emplace(group, torus(group, bytes), &status);
+    return status;
   }
 
-  void set_up() {
+  halyard_status make_calls() {
+    if (point_ == 0 && is_first_) harm_();
+    TRY(halyard_init(nullptr));
+    is_first_ &= learn_about_the_job() == 0;
     const std::vector<int> all = ranks_from(0, job_size());
+    const std::vector<int> half = ranks_from(my_rank() % 2, job_size(), 2);
     uint64_t* spare = nullptr;
-    const std::array<std::function<void()>, kSetUpCalls - 1> calls{
-        [&] { spare = allocate<uint64_t>(kWords); },
-        [&] { words_ = allocate<uint64_t>(kWords); },
-        [&] { EXPECT_OK(halyard_free(spare)); },
-        [&] { EXPECT_OK(halyard_register(registered_.data(), sizeof registered_)); },
-        [&] { half_ = make_group(ranks_from(my_rank() % 2, job_size(), 2)); },
-        [&] { EXPECT_OK(halyard_group_create_within(HALYARD_WORLD, all.data(), all.size(), 1, &inner_)); },
-        [&] { in_half_.emplace(half_, torus(half_, 100)); },
-        [&] { in_world_.emplace(HALYARD_WORLD, torus(HALYARD_WORLD, 200)); }};
-    for (const auto& call : calls) reach_call(), call();
-  }
-
-  halyard_status allocate_later() {
-    reach_call();
-    if (const halyard_status status = halyard_sync(HALYARD_WORLD)) return status;
-    reach_call();
-    later_ = allocate<uint64_t>(kWords);
-    reach_call();
-    if (const halyard_status status = halyard_sync(HALYARD_WORLD)) return status;
-    reach_call();
-    return halyard_free(std::exchange(later_, nullptr));
+    const std::array<std::function<halyard_status()>, kCalls - 1> calls{
+        [&] { return allocate_words(spare); },
+        [&] { return allocate_words(words_); },
+        [&] { return halyard_free(spare); },
+        [&] { return halyard_register(registered_.data(), sizeof registered_); },
+        [&] { return halyard_group_create(half.data(), half.size(), 0, &half_); },
+        [&] { return halyard_group_create_within(HALYARD_WORLD, all.data(), all.size(), 1, &inner_); },
+        [&] { return make_exchange(in_half_, half_, 100); },
+        [&] { return make_exchange(in_world_, HALYARD_WORLD, 200); },
+        [&] { return halyard_sync(HALYARD_WORLD); },
+        [&] { return allocate_words(spare); },
+        [&] { return halyard_sync(HALYARD_WORLD); },
+        [&] { return halyard_free(spare); }};
+    for (int call = 1; call < kCalls; ++call) {
+      if (call == point_ && is_first_) harm_();
+      TRY(calls[call - 1]());
+    }
+    return HALYARD_OK;
   }
 
   void use_everything() {
@@ -112,10 +108,8 @@ class Program {
   const int victim_;
   const int point_;
   const std::function<void()> harm_;
-  int calls_ = 0;
-  uint32_t incarnation_ = 0;
+  bool is_first_ = true;
   uint64_t* words_ = nullptr;
-  uint64_t* later_ = nullptr;
   std::array<uint64_t, kWords> registered_{};
   halyard_group half_ = nullptr;
   halyard_group inner_ = nullptr;
@@ -142,43 +136,6 @@ TEST_P(Call, IsLeftHalfDone) {
   };
   Program(kInner, GetParam(), harm).run();
 }
-
-// The free does not report the failure, so the quiet must say that the get was given up.
-void lose_a_reply_in_a_free(bool recover_first) {
-  constexpr int kSlow = 1;
-  const halyard_init_options options{.size = sizeof options, .set_up_despite_failure = 1};
-  const uint32_t incarnation = join(&options);
-  auto* process = allocate<uint64_t>();
-  auto* spare = allocate<uint64_t>();
-  *process = getpid();
-  uint64_t slow = 0;
-  if (incarnation == 0) {
-    ASSERT_OK(halyard_barrier(HALYARD_WORLD));
-    ASSERT_OK(halyard_get(nullptr, &slow, process, 8, kSlow));
-    lose(2, HALYARD_WORLD);
-  }
-  uint64_t fetched = 0;
-  if (my_rank() == 0) {
-    kill(static_cast<pid_t>(slow), SIGSTOP);
-    await_stopped(static_cast<pid_t>(slow));
-    ASSERT_OK(halyard_get_nbi(nullptr, &fetched, process, 8, kSlow));
-  }
-  ASSERT_OK(halyard_free(spare));
-  if (my_rank() == 0) kill(static_cast<pid_t>(slow), SIGCONT);
-  if (recover_first) {
-    ASSERT_OK(recover(HALYARD_WORLD));
-  }
-  if (my_rank() == 0) {
-    const halyard_status status = halyard_quiet_ranks(nullptr, &kSlow, 1);
-    EXPECT_STATUS(status, fetched == slow ? HALYARD_OK : HALYARD_PEER_FAILED);
-    EXPECT_OK(halyard_quiet_ranks(nullptr, &kSlow, 1));
-  }
-  ASSERT_OK(recover(HALYARD_WORLD));
-  EXPECT_OK(halyard_finalize());
-}
-
-TEST(Alone, AFreeThatGoesAheadDoesNotHideThatAReplyWasLost) { lose_a_reply_in_a_free(false); }
-TEST(Alone, ARecoveryDoesNotHideThatAReplyWasLost) { lose_a_reply_in_a_free(true); }
 
 using Moment = testing::TestWithParam<int>;
 INSTANTIATE_TEST_SUITE_P(SetUp, Moment, testing::Range(0, 1000));

@@ -38,8 +38,7 @@ TEST(Standstill, OfExchangesIsAMismatch) {
                        Exchange(HALYARD_WORLD, torus(HALYARD_WORLD, 8))};
   // With a second thread, nothing but a standstill shows it.
   std::thread([&] { expect_standstill(exchanges[my_rank()].step(0)); }).join();
-  ASSERT_OK(halyard_recover(HALYARD_WORLD));
-  EXPECT_OK(exchanges[0].step(1));
+  EXPECT_STATUS(exchanges[0].step(1), HALYARD_MISMATCH);
   EXPECT_OK(halyard_finalize());
 }
 
@@ -56,14 +55,6 @@ TEST(Standstill, OfSeveralThreadsIsAMismatch) {
   signal_to(my_rank(), cue);
   idle.join();
   waiting.join();
-  EXPECT_OK(halyard_finalize());
-}
-
-TEST(Standstill, OfWaitsForWordsAloneIsAMismatch) {
-  join();
-  auto* never = allocate<uint64_t>();
-  alarm(10);
-  EXPECT_STATUS(await_rank(1 - my_rank(), never), HALYARD_MISMATCH);
   EXPECT_OK(halyard_finalize());
 }
 

@@ -1,4 +1,3 @@
-#include <atomic>
 #include <thread>
 
 #include "collective/helpers.h"
@@ -34,10 +33,6 @@ TEST(Group, NeedsOnlyItsMembers) {
 TEST(Group, RefusesBadArguments) {
   halyard_group group = nullptr;
   const int self = my_rank();
-  for (const std::vector<int>& ranks : {std::vector<int>{}, {self, self}, {self, -1}, {self, job_size()}, {self + 1}})
-    EXPECT_STATUS(halyard_group_create(ranks.data(), ranks.size(), 0, &group), HALYARD_INVALID_ARGUMENT);
-  EXPECT_STATUS(halyard_group_create(nullptr, 1, 0, &group), HALYARD_INVALID_ARGUMENT);
-  EXPECT_STATUS(halyard_group_create(&self, 1, 0, nullptr), HALYARD_INVALID_ARGUMENT);
   int rank = 0;
   EXPECT_STATUS(halyard_group_rank_of(HALYARD_WORLD, job_size(), &rank), HALYARD_INVALID_ARGUMENT);
   EXPECT_STATUS(halyard_group_destroy(HALYARD_WORLD), HALYARD_INVALID_ARGUMENT);
@@ -48,9 +43,16 @@ TEST(Group, RefusesBadArguments) {
   EXPECT_OK(halyard_halo_destroy(exchange.halo()));
   destroy(group);
   EXPECT_STATUS(halyard_group_destroy(group), HALYARD_INVALID_ARGUMENT);
+
+  for (const std::vector<int>& ranks : {std::vector<int>{}, {self, self}, {self, -1}, {self, job_size()}, {self + 1}}) {
+    EXPECT_STATUS(halyard_group_create(ranks.data(), ranks.size(), 0, &group), HALYARD_INVALID_ARGUMENT);
+    begin_another_job();
+  }
+  EXPECT_STATUS(halyard_group_create(nullptr, 1, 0, &group), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_group_create(&self, 1, 0, nullptr), HALYARD_INVALID_ARGUMENT);
+  begin_another_job();
 }
 
-// Each new group takes over the memory, and every other one the id, of a group that has streamed data and recovered.
 TEST(Group, UsingItOrItsHaloObjectAfterDestructionIsAnError) {
   const halyard_group group = make_group(ranks_from(0, job_size()));
   Exchange exchange(group, torus(group, 100));
@@ -59,20 +61,20 @@ TEST(Group, UsingItOrItsHaloObjectAfterDestructionIsAnError) {
   // These take the memory and the slots that the destroyed objects had.
   const halyard_group later = make_group(ranks_from(0, job_size()));
   Exchange later_exchange(later, torus(later, 100));
+  EXPECT_OK(later_exchange.step(0));
+  destroy(everyone());  // so that no member is still in that step
 
   EXPECT_STATUS(halyard_halo_start(exchange.halo()), HALYARD_INVALID_ARGUMENT);
   EXPECT_THAT(last_message(), testing::HasSubstr("halo object, or it has been destroyed"));
   EXPECT_STATUS(halyard_halo_destroy(exchange.halo()), HALYARD_INVALID_ARGUMENT);
   EXPECT_STATUS(halyard_barrier(group), HALYARD_INVALID_ARGUMENT);
   EXPECT_THAT(last_message(), testing::HasSubstr("group, or it has been destroyed"));
-  EXPECT_STATUS(halyard_recover(group), HALYARD_INVALID_ARGUMENT);
   EXPECT_STATUS(halyard_sync(reinterpret_cast<halyard_group>(later_exchange.halo())), HALYARD_INVALID_ARGUMENT);
   int never_set = 0;
   EXPECT_STATUS(halyard_sync(reinterpret_cast<halyard_group>(&never_set)), HALYARD_INVALID_ARGUMENT);
 
-  EXPECT_OK(later_exchange.step(0));
-  EXPECT_OK(halyard_halo_destroy(later_exchange.halo()));
-  destroy(later);
+  EXPECT_STATUS(later_exchange.step(1), HALYARD_MISMATCH);
+  begin_another_job();
 }
 
 TEST(Group, MembersMayDestroyItAtDifferentTimes) {
@@ -82,8 +84,6 @@ TEST(Group, MembersMayDestroyItAtDifferentTimes) {
     const halyard_group group = everyone();
     if (my_rank() % 2 == 0) destroy(old);
     EXPECT_EQ(sum_over(group, 1), job_size());
-    ASSERT_OK(halyard_sync(HALYARD_WORLD));
-    ASSERT_OK(halyard_recover(group));
     std::vector<uint8_t> data(70'000);
     if (my_rank() == 0) fill(data.data(), data.size(), round);
     ASSERT_OK(halyard_broadcast(group, data.data(), data.size(), 0));
@@ -107,8 +107,7 @@ TEST(Group, EachThreadMayHaveItsOwn) {
         ASSERT_OK(exchange.step(step * 3 + thread));
         EXPECT_EQ(sum_over(group, step + thread), (step + thread) * job_size());
         if (step != 10 + thread) continue;
-        ASSERT_OK(halyard_sync(other));  // or the recovery could fail a member that is still in the reduction
-        ASSERT_OK(halyard_recover(group));
+        ASSERT_OK(halyard_sync(other));
       }
       EXPECT_OK(halyard_halo_destroy(exchange.halo()));
       destroy(group);
@@ -117,111 +116,35 @@ TEST(Group, EachThreadMayHaveItsOwn) {
   }
 }
 
-TEST(Recover, NeedsNoFailureAndMayBeRepeatedAtOnce) {
-  const halyard_group group = everyone();
-  for (int round = 0; round < 10; ++round) ASSERT_OK(halyard_recover(group));
-  EXPECT_EQ(sum_over(group, 1), job_size());
-  destroy(group);
-}
-
-TEST(Recover, FailsTheOtherMembersWaitsInThatGroupAlone) {
+TEST(Group, ThatBreaksFailsEveryThreadsWaitsInThatGroupAlone) {
+  if (job_size() == 1) GTEST_SKIP();
   auto* never = allocate<uint64_t>();
   const halyard_group group = everyone();
-  const int caller = job_size() - 1;
-  ASSERT_OK(halyard_sync(HALYARD_WORLD));
-  if (my_rank() != caller) {
+  const int breaker = job_size() - 1;
+  std::jthread waiter([&] {
     const halyard_wait_options options{.size = sizeof options, .group = group};
-    EXPECT_STATUS(my_rank() % 2 ? halyard_sync(group) : halyard_wait(never, HALYARD_NE, 0, &options, nullptr),
-                  HALYARD_PEER_FAILED);
-    EXPECT_EQ(halyard_last_error()->cause, HALYARD_CAUSE_RECOVERING);
-    EXPECT_EQ(halyard_last_error()->rank, caller);
-    EXPECT_STATUS(halyard_sync(group), HALYARD_PEER_FAILED);
-    int met = 0;
-    uint64_t seen = 0;
-    EXPECT_OK(halyard_test(never, HALYARD_NE, 0, nullptr, &met, &seen));
-  }
-  ASSERT_OK(halyard_recover(group));
-  EXPECT_EQ(sum_over(group, 1), job_size());
-  destroy(group);
+    EXPECT_STATUS(halyard_wait(never, HALYARD_NE, 0, &options, nullptr), HALYARD_MISMATCH);
+    EXPECT_EQ(halyard_last_error()->rank, breaker);
+  });
+  if (my_rank() == breaker) break_group(group);
+  waiter.join();
+  EXPECT_STATUS(halyard_sync(group), HALYARD_MISMATCH);
+  int met = 0;
+  EXPECT_OK(halyard_test(never, HALYARD_NE, 0, nullptr, &met, nullptr));
   EXPECT_OK(halyard_free(never));
+  destroy(group);
 }
 
-// Member 0 keeps going off to recover the parent, and leaves the others in a call on the child.
-TEST(Recover, OfAParentInterruptsMakingAndRecoveringAGroupWithinIt) {
+TEST(Group, ThatBreaksInterruptsTheMakingOfOneWithinIt) {
+  if (job_size() == 1) GTEST_SKIP();
   const halyard_group parent = everyone();
   const std::vector<int> ranks = ranks_from(0, job_size());
   halyard_group child = nullptr;
-  const auto create = [&] { return halyard_group_create_within(parent, ranks.data(), ranks.size(), 0, &child); };
-  const auto interrupt = [&](const std::function<halyard_status()>& call) {
-    ASSERT_OK(halyard_sync(HALYARD_WORLD));
-    if (my_rank() == 0)
-      std::this_thread::sleep_for(20ms);
-    else
-      EXPECT_STATUS(call(), HALYARD_PEER_FAILED);
-    ASSERT_OK(halyard_recover(parent));
-  };
-
-  interrupt(create);
-  ASSERT_OK(create());
-  EXPECT_EQ(sum_over(child, 1), job_size());
-  interrupt([&] { return halyard_recover(child); });
-  ASSERT_OK(halyard_recover(child));
-  EXPECT_EQ(sum_over(child, 1), job_size());
-  destroy(child);
+  if (my_rank() == 0)
+    std::this_thread::sleep_for(20ms), break_group(parent);
+  else
+    EXPECT_STATUS(halyard_group_create_within(parent, ranks.data(), ranks.size(), 0, &child), HALYARD_MISMATCH);
   destroy(parent);
-}
-
-TEST(Recover, FailsTheCallersOwnOtherThreads) {
-  auto* never = allocate<uint64_t>();
-  const halyard_group group = make_group({my_rank()});
-  std::atomic<bool> failed = false;
-  std::jthread waiter([&] {
-    const halyard_wait_options options{.size = sizeof options, .group = group};
-    EXPECT_STATUS(halyard_wait(never, HALYARD_NE, 0, &options, nullptr), HALYARD_PEER_FAILED);
-    failed = true;
-  });
-  // A recovery of one member is over long before the waiter wakes. More are needed only if it had not begun to wait.
-  for (int tries = 0; tries < 100 && !failed; ++tries) {
-    std::this_thread::sleep_for(50ms);
-    ASSERT_OK(halyard_recover(group));
-  }
-  ASSERT_TRUE(failed);
-  waiter.join();
-  destroy(group);
-  EXPECT_OK(halyard_free(never));
-}
-
-TEST(Recover, CompletesTheWritesOfEveryContext) {
-  auto* count = allocate<uint64_t>();
-  halyard_context context = nullptr;
-  ASSERT_OK(halyard_context_create(&context));
-  const halyard_group group = everyone();
-  for (int add = 0; add < 500; ++add)
-    ASSERT_OK(halyard_atomic_nbi(context, HALYARD_ATOMIC_ADD, count, 8, 1, 0, nullptr, (my_rank() + 1) % job_size()));
-  ASSERT_OK(halyard_recover(group));
-  EXPECT_EQ(std::atomic_ref(*count).load(), 500);
-  EXPECT_OK(halyard_context_destroy(context));
-  destroy(group);
-  EXPECT_OK(halyard_free(count));
-}
-
-// The put is long, and between two leaves of the tree, so that the recovery's own messages do not queue behind it.
-TEST(Recover, WaitsForAPutThatTakesLongerThanItWould) {
-  constexpr size_t kBytes = 48 << 20;
-  const int last = job_size() - 1;
-  const int sender = std::max(last - 1, 0);
-  auto* target = allocate<uint8_t>(kBytes);
-  auto* landed = allocate<uint64_t>();
-  const halyard_group group = everyone();
-  const std::vector<uint8_t> source(my_rank() == sender ? kBytes : 0, 1);
-  if (my_rank() == sender) {
-    ASSERT_OK(halyard_put_signal_nbi(nullptr, target, source.data(), kBytes, landed, 1, HALYARD_SIGNAL_SET, last));
-  }
-  ASSERT_OK(halyard_recover(group));
-  EXPECT_EQ(std::atomic_ref(*landed).load(), my_rank() == last);
-  destroy(group);
-  EXPECT_OK(halyard_free(landed));
-  EXPECT_OK(halyard_free(target));
 }
 
 }  // namespace

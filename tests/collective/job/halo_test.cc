@@ -63,40 +63,38 @@ TEST(Halo, TwoObjectsMayBeInFlightAtOnce) {
   EXPECT_OK(halyard_halo_destroy(second.halo()));
 }
 
-TEST(Halo, StartsAfreshAfterARecoveryInMidStep) {
-  const halyard_group group = make_group(ranks_from(0, job_size()));
-  Exchange exchange(group, torus(group, 20'000));
-  uint64_t stamp = 0;
-  for (int round = 0; round < 6; ++round) {
-    for (int step = 0; step <= round; ++step) ASSERT_OK(exchange.step(++stamp));
-    if ((my_rank() + round) % 2) {
-      ASSERT_OK(exchange.start(0));
-    }
-    ASSERT_OK(halyard_sync(HALYARD_WORLD));
-    ASSERT_OK(halyard_recover(group));
-  }
-  EXPECT_OK(halyard_halo_destroy(exchange.halo()));
-  EXPECT_OK(halyard_group_destroy(group));
-}
-
 TEST(Halo, RefusesCallsOutOfOrder) {
   Exchange exchange(HALYARD_WORLD, ring(8, 8));
   const halyard_halo halo = exchange.halo();
   void* out = nullptr;
   const void* in = nullptr;
-  EXPECT_STATUS(halyard_halo_wait(halo), HALYARD_INVALID_ARGUMENT);
   EXPECT_STATUS(halyard_halo_inbox(halo, 0, &in), HALYARD_INVALID_ARGUMENT);
   EXPECT_STATUS(halyard_halo_outbox(halo, 2, &out), HALYARD_INVALID_ARGUMENT);
   ASSERT_OK(exchange.step(1));
-  EXPECT_STATUS(halyard_halo_wait(halo), HALYARD_INVALID_ARGUMENT);
   EXPECT_STATUS(halyard_halo_inbox(halo, 2, &in), HALYARD_INVALID_ARGUMENT);
   ASSERT_OK(exchange.start(2));
-  EXPECT_STATUS(halyard_halo_start(halo), HALYARD_INVALID_ARGUMENT);
   EXPECT_STATUS(halyard_halo_outbox(halo, 0, &out), HALYARD_INVALID_ARGUMENT);
   EXPECT_STATUS(halyard_halo_inbox(halo, 0, &in), HALYARD_INVALID_ARGUMENT);
   ASSERT_OK(exchange.finish(2));
-  EXPECT_STATUS(halyard_halo_start(nullptr), HALYARD_INVALID_ARGUMENT);
   EXPECT_OK(halyard_halo_destroy(halo));
+
+  const std::array<halyard_status (*)(Exchange&), 3> mistakes{
+      [](Exchange& each) { return halyard_halo_wait(each.halo()); },
+      [](Exchange& each) {
+        EXPECT_OK(each.step(1));
+        return halyard_halo_wait(each.halo());
+      },
+      [](Exchange& each) {
+        EXPECT_OK(each.start(1));
+        return halyard_halo_start(each.halo());
+      },
+  };
+  for (const auto mistake : mistakes) {
+    Exchange broken(HALYARD_WORLD, ring(8, 8));
+    EXPECT_STATUS(mistake(broken), HALYARD_INVALID_ARGUMENT);
+    EXPECT_STATUS(broken.step(2), HALYARD_MISMATCH);
+    EXPECT_OK(halyard_halo_destroy(broken.halo()));
+  }
 }
 
 // The neighbour on the left sends (step, rank) to the right.
@@ -108,10 +106,6 @@ TEST(Halo, SendsWhatIsWrittenThroughPointersThatWereAskedForOnce) {
   const void* in = nullptr;
   ASSERT_OK(halyard_halo_outbox(exchange.halo(), 0, &out));
   for (int step = 1; step <= 12; ++step) {
-    if (step == 8) {
-      ASSERT_OK(halyard_sync(HALYARD_WORLD));
-      ASSERT_OK(halyard_recover(HALYARD_WORLD));
-    }
     *static_cast<uint64_t*>(out) = ring_value(step, my_rank());
     ASSERT_OK(halyard_halo_start(exchange.halo()));
     ASSERT_OK(halyard_halo_wait(exchange.halo()));
@@ -161,6 +155,70 @@ TEST(Halo, KeepsEveryPointerRightHoweverLongAProgramGoesOnAsking) {
     for (const void* in : inboxes) EXPECT_EQ(*static_cast<const uint64_t*>(in), ring_value(step, my_rank() - 1));
   }
   EXPECT_OK(halyard_halo_destroy(exchange.halo()));
+}
+
+TEST(Halo, AnyKindOfStartGoesWithAnyKindOfWaitOrTest) {
+  std::vector<halyard_edge> edges = torus(HALYARD_WORLD, 3001);
+  edges.push_back({HALYARD_NO_MEMBER, 0, 0, 8, 0});
+  edges.push_back({(my_rank() + 1) % job_size(), 100, 101, 300'001, 0});
+  edges.push_back({(my_rank() + job_size() - 1) % job_size(), 101, 100, 0, 300'001});
+  Exchange exchange(HALYARD_WORLD, edges);
+  for (int step = 1; step <= 15; ++step) {
+    ASSERT_OK((step + my_rank()) % 3 ? exchange.start_with_loans(step) : exchange.start(step));
+    const int way = (step + 2 * my_rank()) % 5;
+    for (int done = way > 1; !done;)
+      ASSERT_OK(way ? exchange.finish_with_loans(step, &done) : halyard_halo_test(exchange.halo(), &done));
+    ASSERT_OK(way == 2 ? exchange.finish(step) : exchange.finish_with_loans(step));
+    const void* in = nullptr;
+    EXPECT_STATUS(halyard_halo_inbox(exchange.halo(), 0, &in), way == 2 ? HALYARD_OK : HALYARD_INVALID_ARGUMENT);
+  }
+  EXPECT_OK(halyard_halo_destroy(exchange.halo()));
+}
+
+TEST(Halo, AnOutboxMayChangeOnceItsStartHasReturnedAndOutlastsLoans) {
+  constexpr size_t kBytes = 300'000;
+  Exchange exchange(HALYARD_WORLD, ring(kBytes, 0));
+  void* out = nullptr;
+  const void* in = nullptr;
+  ASSERT_OK(halyard_halo_outbox(exchange.halo(), 0, &out));
+  fill(out, kBytes, 0);
+  for (int step = 0; step < 4; ++step) {
+    ASSERT_OK(halyard_halo_start(exchange.halo()));
+    fill(out, kBytes, step + 1);
+    ASSERT_OK(halyard_halo_wait(exchange.halo()));
+    ASSERT_OK(halyard_halo_inbox(exchange.halo(), 1, &in));
+    EXPECT_TRUE(is_filled(in, kBytes, step));
+    for (int loan = 0; loan < step; ++loan) {
+      ASSERT_OK(exchange.start_with_loans(loan));
+      ASSERT_OK(exchange.finish_with_loans(loan));
+    }
+  }
+  EXPECT_OK(halyard_halo_destroy(exchange.halo()));
+}
+
+TEST(Halo, AFunctionThatIsLentAStripCannotEndTheObject) {
+  const Exchange exchange(HALYARD_WORLD, ring(8, 0));
+  const auto meddle = [](size_t, auto*, size_t, void* halo) {
+    EXPECT_STATUS(halyard_halo_destroy(static_cast<halyard_halo>(halo)), HALYARD_INVALID_ARGUMENT);
+    EXPECT_STATUS(halyard_finalize(), HALYARD_INVALID_ARGUMENT);
+    EXPECT_THAT(last_message(), HasSubstr("packs or unpacks"));
+  };
+  EXPECT_OK(halyard_halo_start_with(exchange.halo(), meddle, exchange.halo()));
+  EXPECT_OK(halyard_halo_wait_with(exchange.halo(), meddle, exchange.halo()));
+  EXPECT_OK(halyard_halo_destroy(exchange.halo()));
+}
+
+TEST(Halo, ANullFunctionOrAWaitFromInsideOneBreaksTheObject) {
+  Exchange first(HALYARD_WORLD, ring(8, 0)), second(HALYARD_WORLD, ring(8, 0));
+  EXPECT_STATUS(halyard_halo_start_with(first.halo(), nullptr, nullptr), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(first.start_with_loans(1), HALYARD_MISMATCH);
+  const halyard_pack wait = [](size_t, void*, size_t, void* halo) {
+    EXPECT_STATUS(halyard_halo_wait(static_cast<halyard_halo>(halo)), HALYARD_INVALID_ARGUMENT);
+  };
+  EXPECT_OK(halyard_halo_start_with(second.halo(), wait, second.halo()));
+  EXPECT_STATUS(halyard_halo_wait(second.halo()), HALYARD_MISMATCH);
+  EXPECT_OK(halyard_halo_destroy(first.halo()));
+  EXPECT_OK(halyard_halo_destroy(second.halo()));
 }
 
 TEST(Halo, SendsNothingAlongAnEdgeWithNoNeighbour) {

@@ -56,43 +56,52 @@ TEST(Heap, SaysWhenItIsFull) {
 TEST(Heap, RefusesBadArguments) {
   void* memory = nullptr;
   size_t size = 0;
-  EXPECT_STATUS(halyard_alloc(8, 3, &memory), HALYARD_INVALID_ARGUMENT);
-  EXPECT_STATUS(halyard_alloc(8, size_t{2} << 30, &memory), HALYARD_INVALID_ARGUMENT);
-  EXPECT_STATUS(halyard_alloc(8, 0, nullptr), HALYARD_INVALID_ARGUMENT);
   char* block = allocate<char>(100);
   EXPECT_STATUS(halyard_free(block + 64), HALYARD_INVALID_ARGUMENT);
   EXPECT_STATUS(halyard_free(&size), HALYARD_INVALID_ARGUMENT);
-  EXPECT_STATUS(halyard_register(block, 10), HALYARD_INVALID_ARGUMENT);
-  EXPECT_STATUS(halyard_register(nullptr, 10), HALYARD_INVALID_ARGUMENT);
   EXPECT_OK(halyard_free(block));
   EXPECT_STATUS(halyard_free(block), HALYARD_INVALID_ARGUMENT);
   EXPECT_STATUS(halyard_allocation_size(block, &size), HALYARD_INVALID_ARGUMENT);
   EXPECT_OK(halyard_free(nullptr));
+
+  block = allocate<char>(100);
+  EXPECT_STATUS(halyard_alloc(8, 3, &memory), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_alloc(8, size_t{2} << 30, &memory), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_alloc(8, 0, nullptr), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_register(block, 10), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_register(nullptr, 10), HALYARD_INVALID_ARGUMENT);
+  begin_another_job();
 }
 
-TEST(Heap, DisagreementIsAnErrorEverywhereAndChangesNothing) {
+TEST(Heap, DisagreementIsAnErrorEverywhereAndChangesNoMemory) {
   if (job_size() == 1) GTEST_SKIP();
-  char* first = allocate<char>(64);
-  char* second = allocate<char>(64);
-  char* expected = allocate<char>(64);
-  ASSERT_OK(halyard_free(expected));
-  *first = *second = 1;
-
+  char* first = nullptr;
+  char* second = nullptr;
   void* memory = nullptr;
-  EXPECT_STATUS(halyard_alloc(is_last() ? 101 : 100, 0, &memory), HALYARD_MISMATCH);
-  EXPECT_THAT(last_message(), testing::AllOf(HasSubstr("100 bytes"), HasSubstr("101 bytes")));
-  EXPECT_STATUS(halyard_alloc(is_last() ? SIZE_MAX : 100, 0, &memory), HALYARD_MISMATCH);
-  EXPECT_STATUS(halyard_alloc(100, my_rank() == 0 ? 128 : 0, &memory), HALYARD_MISMATCH);
-  EXPECT_STATUS(halyard_free(is_last() ? first : second), HALYARD_MISMATCH);
-  EXPECT_STATUS(is_last() ? halyard_free(first) : halyard_alloc(100, 0, &memory), HALYARD_MISMATCH);
-  EXPECT_STATUS(is_last() ? halyard_sync(HALYARD_WORLD) : halyard_free(first), HALYARD_MISMATCH);
   std::array<char, 16> local;
-  EXPECT_STATUS(halyard_register(local.data(), is_last() ? 8 : 16), HALYARD_MISMATCH);
-
-  EXPECT_STATUS(halyard_is_symmetric(local.data(), 8), HALYARD_INVALID_ARGUMENT);
-  EXPECT_EQ(*first + *second, 2);
-  EXPECT_EQ(allocate<char>(64), expected);
-  for (char* block : {first, second, expected}) EXPECT_OK(halyard_free(block));
+  const std::vector<std::function<halyard_status()>> calls{
+      [&] { return halyard_alloc(is_last() ? 101 : 100, 0, &memory); },
+      [&] { return halyard_alloc(is_last() ? SIZE_MAX : 100, 0, &memory); },
+      [&] { return halyard_alloc(100, my_rank() == 0 ? 128 : 0, &memory); },
+      [&] { return halyard_free(is_last() ? first : second); },
+      [&] { return is_last() ? halyard_free(first) : halyard_alloc(100, 0, &memory); },
+      [&] { return is_last() ? halyard_sync(HALYARD_WORLD) : halyard_free(first); },
+      [&] { return halyard_register(local.data(), is_last() ? 8 : 16); },
+  };
+  for (const auto& call : calls) {
+    first = allocate<char>(64);
+    second = allocate<char>(64);
+    *first = *second = 1;
+    EXPECT_STATUS(call(), HALYARD_MISMATCH);
+    if (&call == calls.data()) {
+      EXPECT_THAT(last_message(), testing::AllOf(HasSubstr("100 bytes"), HasSubstr("101 bytes")));
+    }
+    EXPECT_STATUS(halyard_is_symmetric(local.data(), 8), HALYARD_INVALID_ARGUMENT);
+    EXPECT_EQ(*first + *second, 2);
+    EXPECT_STATUS(halyard_alloc(64, 0, &memory), HALYARD_MISMATCH);
+    EXPECT_EQ(memory, nullptr);
+    begin_another_job();
+  }
 }
 
 TEST(Heap, RegisteredMemoryCanBeWrittenAtOnce) {

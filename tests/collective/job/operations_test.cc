@@ -115,6 +115,66 @@ TEST(Allreduce, GivesEveryoneTheSameBits) {
   EXPECT_THAT(sums, testing::Each(sum));
 }
 
+// The order in which these are added shows in the last bits of their sum.
+std::vector<double> uneven_values(size_t count) {
+  std::vector<double> values(count);
+  for (size_t at = 0; at < count; ++at) values[at] = std::exp((my_rank() * 31 + at % 97) % 23 * 0.7) / 3;
+  return values;
+}
+
+void expect_the_same_everywhere(const std::vector<double>& own) {
+  std::vector<double> firsts = own;
+  ASSERT_OK(halyard_broadcast(HALYARD_WORLD, firsts.data(), firsts.size() * sizeof(double), 0));
+  EXPECT_TRUE(own == firsts) << own.size();
+}
+
+// The counts go in one round, in two, along the tree of 19 members, and round the ring.
+TEST(Allreduce, GivesTheSameBitsEverywhereAndEveryTimeThoughAMemberRoundsItsOwnWay) {
+  for (const size_t count : {50, 9000, 35'000, 50'001}) {
+    const std::vector<double> mine = uneven_values(count);
+    std::array<std::vector<double>, 2> sums{mine, mine};
+    std::fesetround(my_rank() == job_size() / 2 ? FE_UPWARD : FE_TONEAREST);
+    EXPECT_OK(halyard_allreduce(HALYARD_WORLD, mine.data(), sums[0].data(), count, HALYARD_DOUBLE, HALYARD_SUM));
+    EXPECT_OK(halyard_allreduce(HALYARD_WORLD, sums[1].data(), sums[1].data(), count, HALYARD_DOUBLE, HALYARD_SUM));
+    std::fesetround(FE_TONEAREST);
+    EXPECT_TRUE(sums[0] == sums[1]) << count;
+    expect_the_same_everywhere(sums[0]);
+  }
+}
+
+TEST(Collectives, GoRoundTheRingSeveralTimes) {
+  if (job_size() > 5) GTEST_SKIP() << "it would take more data than a test should";
+  const size_t share = 140'003;  // over two laps of two slots
+  std::vector<int64_t> words(share * job_size());
+  std::iota(&words[share * my_rank()], &words[share * my_rank()] + share, share * my_rank());
+  ASSERT_OK(halyard_allgather(HALYARD_WORLD, &words[share * my_rank()], words.data(), share * 8));
+  ASSERT_OK(halyard_allreduce(HALYARD_WORLD, words.data(), words.data(), words.size(), HALYARD_INT64, HALYARD_SUM));
+  if (my_rank() != job_size() / 2) std::ranges::fill(words, -1);
+  ASSERT_OK(halyard_broadcast(HALYARD_WORLD, words.data(), words.size() * 8, job_size() / 2));
+  size_t wrong = 0;
+  for (size_t at = 0; at < words.size(); ++at) wrong += words[at] != static_cast<int64_t>(at) * job_size();
+  EXPECT_EQ(wrong, 0);
+}
+
+// A vector loop has a head and a tail, and the magnitudes' order is not that of the bits.
+TEST(Allreduce, MinAndMaxAreRightAtEveryPosition) {
+  const auto value = [](int rank, size_t at) { return static_cast<float>((rank * 7 + at * 13) % 19) - 9.5F; };
+  for (const halyard_reduction reduction : {HALYARD_MIN, HALYARD_MAX}) {
+    std::array<float, 77> floats;
+    std::array<double, 77> doubles;
+    for (size_t at = 0; at < floats.size(); ++at) doubles[at] = floats[at] = value(my_rank(), at);
+    ASSERT_OK(halyard_allreduce(HALYARD_WORLD, &floats, &floats, floats.size(), HALYARD_FLOAT, reduction));
+    ASSERT_OK(halyard_allreduce(HALYARD_WORLD, &doubles, &doubles, doubles.size(), HALYARD_DOUBLE, reduction));
+    for (size_t at = 0; at < floats.size(); ++at) {
+      float expected = value(0, at);
+      for (int rank = 1; rank < job_size(); ++rank)
+        expected = reduction == HALYARD_MIN ? std::min(expected, value(rank, at)) : std::max(expected, value(rank, at));
+      EXPECT_EQ(floats[at], expected);
+      EXPECT_EQ(doubles[at], expected);
+    }
+  }
+}
+
 TEST(Allreduce, IsRightIfItsBuffersOverlapInPart) {
   for (const size_t count : {3, 100, 1000, 100'000}) {
     for (const size_t shift : {0, 2}) {
@@ -159,23 +219,24 @@ TEST(Allreduce, NeverSplitsAnElement) {
   }
 }
 
-TEST(Collectives, DisagreementIsAnErrorEverywhereAndChangesNothing) {
+TEST(Collectives, DisagreementIsAnErrorEverywhereAndChangesNoData) {
   if (job_size() == 1) GTEST_SKIP();
   std::vector<int32_t> data(100'000, my_rank());
+  const auto fresh = [] { return make_group(ranks_from(0, job_size())); };
   for (const int odd_one : {0, job_size() - 1}) {
     const bool odd = my_rank() == odd_one;
     void* memory = data.data();
-    EXPECT_STATUS(halyard_broadcast(HALYARD_WORLD, memory, odd ? 400'000 : 4, 0), HALYARD_MISMATCH);
-    EXPECT_STATUS(halyard_broadcast(HALYARD_WORLD, memory, 4, odd), HALYARD_MISMATCH);
-    EXPECT_STATUS(halyard_allgather(HALYARD_WORLD, memory, memory, odd ? 8 : 4), HALYARD_MISMATCH);
-    EXPECT_STATUS(
-        halyard_allreduce(HALYARD_WORLD, memory, memory, 50'000, HALYARD_INT32, odd ? HALYARD_MIN : HALYARD_MAX),
-        HALYARD_MISMATCH);
+    EXPECT_STATUS(halyard_broadcast(fresh(), memory, odd ? 400'000 : 4, 0), HALYARD_MISMATCH);
+    EXPECT_STATUS(halyard_broadcast(fresh(), memory, 4, odd), HALYARD_MISMATCH);
+    EXPECT_STATUS(halyard_allgather(fresh(), memory, memory, odd ? 8 : 4), HALYARD_MISMATCH);
+    EXPECT_STATUS(halyard_allreduce(fresh(), memory, memory, 50'000, HALYARD_INT32, odd ? HALYARD_MIN : HALYARD_MAX),
+                  HALYARD_MISMATCH);
     EXPECT_THAT(last_message(), testing::HasSubstr("50000 elements of HALYARD_INT32 with HALYARD_MIN"));
-    EXPECT_STATUS(odd ? halyard_sync(HALYARD_WORLD) : halyard_broadcast(HALYARD_WORLD, memory, 4, 0), HALYARD_MISMATCH);
+    EXPECT_STATUS(odd ? halyard_sync(fresh()) : halyard_broadcast(fresh(), memory, 4, 0), HALYARD_MISMATCH);
     EXPECT_THAT(last_message(), testing::HasSubstr("rank " + std::to_string(odd_one) + " called a barrier"));
   }
   EXPECT_EQ(std::ranges::count(data, my_rank()), data.size());
+  begin_another_job();
 }
 
 TEST(Collectives, RefuseBadArguments) {
@@ -196,6 +257,7 @@ TEST(Collectives, RefuseBadArguments) {
            halyard_allreduce_with(HALYARD_WORLD, &word, &word, 1, 8, nullptr, nullptr),
        })
     EXPECT_STATUS(status, HALYARD_INVALID_ARGUMENT);
+  begin_another_job();
 }
 
 }  // namespace

@@ -60,5 +60,35 @@ TEST(Tree, KeepsAHostTogetherHoweverItsMembersAreListed) {
   }
 }
 
+// At each step the partners choose each other, and each speaks for just what it has heard of.
+TEST(Butterfly, TellsEveryMemberOfAllTheOthersOnce) {
+  for (const size_t size : {2, 4, 8}) {
+    const std::vector<HostIndex> hosts = spread_over(size, 1);
+    std::vector<std::vector<ButterflyStep>> plans;
+    std::vector<std::pair<size_t, size_t>> known;
+    for (size_t member = 0; member < size; ++member) {
+      plans.push_back(plan_butterfly(hosts, member));
+      known.emplace_back(member, member + 1);
+    }
+    for (size_t step = 0; step < plans[0].size(); ++step) {
+      const auto before = known;
+      for (size_t member = 0; member < size; ++member) {
+        const auto [other, branch] = plans[member].at(step);
+        auto& [begin, end] = known[member];
+        EXPECT_EQ(plans[other].at(step).partner, member);
+        EXPECT_EQ(before[other], std::pair(branch.begin, branch.end));
+        EXPECT_TRUE(branch.begin == end || branch.end == begin);
+        known[member] = {std::min(begin, branch.begin), std::max(end, branch.end)};
+      }
+    }
+    EXPECT_EQ(std::ranges::count(known, std::pair(size_t{0}, size)), size);
+  }
+}
+
+TEST(Butterfly, AddsNoPartnerOnSeveralHostsOrInALargeGroup) {
+  for (const auto& hosts : {spread_over(4, 2), spread_over(16, 1), spread_over(4096, 1), spread_over(4096, 1000)})
+    EXPECT_TRUE(plan_butterfly(hosts, 0).empty());
+}
+
 }  // namespace
 }  // namespace halyard

@@ -19,9 +19,10 @@ PACED = {"rate": 40, "bytes": "2MiB"}
 FULL_QUEUE = {"megabits": 30, "packets": 100}
 
 
-def scenario(isolated=True):
+def scenario(isolated=True, relays=True):
+    """Without `relays` no launcher answers the ranks that call it as one, so a cut between two hosts is a failure."""
     def register(function):
-        function.isolated = isolated
+        function.isolated, function.relays = isolated, relays
         SCENARIOS[function.__name__.replace("_", "-")] = function
         return function
     return register
@@ -31,12 +32,10 @@ def expect_answers(report):
     """The judge has held the answers to the 3 s. This makes sure that the faults were what their names say."""
     for answer in report["answers"]:
         name = answer["fault"]
-        if answer["phase"] in ("takeover", "restore"):
-            continue  # halyard_checkpoint_loop absorbs a failure that comes while it recovers
-        expect(answer["answered"] > 0 or "1.5s" in name or name == "brief-cut", f"nobody had to answer {answer}")
+        if answer["phase"] == "takeover":
+            continue  # halyard_rejoin absorbs a failure that comes while it waits
+        expect(answer["calls"] or "1.5s" in name or name == "brief-cut", f"nobody had to answer {answer}")
         expect("recover" in answer["calls"] or "in-recovery" not in name, f"it missed the recovery: {answer}")
-        if name == "quick-restart":
-            expect(answer["replaced_s"] < answer["running_again_s"], f"the restart was not quick: {answer}")
     return report
 
 

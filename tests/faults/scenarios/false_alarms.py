@@ -1,6 +1,7 @@
 """Trouble that is not a failure, so nobody may be evicted."""
 
 import os
+import re
 import signal
 import subprocess
 import time
@@ -54,7 +55,7 @@ def calm(setting, cause="loss", seconds=30, hosts=8, ranks=64, cores=4, rate=10)
         expect("faults" in options, f"{cause} is not a cause")
 
     report = job.finish(stop="faults" not in options)
-    expect(report["processes"] == ranks, f"ranks were replaced: {report}")
+    expect(len(list(job.records.rglob("*.events"))) == ranks, f"the job was restarted: {report}")
     if cause == "compute-60s":
         expect(any('"computed"' in path.read_text() for path in job.records.rglob("*.events")), "nobody computed")
     return {**report, "calm_seconds": seconds}
@@ -101,5 +102,6 @@ def own_namespaces(setting):
         job.await_matches(r"incarnation 0 began", job.ranks, START_SECONDS)
         send_signal(job.launchers[0].pids_of(5), signal.SIGSTOP)
         job.await_matches(r"rank 5 incarnation 1 began", 1)
-        expect("last acted" not in job.output(), f"a healthy rank was lost:\n{job.output()}")
+        blamed = re.findall(r"halyard: rank (\d+) .*restarting every rank", job.output())
+        expect(blamed == ["5"] and "is out" not in job.output(), f"a healthy rank was lost: {job.launchers[0].log}")
     return {}

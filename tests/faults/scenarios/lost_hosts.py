@@ -18,8 +18,9 @@ def hosts(setting, kinds=",".join(host_faults.KINDS), rounds=1, hosts=8, ranks=1
           bytes="2MiB", impair=""):
     """Cuts, lost hosts and paused hosts, with the job coming back after each."""
     options = {"rate": rate, "bytes": bytes, "groups": groups}
-    job = CheckJob(setting, Network(hosts + 1), hosts, ranks, options, {"HALYARD_IMPAIR": impair}).start_all()
     deck = kinds.split(",") * rounds
+    environment = {"HALYARD_IMPAIR": impair, "HALYARD_RELAY": "off" if host_faults.PARTIAL_CUTS.intersection(deck) else "on"}
+    job = CheckJob(setting, Network(hosts + 1), hosts, ranks, options, environment).start_all()
     setting.rng.shuffle(deck)
     for kind in deck:
         time.sleep(setting.rng.uniform(0.3, 0.8))

@@ -5,13 +5,12 @@ import time
 
 from check_job import NetworkJob
 from harness import Network, expect, send_signal, until
-from harness.job import RENDEZVOUS_PORT
 from scenarios.common import START_SECONDS, scenario
 
 
-def start(setting, *stages, hosts=4, restarts=0, partner=2):
+def start(setting, *stages, hosts=4, restarts=0, partner=2, **settings):
     network = Network(hosts)
-    job = NetworkJob(setting, network, hosts, hosts, {"HALYARD_STARTUP_TIMEOUT": "600s", "PARTNER": str(partner)})
+    job = NetworkJob(setting, network, hosts, hosts, {"HALYARD_STARTUP_TIMEOUT": "600s", "PARTNER": str(partner), **settings})
     job.launch_all("run", "--restarts", restarts, program=[setting.halyard.parents[1] / "tests/bin/faults_new_partners", *stages])
     job.await_matches(rf"(\d+) before {stages[0]}", job.ranks, START_SECONDS)
     return network, job
@@ -39,17 +38,18 @@ def cut(network, only="", pair=(1, 2)):
     network.drop(*both_ways(network, only, pair))
 
 
-@scenario()
+@scenario(relays=False)
 def first_contact_across_a_cut(setting, stage="group", hosts=4, partner=2, lose="tcp"):
     """The two lose `tcp` packets between them, or `all`. Both are answered, and not by the start-up timeout."""
     network, job = start(setting, stage, hosts=hosts, partner=partner)
     cut(network, {"tcp": " meta l4proto tcp", "all": ""}[lose], (1, partner))
     began = time.monotonic()
-    expect(play(job, stage, partner) == ["peer failed"] * 2, job.output())
+    answer = "ok" if stage == "save" else "peer failed"  # the hosts' store can fail no rank
+    expect(play(job, stage, partner) == [answer] * 2, job.output())
     return {"answer_seconds": round(time.monotonic() - began, 2)}
 
 
-@scenario()
+@scenario(relays=False)
 def first_contact_on_a_slow_route(setting, stage="connect", hosts=12, partner=3):
     """Two hosts do not observe each other. Nothing passes between them for 4 s, and then only datagrams for 3 s. Nobody may fail."""
     network, job = start(setting, stage, hosts=hosts, partner=partner)
@@ -63,7 +63,7 @@ def first_contact_on_a_slow_route(setting, stage="connect", hosts=12, partner=3)
     return {}
 
 
-@scenario()
+@scenario(relays=False)
 def cut_between_saves(setting):
     """The two hold each other's shards, and are cut apart for a while long after the save. Nobody may fail."""
     network, job = start(setting, "save", "barrier")
@@ -77,10 +77,11 @@ def cut_between_saves(setting):
 
 
 @scenario()
-def recovery_across_a_cut(setting, hosts=4, stage="recover"):
-    """TCP does not pass between a replacement and its parent in the world's tree, when they `recover` or `finalize`."""
-    network, job = start(setting, stage, hosts=hosts, restarts=1)
-    cut(network, f" tcp dport != {RENDEZVOUS_PORT} tcp sport != {RENDEZVOUS_PORT}", (0, 1))
+def recovery_across_a_cut(setting, hosts=4, stage="rejoin"):
+    """TCP does not pass between rank 1 and its parent in the world's tree, when the ranks `rejoin` or `finalize`."""
+    network, job = start(setting, stage, hosts=hosts, restarts=1, HALYARD_RELAY="on" if stage == "finalize" else "off")
+    launchers = "{ " + ", ".join(job.launcher_ports()) + " }"
+    cut(network, f" tcp dport != {launchers} tcp sport != {launchers}", (0, 1))
     release(job, stage)
     began = time.monotonic()
     until(lambda: f"rank 0 after {stage}" in job.output(), f"an answer to halyard_{stage}", 20)

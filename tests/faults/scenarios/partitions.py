@@ -36,7 +36,7 @@ def _start_ping_pong(setting, network, host, other, *strip_bytes):
     return job, lambda word: list(map(float, job.await_matches(rf"{word} \d+ ([\d.]+)", job.ranks, START_SECONDS)))
 
 
-@scenario()
+@scenario(relays=False)
 def cut_pair(setting, cut="all", full=1, rounds=1):
     """One of 8 hosts, whose link is full, is cut from one other: for `all` packets, for `data`, or for `large` ones."""
     match = {"all": "", "data": "ip protocol tcp", "large": "ip length > 1400"}[cut]
@@ -63,7 +63,7 @@ def cut_pair(setting, cut="all", full=1, rounds=1):
     return {"answers": answers}
 
 
-@scenario()
+@scenario(relays=False)
 def large_packets_behind_a_full_link(setting, seconds=3):
     """As cut-pair with `--cut large`, but the answers have `seconds`. That 3 are not always enough is an open bug."""
     network = Network(8)
@@ -110,7 +110,7 @@ def put_behind_a_long_queue(setting, bytes=200_000):
     return {"seconds": round(time.time() - began, 1)}
 
 
-@scenario()
+@scenario(relays=False)
 def large_packets_behind_a_long_queue(setting):
     """Host 0's queue is about 0.4 s long, and loses nothing. Then its large packets to host 2 are dropped."""
     network = Network(4, whole_packets=True)
@@ -141,17 +141,17 @@ def queue_with_no_room_for_large_packets(setting, size=700, seconds=8):
     return {}
 
 
-@scenario()
+@scenario(relays=False)
 def unheard_verdict(setting):
     """A host evicts another just after it has gone mute, so the job never hears. That must not count after the heal."""
     accuser, accused = 1, 4
     network = Network(5)
     job = NetworkJob(setting, network, 5, 5, {"HALYARD_FAILURE_TIMEOUT": "4s"})
     client = setting.halyard.parents[1] / "tests/bin/faults_first_contact"
-    # The two connect, since a cut between hosts that exchange no data evicts nobody. A replacement only sleeps.
+    # The two connect, since a cut between hosts that exchange no data evicts nobody. The next incarnation only sleeps.
     script = f"mkdir {job.folder}/ran-$HALYARD_RANK && exec {client} 8 0 {accuser} {accused}; exec sleep 60"
     for host in range(job.hosts):
-        job.launch(host, "run", "--restarts", 1, program=["sh", "-c", script])
+        job.launch(host, "run", "--restarts", 1, "--event-log", job.folder / f"events-{host}", program=["sh", "-c", script])
     job.await_matches(r"started (\d+)", job.ranks, START_SECONDS)
     network.drop(network.between([network[accused]], [network[accuser]]) + " meta l4proto udp")
     time.sleep(3.6)
@@ -159,8 +159,11 @@ def unheard_verdict(setting):
     time.sleep(6)
     network.heal()
     time.sleep(8)  # for TCP, which has backed off
+    believers = [host for host in range(job.hosts) if f"verdict {accused} 0 {accused} was evicted" in (job.folder / f"events-{host}").read_text()]
     expect(f"so rank {accused} is evicted" in job.launchers[accuser].out, f"no verdict:\n{job.output()}")
-    expect(re.findall(r"mkdir: .*/ran-(\d+)", job.output()) == [str(accuser)], job.output())  # who started again
+    expect(set(believers) <= {accuser}, f"the hosts {believers} had the verdict:\n{job.output()}")
+    expect(re.findall(r"no longer host (\d+)", job.output()) == [str(accuser)], job.output())
+    expect(not any(launcher.exited for launcher in job.launchers.values()), f"it took a second restart:\n{job.output()}")
     return {}
 
 

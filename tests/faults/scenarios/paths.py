@@ -5,7 +5,6 @@ import time
 
 from check_job import CheckJob, NetworkJob, report_of
 from harness import Network, expect, until
-from harness.job import RENDEZVOUS_PORT
 from scenarios.common import START_SECONDS, busiest_path, repeat, saturated, scenario
 
 
@@ -108,8 +107,9 @@ def no_new_connections_after_loss(setting, paths=2, hosts=3):
         return {each for each, sent in network[0].connections().items() if sent - before.get(each, 0) > 10_000_000}
 
     until(lambda: len({far for _, _, far, _ in busy()}) == hosts - 1, "strips to flow to each peer", 30, interval=0.1)
+    launcher_ports = job.launcher_ports()
     for connection in network[0].connections().keys() - busy():
-        if str(RENDEZVOUS_PORT) not in connection:
+        if launcher_ports.isdisjoint(connection):
             network.black_hole(connection)
     job.await_exit(120)
     report = report_of(job.launchers[0].out)
@@ -179,3 +179,17 @@ def two_interfaces(setting, hosts=4, ranks=8):
     report = report_of(job.launchers[0].out)
     expect(report["wrong"] == 0 and not report["failures"], f"bytes were wrong, or a rank was given up: {report}")
     return report
+
+
+@scenario()
+def mtu_black_hole(setting, hosts: int = 3) -> dict:
+    """The hosts have an MTU of 9000, and their switch one of 1500. The job must end soon, and name the cause."""
+    network = Network(hosts, whole_packets=True)
+    for machine in network:
+        machine.output("ip", "link", "set", "eth0", "mtu", "9000")
+    job = NetworkJob(setting, network, hosts, 4)
+    job.launch_all("run", "--restarts", 100, "--max-guests", 0,
+                   program=[setting.halyard.parents[1] / "tests/bin/faults_ping_pong", 2, -1, -1])
+    job.await_exit(40, success=False)
+    expect(all("MTU" in launcher.out.splitlines()[-1] for launcher in job.launchers.values()), f"the cause is not named:{job}")
+    return {"restarts": job.launchers[0].out.count("restarting")}

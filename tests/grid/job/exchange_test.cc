@@ -195,6 +195,36 @@ TEST(GridRegions, CoverTheBlockOnceAndKeepTheInteriorClearOfGhostCells) {
   }
 }
 
+TEST(GridRegions, ForVectorCodeCoverTheBlockOnceWithNoShortRow) {
+  for (int seed = 0; seed < 40; ++seed) {
+    RandomGrid random(seed);
+    const halyard_grid_options& options = random.options();
+    CheckedGrid grid(HALYARD_WORLD, options);
+    ASSERT_OK(grid.add(field_of(HALYARD_FIELD_FLOAT, options.dimensions, 1)));
+    const int row_cells = 2 + seed % 3, axis = options.order == HALYARD_ORDER_C ? options.dimensions - 1 : 0;
+    halyard_regions plain, regions;
+    ASSERT_OK(halyard_grid_regions(grid.handle(), nullptr, 0, &plain));
+    ASSERT_EQ(halyard_grid_vector_regions(grid.handle(), nullptr, 0, 0, &regions), HALYARD_INVALID_ARGUMENT);
+    ASSERT_OK(halyard_grid_vector_regions(grid.handle(), nullptr, 0, row_cells, &regions));
+
+    const halyard_block& block = grid.block();
+    std::vector<halyard_box> boxes(regions.boundary, regions.boundary + regions.boundary_count);
+    boxes.push_back(regions.interior);
+    for (int64_t at = 0; at < block.cells[0] * block.cells[1] * block.cells[2]; ++at) {
+      const Index cell{at % block.cells[0], at / block.cells[0] % block.cells[1], at / block.cells[0] / block.cells[1]};
+      const auto covers = [&](const halyard_box& box) { return inside(box, cell); };
+      ASSERT_EQ(std::ranges::count_if(boxes, covers), 1) << seed;
+      const halyard_box& box = *std::ranges::find_if(boxes, covers);
+      ASSERT_GE(box.high[axis] - box.low[axis], std::min<int64_t>(row_cells, block.cells[axis])) << seed;
+      const bool is_between_slabs = row_cells <= cell[axis] && cell[axis] < block.cells[axis] - row_cells;
+      if (covers(regions.interior) || (is_between_slabs && block.cells[axis] >= 3 * row_cells)) {
+        ASSERT_EQ(covers(regions.interior), covers(plain.interior)) << seed;
+      }
+    }
+    ASSERT_OK(halyard_grid_destroy(grid.handle()));
+  }
+}
+
 TEST(GridBlocks, AreInMpisCartesianOrderIfAskedAndNameTheirNeighbours) {
   if (job_size() % 2) return;
   halyard_grid_options options = grid_options({job_size() + 1, 5});

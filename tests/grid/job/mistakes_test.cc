@@ -161,29 +161,54 @@ TEST_F(OneField, AnImpossibleDescriptionIsRefused) {
   EXPECT_REFUSED(add([](auto& f) { f.origin[0] = INT64_MAX; }), "too large");
 }
 
-TEST_F(OneField, CallsOutOfOrderAreRefusedAndChangeNothing) {
+TEST_F(OneField, LocalCallsOutOfOrderAreRefusedAndChangeNothing) {
   ASSERT_OK(grid_.add(field_of(HALYARD_FIELD_FLOAT, 2, 1)));
   EXPECT_REFUSED(halyard_grid_start(grid(), nullptr, 0), "halyard_grid_commit");
   ASSERT_OK(halyard_grid_commit(grid()));
-  EXPECT_REFUSED(halyard_grid_commit(grid()), "already");
   EXPECT_REFUSED(add(), "already");
-  int done = 0;
-  EXPECT_REFUSED(halyard_grid_wait(grid()), "no halyard_grid_start");
-  EXPECT_REFUSED(halyard_grid_test(grid(), &done), "no halyard_grid_start");
-
-  const std::array<int, 3> fields{0, 0, 1};
-  EXPECT_REFUSED(halyard_grid_start(grid(), &fields[2], 1), "the grid has 1");
-  EXPECT_REFUSED(halyard_grid_start(grid(), fields.data(), 2), "listed twice");
-  EXPECT_REFUSED(halyard_grid_start(grid(), nullptr, 1), "fields");
   EXPECT_REFUSED(halyard_grid_bind(grid(), -1, array_.data(), 0), "the grid has 1");
 
   grid_.write(1);
   ASSERT_OK(halyard_grid_start(grid(), nullptr, 0));
-  EXPECT_REFUSED(halyard_grid_start(grid(), fields.data(), 0), "halyard_grid_wait");
   EXPECT_REFUSED(halyard_grid_bind(grid(), 0, array_.data(), 0), "halyard_grid_wait");
   ASSERT_OK(halyard_grid_wait(grid()));
   EXPECT_TRUE(grid_.holds(1, {0}, 1));
-  EXPECT_REFUSED(halyard_grid_wait(grid()), "no halyard_grid_start");
+}
+
+void expect_to_break_a_grid(const std::function<halyard_status(halyard_grid)>& mistake, const char* words) {
+  CheckedGrid grid(HALYARD_WORLD, grid_options({4 * job_size(), 5}, true));
+  ASSERT_OK(grid.add(field_of(HALYARD_FIELD_FLOAT, 2, 1)));
+  ASSERT_OK(halyard_grid_commit(grid.handle()));
+  EXPECT_REFUSED(mistake(grid.handle()), words);
+  EXPECT_STATUS(halyard_grid_exchange(grid.handle(), nullptr, 0), HALYARD_MISMATCH);
+  EXPECT_OK(halyard_grid_destroy(grid.handle()));
+}
+
+TEST(GridMistakes, InAnExchangeBreakTheGrid) {
+  int done = 0;
+  const std::array<int, 3> fields{0, 0, 1};
+  expect_to_break_a_grid(halyard_grid_wait, "no halyard_grid_start");
+  expect_to_break_a_grid([&](auto grid) { return halyard_grid_test(grid, &done); }, "no halyard_grid_start");
+  expect_to_break_a_grid([&](auto grid) { return halyard_grid_start(grid, &fields[2], 1); }, "the grid has 1");
+  expect_to_break_a_grid([&](auto grid) { return halyard_grid_start(grid, fields.data(), 2); }, "listed twice");
+  expect_to_break_a_grid([](auto grid) { return halyard_grid_start(grid, nullptr, 1); }, "fields");
+  const auto start_twice = [&](halyard_grid grid) {
+    EXPECT_OK(halyard_grid_start(grid, nullptr, 0));
+    return halyard_grid_start(grid, fields.data(), 0);
+  };
+  expect_to_break_a_grid(start_twice, "halyard_grid_wait");
+  const auto wait_twice = [](halyard_grid grid) {
+    EXPECT_OK(halyard_grid_exchange(grid, nullptr, 0));
+    return halyard_grid_wait(grid);
+  };
+  expect_to_break_a_grid(wait_twice, "no halyard_grid_start");
+}
+
+TEST(GridMistakes, ASecondCommitIsRefused) {
+  const CheckedGrid grid(HALYARD_WORLD, grid_options({job_size()}));
+  ASSERT_OK(halyard_grid_commit(grid.handle()));
+  EXPECT_REFUSED(halyard_grid_commit(grid.handle()), "already");
+  begin_another_job();
 }
 
 TEST(GridMistakes, ADestroyedGridIsRefusedAndALivingOneKeepsItsGroup) {
@@ -197,6 +222,7 @@ TEST(GridMistakes, ADestroyedGridIsRefusedAndALivingOneKeepsItsGroup) {
   EXPECT_STATUS(halyard_grid_destroy(grid.handle()), HALYARD_INVALID_ARGUMENT);
   EXPECT_STATUS(halyard_grid_wait(nullptr), HALYARD_INVALID_ARGUMENT);
   EXPECT_OK(halyard_group_destroy(group));
+  begin_another_job();
 }
 
 }  // namespace

@@ -58,6 +58,25 @@ class TypedRing {
     return 1.0 * (counter("compressible_bytes") - raw) / std::max<uint64_t>(counter("compressed_bytes") - sent, 1);
   }
 
+  // One step through the calls that lend.
+  void step_with_loans() {
+    ++step_;
+    const halyard_pack pack = [](size_t edge, void* strip, size_t, void* argument) {
+      const TypedRing& self = *static_cast<TypedRing*>(argument);
+      std::ranges::copy(make_strip(self.shapes_.at(edge), Kind::kWave, self.step_ + my_rank()),
+                        static_cast<std::byte*>(strip));
+    };
+    std::array<Bytes, 4> received;
+    const halyard_unpack unpack = [](size_t edge, const void* strip, size_t bytes, void* argument) {
+      static_cast<Bytes*>(argument)[edge].assign(static_cast<const std::byte*>(strip),
+                                                 static_cast<const std::byte*>(strip) + bytes);
+    };
+    ASSERT_OK(halyard_halo_start_with(halo_, pack, this));
+    ASSERT_OK(halyard_halo_wait_with(halo_, unpack, received.data()));
+    for (const size_t edge : {2, 3})
+      EXPECT_TRUE(received[edge] == make_strip(shapes_[edge - 2], Kind::kWave, step_ + edges_[edge].member)) << step_;
+  }
+
  private:
   const std::array<codec::StreamShape, 2> shapes_;
   std::vector<halyard_edge> edges_;
@@ -74,17 +93,6 @@ TEST(Compressed, EveryKindOfValueArrivesWhateverEachRanksRoundingMode) {
   EXPECT_EQ(counter("strips_refetched"), 0);
 }
 
-TEST(Compressed, HistoriesStartAfreshAfterARecoveryThatCatchesSomeRanksInMidStep) {
-  TypedRing ring;
-  for (int round = 0; round < 4; ++round) {
-    EXPECT_GT(ring.run(20, Kind::kWave), 1.4);
-    ring.start(Kind::kWave);
-    ASSERT_OK(halyard_sync(HALYARD_WORLD));
-    ASSERT_OK(halyard_recover(HALYARD_WORLD));
-  }
-  EXPECT_EQ(counter("strips_refetched"), 0);
-}
-
 TEST(Compressed, EndsThatDisagreeOnTheTypeAreAnErrorEverywhere) {
   const int other = job_size() - 1 - my_rank();
   const halyard_edge edge{other, 0, 0, 64, 64};
@@ -97,7 +105,7 @@ TEST(Compressed, EndsThatDisagreeOnTheTypeAreAnErrorEverywhere) {
 }
 
 // Field 0 rotates among three arrays. Field 1 is exchanged at one step in three, and field 2 holds integers.
-TEST(Compressed, AGridPredictsEachFieldFromItsOwnPast) {
+void run_grid(bool is_damaged) {
   constexpr int kRows = 4, kColumns = 512;
   const halyard_grid_options options{.size = sizeof options,
                                      .dimensions = 2,
@@ -119,7 +127,7 @@ TEST(Compressed, AGridPredictsEachFieldFromItsOwnPast) {
     const int global_row = (my_rank() * kRows + row - 1 + kRows * job_size()) % (kRows * job_size());
     return codec::test::value_of<float>(Kind::kWave, (global_row * 3 + field) * kColumns + column, step);
   };
-  for (int step = 0; step < 40; ++step) {
+  for (int step = 0; step < (is_damaged ? 150 : 40); ++step) {
     const std::vector<int> fields = step % 3 == 2 ? std::vector{0, 1, 2} : std::vector{0};
     const auto array_of = [&](int field) -> Array& { return arrays[field == 0 ? step % 3 : 2 + field]; };
     for (const int field : fields) {
@@ -133,14 +141,26 @@ TEST(Compressed, AGridPredictsEachFieldFromItsOwnPast) {
       for (const int row : {0, kRows + 1})
         for (int column = 0; column < kColumns; ++column)
           ASSERT_EQ(array_of(field)[row][column], cell(field, step, row, column));
-    if (step >= 30) {
+    if (step >= 30 && !is_damaged) {
       EXPECT_GT(counter("compressible_bytes") - raw,
                 (fields.size() == 1 ? 2 : 1.3) * (counter("compressed_bytes") - sent))
           << step;
     }
   }
-  EXPECT_EQ(counter("strips_refetched"), 0);
   EXPECT_OK(halyard_grid_destroy(grid));
+}
+
+TEST(Compressed, AGridPredictsEachFieldFromItsOwnPast) {
+  run_grid(false);
+  EXPECT_EQ(counter("strips_refetched"), 0);
+}
+
+TEST(Compressed, LoansAndBoxesShareOneHistory) {
+  TypedRing ring;
+  for (int step = 0; step < 30; ++step) ring.step_with_loans();
+  EXPECT_GT(ring.run(2, Kind::kWave), 1.7);
+  ring.step_with_loans();
+  EXPECT_EQ(counter("strips_refetched"), 0);
 }
 
 // HALYARD_IMPAIR damages histories.
@@ -150,7 +170,29 @@ TEST(Damaged, AStripThatFailsItsCheckIsReadAgainAndCompressionResumes) {
   EXPECT_GT(counter("strips_refetched"), 0);
 }
 
-// HALYARD_COMPRESS_MEMORY is 100 KiB. One strip of history is 18,176 bytes for the usual ring.
+TEST(Damaged, AStripIsRightBeforeItIsLent) {
+  const uint64_t before = counter("strips_refetched");
+  TypedRing ring;
+  for (int step = 0; step < 150; ++step) ring.step_with_loans();
+  EXPECT_GT(counter("strips_refetched"), before);
+}
+
+TEST(Damaged, ALongStripIsReadAgainThoughItWasCompressedFromElsewhere) {
+  TypedRing ring(8201, 1);
+  for (const bool lends : {false, true}) {
+    const uint64_t before = counter("strips_refetched");
+    for (int step = 0; step < 150; ++step) lends ? ring.step_with_loans() : void(ring.run(1, Kind::kWave));
+    EXPECT_GT(counter("strips_refetched"), before);
+  }
+}
+
+TEST(Damaged, EachFieldOfAGridIsReadAgainFromItsOwnPlace) {
+  const uint64_t before = counter("strips_refetched");
+  run_grid(true);
+  EXPECT_GT(counter("strips_refetched"), before);
+}
+
+// HALYARD_COMPRESS_MEMORY is 100 KiB. Each strip of history takes 20 KiB for the usual ring.
 TEST(Limited, ObjectsShareTheLimitAndGiveItBack) {
   {
     TypedRing first, second;

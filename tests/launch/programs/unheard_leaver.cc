@@ -11,7 +11,8 @@ int main() {
   int rank = 0;
   int ranks = 0;
   if (halyard_init_resilient(nullptr) || halyard_rank(&rank) || halyard_size(&ranks)) return 2;
-  if (rank < ranks - 1) return halyard_finalize() != HALYARD_OK;
+  if (uint32_t incarnation = 0; rank < ranks - 1 || halyard_incarnation(&incarnation) || incarnation > 0)
+    return halyard_finalize() != HALYARD_OK;
   const halyard::Report report{.kind = halyard::Report::Kind::kFinalized};
   const char* control = std::getenv("HALYARD_LAUNCHER_FD");
   _exit(!control || write(std::atoi(control), &report, sizeof report) < 0);

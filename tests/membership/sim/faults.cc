@@ -42,7 +42,7 @@ void kill_ranks(Trial& trial) {
   trial.fault(killed);
   for (Process* process : killed) {
     trial.world.kill(*process);
-    trial.world.announce_exit(*process, trial.world.first_endpoints());
+    trial.world.announce_exit(*process);
   }
   trial.await_answers();
   trial.expect_told(trial.everyone(), killed);
@@ -56,7 +56,7 @@ void exit_one_by_one(Trial& trial) {
   for (Process* process : exiting) {
     trial.fault({process});
     trial.world.kill(*process);
-    trial.world.announce_exit(*process, trial.world.first_endpoints());
+    trial.world.announce_exit(*process);
     trial.world.run_for(trial.dice.up_to(200ms));
   }
   trial.await_answers();
@@ -217,7 +217,7 @@ void exit_during_start_up(Trial& trial) {
   trial.world.conditions.loss = 0;  // a rank that is alone on its host has only its launcher to speak for it
   trial.fault({&exiting});
   trial.world.kill(exiting);
-  trial.world.announce_exit(exiting, trial.world.first_endpoints());
+  trial.world.announce_exit(exiting);
   for (Process* process : trial.everyone())
     trial.world.after(trial.dice.up_to(5s), [&trial, process] { trial.world.start(*process); });
   trial.world.run_for(5s);

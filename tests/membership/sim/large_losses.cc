@@ -2,13 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 
 namespace halyard::sim {
 namespace {
 
 constexpr int kRanksEach = 4;
-constexpr Duration kSparePeriod = 20ms;
 
 // The largest divisor of `number` that is at most its `degree`th root.
 int divisor_near_root(int number, int degree) {
@@ -20,10 +18,10 @@ int divisor_near_root(int number, int degree) {
 }  // namespace
 
 HaloJob::HaloJob(uint64_t seed, const LargeLoss& loss)
-    : loss_(loss), trial_(seed, even_placement(loss.hosts, kRanksEach)), holders_(trial_.everyone()) {
+    : loss_(loss), trial_(seed, even_placement(loss.hosts, kRanksEach)), ranks_(trial_.everyone()) {
   world().conditions = {.loss = 0.001, .delay = 1ms, .jitter = 4ms, .lag = loss.lag, .fencing = 1ms};
   trial_.start_job();
-  for (Process* process : holders_)
+  for (Process* process : ranks_)
     for (const HostIndex host : neighbours_of(process->endpoint.host))
       if (host > process->endpoint.host)
         world().start_flow(*process, *first_ranks_on(host)[process->rank % kRanksEach]);
@@ -53,7 +51,6 @@ Processes HaloJob::first_ranks_on(HostIndex host) {
 // When packets stop passing in that direction.
 Time HaloJob::cut_from(Machine from, Machine to) const {
   if (lost_hosts_.contains(from) == lost_hosts_.contains(to)) return kNever;
-  if (std::max(from, to) >= filter_starts_.size()) return began_;
   switch (loss_.filters) {
     case LargeLoss::Filters::kOfTheLost:
       return filter_starts_[lost_hosts_.contains(from) ? from : to];
@@ -84,14 +81,10 @@ LargeLossOutcome HaloJob::suffer_loss() {
   world().is_cut = [this](Machine from, Machine to) { return world().now() >= cut_from(from, to); };
 
   LargeLossOutcome outcome;
-  if (loss_.spares) {
-    outcome.time_to_join = loss_.spread + 5s + 10 * loss_.first_contact;
-    outcome.all_joined = start_spares(began_ + outcome.time_to_join + 5s);
-    if (loss_.first_contact > Duration::zero()) resume_exchange();
-  }
   const auto is_settled = [&](const Process* process) { return process->out && has_verdict(*process); };
   while (world().now() < began_ + loss_.spread + 3s && !std::ranges::all_of(lost, is_settled)) world().run_for(100ms);
-  world().run_for(500ms);
+  // Any verdict on a route that the cut has brought into use would have come by then.
+  world().run_for(loss_.first_contact > Duration::zero() ? loss_.first_contact + 3500ms : 500ms);
   time_answers(outcome);
   for (const Process& process : world().processes)
     outcome.healthy_ranks_lost += process.out && !lost_hosts_.contains(process.machine());
@@ -103,38 +96,8 @@ bool HaloJob::has_verdict(const Process& lost) const {
   const auto is_healthy = [&](const Process* process) {
     return process->in_job() && !lost_hosts_.contains(process->machine());
   };
-  const auto healthy = std::ranges::find_if(holders_.rbegin(), holders_.rend(), is_healthy);
-  return healthy != holders_.rend() && (*healthy)->told_of(lost.identity()) != kNever;
-}
-
-// A spare starts a host's ranks when the job has given up on all of them. Returns when all are in the job.
-Duration HaloJob::start_spares(Time end) {
-  const auto has_failed = [&](const Process* process) { return has_verdict(*process); };
-  Processes joiners;
-  for (std::set<HostIndex> waiting = lost_hosts_; world().now() < end; world().run_for(kSparePeriod)) {
-    if (waiting.empty() && std::ranges::all_of(joiners, &Process::in_job)) return world().now() - began_;
-    std::erase_if(waiting, [&](HostIndex host) {
-      const Processes ranks = first_ranks_on(host);
-      if (!std::ranges::all_of(ranks, has_failed)) return false;
-      const Site spare{host, world().add_machine()};
-      for (const Process* process : ranks) {
-        joiners.push_back(&world().start_replacement(process->rank, {}, world().first_endpoints(), spare));
-        holders_[process->rank] = joiners.back();
-      }
-      return true;
-    });
-  }
-  return Duration::max();
-}
-
-// The spares' data takes new routes too. This runs until the slowest has opened, and any verdict on it would have come.
-void HaloJob::resume_exchange() {
-  for (const HostIndex host : lost_hosts_)
-    for (const HostIndex other : neighbours_of(host))
-      for (int place = 0; place < kRanksEach && (other > host || !lost_hosts_.contains(other)); ++place)
-        world().start_flow(*holders_[host * kRanksEach + place], *holders_[other * kRanksEach + place],
-                           World::Route::kMayBeCold);
-  world().run_for(loss_.first_contact + 3s);
+  const auto healthy = std::ranges::find_if(ranks_.rbegin(), ranks_.rend(), is_healthy);
+  return healthy != ranks_.rend() && (*healthy)->told_of(lost.identity()) != kNever;
 }
 
 void HaloJob::time_answers(LargeLossOutcome& outcome) {
@@ -144,7 +107,7 @@ void HaloJob::time_answers(LargeLossOutcome& outcome) {
     for (const Process* lost : first_ranks_on(host)) {
       outcome.slowest_exclusion =
           std::max(outcome.slowest_exclusion, since(filter_starts_[host], lost->out ? lost->out->when : kNever));
-      for (const Process& process : world().processes | std::views::take(trial_.size()))
+      for (const Process& process : world().processes)
         if (process.in_job() && !lost_hosts_.contains(process.machine()))
           outcome.slowest_answer = std::max(outcome.slowest_answer, since(cut, process.told_of(lost->identity())));
     }

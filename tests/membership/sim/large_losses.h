@@ -1,4 +1,4 @@
-// Hosts of a large halo exchange are cut off, at once or over seconds, and spares take over.
+// Hosts of a large halo exchange are cut off, at once or over seconds.
 #pragma once
 
 #include "membership/sim/trial.h"
@@ -21,7 +21,6 @@ struct LargeLoss {
   Filters filters = Filters::kOfTheLost;
   Duration first_contact{};  // a route that is first used after start-up holds its packets for up to this long
   Duration lag = 20ms;       // see Conditions
-  bool spares = true;
 };
 
 struct LargeLossOutcome {
@@ -30,13 +29,10 @@ struct LargeLossOutcome {
   Duration slowest_answer{};
   // From when a lost host's own filter starts, until its ranks know that they are excluded.
   Duration slowest_exclusion{};
-  Duration all_joined{};    // from the start of the cut until every replacement is ready
-  Duration time_to_join{};  // the limit on `all_joined`
   std::vector<std::string> violations;
 
   bool is_flawless() const {
-    return healthy_ranks_lost == 0 && std::max(slowest_answer, slowest_exclusion) <= 3s && all_joined <= time_to_join &&
-           violations.empty();
+    return healthy_ranks_lost == 0 && std::max(slowest_answer, slowest_exclusion) <= 3s && violations.empty();
   }
 };
 
@@ -47,7 +43,7 @@ class HaloJob {
   HaloJob(uint64_t seed, const LargeLoss& loss);
 
   World& world() { return trial_.world; }
-  // Makes the cut, and runs until it has been answered and any spares have exchanged data for a while.
+  // Makes the cut, and runs until it has been answered.
   LargeLossOutcome suffer_loss();
 
  private:
@@ -56,16 +52,14 @@ class HaloJob {
   Time cut_from(Machine from, Machine to) const;
   Time data_cut_from(HostIndex host) const;
   bool has_verdict(const Process& lost) const;
-  Duration start_spares(Time end);
-  void resume_exchange();
   void time_answers(LargeLossOutcome& outcome);
 
   LargeLoss loss_;
   Trial trial_;
   std::set<HostIndex> lost_hosts_;
   Time began_ = kNever;
-  std::vector<Time> filter_starts_;  // by machine; spares have no filters
-  Processes holders_;                // by rank
+  std::vector<Time> filter_starts_;  // by machine
+  Processes ranks_;                  // by rank
 };
 
 }  // namespace halyard::sim

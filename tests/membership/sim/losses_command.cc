@@ -17,7 +17,7 @@ constexpr const char* kUsage = R"(usage: membership_sim losses [NAME=NUMBER...]
   spread=0             the milliseconds over which the machines' filters start
   filters=0            0: the lost machines drop everything; every machine drops: 1 outgoing, 2 incoming, 3 both
   contact=0 lag=20     the most milliseconds that a new route takes to open, and a process to get a core
-  spares=1             0 if nobody takes over
+  exit=0               if not 0, programs exit within so many milliseconds of their error, as with --restarts
   seed=1 seeds=1       the first seed, and how many
   costs=0              1 to print each process's traffic, memory and processor time as well
 )";
@@ -35,6 +35,11 @@ void meter(World& world) {
                each(world.traffic.datagrams - before.datagrams), each(world.traffic.bytes - before.bytes),
                each(mallinfo2().uordblks + mallinfo2().hblkhd) / 1024,
                each(std::clock() - started) * 1e3 / CLOCKS_PER_SEC);
+    uint64_t all = 0;
+    uint64_t most = 0;
+    for (const auto& [host, bytes] : std::exchange(world.wire_bytes, {})) all += bytes, most = std::max(most, bytes);
+    fmt::print("    kbit that a host sends to others: {:.0f} on average, {} at most\n", each(all) * 4 / 125,
+               most / 125);
     std::fflush(stdout);
     meter(world);
   });
@@ -44,8 +49,8 @@ void meter(World& world) {
 
 int run_losses_command(int count, char** arguments) {
   std::map<std::string, int> options{{"hosts", 1000}, {"lost", 1},    {"adjacent", 0}, {"spread", 0},
-                                     {"filters", 0},  {"contact", 0}, {"lag", 20},     {"spares", 1},
-                                     {"seed", 1},     {"seeds", 1},   {"costs", 0}};
+                                     {"filters", 0},  {"contact", 0}, {"lag", 20},     {"seed", 1},
+                                     {"seeds", 1},    {"costs", 0},   {"exit", 0}};
   for (const std::string word : std::span(arguments + 1, count - 1)) {
     const size_t equals = word.find('=');
     const auto option = options.find(word.substr(0, equals));
@@ -58,19 +63,21 @@ int run_losses_command(int count, char** arguments) {
                        .spread = 1ms * options["spread"],
                        .filters = static_cast<LargeLoss::Filters>(options["filters"]),
                        .first_contact = 1ms * options["contact"],
-                       .lag = 1ms * options["lag"],
-                       .spares = options["spares"] != 0};
+                       .lag = 1ms * options["lag"]};
   bool holds = true;
   for (int seed = options["seed"]; seed < options["seed"] + options["seeds"]; ++seed) {
     HaloJob job(seed, loss);
     if (options["costs"] != 0) {
+      job.world().wire_bytes.clear();
       meter(job.world());
       job.world().run_for(1s);  // the first line is the idle job's
     }
+    job.world().exit_within = 1ms * options["exit"];
     const LargeLossOutcome outcome = job.suffer_loss();
-    fmt::print("seed {}: {} healthy ranks lost, answer {:.2f} s, exclusion {:.2f} s, all joined {:.2f} s{}\n", seed,
+    if (options["costs"] != 0) job.world().run_for(1s);
+    fmt::print("seed {}: {} healthy ranks lost, answer {:.2f} s, exclusion {:.2f} s{}\n", seed,
                outcome.healthy_ranks_lost, shown(outcome.slowest_answer), shown(outcome.slowest_exclusion),
-               shown(outcome.all_joined), outcome.violations.empty() ? "" : "; " + outcome.violations.front());
+               outcome.violations.empty() ? "" : "; " + outcome.violations.front());
     std::fflush(stdout);
     holds = holds && outcome.is_flawless();
   }

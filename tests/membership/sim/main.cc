@@ -1,7 +1,8 @@
 // usage: membership_sim FIRST COUNT    runs those seeds, and names any that break a promise
 //        membership_sim SEED           replays one, and prints what every process was told
-//        membership_sim spares ...     the first two forms, for the scenarios in which ranks change machine
+//        membership_sim spares ...     the first two forms, for the losses that move ranks, and for jobs with guests
 //        membership_sim splits ...     the same, for those that try to split the job in two
+//        membership_sim sampled ...    the same, in jobs so large that only some hosts vote
 //        membership_sim scale          what monitoring costs, and how long answers take, up to 4,096 ranks
 //        membership_sim losses ...     cuts off hosts of a large halo exchange; --help lists the options
 #include <cmath>
@@ -16,8 +17,20 @@ namespace {
 
 std::vector<Scenario> all_scenarios() {
   std::vector<Scenario> all = fault_scenarios();
-  for (const Scenario& scenario : restart_scenarios()) all.push_back(scenario);
+  for (const Scenario& scenario : sequel_scenarios()) all.push_back(scenario);
   return all;
+}
+
+// With a sample of voters, the half of a job is not exact, and no silent process is written off.
+std::vector<Scenario> sampled_scenarios() {
+  std::vector<Scenario> fit;
+  for (Scenario scenario : all_scenarios()) {
+    const std::string_view name = scenario.name;
+    if (scenario.shape.most_hosts < 40 || scenario.shape.equal_hosts || name.starts_with("a lost host")) continue;
+    scenario.shape.least_hosts = scenario.shape.most_hosts = 2 * thresholds::kMostVoters;
+    fit.push_back(scenario);
+  }
+  return fit;
 }
 
 int run_seeds(const std::vector<Scenario>& scenarios, uint64_t first, uint64_t count, bool tracing) {
@@ -36,12 +49,31 @@ int run_seeds(const std::vector<Scenario>& scenarios, uint64_t first, uint64_t c
     fmt::print("seed {} ({}; {} ranks on {} hosts, loss {}, cold {} s): {}, and {} more\n", seed, scenarios[index].name,
                trial.size(), trial.host_count(), trial.world.conditions.loss,
                in_seconds(trial.world.conditions.cold_hold), violations.front(), violations.size() - 1);
+    std::fflush(stdout);
   }
   for (size_t index = 0; index < scenarios.size(); ++index)
     if (slowest[index] > Duration::zero())
       fmt::print("slowest answer {:.3f} s: {}\n", in_seconds(slowest[index]), scenarios[index].name);
   fmt::print("{} passed, {} failed\n", count - failed, failed);
   return failed > 0;
+}
+
+// How many hops it is from `rank` to the farthest living rank.
+int farthest_hops(const View& view, Rank rank) {
+  std::vector<bool> reached(view.size());
+  reached[rank] = true;
+  std::vector<Rank> frontier{rank};
+  for (int hops = 0;; ++hops) {
+    std::vector<Rank> next;
+    for (const Rank near : frontier) {
+      for (const Rank far : fixed_observers(view, near)) {
+        if (!reached[far]) next.push_back(far);
+        reached[far] = true;
+      }
+    }
+    if (next.empty()) return hops;
+    frontier = std::move(next);
+  }
 }
 
 struct Cost {
@@ -66,7 +98,7 @@ std::optional<Cost> measure(Rank ranks, int hosts) {
   world.traffic = {};
   world.run_for(1s);
   const Cost cost{per_process(&Traffic::datagrams, 1), per_process(&Traffic::bytes, 1),
-                  farthest_hops(View(world.first_endpoints(), 0), 0)};
+                  farthest_hops(View(world.endpoints(), 0), 0)};
 
   const auto is_lost = [&](HostIndex host) { return host <= HostIndex(hosts / 10); };
   Processes lost = trial.everyone();
@@ -109,12 +141,13 @@ int main(int count, char** arguments) {
   if (words == std::vector<std::string>{"scale"}) return run_scale();
   if (!words.empty() && words[0] == "losses") return run_losses_command(count - 1, arguments + 1);
   const std::string set = words.empty() ? "" : words[0];
-  if (set == "spares" || set == "splits") words.erase(words.begin());
-  const std::vector<Scenario> scenarios = set == "spares"   ? spare_scenarios()
-                                          : set == "splits" ? split_scenarios()
-                                                            : all_scenarios();
+  if (set == "spares" || set == "splits" || set == "sampled") words.erase(words.begin());
+  const std::vector<Scenario> scenarios = set == "spares"    ? spare_scenarios()
+                                          : set == "splits"  ? split_scenarios()
+                                          : set == "sampled" ? sampled_scenarios()
+                                                             : all_scenarios();
   if (words.size() == 1) return run_seeds(scenarios, std::stoull(words[0]), 1, true);
   if (words.size() == 2) return run_seeds(scenarios, std::stoull(words[0]), std::stoull(words[1]), false);
-  fmt::print(stderr, "usage: membership_sim [spares|splits] SEED [COUNT] | scale | losses [OPTIONS]\n");
+  fmt::print(stderr, "usage: membership_sim [spares|splits|sampled] SEED [COUNT] | scale | losses [OPTIONS]\n");
   return 2;
 }

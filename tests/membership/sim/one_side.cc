@@ -6,37 +6,27 @@
 
 namespace halyard::sim {
 
-void OneSideJudge::on_admission(Identity successor, Time now) {
-  for (const Process& process : processes_) {
-    if (process.rank != successor.rank || !process.incarnation || process.identity() >= successor) continue;
-    superseded_.insert(&process);
-    expect_not_superseded(process, now);
-  }
-}
-
-void OneSideJudge::on_ready(const Process& replacement, Time now) {
-  if (replacement.incarnation == 0U) return;
-  on_admission(replacement.identity(), now);
-  const Identity predecessor{replacement.rank, replacement.identity().incarnation - 1};
-  for (const Process& other : processes_) {
-    if (other.rank != replacement.rank && other.acts(now) && other.told_of(predecessor) > now)
-      violations_.push_back(
-          fmt::format("rank {} still takes writes from the predecessor of rank {}", other.rank, replacement.rank));
-  }
+void OneSideJudge::note_who_has_stopped(const Process& witness, Time now) {
+  const View& view = witness.membership->view();
+  if (std::exchange(log_seen_[witness.rank], view.log_size()) == view.log_size()) return;
+  for (const auto& [rank, told] : witness.verdicts)
+    if (view.has_stopped({rank}) && written_off_.insert(&processes_[rank]).second)
+      expect_not_written_off(processes_[rank], now);
 }
 
 void OneSideJudge::after_turn(const Process& process, Time now) {
-  expect_not_superseded(process, now);
+  expect_not_written_off(process, now);
   if (process.verdicts.empty() || !process.acts(now)) return;
+  note_who_has_stopped(process, now);
   if (Time& due = next_search_[process.endpoint.pid]; now >= due) {
     due = now + longest_dispute_ / 8;
     expect_no_rival(process, now);
   }
 }
 
-void OneSideJudge::expect_not_superseded(const Process& process, Time now) {
-  if (superseded_.contains(&process) && process.acts(now))
-    violations_.push_back(fmt::format("rank {} acts though it has been replaced", process.rank));
+void OneSideJudge::expect_not_written_off(const Process& process, Time now) {
+  if (written_off_.contains(&process) && process.acts(now))
+    violations_.push_back(fmt::format("rank {} acts though it is taken to have stopped", process.rank));
 }
 
 void OneSideJudge::expect_no_rival(const Process& process, Time now) {

@@ -19,21 +19,18 @@ class OneSideJudge {
   OneSideJudge(const std::deque<Process>& processes, std::vector<std::string>& violations, Duration failure_timeout)
       : processes_(processes), violations_(violations), longest_dispute_(failure_timeout * 7 / 4) {}
 
-  // `successor` has been admitted, so no earlier incarnation of its rank that has started may ever act again.
-  void on_admission(Identity successor, Time now);
-  // A replacement has started. Whoever still acts must have fenced its predecessor, with or without a verdict of its
-  // own.
-  void on_ready(const Process& replacement, Time now);
   void after_turn(const Process& process, Time now);
 
  private:
-  void expect_not_superseded(const Process& process, Time now);
+  void note_who_has_stopped(const Process& witness, Time now);
+  void expect_not_written_off(const Process& process, Time now);
   void expect_no_rival(const Process& process, Time now);
 
   const std::deque<Process>& processes_;
   std::vector<std::string>& violations_;
   Duration longest_dispute_;  // for which two processes may both act after each has been told that the other failed
-  std::set<const Process*> superseded_;
+  std::set<const Process*> written_off_;  // a process that acts takes these to have stopped, so they may never act
+  std::map<Rank, uint32_t> log_seen_;
   std::map<uint32_t, Time> next_search_;  // by pid
 };
 

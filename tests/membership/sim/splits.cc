@@ -24,23 +24,9 @@ class Cuts {
   std::shared_ptr<Spans> spans_;
 };
 
-// Launchers that agree on nothing. Each machine tries once to replace any rank that one of its own has heard to have
-// failed, so membership alone must keep the rivals out.
-void run_with_eager_launchers(Trial& trial, Duration span) {
+void run_and_heal(Trial& trial, Duration span) {
   World& world = trial.world;
-  std::set<std::pair<Rank, Machine>> tried;
-  for (const Time end = world.now() + span; world.now() < end; world.run_for(100ms)) {
-    for (const Process* member : trial.everyone()) {
-      if (!member->in_job() || std::ssize(tried) >= 12) continue;
-      for (const auto& [rank, told] : member->verdicts) {
-        if (member->joined.contains(rank) || !trial.dice.chance(0.2) || !tried.emplace(rank, member->machine()).second)
-          continue;
-        world.start_replacement(rank, {}, world.first_endpoints(), Site{member->endpoint.host, member->machine()});
-      }
-    }
-  }
-  for (Process* process : trial.everyone())
-    if (!process->incarnation) world.kill(*process);
+  world.run_for(span);
   world.is_cut = [](Machine, Machine) { return false; };
   world.run_for(trial.scaled(4s) + world.conditions.cold_hold);
 }
@@ -76,25 +62,22 @@ void begin(Trial& trial) {
 void staged_cut(Trial& trial) {
   begin(trial);
   cut_in_stages(trial, trial.world.now());
-  run_with_eager_launchers(trial, trial.scaled(16s));
+  run_and_heal(trial, trial.scaled(16s));
 }
 
-// Some ranks crash before the cut or during it, and most are restarted where they were.
+// Some ranks crash before the cut or during it.
 void crashes_and_a_cut(Trial& trial) {
   begin(trial);
   World& world = trial.world;
   cut_in_stages(trial, world.now() + trial.dice.up_to(trial.scaled(1s)));
   const Duration window = trial.scaled(trial.dice.one_of<Duration>({1s, 6s}));
   for (Process* process : trial.some_ranks(trial.dice.between(1, trial.size() - 1))) {
-    world.after(trial.dice.up_to(window), [&trial, &world, process] {
+    world.after(trial.dice.up_to(window), [&world, process] {
       world.kill(*process);
-      world.announce_exit(*process, world.first_endpoints());
-      if (trial.dice.chance(0.3)) return;
-      world.after(trial.dice.up_to(1s),
-                  [&world, process] { world.start_replacement(process->rank, 0, world.first_endpoints()); });
+      world.announce_exit(*process);
     });
   }
-  run_with_eager_launchers(trial, trial.scaled(16s));
+  run_and_heal(trial, trial.scaled(16s));
 }
 
 // As a program does that cannot recover.
@@ -102,7 +85,7 @@ void exit_on_a_verdict(World& world, Process& process) {
   if (process.dead) return;
   if (process.verdicts.empty()) return world.after(20ms, [&] { exit_on_a_verdict(world, process); });
   world.kill(process);
-  world.announce_exit(process, world.first_endpoints());
+  world.announce_exit(process);
 }
 
 // The cut heals for a moment, in some directions, about when the verdicts are due.
@@ -121,7 +104,7 @@ void flapping_cut(Trial& trial) {
     }
   }
   for (Process* process : trial.some_ranks(trial.dice.between(0, trial.size() / 2))) exit_on_a_verdict(world, *process);
-  run_with_eager_launchers(trial, trial.scaled(14s));
+  run_and_heal(trial, trial.scaled(14s));
 }
 
 }  // namespace

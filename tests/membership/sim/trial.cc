@@ -5,7 +5,11 @@
 namespace halyard::sim {
 namespace {
 
-constexpr Duration kJoinLimit = 25s;
+void place_guests(Dice& dice, std::vector<HostIndex>& placement, int hosts) {
+  const HostIndex lost = dice.between(0, hosts - 1);
+  for (HostIndex& host : placement)
+    if (host == lost) host = (lost + dice.between(1, hosts - 1)) % hosts;
+}
 
 std::vector<HostIndex> choose_placement(Dice& dice, const Shape& shape) {
   while (true) {
@@ -16,6 +20,7 @@ std::vector<HostIndex> choose_placement(Dice& dice, const Shape& shape) {
     std::vector<HostIndex> placement;
     for (int host = 0; host < hosts; ++host)
       placement.insert(placement.end(), equal ? most_each : dice.between(1, most_each), host);
+    if (shape.guests) place_guests(dice, placement, hosts);
     if (std::ssize(placement) >= shape.least_ranks) return placement;
   }
 }
@@ -39,18 +44,15 @@ Trial::Trial(uint64_t seed, const Shape& shape)
       timeout_(dice.chance(0.05) ? 5s : 2s),
       world(placement_, timeout_, dice) {
   world.conditions = choose_conditions(dice);
-  world.on_ready = [this](const Process& process) { expect_fenced_by_all(process); };
 }
 
 Trial::Trial(uint64_t seed, const std::vector<HostIndex>& placement)
-    : dice(seed), placement_(placement), timeout_(2s), world(placement_, timeout_, dice) {
-  world.on_ready = [this](const Process& process) { expect_fenced_by_all(process); };
-}
+    : dice(seed), placement_(placement), timeout_(2s), world(placement_, timeout_, dice) {}
 
 void Trial::start_job() {
   const Duration scatter = !varied_ ? 1s : dice.one_of<Duration>({1ms, 1ms, 300ms, 4s});
   for (Process* process : everyone()) world.after(dice.up_to(scatter), [this, process] { world.start(*process); });
-  const auto ready = [](const Process& process) { return process.incarnation.has_value(); };
+  const auto ready = [](const Process& process) { return process.ready; };
   for (int tenths = 0; tenths < 150 && !std::ranges::all_of(world.processes, ready); ++tenths) world.run_for(100ms);
   expect(std::ranges::all_of(world.processes, ready), "the job did not start");
   if (varied_) start_flows();
@@ -93,7 +95,7 @@ std::set<HostIndex> Trial::minority_of_hosts(int most) {
   int ranks = 0;
   for (const int host : dice.some(host_count(), host_count())) {
     const int more = static_cast<int>(std::ranges::count(placement_, host));
-    if (hosts.size() == wanted || 2 * (ranks + more) >= size()) continue;
+    if (hosts.size() == wanted || more == 0 || 2 * (ranks + more) >= size()) continue;
     hosts.insert(host);
     ranks += more;
   }
@@ -132,44 +134,16 @@ void Trial::expect_out(const Processes& processes) {
   }
 }
 
-// Whoever the replacement takes to be alive must have fenced its predecessor.
-void Trial::expect_fenced_by_all(const Process& replacement) {
-  if (replacement.incarnation == 0U) return;
-  const Identity predecessor{replacement.rank, replacement.identity().incarnation - 1};
-  for (const Process& other : world.processes) {
-    if (&other == &replacement || !other.in_job() || replacement.told_of(other.identity()) != kNever) continue;
-    if (other.rank == replacement.rank) {
-      expect(other.identity() < replacement.identity(), "two processes hold rank {}", other.rank);
-      continue;
-    }
-    expect(other.told_of(predecessor) <= world.now(), "rank {} was let in before rank {} had fenced its predecessor",
-           replacement.rank, other.rank);
-  }
+bool Trial::is_written_off(const Process& process) const {
+  return std::ranges::any_of(world.processes, [&](const Process& other) {
+    return other.in_job() && other.membership->view().has_stopped(process.identity());
+  });
 }
 
-std::vector<Endpoint> Trial::newest_endpoints() {
-  std::vector<Endpoint> endpoints = world.first_endpoints();
-  for (const Process& process : world.processes) {
-    if (process.dead || process.out || process.refused) continue;
-    if (!process.incarnation && !world.processes[endpoints[process.rank].pid].dead) continue;
-    endpoints[process.rank] = process.endpoint;
-    endpoints[process.rank].incarnation = process.incarnation.value_or(0);
-  }
-  return endpoints;
-}
-
-void Trial::await_joins(const Processes& joiners) {
-  const auto settled = [](const Process* joiner) {
-    return joiner->incarnation || joiner->refused || joiner->out || joiner->dead;
-  };
-  const Time limit = world.now() + scaled(kJoinLimit);
-  while (world.now() < limit && !std::ranges::all_of(joiners, settled)) world.run_for(50ms);
-}
-
-void Trial::expect_joined(const Processes& joiners) {
-  await_joins(joiners);
-  for (const Process* joiner : joiners)
-    expect(joiner->in_job(), "the replacement for rank {} did not get in", joiner->rank);
+void Trial::expect_written_off(const Process& process) {
+  const Time limit = world.now() + scaled(25s);
+  while (world.now() < limit && !is_written_off(process)) world.run_for(50ms);
+  expect(is_written_off(process), "nobody found that rank {} had stopped", process.rank);
 }
 
 void Trial::finish() {
@@ -197,14 +171,9 @@ void Trial::expect_agreement() {
       expect(told.back().verdict.cause != HALYARD_CAUSE_UNCONFIRMED, "rank {} never learnt what became of rank {}",
              listener.rank, rank);
     for (const Process& other : world.processes) {
-      if (other.rank == listener.rank) {
-        expect(&other == &listener || !other.in_job(), "two processes hold rank {}", other.rank);
-      } else if (other.in_job()) {
+      if (other.in_job()) {
         expect(listener.told_of(other.identity()) == kNever, "rank {} has a verdict, and carries on", other.rank);
-        const auto joined = listener.joined.find(other.rank);
-        expect(other.incarnation == 0U || (joined != listener.joined.end() && joined->second.pid == other.endpoint.pid),
-               "rank {} has the wrong endpoint for rank {}", listener.rank, other.rank);
-      } else if (other.incarnation) {
+      } else if (other.ready) {
         expect(listener.told_of(other.identity()) != kNever, "rank {} never heard that rank {} had gone", listener.rank,
                other.rank);
       }

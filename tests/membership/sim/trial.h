@@ -15,6 +15,7 @@ struct Shape {
   int most_hosts = 40;
   int least_ranks = 2;
   bool equal_hosts = false;
+  bool guests = false;  // one host has been lost earlier, and its ranks run on the others
 };
 
 class Trial {
@@ -25,7 +26,7 @@ class Trial {
   // Starts every process, at scattered times, and lets the job run for a moment.
   void start_job();
 
-  int host_count() const { return static_cast<int>(placement_.back()) + 1; }
+  int host_count() const { return static_cast<int>(std::ranges::max(placement_)) + 1; }
   Rank size() const { return static_cast<Rank>(placement_.size()); }
   // A span that the promises give for the default failure timeout.
   Duration scaled(Duration span) const { return span * (timeout_ / 1ms) / 2000; }
@@ -37,18 +38,15 @@ class Trial {
   // At least one host, and at most `most`, which together hold less than half of the ranks.
   std::set<HostIndex> minority_of_hosts(int most);
 
-  // What a launcher that has kept up would hand to a replacement.
-  std::vector<Endpoint> newest_endpoints();
-
   // The fault starts now, and these processes may be lost to it.
   void fault(const Processes& at_risk);
   // Runs to the end of the 3 s that the fault has.
   void await_answers() { world.run_until(fault_at_ + scaled(3s)); }
   void expect_told(const Processes& listeners, const Processes& failed);
   void expect_out(const Processes& processes);
-  // Runs until each has joined, been refused or died, for 25 s at most.
-  void await_joins(const Processes& joiners);
-  void expect_joined(const Processes& joiners);
+  // Runs until a process in the job takes that one to have stopped, for 25 s at most.
+  void expect_written_off(const Process& process);
+  bool is_written_off(const Process& process) const;
   // Heals everything, lets it settle, and expects the living to agree and nobody to have been lost without cause.
   void finish();
   void expect_no_false_verdicts();
@@ -63,7 +61,6 @@ class Trial {
  private:
   void start_flows();
   void note_answer(Time when);
-  void expect_fenced_by_all(const Process& replacement);
   void expect_agreement();
 
   bool varied_ = false;  // the seed chose the shape, and chooses who talks to whom
@@ -84,7 +81,7 @@ struct Scenario {
 };
 
 std::vector<Scenario> fault_scenarios();
-std::vector<Scenario> restart_scenarios();
+std::vector<Scenario> sequel_scenarios();
 std::vector<Scenario> spare_scenarios();
 std::vector<Scenario> split_scenarios();
 

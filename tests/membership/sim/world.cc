@@ -9,6 +9,8 @@
 namespace halyard::sim {
 namespace {
 
+constexpr size_t kPacketBytes = 25 + 42;  // the authentication, and the headers of UDP, IP and Ethernet
+
 constexpr Duration kStartupTimeout = 60s;
 constexpr Duration kAgentPeriod = 100ms;
 
@@ -24,19 +26,16 @@ Overloaded(Cases...) -> Overloaded<Cases...>;
 }  // namespace
 
 Time Process::told_of(Identity process) const {
-  if (const auto found = verdicts.find(process.rank); found != verdicts.end())
-    for (const Told& told : found->second)
-      if (told.verdict.process >= process) return told.when;
-  return kNever;
+  const auto found = verdicts.find(process.rank);
+  return found == verdicts.end() ? kNever : found->second.front().when;
 }
 
 // A endpoint's pid is the index of its process, and serves as its address too.
 World::World(const std::vector<HostIndex>& placement, Duration failure_timeout, Dice& dice)
-    : dice_(dice), failure_timeout_(failure_timeout), machines_(std::ranges::max(placement) + 1) {
+    : dice_(dice), failure_timeout_(failure_timeout) {
   for (const HostIndex host : placement) {
     endpoints_.push_back(
         {.host = host, .pid = static_cast<uint32_t>(processes.size()), .token = dice.word(), .launcher_id = host});
-    endpoints_.back().addresses.add(IpAddress::from_v4(1));  // as its replacements will have
     processes.push_back({.rank = static_cast<Rank>(processes.size()), .endpoint = endpoints_.back()});
   }
   report_flows();
@@ -72,25 +71,10 @@ void World::run_until(Time end) {
 
 void World::start(Process& process) {
   if (process.dead) return;
-  Membership::Setup setup{endpoints_, process.rank, process.endpoint, false, {}, failure_timeout_, kStartupTimeout};
+  Membership::Setup setup{endpoints_, process.rank, process.endpoint, failure_timeout_, kStartupTimeout};
   setup.was_suspended = [this] { return suspended; };
   process.membership = std::make_unique<Membership>(setup, now_);
   wake(process, now_);
-}
-
-Process& World::start_replacement(Rank rank, std::optional<Incarnation> seen_exit, std::vector<Endpoint> endpoints,
-                                  std::optional<Site> site) {
-  const HostIndex home = endpoints_[rank].host;
-  Endpoint endpoint{.pid = static_cast<uint32_t>(processes.size()), .token = dice_.word()};
-  endpoint.addresses.add(IpAddress::from_v4(1));  // an admission must have one
-  endpoint.set_host(site ? site->host : home, home);
-  endpoint.launcher_id = site ? site->machine : home;
-  Process& process =
-      processes.emplace_back(Process{.rank = rank, .endpoint = endpoint, .endpoints = std::move(endpoints)});
-  process.membership = std::make_unique<Membership>(
-      Membership::Setup{process.endpoints, rank, endpoint, true, seen_exit, failure_timeout_, kStartupTimeout}, now_);
-  wake(process, now_);
-  return process;
 }
 
 void World::kill(Process& process) {
@@ -101,13 +85,14 @@ void World::kill(Process& process) {
       wake(other, now_);
 }
 
-void World::announce_exit(const Process& process, const std::vector<Endpoint>& endpoints) {
-  const Datagram notice{.header = {.kind = Datagram::Kind::kFailureNotice, .to = {0, 0}},
-                        .verdicts = {{process.identity(), HALYARD_CAUSE_EXITED}}};
+void World::announce_exit(const Process& process) {
+  std::optional<Verdict> heard;
+  if (process.first_blamed != kNoRank) heard = process.verdicts.at(process.first_blamed).back().verdict;
+  const Datagram notice = Datagram::notice_of({process.identity(), HALYARD_CAUSE_EXITED}, heard);
   // The process has told its launcher of those that it heard of.
-  const auto failed = [&](Rank rank) { return process.told_of({rank, endpoints[rank].incarnation}) != kNever; };
-  for (const Rank observer : observers_to_tell(endpoints, process.rank, failed))
-    for (int copy = 0; copy < 3; ++copy) transmit(process.endpoint, {endpoints[observer], notice.encode(), true});
+  const auto failed = [&](Rank rank) { return process.told_of({rank}) != kNever; };
+  for (const Rank observer : observers_to_tell(endpoints_, process.rank, failed))
+    for (int copy = 0; copy < 3; ++copy) transmit(process.endpoint, {endpoints_[observer], notice.encode(), true});
 }
 
 void World::pause(Process& process, Duration span, bool keeps_packets) {
@@ -137,12 +122,12 @@ void World::run(Process& process) {
   if (process.dead) return;
   if (now_ < process.paused_until) return wake(process, process.paused_until);
   ++traffic.wakes;
-  if (process.incarnation) process.last_ran = now_ - process.clock_lag;
+  if (process.ready) process.last_ran = now_ - process.clock_lag;
 
   Membership& membership = *process.membership;
   const Time clock = now_ - process.clock_lag;
-  for (const auto& [source, datagram, urgent] : std::exchange(process.received, {}))
-    if (!membership.handle_datagram(datagram, *source, clock)) violations.emplace_back("a datagram did not parse");
+  for (const auto& [datagram, urgent] : std::exchange(process.received, {}))
+    if (!membership.handle_datagram(datagram, clock)) violations.emplace_back("a datagram did not parse");
   for (bool busy = true; busy;) {
     for (const Identity peer : membership.exits_to_monitor())
       if (has_exited(membership.view().endpoint(peer.rank))) membership.handle_exit(peer);
@@ -177,6 +162,7 @@ void World::transmit(const Endpoint& source, const Membership::Outgoing& outgoin
   traffic.bytes += datagram.size();
   Time leaves = now_;
   if (from != to.launcher_id) {
+    wire_bytes[from] += datagram.size() + kPacketBytes;
     const auto kind = static_cast<Datagram::Kind>(datagram[offsetof(Datagram::Header, kind)]);
     if (is_cut(from, to.launcher_id) || (kind == Datagram::Kind::kHeartbeat && loses_heartbeats(from, to.launcher_id)))
       return;
@@ -185,7 +171,7 @@ void World::transmit(const Endpoint& source, const Membership::Outgoing& outgoin
   if (dice_.chance(conditions.loss)) return;
   for (int copies = dice_.chance(conditions.duplication) ? 2 : 1; copies > 0; --copies)
     schedule(leaves + conditions.delay + dice_.up_to(conditions.jitter),
-             {.process = &processes[to.pid], .packet = {&source, datagram, urgent}});
+             {.process = &processes[to.pid], .packet = {datagram, urgent}});
 }
 
 // When a packet that is sent now can leave. The first between two machines starts to open their route.
@@ -213,28 +199,19 @@ void World::record(Process& process, const Membership::Event& event, Time when) 
   std::visit(Overloaded{
                  [&](const Verdict& verdict) {
                    trace(Error(verdict).what());
+                   if (process.verdicts.empty() && exit_within != 0s)
+                     after(dice_.up_to(exit_within), [&] { kill(process), announce_exit(process); });
                    if (process.verdicts.empty()) process.first_blamed = verdict.process.rank;
                    process.verdicts[verdict.process.rank].push_back({verdict, when});
-                 },
-                 [&](const Admission& admission) {
-                   trace(fmt::format("rank {} joined as {}", admission.rank, admission.endpoint.incarnation));
-                   process.joined[admission.rank] = admission.endpoint;
-                   one_side_.on_admission({admission.rank, admission.endpoint.incarnation}, now_);
-                   if (process.told_of({admission.rank, admission.endpoint.incarnation - 1}) == kNever)
-                     violations.push_back(fmt::format("rank {} joined before any verdict on it", admission.rank));
                  },
                  [&](const EpochBroadcast& broadcast) { process.rounds[broadcast.topic] = broadcast.round; },
                  [&](const Eviction& eviction) {
                    trace(fmt::format("ends its partial partition with rank {}", eviction.peer));
                  },
-                 [&](const Membership::Ready& ready) {
-                   trace(fmt::format("ready as {}", ready.incarnation));
-                   process.incarnation = ready.incarnation;
-                   process.ready_at = now_;
-                   one_side_.on_ready(process, now_);
-                   on_ready(process);
+                 [&](const Membership::Ready&) {
+                   trace("ready");
+                   process.ready = true;
                  },
-                 [&](const Membership::Refused&) { process.refused = true; },
                  [&](const Membership::Excluded& out) {
                    trace(fmt::format("OUT: {}", Error(out.reason).what()));
                    process.out = {out.reason, when};

@@ -26,20 +26,12 @@ struct Conditions {
 };
 
 struct Packet {
-  const Endpoint* source;
   Bytes datagram;
   bool urgent;
 };
 
-// The job's first machines have their hosts' indices as their numbers, and spares have higher ones. The network, and
-// so every cut, is between machines.
-using Machine = uint32_t;
-
-// Where a replacement runs.
-struct Site {
-  HostIndex host;
-  Machine machine;
-};
+// The network, and so every cut, is between machines.
+using Machine = HostIndex;
 
 struct Process {
   struct Told {
@@ -49,7 +41,6 @@ struct Process {
 
   Rank rank = kNoRank;
   Endpoint endpoint;
-  std::vector<Endpoint> endpoints;  // a replacement's own
   std::unique_ptr<Membership> membership;
 
   bool dead = false;
@@ -61,22 +52,19 @@ struct Process {
   std::vector<Packet> received;
   std::vector<Identity> exits_monitored;
 
-  std::optional<Incarnation> incarnation;  // once it is ready
-  Time ready_at = kNever;
+  bool ready = false;
   std::map<Rank, std::vector<Told>> verdicts;
   Rank first_blamed = kNoRank;
-  std::map<Rank, Endpoint> joined;
   std::map<uint64_t, uint64_t> rounds;  // by topic
   std::optional<Told> out;
-  bool refused = false;
   bool gone = false;
 
-  bool in_job() const { return !dead && incarnation && !out; }
+  bool in_job() const { return !dead && ready && !out; }
   // Whether its waits would succeed, and its agent apply frames, if it ran now.
   bool acts(Time now) const { return in_job() && now - clock_lag < membership->may_act_until(); }
-  Machine machine() const { return endpoint.launcher_id; }
-  Identity identity() const { return {rank, incarnation.value_or(0)}; }
-  // When it was first told that `process`, or a successor, had failed.
+  Machine machine() const { return endpoint.host; }
+  Identity identity() const { return {rank}; }
+  // When it was first told that `process` had failed.
   Time told_of(Identity process) const;
 };
 
@@ -102,17 +90,14 @@ class World {
   void run_until(Time end);
   void after(Duration span, std::function<void()> action);
 
-  // The first processes are the job's original ranks, in order.
+  // By rank. A restart is a new world.
   std::deque<Process> processes;
   void start(Process& process);
-  Process& start_replacement(Rank rank, std::optional<Incarnation> seen_exit, std::vector<Endpoint> endpoints,
-                             std::optional<Site> site = {});
-  Machine add_machine() { return machines_++; }
-  const std::vector<Endpoint>& first_endpoints() const { return endpoints_; }
+  const std::vector<Endpoint>& endpoints() const { return endpoints_; }
 
   void kill(Process& process);
   // What a launcher does on seeing an exit.
-  void announce_exit(const Process& process, const std::vector<Endpoint>& endpoints);
+  void announce_exit(const Process& process);
   void pause(Process& process, Duration span, bool keeps_packets = true);
   // A pause that none of its clocks counts. The process must have no flows of data.
   void freeze(Process& process, Duration span) { pause(process, span, false), process.clock_lag += span; }
@@ -130,12 +115,13 @@ class World {
   std::set<std::pair<Rank, Rank>> backed_off;   // TCP sends these no data for now, but their pings are as any packet
   std::function<bool(Machine from, Machine to)> loses_heartbeats = [](HostIndex, HostIndex) { return false; };
   std::function<bool(HostIndex)> finds_congestion = [](HostIndex) { return false; };  // by its processes' pings
-  std::function<void(Process&)> on_ready = [](Process&) {};
 
   Traffic traffic;
+  std::unordered_map<Machine, uint64_t> wire_bytes;  // sent to other machines, with all headers
   size_t host_pairs_used() const { return warm_from_.size(); }
   std::vector<std::string> violations;
   bool tracing = false;
+  Duration exit_within{};  // if it is not zero, a program exits so soon after its first error
 
  private:
   struct DataFlow {
@@ -167,7 +153,6 @@ class World {
   Dice& dice_;
   Duration failure_timeout_;
   std::vector<Endpoint> endpoints_;
-  Machine machines_;
   OneSideJudge one_side_{processes, violations, failure_timeout_};
   Time now_{1h};
   std::priority_queue<Scheduled, std::vector<Scheduled>, std::greater<>> queue_;

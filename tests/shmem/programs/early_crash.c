@@ -12,7 +12,6 @@ static void reach_call(void) {
 
 int main(int argc, char** argv) {
   calls_left = argc > 1 ? atoi(argv[1]) : 0;
-  shmemx_set_failure_mode(SHMEMX_FAILURE_CARRIES_ON);
   shmem_init();
   reach_call();
   long* spare = shmem_malloc(sizeof *spare);
@@ -25,13 +24,12 @@ int main(int argc, char** argv) {
   CHECK(shmem_team_split_2d(SHMEM_TEAM_WORLD, 2, NULL, 0, &row, NULL, 0, &column) == 0 && spare && sum);
   reach_call();
   CHECK(shmem_malloc(1));
-  CHECK(shmemx_incarnation() > 0 || shmemx_failed_pe() >= 0);
+  CHECK(shmemx_incarnation() > 0);
 
-  CHECK(shmemx_recover() == 0);
   *sum = 1;
   shmem_barrier_all();
   CHECK(shmem_sum_reduce(row, sum, sum, 1) == 0 && shmem_sum_reduce(column, sum, sum, 1) == 0);
-  CHECK(*sum == shmem_n_pes() && shmemx_failed_pe() < 0);
+  CHECK(*sum == shmem_n_pes());
   shmem_finalize();
   return 0;
 }

@@ -101,16 +101,9 @@ static void poll_a_dead_pes_lock(void) {
     shmem_long_atomic_set(&flags[shmem_my_pe()], 1, 2);
     for (const double began = seconds_now(); shmemx_failed_pe() < 0; sleep_ms(1))
       CHECK(shmem_test_lock(lock) != 0 && seconds_now() - began < 30);
+    puts("it was told");
+    exit(1);
   }
-  CHECK(shmemx_recover() == 0);
-  shmem_finalize();
-}
-
-static void lock_after_many_recoveries(void) {
-  shmem_init();
-  shmem_set_lock(&locks[0]);
-  for (int i = 0; i < 4096; ++i) CHECK(shmemx_recover() == 0);
-  CHECK(shmem_test_lock(&locks[0]) == 0);
   shmem_finalize();
 }
 
@@ -162,11 +155,15 @@ int main(int argc, char** argv) {
   const struct {
     const char* name;
     void (*run)(void);
-  } ways[] = {{"handler-after-init", handler_after_init},      {"handler-before-init", handler_before_init},
-              {"quick-exit", quick_exit_after_finalize},       {"threads-in-calls", threads_in_calls},
-              {"global-exit", global_exit_with_files},         {"dead-lock-holder", poll_a_dead_pes_lock},
-              {"many-recoveries", lock_after_many_recoveries}, {"destroyed", destroyed_handle},
-              {"guard-page", fork_with_a_guard_page},          {"library-handler", fork_with_a_librarys_handler}};
+  } ways[] = {{"handler-after-init", handler_after_init},
+              {"handler-before-init", handler_before_init},
+              {"quick-exit", quick_exit_after_finalize},
+              {"threads-in-calls", threads_in_calls},
+              {"global-exit", global_exit_with_files},
+              {"dead-lock-holder", poll_a_dead_pes_lock},
+              {"destroyed", destroyed_handle},
+              {"guard-page", fork_with_a_guard_page},
+              {"library-handler", fork_with_a_librarys_handler}};
   argument = argv[argc - 1];
   for (size_t i = 0; i < sizeof ways / sizeof *ways; ++i) {
     if (strcmp(argv[1], ways[i].name) != 0) continue;

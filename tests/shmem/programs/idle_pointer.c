@@ -1,4 +1,5 @@
 /* PE 0 has a pointer to PE 2, which dies. Its fence then involves only PE 1. */
+#include <halyard.h>
 #include <shmemx.h>
 #include <signal.h>
 
@@ -18,14 +19,16 @@ int main(void) {
       CHECK(theirs != NULL);
       __atomic_store_n(theirs, 1, __ATOMIC_RELEASE);
       const int earlier = shmemx_failed_pe();
-      sleep_ms(2000);
+      for (int met = 0; halyard_test((uint64_t*)word, HALYARD_EQ, 0, NULL, &met, NULL) == HALYARD_OK;) sleep_ms(1);
       shmem_p(word, 7, 1);
       shmem_fence();
       CHECK(shmemx_failed_pe() == earlier);
+      puts("fenced");
+      shmem_p(word, 8, 1);
     }
-    while (me == 1 && __atomic_load_n(word, __ATOMIC_ACQUIRE) == 0) sleep_ms(1);
+    while (me == 1 && __atomic_load_n(word, __ATOMIC_ACQUIRE) != 8) sleep_ms(1);
+    return 1;
   }
-  CHECK(shmemx_recover() == 0);
   shmem_finalize();
   return 0;
 }

@@ -1,4 +1,4 @@
-/* The set-up has a barrier, and only then does the program choose to outlive failures. PE 0 crashes once. */
+/* The set-up has a barrier, and only then does the program choose to have failures returned. PE 0 crashes once. */
 #include <shmemx.h>
 #include <signal.h>
 
@@ -15,7 +15,8 @@ int main(void) {
     shmem_long_wait_until(&is_ready, SHMEM_CMP_EQ, 1);
     if (shmem_my_pe() == 0) raise(SIGKILL);
   }
-  CHECK(shmemx_recover() == 0);
+  shmem_barrier_all();
+  if (shmemx_failed_pe() >= 0) return 1;
   shmem_finalize();
   return 0;
 }

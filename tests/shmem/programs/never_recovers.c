@@ -9,7 +9,7 @@ int main(void) {
   if (shmem_my_pe() == 0 && shmemx_incarnation() == 0) raise(SIGKILL);
   shmem_barrier_all();
   if (shmemx_failed_pe() >= 0) return 1;
-  fputs("passed the barrier\n", stderr);
+  printf("passed the barrier in incarnation %d\n", shmemx_incarnation());
   shmem_finalize();
   return 0;
 }

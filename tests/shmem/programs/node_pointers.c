@@ -4,7 +4,6 @@
 #include "shmem/check.h"
 
 int main(void) {
-  shmemx_set_failure_mode(SHMEMX_FAILURE_CARRIES_ON);
   shmem_init();
   const long* word = shmem_calloc(1, sizeof *word);
   for (int member = 0; member < shmem_team_n_pes(SHMEM_TEAM_SHARED); ++member)
@@ -12,12 +11,8 @@ int main(void) {
   if (shmemx_incarnation() == 0) {
     shmem_barrier_all();
     puts("set up");
-    for (; shmemx_failed_pe() < 0; sleep_ms(10)) shmem_barrier_all();
+    for (;; sleep_ms(10)) shmem_barrier_all();
   }
-  do {
-    CHECK(shmemx_recover() == 0);
-    shmem_barrier_all();
-  } while (shmemx_failed_pe() >= 0);
   shmem_finalize();
   return 0;
 }

@@ -1,5 +1,5 @@
-/* Makes the usual teams of a node and of its leaders, and uses them after a recovery. With an argument, the first
- * incarnations have made another team, which the last PE's replacement lacks, and go on using that. */
+/* Makes the usual teams of a node and of its leaders, and uses them after a restart. With an argument, only the first
+ * incarnation makes another team, and its last PE crashes. */
 #include <shmemx.h>
 #include <signal.h>
 
@@ -9,9 +9,8 @@ static long sum;
 
 int main(int argc, char** argv) {
   (void)argv;
-  shmemx_set_failure_mode(SHMEMX_FAILURE_CARRIES_ON);
   shmem_init();
-  shmem_team_t node, leaders, later = SHMEM_TEAM_INVALID;
+  shmem_team_t node, leaders, later;
   const int width = shmem_team_n_pes(SHMEM_TEAM_SHARED);
   CHECK(shmem_team_split_2d(SHMEM_TEAM_WORLD, width, NULL, 0, &node, NULL, 0, &leaders) == 0);
   if (shmemx_incarnation() == 0) {
@@ -19,15 +18,11 @@ int main(int argc, char** argv) {
     shmem_barrier_all();
     puts("set up");
     if (argc > 1 && shmem_my_pe() == shmem_n_pes() - 1) raise(SIGKILL);
-    for (; shmemx_failed_pe() < 0; sleep_ms(10)) shmem_barrier_all();
+    for (;; sleep_ms(10)) shmem_barrier_all();
   }
-  do {
-    CHECK(shmemx_recover() == 0);
-    sum = 1;
-    if (shmem_sum_reduce(node, &sum, &sum, 1) == 0) shmem_sum_reduce(leaders, &sum, &sum, 1);
-    if (later != SHMEM_TEAM_INVALID) shmem_team_sync(later);
-    shmem_barrier_all();
-  } while (shmemx_failed_pe() >= 0);
+  sum = 1;
+  if (shmem_sum_reduce(node, &sum, &sum, 1) == 0) shmem_sum_reduce(leaders, &sum, &sum, 1);
+  shmem_barrier_all();
   CHECK(sum == shmem_n_pes());
   shmem_finalize();
   return 0;

@@ -1,4 +1,4 @@
-/* Outlives three crashes: of a lock's holder, of PE 0 among collectives, and of a replacement among them. After each,
+/* Outlives three crashes: of a lock's holder, of PE 0 among collectives, and of PE 1 among them. After each,
  * the lock must exclude and the teams and active sets must add up. */
 #include <shmemx.h>
 #include <signal.h>
@@ -78,14 +78,6 @@ static bool work(void) {
 }
 
 /* Returns the number of the next attempt, which a replacement learns from the others. */
-static long recover(void) {
-  static long next;
-  do {
-    CHECK(shmemx_recover() == 0 && !failed());
-    next = attempt + 1;
-  } while (shmem_max_reduce(SHMEM_TEAM_WORLD, &next, &next, 1) != 0);
-  return next;
-}
 
 int main(void) {
   shmemx_set_failure_mode(SHMEMX_FAILURE_RETURNS);
@@ -97,13 +89,12 @@ int main(void) {
   CHECK(npes % 2 == 0 && shmem_team_split_2d(SHMEM_TEAM_WORLD, 2, NULL, 0, &row, NULL, 0, &column) == 0);
   CHECK(shmem_team_create_ctx(row, 0, &row_context) == 0);
 
-  if (shmemx_incarnation() > 0) attempt = recover();
-  while (!work()) {
-    CHECK(shmemx_failed_pe() >= 0);
-    attempt = recover();
+  attempt = shmemx_incarnation();
+  if (!work()) {
+    CHECK(failed());
+    return 1;
   }
   CHECK(attempt == kCrashes && shmem_g(&counter, npes - 1) == kRounds * npes);
-  CHECK((shmemx_incarnation() > 0) == (me < 2));
 
   shmem_team_t made_later;
   CHECK(shmem_team_split_strided(row, 0, 1, 2, NULL, 0, &made_later) == 0 && shmem_team_sync(made_later) == 0);

@@ -1,6 +1,6 @@
-/* Two threads each split a team from their own copy of the world, and sum on it after a recovery. The last PE's
- * replacement splits in the other order. The first incarnations go on, with `later`, to make a team that it lacks, and
- * with `again`, to make their first team again. With `skipped` they begin with a team of other PEs. */
+/* Two threads each split a team from their own copy of the world, and sum on it after a restart, which splits in
+ * the other order. The first incarnation goes on, with `later`, to make one more team, and with `again`, to make its
+ * first team again. With `skipped` it begins with a team of other PEs. */
 #include <pthread.h>
 #include <shmemx.h>
 #include <signal.h>
@@ -27,7 +27,6 @@ static void* add(void* sum) {
 
 int main(int argc, char** argv) {
   const char* const mode = argc > 1 ? argv[1] : "";
-  shmemx_set_failure_mode(SHMEMX_FAILURE_CARRIES_ON);
   shmem_init();
   pthread_t threads[2];
   shmem_team_t extra;
@@ -43,17 +42,14 @@ int main(int argc, char** argv) {
     if (strcmp(mode, "again") == 0) shmem_team_destroy(own[0]), copy(SHMEM_TEAM_WORLD, &own[0]);
     shmem_barrier_all();
     if (shmem_my_pe() == shmem_n_pes() - 1) raise(SIGKILL);
-    for (; shmemx_failed_pe() < 0; sleep_ms(10)) shmem_barrier_all();
+    for (;; sleep_ms(10)) shmem_barrier_all();
   }
-  do {
-    CHECK(shmemx_recover() == 0);
-    for (int i = 0; i < 2; ++i) shmem_team_sync(own[i]);
-    sums[0] = 1;
-    sums[1] = 100;
-    for (int i = 0; i < 2; ++i) CHECK(pthread_create(&threads[i], NULL, add, &sums[i]) == 0);
-    for (int i = 0; i < 2; ++i) pthread_join(threads[i], NULL);
-    shmem_barrier_all();
-  } while (shmemx_failed_pe() >= 0);
+  for (int i = 0; i < 2; ++i) shmem_team_sync(own[i]);
+  sums[0] = 1;
+  sums[1] = 100;
+  for (int i = 0; i < 2; ++i) CHECK(pthread_create(&threads[i], NULL, add, &sums[i]) == 0);
+  for (int i = 0; i < 2; ++i) pthread_join(threads[i], NULL);
+  shmem_barrier_all();
   CHECK(sums[0] == shmem_n_pes() && sums[1] == 100 * sums[0]);
   shmem_finalize();
   return 0;

@@ -3,9 +3,11 @@
 #include <cmath>
 #include <cstdint>
 
+#include "launcher/core/encoding.h"
+
 namespace halyard::launcher::slow_hosts {
 
-// What one host's ranks asked of their machine in one window, and what they got. It crosses the network as it is.
+// What one host's ranks asked of their machine in one window, and what they got.
 struct HostLoad {
   float busy = 0;  // the share of the time that the busiest rank spent outside the library's waits
 
@@ -19,17 +21,19 @@ struct HostLoad {
   float speed = 0;       // of the processor, in steps of a fixed calculation in each nanosecond of processor time
   uint32_t cores = 0;    // that the ranks may use
   uint32_t threads = 0;  // that compute
+  HALYARD_FIELDS(busy, cpu, delay, foreign, steal, stopped, speed, cores, threads)
 
   bool is_plausible() const {
     return std::isfinite(busy + cpu + delay + foreign + steal + stopped + speed) && speed > 0;
   }
 };
 
-// The medians of the hosts' loads. Like HostLoad, it is sent as raw bytes.
+// The medians of the hosts' loads.
 struct TypicalLoad {
   float busy = 0;
   float speed = 0;  // the median of `delivered_speed`
   uint32_t cores = 0;
+  HALYARD_FIELDS(busy, speed, cores)
 };
 
 }  // namespace halyard::launcher::slow_hosts

@@ -1,7 +1,10 @@
 #include "launcher/slow_hosts/policy.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <functional>
+#include <numeric>
 #include <vector>
 
 namespace halyard::launcher::slow_hosts {
@@ -49,35 +52,90 @@ bool is_slow_machine(const HostLoad& load, const TypicalLoad& typical) {
   return is_limited_by_machine(load) && delivered_speed(load, typical.cores) <= kSlowShare * typical.speed;
 }
 
-std::optional<Policy::Finding> Policy::review(const std::map<HostIndex, HostLoad>& loads, const TypicalLoad& typical,
-                                              size_t spares, Time now) {
-  for (auto& [host, history] : hosts_) history.slow <<= 1;
-  std::vector<Finding> slow;
-  for (const auto& [host, load] : loads) {
-    const bool holds_job_back = load.busy >= std::max(typical.busy * kBusyRatio, typical.busy + kLeastGain);
-    if (holds_job_back && is_slow_machine(load, typical))
-      slow.push_back({host, delivered_speed(load, typical.cores) / typical.speed});
-  }
-  std::ranges::sort(slow, {}, &Finding::relative_speed);
-  const double next_slowest = spares < slow.size() ? slow[spares].relative_speed : 1;
-
-  std::optional<Finding> slowest;
-  for (const Finding& each : slow) {
-    if (each.relative_speed > kShareOfNextSlowest * next_slowest) break;
-    History& history = hosts_[each.host];
-    history.slow.set(0);
-    const bool due = history.slow.count() >= kSlowWindows && now >= std::max(history.movable_from, next_move_at_);
-    if (due && !slowest) slowest = each;
-  }
-  return slowest;
+double Policy::pace() const {
+  return paces_.empty() ? 0 : std::reduce(paces_.begin(), paces_.end()) / static_cast<double>(paces_.size());
 }
 
-void Policy::note_move(HostIndex host, Time now) {
-  History& history = hosts_[host];
-  history.slow.reset();
-  history.movable_from = now + history.backoff;
-  history.backoff *= 2;
-  next_move_at_ = now + kBetweenMoves;
+// The slowest machine that remains sets the pace, so a move gains only the distance to that one. Of the moves that gain
+// enough, this is the one that gains most for each spare.
+std::optional<Move> Policy::move_of_slow_machines(const Window& window) const {
+  const TypicalLoad& typical = window.typical;
+  std::vector<std::pair<double, HostIndex>> machines;  // those that do not keep up, with their relative speeds
+  for (const auto& [host, load] : window.loads)
+    if (typical.speed > 0 && load.busy >= typical.busy && is_limited_by_machine(load))
+      machines.emplace_back(std::max(delivered_speed(load, typical.cores) / typical.speed, kLeastShare), host);
+  std::ranges::sort(machines);
+  const double unseen = window.has_every_host ? 1 : kSlowShare;  // a machine that has not reported may be this slow
+
+  Move move;
+  std::optional<Move> best;
+  const auto for_each_spare = [](const Move& each) { return each.gain / static_cast<double>(each.hosts.size()); };
+  for (size_t index = 0; index < std::min(machines.size(), window.spares); ++index) {
+    const auto [speed, host] = machines[index];
+    const float busy = window.loads.at(host).busy;
+    if (speed > kSlowShare || busy < std::max(typical.busy * kBusyRatio, typical.busy + kLeastBusyGap)) break;
+    const double next = index + 1 < machines.size() ? std::min(machines[index + 1].first, unseen) : unseen;
+    move.hosts.push_back(host);
+    move.gain = std::min(next / machines[0].first, 1 / std::max<double>(typical.busy, kLeastShare)) - 1;
+    if (move.gain >= least_gain_ && (!best || for_each_spare(move) > for_each_spare(*best))) best = move;
+  }
+  if (best)
+    best->reason = fmt::format("its machine runs at {:.0f}% of a typical host's speed", 100 * machines[0].first);
+  return best;
+}
+
+// Nothing shows which end of a cut is at fault, unless one has a part in several.
+std::optional<Move> Policy::move_of_cut_hosts(const Window& window) const {
+  if (window.cuts.empty() || paces_.empty() || unrelayed_pace_ <= 0) return std::nullopt;
+  const double share = std::max(pace() / unrelayed_pace_, kLeastShare);
+  Move move{.gain = 1 / share - 1, .reason = "it reaches another host only through a relay"};
+  for (std::set<Cut> cuts = window.cuts; !cuts.empty();) {
+    std::map<HostIndex, size_t, std::greater<>> parts;
+    for (const Cut& cut : cuts) ++parts[cut[0]], ++parts[cut[1]];
+    const HostIndex host = std::ranges::max_element(parts, {}, [](const auto& each) { return each.second; })->first;
+    std::erase_if(cuts, [&](const Cut& cut) { return cut[0] == host || cut[1] == host; });
+    move.hosts.push_back(host);
+  }
+  return move.gain >= least_gain_ && move.hosts.size() <= window.spares ? std::optional(move) : std::nullopt;
+}
+
+// Nobody knows how long a slowdown will last, or the job. The best guess is as long again as it has lasted.
+std::optional<Move> Policy::review(const Window& window) {
+  if (window.cuts.empty() && !paces_.empty()) unrelayed_pace_ = pace();
+  for (auto& [host, history] : hosts_) history.wanted <<= 1;
+  std::erase_if(hosts_, [](const auto& each) { return each.second.wanted.none(); });
+  std::optional<Move> move = move_of_slow_machines(window);
+  if (!move) move = move_of_cut_hosts(window);
+  if (!move) return std::nullopt;
+  bool is_due = !trial_;
+  for (const HostIndex host : move->hosts) {
+    History& history = hosts_[host];
+    history.wanted.set(0);
+    history.lost += std::chrono::duration_cast<Duration>(kWindow * move->gain / (1 + move->gain));
+    is_due &= history.wanted.count() >= kSlowWindows && history.lost >= kPayback * (kSaveForMove + window.start_up);
+  }
+  return is_due ? move : std::nullopt;
+}
+
+// The planner may have no spare left for a move, so it counts only once an index has changed hands.
+void Policy::note_new_machine(HostIndex host) {
+  hosts_.erase(host);
+  if (!expected_ || std::ranges::count(expected_->hosts, host) == 0) return;
+  trial_ = {pace(), expected_->gain};
+  expected_.reset();
+  paces_.clear();
+}
+
+std::optional<double> Policy::note_pace(double steps_per_second) {
+  paces_.push_back(steps_per_second);
+  if (paces_.size() > kRecentWindows) paces_.pop_front();
+  if (!trial_ || paces_.size() < kRecentWindows) return std::nullopt;
+  const auto [before, expected] = *trial_;
+  trial_.reset();
+  const double gain = before > 0 ? pace() / before - 1 : 0;
+  const bool has_helped = gain >= kShareOfGainThatHelps * std::min(expected, kGainAfterVainMove);
+  least_gain_ = has_helped ? kLeastGain : std::max(2 * expected, kGainAfterVainMove);
+  return gain;
 }
 
 }  // namespace halyard::launcher::slow_hosts

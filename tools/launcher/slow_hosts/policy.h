@@ -1,12 +1,15 @@
-// Decides from the hosts' load reports whether one of them should be moved to a spare. It has no I/O and no clock.
+// Decides whether some hosts should be moved to spares, and afterwards whether that helped. It has no I/O and no clock.
 //
 // In a lock-step job the others wait for a host that has more work just as they wait for one with a slow machine. So a
-// host is moved only if it holds the job back and its machine also delivers less than the others' do.
+// host is moved only if it holds the job back and its machine also delivers less than the others' do, or if the job has
+// slowed down since its traffic began to go through a relay. See journal/slow-hosts.md.
 #pragma once
 
 #include <bitset>
+#include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/ids.h"
 #include "launcher/slow_hosts/host_load.h"
@@ -23,31 +26,56 @@ TypicalLoad typical_load(const std::map<HostIndex, HostLoad>& loads);
 // Whether the machine is slow enough to be replaced, if its host also holds the job back.
 bool is_slow_machine(const HostLoad& load, const TypicalLoad& typical);
 
+// Two hosts whose traffic goes through a relay.
+using Cut = std::array<HostIndex, 2>;
+
+struct Window {
+  std::map<HostIndex, HostLoad> loads;  // these include all slow machines
+  TypicalLoad typical;
+  bool has_every_host = false;
+  std::set<Cut> cuts;
+  size_t spares = 0;
+  Duration start_up{};  // what this incarnation took to make its first step
+};
+
+struct Move {
+  std::vector<HostIndex> hosts;
+  double gain = 0;  // the steps that it should add, as a share of those made now
+  std::string reason;
+  HALYARD_FIELDS(hosts, gain, reason)
+};
+
 class Policy {
  public:
-  struct Finding {
-    HostIndex host;
-    double relative_speed;  // of its machine, against a typical one
-  };
-
-  // Takes one window's reports, which include those of all slow machines, and the number of spares that could replace
-  // one. Returns the slowest of the hosts that are due to be moved.
-  std::optional<Finding> review(const std::map<HostIndex, HostLoad>& loads, const TypicalLoad& typical, size_t spares,
-                                Time now);
-  // The host has been moved.
-  void note_move(HostIndex host, Time now);
+  // For each window in which the job ran throughout. Returns the gain of the last move, once that is known.
+  std::optional<double> note_pace(double steps_per_second);
+  std::optional<Move> review(const Window& window);
+  // Every keeper is told of a move, since the one that chose it may be moved itself.
+  void expect(const Move& move) { expected_ = move; }
   // The index has passed to another machine.
-  void forget_windows(HostIndex host) { hosts_[host].slow.reset(); }
+  void note_new_machine(HostIndex host);
+  double least_gain() const { return least_gain_; }
 
  private:
   struct History {
-    std::bitset<kRecentWindows> slow;  // the latest window is bit 0
-    Duration backoff = kFirstBackoff;
-    Time movable_from{};
+    std::bitset<kRecentWindows> wanted;  // whether a move included it; the latest window is bit 0
+    Duration lost{};                     // for want of those moves
+  };
+  struct Trial {
+    double pace_before = 0;
+    double expected_gain = 0;
   };
 
+  double pace() const;
+  std::optional<Move> move_of_slow_machines(const Window& window) const;
+  std::optional<Move> move_of_cut_hosts(const Window& window) const;
+
   std::map<HostIndex, History> hosts_;
-  Time next_move_at_{};
+  std::deque<double> paces_;  // of the latest windows since a move
+  double unrelayed_pace_ = 0;
+  double least_gain_ = kLeastGain;
+  std::optional<Move> expected_;
+  std::optional<Trial> trial_;
 };
 
 }  // namespace halyard::launcher::slow_hosts

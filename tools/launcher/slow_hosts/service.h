@@ -1,62 +1,79 @@
-// Moves a host that persistently holds the job back. While a spare is free, the first coordinator asks the voters for
-// their loads once in each window, and drains the host that the policy names. In a large job it tells the other hosts
-// what is typical, and they report only if they are slower. With no spare, nothing is measured.
+// Finds hosts that persistently hold the job back. While a spare is free, the coordinator, which is the longest-serving
+// keeper that runs ranks, asks the other keepers for their loads once in each window, and tells the hosts that the
+// policy names. They then report that they are slow, and the planner moves them. In a large job the other hosts are
+// told what is typical, and report only if they are slower. With no spare, no load is measured.
 #pragma once
 
 #include <random>
 
-#include "launcher/drains.h"
+#include "launcher/metrics/meter.h"
 #include "launcher/slow_hosts/load_meter.h"
 #include "launcher/slow_hosts/policy.h"
+#include "launcher/world_part.h"
 
 namespace halyard::launcher::slow_hosts {
 
 class Service {
  public:
-  struct Parts {
-    LocalRanks& ranks;
-    Output& output;
-    Admissions& admissions;
-    rendezvous::Rendezvous& rendezvous;
-    PlacementService& placement;
-    Drains& drains;
-  };
+  Service(const Host& host, Transport& transport, Worlds& worlds, const metrics::Progress& progress);
 
-  Service(Loop& loop, const Self& self, const Parts& parts);
-
-  void on_placement_changed();
+  void follow(const Record& record);
+  bool is_slow() const { return now() < slow_until_; }
 
  private:
+  struct WantLoad {
+    HALYARD_FIELDS()
+  };
+  // A TypicalLoad asks a host to watch its own. The cuts are those that a host relays.
+  using Message = std::variant<WantLoad, HostLoad, TypicalLoad, std::vector<Cut>, Move>;
+
+  void send(Token to, const Message& message) { transport_.send(to, Channel::kLoad, encoding::encode(message)); }
+  void receive(Token from, const Message& message);
+  HostIndex index_of(Token host) const;
+  bool is_sampled(HostIndex host) const { return std::ranges::count(sampled_, host) > 0; }
+
   // On every host.
   // Begins the next window, and returns the load in the last if all of it was measured.
   std::optional<HostLoad> end_window();
   void watch(Token coordinator, const TypicalLoad& typical, int windows_left);
   std::vector<pid_t> movable_ranks();
   void sample();
+  void begin_window();
+  void note_pace();
 
-  // On the first coordinator.
-  void ask_for_loads();
-  void review_loads();
+  // On the coordinator.
+  bool coordinates() const { return !sampled_.empty() && holders_[sampled_.front()] == host_.token; }
+  void review();
   void renew_watch(const TypicalLoad& typical, size_t slow_reports);
 
-  const Self& self_;
-  Parts parts_;
+  const Host& host_;
+  Transport& transport_;
+  Worlds& worlds_;
+  const metrics::Progress& progress_;
+
+  // From the record.
+  std::vector<Token> holders_;
+  std::vector<HostIndex> sampled_;  // those of the keepers, in the record's order
+  record::World world_;
+  size_t free_spares_ = 0;
 
   std::optional<LoadMeter> meter_;
   Time asked_at_{};
+  Time slow_until_{};
   std::minstd_rand random_;
-  Timer sample_timer_;
-  Timer watch_timer_;
+  Timer sample_timer_{host_.loop};
+  Timer watch_timer_{host_.loop};
 
   Policy policy_;
+  metrics::Progress window_began_;
   std::map<HostIndex, HostLoad> loads_;
-  std::vector<Token> holders_;             // by host, as of the last placement
-  std::optional<Policy::Finding> moving_;  // the host that was last asked to drain, until it has moved
-  float announced_speed_ = 0;              // that the watching hosts compare themselves with
-  size_t windows_since_watch_ = 0;
-  size_t windows_between_watches_ = kWindowsPerWatch;
-  Timer window_timer_;
-  Timer review_timer_;
+  std::map<Cut, Time> cuts_;          // with when each was last reported
+  std::vector<HostIndex> announced_;  // the hosts of the move that is under way
+  float announced_speed_ = 0;         // that the watching hosts compare themselves with
+  Time watch_renewed_ = kLongAgo;
+  int watches_skipped_ = 0;
+  Timer window_timer_{host_.loop};
+  Timer review_timer_{host_.loop};
 };
 
 }  // namespace halyard::launcher::slow_hosts

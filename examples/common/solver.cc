@@ -1,0 +1,94 @@
+#include "solver.h"
+
+namespace seismic {
+namespace {
+
+halyard_grid create_grid(const Survey& survey, halyard_group group) {
+  const Box cells = survey.grid();
+  const halyard_grid_options options{.size = sizeof options,
+                                     .dimensions = 3,
+                                     .cells = {cells.length(0), cells.length(1), cells.length(2)},
+                                     .blocks = {survey.blocks[0], survey.blocks[1], survey.blocks[2]},
+                                     .min_block_cells = survey.ghost_width()};
+  halyard_grid grid = nullptr;
+  if (halyard_grid_create(group, &options, &grid) != HALYARD_OK) throw TooManyRanks(halyard_last_error()->message);
+  return grid;
+}
+
+halyard_block own_block(halyard_grid grid) {
+  halyard_block block;
+  must(halyard_grid_block(grid, &block));
+  return block;
+}
+
+}  // namespace
+
+Solver::Solver(const Survey& survey, halyard_group group)
+    : survey_(survey), group_(group), grid_(create_grid(survey, group)), block_(own_block(grid_)) {}
+
+void Solver::connect(Wave& wave) {
+  const auto [x, y, z] = survey_.margin(survey_.ghost_width());
+  const halyard_field pressure{.size = sizeof pressure,
+                               .name = "pressure",
+                               .type = HALYARD_FIELD_FLOAT,
+                               .ghost = {{x, x}, {y, y}, {z, z}},
+                               .fill = survey_.exchange_every == 1 ? HALYARD_FILL_FACES : HALYARD_FILL_EDGES,
+                               .data = wave.level(0).data(),
+                               .bytes = wave.level(0).size_bytes()};
+  must(halyard_grid_add_field(grid_, &pressure, nullptr));
+  must(halyard_grid_commit(grid_));
+  must(halyard_grid_vector_regions(grid_, nullptr, 0, kShortestRow, &regions_));
+  is_connected_ = true;
+}
+
+halyard_grid Solver::own_cells(Wave& wave) const {
+  halyard_grid grid = create_grid(survey_, group_);
+  const Box padded = whole_block().grown(survey_.margin(survey_.ghost_width()));
+  const int64_t row = padded.length(2) * int64_t{sizeof(float)};
+  for (const int step : {0, 1}) {
+    const halyard_field level{.size = sizeof level,
+                              .name = step == 0 ? "even level" : "odd level",
+                              .type = HALYARD_FIELD_FLOAT,
+                              .data = wave.field(step, whole_block().low),
+                              .stride = {padded.length(1) * row, row, sizeof(float)}};
+    must(halyard_grid_add_field(grid, &level, nullptr));
+  }
+  return grid;
+}
+
+void Solver::send(Wave& wave, int step) {
+  if (step % survey_.exchange_every != 0) return;
+  must(halyard_grid_bind(grid_, 0, wave.level(step).data(), wave.level(step).size_bytes()));
+  must(halyard_grid_start(grid_, nullptr, 0));
+  has_sent_ = true;
+}
+
+void Solver::advance(Wave& wave, int step) {
+  if (!is_connected_) connect(wave);
+  if (step % survey_.exchange_every != 0) {
+    wave.advance(whole_block(), step);
+  } else {
+    if (!has_sent_) send(wave, step);
+    has_sent_ = false;
+    wave.advance(in_model(regions_.interior), step);  // it needs no ghost cells, so they can travel meanwhile
+    must(halyard_grid_wait(grid_));
+    for (int i = 0; i < regions_.boundary_count; ++i) wave.advance(in_model(regions_.boundary[i]), step);
+    // If the next step has no exchange, its ghost cells are computed here, exactly as their owners compute them.
+    for (int side = 0; side < kSides && survey_.exchange_every > 1; ++side)
+      if (block_.neighbour[side / 2][side % 2] != HALYARD_NO_MEMBER)
+        wave.advance(whole_block().outside(side, kReach), step);
+  }
+}
+
+// The grid object counts from the block's first cell, and the wave from the model's.
+Box Solver::in_model(const halyard_box& box) const {
+  const Point corner = survey_.grid().low;
+  Box result;
+  for (int axis = 0; axis < 3; ++axis) {
+    result.low[axis] = static_cast<int>(block_.first[axis] + box.low[axis] + corner[axis]);
+    result.high[axis] = static_cast<int>(block_.first[axis] + box.high[axis] + corner[axis]);
+  }
+  return result;
+}
+
+}  // namespace seismic

@@ -1,0 +1,116 @@
+#include "wave.h"
+
+#include <bit>
+#include <cmath>
+
+namespace seismic {
+namespace {
+
+float flushed(float value) { return std::abs(value) < kFaintest ? 0 : value; }
+
+// It rises as a square, to leave a hundredth of a wave that crosses the sponge and comes back.
+float damping(int at, int model_length) {
+  const double depth = 1.0 * std::max({0, -at, at + 1 - model_length}) / kSponge;
+  return 1.5 * std::log(100) / kSponge * depth * depth;
+}
+
+std::vector<size_t> receivers_in(const Survey& survey, const Box& block) {
+  std::vector<size_t> indices;
+  for (size_t index = 0; index < survey.receivers.size(); ++index)
+    if (block.contains(survey.receivers[index])) indices.push_back(index);
+  return indices;
+}
+
+}  // namespace
+
+Wave::Wave(const Survey& survey, int shot, const Box& block)
+    : survey_(survey),
+      source_(survey.sources[shot]),
+      block_(block),
+      computed_(block.grown(survey.margin(survey.ghost_width() - kReach))),
+      padded_(block.grown(survey.margin(survey.ghost_width()))),
+      receivers_(receivers_in(survey, block)),
+      courant_(computed_.cells(), computed_.index(block.low)),
+      state_(state_size(survey, block), padded_.index(block.low)) {
+  const Point size = survey.model.size;
+  const Metres spacing = survey.model.spacing;
+  const auto nearest = [&](int at, int axis) { return std::clamp(at, 0, size[axis] - 1); };
+  const int first = nearest(computed_.low[2], 2);
+  std::vector<float> column(nearest(computed_.high[2] - 1, 2) + 1 - first);
+  computed_.for_each_column([&](Point top) {
+    survey.model.read({nearest(top[0], 0), nearest(top[1], 1), first}, column);
+    for (float& speed : column) speed = speed * survey.time_step / spacing[0];
+    float* courant = &courant_[computed_.index(top)];
+    for (int z = computed_.low[2]; z < computed_.high[2]; ++z) *courant++ = column[nearest(z, 2) - first];
+  });
+  for (int axis = 0; axis < 3; ++axis) {
+    const float ratio = spacing[0] / spacing[axis];
+    weight_[axis] = ratio * ratio;
+    for (int at = computed_.low[axis]; at < computed_.high[axis]; ++at)
+      sponge_[axis].push_back(ratio * damping(at, size[axis]));
+  }
+  if (survey.is_2d) weight_[1] = 0;
+  for (int index = 0; index < survey.noise_sources; ++index)
+    if (const NoiseSource source(survey, index); computed_.contains(source.cell())) noise_sources_.push_back(source);
+}
+
+size_t Wave::state_size(const Survey& survey, const Box& block) {
+  return 2 * block.grown(survey.margin(survey.ghost_width())).cells() +
+         receivers_in(survey, block).size() * survey.steps + size_t{1} * block.length(0) * survey.model.size[2];
+}
+
+void Wave::advance(const Box& part, int step) {
+  if (part.cells() == 0) return;
+  const auto sponge = [&](int axis) { return &sponge_[axis][part.low[axis] - computed_.low[axis]]; };
+  sweep({.cells = {part.length(0), part.length(1), part.length(2)},
+         .now = field(step, part.low),
+         .other = field(step + 1, part.low),
+         .dx = ptrdiff_t{padded_.length(2)} * padded_.length(1),
+         .dy = survey_.is_2d ? 0 : padded_.length(2),
+         .courant = &courant_[computed_.index(part.low)],
+         .courant_dx = ptrdiff_t{computed_.length(2)} * computed_.length(1),
+         .courant_dy = computed_.length(2),
+         .sponge = {sponge(0), sponge(1), sponge(2)},
+         .weight_y = weight_[1],
+         .weight_z = weight_[2]});
+}
+
+void Wave::inject(int step, Point source, double amplitude) {
+  if (!computed_.contains(source)) return;
+  const auto [dx, dy, dz] = survey_.model.spacing;
+  float& cell = *field(step + 1, source);
+  cell = flushed(cell + std::pow(courant_[computed_.index(source)], 2) * amplitude / (dy * (dz / dx)));
+}
+
+void Wave::finish(int step) {
+  const double time = step * survey_.time_step;
+  inject(step, source_, ricker(time - survey_.peak_time(), survey_.frequency));
+  for (const NoiseSource& source : noise_sources_) inject(step, source.cell(), source.amplitude(time));
+  for (size_t i = 0; i < receivers_.size(); ++i) samples(step)[i] = *field(step, survey_.receivers[receivers_[i]]);
+  if (step != survey_.snapshot_step()) return;
+  for (int x = block_.low[0]; x < block_.high[0]; ++x)
+    for (Point p{x, source_[1], 0}; p[2] < survey_.model.size[2]; ++p[2])
+      if (block_.contains(p)) snapshot(x)[p[2]] = *field(step, p);
+}
+
+Recording Wave::recording() {
+  const size_t length = survey_.model.size[0], steps = survey_.steps;
+  Recording share{std::vector<float>(survey_.receivers.size() * steps), std::vector<float>(length * depth())};
+  for (size_t step = 0; step < steps; ++step)
+    for (size_t i = 0; i < receivers_.size(); ++i) share.traces[receivers_[i] * steps + step] = samples(step)[i];
+  for (int x = std::max(block_.low[0], 0); x < std::min<int>(block_.high[0], length); ++x)
+    std::copy_n(snapshot(x), depth(), &share.snapshot[x * depth()]);
+  return share;
+}
+
+uint64_t Wave::checksum(int step) {
+  const Box grid = survey_.grid();
+  uint64_t sum = 0;
+  block_.for_each_column([&](Point p) {
+    for (; p[2] < block_.high[2]; ++p[2])
+      sum += mix_bits(mix_bits(grid.index(p)) ^ std::bit_cast<uint32_t>(*field(step, p)));
+  });
+  return sum;
+}
+
+}  // namespace seismic

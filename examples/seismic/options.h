@@ -1,0 +1,42 @@
+// What halyard-seismic is to do, as its command line gives it.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "output_file.h"
+#include "survey.h"
+
+namespace seismic {
+
+constexpr Maker kMaker{"halyard-seismic", "HALYARD-SEISMIC",
+                       "\xc8\xc1\xd3\xe8\xc1\xd9\xc4\x60\xe2\xc5\xc9\xe2\xd4\xc9\xc3"};
+
+struct Crash {
+  int rank;
+  int step;
+  bool operator==(const Crash&) const = default;
+};
+
+struct Options : Survey {
+  int time_from = -1;         // the first step that is timed, if any is
+  int log_every = 0;          // steps from one line of the log to the next; 0 for no log
+  int checkpoint_every = 0;   // 0 lets the library choose
+  int checkpoint_copies = 0;  // 0 for the library's erasure code
+  bool no_checkpoints = false;
+  bool interleave = false;  // every rank works on every shot, in turn
+  std::string checkpoint_directory;
+  bool has_input_files = false;
+  std::vector<Crash> crashes;
+  std::string image_file;
+  std::string traces_file;
+  bool overwrite = false;  // the outputs may replace files that this program did not write
+
+  // `name` is image_file or traces_file. With several shots, each has its own number before the extension.
+  std::filesystem::path output(std::filesystem::path name, int shot) const;
+};
+
+// Throws one sentence if the survey cannot be run by this many ranks. Returns nothing, but `help`, after --help.
+std::optional<Options> read_options(int argc, char** argv, int ranks, std::string& help);
+
+}  // namespace seismic

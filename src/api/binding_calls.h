@@ -1,0 +1,31 @@
+/* What libhalyard exports for the Fortran module and the Python package alone. */
+#pragma once
+
+#include "halyard.h"
+
+HALYARD_BEGIN
+
+/* As halyard_halo_outbox and halyard_halo_inbox, for a caller that copies the whole strip at once and keeps no pointer.
+ * That saves the library its own copies. If `strip` is NULL, the first only checks that it could be called. */
+HALYARD_API halyard_status halyard_private_halo_outbox(halyard_halo halo, size_t edge, void** strip);
+HALYARD_API halyard_status halyard_private_halo_inbox(halyard_halo halo, size_t edge, const void** strip);
+
+/* As halyard_grid_scatter, _gather, _read_npy or _write_npy, for a `call` from 0 to 3. It takes an `array` in place of
+ * the one that is bound, and NumPy's code for its `type`. `other` is the path, or the whole array in C order. */
+HALYARD_API halyard_status halyard_private_grid_move(halyard_grid grid, int field, int call, void* array,
+                                                     const char* type, const void* other, size_t bytes, int root);
+
+/* As the public calls, but the members also compare a `type`, in the call's own messages. Its top byte is the binding's
+ * compares_types, and types that differ in that are not compared. If two differ, the status is HALYARD_MISMATCH, and
+ * they are stored in `differing_types` unless that is NULL. */
+HALYARD_API halyard_status halyard_private_broadcast(halyard_group group, void* data, size_t bytes, int root,
+                                                     uint64_t type, uint64_t* differing_types);
+HALYARD_API halyard_status halyard_private_allgather(halyard_group group, const void* mine, void* all, size_t bytes,
+                                                     uint64_t type, uint64_t* differing_types);
+/* It returns a status. But if an exact sum of integers might overflow, it reduces nothing and returns -1 everywhere. */
+HALYARD_API int halyard_private_allreduce(halyard_group group, const void* mine, void* result, size_t count,
+                                          unsigned datatype, unsigned reduction, uint64_t type, int is_exact_sum);
+/* As halyard_quiet, but if that might wait for a peer, it does nothing and returns -1. */
+HALYARD_API int halyard_private_quiet_at_once(halyard_context context);
+
+HALYARD_END

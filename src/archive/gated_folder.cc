@@ -1,0 +1,81 @@
+#include "archive/gated_folder.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+namespace halyard::archive {
+namespace {
+
+// The device on which the folder is, or would be made.
+dev_t nearest_device(std::filesystem::path folder) {
+  struct stat status {};
+  while (stat(folder.c_str(), &status) != 0) {
+    if ((errno != ENOENT && errno != ENOTDIR) || !folder.has_relative_path()) require_success(-1);
+    folder = folder.parent_path();
+  }
+  return status.st_dev;
+}
+
+}  // namespace
+
+void throw_superseded() {
+  throw std::system_error(EBUSY, std::generic_category(), "a later incarnation or another job has taken it over");
+}
+
+void GatedFolder::require_no_successor(std::span<const std::string> names) const {
+  for (const Ticket& other : Ticket::among(names, kGate))
+    if (other > writer_ || other.is_later_incarnation_of(writer_)) throw_superseded();
+}
+
+// Of two writers that enter at once, at least one sees the other's gate, since each looks after it has made its own.
+void GatedFolder::enter(const Ticket& writer) {
+  writer_ = writer;
+  const Folder folder = Folder::make_own(path_);
+  device_ = nearest_device(path_);
+  const auto remove_gate = [&](const Ticket& whose) {
+    if (unlinkat(folder.get(), whose.name(kGate).c_str(), AT_REMOVEDIR) != 0 && errno != ENOENT) require_success(-1);
+  };
+  require_no_successor(folder.own_names());
+  if (mkdirat(folder.get(), writer_.name(kGate).c_str(), 0700) != 0 && errno != EEXIST && errno != ENOSPC &&
+      errno != EDQUOT)
+    require_success(-1);
+  const std::vector<std::string> names = folder.own_names();
+  try {
+    require_no_successor(names);
+  } catch (const std::system_error&) {
+    remove_gate(writer_);
+    throw;
+  }
+  for (const Ticket& other : Ticket::among(names, kGate))
+    if (other != writer_) remove_gate(other);
+}
+
+bool GatedFolder::has_gate() {
+  if (struct stat status{}; stat((path_ / writer_.name(kGate)).c_str(), &status) == 0) {
+    device_ = status.st_dev;  // a file system that is mounted again may get another number
+    return true;
+  }
+  // Under a bare mount point the files would lie where no later job looks.
+  if (nearest_device(path_) != device_)
+    throw std::system_error(ENODEV, std::generic_category(), "its file system has been unmounted");
+  require_no_successor(list_privately(path_));
+  return false;
+}
+
+void GatedFolder::write(const std::string& name, ByteView contents) const try {
+  write_new_file(Folder::reach_own(path_), through_gate(name), {contents});
+} catch (const std::system_error& error) {
+  if (shows_absence(error)) require_no_successor(list_privately(path_));
+  throw;
+}
+
+void GatedFolder::sync(const std::string& name) const {
+  const Folder folder = Folder::reach_own(path_);
+  require_success(fsync(folder.open(name, O_RDONLY).get()));
+  folder.sync();
+}
+
+void GatedFolder::remove(const std::string& name) const { remove_file(Folder::reach_own(path_), through_gate(name)); }
+
+}  // namespace halyard::archive

@@ -1,0 +1,62 @@
+// What names a checkpoint, whose it is, and which parts it has.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace halyard::archive {
+
+// A checkpoint never changes, and no two of one object have the same run, incarnation and count. Those order them.
+struct CheckpointId {
+  uint64_t run = 0;  // from 1; a job that resumes takes a higher one than any that it finds
+  Incarnation incarnation = 0;
+  uint64_t count = 0;
+  uint64_t step = 0;  // only a label
+
+  // As in "2-0-17-step-1700". The names of a checkpoint's files begin so, and a damaged one thus still shows its step.
+  std::string text() const;
+  // Returns nothing for a text that `text` does not make.
+  static std::optional<CheckpointId> parse(std::string_view text);
+
+  auto operator<=>(const CheckpointId&) const = default;
+};
+
+// A job uses only checkpoints in which all of this is what it would write itself.
+struct Owner {
+  std::string program;
+  std::string description;
+  // By member. Earlier formats did not record them, so after an upgrade each is kNoRank.
+  std::vector<Rank> ranks;
+  uint64_t digest_of_unknown_ranks = 0;  // which format 2 did record; otherwise 0
+};
+
+// Nothing if they are the same. Otherwise it completes "the checkpoint ...", as in "was written by the program 'heat',
+// and this is 'wave'".
+std::optional<std::string> difference(const Owner& found, const Owner& wanted, bool may_resize = false);
+
+struct PartSummary {
+  static PartSummary of(ByteView part);
+
+  uint64_t bytes = 0;
+  uint64_t checksum = 0;  // the digest of the whole part
+  uint64_t layout = 0;    // Layout::digest
+};
+
+struct Manifest {
+  CheckpointId id;
+  uint64_t first_run = 0;  // the run that began this work from its initial state
+  Owner owner;
+  std::vector<PartSummary> parts;  // by member
+
+  Bytes encode() const;
+  // Returns nothing if the bytes are torn, damaged or no manifest.
+  static std::optional<Manifest> decode(ByteView bytes);
+};
+
+}  // namespace halyard::archive

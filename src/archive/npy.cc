@@ -1,0 +1,162 @@
+#include "archive/npy.h"
+
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <set>
+
+#include "archive/sealed_block.h"
+#include "base/digest.h"
+#include "base/error.h"
+#include "base/time.h"
+
+namespace halyard::archive {
+namespace {
+
+constexpr std::string_view kNpyMagic = "\x93NUMPY";
+
+// Reads the few kinds of Python literal that a header has.
+class DictReader {
+ public:
+  explicit DictReader(std::string_view text) : rest_(text) {}
+
+  bool take(std::string_view word) {
+    rest_.remove_prefix(std::min(rest_.size(), rest_.find_first_not_of(" \t\r\n")));
+    const bool is_there = rest_.starts_with(word);
+    if (is_there) rest_.remove_prefix(word.size());
+    return is_there;
+  }
+  static void require(bool holds) {
+    if (!holds) fail(HALYARD_INVALID_ARGUMENT, "has a damaged header");
+  }
+  std::string_view text() {
+    const bool is_single = take("'");
+    require(is_single || take("\""));
+    const size_t end = rest_.find(is_single ? '\'' : '"');
+    require(end != std::string_view::npos);
+    return std::exchange(rest_, rest_.substr(end + 1)).substr(0, end);
+  }
+  int64_t length() {
+    int64_t number = -1;
+    take("");
+    rest_.remove_prefix(std::from_chars(rest_.data(), rest_.data() + rest_.size(), number).ptr - rest_.data());
+    require(number >= 0);
+    take("L");  // from Python 2
+    return number;
+  }
+  void items(std::string_view open, std::string_view close, FunctionRef<void()> read_item) {
+    require(take(open));
+    while (!take(close)) {
+      read_item();
+      if (!take(",")) return require(take(close));
+    }
+  }
+
+ private:
+  std::string_view rest_;
+};
+
+}  // namespace
+
+NpyHeader NpyHeader::of_field(ValueType type, const Cells& cells, int dimensions, int components,
+                              bool is_fortran_order) {
+  NpyHeader header{type, is_fortran_order && components == 1, {cells.begin(), cells.begin() + dimensions}};
+  if (components > 1) header.shape.push_back(components);
+  return header;
+}
+
+NpyHeader NpyHeader::parse(ByteView start) {
+  ValueReader values(start);
+  if (const std::string magic = values.get_text(kNpyMagic.size()); magic != kNpyMagic)
+    fail(HALYARD_INVALID_ARGUMENT, "{}",
+         magic.starts_with("PK") ? "is a .npz archive; save the one array with numpy.save" : "is not a .npy file");
+  const auto [major, minor] = values.get<std::array<uint8_t, 2>>();
+  if (!values.has_overrun() && (major < 1 || major > 3 || minor != 0))
+    fail(HALYARD_INVALID_ARGUMENT, "is in version {}.{} of the format, and only 1.0 to 3.0 are known", major, minor);
+  const size_t length = major == 1 ? values.get<uint16_t>() : values.get<uint32_t>();
+  NpyHeader header{.bytes = (major == 1 ? 10 : 12) + length};
+  if (header.bytes > kMostBytes) fail(HALYARD_INVALID_ARGUMENT, "has a header too long for an array of numbers");
+  const std::string dict = values.get_text(length);
+  if (values.has_overrun()) fail(HALYARD_INVALID_ARGUMENT, "is truncated: it ends in its header");
+
+  DictReader reader(dict);
+  std::set<std::string_view> keys;
+  reader.items("{", "}", [&] {
+    const std::string_view key = reader.text();
+    DictReader::require(keys.insert(key).second && reader.take(":"));
+    if (key == "descr") {
+      const std::string_view code = reader.take("[") ? "records" : reader.text();
+      const std::optional<ValueType> type = ValueType::parse(code);
+      if (!type)
+        fail(HALYARD_INVALID_ARGUMENT, "holds values of the type '{}', which are not plain numbers",
+             code.substr(0, 20));
+      header.type = *type;
+    } else if (key == "shape") {
+      reader.items("(", ")", [&] { header.shape.push_back(reader.length()); });
+    } else {
+      header.is_fortran_order = reader.take("True");
+      DictReader::require(key == "fortran_order" && (header.is_fortran_order || reader.take("False")));
+    }
+  });
+  DictReader::require(keys.size() == 3);
+  return header;
+}
+
+std::string NpyHeader::encode() const {
+  std::string dict = fmt::format("{{'descr': '{}', 'fortran_order': {}, 'shape': {}, }}", type.code(),
+                                 is_fortran_order ? "True" : "False", shape_text());
+  dict.resize(round_up(10 + dict.size() + 1, 64) - 10, ' ');
+  dict.back() = '\n';
+  return std::string(kNpyMagic) +
+         std::string{1, 0, static_cast<char>(dict.size()), static_cast<char>(dict.size() >> 8)} + dict;
+}
+
+std::string NpyHeader::shape_text() const {
+  return fmt::format("({}{})", fmt::join(shape, ", "), shape.size() == 1 ? "," : "");
+}
+
+// Its room is taken at once, so that a full disk shows before any work, and never as a fault in a mapping.
+NewFile::NewFile(const std::filesystem::path& path, size_t bytes) : path_(path) {
+  std::error_code error;
+  if (exists(path, error)) {
+    if (!is_regular_file(path, error))
+      fail(HALYARD_INVALID_ARGUMENT, "cannot write {}, which is not a plain file", path.c_str());
+    if (access(path.c_str(), W_OK) != 0) fail_to_write();
+    if (std::filesystem::path target = canonical(path, error); !error) path_ = std::move(target);
+  }
+  unfinished_ = fmt::format("{}.{:08x}.new", path_.c_str(),
+                            static_cast<uint32_t>(mix(getpid(), now().time_since_epoch().count())));
+  file_ = Fd(open(unfinished_.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  if (!file_) fail_to_write();
+  if (const int reason = posix_fallocate(file_.get(), 0, static_cast<off_t>(bytes))) {
+    unlink(unfinished_.c_str());
+    errno = reason;
+    fail_to_write();
+  }
+}
+
+NewFile::~NewFile() {
+  file_ = {};  // NFS would keep an open file under another name
+  if (!unfinished_.empty()) unlink(unfinished_.c_str());
+}
+
+void NewFile::fail_to_write() const {
+  fail(HALYARD_NO_RESOURCES, "cannot write {}: {}", path_.c_str(), std::generic_category().message(errno));
+}
+
+// The disk starts at once, so that it works while the next bytes are gathered.
+void NewFile::append(ByteView bytes) const {
+  for (ssize_t written = 0; !bytes.empty(); bytes = bytes.subspan(std::max<ssize_t>(written, 0)))
+    if (written = write(file_.get(), bytes.data(), bytes.size()); written < 0 && errno != EINTR) fail_to_write();
+  sync_file_range(file_.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+}
+
+void NewFile::commit() {
+  if (fsync(file_.get()) != 0 || rename(unfinished_.c_str(), path_.c_str()) != 0) fail_to_write();
+  unfinished_.clear();
+}
+
+}  // namespace halyard::archive

@@ -1,0 +1,57 @@
+#include "archive/old_files.h"
+
+#include <algorithm>
+
+#include "archive/durable_files.h"
+#include "archive/names.h"
+#include "base/error.h"
+
+namespace halyard::archive {
+namespace {
+
+// Any other file is the user's own.
+bool is_named_as_old_file(const std::string& name) {
+  return number_in(name, 0) != 0 && name.find("-step-") != std::string::npos &&
+         (name.ends_with(".ckpt") || name.ends_with(".tmp") || name.ends_with(".left"));
+}
+
+}  // namespace
+
+bool OldFile::is_upgraded_in(const std::filesystem::path& directory) const {
+  return static_cast<bool>(open_if_there(object_folder(directory, object) / name_of_note()));
+}
+
+std::vector<OldFile> old_files_of(const std::filesystem::path& directory, const std::string& object, int member) {
+  const std::filesystem::path folder = directory / fmt::format("{}.{}", object, member);
+  std::vector<OldFile> files;
+  for (const std::string& name : list_privately(folder))
+    if (is_named_as_old_file(name)) files.push_back({folder / name, object, member});
+  return files;
+}
+
+std::vector<OldFile> old_files_in(const std::filesystem::path& directory) try {
+  std::vector<OldFile> files;
+  for (const std::string& name : names_in(directory)) {
+    const size_t dot = name.rfind('.');
+    if (dot == std::string::npos) continue;
+    const auto member = static_cast<int>(number_in(name.substr(dot + 1), 0));
+    if (member < 0 || std::to_string(member) != name.substr(dot + 1)) continue;
+    std::ranges::move(old_files_of(directory, name.substr(0, dot), member), std::back_inserter(files));
+  }
+  return files;
+} catch (const std::system_error& error) {
+  if (shows_absence(error)) return {};
+  throw;
+}
+
+void refuse_old_files(const std::filesystem::path& directory, const std::vector<OldFile>& files) {
+  for (const OldFile& file : files)
+    if (file.is_finished() && !file.is_upgraded_in(directory))
+      fail(HALYARD_MISMATCH,
+           "the checkpoint {} is not in the format of this version of Halyard; to resume from it, run 'halyard "
+           "checkpoint "
+           "upgrade {}', which keeps the old files; to start afresh, give another directory",
+           file.path.c_str(), directory.c_str());
+}
+
+}  // namespace halyard::archive

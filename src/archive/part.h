@@ -1,0 +1,111 @@
+// A *part* is one member's state in one checkpoint. The same bytes lie in the library's memory file, in the hosts'
+// store and in a file:
+//
+//   | preamble: the layout, under a checksum, padded to a page | the state: each entry's bytes in turn, with no gaps |
+//
+// The preamble is the same at every save, so it is written into a memory file once. journal/shared-directory.md has
+// the format.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/box_copy.h"
+#include "base/bytes.h"
+
+namespace halyard::archive {
+
+// Where the bytes of a grid's field belong. They are a dense array of `extent` cells. An axis that the grid does not
+// have has one cell.
+struct FieldShape {
+  int32_t type = 0;  // a halyard_field_type
+  int32_t components = 1;
+  int32_t dimensions = 0;
+  std::array<int32_t, 3> axes{};                  // from the one that varies fastest in the part to the slowest
+  Cells grid_cells{};                             // of the whole grid
+  Cells first{};                                  // the global index of the block's first cell
+  Cells cells{};                                  // of the block, without ghost cells
+  Cells extent{};                                 // of the array, with ghost cells and padding
+  Cells origin{};                                 // the index of the block's first cell in the array
+  std::array<std::array<int64_t, 2>, 3> ghost{};  // by axis and side
+
+  bool operator==(const FieldShape&) const = default;
+
+  int64_t cell_bytes() const;
+  CellBox block() const { return {first, {first[0] + cells[0], first[1] + cells[1], first[2] + cells[2]}}; }
+  CellBox block_and_ghosts() const;
+  CellBox array() const;
+  PlacedLayout layout() const { return PlacedLayout::dense(array(), cell_bytes(), axes); }
+};
+
+// What some of an entry's bytes mean, whichever blocks the members have.
+struct Section {
+  enum class Kind : uint64_t {
+    kField,  // an array of that shape
+    kCells,  // rows, each with a value for every cell of `boxes`; the shape gives the grid, the block and a value's
+             // size
+    kAlike,  // bytes that every member holds alike
+  };
+
+  Kind kind{};
+  uint64_t bytes = 0;
+  FieldShape shape{};
+  std::vector<CellBox> boxes{};
+
+  bool operator==(const Section&) const = default;
+  // Whether the numbers fit each other, so that no sum of them overflows and no cell lies outside the bytes.
+  bool is_sound() const;
+};
+
+// An entry of no bytes only states a fact that must still hold at a restore, such as which block the member has.
+struct Entry {
+  std::string name;
+  uint64_t bytes = 0;
+  std::optional<FieldShape> field{};
+  bool follows_pointer = false;    // it holds a role, such as "the current level", and not one array
+  std::vector<Section> marks{};    // what the program has said of its bytes, in turn
+  bool is_of_other_group = false;  // its grid is not cut among the checkpoint's members; a part does not record this
+
+  // The marks, or the field as one.
+  std::vector<Section> described() const {
+    return field ? std::vector{Section{Section::Kind::kField, bytes, *field}} : marks;
+  }
+};
+
+class Layout {
+ public:
+  // Format 1 listed the entries as they were added, but packed those that follow pointers last, and did not say which
+  // those were. Nor had it entries for blocks.
+  enum class Order : uint32_t { kAsPacked, kAsAdded };
+
+  explicit Layout(std::vector<Entry> entries = {}, Order order = Order::kAsPacked);
+
+  // How many of a part's first bytes are enough for `preamble_bytes`, which says how many are enough for `parse`. Both
+  // return nothing if the bytes are damaged, too few, or no part.
+  static constexpr size_t kHeadBytes = 24;
+  static std::optional<size_t> preamble_bytes(ByteView head);
+  static std::optional<Layout> parse(ByteView part);
+
+  const std::vector<Entry>& entries() const { return entries_; }
+  Order order() const { return order_; }
+  // A part begins with these bytes, and its state follows them at once.
+  ByteView preamble() const { return preamble_; }
+  size_t state_bytes() const { return state_bytes_; }
+  size_t part_bytes() const { return preamble_.size() + state_bytes_; }
+  uint64_t digest() const;  // of the preamble
+
+ private:
+  std::vector<Entry> entries_;
+  Order order_;
+  Bytes preamble_;
+  size_t state_bytes_ = 0;
+};
+
+// Nothing if a state that was saved as `found` can be restored as `wanted`. Otherwise it completes "the checkpoint
+// ...", as in "holds u (512 bytes), and this member keeps u (1024 bytes)".
+std::optional<std::string> difference(const Layout& found, const Layout& wanted);
+
+}  // namespace halyard::archive

@@ -1,0 +1,43 @@
+// Restores a checkpoint that was saved from other blocks. Each member reads the parts that touch its own block, and
+// takes its cells from them. journal/fields.md has the reasons.
+//
+// A ghost cell inside the grid gets the value of the cell that it stands for. One beyond the grid's end gets what the
+// block at that end had there. So every member gets a window on the array that a job of one rank would have.
+#pragma once
+
+#include "archive/rounds.h"
+
+namespace halyard::archive {
+
+// A member's state, and the size of its group.
+struct Cut {
+  const Layout& layout;
+  size_t members;
+};
+
+// These two complete "the checkpoint ...". The first is nothing if the part can be restored as it is, and the second
+// if it can be cut anew.
+std::optional<std::string> difference(const Cut& found, const Cut& wanted);
+std::optional<std::string> obstacle_to_recut(const Cut& found, const Cut& wanted);
+// Throws HALYARD_MISMATCH with such words, and the cure.
+[[noreturn]] void refuse_checkpoint(std::string_view words);
+
+// A section in its part. An entry that has bytes and no marks is one with no `section`.
+struct Piece {
+  std::string_view name;  // the entry's, without what it says of the member's block
+  size_t offset = 0;
+  size_t bytes = 0;
+  std::optional<Section> section;
+};
+std::vector<Piece> pieces_in(const Layout& layout);
+
+// Gives a part's layout and state to `use`, once it has found no obstacle. Returns false if the part is damaged.
+using UsePart = FunctionRef<void(const Layout&, ByteView state)>;
+using ReadPart = FunctionRef<bool(size_t member, UsePart use)>;
+// Collective. Fills all of `state` but its gaps, and returns whether every part was whole.
+bool recut(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, ReadPart read);
+
+// The *gaps* are the bytes of no cell: an array's padding, and the values of marked cells outside the block.
+void for_each_gap(const Section& section, FunctionRef<void(size_t offset, size_t bytes)> visit);
+
+}  // namespace halyard::archive

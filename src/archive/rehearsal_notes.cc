@@ -1,0 +1,98 @@
+#include "archive/rehearsal_notes.h"
+
+#include <algorithm>
+#include <iomanip>
+
+#include "base/error.h"
+#include "base/text.h"
+
+namespace halyard::archive {
+namespace {
+
+std::ostream& operator<<(std::ostream& stream, Moment moment) { return stream << moment.step << ' ' << moment.is_end; }
+std::istream& operator>>(std::istream& stream, Moment& moment) { return stream >> moment.step >> moment.is_end; }
+
+std::ofstream create_with_folders(const std::filesystem::path& file) {
+  std::filesystem::create_directories(file.parent_path());
+  std::ofstream stream(file);
+  stream.imbue(std::locale::classic());  // the program's may group digits
+  return stream;
+}
+
+void end_line(std::ostream& stream, const std::filesystem::path& file) {
+  if (!(stream << '\n').flush()) fail_errno("write " + file.string());
+}
+
+std::vector<uint64_t> numbers_in(const std::filesystem::path& folder) {
+  std::vector<uint64_t> numbers;
+  if (std::filesystem::exists(folder))
+    for (const auto& entry : std::filesystem::directory_iterator(folder))
+      numbers.push_back(parse_integer(entry.path().filename().native(), 0, UINT64_MAX));
+  std::ranges::sort(numbers);
+  return numbers;
+}
+
+// A rank may have been killed in the middle of a line.
+void read_notes(std::istream& stream, Notes& notes) {
+  stream >> std::quoted(notes.object_name);
+  while (stream.get() == ' ') stream >> std::quoted(notes.arrays.emplace_back());
+  for (Notes::Row row{.digests = std::vector<uint64_t>(notes.arrays.size())}; stream >> row.moment >> row.time;) {
+    for (uint64_t& digest : row.digests) stream >> digest;
+    if (stream.get() == '\n') notes.rows.push_back(row);
+  }
+}
+
+}  // namespace
+
+NoteWriter::NoteWriter(std::filesystem::path file, const Notes& heading)
+    : file_(std::move(file)), stream_(create_with_folders(file_)) {
+  stream_ << std::quoted(heading.object_name);
+  for (const std::string& array : heading.arrays) stream_ << ' ' << std::quoted(array);
+  end_line(stream_, file_);
+}
+
+void NoteWriter::add(Moment moment, const std::vector<uint64_t>& digests) {
+  stream_ << moment << ' ' << now().time_since_epoch().count();
+  for (const uint64_t digest : digests) stream_ << ' ' << digest;
+  end_line(stream_, file_);
+}
+
+void RehearsalFolder::set_stop(uint64_t object, Stop stop) const {
+  const std::filesystem::path file = place_of("stops", object);
+  std::ofstream stream = create_with_folders(file);
+  end_line(stream << stop.moment << ' ' << stop.kills << ' ' << stop.pause.count(), file);
+}
+
+std::optional<Stop> RehearsalFolder::stop(uint64_t object) const {
+  std::ifstream stream(place_of("stops", object));
+  stream.imbue(std::locale::classic());
+  Stop stop;
+  Duration::rep pause = 0;
+  if (!(stream >> stop.moment >> stop.kills >> pause)) return std::nullopt;
+  stop.pause = Duration(pause);
+  return stop;
+}
+
+NoteWriter RehearsalFolder::begin_notes(uint64_t object, Rank rank, const Notes& heading) const {
+  return {place_of("notes", object) / std::to_string(rank) / std::to_string(heading.incarnation), heading};
+}
+
+std::vector<uint64_t> RehearsalFolder::objects() const { return numbers_in(path_ / "notes"); }
+
+std::vector<Rank> RehearsalFolder::ranks(uint64_t object) const {
+  const std::vector<uint64_t> numbers = numbers_in(place_of("notes", object));
+  return {numbers.begin(), numbers.end()};
+}
+
+std::vector<Notes> RehearsalFolder::notes(uint64_t object, Rank rank) const {
+  const std::filesystem::path folder = place_of("notes", object) / std::to_string(rank);
+  std::vector<Notes> all;
+  for (const uint64_t incarnation : numbers_in(folder)) {
+    std::ifstream stream(folder / std::to_string(incarnation));
+    all.emplace_back().incarnation = incarnation;
+    read_notes(stream, all.back());
+  }
+  return all;
+}
+
+}  // namespace halyard::archive

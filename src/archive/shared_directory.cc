@@ -1,0 +1,412 @@
+#include "archive/shared_directory.h"
+
+#include <algorithm>
+#include <cstdio>
+
+#include "archive/claim.h"
+#include "archive/gated_folder.h"
+#include "archive/inventory.h"
+#include "archive/names.h"
+#include "archive/old_files.h"
+#include "archive/patience.h"
+#include "archive/recut.h"
+#include "archive/sealed_block.h"
+#include "archive/sharing.h"
+#include "base/digest.h"
+
+namespace halyard::archive {
+namespace {
+
+// A CheckpointId as it travels, with no padding. All zeros stand for none.
+using IdWords = std::array<uint64_t, 4>;
+IdWords words_of(const CheckpointId& id) { return {id.run, id.incarnation, id.count, id.step}; }
+CheckpointId id_of(const IdWords& words) { return {words[0], static_cast<Incarnation>(words[1]), words[2], words[3]}; }
+
+template <typename Value>
+Bytes decision_of(const Value& value) {
+  return {bytes_of(value).begin(), bytes_of(value).end()};
+}
+
+void warn(const std::string& text) { std::fprintf(stderr, "halyard: warning: %s\n", text.c_str()); }
+
+// Turns what the system refuses in `work` into an Error, with the reason between `what` and `cure`.
+template <typename Work>
+auto explained(const std::string& what, std::string_view cure, const Work& work) try {
+  return work();
+} catch (const std::system_error& error) {
+  fail(HALYARD_NO_RESOURCES, "{}: {}{}", what, error.what(), cure);
+}
+
+template <typename Work>
+auto reading(const std::filesystem::path& file, const Work& work) {
+  return explained("cannot read the checkpoint " + file.string(), "; try again, or remove that file to do without it",
+                   work);
+}
+
+void refuse_if_differs(const std::filesystem::path& file, const std::optional<std::string>& difference) {
+  if (difference) refuse_checkpoint(fmt::format("{} {}", file.c_str(), *difference));
+}
+
+}  // namespace
+
+class SharedDirectory::Protocol {
+ public:
+  Protocol(Options options, Team& team)
+      : options_(std::move(options)), rounds_(team, options_.owner.ranks, options_.member) {}
+
+  void open();
+  std::optional<CheckpointId> latest() const { return latest_; }
+  std::optional<CheckpointId> restore(ByteSpan state);
+  bool has_recut() const { return has_recut_; }
+  void save(uint64_t count, uint64_t step, ByteView part);
+  void release() {
+    if (claim_) claim_->release();
+  }
+
+ private:
+  struct Start {
+    uint64_t run = 0;
+    std::array<char, 120> claim{};  // its name, which ends in a zero
+  };
+
+  // Each makes a step of a round from one that throws std::system_error.
+  template <typename Step>
+  auto failing_to(std::string_view action, Step step) const {
+    return [this, action, step](const auto&... results) {
+      const std::string what = fmt::format("rank {} on host {} cannot {} {}", options_.owner.ranks[options_.member],
+                                           options_.host, action, options_.directory.c_str());
+      return explained(what, "", [&] { return step(results...); });
+    };
+  }
+  template <typename Step>
+  auto using_it(Step step) const {
+    return failing_to("use the checkpoint directory", step);
+  }
+  template <typename Step>
+  auto writing(Step step) const {
+    return failing_to("write a checkpoint to", step);
+  }
+
+  bool leads() const { return options_.member == 0; }
+  const std::filesystem::path& object() const { return manifests_.path(); }
+  Ticket writer() const { return {run_, options_.incarnation, holder_}; }
+
+  void look_around() const;
+  Start claim();
+  IdWords enter(const Start& start);
+  IdWords take_inventory(const std::vector<IdWords>& seen);
+  std::optional<Manifest> next_manifest(size_t& index);
+  std::optional<PartFile> open_part(const Manifest& manifest, size_t member, bool is_for_recut) const;
+  bool read_state(const Manifest& manifest, ByteSpan state);
+  void go_on_from(const std::optional<Manifest>& manifest);
+
+  bool may_write() { return parts_.has_gate() && (!leads() || manifests_.has_gate()) && is_open_; }
+  void make_room();
+  bool write(const CheckpointId& id, ByteView part, bool may_open_again);
+  void commit(const Manifest& manifest);
+  void withdraw_manifest(const CheckpointId& id) const;
+  bool is_obsolete(const CheckpointId& id, const CheckpointId& newest) const {
+    return id < newest && id != previous_ && id.run >= first_run_;
+  }
+  std::vector<CheckpointId> own_parts() const { return ids_among(list_privately(parts_.path()), kPartSuffix); }
+  void remove_uncommitted_parts() const;
+  void remove_parts_of_former_members(const CheckpointId& newest);
+
+  const Options options_;
+  const uint64_t holder_ = mix(options_.job, digest(std::as_bytes(std::span(options_.owner.ranks))));
+  Rounds rounds_;
+  GatedFolder manifests_{object_folder(options_.directory, options_.name)};  // only member 0 enters it
+  GatedFolder parts_{member_folder(object(), options_.member)};
+  bool may_have_former_parts_ = true;
+
+  // These are the same at every member.
+  bool is_open_ = false;  // not if the latest opening has failed
+  bool has_made_room_ = false;
+  bool has_recut_ = false;
+  uint64_t run_ = 0;
+  uint64_t first_run_ = 0;  // as in Manifest; the checkpoints of earlier runs are other work, and stay
+  std::optional<CheckpointId> latest_;
+  std::optional<CheckpointId> previous_;  // the one that the next save keeps beside its own
+
+  // These are member 0's.
+  std::optional<Claim> claim_;
+  std::vector<CheckpointId> committed_;  // the latest first
+};
+
+void SharedDirectory::Protocol::open() try {
+  is_open_ = false;
+  const Bytes start = rounds_.run(using_it([&] { look_around(); }), using_it([&] { return decision_of(claim()); }));
+  const Bytes found = rounds_.run<IdWords>(
+      using_it([&] { return enter(ValueReader(start).get<Start>()); }),
+      using_it([&](const std::vector<IdWords>& seen) { return decision_of(take_inventory(seen)); }));
+  const CheckpointId latest = id_of(ValueReader(found).get<IdWords>());
+  latest_ = latest == CheckpointId() ? std::nullopt : std::optional(latest);
+
+  size_t index = 0;
+  const std::optional<Manifest> manifest = latest_ ? next_manifest(index) : std::nullopt;
+  if (manifest)
+    rounds_.run([&, &whole = *manifest] { open_part(whole, options_.member % whole.parts.size(), false); },
+                [] { return Bytes(); });
+  go_on_from(manifest);
+  is_open_ = true;
+} catch (const AgreedError&) {
+  if (claim_) claim_->withdraw();
+  throw;
+}
+
+// A folder that the job has used is no new name, so one that is missing is not waited for. A job that goes on without
+// it comes here at every save.
+void SharedDirectory::Protocol::look_around() const {
+  refuse_old_files(options_.directory, old_files_of(options_.directory, options_.name, options_.member));
+  if (options_.was_used && run_ == 0 && !std::filesystem::exists(object()))
+    throw std::system_error(
+        ENOENT, std::generic_category(),
+        fmt::format("it is not shared, or has been unmounted; if {} was removed, make that folder again",
+                    object().filename().c_str()));
+}
+
+// The run is chosen before the claim is made. So if a later incarnation has already taken a run, the claim is refused,
+// and otherwise that incarnation's run will be at least as high.
+SharedDirectory::Protocol::Start SharedDirectory::Protocol::claim() {
+  Folder::make_own(object());
+  Folder::make_own(parts_.path().parent_path());  // before the claim, so that whoever sees that sees this too
+
+  Start start{.run = highest_run(object()) + 1};
+  try {
+    const Claim& own = claim_.emplace(object(), holder_, options_.incarnation);
+    own.name().copy(start.claim.data(), start.claim.size() - 1);
+  } catch (const Claim::InUse&) {
+    fail(HALYARD_NO_RESOURCES,
+         "another job or group is using the checkpoints named '{}' in {}; end it, or give each its own name",
+         options_.name, options_.directory.c_str());
+  }
+  manifests_.enter({start.run, options_.incarnation, holder_});
+  return start;
+}
+
+// Returns the latest checkpoint of which this member sees its part and the manifest.
+IdWords SharedDirectory::Protocol::enter(const Start& start) {
+  run_ = start.run;
+  await_file(options_, object() / start.claim.data());
+  parts_.enter(writer());
+  const Folder folder = Folder::reach_own(object());
+  for (const CheckpointId& id : own_parts())
+    if (has_name(folder, file_name(id, kManifestSuffix))) return words_of(id);
+  return {};
+}
+
+// Earlier writers are fenced by now, so no checkpoint can be added to what this finds.
+IdWords SharedDirectory::Protocol::take_inventory(const std::vector<IdWords>& seen) {
+  require_sharing_beyond_the_group(options_);
+  if (const IdWords newest = std::ranges::max(seen); newest != IdWords())
+    await_file(options_, object() / file_name(id_of(newest), kManifestSuffix));
+  const Inventory inventory = Inventory::of(object());
+  for (const CheckpointId& id : inventory.torn) withdraw_manifest(id);  // a paused writer could yet finish it
+  committed_ = inventory.committed;
+  return committed_.empty() ? IdWords() : words_of(committed_.front());
+}
+
+// Collective. Gives the next whole manifest of `committed_`, from `index` on.
+std::optional<Manifest> SharedDirectory::Protocol::next_manifest(size_t& index) {
+  const auto find = [&] {
+    while (index < committed_.size()) {
+      const CheckpointId& id = committed_[index++];
+      const std::filesystem::path file = object() / file_name(id, kManifestSuffix);
+      if (const std::optional<Manifest> manifest = reading(file, [&] { return read_manifest(object(), id); })) {
+        refuse_if_differs(file, difference(manifest->owner, options_.owner, options_.may_resize));
+        return manifest->encode();
+      }
+    }
+    return Bytes();
+  };
+  return Manifest::decode(rounds_.run([] {}, find));
+}
+
+// Throws unless the part can be restored as it is, or cut anew.
+std::optional<PartFile> SharedDirectory::Protocol::open_part(const Manifest& manifest, size_t member,
+                                                             bool is_for_recut) const {
+  const std::filesystem::path file = part_path(object(), manifest.id, member);
+  std::optional<PartFile> part = reading(file, [&] { return PartFile::open(object(), manifest, member); });
+  const Cut own{options_.layout, options_.owner.ranks.size()};
+  if (!part) return part;
+  if (const Cut found{part->layout(), manifest.parts.size()}; is_for_recut || difference(found, own))
+    refuse_if_differs(file, obstacle_to_recut(found, own));
+  return part;
+}
+
+// Collective. Returns whether the checkpoint is whole.
+bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan state) {
+  const auto read = [&](const PartFile& part, size_t member, ByteSpan into) {
+    return reading(part_path(object(), manifest.id, member), [&] { return part.read(into); });
+  };
+  enum Outcome : uint8_t { kDamaged, kCutOtherwise, kRestored };
+  const auto read_own = [&] {
+    if (manifest.parts.size() != options_.owner.ranks.size()) return kCutOtherwise;
+    const std::optional<PartFile> part = open_part(manifest, options_.member, false);
+    if (part && difference(part->layout(), options_.layout)) return kCutOtherwise;
+    return part && read(*part, options_.member, state) ? kRestored : kDamaged;
+  };
+  const auto worst = [](const std::vector<Outcome>& all) { return decision_of(std::ranges::min(all)); };
+  const auto outcome = ValueReader(rounds_.run<Outcome>(read_own, worst)).get<Outcome>();
+  has_recut_ = outcome == kCutOtherwise;
+  if (!has_recut_) return outcome == kRestored;
+
+  Bytes saved;
+  return recut(rounds_, manifest.parts.size(), options_.layout, state, [&](size_t member, UsePart use) {
+    const std::optional<PartFile> part = open_part(manifest, member, true);
+    if (part) saved.resize(part->layout().state_bytes());
+    return part && read(*part, member, saved) && (use(part->layout(), saved), true);
+  });
+}
+
+void SharedDirectory::Protocol::go_on_from(const std::optional<Manifest>& manifest) {
+  previous_ = manifest ? std::optional(manifest->id) : std::nullopt;
+  first_run_ = manifest ? manifest->first_run : run_;
+}
+
+std::optional<CheckpointId> SharedDirectory::Protocol::restore(ByteSpan state) {
+  HALYARD_ASSERT(state.size() == options_.layout.state_bytes());
+  if (!latest_) return std::nullopt;
+  const CheckpointId latest = *latest_;
+  size_t index = 0;
+  while (const std::optional<Manifest> manifest = next_manifest(index)) {
+    const CheckpointId id = manifest->id;
+    if (!read_state(*manifest, state)) continue;
+    const auto accept = [&] {
+      if (id != latest)
+        warn(fmt::format(
+            "files of the checkpoint of step {} in {} are missing or damaged, so the one of step {} is restored",
+            latest.step, options_.directory.c_str(), id.step));
+      if_possible([&] {  // it mostly has its mark already
+        manifests_.sync(file_name(id, kManifestSuffix));
+        parts_.write(file_name(id, kMarkSuffix), {});
+      });
+      return Bytes();
+    };
+    rounds_.run([] {}, accept);
+    go_on_from(manifest);
+    return id;
+  }
+  go_on_from(std::nullopt);
+  rounds_.run([] {},
+              [&]() -> Bytes {
+                fail(HALYARD_NO_CHECKPOINT,
+                     "files of the checkpoint of step {} in {} are missing or damaged, and no earlier one is whole; "
+                     "'halyard checkpoint "
+                     "verify' names them; put them back, or give another directory to start afresh",
+                     latest.step, options_.directory.c_str());
+              });
+  return std::nullopt;
+}
+
+void SharedDirectory::Protocol::save(uint64_t count, uint64_t step, ByteView part) {
+  HALYARD_ASSERT(part.size() == options_.layout.part_bytes());
+  const auto id = [&] { return CheckpointId{run_, options_.incarnation, count, step}; };
+  if (!std::exchange(has_made_room_, true)) make_room();
+  try {
+    if (!write(id(), part, true)) {
+      open();
+      write(id(), part, false);
+    }
+  } catch (const AgreedError&) {
+    if (is_open_) remove_uncommitted_parts();
+    throw;
+  }
+  if_possible([&] {
+    for (const CheckpointId& older : own_parts())
+      if (is_obsolete(older, id())) parts_.remove(file_name(older, kPartSuffix));
+    remove_parts_of_former_members(id());
+  });
+  latest_ = previous_ = id();
+}
+
+// The folders of a larger group's other members are dealt to this one's. It needs no gate, since no job will restore a
+// checkpoint that is obsolete.
+void SharedDirectory::Protocol::remove_parts_of_former_members(const CheckpointId& newest) {
+  const size_t members = options_.owner.ranks.size();
+  if (!std::exchange(may_have_former_parts_, false)) return;
+  for (size_t member = options_.member + members; exists(member_folder(object(), member)); member += members) {
+    const Folder folder = Folder::reach_own(member_folder(object(), member));
+    for (const CheckpointId& id : ids_among(list_privately(member_folder(object(), member)), kPartSuffix)) {
+      may_have_former_parts_ |= id == previous_;
+      if (is_obsolete(id, newest)) remove_file(folder, file_name(id, kPartSuffix));
+    }
+  }
+}
+
+// Collective. An earlier writer may have died before its commit, or before it had removed the third checkpoint. What it
+// left goes before any member writes, so that room for three is enough.
+void SharedDirectory::Protocol::make_room() {
+  constexpr size_t kKept = 2;
+  const auto remove_manifests = [&] {
+    for (size_t index = kKept; index < committed_.size(); ++index)
+      if (previous_ && is_obsolete(committed_[index], *previous_))
+        if_possible([&] { withdraw_manifest(committed_[index]); });
+    return Bytes();
+  };
+  rounds_.run([] {}, remove_manifests);
+  rounds_.run([&] { remove_uncommitted_parts(); }, [] { return Bytes(); });
+}
+
+// Collective. Returns false, having committed nothing, if a member has no gate and opening again may give it one.
+bool SharedDirectory::Protocol::write(const CheckpointId& id, ByteView part, bool may_open_again) {
+  const auto write_part = [&] {
+    if (!may_write()) {
+      if (may_open_again) return PartSummary();
+      throw std::system_error(ENOSPC, std::generic_category());
+    }
+    parts_.write(file_name(id, kPartSuffix), part);
+    return PartSummary::of(part);
+  };
+  const auto commit_if_whole = [&](const std::vector<PartSummary>& parts) {
+    if (std::ranges::count(parts, 0, &PartSummary::bytes) != 0) return Bytes();
+    commit({id, first_run_, options_.owner, parts});
+    return decision_of(true);
+  };
+  return !rounds_.run<PartSummary>(writing(write_part), writing(commit_if_whole)).empty();
+}
+
+// An older checkpoint's manifest goes before any member hears that its part may, so none looks damaged on its way out.
+void SharedDirectory::Protocol::commit(const Manifest& manifest) {
+  manifests_.write(file_name(manifest.id, kManifestSuffix), manifest.encode());
+  try {
+    parts_.write(file_name(manifest.id, kMarkSuffix), {});
+  } catch (const std::system_error&) {
+    if_possible([&] { withdraw_manifest(manifest.id); });
+    throw;
+  }
+  committed_.insert(committed_.begin(), manifest.id);
+  std::erase_if(committed_, [&](const CheckpointId& id) {
+    return is_obsolete(id, manifest.id) && if_possible([&] { withdraw_manifest(id); });
+  });
+}
+
+void SharedDirectory::Protocol::withdraw_manifest(const CheckpointId& id) const {
+  parts_.remove(file_name(id, kMarkSuffix));
+  manifests_.remove(file_name(id, kManifestSuffix));
+}
+
+// A commit that failed may have left its manifest, and the part must then stay too.
+void SharedDirectory::Protocol::remove_uncommitted_parts() const {
+  if_possible([&] {
+    const Folder folder = Folder::reach_own(object());
+    for (const CheckpointId& id : own_parts())
+      if ((id > latest_ || (previous_ && is_obsolete(id, *previous_))) &&
+          !has_name(folder, file_name(id, kManifestSuffix)))
+        parts_.remove(file_name(id, kPartSuffix));
+  });
+}
+
+SharedDirectory::SharedDirectory(Options options, Team& team)
+    : protocol_(std::make_unique<Protocol>(std::move(options), team)) {
+  protocol_->open();
+}
+SharedDirectory::~SharedDirectory() = default;
+
+std::optional<CheckpointId> SharedDirectory::latest() const { return protocol_->latest(); }
+std::optional<CheckpointId> SharedDirectory::restore(ByteSpan state) { return protocol_->restore(state); }
+bool SharedDirectory::has_recut() const { return protocol_->has_recut(); }
+void SharedDirectory::save(uint64_t count, uint64_t step, ByteView part) { protocol_->save(count, step, part); }
+void SharedDirectory::release() { protocol_->release(); }
+
+}  // namespace halyard::archive

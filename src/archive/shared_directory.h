@@ -1,0 +1,81 @@
+// One member's use of a checkpoint object's files, in a directory that all the members share. It needs no launcher.
+//
+// The constructor, `restore` and `save` are collective. They, `release` and the destructor may wait for a disk for any
+// time. So call them on a thread that nobody must wait for after a failure, one at a time. An error that any member
+// meets is thrown at every member, with the same status and message, and only once all have it.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "archive/manifest.h"
+#include "archive/part.h"
+
+namespace halyard::archive {
+
+// The collective operations of the object's group. What they throw passes through SharedDirectory, which must then be
+// used no more.
+class Team {
+ public:
+  virtual ~Team() = default;
+
+  // `own` is of one size at every member, and `all` has room for each member's in turn. Only member 0 reads `all`, so
+  // an allgather serves too.
+  virtual void gather(ByteView own, ByteSpan all) = 0;
+  // `bytes` is of one size at every member.
+  virtual void broadcast(ByteSpan bytes, int root) = 0;
+};
+
+class SharedDirectory {
+ public:
+  struct Options {
+    std::filesystem::path directory;  // absolute; it is made if it is missing
+    // The object's files are in the folder NAME.checkpoints. So the name must also tell apart whatever else may keep
+    // checkpoints side by side, such as tasks.
+    std::string name;
+    Owner owner;
+    int member = 0;
+    Layout layout;
+    uint64_t job = 0;  // random, and the same in every incarnation of the job
+    Incarnation incarnation = 0;
+    HostIndex host = 0;   // on which this member runs now
+    int group_hosts = 1;  // how many the group runs on now
+    int job_hosts = 1;
+    // An earlier incarnation has saved this object. Its folder is then not made, since the path may now lead to a bare
+    // mount point, or to a spare's own disk.
+    bool was_used = false;
+    bool may_resize = false;  // the name means the same work to a group of another size
+  };
+
+  // Claims the name, fences earlier incarnations and jobs, and finds what they have saved. It throws HALYARD_MISMATCH
+  // for files of another owner, layout or format, and HALYARD_NO_RESOURCES for a directory that is not shared, cannot
+  // be read, or is in use by another job. `team` must outlive the collective calls.
+  SharedDirectory(Options options, Team& team);
+  ~SharedDirectory();
+
+  // The latest checkpoint that was committed, whether or not its files are still whole.
+  std::optional<CheckpointId> latest() const;
+
+  // Reads this member's state, of Layout::state_bytes, from the latest checkpoint that is whole at every member. Member
+  // 0 warns if that is not the latest. It returns nothing only if none was ever committed. It throws
+  // HALYARD_NO_CHECKPOINT, with the step, if all are damaged; saves may follow, and then leave those files alone. It
+  // throws HALYARD_NO_RESOURCES if a file cannot be read. Unless it returns a checkpoint, `state` holds anything.
+  std::optional<CheckpointId> restore(ByteSpan state);
+  // Whether that state has been cut anew, and so has gaps. See recut.h.
+  bool has_recut() const;
+
+  // Writes this member's whole part, commits the checkpoint, and removes all but it and the one before. `count` must
+  // grow from call to call. It throws HALYARD_NO_RESOURCES if any member cannot write. The older checkpoints are then
+  // untouched, and a later save tries again.
+  void save(uint64_t count, uint64_t step, ByteView part);
+
+  // Says that the job has finished with the object. Do not call it after a failure: the claim that stays gives the
+  // job's next incarnation the right of way over a job that has been submitted meanwhile. It does not throw.
+  void release();
+
+ private:
+  class Protocol;
+  std::unique_ptr<Protocol> protocol_;
+};
+
+}  // namespace halyard::archive

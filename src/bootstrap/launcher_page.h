@@ -1,0 +1,20 @@
+// What a launcher tells the ranks of one incarnation while they run. It lies in a page that only the launcher writes.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace halyard {
+
+struct LauncherPage {
+  // If it is not zero, every checkpoint loop is to save, report kStanding with this number, and stand still until the
+  // number changes or the incarnation is closed. Hosts learn of a move at slightly different times.
+  std::atomic<uint64_t> move = 0;
+  std::atomic<uint32_t> closed = 0;     // the incarnation is over, and its processes will be ended
+  std::atomic<uint32_t> suspended = 0;  // the launcher has stopped every rank of the job, or has just continued them
+};
+
+// With this a process ends quietly because its incarnation has failed elsewhere. It is EX_TEMPFAIL.
+constexpr int kRestartExitStatus = 75;
+
+}  // namespace halyard

@@ -1,0 +1,74 @@
+// What a rank asks of its host's store. For each request it makes a pair of packet sockets, sends the request into one,
+// and passes the other to its launcher with Report::kStoreRequest. One answer comes back, however long that takes. A
+// rank that no longer wants it closes its end.
+//
+// A *part* is one member's state as the library has packed it, in a memory file. The store does not look inside.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "halyard/status.h"
+
+namespace halyard {
+
+// What a rank has measured of an object's saves, in nanoseconds. Zero is unknown.
+struct SavePace {
+  uint64_t cost = 0;  // by which one delays the program
+  uint64_t save = 0;  // from its start until it is saved
+};
+
+struct StoreRequest {
+  enum class Kind : uint32_t {
+    // Carries the part, in a file that cannot shrink. It is answered when the checkpoint is saved, which takes the
+    // parts of all the members. The store keeps the file and makes no copy. So the rank may write to it again only once
+    // the save has failed, or is `on_disk`, or a later one has succeeded.
+    kSave = 1,
+    // Asks for this member's part of the object's latest checkpoint. Until one of them saves, every member of an
+    // incarnation is told of the same checkpoint. One that is no newer than `count` is kLost unless its holders answer
+    // promptly.
+    kRestore,
+    // This member has destroyed the object. Once all have, its checkpoint goes. It is answered at once.
+    kForget,
+    // Every member has restored this step from elsewhere, or begins at it, so saving it again is no progress.
+    kBegin,
+    // The store remembers `pace`, for this host's ranks of later incarnations. It is answered at once.
+    kPace,
+  };
+
+  Kind kind{};
+  uint32_t member = 0;
+  uint32_t members = 0;
+  uint16_t hosts_lost = 0;  // as in halyard_checkpoint_options
+  uint16_t redundancy = 0;  // likewise
+  uint64_t object = 0;      // a digest of the object's identity
+  uint64_t count = 0;       // orders the object's checkpoints; it goes on from that of the one that was restored
+  uint64_t step = 0;        // only a label
+  uint64_t bytes = 0;       // of the part, from the start of the file
+  SavePace pace{};
+  uint64_t former_object = 0;  // a restore takes its checkpoint, if `object` has none
+  int64_t other_rank = -1;     // a restore of that rank's part, in place of its own
+};
+
+struct StoreAnswer {
+  enum class Found : uint32_t {
+    kNothing,    // the record says that nothing was ever saved
+    kPart,       // the answer carries it, in a file; one in memory may be written once a later save has succeeded
+    kForgotten,  // an earlier incarnation destroyed the object
+    kLost,       // too few of the holders of `step` have answered within HALYARD_STARTUP_TIMEOUT; `reason` names them
+  };
+
+  halyard_status status = HALYARD_OK;  // a save that fails does so at every member, and is never committed later
+  Found found{};
+  uint64_t count = 0;
+  uint64_t step = 0;
+  uint64_t bytes = 0;              // of the part, from the start of the file
+  int32_t hosts_lost = 0;          // how many hosts' loss a saved checkpoint survives for certain
+  uint32_t on_disk = 0;            // it outlives the job, in --checkpoint-dir
+  uint64_t has_disk = 0;           // this host has that option
+  uint64_t members = 0;            // of the job that saved it; a rank that it did not have gets another's part
+  SavePace pace{};                 // of a restore
+  std::array<char, 480> reason{};  // ends in a zero
+};
+
+}  // namespace halyard

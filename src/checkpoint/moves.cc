@@ -1,0 +1,122 @@
+#include "checkpoint/moves.h"
+
+#include <algorithm>
+
+#include "base/digest.h"
+#include "base/threads.h"
+#include "checkpoint/thresholds.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+void report_standing(const Agent& agent, uint64_t move) {
+  agent.bootstrap().report({.kind = Report::Kind::kStanding, .step = move}, {});
+}
+
+}  // namespace
+
+Moves::Seat::Seat(Moves& moves, const Session& session, bool is_loop) : moves_(moves) {
+  const std::lock_guard lock(moves_.mutex_);
+  const uint64_t tick = ++moves_.ticks_;
+  self_ = moves_.objects_.insert(moves_.objects_.end(), {.session = &session,
+                                                         .caller = std::this_thread::get_id(),
+                                                         .previous_call = tick,
+                                                         .latest_call = tick,
+                                                         .is_stepped = is_loop});
+}
+
+Moves::Seat::~Seat() {
+  const std::lock_guard lock(moves_.mutex_);
+  moves_.objects_.erase(self_);
+}
+
+uint64_t Moves::Seat::count_call(bool is_step) {
+  const std::lock_guard lock(moves_.mutex_);
+  self_->caller = std::this_thread::get_id();
+  self_->previous_call = std::exchange(self_->latest_call, ++moves_.ticks_);
+  if (self_->calls++ == 0) self_->first_call = self_->latest_call;
+  self_->is_stepped |= is_step;
+  return std::exchange(self_->enlisted_for, 0);
+}
+
+bool Moves::Seat::is_sibling(const Object& other) const {
+  return &other != &*self_ && other.caller == self_->caller && other.calls > 0 &&
+         other.latest_call > self_->previous_call &&
+         other.session->group().members().digest() == self_->session->group().members().digest();
+}
+
+// A sibling that is only saved by hand may never be called again.
+bool Moves::Seat::leads() const {
+  const std::lock_guard lock(moves_.mutex_);
+  const auto order = [](const Object& object) { return std::pair(!object.is_stepped, object.first_call); };
+  return std::ranges::none_of(moves_.objects_,
+                              [&](const Object& other) { return is_sibling(other) && order(other) < order(*self_); });
+}
+
+uint64_t Moves::Seat::digest_of_siblings() const {
+  const std::lock_guard lock(moves_.mutex_);
+  uint64_t digest = 0;
+  for (const Object& other : moves_.objects_)
+    if (is_sibling(other)) digest = mix(digest, other.session->identity(), other.calls);
+  return digest;
+}
+
+void Moves::Seat::on_saved(uint64_t move, bool enlists_siblings) {
+  const std::lock_guard lock(moves_.mutex_);
+  self_->saved_for = move;
+  is_due_ = true;
+  has_yielded_ = false;
+  for (Object& other : moves_.objects_)
+    if (enlists_siblings && is_sibling(other) && other.saved_for != move) other.enlisted_for = move;
+}
+
+void Moves::Seat::stand_if_due() {
+  if (!is_due_) return;
+  std::unique_lock lock(moves_.mutex_);
+  const uint64_t move = self_->saved_for;
+  const auto is_to_save = [&](const Object& other) {
+    return other.caller == self_->caller && other.enlisted_for == move;
+  };
+  if (!std::exchange(has_yielded_, true) && std::ranges::any_of(moves_.objects_, is_to_save)) return;
+  is_due_ = false;
+  self_->stands_for = move;
+  lock.unlock();
+
+  const Session& session = *self_->session;
+  for (bool has_reported = false; session.launch().move() == move; std::this_thread::sleep_for(kPromptCheckPeriod)) {
+    session.check();
+    if (has_reported || !moves_.are_all_standing(move)) continue;
+    report_standing(session.agent(), move);
+    has_reported = true;
+  }
+  session.check();
+}
+
+bool Moves::are_all_standing(uint64_t move) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::all_of(objects_, [&](const Object& object) {
+    const auto holds_caller = [&](const Object& other) {
+      return other.caller == object.caller && other.stands_for == move;
+    };
+    return !object.is_stepped || std::ranges::any_of(objects_, holds_caller);
+  });
+}
+
+void Moves::while_finalizing(Agent& agent, FunctionRef<void()> wait) const {
+  const Launch& launch = agent.bootstrap().launch();
+  if (ticks_ == 0 || !launch.restarts) return wait();
+  Event ended;
+  const auto stand = [&] {
+    uint64_t reported = 0;
+    for (Duration pause = kLongFinalize; !ended.wait_for(pause); pause = kFailureCheckPeriod)
+      if (const uint64_t move = launch.move(); move != std::exchange(reported, move) && move != 0)
+        report_standing(agent, move);
+  };
+  std::jthread thread;
+  error_of([&] { thread = start_thread("halyard-stand", stand); });  // without it a move waits for its deadline
+  const std::exception_ptr error = capture_error(wait);
+  ended.set();
+  if (error) std::rethrow_exception(error);
+}
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,67 @@
+// A process's part in a move: its objects save, and its threads stand still until the launchers close the incarnation.
+//
+// A thread that stood still in one object would never reach its others. So of the objects that a thread steps in turn
+// for the same members, its *siblings*, only the first takes an order to move. It enlists the rest, which save in the
+// same round of the program's loop, and the last of them stands still.
+#pragma once
+
+#include <list>
+
+#include "checkpoint/session.h"
+
+namespace halyard::checkpoint {
+
+class Moves {
+  struct Object {
+    const Session* session;
+    std::thread::id caller;
+    uint64_t calls = 0;
+    uint64_t previous_call = 0;  // these three are readings of `ticks_`
+    uint64_t latest_call = 0;
+    uint64_t first_call = UINT64_MAX;
+    bool is_stepped = false;    // a move waits for its caller
+    uint64_t enlisted_for = 0;  // these three are moves
+    uint64_t saved_for = 0;
+    uint64_t stands_for = 0;
+  };
+
+ public:
+  // One object's place among them.
+  class Seat {
+   public:
+    Seat(Moves& moves, const Session& session, bool is_loop);
+    Seat(const Seat&) = delete;
+    ~Seat();
+
+    // At each call, as the Pacer counts them. Returns the move for which the object has been enlisted, or 0.
+    uint64_t count_call(bool is_step);
+    // Any thread may ask.
+    bool leads() const;
+    // Siblings may be enlisted only if this is the same at every member.
+    uint64_t digest_of_siblings() const;
+    void on_saved(uint64_t move, bool enlists_siblings);
+    // Stands still if the object has saved for a move, and the thread has no other to save first. It returns if the
+    // move is called off, and throws when the incarnation ends.
+    void stand_if_due();
+
+   private:
+    bool is_sibling(const Object& other) const;
+
+    Moves& moves_;
+    std::list<Object>::iterator self_;
+    bool is_due_ = false;
+    bool has_yielded_ = false;  // it has let the thread go on once since that save
+  };
+
+  // Runs `wait`, in which the process has no work left. If that lasts, a move need not wait for this process.
+  void while_finalizing(Agent& agent, FunctionRef<void()> wait) const;
+
+ private:
+  bool are_all_standing(uint64_t move) const;
+
+  mutable std::mutex mutex_;
+  std::list<Object> objects_;
+  uint64_t ticks_ = 0;  // counts the seats and their calls
+};
+
+}  // namespace halyard::checkpoint

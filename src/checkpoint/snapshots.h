@@ -1,0 +1,64 @@
+// The two memory files into which a member packs its state. One holds the latest checkpoint, and the other is spare.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <thread>
+
+#include "archive/part.h"
+#include "base/handles.h"
+#include "checkpoint/kept_memory.h"
+
+namespace halyard::checkpoint {
+
+// A part, in a memory file. Making a page costs several times as much as filling it, so a thread makes them all ahead.
+class Snapshot {
+ public:
+  // That thread is counted in `unready` while it runs. A `used` file has a part of this layout, and is not changed yet.
+  Snapshot(const archive::Layout& layout, std::atomic<int>& unready, Fd used = {});
+  ~Snapshot() { is_unwanted_ = true; }
+
+  const Fd& file() const { return file_; }
+  // These two end with the latest copy.
+  ByteView part() const { return {mapping_.data(), state_.data() + used_}; }
+  ByteView state() const { return state_.first(used_); }
+  ByteSpan room() const { return state_; }
+  // Returns whether it has compressed, which it does if it may and that gains.
+  bool copy(KeptMemory& memory, bool may_compress, FunctionRef<void()> check);
+
+ private:
+  void prefault() const;
+
+  Fd file_;
+  Mapping mapping_;
+  ByteSpan state_;
+  size_t used_ = state_.size();
+  Generation generation_ = 0;
+  std::atomic<bool> is_unwanted_ = false;
+  std::jthread prefaulter_;  // last, so that it is joined first
+};
+
+class Snapshots {
+ public:
+  explicit Snapshots(const archive::Layout& layout) : layout_(layout) {}
+
+  // Makes it, if there is none.
+  Snapshot& spare();
+  // Makes the one that will be the spare after the first save. Until then, others may be reading a `used` file.
+  void make_second(Fd used);
+  // Null if there is none, or the store has let it go.
+  const Snapshot* latest() const { return latest_.get(); }
+  // The spare has been saved. If it is not `needed` any more, it stays the spare, and the only file.
+  void on_saved(bool needed);
+  // Any thread may ask.
+  bool is_ready() const { return unready_ == 0; }
+
+ private:
+  const archive::Layout& layout_;
+  std::atomic<int> unready_ = 0;
+  std::unique_ptr<Snapshot> latest_;
+  std::unique_ptr<Snapshot> spare_;
+  std::unique_ptr<Snapshot> second_;
+};
+
+}  // namespace halyard::checkpoint

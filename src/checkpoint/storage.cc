@@ -1,0 +1,245 @@
+#include "checkpoint/storage.h"
+
+#include <algorithm>
+
+#include "archive/recut.h"
+#include "checkpoint/thresholds.h"
+#include "codec/kernels.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+// A loop's initial state has step 0 and an odd count, and all other checkpoints have even ones.
+uint64_t count_after(uint64_t count, bool is_initial) { return is_initial ? (count + 1) | 1 : (count | 1) + 1; }
+bool is_initial_state(const Storage::Loaded& loaded) { return loaded.step == 0 && loaded.count % 2 == 1; }
+
+// For collective work, whose errors every member has. A failed allocation is one member's, and must break the session.
+std::optional<Error> shared_error_of(FunctionRef<void()> work) {
+  try {
+    work();
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error;
+  }
+}
+
+}  // namespace
+
+Storage::Loaded Storage::load() {
+  Loaded loaded;
+  if (const std::optional<Error> error = shared_error_of([&] { find(loaded); })) loaded.error = error;
+  session_.check();
+  if (loaded.error) return loaded;
+  if (loaded.origin != HALYARD_ORIGIN_MEMORY)
+    notify({.kind = StoreRequest::Kind::kBegin, .count = count_, .step = loaded.state ? loaded.step : 0});
+  if (loaded.state && is_initial_state(loaded)) loaded.origin = HALYARD_ORIGIN_START;
+  return loaded;
+}
+
+// What this throws, every member has, unless the session has broken.
+void Storage::find(Loaded& loaded) {
+  const bool has_directory = !options_.directory.empty();
+  if (!agree_on_memory(loaded, !has_directory)) return;
+  // A running job does without a directory that has become unusable, as it does when a write fails.
+  const bool was_used = world_incarnation > 0 && loaded.count > 0;
+  if (const std::optional<Error> error = shared_error_of([&] { open_directory(was_used); })) {
+    session_.check();
+    if (!was_used || !loaded.state || error->status() != HALYARD_NO_RESOURCES) throw Error(*error);
+  }
+  const std::optional<archive::CheckpointId> in_directory = directory_ ? directory_->latest() : std::nullopt;
+  const uint64_t its_count = in_directory ? in_directory->count : 0;
+  const bool needs_holders = has_directory && loaded.origin == HALYARD_ORIGIN_LOST && its_count < loaded.count;
+  if (needs_holders && !agree_on_memory(loaded, true)) return;
+
+  if (in_directory && (!loaded.state || its_count > loaded.count)) prefer_directory(loaded);
+  if (loaded.is_forgotten && loaded.origin == HALYARD_ORIGIN_START)
+    session_.warn(fmt::format(
+        "the checkpoint object '{}' had been destroyed before the restart, so its work runs again; to keep its "
+        "checkpoint, destroy it later or give it a directory",
+        options_.full_name()));
+}
+
+void Storage::open_directory(bool was_used) {
+  if (directory_ || options_.directory.empty()) return;
+  directory_ =
+      std::make_unique<archive::SharedDirectory>(options_for_files(session_, options_, layout_, was_used), team_);
+  if (const auto latest = directory_->latest()) count_ = std::max(count_, latest->count);
+}
+
+Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank) {
+  using Found = StoreAnswer::Found;
+  if (const Snapshot* own = snapshots_.latest())
+    return {.origin = HALYARD_ORIGIN_MEMORY, .state = own->state(), .count = latest_.count, .step = latest_.step};
+  if (!session_.launch().has_store()) return {};
+  StoreCall call(
+      session_,
+      {.kind = StoreRequest::Kind::kRestore, .count = waits_for_holders ? 0 : UINT64_MAX, .other_rank = other_rank});
+  const StoreAnswer answer = call.await();
+  if (answer.status != HALYARD_OK) throw Error(answer.status, answer.reason.data());
+  Loaded loaded{.origin = answer.found == Found::kLost ? HALYARD_ORIGIN_LOST : HALYARD_ORIGIN_START,
+                .count = answer.count,
+                .step = answer.step,
+                .is_forgotten = answer.found == Found::kForgotten,
+                .loss = answer.reason.data()};
+  earlier_pace_ = answer.pace;
+  expects_two_snapshots_ = answer.found == Found::kNothing && answer.has_disk == 0;
+  compresses_ = answer.has_disk == 0 && options_.directory.empty() && session_.launch().hosts > 1 &&
+                !codec::best_kernels().is_emulated;
+  if (answer.found != Found::kPart) return loaded;
+
+  if (!call.part()) fail(HALYARD_NO_RESOURCES, "no descriptor is free for the checkpoint; raise ulimit -n");
+  loaded.mapping = Mapping(call.part(), Mapping::Access::kRead);
+  const ByteView part(loaded.mapping.data(), loaded.mapping.size());
+  const std::optional<archive::Layout> found = archive::Layout::parse(part);
+  if (!found || answer.bytes > part.size() || answer.bytes < found->preamble().size())
+    fail(HALYARD_MISMATCH, "the checkpoint is not in the format of this version of Halyard");
+  loaded.layout = *found;
+  loaded.members = answer.members;
+  const archive::Cut saved{*found, loaded.members}, own{layout_, session_.group().members().ranks().size()};
+  loaded.needs_recut = other_rank >= 0 || archive::difference(saved, own);
+  if (const auto obstacle = loaded.needs_recut ? archive::obstacle_to_recut(saved, own) : std::nullopt)
+    archive::refuse_checkpoint(*obstacle);
+  if (loaded.needs_recut && answer.bytes < found->part_bytes())
+    archive::refuse_checkpoint("has other blocks, and was compressed by a host with no --checkpoint-dir");
+  loaded.state = part.first(answer.bytes).subspan(found->preamble().size());
+  if (!loaded.needs_recut && cannot_shrink(call.part()) && part.size() == layout_.part_bytes() &&
+      std::ranges::equal(layout_.preamble(), part.first(layout_.preamble().size()))) {
+    restored_file_ = std::move(call.part());
+    expects_two_snapshots_ = true;
+  }
+  // A first incarnation has this from an earlier job, unless it has saved it itself.
+  const bool is_from_disk = world_incarnation == 0 && latest_.count == 0;
+  loaded.origin = is_from_disk ? HALYARD_ORIGIN_DIRECTORY : HALYARD_ORIGIN_MEMORY;
+  return loaded;
+}
+
+// Returns false if any member has an error. The store names one checkpoint to all, but may be able to rebuild only some
+// members' parts.
+bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders) {
+  const std::optional<Error> error = error_of([&] { loaded = find_in_memory(waits_for_holders); });
+  struct {
+    Unanimous count;
+    uint64_t step, exists, is_missing, is_forgotten, has_error, needs_recut;
+  } words{Unanimous(loaded.count), loaded.step,         loaded.origin != HALYARD_ORIGIN_START,
+          !loaded.state,           loaded.is_forgotten, error.has_value(),
+          loaded.needs_recut};
+  messenger_.maximum(words);
+  count_ = std::max(count_, words.count.greatest);
+  if (words.exists && (words.is_missing || !words.count.holds()))
+    loaded = {.origin = HALYARD_ORIGIN_LOST,
+              .loss = fmt::format("the checkpoint of step {} has been lost: {}", words.step,
+                                  loaded.loss.empty() ? "another member's part cannot be rebuilt" : loaded.loss)};
+  loaded.count = words.count.greatest;
+  loaded.is_forgotten = words.is_forgotten != 0;
+  loaded.error = error;
+  if (words.needs_recut && !words.has_error && loaded.state) recut_from_store(loaded);
+  return !words.has_error;
+}
+
+// Not into the spare snapshot, since a damaged checkpoint from the directory may yet be read into that.
+void Storage::recut_from_store(Loaded& loaded) {
+  const Members& members = session_.group().members();
+  archive::Rounds rounds(team_, members.ranks(), members.self());
+  restored_file_ = {};
+  loaded.mapping = {};
+  loaded.buffer.resize(layout_.state_bytes());
+  loaded.state = loaded.recut = loaded.buffer;
+  const auto read = [&](size_t member, archive::UsePart use) {
+    const auto place = static_cast<Member>(member);
+    const Loaded part = find_in_memory(true, session_.is_whole_job() ? place : members.rank_of(place));
+    return part.state && part.count == loaded.count && (use(part.layout.value(), *part.state), true);
+  };
+  if (archive::recut(rounds, loaded.members, layout_, loaded.recut, read)) return;
+  loaded = {.origin = HALYARD_ORIGIN_LOST,
+            .count = loaded.count,
+            .loss = fmt::format("the checkpoint of step {} has been lost: a part cannot be rebuilt", loaded.step)};
+}
+
+void Storage::prefer_directory(Loaded& loaded) {
+  ByteSpan state;
+  if (const std::optional<Error> error = error_of([&] { state = snapshots_.spare().room(); })) session_.fail(*error);
+  session_.check();
+  std::optional<archive::CheckpointId> read;
+  const std::optional<Error> error = shared_error_of([&] { read = directory_->restore(state); });
+  if (error && error->status() != HALYARD_NO_CHECKPOINT) throw Error(*error);
+
+  if (read && (!loaded.state || read->count > loaded.count)) {
+    if (loaded.origin == HALYARD_ORIGIN_LOST && loaded.count > read->count)
+      session_.warn(fmt::format("{}; going back to step {}, from the directory", loaded.loss, read->step));
+    loaded = {.origin = HALYARD_ORIGIN_DIRECTORY, .state = state, .count = read->count, .step = read->step};
+    if (directory_->has_recut()) loaded.recut = state;
+  } else if (loaded.state) {
+    session_.warn(fmt::format("the latest checkpoint in {} is damaged; going back to step {}, which the hosts have",
+                              options_.directory.c_str(), loaded.step));
+  } else if (error) {
+    loaded = {.origin = HALYARD_ORIGIN_LOST, .loss = error->what()};
+  }
+}
+
+// Waiting for the pages keeps the first pauses as short as later ones. A restart is in too much of a hurry for that.
+void Storage::prepare_spare() {
+  error_of([&] { snapshots_.spare(); });
+  for (; world_incarnation == 0 && !snapshots_.is_ready(); std::this_thread::sleep_for(kPagesCheckPeriod))
+    session_.check();
+}
+
+// Fields that do not compress would be read twice at every save.
+void Storage::take_snapshot(KeptMemory& memory) {
+  compresses_ = snapshots_.spare().copy(memory, compresses_, [&] { session_.check(); });
+}
+
+// The store works while the files are written.
+Storage::Saved Storage::save(uint64_t step, bool is_initial) {
+  const Snapshot& snapshot = snapshots_.spare();
+  Saved saved{.error = shared_error_of([&] { open_directory(true); })};
+  count_ = count_after(count_, is_initial);
+  std::optional<StoreCall> call;
+  if (session_.launch().has_store() && !store_has_closed_)
+    call.emplace(session_,
+                 StoreRequest{.kind = StoreRequest::Kind::kSave,
+                              .hosts_lost = options_.hosts_lost,
+                              .redundancy = options_.redundancy,
+                              .count = count_,
+                              .step = step,
+                              .bytes = snapshot.part().size()},
+                 &snapshot.file());
+  if (std::exchange(expects_two_snapshots_, false))
+    error_of([&] { snapshots_.make_second(std::exchange(restored_file_, {})); });
+  if (directory_) saved.error = shared_error_of([&] { directory_->save(count_, step, snapshot.part()); });
+  if (saved.error) session_.check();
+  saved.in_directory = directory_ && !saved.error;
+
+  const StoreAnswer answer = call ? call->await() : StoreAnswer{.on_disk = saved.in_directory};
+  if (answer.status == HALYARD_PEER_FAILED && !std::exchange(store_has_closed_, true))
+    session_.warn("a rank outside this group has failed, so the hosts keep no more checkpoints; use --restarts");
+  if (store_has_closed_) {
+    saved.is_saved = saved.in_directory;
+    saved.is_too_late = !saved.is_saved;
+    return saved;
+  }
+  if (answer.status != HALYARD_OK) return {.error = Error(answer.status, answer.reason.data())};
+  saved.is_saved = true;
+  saved.in_store = call.has_value();
+  saved.hosts_lost = answer.hosts_lost;
+  saved.in_directory |= !directory_ && answer.on_disk != 0;
+  latest_ = {count_, step};
+  snapshots_.on_saved(answer.on_disk == 0);
+  error_of([&] { prepare_spare(); });  // it is saved, even if a member fails meanwhile
+  return saved;
+}
+
+void Storage::note_pace(SavePace pace) const {
+  if (session_.launch().has_store())
+    error_of([&] { const StoreCall unawaited(session_, {.kind = StoreRequest::Kind::kPace, .pace = pace}); });
+}
+
+void Storage::release_directory() {
+  if (directory_) directory_->release();
+}
+
+void Storage::notify(const StoreRequest& request) const {
+  if (session_.launch().has_store())
+    error_of([&] { StoreCall(session_, request).await(now() + kStoreReceiptTimeout); });
+}
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,89 @@
+// Where one member's checkpoints go, and come back from: its host's store, and the program's directory.
+#pragma once
+
+#include "checkpoint/directory.h"
+#include "checkpoint/snapshots.h"
+#include "checkpoint/store_call.h"
+#include "halyard/checkpoint.h"
+
+namespace halyard::checkpoint {
+
+// `load` and `save` are collective, may wait for a disk for any time, and run on the messenger's thread.
+class Storage {
+ public:
+  struct Loaded {
+    halyard_origin origin = HALYARD_ORIGIN_START;
+    std::optional<ByteView> state;  // valid until the next snapshot
+    uint64_t count = 0;
+    uint64_t step = 0;
+    bool is_forgotten = false;              // an earlier incarnation has destroyed the object
+    std::string loss;                       // with HALYARD_ORIGIN_LOST, what is missing
+    std::optional<Error> error;             // not every member need have it
+    Mapping mapping;                        // may hold `state`
+    std::optional<archive::Layout> layout;  // of a part from the store
+    size_t members = 0;                     // of the group that saved it
+    bool needs_recut = false;               // `state` is of another cut
+    ByteSpan recut;                         // `state` again, if it has been cut anew and so has gaps
+    Bytes buffer;                           // may hold that
+  };
+  // The same at every member.
+  struct Saved {
+    bool is_saved = false;
+    int hosts_lost = 0;
+    bool in_store = false;
+    bool is_too_late = false;  // another group's failure has closed the incarnation, and there will be no other
+    bool in_directory = false;
+    std::optional<Error> error;
+  };
+
+  Storage(Messenger& messenger, const Options& options, archive::Layout layout)
+      : messenger_(messenger), session_(messenger.session()), options_(options), layout_(std::move(layout)) {}
+
+  Snapshots& snapshots() { return snapshots_; }
+  // Makes the spare snapshot ahead of its use. If that fails, the use tries again, and reports the error.
+  void prepare_spare();
+
+  // Finds the latest checkpoint, which is the same at every member.
+  Loaded load();
+  // Copies the state into the spare snapshot.
+  void take_snapshot(KeptMemory& memory);
+  // Saves the spare snapshot. An initial state is given back by `load` as HALYARD_ORIGIN_START.
+  Saved save(uint64_t step, bool is_initial);
+
+  // The store carries it over a restart.
+  SavePace earlier_pace() const { return earlier_pace_; }
+  void note_pace(SavePace pace) const;
+  // Lets the store drop the object's checkpoint.
+  void forget() const { notify({.kind = StoreRequest::Kind::kForget}); }
+  // Lets another job use the object's name in the directory.
+  void release_directory();
+
+ private:
+  void find(Loaded& loaded);
+  bool agree_on_memory(Loaded& loaded, bool waits_for_holders);
+  Loaded find_in_memory(bool waits_for_holders, Rank other_rank = -1);
+  void recut_from_store(Loaded& loaded);
+  void open_directory(bool was_used);
+  void prefer_directory(Loaded& loaded);
+  void notify(const StoreRequest& request) const;
+
+  Messenger& messenger_;
+  Session& session_;
+  const Options& options_;
+  const archive::Layout layout_;
+  Snapshots snapshots_{layout_};
+  MessengerTeam team_{messenger_};
+  std::unique_ptr<archive::SharedDirectory> directory_;
+  bool expects_two_snapshots_ = false;  // the store keeps parts in memory
+  Fd restored_file_;                    // the first save frees it, and its pages need not be made
+  bool compresses_ = false;             // parts go to other hosts, and to no file
+  bool store_has_closed_ = false;
+  SavePace earlier_pace_;
+  uint64_t count_ = 0;  // the highest that any checkpoint of the object is known to have had
+  struct {
+    uint64_t count = 0;
+    uint64_t step = 0;
+  } latest_;  // of the latest snapshot
+};
+
+}  // namespace halyard::checkpoint

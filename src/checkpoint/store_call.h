@@ -1,0 +1,25 @@
+// One request to the host's store. See bootstrap/store_protocol.h.
+#pragma once
+
+#include "bootstrap/store_protocol.h"
+#include "checkpoint/session.h"
+
+namespace halyard::checkpoint {
+
+class StoreCall {
+ public:
+  // Fills in which object and member the request is about, and sends it.
+  StoreCall(const Session& session, StoreRequest request, const Fd* part = nullptr);
+
+  // Waits for the answer. Throws if the session breaks first, or the deadline passes.
+  StoreAnswer await(Time deadline = kNever);
+  // What the answer carried.
+  Fd& part() { return part_; }
+
+ private:
+  const Session& session_;
+  Fd socket_;
+  Fd part_;
+};
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,13 @@
+// What libhalyard exports for this library alone. They are defined in api/private_calls.cc.
+#pragma once
+
+#include "halyard/status.h"
+
+HALYARD_BEGIN
+
+// Fails every call that depends on the world, at every rank, with HALYARD_PEER_FAILED.
+HALYARD_API halyard_status halyard_private_break_world();
+// If the launchers are about to start every rank again, exits quietly, as halyard_checkpoint_loop does.
+HALYARD_API halyard_status halyard_private_exit_if_restarting();
+
+HALYARD_END

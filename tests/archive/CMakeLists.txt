@@ -1,0 +1,25 @@
+add_subdirectory(unit)
+
+add_executable(archive_stalled_disk stalled_disk.c)
+target_link_libraries(archive_stalled_disk PRIVATE halyard)
+add_library(archive_odd_file_system MODULE odd_file_system.c)
+halyard_python_tests(archive directory_test.py OneDirectory UnmountedDirectory RoomForThree StepsThatCountDown NotShared
+                     SparesWithoutTheSharedDirectory OddFileSystems Commands StalledDisk)
+# A sanitizer's library must be loaded first.
+set_tests_properties(archive.OddFileSystems PROPERTIES LABELS unsanitized)
+
+halyard_python_tests(archive.local local_disks_test.py OtherMachines MachinesLeftBehind StepsThatCountDown LateSpares SmallDisks
+                     SmallerHeap BackupOnASpare OtherKindOnAnotherHost Commands OlderFormat EveryLauncherSignalled
+                     EveryLauncherSignalledOnSmallDisks GroupsWithoutRestarts UnreadableFiles)
+
+foreach(program plain grid)
+  add_executable(archive_${program} old/${program}.c)
+  target_link_libraries(archive_${program} PRIVATE halyard)
+endforeach()
+halyard_python_tests(archive.upgrade upgrade_test.py FromC FromLocalDisks FromPython)
+set_tests_properties(archive.upgrade.FromPython PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION
+                     "PYTHON=set:${HALYARD_PYTHON};PYTHONPATH=path_list_append:${PROJECT_BINARY_DIR}/python")
+
+# They run the program and the helpers of tests/checkpoint.
+get_directory_property(tests TESTS)
+set_property(TEST ${tests} APPEND PROPERTY ENVIRONMENT_MODIFICATION PYTHONPATH=path_list_append:${PROJECT_SOURCE_DIR}/tests/checkpoint)

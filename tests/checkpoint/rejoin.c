@@ -1,0 +1,72 @@
+/* Each rank sums the ranks' numbers at each of 60 steps, and rejoins after a failure. It counts its joins in private
+ * memory. Rank 1 is killed at step 25. The argument chooses more:
+ *
+ *   twice        rank 2 is killed too, as it begins to rejoin
+ *   paused       rank 1 is stopped, and not killed
+ *   waiter       another thread is in a wait throughout
+ *   unannounced  the options do not have will_rejoin */
+#include <halyard.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+
+static const char* variant;
+static int rank;
+static uint32_t incarnation;
+static halyard_checkpoint checkpoint;
+static uint64_t total;
+
+static int is(const char* name) { return strcmp(variant, name) == 0; }
+
+static void* wait_for_ever(void* word) {
+  halyard_wait(word, HALYARD_EQ, 1, NULL, NULL);
+  return NULL;
+}
+
+static halyard_status set_up(void) {
+  static uint64_t never_set;
+  const halyard_checkpoint_options options = {.size = sizeof options, .interval_steps = 10};
+  halyard_status status;
+  pthread_t waiter;
+  if (checkpoint && halyard_checkpoint_wait(checkpoint) != HALYARD_INVALID_ARGUMENT) puts("WRONG: a handle has stayed");
+  total = 0;
+  if ((status = halyard_rank(&rank)) || (status = halyard_incarnation(&incarnation)) ||
+      (status = halyard_register(&never_set, sizeof never_set)) ||
+      (status = halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint)))
+    return status;
+  if (is("waiter") && incarnation == 0)
+    pthread_create(&waiter, NULL, wait_for_ever, &never_set), pthread_detach(waiter);
+  return halyard_checkpoint_add(checkpoint, "total", &total, sizeof total);
+}
+
+static halyard_status work(uint64_t* first_step) {
+  halyard_status status = set_up();
+  if (status) return status;
+  for (uint64_t step; halyard_checkpoint_loop(checkpoint, &status, &step);) {
+    for (*first_step = step; step < 60 && !status; ++step) {
+      uint64_t sum = (uint64_t)rank;
+      if ((status = halyard_checkpoint_step(checkpoint, step))) break;
+      if (rank == 1 && incarnation == 0 && step == 25)
+        halyard_checkpoint_wait(checkpoint), raise(is("paused") ? SIGSTOP : SIGKILL);
+      status = halyard_allreduce(HALYARD_WORLD, &sum, &sum, 1, HALYARD_UINT64, HALYARD_SUM);
+      total += sum;
+    }
+  }
+  return status;
+}
+
+int main(int argc, char** argv) {
+  variant = argv[argc - 1];
+  const halyard_init_options options = {.size = sizeof options, .will_rejoin = !is("unannounced")};
+  uint64_t first_step = 0;
+  int joins = 1;
+  halyard_status status = halyard_init(&options);
+  for (; (status = status ? status : work(&first_step)) == HALYARD_PEER_FAILED; ++joins) {
+    if (is("twice") && rank == 2 && incarnation == 0) raise(SIGKILL);
+    status = halyard_rejoin();
+  }
+  if (status) return printf("%s: %s\n", halyard_status_name(status), halyard_last_error()->message), 1;
+  printf("rank %d has %d from step %d, after %d joins\n", rank, (int)total, (int)first_step, joins);
+  return halyard_finalize() != HALYARD_OK;
+}

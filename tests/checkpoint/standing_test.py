@@ -1,0 +1,42 @@
+"""For a move, every loop saves and stands still, so that no step is computed twice."""
+import signal
+import unittest
+
+from faults_test import LONGEST, Test, Workload
+
+# A move that had to wait for its deadline would outlast the test.
+PATIENT = {"HALYARD_STARTUP_TIMEOUT": "1000s", "HALYARD_MOVE_SLOW_HOSTS": "off"}
+
+
+class Standing(Test):
+    def move(self, ranks: range = range(6), **arguments: object) -> tuple[Workload, int]:
+        """Gives one of three hosts notice. Returns the step at which those ranks stood, and from which they go on."""
+        job = self.start(6, 3, restarts=1, environment=PATIENT, options=["--notice", "1000s"], stop=self.stop, **arguments)
+        job.until(lambda: all(job.restores(rank) for rank in range(6)), "the loops")
+        job.launchers[1].process.send_signal(signal.SIGTERM)
+        self.assertEqual(job.launchers[1].wait(LONGEST), 128 + signal.SIGTERM, job)
+        job.events("interrupted")  # which reads that launcher's last lines
+        del job.launchers[1]
+        job.until(lambda: all(len(job.restores(rank)) == 2 for rank in ranks), "a restore")
+        stood = {int(step) for rank, step in job.events("interrupted") if rank in ranks}
+        self.assertEqual({job.restores(rank)[1] for rank in ranks}, {(step, "memory") for step in stood}, job)
+        self.finish(job)
+        return job, stood.pop()
+
+    def test_a_loop_whose_next_save_is_far_off(self) -> None:
+        self.move(every=10**9, step_us=1000)
+
+    def test_every_object_that_the_loop_steps_saves_in_the_same_round(self) -> None:
+        job, step = self.move(every=10**9, step_us=1000, others=2)
+        self.assertEqual({int(rest.split()[2]) for _, rest in job.events("other")}, {0, step})
+
+    def test_a_loop_that_saves_by_hand_beside_an_object_that_is_saved_once(self) -> None:
+        job, _ = self.move(workload="checkpoint_moves_workload", by_hand=1, table=1)
+        self.assertEqual(sorted(origin for _, origin in job.events("table")), ["memory"] * 6 + ["start"] * 6)
+
+    def test_a_group_that_is_finalizing_is_not_waited_for(self) -> None:
+        self.move(range(4), workload="checkpoint_moves_workload", shape="000011", finish=self.folder)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,137 @@
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <cmath>
+#include <random>
+
+#include "base/error.h"
+#include "checkpoint/snapshots.h"
+#include "halyard/grid.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+// A field whose rows have a gap between them, and a tracked array behind it.
+template <typename Real>
+struct State {
+  static constexpr size_t kGap = 3;
+
+  explicit State(Cells extent) : row(extent[2]), field(extent[0] * extent[1] * (row + kGap), -1) {
+    std::vector<ByteSpan> rows;
+    for (size_t at = 0; at < field.size(); at += row + kGap)
+      rows.push_back(std::as_writable_bytes(std::span(field).subspan(at, row)));
+    const int32_t type = sizeof(Real) == 4 ? HALYARD_FIELD_FLOAT : HALYARD_FIELD_DOUBLE;
+    memory.add("field", rows, archive::FieldShape{.type = type, .axes = {2, 1, 0}, .extent = extent});
+    memory.add("rest", {rest});
+    memory.track("rest");
+    layout = archive::Layout(memory.entries());
+  }
+
+  void fill(auto value_at) {
+    for (size_t at = 0; at < field.size(); ++at)
+      if (at % (row + kGap) < row) field[at] = value_at(at);
+  }
+  void fill_with_wave(double phase) {
+    fill([&](size_t at) { return static_cast<Real>(std::sin(phase + 1e-4 * at)); });
+    field[1] = -0.0, field[2] = NAN, field[3] = INFINITY, field[4] = std::numeric_limits<Real>::denorm_min();
+  }
+  void fill_with_noise() {
+    std::mt19937_64 random(1);
+    fill([&](size_t) { return std::bit_cast<std::array<Real, 8 / sizeof(Real)>>(random())[0]; });
+  }
+
+  // Returns the share of the state's bytes that the copy takes.
+  double copy_and_compare(Snapshot& snapshot, bool may_compress) {
+    const bool is_compressed = snapshot.copy(memory, may_compress, [] {});
+    EXPECT_EQ(is_compressed, snapshot.part().size() < layout.part_bytes());
+    const std::vector<Real> field_before = field;
+    const Bytes rest_before = rest;
+    fill([](size_t) { return Real{7}; });
+    std::ranges::fill(rest, std::byte{7});
+    memory.copy_from(snapshot.state(), [] {});
+    EXPECT_TRUE(std::ranges::equal(std::as_bytes(std::span(field)), std::as_bytes(std::span(field_before))));
+    EXPECT_TRUE(rest == rest_before);
+    return 1.0 * snapshot.state().size() / layout.state_bytes();
+  }
+
+  size_t row;
+  std::vector<Real> field;
+  Bytes rest = Bytes(70'001, std::byte{1});
+  KeptMemory memory;
+  archive::Layout layout;
+  std::atomic<int> unready = 0;
+};
+
+template <typename Real>
+double share_of_wave(Cells extent) {
+  State<Real> state(extent);
+  state.fill_with_wave(0);
+  Snapshot snapshot(state.layout, state.unready);
+  return state.copy_and_compare(snapshot, true);
+}
+
+TEST(Snapshot, CompressesAWaveOfAnyShapeExactly) {
+  for (const Cells extent : {Cells{40, 33, 35}, {17, 101, 203}, {1, 90, 1001}, {3, 30, 777}}) {
+    EXPECT_LT(share_of_wave<float>(extent), 0.7);
+    EXPECT_LT(share_of_wave<double>(extent), 0.9);
+  }
+}
+
+TEST(Snapshot, LeavesASmallFieldAsItIs) {
+  EXPECT_EQ(share_of_wave<float>({20, 5, 5}), 1);
+  EXPECT_EQ(share_of_wave<float>({1, 1, 100'000}), 1);
+}
+
+TEST(Snapshot, KeepsTrackedMemoryWhicheverFormTheCopyBeforeHad) {
+  State<float> state({40, 33, 35});
+  Snapshot snapshot(state.layout, state.unready);
+  std::mt19937 random(1);
+  for (int round = 0; round < 60; ++round) {
+    const bool is_wave = random() % 2 == 0, may_compress = random() % 3 != 0;
+    is_wave ? state.fill_with_wave(round) : state.fill_with_noise();
+    state.rest[round] = std::byte(round);
+    state.memory.note_change({&state.rest[round], 1});
+    EXPECT_EQ(state.copy_and_compare(snapshot, may_compress) < 1, is_wave && may_compress);
+  }
+}
+
+TEST(Snapshot, AFieldThatDoesNotChangeComesToKeepItsPlaceEvenAfterARestart) {
+  State<float> waves({40, 33, 35}), model({40, 33, 35});
+  model.fill_with_wave(0.5);
+  const auto keep_both = [&] {
+    KeptMemory memory;
+    for (State<float>* each : {&waves, &model})
+      memory.add("field", {std::as_writable_bytes(std::span(each->field))},
+                 archive::FieldShape{.type = HALYARD_FIELD_FLOAT, .axes = {2, 1, 0}, .extent = {40, 33, 38}});
+    return memory;
+  };
+  KeptMemory memory = keep_both();
+  const archive::Layout layout(memory.entries());
+  Snapshot snapshot(layout, waves.unready);
+  const auto save = [&](double phase) {
+    waves.fill_with_wave(phase);
+    EXPECT_TRUE(snapshot.copy(memory, true, [] {}));
+    return Bytes(snapshot.state().begin(), snapshot.state().end());
+  };
+  save(1), save(2);
+  const Bytes third = save(3);
+  const std::vector<float> before = model.field;
+  model.fill_with_noise();
+  memory = keep_both();
+  memory.copy_from(third, [] {});
+  EXPECT_TRUE(std::ranges::equal(std::as_bytes(std::span(model.field)), std::as_bytes(std::span(before))));
+  for (const double phase : {4, 5})
+    EXPECT_GT(std::ranges::mismatch(third, save(phase)).in1 - third.begin(), std::ssize(third) / 3);
+}
+
+TEST(Snapshot, ACompressedCopyThatIsCutShortIsRefused) {
+  State<float> state({40, 33, 35});
+  state.fill_with_wave(0);
+  Snapshot snapshot(state.layout, state.unready);
+  ASSERT_TRUE(snapshot.copy(state.memory, true, [] {}));
+  for (const size_t bytes : {size_t{0}, state.rest.size(), snapshot.state().size() - 1})
+    EXPECT_THROW(state.memory.copy_from(snapshot.state().first(bytes), [] {}), Error);
+}
+
+}  // namespace
+}  // namespace halyard::checkpoint

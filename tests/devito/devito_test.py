@@ -1,0 +1,67 @@
+"""halyard.devito, with the Devito of $PYTHON. It is skipped where that has none."""
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+from harness import Job, LoopbackJob, Network, enter_private_namespaces
+from harness.network import SKIPPED
+
+HERE = Path(__file__).parent
+PYTHON = [os.environ["PYTHON"], "-B"]
+SETTINGS = {"DEVITO_MPI": "diag2", "OMPI_MCA_mpi_yield_when_idle": "1",
+            "PYTHONPATH": str(Path(os.environ["BINARIES"]).parent / "python")}
+
+
+class Case(unittest.TestCase):
+    def setUp(self) -> None:
+        self.settings = SETTINGS | {"TMPDIR": self.enterContext(tempfile.TemporaryDirectory())}  # for compiled operators
+
+    def output(self, ranks: int, script: str, *arguments: object, restarts: int = 0, **settings: str) -> str:
+        words = ["-n", ranks, "--restarts", restarts, "--", *PYTHON, HERE / script, *arguments]
+        with LoopbackJob(["run"], words, **self.settings | settings) as job:
+            self.assertEqual(job.finish(), 0, job)
+            return job.output()
+
+    def digest(self, ranks: int, *arguments: object, **settings: str) -> str:
+        return re.findall(r"digest (\w+)", self.output(ranks, "shot.py", *arguments, **settings))[0]
+
+
+class Examples(Case):
+    def test_they_give_the_bits_that_they_give_with_mpi(self) -> None:
+        for physics, ranks, mode in ("acoustic", 4, "overlap2"), ("acoustic", 1, "diag2"), ("elastic", 2, "diag2"), ("tti", 3, "overlap2"):
+            with self.subTest(physics=physics, ranks=ranks):
+                self.assertEqual(*[self.digest(ranks, carrier, physics, 20, 150, DEVITO_MPI=mode) for carrier in ("mpi", "halyard")])
+
+
+class Operators(Case):
+    def test_each_resumes_from_its_own_checkpoint(self) -> None:
+        self.assertRegex(self.output(4, "operators.py", restarts=4), "".join(f"case {case} from step [123]0\n" for case in range(4)))
+
+    def test_mistakes_are_refused(self) -> None:
+        self.output(2, "mistakes.py")
+
+
+class LostHost(Case):
+    def test_the_acoustic_example_gives_the_same_bits(self) -> None:
+        shot = ["acoustic", 20, 200]
+        expected = self.digest(4, "mpi", *shot)
+        job = self.enterContext(Job(3, 4, Network(3), environment=self.settings | {"HALYARD_COMPRESS": "on"}))
+        job.launch_all("run", "--restarts", 2, program=[*PYTHON, HERE / "shot.py", "halyard", *shot, "halt"])
+        job.await_matches("half way", 1)
+        job.machines[1].plug(False)
+        job.launchers.pop(1).close()
+        job.await_exit(LoopbackJob.LONGEST)
+        self.assertRegex(job.output(), f"digest {expected} from step [1-5]0,", job)
+
+
+if __name__ == "__main__":
+    if subprocess.run([*PYTHON, "-c", "import devito, mpi4py"], env=os.environ | SETTINGS, capture_output=True).returncode:
+        print(f"skipped: {PYTHON[0]} has no Devito, or no mpi4py")
+        sys.exit(SKIPPED)
+    if "LostHost" in sys.argv:
+        enter_private_namespaces()
+    unittest.main()

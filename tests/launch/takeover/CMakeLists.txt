@@ -1,3 +1,0 @@
-halyard_unit_tests(launch_takeover)
-target_link_libraries(launch_takeover_test PRIVATE halyard_launcher)
-target_compile_definitions(launch_takeover_test PRIVATE HALYARD_COMMAND="${PROJECT_BINARY_DIR}/bin/halyard")

@@ -1,0 +1,33 @@
+// Programs exit on their first error. A survivor that hears of those exits must have heard of their cause.
+#include <gtest/gtest.h>
+
+#include "membership/sim/trial.h"
+
+namespace halyard::sim {
+namespace {
+
+TEST(FirstCause, ReachesEverySurvivorBeforeTheExitsThatFollowIt) {
+  for (int seed = 0; seed < 150; ++seed) {
+    const HostIndex hosts = 3 + seed % 10;
+    Trial trial(seed, even_placement(hosts, 1 + seed % 3));
+    World& world = trial.world;
+    // Within a machine a datagram arrives as it is sent, and none is lost.
+    world.conditions = {.delay = 1ns, .jitter = 0ns, .lag = 20ms};
+    world.queueing = [&](Machine, Machine) { return trial.dice.between(1ms, 6ms); };
+    trial.start_job();
+    world.is_cut = [&](Machine, Machine) { return trial.dice.chance(0.1); };
+    world.exit_within = 5ms;
+    const Processes lost = seed % 2 == 0 ? trial.on_hosts({hosts - 1}) : trial.some_ranks(1);
+    for (Process* process : lost) world.kill(*process);
+    if (seed % 2 == 1) world.announce_exit(*lost.front());
+    world.run_for(3s);
+    for (const Process& process : world.processes) {
+      if (std::ranges::count(lost, &process) > 0) continue;
+      EXPECT_TRUE(std::ranges::count(lost, process.first_blamed, &Process::rank) == 1 && !process.out)
+          << "seed " << seed << ": rank " << process.rank << " blames " << process.first_blamed;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace halyard::sim

@@ -1,0 +1,4 @@
+halyard_unit_tests(mesh)
+target_link_libraries(mesh_test PRIVATE halyard_launcher_mesh)
+# GCC 12 reports overflows that cannot happen where the encoding appends to an empty vector.
+target_compile_options(mesh_test PRIVATE -O1 "$<$<CXX_COMPILER_ID:GNU>:-Wno-array-bounds;-Wno-stringop-overflow;-Wno-maybe-uninitialized>")

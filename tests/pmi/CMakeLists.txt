@@ -1,0 +1,26 @@
+add_executable(pmi_beside_mpi beside_mpi.c)
+target_link_libraries(pmi_beside_mpi PRIVATE halyard)
+set_target_properties(pmi_beside_mpi PROPERTIES ENABLE_EXPORTS ON C_VISIBILITY_PRESET default)
+halyard_python_tests(pmi session_test.py Session)
+
+# Neither MPI runs clean under the sanitizers.
+if(NOT HALYARD_SANITIZE)
+  halyard_python_tests(pmi recovery_test.py Mpi4py Abort)
+  set_tests_properties(pmi.Mpi4py pmi.Abort PROPERTIES LABELS unsanitized SKIP_RETURN_CODE 77
+                       ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
+  set(openmpi_test FortranOpenMpi)
+  set(mpich_test FortranMpich)
+  foreach(mpi openmpi mpich)
+    find_program(mpifort_${mpi} mpifort.${mpi})
+    if(NOT TARGET halyard_fortran OR NOT mpifort_${mpi})
+      continue()
+    endif()
+    set(program ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/pmi_ring_${mpi})
+    add_custom_command(OUTPUT ${program} DEPENDS ring.f90 halyard_fortran
+                       COMMAND ${mpifort_${mpi}} ${CMAKE_CURRENT_SOURCE_DIR}/ring.f90 -I${PROJECT_BINARY_DIR}/modules
+                               $<TARGET_FILE:halyard_fortran> -Wl,-rpath,${CMAKE_LIBRARY_OUTPUT_DIRECTORY} -o ${program})
+    add_custom_target(pmi_ring_with_${mpi} ALL DEPENDS ${program})
+    halyard_python_tests(pmi recovery_test.py ${${mpi}_test})
+    set_tests_properties(pmi.${${mpi}_test} PROPERTIES LABELS unsanitized SKIP_RETURN_CODE 77)
+  endforeach()
+endif()

@@ -1,0 +1,111 @@
+"""MPI programs that add only the checkpoint loop survive failures. Each host is a network namespace."""
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+import harness
+from harness import HANG_SECONDS, Job, Network, enter_private_namespaces
+
+HOSTS, RANKS = 3, 5
+RING = Path(__file__).with_name("ring.py")
+SETTINGS = {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,vader,tcp", "OMPI_MCA_mpi_yield_when_idle": "1", "UCX_TLS": "tcp,self",
+            "PYTHONPATH": str(Path(os.environ["BINARIES"]).parent / "python")}
+
+
+def right_total() -> int:
+    values = list(range(1, RANKS + 1))
+    for step in range(100):
+        values = [(31 * mine + values[rank - 1] ** 2 + step) % 1_000_003 for rank, mine in enumerate(values)]
+    return sum(values)
+
+
+class Case(unittest.TestCase):
+    PROGRAM: list[str | Path]
+
+    def start(self, *arguments: str) -> Job:
+        self.go_on = Path(self.enterContext(tempfile.TemporaryDirectory())) / "go-on"
+        self.network = Network(HOSTS)
+        job = self.enterContext(Job(HOSTS, RANKS, self.network, environment=SETTINGS | {"TMPDIR": str(self.go_on.parent)}))
+        for host in range(HOSTS):
+            job.launch(host, "run", "--restarts", 5, program=[*self.PROGRAM, self.go_on, *arguments])
+        job.await_matches("half way", 1)
+        return job
+
+    def finish(self, job: Job) -> int:
+        """Checks the result, and returns the step from which it was computed."""
+        job.await_exit(HANG_SECONDS)
+        [(total, first_step)] = re.findall(r"total (\d+) from step (\d+)", job.output())
+        self.assertEqual(int(total), right_total(), job)
+        return int(first_step)
+
+
+class Recovery(Case):
+    def test_a_calm_run(self) -> None:
+        job = self.start()
+        self.go_on.touch()
+        self.assertEqual(self.finish(job), 0, job)
+
+    def test_a_killed_rank(self) -> None:
+        job = self.start()
+        job.kill(RANKS - 1)
+        self.assertIn(self.finish(job), range(10, 51), job)
+
+    def test_a_host_that_falls_silent(self) -> None:
+        """The others are in MPI, which is told nothing. Its ranks then run as their guests."""
+        job = self.start()
+        job.machines[1].plug(False)
+        job.launchers.pop(1).close()
+        self.assertIn(self.finish(job), range(10, 51), job)
+
+    def test_a_host_whose_connections_are_reset(self) -> None:
+        job = self.start()
+        lost = job.launchers.pop(HOSTS - 1)
+        lost.signal_all(signal.SIGSTOP)
+        lost.close()
+        self.assertIn(self.finish(job), range(10, 51), job)
+
+
+class FortranOpenMpi(Recovery):
+    PROGRAM = [harness.test_program("pmi_ring_openmpi")]
+
+
+class FortranMpich(Recovery):
+    """Over shared memory: over UCX's TCP, MPICH 4.0 hangs in MPI_Finalize, under its own mpiexec too."""
+    PROGRAM = ["env", "UCX_TLS=sm,self", harness.test_program("pmi_ring_mpich")]
+
+
+class Mpi4py(Recovery):
+    """With whichever MPI the mpi4py of $PYTHON was built for. Debian's is for Open MPI."""
+    PROGRAM = [os.environ.get("PYTHON", sys.executable), "-B", RING]
+
+    def test_a_lasting_cut_between_partners_that_have_been_named(self) -> None:
+        """A relay would get round it, but carries nothing of MPI's, which would wait for ever."""
+        ask = "import mpi4py; mpi4py.rc.initialize = False; from mpi4py import MPI; print(MPI.get_vendor())"
+        if "Open MPI" not in subprocess.check_output([self.PROGRAM[0], "-c", ask], text=True):
+            self.skipTest("MPICH's next start would wait at the cut, as docs/mpi.md says")
+        job = self.start("connect")
+        first, second = [job.machines[1]], [job.machines[2]]
+        self.network.drop(Network.between(first, second), Network.between(second, first))
+        self.assertIn(self.finish(job), range(10, 51), job)
+
+
+class Abort(Case):
+    PROGRAM = Mpi4py.PROGRAM
+
+    def test_one_that_follows_a_lost_host_restarts_the_job(self) -> None:
+        """Open MPI 5 aborts in this way when a peer's connection is reset."""
+        job = self.start("abort")
+        job.machines[1].plug(False)
+        self.go_on.touch()
+        job.launchers.pop(1).close()
+        self.assertIn(self.finish(job), range(10, 51), job)
+
+
+if __name__ == "__main__":
+    enter_private_namespaces()
+    unittest.main()

@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""Shows that the simulator catches bugs: plants each in a copy of the record's code, and builds and runs that.
+
+usage: plant_bugs.py [SEEDS [NAME...]]
+"""
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+
+# The file, what it says, and what is put in its place.
+BUGS = {
+    "half is a majority": ("keeper.h", "keepers().size() / 2 + 1", "(keepers().size() + 1) / 2"),
+    "a new leader ignores what was accepted": ("keeper.cc", "!proposal_ && latest_other &&", "false &&"),
+    "a keeper forgets its promise": ("keeper.cc", "if (term <= promised_) return;", "if (term == promised_) return;"),
+    "a lease outlasts the leader's majority": ("node.cc", " - (now - keeper_.led_until())", ""),
+    "earlier leaders' leases are forgotten": ("node.cc", "= keeper_.others_led_until()", "= kLongAgo"),
+    "a lease is not waited out": ("world_plan.cc", "periods.lease + kClockMargin", "periods.silence"),
+    "watched ranks are not waited out": ("world_plan.cc", ">= straggler.after_closing", ">= 0s"),
+    "one finished host is enough": ("world_plan.cc", "finished == hosts_.size()", "finished > 0"),
+    "a closed incarnation can be done": ("world_plan.cc", "!world_.closed && best_account_.kind == Cause::Kind::kNone &&",
+                                         ""),
+    "a full link ends the lease": ("duties.cc", "&& !may_outlive_lease", ""),
+    "a deaf host counts as heard": ("node.cc", "if (!call.hears_leader) {", "if (false) {"),
+    "a task that is cut off whole goes on": ("duties.cc", "&& facts.is_long_unleased", "&& false"),
+    "a task that is cut off whole is not waited out": ("world_plan.cc", "straggler.may_be_watched ?", "false ?"),
+    "a task starts beside its stragglers": ("duties.cc", "(!record.has_tasks() ||", "(true ||"),
+    "slots are given out twice": ("room.cc", "held[share.host] +=", "held[share.host] ="),
+}
+
+
+def compile_folder(folder: Path, first_include: Path, output: Path) -> None:
+    unit = "".join(f'#include "{file}"\n' for file in sorted(folder.glob("*.cc")))
+    includes = [f"-I{each}" for each in (first_include, ROOT / "tools", ROOT / "src", ROOT / "include", ROOT / "tests")]
+    subprocess.run(["c++", "-std=c++20", "-O1", "-DXXH_INLINE_ALL", *includes, "-xc++", "-c", "-", "-o", output],
+                   input=unit, text=True, check=True)
+
+
+def is_caught(name: str, scratch: Path, seeds: str) -> bool:
+    file, right, wrong = BUGS[name]
+    top = scratch / str(list(BUGS).index(name))
+    copy = Path(shutil.copytree(ROOT / "tools/launcher/record", top / "launcher/record"))
+    text = (copy / file).read_text()
+    if right not in text:
+        raise SystemExit(f"{file} no longer says: {right}")
+    (copy / file).write_text(text.replace(right, wrong, 1))
+    shutil.copy(ROOT / "src/base/error.cc", copy)
+    compile_folder(copy, top, top / "record.o")
+    subprocess.run(["c++", top / "record.o", scratch / "sim.o", "-lfmt", "-o", top / "sim"], check=True)
+    for weather, count in (("calm", "100"), ("cut", "400"), ("apart", "200"), ("task-storm", "400"), ("storm", seeds)):
+        run = subprocess.run([top / "sim", weather, "1", count], capture_output=True, text=True, check=False)
+        if run.returncode != 0:
+            first_line = (run.stdout + run.stderr + "a crash").splitlines()[0]
+            print(f"caught: {name}: {weather}, {first_line}", flush=True)
+            return True
+    print(f"MISSED: {name}", flush=True)
+    return False
+
+
+def main() -> int:
+    seeds = sys.argv[1] if len(sys.argv) > 1 else "5000"
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        scratch = Path(folder)
+        compile_folder(ROOT / "tests/record", ROOT / "tools", scratch / "sim.o")
+        return 0 if all(list(pool.map(lambda name: is_caught(name, scratch, seeds), sys.argv[2:] or BUGS))) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

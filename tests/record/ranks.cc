@@ -1,0 +1,145 @@
+// The model of the ranks: how they start, step and finish, and what their failure detector tells their launchers.
+#include "base/digest.h"
+#include "record/pool.h"
+
+namespace halyard::sim {
+
+using Stage = Processes::Stage;
+
+void Pool::tick_ranks() {
+  std::vector<Life> due;
+  for (const auto& [life, time] : living_)
+    if (time <= now_) due.push_back(life);
+  for (const Life life : due)
+    if ((living_[life] = tick_incarnation(life)) == kNever) living_.erase(life);
+  after(40ms, [this] { tick_ranks(); });
+}
+
+Time Pool::tick_incarnation(Life life) {
+  const std::vector<Token>& hosts = judge_.hosts_of(life);
+  const auto has_processes = [&](Token token) {
+    return machine(token).is_on && machine(token).stage_in(life) != Stage::kNone;
+  };
+  if (std::ranges::none_of(hosts, has_processes)) return kNever;
+  if (std::ranges::none_of(hosts, [&](Token token) { return has_processes(token) && machine(token).runs(now_); }))
+    return now_;
+  for (const bool beyond_cut : {false, true}) detect_failures(life, beyond_cut);
+  // How far they have all come, as far as they can tell each other.
+  Stage least = Stage::kFinalizing;
+  for (const Token token : hosts) {
+    Machine& host = machine(token);
+    const Part* part = host.part_in(life);
+    const WorldReport* report = part ? part->duties.report() : nullptr;
+    if (report && report->phase == WorldReport::Phase::kFinished) continue;
+    const bool takes_part = host.runs(now_) && has_ranks_cut_off(host) == has_ranks_cut_off(machine(hosts[0])) &&
+                            host.stage_in(life) != Stage::kEnding;
+    least = std::min(least, takes_part ? host.stage_in(life) : Stage::kNone);
+  }
+  Time due = kNever;
+  for (const Token token : hosts) {
+    Machine& host = machine(token);
+    const Stage before = host.stage_in(life);
+    if (!host.runs(now_) || !host.part_in(life)) continue;
+    advance_stage(host, life, least);
+    due = std::min(due, host.part_in(life)->processes.next_stage_at);
+    if (host.stage_in(life) != before) run_launcher(host);
+  }
+  return !has_faults && least == Stage::kStepping ? due : now_;
+}
+
+void Pool::judge_admission(Life life) {
+  if (!judges_admissions) return;
+  for (const Token earlier : judge_.hosts_before(life)) Judge::see_admission(life, machine(earlier), now_);
+}
+
+// Shards do not pass through the record, so they take no time here.
+void Pool::report_save(Machine& machine, Life life) const {
+  const Record& known = *machine.node->record();
+  const Shelf& shelf = known.catalog.shelf(life.world);
+  if (shelf.run == 0) return machine.report.store.asked.push_back(life.world);
+  const uint64_t count = (now_ - Time() + save_interval * (mix(life.world, 2) % 1000) / 1000) / save_interval;
+  const CheckpointId id{life.world, mix(life.world, 3), {shelf.run, life.incarnation, count}};
+  if (!may_commit(known, id) || shelf.current_layout() == kNoSerial) return;
+  const World& world = known.worlds.at(life.world);
+  machine.report.store.spread.push_back(
+      {.checkpoint = {id, count, static_cast<uint32_t>(world.ranks), world.ranks, {}, known.job},
+       .layout = shelf.current_layout(),
+       .ranks = world.ranks_on(machine.token),
+       .digest = mix(machine.token, count)});
+}
+
+void Pool::advance_stage(Machine& host, Life life, Stage least) {
+  Part& part = *host.part_in(life);
+  Processes& processes = part.processes;
+  if (now_ >= processes.evicted_at) fail(part, Cause::Kind::kConsequence, host.token);
+  switch (processes.stage) {
+    case Stage::kNone:
+      return;
+    case Stage::kSpawning:
+      if (now_ >= processes.next_stage_at) processes.stage = Stage::kInInit;
+      return;
+    case Stage::kInInit:
+      if (least < Stage::kInInit || !part.duties.may_admit()) return;
+      judge_admission(life);
+      part.duties.note_phase(WorldReport::Phase::kMet);
+      processes.stage = Stage::kMet;
+      return;
+    case Stage::kMet:
+      if (least >= Stage::kMet) processes.stage = Stage::kStepping;
+      processes.next_stage_at = now_ + task_length * (500 + mix(life.world, 1) % 1001) / 1000;
+      return;
+    case Stage::kStepping:
+      if (least < Stage::kStepping || now_ < (task_length == 0s ? work_ends_at : processes.next_stage_at)) return;
+      processes.stage = Stage::kFinalizing;
+      processes.next_stage_at = now_ + dice_.up_to(500ms);
+      return;
+    case Stage::kFinalizing:
+      if (now_ < processes.next_stage_at) return;
+      part.duties.note_phase(WorldReport::Phase::kFinished);
+      judge_.see_finish(host, life);
+      [[fallthrough]];
+    case Stage::kEnding:
+      if (now_ >= processes.next_stage_at) processes.stage = Stage::kNone;
+  }
+}
+
+// The verdicts come as early as they ever do, and those whom they name find out as late as is allowed.
+void Pool::detect_failures(Life life, bool beyond_cut) {
+  std::vector<Machine*> silent;
+  std::vector<Machine*> observers;
+  for (const Token token : judge_.hosts_of(life)) {
+    Machine& host = machine(token);
+    const Stage stage = host.stage_in(life);
+    Time& heard = heard_[{life, token}][beyond_cut];
+    const bool is_near = host.runs(now_) && has_ranks_cut_off(host) == beyond_cut;
+    if (heard == Time() || (is_near && stage != Stage::kNone)) heard = now_;
+    if (now_ - heard > 2050ms) silent.push_back(&host);
+    if (is_near && (stage == Stage::kMet || stage == Stage::kStepping)) observers.push_back(&host);
+  }
+  if (silent.empty()) return;
+  const bool has_majority = 2 * silent.size() < judge_.hosts_of(life).size();
+  for (Machine* observer : observers) {
+    Part& part = *observer->part_in(life);
+    if (!has_majority) {
+      part.processes.evicted_at = std::min(part.processes.evicted_at, now_ + 850ms);
+      continue;
+    }
+    Machine& accused = *dice_.one_of(silent);
+    if (Part* its = accused.part_in(life))
+      its->processes.evicted_at = std::min(its->processes.evicted_at, now_ + 900ms);
+    part.duties.note_silent(accused.token);
+    fail(part, Cause::Kind::kVerdict, accused.token);
+    run_launcher(*observer);
+  }
+}
+
+// Some programs ignore the error, and stay until they are ended.
+void Pool::fail(Part& part, Cause::Kind kind, Token culprit) {
+  Processes& processes = part.processes;
+  if (processes.stage != Stage::kMet && processes.stage != Stage::kStepping) return;
+  part.duties.note_failure(
+      {.kind = kind, .host = culprit, .text = "rank 12345 has been silent (pid 123456 on host 3086)"});
+  processes = {Stage::kEnding, processes.incarnation, dice_.chance(0.5) ? now_ : kNever};
+}
+
+}  // namespace halyard::sim

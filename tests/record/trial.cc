@@ -1,0 +1,311 @@
+#include "record/trial.h"
+
+#include <fmt/format.h>
+
+#include "record/pool.h"
+
+namespace halyard::sim {
+namespace {
+
+class Trial {
+ public:
+  Trial(Dice& dice, int hosts, bool traces, const Tasks& tasks) : dice_(dice), pool_(dice, hosts, 1000, tasks) {
+    pool_.traces = traces;
+    if (tasks.count > 0) pool_.task_length = dice.between(2s, 15s);
+  }
+
+  void calm() {
+    pool_.run_for(1s);
+    for (int faults = dice_.between(1, 6); faults > 0; --faults) {
+      if (dice_.chance(0.3)) {
+        pool_.network.starves_launchers = true;
+        pool_.run_for(dice_.up_to(10s));
+        pool_.network.starves_launchers = false;
+      } else {
+        pool_.pause(victim("pause"), 1500ms);
+      }
+      pool_.run_for(dice_.between(1800ms, 4s));
+    }
+    demand(finish() && world().incarnation == 0, "a short pause or a full link restarts nothing");
+  }
+
+  void full_link() {
+    pool_.run_for(2s);
+    const bool is_full = dice_.chance(0.7);
+    victim("starve").is_beyond_cut = true;
+    pool_.network = {.passes_ranks = true, .is_congested = is_full};
+    pool_.run_for(dice_.between(30s, 120s));
+    demand((world().closed_in == 0) == is_full, "a silent launcher is given up, unless a full link explains it");
+    pool_.network.is_congested = false;
+    if (dice_.chance(0.5)) {
+      pool_.run_for(25s);
+      demand(world().closed_in != 0, "a link that was once full explains nothing");
+    }
+    heal();
+    demand(finish(), "a majority is left");
+  }
+
+  void moves() {
+    pool_.run_for(dice_.up_to(1s));
+    for (int events = dice_.between(1, 8); events > 0; --events) {
+      move();
+      pool_.run_for(dice_.chance(0.5) ? dice_.up_to(50ms) : dice_.up_to(3s));
+    }
+    pool_.run_for(10s);
+    for (const auto& each : pool_.machines())
+      demand(!each->is_on || (!each->report.notice && each->report.drains.empty()), "every move comes to an end");
+    demand(finish() && world().failures == 0, "a move uses no restart");
+  }
+
+  // One machine goes before it can say that it has notice, as does a spare that has not yet heard that it is a member.
+  bool shutdown() {
+    Machine& silent = dice_.chance(0.5) ? pool_.add_spare() : victim("switch off");
+    pool_.run_for(dice_.up_to(1s));
+    pool_.switch_off(silent);
+    for (const auto& each : pool_.machines())
+      each->report.notice = Cause{.kind = Cause::Kind::kInterrupt, .exit_status = 143, .text = "notice"};
+    pool_.run_for(15s);
+    const std::optional<Cause>& ending = pool_.record().ending;
+    demand(ending ? ending->exit_status == 143 : !has_majority(), "a job whose hosts all have notice ends by that");
+    return ending.has_value();
+  }
+
+  void lasting_cut() {
+    if (dice_.chance(0.2)) return lose_host();
+    pool_.run_for(dice_.up_to(2s));
+    for (int count = dice_.between(1, static_cast<int>(pool_.machines().size() - 1) / 2); count > 0; --count)
+      victim("cut off").is_beyond_cut = true;
+    const bool ranks_first = dice_.chance(0.5);
+    pool_.network = {.passes_outward = ranks_first, .passes_inward = ranks_first, .passes_ranks = !ranks_first};
+    pool_.run_for(dice_.up_to(ranks_first ? 2s : 6s));
+    if (!ranks_first) kill_rank();
+    pool_.network = {.passes_outward = dice_.chance(0.3)};
+    pool_.run_for(16s);
+    demand(pool_.all_step() && world().incarnation > 0, "the majority goes on without the rest");
+    heal();
+    demand(finish(), "a majority is left");
+  }
+
+  // The election is over long before the verdict, so it must cost nothing, even when candidates stand together.
+  void lost_leader() {
+    pool_.network.latency = dice_.between(1ms, 20ms);
+    pool_.has_lingerers = false;
+    pool_.run_for(dice_.between(2s, 3s));
+    const std::vector<Token> keepers = pool_.record().keepers;
+    pool_.switch_off(pool_.machine(keepers[0]));
+    if (keepers.size() > 16 && dice_.chance(0.5)) pool_.switch_off(pool_.machine(keepers[1]));
+    pool_.run_for(3400ms);
+    demand(pool_.all_step() && world().incarnation == 1, "a lost leader costs no more than any other host");
+    demand(finish(), "a majority is left");
+  }
+
+  void early_loss() {
+    pool_.add_spare();
+    pool_.run_for(dice_.between(150ms, 250ms));
+    pool_.switch_off(*pool_.machines()[dice_.between(0, 1)]);
+    demand(finish(), "a spare that was waiting has its vote at once");
+  }
+
+  bool storm() {
+    if (dice_.chance(0.3)) pool_.work_ends_at = pool_.now() + dice_.up_to(10s);
+    if (dice_.chance(0.5))
+      pool_.network = {.latency = dice_.between(1ms, 200ms), .loss = dice_.between(0, 30) / 100.0, .lateness = 0.05};
+    for (int faults = dice_.between(1, 12); faults > 0; --faults) {
+      pool_.run_for(dice_.chance(0.4) ? dice_.up_to(100ms) : dice_.up_to(5s));
+      strike();
+    }
+    pool_.run_for(dice_.up_to(5s));
+    heal();
+    pool_.network = {};
+    return finish();
+  }
+
+  // The faults last, so the tasks must be done around them.
+  void apart() {
+    pool_.judge().troubled.emplace();
+    for (int faults = dice_.between(1, 16); faults > 0; --faults) {
+      pool_.run_for(dice_.between(100ms, 5s));
+      strike();
+    }
+    demand(finish() && pool_.record().ending->exit_status == 0, "every task is done");
+  }
+
+  void unsaved() {
+    const Duration deadline = Timing{}.startup_timeout;
+    pool_.ranks_will_save = false;
+    pool_.add_spare();
+    pool_.run_for(3s);
+    Machine& slow = pool_.machine(world().placement.back().host);
+    slow.report.is_slow = true;
+    pool_.run_launcher(slow);
+    pool_.run_for(2 * deadline);
+    demand(world().move != 0 && world().incarnation == 0, "a move for speed waits for a save");
+    slow.report.drains.push_back({dice_.word(), slow.token});
+    pool_.run_launcher(slow);
+    pool_.run_for(deadline / 2);
+    demand(world().incarnation == 0, "a drain has its own time in which to wait");
+    pool_.run_for(deadline);
+    demand(world().incarnation == 1, "a drain does not wait for ever");
+  }
+
+ private:
+  const World& world() const { return pool_.record().worlds.at(0); }
+
+  // The leader is hit far more often than by chance.
+  Machine& victim(std::string_view what) {
+    Machine* chosen = pool_.machines()[dice_.word() % pool_.machines().size()].get();
+    if (dice_.chance(0.4))
+      for (const auto& each : pool_.machines())
+        if (each->runs(pool_.now()) && each->node->leads(pool_.now() + each->clock_offset)) chosen = each.get();
+    if (auto& troubled = pool_.judge().troubled) {
+      if (2 * (troubled->size() + 1) < std::min<size_t>(pool_.record().hosts, kMostKeepers))
+        troubled->insert(chosen->token);
+      if (!troubled->contains(chosen->token))
+        chosen = &pool_.machine(dice_.one_of(std::vector(troubled->begin(), troubled->end())));
+    }
+    if (pool_.traces) fmt::print("{:.3f} {} {:x}\n", in_seconds(pool_.now() - Time() - 1h), what, chosen->token >> 48);
+    return *chosen;
+  }
+
+  void lose_host() {
+    pool_.run_for(dice_.between(1s, 3s));
+    pool_.switch_off(victim("switch off"));
+    if (pool_.machines().size() >= 40 && dice_.chance(0.5))
+      for (size_t count = pool_.machines().size() / 10; count > 1; --count) pool_.switch_off(victim("switch off"));
+    const bool also_moves = dice_.chance(0.5);
+    if (also_moves) pool_.after(dice_.between(10ms, 1s), [this] { move(); });
+    pool_.run_for(2400ms + kGraceBeforeRestart);  // some survivors take all their grace
+    demand(also_moves || pool_.all_step(), "a lost host costs little more than its lease");
+    demand(finish(), "a move beside a loss keeps the majority");
+  }
+
+  void move() {
+    if (dice_.chance(0.35)) {
+      if (!pool_.record().ending) pool_.add_spare();
+      return;
+    }
+    const bool is_notice = dice_.chance(0.5);
+    Machine& leaver = victim(is_notice ? "notice" : "drain");
+    if (&leaver == pool_.machines()[1].get()) return;  // one machine is always left
+    if (is_notice) leaver.report.notice = Cause{.kind = Cause::Kind::kInterrupt, .exit_status = 143, .text = "notice"};
+    Machine& asker = is_notice ? leaver : victim("from");
+    if (!is_notice) asker.report.drains.push_back({dice_.word(), leaver.token});
+    pool_.run_launcher(asker);
+  }
+
+  void kill_rank() {
+    Machine& host = victim("kill a rank on");
+    const auto part = std::ranges::find_if(
+        host.parts, [](const auto& each) { return each.second.processes.stage != Processes::Stage::kNone; });
+    if (!host.runs(pool_.now()) || part == host.parts.end()) return;
+    part->second.processes.stage = Processes::Stage::kNone;
+    part->second.duties.note_failure({.kind = Cause::Kind::kExit, .host = host.token, .text = "a rank was killed"});
+    pool_.run_launcher(host);
+  }
+
+  void cut() {
+    heal();
+    for (int count = dice_.between(1, std::max<int>(1, pool_.machines().size() / 2)); count > 0; --count)
+      victim("cut off").is_beyond_cut = true;
+    pool_.network.passes_outward = dice_.chance(0.2);
+    pool_.network.passes_inward = !pool_.network.passes_outward && dice_.chance(0.2);
+    pool_.network.passes_ranks = dice_.chance(0.2);
+  }
+
+  void heal() {
+    for (const auto& each : pool_.machines()) each->is_beyond_cut = false;
+  }
+
+  void strike() {
+    switch (dice_.between(0, 8)) {
+      case 0:
+        return pool_.switch_off(victim("switch off"));
+      case 1:
+        pool_.crash_after(victim("crash while sending"), dice_.between(0, 20));
+        return kill_rank();
+      case 2:
+        return pool_.pause(victim("pause"), dice_.up_to(8s));
+      case 3:
+      case 4:
+        return cut();
+      case 5:
+        return heal();
+      case 6:
+        return kill_rank();
+      default:
+        return move();
+    }
+  }
+
+  // The latest version may be known only to machines that have gone.
+  bool has_majority() {
+    const Record* known = nullptr;
+    for (const auto& each : pool_.machines())
+      if (const Record* its = each->node->record(); each->is_on && its && (!known || its->version > known->version))
+        known = its;
+    const auto can_decide = [&](const Record& record) {
+      return 2 * std::ranges::count_if(record.keepers, [&](Token keeper) { return pool_.machine(keeper).is_on; }) >
+             std::ssize(record.keepers);
+    };
+    return known && can_decide(*known) && can_decide(pool_.record());
+  }
+
+  bool finish() {
+    pool_.run_for(15s);
+    if (!pool_.record().ending && !has_majority()) return false;
+    if (pool_.record().has_tasks()) return finish_tasks();
+    const bool ended_in_storm = pool_.record().ending.has_value();
+    demand(ended_in_storm || pool_.work_ends_at != kNever || pool_.all_step(), "the job steps again after the faults");
+    pool_.work_ends_at = pool_.now();
+    pool_.run_for(10s);
+    if (!pool_.record().ending && !has_majority()) return false;
+    const std::optional<Cause>& ending = pool_.record().ending;
+    demand(ending.has_value(), "the job ends");
+    demand(ending->exit_status == 0 || !pool_.machines()[1]->exit_status || ended_in_storm, "the job succeeds");
+    for (const auto& [token, member] : pool_.record().members)
+      demand(ended_in_storm || !pool_.machine(token).is_on, "every member learns of the ending, and exits");
+    return true;
+  }
+
+  bool finish_tasks() {
+    const Record& record = pool_.record();
+    while (!record.ending) {
+      const uint32_t done = record.tasks.done.size();
+      pool_.run_for(100s);
+      if (!record.ending && !has_majority()) return false;
+      demand(record.ending || record.tasks.done.size() > done, "tasks are done as long as any are left");
+    }
+    demand(record.ending->exit_status == 0 || !fits_a_task(record), "only a pool that has become too small fails");
+    return true;
+  }
+
+  Dice& dice_;
+  Pool pool_;
+};
+
+}  // namespace
+
+bool run_trial(Weather weather, uint64_t seed, int hosts, bool traces) {
+  Dice dice(seed);
+  const bool has_tasks = weather == Weather::kApart || weather == Weather::kTaskStorm;
+  if (hosts == 0) hosts = dice.chance(has_tasks ? 0.15 : 0.04) ? dice.between(10, 64) : dice.between(3, 9);
+  Tasks tasks;
+  if (has_tasks) {
+    tasks.ranks = dice.between(1, std::min(12, 3 * (hosts / 2 + 1)));
+    tasks.count = 1 + hosts * dice.between(3, 20) / tasks.ranks;
+  }
+  Trial trial(dice, hosts, traces, tasks);
+  if (weather == Weather::kApart) trial.apart();
+  if (weather == Weather::kStorm || weather == Weather::kTaskStorm) return trial.storm();
+  if (weather == Weather::kShutdown) return trial.shutdown();
+  if (weather == Weather::kCalm) trial.calm();
+  if (weather == Weather::kFullLink) trial.full_link();
+  if (weather == Weather::kMoves) trial.moves();
+  if (weather == Weather::kUnsaved) trial.unsaved();
+  if (weather == Weather::kLostLeader) trial.lost_leader();
+  if (weather == Weather::kEarlyLoss) trial.early_loss();
+  if (weather == Weather::kCut) trial.lasting_cut();
+  return true;
+}
+
+}  // namespace halyard::sim

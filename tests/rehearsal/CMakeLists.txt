@@ -1,0 +1,10 @@
+add_executable(rehearsal_ring ring.c)
+target_link_libraries(rehearsal_ring PRIVATE halyard)
+halyard_python_tests(rehearsal rehearsal_test.py InC CorrectPrograms OtherFindings Surroundings Seismic InPython)
+set_tests_properties(rehearsal.InPython PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
+
+if(TARGET halyard_fortran)
+  add_executable(rehearsal_fibonacci fibonacci.f90)
+  target_link_libraries(rehearsal_fibonacci PRIVATE halyard_fortran)
+  halyard_python_tests(rehearsal rehearsal_test.py InFortran)
+endif()

@@ -1,0 +1,69 @@
+// The members of one checkpoint object, as a test drives them. It checks each answer against what "Saved" promises,
+// going only by what the members were told before. It outlives jobs.
+#pragma once
+
+#include <set>
+
+#include "store/simulation/job.h"
+
+namespace halyard::launcher::store {
+
+class Group {
+ public:
+  using Kind = StoreRequest::Kind;
+
+  Group(record::ObjectId object, std::vector<Rank> ranks, size_t bytes)
+      : object_(object), ranks_(std::move(ranks)), bytes_(bytes) {}
+  static Group of_all(Rank ranks, size_t bytes = 5 * kBlockBytes + 77, record::ObjectId object = 1);
+
+  // Each member makes the call, in the newest incarnation, at some time within `spread`.
+  void begin(Job& job, Kind kind, Duration spread = {});
+  // Returns whether every member has its answer.
+  bool advance(Job& job);
+  // Both of those, once the ranks run. It gives the worst answer.
+  Reply call(Job& job, Kind kind);
+  Reply save(Job& job) { return ++step, call(job, Kind::kSave); }
+  Reply restore(Job& job) { return call(job, Kind::kRestore); }
+
+  Incarnation incarnation() const { return incarnation_; }
+  Kind kind() const { return request_.kind; }
+  Reply worst_reply() const;
+  Bytes state_of(Rank rank, uint64_t at_step) const;
+  bool is_on_disk() const { return step_on_disk_ > 0; }
+  // By all the holders of the latest checkpoint together, unless it is on their disks.
+  size_t bytes_held_in_memory(const Job& job) const;
+  // What was only in memory may now be gone.
+  void note_end_of_job();
+
+  uint64_t step = 0;
+  uint64_t saved_step = 0;  // the latest of which any member has been told
+  uint64_t model = 0;       // states differ by this, as those of different commands do
+  uint64_t percent_changing = 50;
+  size_t most_extra_bytes = 0;  // if not zero, a part's size changes from step to step
+  uint16_t hosts_lost = 0;
+  uint16_t redundancy = 0;
+  bool may_go_back = false;  // with a warning
+
+ private:
+  void judge(const Job& job, Rank rank, const Reply& reply);
+
+  struct Call {
+    Time due;
+    Ticket ticket;
+    bool judged = false;
+  };
+
+  record::ObjectId object_;
+  std::vector<Rank> ranks_;
+  size_t bytes_;
+  Incarnation incarnation_ = record::kNoIncarnation;
+  StoreRequest request_;
+  std::vector<Call> calls_;
+  uint64_t count_ = 0;
+  uint64_t step_on_disk_ = 0;
+  bool was_destroyed_ = false;
+  std::set<uint64_t> outcomes_;  // of the present call, of which there must be only one
+  std::set<std::pair<Incarnation, uint64_t>> failed_;
+};
+
+}  // namespace halyard::launcher::store

@@ -1,0 +1,171 @@
+#include "store/simulation/job.h"
+
+namespace halyard::launcher::store {
+
+using record::Cause;
+using record::WorldReport;
+
+Job::Job(uint64_t seed, const Shape& shape) : chance{seed}, shape_(shape) {
+  std::vector<Applicant> founders;
+  for (HostIndex index = 0; index < shape.hosts; ++index)
+    founders.push_back({{add_host(shape.disks.empty() ? nullptr : shape.disks[index]).token}, index, UINT32_MAX});
+  record_ = std::make_shared<record::Record>(record::found_job(split_mix(chance.state), shape.ranks, founders));
+  for (HostIndex index = 0; index < shape.hosts; ++index)
+    hosts[index].node = std::make_unique<record::Node>(founders[index], record::Timing(), *record_, now_);
+  for (Host& host : hosts) run_launcher(host);
+}
+
+Host& Job::add_host(std::shared_ptr<FakeDisk> disk) {
+  Host& host = hosts.emplace_back();
+  host.token = split_mix(chance.state);
+  host.disk = std::move(disk);
+  if (host.disk) host.disk->command = shape_.command, host.disk->writes_left = UINT64_MAX;
+  host.store =
+      std::make_unique<Store>(Config{.self = host.token, .window = shape_.window}, host.memory, host.disk.get());
+  host.report.most_guests = shape_.ranks;
+  return host;
+}
+
+Host& Job::add_spare(std::shared_ptr<FakeDisk> disk) {
+  std::vector<Token> members;
+  for (const auto& [token, member] : record_->members) members.push_back(token);
+  Host& host = add_host(std::move(disk));
+  host.node = std::make_unique<record::Node>(Applicant{{host.token}}, record::Timing(), members, now_);
+  run_launcher(host);
+  return host;
+}
+
+void Job::drain(const Host& leaver) { host(leaver.token).report.drains = {{split_mix(chance.state), leaver.token}}; }
+
+void Job::fail_rank(Rank rank) {
+  for (WorldReport& report : host_of(rank).report.worlds)
+    report.failure = Cause{.kind = Cause::Kind::kExit, .rank = rank};
+}
+
+Ticket Job::ask(Incarnation incarnation, Rank rank, StoreRequest request, Bytes part) {
+  for (Host& host : hosts) {
+    if (!host.is_on() || host.seen == 0) continue;
+    const record::World& known = host.node->record()->worlds.at(0);
+    if (!known.is_open(incarnation) || known.share_of(rank).host != host.token) continue;
+    request.bytes = part.size();
+    host.store->serve({++requests_, 0, incarnation, rank, request, host.memory.holding(std::move(part))}, now_);
+    host.wake_at = now_;
+    return host.tickets[requests_] = std::make_shared<std::optional<Reply>>();
+  }
+  return nullptr;
+}
+
+bool Job::run_until(const std::function<bool()>& condition, Duration most) {
+  const Time end = now_ + most;
+  while (!condition()) {
+    Time next = network_.empty() ? end : std::min(end, network_.begin()->first);
+    for (const Host& host : hosts)
+      if (host.is_on()) next = std::min(next, host.wake_at);
+    now_ = std::max(now_ + 1ns, next);
+    if (now_ >= end) return false;
+    if (!network_.empty() && network_.begin()->first <= now_) deliver(network_.extract(network_.begin()).mapped());
+    for (Host& host : hosts)
+      if (host.is_on() && host.wake_at <= now_) run_launcher(host);
+  }
+  return true;
+}
+
+void Job::send(Host& from, Token to, Channel channel, const Bytes& message) {
+  if (channel == Channel::kRecord) from.bytes_sent += message.size();
+  if (channel == Channel::kShards) shard_traffic += message.size();
+  for (int copies = 1 - chance.percent(percent_lost) + chance.percent(percent_lost); copies > 0; --copies) {
+    const Duration delay = 200us + (chance.percent(percent_lost) ? chance.up_to(50ms) : 0s);
+    network_.emplace(now_ + delay, Packet{from.token, to, channel, message});
+  }
+}
+
+void Job::deliver(const Packet& packet) {
+  Host& to = host(packet.to);
+  if (!to.is_on() || to.is_cut_off != host(packet.from).is_cut_off) return;
+  if (packet.channel == Channel::kRecord) to.bytes_received += packet.message.size();
+  if (packet.channel == Channel::kRecord)
+    to.node->handle(packet.from, packet.message, now_);
+  else if (!to.store_is_deaf)
+    to.store->handle(packet.from, encoding::decode<Body>(packet.message), now_);
+  run_launcher(to);
+}
+
+// The ranks start and end at once, and are always ready to move.
+void Job::follow_record(Host& host) {
+  const record::Record* known = host.node->record();
+  if (!known || known->version == host.seen || (host.seen == 0 && !known->member(host.token))) return;
+  host.seen = known->version;
+  if (known->version > record_->version) {
+    judge_.note_version(*record_, *known);
+    record_ = std::make_shared<record::Record>(*known);
+  }
+  host.store->set_record(known->version == record_->version ? record_ : std::make_shared<record::Record>(*known), now_);
+  const record::World& world = known->worlds.at(0);
+  auto& reports = host.report.worlds;
+  if (!world.uses(host.token))
+    reports.clear();
+  else if (reports.empty() || reports[0].incarnation != world.incarnation)
+    reports = {{.incarnation = world.incarnation, .phase = WorldReport::Phase::kMet}};
+  for (WorldReport& report : reports) report.move = world.move;
+}
+
+void Job::run_launcher(Host& host) {
+  record::Version version = 0;
+  do {
+    version = host.node->record() ? host.node->record()->version : 0;
+    follow_record(host);
+    host.wake_at = host.store->poll(now_);
+    if (host.disk && !host.disk->has_power()) return host.crash();
+    host.report.store = host.store->report();
+    host.node->set_report(host.report, version);
+    host.wake_at = std::min(host.wake_at, host.node->poll(now_));
+  } while (host.node->record() && host.node->record()->version != version);
+
+  for (const record::Outgoing& each : host.node->take_outbox()) send(host, each.to, Channel::kRecord, each.message);
+  for (const Outgoing& each : host.store->take_outbox()) send(host, each.to, each.channel, each.message);
+  std::ranges::move(host.store->take_warnings(), std::back_inserter(warnings));
+  for (const Answer& answer : host.store->take_answers()) {
+    const Ticket ticket = host.tickets.extract(answer.id).mapped();
+    Reply& reply = ticket->emplace(Reply{answer.answer});
+    if (Bytes buffer; answer.part) {
+      const ByteView bytes = answer.part->space().read(0, answer.answer.bytes, buffer);
+      reply.part.assign(bytes.begin(), bytes.end());
+    }
+  }
+  if (host.disk && host.disk->is_unreadable) host.has_files_again_at = now_ + kLongestRetry;
+  if (now_ >= host.has_files_again_at) judge_.check_holder(host.token, *host.store);
+  if (!host.node->may_exit(now_)) return;
+  judge_.check_leaver(host.token, *record_);
+  host.crash();
+}
+
+std::string Job::describe() {
+  const record::Shelf& shelf = record_->catalog.shelf(0);
+  std::string text = fmt::format("version {}, incarnation {}, closed {}, move {}, layout {}; {}\n", record_->version,
+                                 world().incarnation, world().closed, world().move, shelf.current_layout(),
+                                 record_->ending.value_or(world().cause).text);
+  for (const auto& [id, object] : shelf.objects)
+    if (const auto& saved = object.saved)
+      text +=
+          fmt::format("object {}: step {}, layout {}; {}\n", id, saved->checkpoint.step, saved->layout, saved->remark);
+  for (const Host& host : hosts) {
+    const record::Member* member = record_->member(host.token);
+    text += fmt::format("host {:04x}: on {}, version {}, keeper {}", host.token >> 48, host.is_on(), host.seen,
+                        record_->is_keeper(host.token));
+    text += member ? fmt::format(", index {}, stays {}\n", static_cast<int>(member->index), member->stays()) : "\n";
+  }
+  for (const std::string& warning : warnings) text += warning + "\n";
+  return text;
+}
+
+bool Job::is_settled() {
+  if (world().closed || world().move != 0) return false;
+  for (const auto& [token, member] : record_->members)
+    if (!host(token).is_on() || !member.stays() || host(token).seen != record_->version) return false;
+  const record::Shelf& shelf = record_->catalog.shelf(0);
+  for (const auto& [id, object] : shelf.objects)
+    if (object.saved && !object.saved->is_missing() && object.saved->layout != shelf.current_layout()) return false;
+  return shelf.layouts.empty() || !needs_layout(*record_, 0, ring_for(*record_, record_->catalog.latest_ring()));
+}
+
+}  // namespace halyard::launcher::store

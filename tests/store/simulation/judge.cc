@@ -1,0 +1,51 @@
+#include "store/simulation/judge.h"
+
+#include <gtest/gtest.h>
+
+namespace halyard::launcher::store {
+
+void Judge::note_version(const record::Record& before, const record::Record& after) {
+  owed_.clear();
+  for (const auto& [id, object] : after.catalog.shelf(0).objects) {
+    if (!object.saved || object.saved->layout == record::kNoSerial) continue;
+    const record::Saved& saved = *object.saved;
+    check_commit(before, after, saved);
+    for (const RankRange& ranks : saved.ranks)
+      for (Rank rank = ranks.first; rank < ranks.end(); ++rank)
+        for (const record::Holder& holder : after.catalog.holders(saved.checkpoint, saved.layout, rank))
+          owed_.emplace(holder.host, Owed{{{saved.checkpoint.id, rank}, holder.shard}, saved.on_disk});
+  }
+}
+
+void Judge::check_commit(const record::Record& before, const record::Record& after, const record::Saved& saved) {
+  const CheckpointId& id = saved.checkpoint.id;
+  const std::pair contents(saved.checkpoint.step, saved.digest);
+  const auto [first, is_new] = steps_and_digests_.emplace(id, contents);
+  EXPECT_EQ(first->second, contents) << "a checkpoint has changed";
+
+  const record::StoredObject& earlier = before.catalog.object(0, id.object);
+  if (earlier.saved && earlier.saved->layout != record::kNoSerial) {
+    EXPECT_TRUE(earlier.saved->checkpoint.id <= id) << "an older checkpoint has replaced a newer one";
+    EXPECT_TRUE(saved.on_disk || after.version > before.version + 1 ||
+                after.catalog.object(0, id.object).on_disk == earlier.on_disk)
+        << "a checkpoint in memory has displaced one on the disks";
+  }
+  if (is_new && id.stamp.run == after.catalog.shelf(0).run) {
+    EXPECT_TRUE(is_running(before, 0, id.stamp.incarnation)) << "a closed incarnation has saved";
+  }
+}
+
+void Judge::check_holder(Token host, const Store& store) const {
+  for (auto [each, end] = owed_.equal_range(host); each != end; ++each) {
+    const auto& [id, on_disk] = each->second;
+    const std::shared_ptr<Blob> blob = store.holdings().find(id);
+    ASSERT_TRUE(blob) << "a holder lacks its shard of rank " << id.part.rank;
+    ASSERT_TRUE(!on_disk || blob->space().on_disk()) << "a shard of rank " << id.part.rank << " is only in memory";
+  }
+}
+
+void Judge::check_leaver(Token host, const record::Record& record) const {
+  EXPECT_TRUE(record.ending || !owed_.contains(host)) << "a host has been let go with a shard that is needed";
+}
+
+}  // namespace halyard::launcher::store

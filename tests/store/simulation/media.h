@@ -1,0 +1,54 @@
+// Memory and disks for simulated stores.
+#pragma once
+
+#include <map>
+
+#include "launcher/store/medium.h"
+
+namespace halyard::launcher::store {
+
+class FakeMemory final : public Memory {
+ public:
+  std::unique_ptr<Space> allocate(const Label& label) override;
+  std::unique_ptr<Space> holding(Bytes bytes);
+
+  size_t used = 0;
+  bool is_full = false;
+};
+
+// It outlives launchers and jobs. A file exists only once it has been sealed, and a removal lasts only once something
+// else has been.
+class FakeDisk final : public Disk {
+ public:
+  struct File {
+    Label label;
+    std::string command;
+    std::vector<uint64_t> digests;
+    std::optional<record::Receipt> receipt;
+    Bytes bytes;
+  };
+
+  Contents open(JobId job, HostIndex index) override;
+  std::unique_ptr<Space> allocate(const Label& label) override;
+  std::unique_ptr<Space> write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
+                                       const Space* replaced) override;
+
+  void sync() { unsynced_removals_.clear(); }
+  bool has_power() const { return writes_left > 0; }
+
+  std::map<Bytes, std::shared_ptr<File>> files;
+  std::string command;
+  uint64_t calendar = record::kRunsPerSecond;
+  uint64_t writes_left = UINT64_MAX;  // before the power fails
+  bool is_full = false;
+  bool is_unreadable = false;
+  bool spoils_data = false;  // of each new file, and not its label
+
+ private:
+  class OpenFile;
+  bool spend_write();
+
+  std::map<Bytes, std::shared_ptr<File>> unsynced_removals_;
+};
+
+}  // namespace halyard::launcher::store

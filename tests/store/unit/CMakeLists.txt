@@ -1,0 +1,2 @@
+halyard_unit_tests(store)
+target_link_libraries(store_test PRIVATE halyard_launcher_store)

@@ -1,0 +1,9 @@
+add_executable(task_shot shot.c)
+target_link_libraries(task_shot PRIVATE halyard)
+
+halyard_python_tests(tasks tasks_test.py OneHost Placing Failing Shrinking DeathOfThePool)
+
+add_test(NAME tasks.campaign COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/campaign.py --hosts 9 --tasks 100 --step-us 25000
+                                     --outage 1 6)
+set_tests_properties(tasks.campaign PROPERTIES PROCESSORS 4 TIMEOUT 600 SKIP_RETURN_CODE 77 ENVIRONMENT
+                     "BINARIES=${PROJECT_BINARY_DIR}/bin;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests")

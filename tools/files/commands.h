@@ -1,0 +1,40 @@
+// `halyard checkpoint`. Each prints what it finds or does, and throws if it cannot go on.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace halyard::files {
+
+// Reads only the manifests, and looks whether each part is there with the right size and preamble.
+void list(const std::filesystem::path& directory);
+// Reads every byte. Returns whether there are checkpoints, and all are whole and in this version's format.
+bool verify(const std::filesystem::path& directory);
+
+// Writes a grid's field as a .npy file.
+struct Export {
+  std::filesystem::path directory;
+  std::string field;
+  std::filesystem::path file;
+  std::string name;              // of the checkpoint object, or empty
+  std::optional<uint64_t> step;  // otherwise the latest
+  std::string cells;             // such as "0:64,:,10:11", or empty
+};
+void export_field(const Export& order);
+
+// For a Python program that swapped entries of its state, and now keeps them in a halyard.Levels.
+struct LevelsRule {
+  static LevelsRule parse(std::string_view text);  // NAME=ROLE,ROLE,...
+
+  std::string name;
+  std::vector<std::string> roles;  // the entries that become levels[step], levels[step + 1] and so on
+};
+
+// Converts the files of formats 1 and 2 in all the directories, and writes the result into the first. Returns whether
+// it could do so for every object.
+bool upgrade(const std::vector<std::filesystem::path>& directories, std::span<const LevelsRule> rules);
+
+}  // namespace halyard::files

@@ -1,0 +1,219 @@
+// `halyard checkpoint upgrade`. A job refuses old files until it finds the notes that they have been upgraded, and
+// those are written last. So an upgrade that is cut short is never used, and can be run again.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <random>
+#include <set>
+
+#include "archive/claim.h"
+#include "archive/gated_folder.h"
+#include "archive/inventory.h"
+#include "archive/names.h"
+#include "archive/patience.h"
+#include "base/digest.h"
+#include "base/error.h"
+#include "base/text.h"
+#include "files/commands.h"
+#include "files/old_checkpoint.h"
+
+namespace halyard::files {
+namespace {
+
+using namespace archive;
+
+// What the name of an old checkpoint says, and its files. The names are
+//   SEQUENCE-TOKEN-step-STEP                                     in format 1
+//   SEQUENCE-TOKEN-KIND-COMMAND-LINEAGE-RUN-PROGRESS-step-STEP   in format 2
+// A *lineage* was a run that began from the initial state, and those that resumed from it.
+struct Candidate {
+  Candidate(const std::string& name, std::vector<OldFile> its_files)
+      : files(std::move(its_files)),
+        sequence(number_in(name, 0)),
+        step(number_in(split(name, '-').back(), 0)),
+        lineage(number_in(name, 4, 16)),
+        run(number_in(name, 5, 16)),
+        progress(number_in(name, 6)) {}
+
+  auto position() const { return std::tuple(progress, run, sequence); }
+  bool is_finished() const { return std::ranges::any_of(files, &OldFile::is_finished); }
+  bool has_gone_on_elsewhere() const {
+    std::set<int> leavers;
+    for (const OldFile& file : files)
+      if (file.is_farewell()) leavers.insert(file.member);
+    return std::ranges::all_of(files, [&](const OldFile& file) { return leavers.contains(file.member); });
+  }
+
+  std::vector<OldFile> files;
+  uint64_t sequence, step;
+  uint64_t lineage, run, progress;  // 0 in format 1
+};
+
+// Those of the lineage that ran last, the furthest first.
+std::vector<Candidate> candidates_among(const std::string& object, const std::vector<OldFile>& files) {
+  std::map<std::string, std::vector<OldFile>> by_checkpoint;
+  for (const OldFile& file : files) by_checkpoint[file.checkpoint()].push_back(file);
+  std::vector<Candidate> candidates;
+  candidates.reserve(by_checkpoint.size());
+  std::set<uint64_t> lineages;
+  for (auto& [name, its_files] : by_checkpoint)
+    if (candidates.emplace_back(name, std::move(its_files)).is_finished()) lineages.insert(candidates.back().lineage);
+  if (lineages.size() > 1 && lineages.contains(0))
+    fail(HALYARD_MISMATCH, "{} has files of both earlier formats; move away those of the run that you do not want",
+         object);
+  if (lineages.size() > 1)
+    fmt::print(stderr, "halyard: warning: {} was begun afresh {} times; only the work that ran last is upgraded\n",
+               object, lineages.size());
+
+  const Candidate& last = *std::ranges::max_element(
+      candidates, {}, [](const Candidate& each) { return std::tuple(each.is_finished(), each.run, each.sequence); });
+  if (last.has_gone_on_elsewhere())
+    fail(HALYARD_NO_CHECKPOINT,
+         "the checkpoints of {} end at step {}, where the ranks left these machines and went on elsewhere; give the "
+         "directories of the machines that ran last too, or remove the *.left files to upgrade what is here",
+         object, last.step);
+  std::erase_if(candidates, [lineage = last.lineage](const Candidate& each) { return each.lineage != lineage; });
+  std::ranges::sort(candidates, std::greater(), &Candidate::position);
+  return candidates;
+}
+
+class ObjectUpgrade {
+ public:
+  ObjectUpgrade(std::filesystem::path folder, std::span<const LevelsRule> rules)
+      : folder_(std::move(folder)), rules_(rules), claim_(folder_, holder_, 0) {}
+  ObjectUpgrade(const ObjectUpgrade&) = delete;
+  ~ObjectUpgrade() { claim_.release(); }
+
+  void run(const std::vector<Candidate>& candidates, const std::vector<OldFile>& files);
+
+ private:
+  void require_no_later_work() const;
+  std::optional<int> convert(const Candidate& candidate, const CheckpointId& id) const;
+  void remove_parts(const CheckpointId& id, size_t members) const;
+
+  const std::filesystem::path folder_;
+  const std::string name_ = folder_.stem();
+  const std::span<const LevelsRule> rules_;
+  const uint64_t holder_ = mix(std::random_device()());
+  Claim claim_;
+  GatedFolder manifests_{folder_};
+};
+
+void ObjectUpgrade::run(const std::vector<Candidate>& candidates, const std::vector<OldFile>& files) {
+  constexpr int kKept = 2;
+  require_no_later_work();
+  const uint64_t run = highest_run(folder_) + 1;
+  manifests_.enter({run, 0, holder_});
+  int converted = 0;
+  std::vector<std::pair<CheckpointId, int>> lost;  // each with a member whose state is missing
+  for (size_t index = 0; index < candidates.size() && converted < kKept; ++index) {
+    const CheckpointId id{run, 0, candidates.size() - index, candidates[index].step};
+    const std::optional<int> lacking = convert(candidates[index], id);
+    if (!lacking) ++converted;
+    if (lacking && converted == 0 && candidates[index].is_finished()) lost.emplace_back(id, *lacking);
+  }
+  for (const auto& [id, member] : lost) {
+    const std::string text = fmt::format(
+        "{}: member {}'s file of step {} is missing or damaged; if the hosts had their own disks, give the directories "
+        "of them all, or let the old version resume and save once",
+        name_, member, id.step);
+    if (converted == 0) throw Error(HALYARD_NO_CHECKPOINT, text);
+    fmt::print(stderr, "halyard: warning: {}\n", text);
+    // The job that goes back to the earlier step then says so too.
+    write_new_file(Folder::reach_own(member_folder(folder_, 0)), file_name(id, kMarkSuffix), {});
+  }
+  const Folder folder = Folder::reach_own(folder_);
+  for (const OldFile& file : files)
+    if (file.is_finished()) make_empty_file(folder, file.name_of_note());
+  folder.sync();
+}
+
+// The upgraded checkpoints take the highest run, and would hide it.
+void ObjectUpgrade::require_no_later_work() const {
+  for (const CheckpointId& id : Inventory::of(folder_).committed)
+    if (const auto manifest = read_manifest(folder_, id); manifest && manifest->owner.ranks.front() != kNoRank)
+      fail(HALYARD_MISMATCH,
+           "this version has already saved step {} in {}; to go on from that, move the folders {}.0, {}.1 and so on "
+           "away; "
+           "to go on from those, move it away",
+           id.step, folder_.c_str(), name_, name_);
+}
+
+// Returns the first member whose state cannot be had, if there is one, and has then left nothing behind.
+std::optional<int> ObjectUpgrade::convert(const Candidate& candidate, const CheckpointId& id) const {
+  const OldCheckpoint old(candidate.files);
+  Manifest manifest{.id = id, .first_run = 1, .owner = old.owner()};
+  std::optional<int> rebuilt;
+  for (int member = 0; member == 0 || member < std::ssize(manifest.owner.ranks); ++member) try {
+      const std::optional<OldState> state = old.state_of(member);
+      if (!state) return remove_parts(id, member), member;
+      if (!old.has_file_of(member)) rebuilt = member;
+      const Bytes part = part_from(*state, rules_);
+      write_new_file(Folder::make_own(member_folder(folder_, member)), file_name(id, kPartSuffix), {part});
+      manifest.parts.push_back(PartSummary::of(part));
+    } catch (const std::exception&) {
+      remove_parts(id, member);
+      throw;
+    }
+  manifests_.write(file_name(id, kManifestSuffix), manifest.encode());
+  write_new_file(Folder::reach_own(member_folder(folder_, 0)), file_name(id, kMarkSuffix), {});
+  fmt::print("{}: upgraded step {} into {}\n", name_, id.step, folder_.c_str());
+  if (rebuilt)
+    fmt::print(
+        stderr,
+        "halyard: warning: {}: no directory has member {}'s file of step {}; the other files make up for it, but if "
+        "the machine that wrote it ran on, a newer checkpoint is there\n",
+        name_, *rebuilt, id.step);
+  return std::nullopt;
+}
+
+void ObjectUpgrade::remove_parts(const CheckpointId& id, size_t members) const {
+  for (size_t member = 0; member < members; ++member)
+    if_possible([&] { remove_file(Folder::reach_own(member_folder(folder_, member)), file_name(id, kPartSuffix)); });
+}
+
+// Returns whether there was anything to do.
+bool upgrade_object(const std::filesystem::path& into, const std::string& object, const std::vector<OldFile>& files,
+                    std::span<const LevelsRule> rules) try {
+  if (std::ranges::all_of(files, [&](const OldFile& file) { return !file.is_finished() || file.is_upgraded_in(into); }))
+    return false;
+  const std::vector<Candidate> candidates = candidates_among(object, files);
+  Folder::make_own(object_folder(into, object));
+  ObjectUpgrade(object_folder(into, object), rules).run(candidates, files);
+  return true;
+} catch (const Claim::InUse&) {
+  fail(HALYARD_NO_RESOURCES, "a job is using the checkpoints named '{}' in {}; end it first", object, into.c_str());
+} catch (const std::system_error& error) {
+  fail(HALYARD_NO_RESOURCES, "cannot write the checkpoints named '{}' to {}: {}", object, into.c_str(), error.what());
+}
+
+std::vector<OldFile> files_to_upgrade(const std::filesystem::path& directory, bool may_be_missing) try {
+  if (!may_be_missing) Folder::reach(directory);
+  return old_files_in(directory);
+} catch (const std::system_error& error) {
+  fail(HALYARD_NO_RESOURCES, "cannot read the checkpoint directory {}: {}", directory.c_str(), error.what());
+}
+
+}  // namespace
+
+bool upgrade(const std::vector<std::filesystem::path>& directories, std::span<const LevelsRule> rules) {
+  const std::filesystem::path& into = directories.front();
+  std::map<std::string, std::vector<OldFile>> by_object;
+  for (const std::filesystem::path& directory : directories)
+    for (const OldFile& file : files_to_upgrade(directory, &directory == &into && directories.size() > 1))
+      by_object[file.object].push_back(file);
+  bool had_work = false;
+  bool has_failed = false;
+  for (const auto& [object, files] : by_object) {
+    try {
+      had_work |= upgrade_object(into, object, files, rules);
+    } catch (const Error& error) {  // the other objects need not wait for this one
+      fmt::print(stderr, "halyard: {}\n", error.what());
+      has_failed = true;
+    }
+  }
+  if (!had_work && !has_failed) fmt::print("there is nothing to upgrade\n");
+  return !has_failed;
+}
+
+}  // namespace halyard::files

@@ -1,0 +1,25 @@
+# Each layer is an archive, halyard_launcher_LAYER, so that its tests need no more than it does.
+function(halyard_launcher_archive target sources)
+  add_library(${target} STATIC ${sources})
+  target_link_libraries(${target} PUBLIC ${ARGN})
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ${HALYARD_UNITY_BUILD} UNITY_BUILD_BATCH_SIZE 16)
+  set(launcher_targets ${launcher_targets} ${target} PARENT_SCOPE)
+endfunction()
+
+set(core_needs halyard_common)
+set(process_needs halyard_launcher_core halyard_inspect PkgConfig::hwloc)
+set(mesh_needs halyard_launcher_core)
+set(relay_needs halyard_launcher_core)
+set(record_needs halyard_launcher_core)
+set(store_needs halyard_launcher_record)
+
+foreach(layer ${HALYARD_LAUNCHER_LAYERS})
+  file(GLOB sources CONFIGURE_DEPENDS ${layer}/*.cc)
+  if(sources)
+    halyard_launcher_archive(halyard_launcher_${layer} "${sources}" ${${layer}_needs})
+  endif()
+endforeach()
+
+file(GLOB sources CONFIGURE_DEPENDS *.cc hostfile/*.cc metrics/*.cc slow_hosts/*.cc)
+halyard_launcher_archive(halyard_launcher "${sources}" ${launcher_targets} halyard_inspect PkgConfig::microhttpd)
+set(launcher_targets ${launcher_targets} PARENT_SCOPE)

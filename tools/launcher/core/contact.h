@@ -1,0 +1,36 @@
+// Who a launcher is, and how to reach it.
+#pragma once
+
+#include <limits>
+
+#include "base/ids.h"
+#include "base/ip_address.h"
+#include "launcher/core/encoding.h"
+
+namespace halyard::launcher {
+
+// Random, and names one launcher process. A machine that starts again has a new one, and so no vote and no shards.
+using Token = uint64_t;
+constexpr Token kNoToken = 0;
+constexpr HostIndex kNoHost = std::numeric_limits<HostIndex>::max();
+
+// The short form of a token that a rank's endpoint carries.
+inline uint32_t launcher_id_of(Token token) { return static_cast<uint32_t>(token) | 1; }
+
+struct Contact {
+  Token token = kNoToken;
+  AddressList addresses;
+  uint16_t port = 0;
+  HALYARD_FIELDS(token, addresses, port)
+};
+
+// What a launcher says of itself when it asks to be part of a job. It never changes.
+struct Applicant {
+  Contact contact;
+  HostIndex asked_index = kNoHost;  // its --host-index
+  uint32_t restarts = 0;            // its --restarts
+  uint64_t command = 0;             // with --mixed, a digest of its own program and arguments
+  HALYARD_FIELDS(contact, asked_index, restarts, command)
+};
+
+}  // namespace halyard::launcher

@@ -1,0 +1,57 @@
+// What a launcher is told by whoever starts it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <limits>
+#include <string>
+#include <string_view>
+
+#include "base/time.h"
+#include "launcher/core/blocks.h"
+
+namespace halyard {
+
+struct JobOptions {
+  static constexpr unsigned kEndlessRestarts = std::numeric_limits<unsigned>::max();
+
+  Rank ranks = 0;  // in the whole job
+  HostIndex hosts = 1;
+  HostIndex host_index = 0;
+  bool spare = false;      // it has no index, and stands by to take that of a host that is lost
+  std::string rendezvous;  // ADDR:PORT, or several with commas between
+  unsigned restarts = 0;
+  uint32_t tasks = 0;  // if there are any, `ranks` is the size of the pool
+  Rank ranks_per_task = 0;
+  unsigned most_guests = std::numeric_limits<unsigned>::max();  // other hosts' ranks that this one may run
+  Duration notice = 30s;  // how long the machine lives after SIGTERM; no large cloud gives less
+  int drained_status = 0;
+  bool bind = false;
+  bool tag_output = false;          // start each line with its rank
+  std::string event_log;            // a file to append to; none if empty
+  std::string checkpoint_dir;       // for this host's store; none if empty
+  std::string metrics;              // ADDR:PORT at which to serve them; none if empty
+  bool tethered = false;            // started by --hostfile, whose orders come on the standard input
+  bool front_has_terminal = false;  // that command's output is one
+  // What the job is to do, in any words. Hosts that differ in this are not of one job, and do not meet.
+  std::string work;
+  uint64_t command = 0;  // with --mixed, a digest of this host's own program and arguments
+
+  RankRange block_of(HostIndex host) const { return halyard::block_of(host, ranks, hosts); }
+  Rank world_ranks() const { return tasks > 0 ? ranks_per_task : ranks; }
+  // In a task it does not depend on the placement, so that the rank has the same block of a grid wherever it runs.
+  HostIndex host_of(Rank rank) const { return tasks > 0 ? rank / block_of(0).count : home_of(rank, ranks, hosts); }
+};
+
+enum class Stream { kOut = 1, kError = 2 };
+
+// All are optional, are called on the thread that called `launch`, and must not block.
+struct LaunchHooks {
+  std::function<void(Rank, pid_t)> on_start;  // in every incarnation
+  std::function<void(Rank, pid_t, int wait_status)> on_exit;
+  // One line of a rank's output, without its newline. Returns true to keep it from being printed.
+  std::function<bool(Rank, Stream, std::string_view)> on_line;
+};
+
+}  // namespace halyard

@@ -1,0 +1,31 @@
+// Messages between the launchers of one job.
+#pragma once
+
+#include <functional>
+
+#include "launcher/core/contact.h"
+
+namespace halyard::launcher {
+
+// Those from kFirstBulkChannel on have connections of their own, so that the others never wait behind them.
+enum class Channel : uint8_t { kRecord, kGather, kStore, kLoad, kEnding, kShards, kInput };
+constexpr Channel kFirstBulkChannel = Channel::kShards;
+constexpr size_t kChannels = 7;
+
+// A message arrives whole and proven, or not at all. It may be lost, late, repeated or overtaken, so every user repeats
+// its state until it sees the effect. Between healthy hosts none of that happens, even to the first message.
+class Transport {
+ public:
+  static constexpr size_t kLongestMessage = 16 * kMiB;
+  // It is called from the loop, never from inside `send`. If it throws an Error, the message counts as malformed.
+  using Handler = std::function<void(Token from, ByteView message)>;
+
+  // `to` may be this launcher, one whose contact is known, or one that has sent something here.
+  virtual void send(Token to, Channel channel, Bytes message) = 0;
+  virtual void subscribe(Channel channel, Handler handler) = 0;
+
+ protected:
+  ~Transport() = default;
+};
+
+}  // namespace halyard::launcher

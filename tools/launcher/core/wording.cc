@@ -1,0 +1,53 @@
+#include "launcher/core/wording.h"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "path/socket_address.h"
+
+namespace halyard::launcher {
+
+std::string name_some(std::string_view noun, std::span<const uint32_t> first, size_t total) {
+  constexpr size_t kMostNamed = 8;
+  first = first.first(std::min(first.size(), kMostNamed));
+  if (first.empty()) return fmt::format("{} {}s", total, noun);
+  if (total > first.size())
+    return fmt::format("{}s {} and {} more", noun, fmt::join(first, ", "), total - first.size());
+  if (first.size() == 1) return fmt::format("{} {}", noun, first.front());
+  return fmt::format("{}s {} and {}", noun, fmt::join(first.first(first.size() - 1), ", "), first.back());
+}
+
+std::string location_of(pid_t pid, HostIndex host) {
+  std::array<char, 256> name{};
+  gethostname(name.data(), name.size() - 1);
+  return fmt::format(" [pid {} on host {}, {}]", pid, host, name.data());
+}
+
+std::string location_of(const Endpoint& endpoint) {
+  return fmt::format(" [pid {} on host {}, {}]", endpoint.pid, endpoint.host, address_text(endpoint.addresses[0]));
+}
+
+std::string describe_lost_hosts(std::span<const HostIndex> hosts) {
+  return fmt::format("lost {} before {} ranks were known to have ended well",
+                     name_some("host", hosts.first(std::min<size_t>(hosts.size(), 8)), hosts.size()),
+                     hosts.size() == 1 ? "its" : "their");
+}
+
+std::string describe_exit(int wait_status) {
+  if (WIFSIGNALED(wait_status)) return "was killed by " + signal_name(WTERMSIG(wait_status));
+  return fmt::format("exited with status {}", WEXITSTATUS(wait_status));
+}
+
+int exit_status_of(int wait_status) {
+  return WIFSIGNALED(wait_status) ? 128 + WTERMSIG(wait_status) : WEXITSTATUS(wait_status);
+}
+
+std::string signal_name(int signal) {
+  const char* name = sigabbrev_np(signal);
+  return name ? fmt::format("SIG{}", name) : fmt::format("signal {}", signal);
+}
+
+}  // namespace halyard::launcher

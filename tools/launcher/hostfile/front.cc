@@ -1,0 +1,317 @@
+#include "launcher/hostfile/front.h"
+
+#include <poll.h>
+#include <sys/wait.h>
+
+#include <bit>
+#include <cmath>
+#include <set>
+
+#include "launcher/core/descriptors.h"
+#include "launcher/core/wording.h"
+#include "launcher/hostfile/outbox.h"
+#include "launcher/launch.h"
+#include "launcher/metrics/server.h"
+#include "launcher/process/exec.h"
+#include "launcher/process/output.h"
+#include "launcher/process/signals.h"
+#include "launcher/process/thresholds.h"
+
+namespace halyard::launcher::hostfile {
+namespace {
+
+// The front counts time in these, so that its own pause is not taken for the machines' silence.
+constexpr Duration kTick = 500ms;
+// Once the job is ending, a machine that has said nothing for this long is not waited for.
+constexpr Duration kSilenceAtEnd = kAfterHangUp + 1s;
+constexpr Duration kFreshMetrics = 2s;
+constexpr Duration kInputCheck = 20ms;  // it is polled, since epoll takes no file
+
+// The ssh to one machine.
+struct Call {
+  enum class Stage : uint8_t { kCalling, kReady, kCommissioned, kMember };
+
+  Call(const Machine& its_machine, HostIndex its_index, Loop& loop, Fd end)
+      : machine(its_machine), index(its_index), orders(loop, std::move(end)) {}
+  bool is_live() const { return pid > 0; }
+  bool is_founder() const { return index != kNoHost; }
+
+  const Machine& machine;
+  HostIndex index;  // the one that it asks for
+  Outbox orders;
+  pid_t pid = 0;  // until it is reaped
+  Stage stage = Stage::kCalling;
+  Duration silence{};
+  Duration since_bulletin{};
+  Running running;
+  std::optional<Finished> finished;
+  std::string why_dropped;
+};
+
+class Front {
+ public:
+  explicit Front(Plan& plan) : plan_(plan) {
+    if (!plan.options.metrics.empty()) server_.emplace(plan.options.metrics);
+  }
+
+  int run() {
+    const rlimit limit = raise_descriptor_limit(kFirstKeptDescriptor + 3 * plan_.machines.size(),
+                                                fmt::format("call {} machines", plan_.machines.size()));
+    for (const Machine& machine : plan_.machines) dial(machine, limit);
+    ticker_.set(kTick, [this] { tick(); });
+    while (std::ranges::any_of(calls_, &Call::is_live)) loop_.run_once();
+    return conclude();
+  }
+
+ private:
+  using enum Call::Stage;
+
+  void dial(const Machine& machine, const rlimit& limit) {
+    const auto number = static_cast<HostIndex>(calls_.size());
+    Pipe orders, out, error;
+    Call& call =
+        calls_.emplace_back(machine, number < plan_.options.hosts ? number : kNoHost, loop_, std::move(orders.write));
+    std::vector<std::string> command = plan_.call(machine);
+    const std::vector<char*> arguments = pointers_to(command);
+    ExecRequest request{.program = arguments.front(),
+                        .arguments = arguments.data(),
+                        .environment = environ,
+                        .standard = {orders.read.get(), out.write.get(), error.write.get()},
+                        .descriptor_limit = &limit};
+    request.first_unwanted = std::ranges::max(request.standard) + 1;
+    exec_all({&request, 1});
+    if (request.error != 0) errno = request.error, fail_errno("call " + machine.name);
+    call.pid = request.pid;
+    for (const auto& [stream, pipe] : {std::pair(Stream::kOut, &out), std::pair(Stream::kError, &error)}) {
+      fcntl(pipe->read.get(), F_SETFL, O_NONBLOCK);
+      output_.open({static_cast<Rank>(number), stream, call.pid}, std::move(pipe->read), std::nullopt);
+    }
+  }
+
+  // Returns true if the line is not to be printed.
+  bool on_line(Call& call, Stream stream, std::string_view line) {
+    call.silence = 0s;
+    if (stream == Stream::kOut) return false;
+    const std::optional<Bulletin> bulletin = bulletin_in(line);
+    // Before there are ranks, every launcher has the same to say.
+    if (!bulletin) return call.stage < kMember && line.starts_with("halyard: ") && !said_.emplace(line).second;
+    call.since_bulletin = 0s;
+    std::visit([&](const auto& each) { this->hear(call, each); }, *bulletin);
+    return true;
+  }
+
+  void hear(Call& call, const Ready& ready) {
+    if (ready.version != HALYARD_VERSION)
+      return drop(call, fmt::format("it has Halyard {}, and this is {}", ready.version, HALYARD_VERSION));
+    call.stage = std::max(call.stage, kReady);
+    commission();
+  }
+
+  void hear(Call& call, const Running& running) {
+    call.running = running;
+    if (running.is_member) call.stage = kMember, has_begun_ = true;
+  }
+
+  // The launchers that stay to the end agree, but that one may also have lost some output.
+  void hear(Call& call, const Finished& finished) {
+    call.finished = finished;
+    if (finished.is_of_job && (!outcome_ || outcome_->exit_status == 0)) outcome_ = finished;
+    if (!finished.is_of_job && finished.exit_status != 0) last_failure_ = finished;
+  }
+
+  // Nothing starts until a machine has answered for each index, so the rendezvous is on machines that are there.
+  void commission() {
+    if (is_ending()) return;
+    if (!has_founders_) {
+      std::vector<const Machine*> founders;
+      for (const Call& call : calls_)
+        if (call.is_founder() && call.is_live() && call.stage == kReady) founders.push_back(&call.machine);
+      if (founders.size() < plan_.options.hosts) return;
+      plan_.choose_rendezvous(founders);
+      has_founders_ = true;
+      input_check_.set(0s, [this] { pass_input(); });
+    }
+    for (Call& call : calls_) {
+      if (call.stage != kReady) continue;
+      call.orders.send(framed(plan_.commission(call.index)));
+      call.stage = kCommissioned;
+      call.silence = 0s;
+    }
+  }
+
+  void pass_input() {
+    Call& first = *std::ranges::find(calls_, HostIndex{0}, &Call::index);
+    if (!first.is_live() || is_ending()) return;
+    pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+    const pid_t foreground = tcgetpgrp(STDIN_FILENO);  // to read a terminal from the background would stop this process
+    while ((foreground <= 0 || foreground == getpgrp()) && input_sent_ < first.running.input_taken + kInputWindow &&
+           poll(&input, 1, 0) == 1) {
+      char buffer[64 * kKiB];
+      const ssize_t count = read(STDIN_FILENO, buffer, sizeof buffer);
+      if (count < 0 && errno == EAGAIN) break;
+      if (count < 0 && errno != EBADF)  // which is how nohup says that there is none
+        return give_up({.text = "cannot read the standard input: " + std::generic_category().message(errno)});
+      first.orders.send(framed<Order>(InputPiece{{buffer, static_cast<size_t>(std::max<ssize_t>(count, 0))}}));
+      if (count <= 0) return;
+      input_sent_ += count;
+    }
+    input_check_.set(kInputCheck, [this] { pass_input(); });
+  }
+
+  void send_to_all(const Order& order) {
+    const std::string frame = framed(order);
+    for (Call& call : calls_)
+      if (call.is_live() && call.stage >= kCommissioned) call.orders.send(frame);
+  }
+
+  void on_signal(int signal) {
+    if (signal == SIGCHLD) return reap();
+    if (signal == SIGTSTP) raise(SIGSTOP);
+    if (signal == SIGTSTP || signal == SIGPIPE) return;
+    const bool ends_job = signal != SIGUSR1 && signal != SIGUSR2;
+    if (ends_job && !interruption_)
+      interruption_ = outcome_.value_or(
+          Finished{.exit_status = 128 + signal, .text = "the job was ended by " + signal_name(signal)});
+    if (ends_job && !has_begun_) return give_up(*interruption_);
+    if (has_begun_) send_to_all(PassedSignal{signal});
+  }
+
+  void reap() {
+    int status = 0;
+    for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
+      const auto call = std::ranges::find(calls_, pid, &Call::pid);
+      if (call == calls_.end()) continue;
+      call->pid = 0;
+      call->orders.close();
+      output_.close(static_cast<Rank>(call - calls_.begin()), pid);
+      on_end_of(*call, status);
+    }
+    const auto is_of_job = [](const Call& call) {
+      return call.is_live() && (call.is_founder() || call.stage == kMember);
+    };
+    if (std::ranges::none_of(calls_, is_of_job)) hang_up();
+  }
+
+  void on_end_of(Call& call, int wait_status) {
+    const std::string& name = call.machine.name;
+    const std::string reason = call.finished               ? call.finished->text
+                               : !call.why_dropped.empty() ? call.why_dropped
+                                                           : "the command that calls it " + describe_exit(wait_status);
+    if (call.stage == kMember && !call.finished && !has_hung_up_)
+      return output_.say(fmt::format("lost {}, and any output that was on its way: {}", name, reason));
+    if (is_ending()) return;
+    if (call.stage == kMember) return output_.say(fmt::format("{} has left: {}", name, reason));
+
+    const std::string text = fmt::format("cannot start on {}: {}", name, reason);
+    if (!call.is_founder() || has_begun_) return output_.say(text + "; going on without it");
+    const auto spare = std::ranges::find_if(
+        calls_, [](const Call& each) { return each.is_live() && !each.is_founder() && each.why_dropped.empty(); });
+    if (has_founders_ || spare == calls_.end()) return give_up({.text = text});
+    output_.say(fmt::format("{}; {} takes its place", text, spare->machine.name));
+    std::swap(call.index, spare->index);
+    commission();
+  }
+
+  void tick() {
+    ticker_.set(kTick, [this] { tick(); });
+    send_to_all(Heartbeat{});
+    if (output_.error() == EPIPE) give_up({.exit_status = 128 + SIGPIPE, .text = "nothing reads the output"});
+    if (interruption_) since_interruption_ += kTick;
+    // While a slow reader holds the output up, no machine can be heard.
+    const bool is_listening = output_.bytes_queued() - output_.bytes_written() < kMiB || interruption_;
+    for (Call& call : calls_) {
+      call.since_bulletin += kTick;
+      if (is_listening) call.silence += kTick;
+      const Duration patience = is_ending() ? kSilenceAtEnd
+                                : call.stage == kCalling
+                                    ? plan_.settings.startup_timeout
+                                    : plan_.settings.startup_timeout + plan_.settings.rejoin_timeout;
+      if ((call.stage == kCalling ? call.since_bulletin : call.silence) >= patience)
+        drop(call, fmt::format("it has not answered for {:g}s", in_seconds(patience)));
+    }
+    if (server_) server_->publish(freshest_metrics());
+  }
+
+  // Those of the first machine that still reports, and if possible one that has ranks.
+  inspect::Metrics freshest_metrics() const {
+    std::optional<inspect::Metrics> found;
+    for (const Call& call : calls_) {
+      if (!call.is_live() || call.stage != kMember || call.since_bulletin > kFreshMetrics) continue;
+      const auto metrics = std::bit_cast<inspect::Metrics>(call.running.metrics);
+      if (!std::isnan(metrics.step)) return metrics;
+      if (!found) found = metrics;
+    }
+    return found.value_or(inspect::Metrics());
+  }
+
+  bool is_ending() const { return outcome_ || interruption_ || has_hung_up_; }
+
+  static void drop(Call& call, const std::string& why) {
+    if (!call.is_live()) return;
+    if (call.why_dropped.empty()) call.why_dropped = why;
+    kill(-call.pid, SIGKILL);
+  }
+
+  void give_up(const Finished& outcome) {
+    if (!outcome_) outcome_ = outcome;
+    hang_up();
+  }
+
+  // Those that have started a launcher are waited for, so that it has gone when this command has.
+  void hang_up() {
+    has_hung_up_ = true;
+    for (Call& call : calls_) call.stage == kCalling ? drop(call, "it is not needed") : call.orders.close();
+  }
+
+  // Every launcher got the signal, so the record would name any one of them.
+  int conclude() {
+    // A launcher's own 0, as after a drain, says nothing of the job.
+    Finished outcome = outcome_.value_or(interruption_.value_or(last_failure_));
+    if (outcome.exit_status != 0 && interruption_ && interruption_->exit_status != 0) outcome = *interruption_;
+    if (outcome.exit_status == 0 && !flush_output()) outcome = {.text = "some output was lost: nothing was reading it"};
+    if (outcome.exit_status == 0 && !output_.loss().empty()) outcome = {.text = output_.loss()};
+    if (outcome.exit_status != 0) output_.say(outcome.text);
+    flush_output();
+    return outcome.exit_status;
+  }
+
+  bool flush_output() {
+    const Duration limit = since_interruption_ + kTimeForLastOutput;
+    while (!output_.flushed() && since_interruption_ <= limit) loop_.run_once(now() + 1ms);
+    return output_.flushed();
+  }
+
+  Plan& plan_;
+  Loop loop_;
+  // To the Output, each call is a rank.
+  const LaunchHooks hooks_{.on_line = [this](Rank number, Stream stream, std::string_view line) {
+    return on_line(calls_.at(number), stream, line);
+  }};
+  Output output_{loop_, hooks_, JobOptions()};
+  Signals signals_{loop_, [this](int signal) { on_signal(signal); }};
+  std::optional<metrics::Server> server_;
+  std::deque<Call> calls_;
+  Timer ticker_{loop_};
+  Timer input_check_{loop_};
+  uint64_t input_sent_ = 0;
+  std::set<std::string> said_;
+
+  bool has_founders_ = false;  // and they have their commissions
+  bool has_begun_ = false;     // some launcher is a member
+  bool has_hung_up_ = false;
+  std::optional<Finished> outcome_;
+  std::optional<Finished> interruption_;
+  Duration since_interruption_{};
+  Finished last_failure_{.text = "every machine was lost before the job had ended"};
+};
+
+}  // namespace
+
+int run_front(const Request& request, const JobOptions& options) {
+  fill_standard_descriptors();
+  Plan plan(request, options);
+  Signals::hold_back();
+  return Front(plan).run();
+}
+
+}  // namespace halyard::launcher::hostfile

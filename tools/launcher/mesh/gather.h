@@ -1,0 +1,77 @@
+// An all-gather among the hosts of one incarnation. Parts go up a tree, and the whole comes down it.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "launcher/core/loop.h"
+#include "launcher/core/transport.h"
+
+namespace halyard::launcher::mesh {
+
+// Each topic counts its own rounds from zero.
+enum class Topic : uint8_t { kEndpoints, kPmi, kPmix };
+constexpr size_t kTopics = 3;
+using Round = uint32_t;
+
+class Gather;
+
+// A launcher has one. It hands each message of Channel::kGather to its Gather, or keeps it for one that has yet to
+// begin.
+class Gathers {
+ public:
+  Gathers(Loop& loop, Transport& transport, Token self);
+  Gathers(const Gathers&) = delete;
+
+ private:
+  friend class Gather;
+  struct Early {
+    JobId job = 0;
+    Token from = kNoToken;
+    Bytes message;
+  };
+
+  void receive(Token from, ByteView message);
+
+  Loop& loop_;
+  Transport& transport_;
+  Token self_;
+  std::map<JobId, Gather*> begun_;
+  std::deque<Early> early_;
+  size_t early_bytes_ = 0;
+};
+
+// Keep it while the incarnation is open, since other hosts may ask again. Destroying it abandons its rounds.
+class Gather {
+ public:
+  // Called from the loop, never from inside one of the calls below. They may destroy the Gather.
+  struct Handlers {
+    std::function<void(Topic, std::vector<Bytes> parts)> on_gathered;  // in the order of the hosts
+    std::function<void()> on_absence;                                  // `absent` may have a new answer
+  };
+
+  // `job` is the incarnation's. Every host gives the same `hosts`, and is in it once.
+  Gather(Gathers& gathers, JobId job, const std::vector<Token>& hosts, Handlers handlers);
+  ~Gather();
+
+  // Gives this host's part of the topic's next round. The round before must have been gathered.
+  void contribute(Topic topic, Bytes part);
+  // `rank`, of this host, has exited. No round to which this host has yet to contribute can complete.
+  void excuse(Rank rank);
+  // A rank for want of which the topic's present round can never complete.
+  std::optional<Rank> absent(Topic topic) const;
+  // Some of the hosts that the present round waits for. After this host has waited for a few seconds, it has at least
+  // one.
+  std::vector<Token> missing(Topic topic) const;
+
+ private:
+  friend class Gathers;
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace halyard::launcher::mesh

@@ -1,0 +1,101 @@
+#include "launcher/mesh/hub_server.h"
+
+#include <fmt/format.h>
+
+#include "launcher/core/descriptors.h"
+
+namespace halyard::launcher::mesh {
+namespace {
+
+// The roster, sent to 1,000 hosts at once, would overflow the first queue on the way, and leave each connection to its
+// retransmit timer.
+constexpr size_t kBurstBytes = kMiB;
+constexpr Duration kBurstGap = 10ms;
+// A poll looks at every caller, so a large hub lets news gather first.
+constexpr Duration kPollDelayPerCaller = 10us;
+
+}  // namespace
+
+HubServer::HubServer(const HubContext& context, Fd listener, const HubAddress& entry)
+    : hub_(context.own.fit, context.own.applicant),
+      listener_(std::move(listener)),
+      ticker_(context.loop),
+      poller_(context.loop),
+      pacer_(context.loop) {
+  const HostIndex hosts = context.own.fit.hosts;
+  const size_t needed = context.reserved_descriptors + hosts;
+  require_descriptors(needed + Acceptor::kLeastStrangers, fmt::format("serve the rendezvous for {} hosts", hosts));
+  acceptor_.emplace(context.loop, listener_, context.secret, needed,
+                    Acceptor::Handlers{CalleeCheck(context.listed, entry), std::bind_front(&HubServer::accept, this),
+                                       std::bind_front(&HubServer::note_failed, this)});
+  ticker_.set(Hub::kTick, [this] { tick(); });
+}
+
+void HubServer::accept(std::unique_ptr<Connection> connection) {
+  if (const IpAddress address = connection->local_address(); !is_loopback(address)) hub_.reached_at(address);
+  const ConnectionId id = next_id_++;
+  connection->on_ready([this, id] { serve(id); });
+  connections_[id] = std::move(connection);
+}
+
+void HubServer::note_failed(const Handshake& handshake) {
+  if (is_of_other_version(handshake.hello()))
+    hub_.note_stranger("version of Halyard");
+  else if (handshake.state() == Handshake::State::kRefused && handshake.hello().magic == Hello::kMagic)
+    hub_.note_stranger("HALYARD_SECRET");
+}
+
+void HubServer::serve(ConnectionId id) {
+  Connection& connection = *connections_.at(id);
+  bool is_malformed = false;
+  try {
+    for (const Bytes& bytes : connection.pump()) hub_.handle(id, encoding::decode<Message>(bytes));
+  } catch (const Error&) {
+    is_malformed = true;
+  }
+  if (is_malformed || connection.closed()) {
+    connections_.erase(id);
+    hub_.hang_up(id);
+  }
+  poll_soon();
+}
+
+void HubServer::tick() {
+  for (const ConnectionId id : hub_.tick()) connections_.erase(id);
+  poll_soon();
+  ticker_.set(Hub::kTick, [this] { tick(); });
+}
+
+void HubServer::poll_soon() {
+  if (acceptor_ && !poller_.pending()) poller_.set(kPollDelayPerCaller * std::ssize(connections_), [this] { poll(); });
+}
+
+void HubServer::poll() {
+  for (const Delivery& delivery : hub_.poll()) {
+    const SharedBytes bytes = std::make_shared<Bytes>(encoding::encode(delivery.message));
+    for (const ConnectionId id : delivery.to) unsent_.emplace_back(id, bytes);
+  }
+  if (!pacer_.pending()) send_burst();
+}
+
+void HubServer::send_burst() {
+  for (size_t sent = 0; !unsent_.empty(); unsent_.pop_front()) {
+    if (sent >= kBurstBytes) return pacer_.set(kBurstGap, [this] { send_burst(); });
+    const auto& [id, bytes] = unsent_.front();
+    if (const auto found = connections_.find(id); found != connections_.end()) found->second->send(bytes);
+    sent += bytes->size();
+  }
+  if (!acceptor_)
+    for (auto& [id, connection] : connections_) connection->finish();
+}
+
+void HubServer::finish(const std::optional<Ended>& ended) {
+  if (!acceptor_) return;
+  acceptor_.reset();
+  listener_ = {};
+  poller_.cancel();
+  hub_.close(ended);
+  poll();
+}
+
+}  // namespace halyard::launcher::mesh

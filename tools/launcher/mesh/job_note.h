@@ -1,0 +1,37 @@
+// A note on this machine's disk that the job has moved to spares, and may outlive all of its first hosts. If those are
+// started again behind a cut from the spares, nothing else keeps them from founding a second job.
+//
+// A job can run without its notes, so no failure to read or write one is an error.
+#pragma once
+
+#include <filesystem>
+
+#include "launcher/mesh/message.h"
+#include "path/secret.h"
+
+namespace halyard::launcher::mesh {
+
+class JobNote {
+ public:
+  // Each user has a folder in `place`. The note's name depends on the secret, on `how_started`, and on the working
+  // directory.
+  JobNote(const Secret& secret, std::string_view how_started, const std::filesystem::path& place = "/var/tmp");
+
+  // What the last launcher that was started like this one has left.
+  const std::optional<Membership>& inherited() const { return inherited_; }
+  // The note is there only while the job has moved.
+  void follow(const Membership& membership) { keep(membership.has_moved ? encoding::encode(membership) : Bytes{}); }
+  void remove() { keep({}); }
+  std::filesystem::path path() const { return folder_ / name_; }
+
+ private:
+  void read();
+  void keep(Bytes bytes);
+
+  std::filesystem::path folder_;
+  std::string name_;
+  Bytes kept_;
+  std::optional<Membership> inherited_;
+};
+
+}  // namespace halyard::launcher::mesh

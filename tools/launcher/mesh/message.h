@@ -1,0 +1,109 @@
+// What launchers and a hub say to each other once both have proved the secret.
+//
+// A job is founded in two steps, so that two hubs with different launchers for one index cannot each take some of the
+// rest. A hub that has every index sends a Proposal. A launcher pledges itself to one job at a time, and stays bound
+// while the proposal stands. The hub sends the Roster only when all have pledged.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "launcher/core/contact.h"
+
+namespace halyard::launcher::mesh {
+
+// What launchers must have in common to be of one job.
+struct Fit {
+  Rank ranks = 0;
+  HostIndex hosts = 0;
+  uint64_t work = 0;  // a digest
+  Duration failure_timeout{};
+  Duration rejoin_timeout{};  // only if the other is off, since it then sets the length of the leases
+  HALYARD_FIELDS(ranks, hosts, work, failure_timeout, rejoin_timeout)
+};
+
+struct Membership {
+  JobId job = 0;
+  std::vector<Contact> keepers;
+  bool has_moved = false;  // most of those came after the founding, so the job may outlive all its first hosts
+  bool cut_off = false;
+  HALYARD_FIELDS(job, keepers, has_moved, cut_off)
+};
+
+// To the hub: first on every connection, and again whenever it changes.
+struct Join {
+  Fit fit;
+  Applicant applicant;
+  std::optional<Membership> membership;
+  // With either of these, no job is to be founded with the caller.
+  bool suspects_earlier_job = false;
+  bool knows_running_job = false;  // from some hub
+  HALYARD_FIELDS(fit, applicant, membership, suspects_earlier_job, knows_running_job)
+};
+
+// To the hub, every second. It answers with its HubStatus.
+struct Ping {
+  HALYARD_FIELDS()
+};
+
+// From the hub: why nothing has been founded.
+struct HubStatus {
+  IpAddress address;  // at which other machines reach it, if any has
+  uint32_t missing = 0;
+  std::vector<HostIndex> first_missing;
+  std::string refusal;               // why it last refused a host, which may be one of those
+  HostIndex held_back_by = kNoHost;  // if none is missing, one that suspects an earlier job
+  HALYARD_FIELDS(address, missing, first_missing, refusal, held_back_by)
+};
+
+// From the hub: it will not accept this launcher.
+struct Refusal {
+  bool final = false;  // otherwise the hub may belong to a job that is ending, and is worth another call
+  std::string reason;
+  HALYARD_FIELDS(final, reason)
+};
+
+// From the hub, to those that it names.
+struct Roster {
+  std::vector<Applicant> founders;  // by index
+  HALYARD_FIELDS(founders)
+
+  JobId job() const;
+};
+
+// From the hub. It stands until the next.
+struct Proposal {
+  JobId job = 0;  // zero for none
+  uint64_t number = 0;
+  HALYARD_FIELDS(job, number)
+};
+
+struct Pledge {
+  uint64_t number = 0;  // of the proposal
+  HALYARD_FIELDS(number)
+};
+
+// From the hub, to launchers that are not members. It stands until the next.
+struct Running {
+  JobId job = 0;  // zero for none
+  std::vector<Contact> members;
+  HALYARD_FIELDS(job, members)
+};
+
+// Both ways: a launcher that was waiting has failed, or `job` has ended.
+struct Ended {
+  JobId job = 0;
+  int32_t exit_status = 1;
+  std::string text;
+  HALYARD_FIELDS(job, exit_status, text)
+};
+
+// From the hub, to a member: its job was founded behind a cut from one that still runs.
+struct Superseded {
+  HALYARD_FIELDS()
+};
+
+using Message = std::variant<Join, Ping, HubStatus, Refusal, Roster, Proposal, Pledge, Running, Ended, Superseded>;
+
+}  // namespace halyard::launcher::mesh

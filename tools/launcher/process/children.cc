@@ -1,0 +1,41 @@
+#include "launcher/process/children.h"
+
+#include <sys/wait.h>
+
+namespace halyard::launcher {
+
+void Children::add(RankProcess& process) {
+  unreaped_[process.pid()] = &process;
+  if (freed_slots_.empty()) freed_slots_.push_back(slots_.size());
+  slots_[&process] = freed_slots_.back();
+  orphan_killer_.set(freed_slots_.back(), process.pid());
+  freed_slots_.pop_back();
+}
+
+void Children::add_member(const RankProcess& process, const Fd& pidfd) {
+  if (const auto slot = slots_.find(&process); slot != slots_.end()) orphan_killer_.set_member(slot->second, pidfd);
+}
+
+void Children::release(const RankProcess& process) {
+  freed_slots_.push_back(slots_.extract(&process).mapped());
+  orphan_killer_.set(freed_slots_.back(), 0);
+}
+
+// Only this thread's children, so that the caller's other threads can have their own.
+void Children::reap() {
+  int status = 0;
+  for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED | __WNOTHREAD)) > 0;) {
+    const auto child = unreaped_.find(pid);
+    if (child == unreaped_.end()) continue;
+    RankProcess& process = *child->second;
+    if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
+      process.time_stop(WIFSTOPPED(status) ? settings_.failure_timeout : 0s);
+    } else {
+      unreaped_.erase(child);
+      if (lone_ranks_.take(pid)) process.note_started_alone();
+      process.exited(status);
+    }
+  }
+}
+
+}  // namespace halyard::launcher

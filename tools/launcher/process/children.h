@@ -1,0 +1,36 @@
+// Every process that this launcher has started, of whichever world. It reaps them, and has them killed if it dies.
+#pragma once
+
+#include <unordered_map>
+#include <vector>
+
+#include "base/settings.h"
+#include "bootstrap/lone_ranks.h"
+#include "launcher/process/orphan_killer.h"
+#include "launcher/process/rank_process.h"
+
+namespace halyard::launcher {
+
+class Children {
+ public:
+  // It forks, so it is to be made before there is any thread.
+  Children(Rank most, const Settings& settings) : settings_(settings), orphan_killer_(most) {}
+
+  void add(RankProcess& process);
+  // `pidfd` is of the process that joins the job from inside that wrapper.
+  void add_member(const RankProcess& process, const Fd& pidfd);
+  // It has ended, or is left to finish its core dump.
+  void release(const RankProcess& process);
+  // To be called on SIGCHLD.
+  void reap();
+
+ private:
+  const Settings& settings_;
+  OrphanKiller orphan_killer_;
+  LoneRanks lone_ranks_;
+  std::unordered_map<pid_t, RankProcess*> unreaped_;
+  std::unordered_map<const RankProcess*, size_t> slots_;  // of the orphan killer
+  std::vector<size_t> freed_slots_;
+};
+
+}  // namespace halyard::launcher

@@ -1,0 +1,41 @@
+// The file that --event-log names: one line for each event in the life of this host and its ranks, with the time of
+// day, so that the logs of all hosts can be merged. docs/metrics.md lists the events. A thread writes them, since the
+// launcher's loop must not wait for a disk.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <string>
+
+#include "base/handles.h"
+#include "base/threads.h"
+
+namespace halyard::launcher {
+
+class EventLog {
+ public:
+  // With an empty path, nothing is recorded. Throws if the file cannot be opened.
+  explicit EventLog(const std::string& path);
+  ~EventLog();  // waits until every line is written
+
+  template <typename... Arguments>
+  void record(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (file_) append(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+ private:
+  void append(std::string_view event);
+  void write_lines();
+
+  Fd file_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<std::string> unwritten_;
+  bool closing_ = false;
+  std::jthread writer_;
+};
+
+}  // namespace halyard::launcher

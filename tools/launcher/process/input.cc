@@ -1,0 +1,218 @@
+#include "launcher/process/input.h"
+
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <climits>
+#include <tuple>
+
+#include "base/digest.h"
+#include "base/limits.h"
+#include "launcher/process/thresholds.h"
+
+namespace halyard::launcher {
+namespace {
+
+struct stat facts_of_input() {
+  struct stat facts {};
+  fstat(STDIN_FILENO, &facts);
+  return facts;
+}
+
+bool is_null_device(const struct stat& facts) {
+  struct stat null {};
+  return S_ISCHR(facts.st_mode) && stat("/dev/null", &null) == 0 && facts.st_rdev == null.st_rdev;
+}
+
+uint64_t mark_of(const struct stat& facts) { return mix(facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec); }
+
+}  // namespace
+
+Input::Input(Loop& loop, const JobOptions& options) : loop_(loop) {
+  const struct stat facts = facts_of_input();
+  if (S_ISREG(facts.st_mode)) file_offset_ = lseek(STDIN_FILENO, 0, SEEK_CUR);
+  file_mark_ = mark_of(facts);
+  if (options.restarts > 0 && options.host_index == 0 && !options.spare) seal_file();
+}
+
+Input::~Input() {
+  consume_what_was_taken();
+  if (is_claimed_ && sealed_ && file_offset_ && was_given_)
+    lseek(STDIN_FILENO, *file_offset_ + lseek(sealed_.get(), 0, SEEK_CUR), SEEK_SET);
+}
+
+void Input::claim(bool can_restart) {
+  is_claimed_ = true;
+  const mode_t mode = facts_of_input().st_mode;
+  is_relayed_ = is_terminal_ || (can_restart && (S_ISFIFO(mode) || S_ISSOCK(mode)));
+  if (can_restart && !sealed_) seal_file();
+}
+
+// A file that cannot be copied whole stays unsealed.
+void Input::seal_file() {
+  const struct stat facts = facts_of_input();
+  if (!file_offset_ && !is_null_device(facts)) return;
+  off_t offset = file_offset_.value_or(0);
+  const size_t size = std::max<off_t>(facts.st_size - offset, 0);
+  if (size > std::min<size_t>(kMostInputSealed, ResourceLimits::of_this_process().file_bytes)) return;
+  Fd copy = make_memory_file("halyard-input", size);
+  while (offset < facts.st_size)
+    if (sendfile(copy.get(), STDIN_FILENO, &offset, facts.st_size - offset) <= 0) return;
+  // Those of /proc are longer than they say.
+  if (char more = 0; pread(STDIN_FILENO, &more, 1, offset) <= 0) seal(std::move(copy));
+}
+
+void Input::seal(Fd copy) {
+  fcntl(copy.get(), F_ADD_SEALS, F_SEAL_FUTURE_WRITE);
+  sealed_ = std::move(copy);
+}
+
+void Input::adopt(Fd copy) {
+  is_adopted_ = true;
+  seal(std::move(copy));
+}
+
+// An input whose writer has gone is sealed even if the rank reads none of it.
+void Input::seal_if_ended() {
+  if (sealed_ || !is_relayed_ || dropped_) return;
+  Bytes rest;
+  if (!ended_) {
+    pollfd ready{.fd = STDIN_FILENO, .events = POLLRDHUP};
+    int unread = 0;
+    if (is_terminal_ || poll(&ready, 1, 0) < 1 || ioctl(STDIN_FILENO, FIONREAD, &unread) != 0) return;
+    rest.resize(unread + 1);
+    if (peek(rest) != unread) return;
+    rest.pop_back();
+  }
+  const size_t taken = relayed_.size() - peeked_;
+  if (taken + rest.size() > ResourceLimits::of_this_process().file_bytes) return;
+  Fd copy = make_memory_file("halyard-input", taken + rest.size());
+  for (const ByteView bytes : {ByteView(relayed_).first(taken), ByteView(rest)})
+    if (!bytes.empty() && write(copy.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) return;
+  seal(std::move(copy));
+}
+
+int Input::open_for_rank_0(Loop::Handler on_unavailable) {
+  on_unavailable_ = std::move(on_unavailable);
+  watch_.reset();
+  pause_.cancel();
+  was_read_ = has_been_read();
+  consume_what_was_taken();
+  const bool is_first = !std::exchange(was_given_, true);
+  if (!is_first) seal_if_ended();
+  if (is_relayed_ && !was_read_) return open_relay();
+  if (sealed()) {
+    lseek(sealed_.get(), 0, SEEK_SET);
+    return sealed_.get();
+  }
+  const bool has_changed = file_offset_ && !is_first && mark_of(facts_of_input()) != file_mark_;
+  if (!is_claimed_ || is_relayed_ || has_changed) return set_trap(pipe_.emplace());
+  if (file_offset_) lseek(STDIN_FILENO, *file_offset_, SEEK_SET);
+  return STDIN_FILENO;
+}
+
+int Input::open_relay() {
+  Pipe& pipe = pipe_.emplace();
+  fcntl(pipe.write.get(), F_SETFL, O_NONBLOCK);
+  if (!is_terminal_) fcntl(pipe.write.get(), F_SETPIPE_SZ, 1);  // so that it is writable only when it is empty
+  fed_ = 0;
+  feed();
+  return pipe.read.get();
+}
+
+// Most programs never read their input, and can restart without it. So this is a full pipe, which becomes writable
+// only when the rank has taken its one byte. That byte ends no line, and no end of file follows it.
+int Input::set_trap(const Pipe& pipe) {
+  if (fcntl(pipe.write.get(), F_SETPIPE_SZ, 1) < 0 || write(pipe.write.get(), "", 1) != 1) fail_errno("make a pipe");
+  watch_.emplace(loop_, pipe.write.get(), [this] {
+    watch_.reset();
+    on_unavailable_();
+  });
+  watch_->await(EPOLLOUT);
+  return pipe.read.get();
+}
+
+bool Input::has_been_read() const {
+  if (was_read_ || dropped_) return true;
+  int unread = 0;
+  return is_relayed_ && pipe_ && ioctl(pipe_->read.get(), FIONREAD, &unread) == 0 && fed_ > static_cast<size_t>(unread);
+}
+
+// The input is read no faster than the rank takes it.
+void Input::feed() {
+  watch_.reset();
+  if (!pipe_) return;
+  if (fed_ < relayed_.size())
+    fed_ += std::max<ssize_t>(write(pipe_->write.get(), &relayed_[fed_], relayed_.size() - fed_), 0);
+  if (fed_ < relayed_.size())
+    watch_.emplace(loop_, pipe_->write.get(), [this] { feed(); }).await(EPOLLOUT);
+  else if (peeked_ > 0)
+    watch_
+        .emplace(loop_, pipe_->write.get(),
+                 [this] {
+                   consume(std::exchange(peeked_, 0));  // it is empty, or the rank has enlarged it to read ahead
+                   feed();
+                 })
+        .await(EPOLLOUT);
+  else if (ended_)
+    pipe_->write = {};
+  else
+    watch_.emplace(loop_, STDIN_FILENO, [this] { read_more(); });
+}
+
+void Input::read_more() {
+  const pid_t foreground = tcgetpgrp(STDIN_FILENO);
+  pollfd ready{.fd = STDIN_FILENO, .events = POLLIN};
+  // In the background, a read would stop the launcher. And it must not block.
+  if ((foreground > 0 && foreground != getpgrp()) || poll(&ready, 1, 0) < 1) {
+    watch_.reset();
+    return pause_.set(100ms, [this] { feed(); });
+  }
+  seal_if_ended();
+  std::array<std::byte, PIPE_BUF> space;
+  const ssize_t count = is_terminal_ ? read(STDIN_FILENO, space.data(), space.size()) : peek(space);
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (count < 0 && !is_terminal_) {
+    dropped_ = true;
+    if (pipe_) set_trap(*pipe_);
+    return;
+  }
+  const ByteView piece = ByteView(space).first(std::max<ssize_t>(count, 0));
+  ended_ = piece.empty();
+  if (ended_) seal_if_ended();
+  if (!ended_ && (dropped_ || relayed_.size() + piece.size() > kMostInputCopied)) {
+    dropped_ = true;
+    relayed_ = Bytes();
+    fed_ = 0;
+  }
+  relayed_.insert(relayed_.end(), piece.begin(), piece.end());
+  peeked_ = is_terminal_ ? 0 : piece.size();
+  feed();
+}
+
+ssize_t Input::peek(ByteSpan space) {
+  const ssize_t received = recv(STDIN_FILENO, space.data(), space.size(), MSG_PEEK | MSG_DONTWAIT);
+  if (received >= 0 || errno != ENOTSOCK) return received;
+  const Pipe& window = window_ ? *window_ : window_.emplace();
+  const ssize_t count = tee(STDIN_FILENO, window.write.get(), space.size(), SPLICE_F_NONBLOCK);
+  return count <= 0 ? count : read(window.read.get(), space.data(), count);
+}
+
+void Input::consume_what_was_taken() {
+  int unread = 0;
+  if (peeked_ == 0 || !pipe_ || ioctl(pipe_->read.get(), FIONREAD, &unread) != 0) return;
+  const size_t left = std::min(peeked_, unread + relayed_.size() - fed_);
+  relayed_.resize(relayed_.size() - left);
+  consume(std::exchange(peeked_, 0) - left);
+}
+
+void Input::consume(size_t taken) {
+  std::array<std::byte, PIPE_BUF> discarded;
+  pollfd ready{.fd = STDIN_FILENO, .events = POLLIN};  // another process may have read them meanwhile
+  if (taken > 0 && poll(&ready, 1, 0) > 0) std::ignore = read(STDIN_FILENO, discarded.data(), taken);
+}
+
+}  // namespace halyard::launcher

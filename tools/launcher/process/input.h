@@ -1,0 +1,71 @@
+// Rank 0's standard input. Every incarnation reads the same bytes, or fails. It never gets another input.
+//
+// In a job that can restart, a file is *sealed* at the launch: it is copied to a file in memory that cannot change. A
+// pipe or a terminal is relayed, and is sealed when it has ended. A terminal is relayed in any job, because a rank
+// leads a process group of its own, and only the launcher's may read there.
+//
+// The launcher's input loses only the bytes that the rank has read, since a script's next command may want the rest.
+#pragma once
+
+#include "launcher/core/job_options.h"
+#include "launcher/core/loop.h"
+#include "launcher/core/pipes.h"
+
+namespace halyard::launcher {
+
+class Input {
+ public:
+  Input(Loop& loop, const JobOptions& options);
+  ~Input();
+
+  // This launcher founds the job as host 0, so its input is the job's.
+  void claim(bool can_restart);
+  bool is_claimed() const { return is_claimed_; }
+  // The descriptor for a process of rank 0 that is about to start. It stays the launcher's. `on_unavailable` is called
+  // if the rank begins to read an input that cannot be had here.
+  int open_for_rank_0(Loop::Handler on_unavailable);
+
+  // Null unless this launcher has the job's whole input.
+  const Fd* sealed() const { return sealed_ && (is_claimed_ || is_adopted_) ? &sealed_ : nullptr; }
+  void seal_if_ended();
+  // A memory file with the job's input, from another launcher.
+  void adopt(Fd copy);
+  // Rank 0 may have read some of an input that is not sealed. Nothing shows whether it has mapped a file.
+  bool is_bound_here() const { return is_claimed_ && !sealed_ && (file_offset_ || has_been_read()); }
+
+ private:
+  void seal_file();
+  void seal(Fd copy);
+  bool has_been_read() const;
+  int open_relay();
+  int set_trap(const Pipe& pipe);
+  void feed();
+  void read_more();
+  ssize_t peek(ByteSpan space);
+  void consume_what_was_taken();
+  static void consume(size_t taken);
+
+  Loop& loop_;
+  Loop::Handler on_unavailable_;
+  const bool is_terminal_ = isatty(STDIN_FILENO);
+  std::optional<off_t> file_offset_;  // where the input stood at the launch, if it is a file
+  uint64_t file_mark_ = 0;            // of its size and time of modification then
+  bool is_claimed_ = false;
+  bool is_adopted_ = false;
+  bool is_relayed_ = false;
+  Fd sealed_;
+
+  Bytes relayed_;
+  size_t fed_ = 0;          // how much of it is in the pipe
+  size_t peeked_ = 0;       // how much of its end is still in the launcher's own input
+  bool dropped_ = false;    // it no longer starts at the beginning
+  bool ended_ = false;      // it is all that there is
+  bool was_read_ = false;   // by an earlier incarnation
+  bool was_given_ = false;  // likewise
+  std::optional<Pipe> pipe_;
+  std::optional<Pipe> window_;  // through which a pipe is peeked at
+  std::optional<FdWatch> watch_;
+  Timer pause_{loop_};
+};
+
+}  // namespace halyard::launcher

@@ -1,0 +1,100 @@
+#include "launcher/process/local_ranks.h"
+
+#include <csignal>
+
+#include "launcher/process/thresholds.h"
+
+namespace halyard::launcher {
+
+LocalRanks::LocalRanks(Loop& loop, const Parts& parts, const Settings& settings, Listener& listener,
+                       std::optional<LocalTask> task)
+    : loop_(loop), parts_(parts), settings_(settings), listener_(listener), task_(std::move(task)) {
+  look_for_core_dumps(0);
+}
+
+// The kernel tells nobody that a dump has begun, and reports the exit only when it has ended, which can take minutes.
+void LocalRanks::look_for_core_dumps(Rank from) {
+  auto next = processes_.lower_bound(from);
+  for (size_t count = 0; count < kRanksPerCoreDumpCheck && next != processes_.end(); ++count) {
+    RankProcess& process = next++->second;
+    process.check_for_core_dump();
+    if (process.dumping_for() > settings_.startup_timeout / kCoreDumpShareOfStartup) set_aside(process);
+  }
+  from = next == processes_.end() ? 0 : next->first;
+  core_dump_check_.set(kCoreDumpCheck, [this, from] { look_for_core_dumps(from); });
+}
+
+// The rank counts as having exited, so that the next incarnation can start. The dump goes on.
+void LocalRanks::set_aside(RankProcess& process) {
+  dumping_.insert(processes_.extract(process.rank()));
+  conclude(process, process.core_signal());
+  process.kill();
+}
+
+void LocalRanks::start(Rank rank) {
+  queue_.push_back(rank);
+  starter_.set(0s, [this] { start_some(); });
+}
+
+void LocalRanks::start_some() {
+  const auto end = queue_.begin() + std::min<ptrdiff_t>(std::ssize(queue_), Spawner::kBatch);
+  const std::vector<Rank> batch(queue_.begin(), end);
+  queue_.erase(queue_.begin(), end);
+  if (batch.empty()) return;
+  if (!queue_.empty()) starter_.set(0s, [this] { start_some(); });
+  try {
+    const int input = !task_ && std::ranges::count(batch, 0) > 0
+                          ? parts_.input.open_for_rank_0([this] { listener_.on_input_unavailable(); })
+                          : -1;
+    for (Spawned& spawned : parts_.spawner.spawn(batch, input, task_, pmix())) adopt(spawned);
+  } catch (const Error& error) {
+    for (const Rank rank : batch)
+      if (!processes_.contains(rank)) listener_.on_start_failed(rank, error.what());
+  }
+}
+
+void LocalRanks::adopt(Spawned& spawned) {
+  const Rank rank = spawned.rank;
+  if (!spawned.failure.empty()) return listener_.on_start_failed(rank, spawned.failure);
+  const auto on_its_exit = std::bind_front(&LocalRanks::on_exit, this);
+  parts_.children.add(
+      processes_.try_emplace(rank, loop_, rank, spawned.pid, std::move(spawned.control), listener_, on_its_exit)
+          .first->second);
+  const std::optional<uint32_t> task = task_ ? std::optional(task_->number) : std::nullopt;
+  parts_.output.open({rank, Stream::kOut, spawned.pid}, std::move(spawned.out), task);
+  parts_.output.open({rank, Stream::kError, spawned.pid}, std::move(spawned.error), task);
+  pmi_.open(rank, std::move(spawned.pmi));
+  if (parts_.hooks.on_start) parts_.hooks.on_start(rank, spawned.pid);
+}
+
+void LocalRanks::on_exit(RankProcess& process, int wait_status) {
+  if (std::erase_if(dumping_, [&](const auto& entry) { return &entry.second == &process; }) > 0) return;
+  const auto owner = processes_.extract(process.rank());
+  conclude(process, wait_status);
+}
+
+void LocalRanks::conclude(RankProcess& process, int wait_status) {
+  const Rank rank = process.rank();
+  parts_.children.release(process);
+  parts_.output.close(rank, process.pid());
+  const PmiServer::Use pmi = std::max(pmi_.close(rank), pmix().close(rank));
+  if (parts_.hooks.on_exit) parts_.hooks.on_exit(rank, process.pid(), wait_status);
+  listener_.on_exit(process, wait_status, pmi);
+}
+
+void LocalRanks::signal_all(int signal) const {
+  for (const auto& [rank, process] : processes_) process.signal(signal);
+}
+
+void LocalRanks::cut_core_dumps_short() {
+  for (auto& [rank, process] : processes_)
+    if (process.core_signal() != 0) process.signal(SIGKILL);
+  for (auto& [rank, process] : dumping_) process.signal(SIGKILL);
+}
+
+RankProcess* LocalRanks::find(Rank rank) {
+  const auto found = processes_.find(rank);
+  return found == processes_.end() ? nullptr : &found->second;
+}
+
+}  // namespace halyard::launcher

@@ -1,0 +1,114 @@
+#include "launcher/process/output.h"
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "base/error.h"
+
+namespace halyard::launcher {
+namespace {
+
+constexpr size_t kLongestLine = 4 * kMiB;  // a longer one goes out in pieces
+constexpr size_t kMostQueued = 4 * kMiB;
+
+}  // namespace
+
+Output::Output(Loop& loop, const LaunchHooks& hooks, const JobOptions& options)
+    : hooks_(hooks),
+      tag_lines_(options.tag_output),
+      events_(options.event_log),
+      watch_(loop, pipes_.descriptor(), [this] { pump(); }),
+      pause_(loop) {}
+
+void Output::open(Key key, Fd pipe, std::optional<uint32_t> task) {
+  Source& source = sources_[key];
+  source.author = {key.rank, task};
+  source.pipe = std::move(pipe);
+  source.watch.emplace(pipes_, source.pipe.get(), [this, key] {
+    if (!full()) read(key);
+  });
+}
+
+void Output::close(Rank rank, pid_t pid) {
+  for (const Stream stream : {Stream::kOut, Stream::kError}) {
+    const Key key{rank, stream, pid};
+    // No more than a pipe can hold, since a process that left the rank's group could write for ever.
+    for (size_t total = 0, count = 1; count > 0 && total < kMiB && sources_.contains(key); total += count)
+      count = read(key);
+    if (sources_.contains(key)) finish(key);
+  }
+}
+
+void Output::say(std::string_view text) {
+  events_.record("said {}", text);
+  write_line(fmt::format("halyard: {}", text));
+}
+
+void Output::write_line(const std::string& line) { write({}, Stream::kError, line + "\n"); }
+
+std::string Output::loss() {
+  const int error = writer_.error();
+  return error == 0 || error == EPIPE ? "" : "some output was lost: " + std::generic_category().message(error);
+}
+
+bool Output::full() { return writer_.backlog() > kMostQueued; }
+
+void Output::pump() {
+  pipes_.run_once(now());
+  if (!full()) return;
+  watch_.await(0);
+  pause_.set(2ms, [this] { watch_.await(EPOLLIN); });
+}
+
+size_t Output::read(Key key) {
+  Source& source = sources_.at(key);
+  char buffer[64 * kKiB];
+  const ssize_t count = ::read(source.pipe.get(), buffer, sizeof buffer);
+  if (count == 0 || (count < 0 && errno != EAGAIN)) finish(key);  // a terminal ends with an error
+  if (count <= 0) return 0;
+
+  const std::string_view fresh(buffer, count);
+  const size_t whole = fresh.rfind('\n') + 1;  // zero if there is no newline
+  if (whole > 0)
+    forward(source.author, key.stream, std::exchange(source.unfinished, {}).append(fresh.substr(0, whole)));
+  source.unfinished += fresh.substr(whole);
+  if (source.unfinished.size() > kLongestLine) forward(source.author, key.stream, std::exchange(source.unfinished, {}));
+  return count;
+}
+
+void Output::finish(Key key) {
+  const auto source = sources_.extract(key);
+  forward(source.mapped().author, key.stream, source.mapped().unfinished);
+}
+
+void Output::forward(const Author& author, Stream stream, std::string_view text) {
+  const bool by_line = hooks_.on_line || tag_lines_ || author.task;
+  while (!text.empty()) {
+    const size_t end = by_line ? std::min(text.find('\n'), text.size()) : text.size();
+    const std::string_view piece = text.substr(0, end + 1);
+    if (!hooks_.on_line || !hooks_.on_line(author.rank, stream, text.substr(0, end))) write(author, stream, piece);
+    text.remove_prefix(piece.size());
+  }
+}
+
+std::string Output::tag_of(const Author& author) const {
+  if (!author.task) return tag_lines_ && author.rank != kNoRank ? fmt::format("[{}] ", author.rank) : "";
+  return tag_lines_ ? fmt::format("[task {} rank {}] ", *author.task, author.rank)
+                    : fmt::format("[task {}] ", *author.task);
+}
+
+// A missing newline is supplied only when another's line would run on, so one rank's bytes pass through unchanged.
+void Output::write(const Author& author, Stream stream, std::string_view text) {
+  const auto queue = [&](std::string_view piece) {
+    bytes_queued_ += piece.size();
+    if (!piece.empty()) writer_.write(stream, piece);
+  };
+  const auto open = mid_line_.extract(stream);
+  if (!open || open.mapped() != author) queue((open ? "\n" : "") + tag_of(author));
+  queue(text);
+  if (!text.ends_with('\n')) mid_line_[stream] = author;
+}
+
+}  // namespace halyard::launcher

@@ -1,0 +1,78 @@
+// Forwards the ranks' output by whole lines. A slow reader slows the ranks that print, but never the launcher.
+#pragma once
+
+#include <string>
+
+#include "launcher/core/job_options.h"
+#include "launcher/core/loop.h"
+#include "launcher/process/event_log.h"
+#include "launcher/process/writer.h"
+
+namespace halyard::launcher {
+
+class Output {
+ public:
+  struct Key {
+    Rank rank = kNoRank;
+    Stream stream{};
+    pid_t pid = 0;  // since each world has its own ranks
+
+    auto operator<=>(const Key&) const = default;
+  };
+
+  Output(Loop& loop, const LaunchHooks& hooks, const JobOptions& options);
+
+  // Each line of a task says which it is from.
+  void open(Key key, Fd pipe, std::optional<uint32_t> task);
+  // Forwards what is left in the pipes of a rank that has exited.
+  void close(Rank rank, pid_t pid);
+  // A line from the launcher itself. It goes into the event log too.
+  void say(std::string_view text);
+  // The same with no prefix, and only to the standard error.
+  void write_line(const std::string& line);
+  EventLog& events() { return events_; }
+
+  bool flushed() { return writer_.backlog() == 0; }
+  // Other tasks may print without a pause, so one waits only for the bytes that were queued before its end.
+  uint64_t bytes_queued() const { return bytes_queued_; }
+  uint64_t bytes_written() { return bytes_queued_ - writer_.backlog(); }
+  // Of the latest write that failed. It is EPIPE when there is nobody to take the output, as after `| head`.
+  int error() { return writer_.error(); }
+  // Any other error in words, or else nothing.
+  std::string loss();
+
+ private:
+  struct Author {
+    Rank rank = kNoRank;
+    std::optional<uint32_t> task;
+
+    bool operator==(const Author&) const = default;
+  };
+  struct Source {
+    Author author;
+    Fd pipe;
+    std::optional<FdWatch> watch;
+    std::string unfinished;
+  };
+
+  bool full();
+  void pump();
+  size_t read(Key key);
+  void finish(Key key);
+  void forward(const Author& author, Stream stream, std::string_view text);
+  void write(const Author& author, Stream stream, std::string_view text);
+  std::string tag_of(const Author& author) const;
+
+  const LaunchHooks& hooks_;
+  bool tag_lines_;
+  EventLog events_;
+  Writer writer_;
+  Loop pipes_;  // inside the launcher's loop, so that all can be paused at once
+  FdWatch watch_;
+  Timer pause_;
+  uint64_t bytes_queued_ = 0;
+  std::map<Key, Source> sources_;
+  std::map<Stream, Author> mid_line_;  // whose line each stream has been left in the middle of
+};
+
+}  // namespace halyard::launcher

@@ -1,0 +1,72 @@
+// Serves PMIx to this host's ranks of one incarnation, which is how an Open MPI program finds its job. Until a rank
+// calls, that is only a port. Then libpmix is started in a process of its own, halyard-pmix (tools/pmix), which ends
+// with this object. journal/serving-pmix.md says why.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "launcher/process/pmi_server.h"
+#include "launcher/process/pmix_port.h"
+#include "launcher/process/pmix_protocol.h"
+
+namespace halyard::launcher {
+
+class PmixServer {
+ public:
+  class Listener {
+   public:
+    // All this host's ranks have entered a fence. `release` should follow, with every host's `data`.
+    virtual void on_fence_full(Bytes data) = 0;
+    virtual void on_mpi_abort(Rank rank, int exit_status) = 0;
+    // The server, which the rank needs, could not be started, or has been lost since.
+    virtual void on_start_failed(Rank rank, std::string reason) = 0;
+    virtual void on_pmix_lost(Rank rank, std::string reason) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  // `own_host` is numbered as in `layout`.
+  PmixServer(Loop& loop, Listener& listener, JobId job, std::span<const PmiServer::Run> layout, size_t own_host);
+
+  // For the rank's environment.
+  std::vector<std::string> variables(Rank rank) const;
+  // Says how far a rank that has exited got with PMIx.
+  PmiServer::Use close(Rank rank);
+
+  bool is_used() const { return state_ != State::kUnused; }
+  // libpmix does not say when one rank enters a fence, but MPI_Init goes from connecting to one.
+  bool fence_in_progress() const { return !fences_.empty() || !yet_to_fence_.empty(); }
+  void release(std::span<const Bytes> data);
+
+ private:
+  void serve(FunctionRef<void()> step);
+  void start();
+  void hand_over_calls();
+  void read_messages();
+  void on(const pmix::World&) {}
+  void on(const pmix::Started& started);
+  void on(const pmix::Fence& fence);
+  void on(const pmix::Connected& connected);
+  void on(const pmix::Finalized& finalized);
+  void on(const pmix::Aborted& aborted) { listener_.on_mpi_abort(aborted.rank, aborted.exit_status); }
+
+  enum class State : uint8_t { kUnused, kStarting, kServing, kFailed };
+
+  Loop& loop_;
+  Listener& listener_;
+  pmix::World world_;
+  State state_ = State::kUnused;
+  std::optional<PmixPort> port_;
+  std::deque<Fd> calls_;  // that halyard-pmix has yet to be given
+  Timer retry_{loop_};
+  Fd messages_;
+  Fd connections_;
+  std::optional<FdWatch> watch_;
+  std::unordered_map<Rank, PmiServer::Use> uses_;
+  std::set<Rank> yet_to_fence_;
+  std::deque<Bytes> fences_;  // the first is being gathered
+};
+
+}  // namespace halyard::launcher

@@ -1,0 +1,231 @@
+#include "launcher/process/rank_process.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <map>
+
+#include "base/proc.h"
+#include "launcher/core/descriptors.h"
+#include "launcher/process/exit_status.h"
+#include "launcher/process/thresholds.h"
+
+namespace halyard::launcher {
+namespace {
+
+// For how long each thread of the process has waited for a core, in all.
+std::map<pid_t, Duration> core_waits_of(pid_t process) {
+  std::map<pid_t, Duration> waits;
+  for (const pid_t thread : threads_of(process))
+    if (const std::optional<ThreadTimes> times = times_of(thread)) waits[thread] = times->waited;
+  return waits;
+}
+
+}  // namespace
+
+RankProcess::RankProcess(Loop& loop, Rank rank, pid_t pid, Fd control, Listener& listener, ExitHandler on_exit)
+    : loop_(loop),
+      rank_(rank),
+      pid_(pid),
+      listener_(listener),
+      on_exit_(std::move(on_exit)),
+      control_(std::move(control)) {
+  reports_.emplace(loop_, control_.get(), [this] { read_reports(); });
+}
+
+void RankProcess::read_reports() {
+  while (reports_) {
+    Report report;
+    Fd attachment;
+    errno = 0;
+    if (!receive_packet(control_, writable_bytes_of(report), attachment)) {
+      // A process that exits with an answer unread causes one reset, ahead of the reports that it left.
+      if (errno == ECONNRESET) continue;
+      if (errno == EAGAIN) return;
+      if (errno == 0)  // it was of the wrong size, or else nobody is left to read this
+        send_refusal(control_, Error(HALYARD_LAUNCH_FAILED, "halyard run belongs to another version of Halyard"));
+      reports_.reset();
+      return;
+    }
+    if (report.kind == Report::Kind::kEndpoint) adopt(attachment);
+    note(report);
+    listener_.on_report(*this, report, std::move(attachment));
+  }
+}
+
+void RankProcess::note(const Report& report) {
+  switch (report.kind) {
+    case Report::Kind::kStarting:
+      return note_start(static_cast<pid_t>(report.endpoint.pid));
+    case Report::Kind::kEndpoint:
+      application_ = report;
+      stage_ = Stage::kWaiting;
+      return;
+    case Report::Kind::kInitialized:
+      stage_ = Stage::kWorking;
+      if (will_rejoin_) rejoin_ = Rejoin::kPromised;
+      if (stop_poller_.pending()) stop_.cancel();
+      return stop_poller_.cancel();
+    case Report::Kind::kFinalized:
+      stage_ = Stage::kOutside;
+      rejoin_ = Rejoin::kNever;
+      finalized_pid_ = member_pid_;
+      return wrapped_.reset();
+    case Report::Kind::kRejoining:
+      stage_ = Stage::kOutside;
+      rejoin_ = Rejoin::kBetween;
+      keeps_checkpoints_ = false;
+      return;
+    case Report::Kind::kExiting:
+      member_called_exit_ = true;
+      if (wrapped_) wrapped_->exit_status = report.exit_status;
+      return;
+    case Report::Kind::kStanding:
+      stands_for_ = report.step;
+      return;
+    default:
+      has_started_alone_ |= report.kind == Report::Kind::kAlone;
+      is_resilient_ |= report.kind == Report::Kind::kResilient;
+      will_rejoin_ |= report.kind == Report::Kind::kWillRejoin;
+      keeps_checkpoints_ |= report.kind == Report::Kind::kCheckpointing;
+  }
+}
+
+void RankProcess::note_start(pid_t member) {
+  if (wrapped_ && wrapped_->pid != member) conclude_wrapped_member();  // the wrapper has gone on to another program
+  if (member != pid_) wrapped_ = {member, std::nullopt};
+  if (std::exchange(member_pid_, member) != member) is_resilient_ = member_called_exit_ = false;
+  reached_init_ = true;
+  will_rejoin_ = false;
+}
+
+void RankProcess::welcome(const Welcome& welcome, const Fd& table, const Fd& page) {
+  stage_ = Stage::kWelcomed;
+  if (rejoin_ == Rejoin::kEntering) rejoin_ = Rejoin::kPromised;
+  finalized_pid_ = 0;
+  keeps_checkpoints_ = false;
+  send_packet(control_, bytes_of(welcome), &table);
+  send_packet(control_, bytes_of(welcome), &page);
+}
+
+void RankProcess::refuse(const Error& error) {
+  if (stage_ == Stage::kWaiting) stage_ = Stage::kOutside;
+  send_refusal(control_, error);
+}
+
+// A member that the launcher has killed did not fail by itself.
+void RankProcess::conclude_wrapped_member() {
+  if (wrapped_ && wrapped_->exit_status != 0 && !member_failure_ && !killed_) member_failure_ = {wrapped_->exit_status};
+  wrapped_.reset();
+}
+
+// Where descriptors are short the member goes unwatched. It still dies with its process group.
+void RankProcess::adopt(const Fd& member) {
+  watched_pid_ = member_pid_;
+  member_exit_.reset();
+  member_ = member ? Fd(fcntl(member.get(), F_DUPFD_CLOEXEC, kFirstKeptDescriptor)) : Fd();
+  if (member_ && member_.get() + size_t{kFirstKeptDescriptor} > descriptor_limit()) member_ = {};
+  if (member_) member_exit_.emplace(loop_, member_.get(), [this] { member_exited(); });
+}
+
+void RankProcess::member_exited() {
+  member_exit_.reset();
+  const pid_t exited_with_0 = member_ && has_exited_with_0(member_) ? watched_pid_ : 0;
+  member_ = {};
+  if (wrapped_ && wrapped_->pid == exited_with_0) wrapped_->exit_status = 0;  // one that calls _exit does not say so
+  read_reports();
+  // The wrapper may have started another, which says so some time before it can be watched.
+  if (member_ || (member_pid_ != watched_pid_ && !wait_status_)) return;
+  conclude_wrapped_member();
+  listener_.on_member_exit(*this);
+  stage_ = Stage::kOutside;
+  rejoin_ = Rejoin::kNever;
+  if (!wait_status_) return;
+  signal(SIGKILL);                       // whatever a member that outlived its wrapper has left behind
+  const ExitHandler on_exit = on_exit_;  // a copy, since it may destroy this object
+  on_exit(*this, *wait_status_);
+}
+
+// The two steps give a launcher that was itself stopped one pass of its loop, in which to learn that the child
+// has been continued.
+void RankProcess::time_stop(Duration limit) {
+  if (limit == 0s) return stop_.cancel();
+  stop_.set(limit, [this] { stop_.set(kVerdictHeadStart, [this] { listener_.on_long_stop(*this); }); });
+}
+
+void RankProcess::time_stops_until_joined(Duration limit) {
+  if (member_pid_ != pid_) poll_for_stop(limit, false);
+}
+
+bool RankProcess::is_stopped() const { return kernel_status_of(member_pid_).value_or(KernelStatus{}).state == 'T'; }
+
+void RankProcess::poll_for_stop(Duration limit, bool was_stopped) {
+  const bool stopped = is_stopped();
+  if (stopped != was_stopped) time_stop(stopped ? limit : 0s);
+  stop_poller_.set(kStopCheck, [=, this] { poll_for_stop(limit, stopped); });
+}
+
+void RankProcess::limit_wait_for_wrapper() {
+  if (!wrapper_deadline_.pending())
+    wrapper_deadline_.set(kForWrapperToExit, [this] { listener_.on_lingering_wrapper(*this); });
+}
+
+void RankProcess::exited(int wait_status) {
+  stop_.cancel();
+  read_reports();
+  if (member_ && is_resilient_ && WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM) {
+    wrapper_deadline_.set(kForSignalToLauncher, [this] {
+      if (!expects_sigterm_) signal(SIGKILL);
+    });
+  } else {
+    signal(SIGKILL);  // whatever it left behind
+    has_group_ = false;
+  }
+  wait_status_ = wait_status;
+  if (!member_) member_exited();
+}
+
+void RankProcess::signal(int number) const {
+  if (has_group_) ::kill(-pid_, number);
+  // The member may have left the group. If it has not, it must not get a signal that it can count twice.
+  if (member_ && number == SIGKILL) syscall(SYS_pidfd_send_signal, member_.get(), SIGKILL, nullptr, 0);
+}
+
+void RankProcess::check_for_core_dump() {
+  if (core_signal_ != 0 || wait_status_) return;
+  dump_seen_at_ = now();
+  core_signal_ = signal_being_dumped(member_pid());
+  if (core_signal_ != 0) listener_.on_core_dump(*this);
+}
+
+void RankProcess::kill() {
+  if (const int signal = wait_status_ ? 0 : signal_being_dumped(member_pid()); signal != 0) {
+    core_signal_ = signal;
+    return killer_.set(kCoreDumpCheck, [this] { kill(); });  // a wrapper may outlive the dump
+  }
+  killed_ = true;
+  signal(SIGKILL);
+}
+
+void RankProcess::kill_at(Time deadline) {
+  if (std::exchange(deadline_, deadline) == deadline) return;
+  if (deadline == kNever) return deadline_timer_.cancel();
+  deadline_timer_.set(deadline - now(), [this] { kill(); });
+}
+
+// On an overloaded machine the process may hardly have run since its verdict, and so has not seen the error yet.
+void RankProcess::kill_soon() {
+  if (killer_.pending()) return;
+  killer_.set(kTimeToReportError, [this, before = core_waits_of(member_pid())]() mutable {
+    Duration waited{};
+    for (const auto& [thread, total] : core_waits_of(member_pid())) waited += total - before[thread];
+    if (wait_status_ || waited < kStarvedFor) return kill();
+    killer_.set(kMoreTimeToReportError, [this] { kill(); });
+  });
+}
+
+}  // namespace halyard::launcher

@@ -1,0 +1,153 @@
+// One start of one rank. The launcher's child may be a wrapper, such as a shell or a profiler, in which case the
+// *member*, the process that joins the job, is a descendant of it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+
+#include "bootstrap/control.h"
+#include "launcher/core/loop.h"
+
+namespace halyard::launcher {
+
+class RankProcess {
+ public:
+  class Listener {
+   public:
+    virtual void on_report(RankProcess& process, const Report& report, Fd attachment) = 0;
+    // The member has exited, and its last report has been heard.
+    virtual void on_member_exit(RankProcess& process) = 0;
+    // The member has failed, and its wrapper has not exited in time to give the status.
+    virtual void on_lingering_wrapper(RankProcess& process) = 0;
+    virtual void on_long_stop(RankProcess& process) = 0;
+    // The member has been killed, and the kernel is writing its core dump.
+    virtual void on_core_dump(RankProcess& process) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+  // The child and the member have both exited. It may destroy the process.
+  using ExitHandler = std::function<void(RankProcess&, int wait_status)>;
+
+  // Where the member is on its way through a job. It is outside before halyard_init and after halyard_finalize.
+  enum class Stage : uint8_t { kOutside, kWaiting, kWelcomed, kWorking };
+  // The same for a process that outlives its incarnation by halyard_rejoin.
+  enum class Rejoin : uint8_t {
+    kNever,
+    kPromised,  // it is a member of an incarnation
+    kBetween,   // it has left that, and belongs to none
+    kEntering,  // it is a rank of the next, and has yet to be welcomed
+  };
+  // How a member inside a wrapper ended, if that was neither after finalizing nor with status 0.
+  struct MemberFailure {
+    std::optional<int> exit_status;  // empty if it never called exit, as when a signal killed it
+  };
+
+  RankProcess(Loop& loop, Rank rank, pid_t pid, Fd control, Listener& listener, ExitHandler on_exit);
+
+  Rank rank() const { return rank_; }
+  pid_t pid() const { return pid_; }
+  pid_t member_pid() const { return member_pid_; }  // of the latest member, or else of the child
+
+  Stage stage() const { return stage_; }
+  Rejoin rejoin() const { return rejoin_; }
+  void set_rejoin(Rejoin rejoin) { rejoin_ = rejoin; }
+  // Its latest report of kEndpoint, and the answers to it. A refusal also answers an abort.
+  const Report& application() const { return application_; }
+  void welcome(const Welcome& welcome, const Fd& table, const Fd& page);
+  void refuse(const Error& error);
+
+  void signal(int number) const;
+  // A process that is dumping core is left to finish.
+  void kill();
+  // Leaves it a moment to see the error that it is getting, and to say so.
+  void kill_soon();
+  // Replaces the time that an earlier call has set.
+  void kill_at(Time deadline);
+  bool killed() const { return killed_; }
+  // The machine is shutting down, and a wrapper that SIGTERM ends is not to take a resilient member with it.
+  void expect_sigterm() { expects_sigterm_ = true; }
+  // The child has been stopped, and may stay so for `limit`. With zero there is no limit, or it has been continued.
+  void time_stop(Duration limit);
+  // The kernel tells only a wrapper of its member's stops, so they are polled for, until a failure detector takes over.
+  void time_stops_until_joined(Duration limit);
+  bool is_stopped() const;
+  void limit_wait_for_wrapper();
+  // Tells the listener, once, if the member is dumping core.
+  void check_for_core_dump();
+  int core_signal() const { return core_signal_; }  // 0 if it has not been seen to
+  Duration dumping_for() const { return core_signal_ == 0 ? 0s : now() - dump_seen_at_; }
+  // The child has been reaped.
+  void exited(int wait_status);
+
+  // What the process has said about itself.
+
+  // It has started a job of one in a cleared environment, and has not also joined this job, as one with a helper would.
+  bool ran_alone() const { return has_started_alone_ && !reached_init_; }
+  void note_started_alone() { has_started_alone_ = true; }
+  bool is_resilient() const { return is_resilient_; }
+  bool keeps_checkpoints() const { return keeps_checkpoints_; }
+  uint64_t stands_for() const { return stands_for_; }  // a move
+  // The latest job that it was welcomed to has ended well.
+  bool has_finalized() const { return finalized_pid_ != 0; }
+  bool begins_second_job() const { return stage_ == Stage::kWaiting && finalized_pid_ == member_pid_; }
+  bool member_called_exit() const { return member_called_exit_; }  // which only one inside a wrapper says
+  const std::optional<MemberFailure>& member_failure() const { return member_failure_; }
+
+ private:
+  // A member that is not the launcher's child, and has not finalized.
+  struct WrappedMember {
+    pid_t pid;
+    std::optional<int> exit_status;
+  };
+
+  void read_reports();
+  void note(const Report& report);
+  void note_start(pid_t member);
+  void conclude_wrapped_member();
+  void adopt(const Fd& member);
+  void member_exited();
+  void poll_for_stop(Duration limit, bool was_stopped);
+
+  Loop& loop_;
+  Rank rank_;
+  pid_t pid_;
+  pid_t member_pid_ = pid_;
+  Listener& listener_;
+  ExitHandler on_exit_;
+  Fd control_;
+  std::optional<FdWatch> reports_;
+  Fd member_;              // a pidfd, if the member is not the child
+  pid_t watched_pid_ = 0;  // the member that `member_` was last opened for
+  std::optional<FdWatch> member_exit_;
+  std::optional<WrappedMember> wrapped_;
+  std::optional<MemberFailure> member_failure_;
+  std::optional<int> wait_status_;
+  bool has_group_ = true;  // or else its id may be another's by now
+
+  Timer killer_{loop_};
+  Timer deadline_timer_{loop_};
+  Timer stop_{loop_};
+  Timer stop_poller_{loop_};
+  Timer wrapper_deadline_{loop_};
+  Time deadline_ = kNever;
+  bool killed_ = false;
+  bool expects_sigterm_ = false;
+  int core_signal_ = 0;
+  Time dump_seen_at_{};  // or, until then, when it was last looked for
+
+  Stage stage_ = Stage::kOutside;
+  Rejoin rejoin_ = Rejoin::kNever;
+  Report application_;
+  pid_t finalized_pid_ = 0;
+  uint64_t stands_for_ = 0;
+  bool reached_init_ = false;
+  bool has_started_alone_ = false;
+  bool is_resilient_ = false;
+  bool will_rejoin_ = false;
+  bool keeps_checkpoints_ = false;
+  bool member_called_exit_ = false;
+};
+
+}  // namespace halyard::launcher

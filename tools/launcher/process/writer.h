@@ -1,0 +1,41 @@
+// Writes to this process's own streams, in order, on a thread that may block.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/threads.h"
+#include "launcher/core/job_options.h"
+
+namespace halyard::launcher {
+
+class Writer {
+ public:
+  Writer();
+  ~Writer();  // drops what has not been written
+
+  void write(Stream stream, std::string_view text);
+  size_t backlog();
+  int error();  // the errno of the latest write that failed
+
+ private:
+  // The thread shares it, since one that is stuck in a write is left behind.
+  struct State {
+    std::mutex mutex;
+    std::condition_variable changed;
+    std::deque<std::pair<Stream, std::string>> queue;
+    size_t queued_bytes = 0;
+    bool closing = false;
+    int error = 0;
+  };
+
+  static void run(State& state);
+
+  std::shared_ptr<State> state_ = std::make_shared<State>();
+  std::jthread thread_;
+};
+
+}  // namespace halyard::launcher

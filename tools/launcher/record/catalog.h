@@ -1,0 +1,255 @@
+// The store's part of the record: which checkpoints are saved, and which hosts hold them.
+//
+// A save, a repair and a resumption all end in the same way. Each part is spread as the world's current layout says,
+// the stores report that, and the leader commits the checkpoint under that layout.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/time.h"
+#include "launcher/record/catalog_layout.h"
+
+namespace halyard::launcher::record {
+
+struct Survey;
+
+// How long a new job waits for spares that may bring the disks that it misses.
+constexpr Duration kLateDiskTimeout = 10s;
+// One that has found nothing waits only for spares that were started before it, which call at least this often.
+constexpr Duration kEarlySpareTimeout = 2500ms;
+// How many of a world's destroyed objects are known by name.
+constexpr size_t kMostForgotten = 256;
+// The last digits of a run come from the job's id, since two jobs may see neither's files, and the same time.
+constexpr uint64_t kRunsPerSecond = 1'000'000;
+
+using ObjectId = uint64_t;
+
+// Orders the checkpoints of one object.
+struct Stamp {
+  uint64_t run = 0;
+  uint64_t incarnation = 0;
+  uint64_t count = 0;
+  auto operator<=>(const Stamp&) const = default;
+};
+
+struct CheckpointId {
+  WorldId world = 0;
+  ObjectId object = 0;
+  Stamp stamp;
+  HALYARD_FIELDS(world, object, stamp)
+  auto operator<=>(const CheckpointId&) const = default;
+};
+
+// What all the parts of a checkpoint have in common.
+struct Checkpoint {
+  CheckpointId id;
+  uint64_t step = 0;
+  uint32_t members = 0;
+  Rank world_ranks = 0;
+  Redundancy redundancy;
+  JobId lineage = 0;  // the job that began from the initial state, of those that have resumed from each other
+  HALYARD_FIELDS(id, step, members, world_ranks, redundancy, lineage)
+};
+
+// An object's latest checkpoint.
+struct Saved {
+  Checkpoint checkpoint;
+  Serial layout = kNoSerial;  // an earlier job's has none until it has been checked and spread over this one
+  uint64_t digest = 0;        // of the manifest: the sum of a hash of each part's rank, size and checksum
+  std::vector<RankRange> ranks;
+  bool on_disk = false;
+  std::string remark;  // for the ranks: why it is not on disk, or what its resumption had to do without
+  // Without a layout, the hosts that have each part on their disks. It is empty if too few have been found.
+  std::map<Rank, std::vector<Token>> sources;
+  HALYARD_FIELDS(checkpoint, layout, digest, ranks, on_disk, remark, sources)
+
+  bool is_missing() const { return layout == kNoSerial && sources.empty(); }
+};
+
+struct FailedSave {
+  Stamp stamp;
+  std::string reason;
+  HALYARD_FIELDS(stamp, reason)
+};
+
+struct StoredObject {
+  std::optional<Saved> saved;
+  std::optional<FailedSave> failed;  // nothing up to this one can be committed any more
+  std::vector<Stamp> on_disk;        // the two newest whose files are whole, the newer first
+  bool runs_again = false;           // an earlier incarnation had destroyed it
+  bool is_of_other_command = false;  // `saved` is an earlier job's, which had other arguments
+  HALYARD_FIELDS(saved, failed, on_disk, runs_again, is_of_other_command)
+};
+
+// The last checkpoint of an object that has been destroyed.
+struct Forgotten {
+  ObjectId object = 0;
+  Stamp stamp;
+  uint64_t step = 0;
+};
+
+// The checkpoints of one world.
+struct Shelf {
+  uint64_t run = 0;     // zero until a rank has asked for something; from then on no other job's object is taken up
+  std::string refusal;  // why the disks could not be searched
+  std::map<Serial, StoreLayout> layouts;  // those in use; the last is the current one
+  std::map<ObjectId, StoredObject> objects;
+  std::vector<Forgotten> forgotten;  // the first, which a restart comes to first, and the latest
+  Incarnation forgetting = 0;        // the latest incarnation to have destroyed any
+  uint64_t forgotten_lately = 0;     // how many that one has
+  uint64_t forgotten_before = 0;     // the most that an earlier one had
+  HALYARD_FIELDS(run, refusal, layouts, objects, forgotten, forgetting, forgotten_lately, forgotten_before)
+
+  const Forgotten* find_forgotten(ObjectId object) const;
+  Serial current_layout() const { return layouts.empty() ? kNoSerial : layouts.rbegin()->first; }
+};
+
+struct Catalog {
+  bool surveyed = false;  // the founders have said what their disks hold
+  Serial last_serial = kNoSerial;
+  std::map<Serial, Ring> rings;  // those in use
+  std::map<WorldId, Shelf> shelves;
+  HALYARD_FIELDS(surveyed, last_serial, rings, shelves)
+
+  // Each gives an empty one if there is none.
+  const Shelf& shelf(WorldId world) const;
+  const StoredObject& object(WorldId world, ObjectId object) const;
+  const Ring& latest_ring() const;
+
+  // Whether no rank can yet have been given the object's state, or been told that it has none.
+  bool may_resume(WorldId world, ObjectId id) const;
+  const Ring& ring_of(WorldId world, Serial layout) const { return rings.at(shelf(world).layouts.at(layout).ring); }
+  std::vector<Holder> holders(const Checkpoint& checkpoint, Serial layout, Rank rank) const;
+};
+
+// The parts of one checkpoint that a store has spread: every holder under `layout` has acknowledged its shard.
+struct SpreadParts {
+  Checkpoint checkpoint;
+  Serial layout = kNoSerial;
+  std::vector<Rank> ranks;
+  uint64_t digest = 0;  // their share of Saved::digest
+  bool is_repair = false;
+  bool is_first_step = false;
+  bool on_disk = true;
+  std::string disk_error;
+  std::string error;  // why some other part cannot be spread
+  HALYARD_FIELDS(checkpoint, layout, ranks, digest, is_repair, is_first_step, on_disk, disk_error, error)
+};
+
+constexpr const char* kDifferentSteps = "its members have saved different steps";
+
+// What a host writes beside its files once their checkpoint is committed.
+struct Receipt {
+  // A voter holds it in the place of a host index. A host that has handed its shards on has no role.
+  enum class Role : uint8_t { kNone, kSpare, kVoter };
+
+  uint64_t run = 0;  // with `layout`, it orders the receipts of one checkpoint
+  Serial layout = kNoSerial;
+  uint32_t holders = 0;
+  uint32_t voters = 0;
+  uint32_t disks_lost = 0;  // how many of the holders a later job can do without, whichever they are
+  Role role = Role::kNone;
+  HALYARD_FIELDS(run, layout, holders, voters, disks_lost, role)
+};
+
+struct HeldShards {
+  RankRange ranks;
+  Shard shard;
+  HALYARD_FIELDS(ranks, shard)
+};
+
+// What a store has found on its disk of an earlier job's checkpoint.
+struct Finding {
+  Checkpoint checkpoint;
+  bool same_command = false;
+  std::optional<Receipt> receipt;
+  std::vector<HeldShards> held;
+  HALYARD_FIELDS(checkpoint, same_command, receipt, held)
+};
+
+// What one host's store repeats to the leader.
+struct StoreReport {
+  bool searching = false;      // it has yet to read its disk
+  std::string search_error;    // why it could not
+  uint64_t least_run = 0;      // above every run on its disk
+  std::vector<WorldId> asked;  // those whose ranks wait for Shelf::run
+  std::vector<Finding> findings;
+  std::vector<Checkpoint> unreadable;  // of these it knows only the id and the step, from a file's name
+  std::vector<SpreadParts> spread;
+
+  struct Destroyed {
+    WorldId world = 0;
+    Incarnation incarnation = 0;
+    ObjectId object = 0;
+    uint32_t members = 0;
+    uint32_t here = 0;  // how many of them have destroyed it on this host
+  };
+  std::vector<Destroyed> destroyed;
+  HALYARD_FIELDS(searching, search_error, least_run, asked, findings, unreadable, spread, destroyed)
+};
+
+struct CatalogChange {
+  struct Surveyed {
+    HALYARD_FIELDS()
+  };
+  // Takes up an earlier job's checkpoint.
+  struct Resume {
+    Saved saved;
+    std::vector<Stamp> on_disk;
+    bool is_of_other_command = false;
+    HALYARD_FIELDS(saved, on_disk, is_of_other_command)
+  };
+  struct BeginRun {
+    uint64_t run = 0;
+    std::string refusal;
+    HALYARD_FIELDS(run, refusal)
+  };
+  // Every launcher works the layout out from its record.
+  struct NewLayout {
+    HALYARD_FIELDS()
+  };
+  // Saved::ranks is empty if the catalog knows them.
+  struct Commit {
+    Saved saved;
+    bool is_first_step = false;  // see StoreRequest::Kind::kBegin
+    HALYARD_FIELDS(saved, is_first_step)
+  };
+  struct Fail {
+    ObjectId object = 0;
+    FailedSave failed;
+    HALYARD_FIELDS(object, failed)
+  };
+  struct Forget {
+    ObjectId object = 0;
+    Incarnation incarnation = 0;
+    HALYARD_FIELDS(object, incarnation)
+  };
+  // The world is no longer in the record.
+  struct DropShelf {
+    HALYARD_FIELDS()
+  };
+
+  WorldId world = 0;
+  std::variant<Surveyed, Resume, BeginRun, NewLayout, Commit, Fail, Forget, DropShelf> what;
+  HALYARD_FIELDS(world, what)
+};
+
+// Every launcher applies each change, with the same result. One that no longer fits the record does nothing.
+void apply(Record& record, const CatalogChange& change);
+// The leader asks for these whenever the record or a report has changed, and some times a second.
+std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& survey);
+// Whether a live checkpoint still counts on that host, so that it may not leave.
+bool store_needs(const Record& record, Token host);
+// Whether the stores are to spread it again: over other holders, or onto their disks for a drain that waits for that.
+bool needs_repair(const Record& record, const Saved& saved);
+
+bool is_running(const Record& record, WorldId world, uint64_t incarnation);
+// Whether a save that has not been committed still may be.
+bool may_commit(const Record& record, const CheckpointId& id);
+// Whether the world has ranks and holders, but not the layout for them. `ring` is what `ring_for` gives.
+bool needs_layout(const Record& record, WorldId world, const Ring& ring);
+// How many hosts' loss both the checkpoint and the keepers' majority survive.
+int hosts_lost_survived(const Record& record, const Saved& saved);
+
+}  // namespace halyard::launcher::record

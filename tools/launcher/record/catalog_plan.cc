@@ -1,0 +1,148 @@
+// What the leader makes of the stores' reports.
+#include <set>
+
+#include "launcher/record/catalog_resume.h"
+#include "launcher/record/report.h"
+
+namespace halyard::launcher::record {
+namespace {
+
+using CatalogChanges = std::vector<CatalogChange>;
+
+StoreReports reports_of_members(const Record& record, const Survey& survey) {
+  StoreReports reports;
+  for (const auto& [token, member] : record.members)
+    if (const Observation* seen = survey.of(token)) reports.push_back({&member, &seen->report.store});
+  return reports;
+}
+
+// "Nothing was saved" takes the word of every member, or in the end that of a majority.
+bool disks_are_known(const Record& record, const StoreReports& reports, bool has_waited) {
+  if (std::ranges::any_of(reports, [](const StoreOf& each) { return each.store->searching; })) return false;
+  return reports.size() == record.members.size() || (has_waited && 2 * reports.size() > record.members.size());
+}
+
+bool has_found_every_disk(const Shelf& shelf) {
+  const auto lacks_nothing = [](const auto& each) { return each.second.saved && each.second.saved->remark.empty(); };
+  return !shelf.objects.empty() && std::ranges::all_of(shelf.objects, lacks_nothing);
+}
+
+void plan_runs(const Record& record, const StoreReports& reports, Duration waited, CatalogChanges& changes) {
+  CatalogChange::BeginRun begin{.run = 1};
+  std::set<WorldId> asked;
+  for (const auto& [member, store] : reports) {
+    begin.run = std::max(begin.run, store->least_run);
+    if (begin.refusal.empty() && member->index != kNoHost) begin.refusal = store->search_error;
+    asked.insert(store->asked.begin(), store->asked.end());
+  }
+  const bool has_disks = begin.run > 1;
+  const bool awaits_spares = has_disks && (record.hosts > 1 || record.restarts > 0) && waited < kEarlySpareTimeout;
+  begin.run = round_up(begin.run, kRunsPerSecond) + record.job % kRunsPerSecond;
+  for (const WorldId world : asked) {
+    const Shelf& shelf = record.catalog.shelf(world);
+    if (record.worlds.contains(world) && shelf.run == 0 && (!awaits_spares || has_found_every_disk(shelf)))
+      changes.push_back({world, begin});
+  }
+}
+
+std::vector<RankRange> as_rank_ranges(std::vector<Rank> ranks) {
+  std::ranges::sort(ranks);
+  std::vector<RankRange> ranges;
+  for (const Rank rank : ranks) {
+    if (ranges.empty() || ranges.back().end() != rank) ranges.push_back({.first = rank});
+    ++ranges.back().count;
+  }
+  return ranges;
+}
+
+// Under one layout each part is reported by one host: a save's by its rank's, and a repair's by its owner.
+std::map<CheckpointId, SpreadParts> sum_spread_parts(const Record& record, const StoreReports& reports) {
+  std::map<CheckpointId, SpreadParts> sums;
+  for (const auto& [member, store] : reports) {
+    for (const SpreadParts& parts : store->spread) {
+      const CheckpointId& id = parts.checkpoint.id;
+      if (parts.layout != record.catalog.shelf(id.world).current_layout()) continue;
+      const auto [entry, is_first] = sums.try_emplace(id, parts);
+      if (is_first) continue;
+      SpreadParts& sum = entry->second;
+      sum.ranks.insert(sum.ranks.end(), parts.ranks.begin(), parts.ranks.end());
+      sum.digest += parts.digest;
+      sum.is_first_step |= parts.is_first_step;
+      sum.on_disk &= parts.on_disk;
+      if (sum.disk_error.empty()) sum.disk_error = parts.disk_error;
+      if (sum.error.empty()) sum.error = parts.error;
+      if (parts.checkpoint.step != sum.checkpoint.step) sum.error = kDifferentSteps;
+    }
+  }
+  return sums;
+}
+
+void plan_commit(const Record& record, const SpreadParts& sum, CatalogChanges& changes) {
+  const CheckpointId& id = sum.checkpoint.id;
+  const StoredObject& object = record.catalog.object(id.world, id.object);
+  const bool is_repair = object.saved && object.saved->checkpoint.id == id;
+  const bool is_resumption = is_repair && object.saved->layout == kNoSerial;
+  if (is_repair != sum.is_repair) return;
+  if (is_repair ? !needs_repair(record, *object.saved) : !may_commit(record, id)) return;
+  if (!sum.error.empty()) {
+    // No rank waits for any other repair, and the stores try it again.
+    if (!is_repair || (is_resumption && !object.failed))
+      changes.push_back({id.world, CatalogChange::Fail{id.object, {id.stamp, sum.error}}});
+    return;
+  }
+  if (sum.ranks.size() != sum.checkpoint.members) return;
+  if (is_repair && !is_resumption && sum.digest != object.saved->digest) return;
+  if (is_repair && object.saved->layout == sum.layout && !sum.on_disk) return;
+  Saved saved{.checkpoint = sum.checkpoint,
+              .layout = sum.layout,
+              .digest = sum.digest,
+              .on_disk = sum.on_disk,
+              .remark = sum.disk_error};
+  if (!object.saved || object.saved->layout == kNoSerial || object.saved->checkpoint.members != sum.checkpoint.members)
+    saved.ranks = as_rank_ranges(sum.ranks);
+  changes.push_back({id.world, CatalogChange::Commit{std::move(saved), sum.is_first_step}});
+}
+
+void plan_forgetting(const Record& record, const StoreReports& reports, CatalogChanges& changes) {
+  std::map<std::pair<WorldId, ObjectId>, uint32_t> sums;
+  for (const auto& [member, store] : reports) {
+    for (const StoreReport::Destroyed& each : store->destroyed) {
+      if (!is_running(record, each.world, each.incarnation)) continue;
+      if (!record.catalog.shelf(each.world).objects.contains(each.object)) continue;
+      if ((sums[{each.world, each.object}] += each.here) == each.members)
+        changes.push_back({each.world, CatalogChange::Forget{each.object, each.incarnation}});
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& survey) {
+  CatalogChanges changes;
+  const StoreReports reports = reports_of_members(record, survey);
+  const Duration waited = survey.now - survey.leading_since;
+  const bool has_waited = waited >= kLateDiskTimeout / 2;
+  if (disks_are_known(record, reports, has_waited)) {
+    changes = plan_resumptions(record, reports, has_waited);
+    if (!record.catalog.surveyed) changes.push_back({0, CatalogChange::Surveyed{}});
+    plan_runs(record, reports, waited, changes);
+  }
+  if (record.catalog.shelves.empty()) return changes;
+
+  const Ring ring = ring_for(record, record.catalog.latest_ring());
+  std::set<WorldId> laid_out;
+  for (const auto& [world, shelf] : record.catalog.shelves) {
+    if (!record.worlds.contains(world))
+      changes.push_back({world, CatalogChange::DropShelf{}});
+    else if (needs_layout(record, world, ring))
+      changes.push_back({world, CatalogChange::NewLayout{}});
+    else
+      laid_out.insert(world);
+  }
+  for (const auto& [id, sum] : sum_spread_parts(record, reports))
+    if (laid_out.contains(id.world)) plan_commit(record, sum, changes);
+  plan_forgetting(record, reports, changes);
+  return changes;
+}
+
+}  // namespace halyard::launcher::record

@@ -1,0 +1,121 @@
+#include "launcher/record/change.h"
+
+#include <set>
+
+#include "launcher/record/thresholds.h"
+
+namespace halyard::launcher::record {
+namespace {
+
+template <typename Item>
+void add_to_latest(std::vector<Item>& latest, const Item& item) {
+  if (latest.size() == kAnswersKept) latest.erase(latest.begin());
+  latest.push_back(item);
+}
+
+void carry_out(Record& record, const SetMember& change) {
+  const Token host = change.member.token();
+  record.members[host] = change.member;
+  std::erase_if(record.departures, [&](const Departure& each) { return each.host == host; });
+}
+
+void carry_out(Record& record, const Departure& departure) {
+  record.members.erase(departure.host);
+  add_to_latest(record.departures, departure);
+  if (departure.lost) return;
+  for (auto& [id, world] : record.worlds)
+    std::erase_if(world.stragglers, [&](const Straggler& each) { return each.host == departure.host; });
+}
+
+void carry_out(Record& record, const Refusal& refusal) { add_to_latest(record.refusals, refusal); }
+
+void carry_out(Record& record, const SetKeepers& change) { record.keepers = change.keepers; }
+
+void carry_out(Record& record, const AskToMove& change) {
+  record.worlds.at(change.world).move = change.wanted ? record.version : 0;
+}
+
+void carry_out(Record& record, const Close& change) {
+  World& world = record.worlds.at(change.world);
+  HALYARD_ASSERT(!world.closed);
+  world.closed = true;
+  world.closed_in = record.version;
+  world.cause = change.cause;
+  world.move = 0;
+  const std::vector<Token> hosts = world.hosts();
+  const std::set<Token> used(hosts.begin(), hosts.end());
+  std::erase_if(world.stragglers, [&](const Straggler& each) { return used.contains(each.host); });
+  for (const Token host : hosts) world.stragglers.push_back({host, change.after_closing});
+}
+
+void carry_out(Record& record, const Open& change) {
+  World& world = record.worlds.at(change.world);
+  reopen(world, change);
+  if (record.has_tasks()) return;
+  world.former.clear();
+  world.placement = change.guests;
+  for (const auto& [host, member] : record.members)
+    if (member.index != kNoHost)
+      world.placement.push_back({host, member.index, block_of(member.index, record.ranks, record.hosts)});
+  std::ranges::sort(world.placement, {}, [](const Share& share) { return share.ranks.first; });
+}
+
+void carry_out(Record& record, const Place& change) {
+  Tasks& tasks = record.tasks;
+  if (!record.worlds.contains(change.task)) {
+    HALYARD_ASSERT(change.task == tasks.next);
+    tasks.next = tasks.done.first_missing(change.task + 1);
+  }
+  World& world = record.worlds[change.task];
+  HALYARD_ASSERT(world.waits());
+  world.ranks = tasks.ranks;
+  world.placement = change.placement;
+  world.former.clear();
+}
+
+void carry_out(Record& record, const TaskEnding& ending) {
+  if (ending.cause.exit_status == 0) {
+    record.note_progress(ending.task);
+    record.tasks.done.add(ending.task);
+  } else {
+    record.tasks.failed.add(ending.task);
+    add_to_latest(record.tasks.failures, ending);
+  }
+  record.worlds.erase(ending.task);
+}
+
+void carry_out(Record& record, const DoneEarlier& change) {
+  record.tasks.done.add(change.tasks);
+  record.tasks.next = record.tasks.done.first_missing(record.tasks.next);
+}
+
+void carry_out(Record& record, const Release& change) { record.worlds.at(change.world).stragglers.clear(); }
+
+void carry_out(Record& record, const NoteFlaw& change) { record.flaw = change.flaw; }
+
+void carry_out(Record& record, const End& change) { record.ending = change.cause; }
+
+void carry_out(Record& record, const CatalogChange& change) { record::apply(record, change); }
+
+}  // namespace
+
+void reopen(World& world, const Open& change) {
+  HALYARD_ASSERT(world.closed);
+  world.closed = false;
+  world.cause = change.cause;
+  world.incarnation += 1;
+  world.shown += change.met;
+  world.failures += change.counts;
+  world.restarts_in_a_row += change.counts;
+  for (const Straggler& sooner : change.sooner)
+    std::ranges::replace(world.stragglers, sooner.host, sooner, &Straggler::host);
+  world.former = std::exchange(world.placement, {});
+}
+
+void advance(Record& record, const Entry& entry) {
+  HALYARD_ASSERT(!record.ending);
+  record.version += 1;
+  for (const Change& change : entry) std::visit([&](const auto& each) { carry_out(record, each); }, change);
+}
+
+}  // namespace halyard::launcher::record

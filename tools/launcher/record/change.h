@@ -1,0 +1,81 @@
+// The steps by which the record changes.
+#pragma once
+
+#include "launcher/record/record.h"
+
+namespace halyard::launcher::record {
+
+// Admits a launcher, or changes what is known of a member.
+struct SetMember {
+  Member member;
+  HALYARD_FIELDS(member)
+};
+
+struct SetKeepers {
+  std::vector<Token> keepers;
+  HALYARD_FIELDS(keepers)
+};
+
+struct AskToMove {
+  WorldId world = 0;
+  bool wanted = true;  // or it is called off
+  HALYARD_FIELDS(world, wanted)
+};
+
+// Every host of the incarnation becomes a straggler.
+struct Close {
+  WorldId world = 0;
+  Cause cause;
+  Duration after_closing{};  // as in Straggler
+  HALYARD_FIELDS(world, cause, after_closing)
+};
+
+// Each index's ranks go to its holder, so only the others are listed. A task waits until it is placed.
+struct Open {
+  WorldId world = 0;
+  std::vector<Share> guests;
+  // The rest are about the incarnation before.
+  Cause cause;
+  bool met = false;
+  bool counts = false;            // against --restarts
+  std::vector<Straggler> sooner;  // its hosts whose processes are known to end otherwise than Close said
+  HALYARD_FIELDS(world, guests, cause, met, counts, sooner)
+};
+
+// Gives hosts to a task that waits, or begins the next of the queue.
+struct Place {
+  WorldId task = 0;
+  std::vector<Share> placement;
+  HALYARD_FIELDS(task, placement)
+};
+
+struct DoneEarlier {
+  TaskSet tasks;
+  HALYARD_FIELDS(tasks)
+};
+
+// No process of an earlier incarnation is left.
+struct Release {
+  WorldId world = 0;
+  HALYARD_FIELDS(world)
+};
+
+struct NoteFlaw {
+  std::string flaw;
+  HALYARD_FIELDS(flaw)
+};
+
+struct End {
+  Cause cause;
+  HALYARD_FIELDS(cause)
+};
+
+using Change = std::variant<SetMember, Departure, Refusal, SetKeepers, AskToMove, Close, Open, Release, NoteFlaw, End,
+                            CatalogChange, Place, TaskEnding, DoneEarlier>;
+using Entry = std::vector<Change>;  // what makes one version from the one before
+
+void advance(Record& record, const Entry& entry);
+// What Open does to any world. It leaves it waiting.
+void reopen(World& world, const Open& change);
+
+}  // namespace halyard::launcher::record

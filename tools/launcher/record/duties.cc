@@ -1,0 +1,66 @@
+#include "launcher/record/duties.h"
+
+namespace halyard::launcher::record {
+
+Duties::Order Duties::review(const Record& record, const Facts& facts) {
+  const auto found = record.worlds.find(report_.world);
+  const World* world = found == record.worlds.end() ? nullptr : &found->second;
+  is_placed_ = world && world->uses(self_);
+  if (is_placed_ && world->incarnation != report_.incarnation)
+    report_ = {.world = report_.world, .incarnation = world->incarnation};
+
+  const Order order = advance(record, is_placed_ ? world : nullptr, facts);
+  const bool is_running = state_ == State::kRunning;
+  may_admit_ = is_running && facts.has_lease && world && world->stragglers.empty();
+  report_.oldest_process = facts.has_processes || order == Order::kStart ? started_ : kNoIncarnation;
+  report_.watched = is_running && facts.watched;
+  report_.congested = report_.watched && facts.congested;
+  report_.waits_in_init = is_running && facts.waits_in_init;
+  report_.move = world ? world->move : 0;
+  report_.readiness = is_running ? facts.readiness : WorldReport::Readiness::kIdle;
+  return order;
+}
+
+// `world` is null unless it is placed here.
+Duties::Order Duties::advance(const Record& record, const World* world, const Facts& facts) {
+  const bool is_open = world && !world->closed && !record.ending;
+  if (state_ == State::kRunning && !(is_open && world->incarnation == started_)) {
+    state_ = State::kEnding;
+    return Order::kEnd;
+  }
+  const bool may_outlive_lease =
+      (facts.watched || facts.has_just_finalized) && !(record.has_tasks() && facts.is_long_unleased);
+  // Once the job has ended, no incarnation can follow that these processes might disturb.
+  const bool needs_lease = record.outlives_failures() && !record.ending && facts.has_processes &&
+                           (state_ == State::kEnding || (state_ == State::kRunning && !may_outlive_lease));
+  if (needs_lease && !facts.has_lease) {
+    const Member* member = record.member(self_);
+    const std::string name = member && member->index != kNoHost ? fmt::format("host {}", member->index) : "a host";
+    note_failure({.kind = Cause::Kind::kConsequence, .host = self_, .text = name + " lost touch with the job"});
+    state_ = State::kKilled;
+    return Order::kKill;
+  }
+  if (state_ != State::kRunning && !facts.has_processes) state_ = State::kIdle;
+  if (state_ == State::kIdle && is_open && world->incarnation != started_ && facts.has_lease && facts.can_start &&
+      (!record.has_tasks() || world->stragglers.empty())) {
+    started_ = world->incarnation;
+    state_ = State::kRunning;
+    return Order::kStart;
+  }
+  return Order::kNone;
+}
+
+void Duties::note_phase(WorldReport::Phase phase) {
+  if (report_.incarnation == started_) report_.phase = std::max(report_.phase, phase);
+}
+
+void Duties::note_failure(const Cause& cause) {
+  if (report_.incarnation == started_ && (!report_.failure || cause.kind > report_.failure->kind))
+    report_.failure = cause;
+}
+
+void Duties::note_silent(Token host) {
+  if (report_.incarnation == started_ && std::ranges::count(report_.silent, host) == 0) report_.silent.push_back(host);
+}
+
+}  // namespace halyard::launcher::record

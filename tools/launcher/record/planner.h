@@ -1,0 +1,25 @@
+// Decides the record's next version. Only the leader has one.
+#pragma once
+
+#include "launcher/record/member_plan.h"
+#include "launcher/record/task_plan.h"
+#include "launcher/record/world_plan.h"
+
+namespace halyard::launcher::record {
+
+class Planner {
+ public:
+  // The entry is empty if nothing is to change now.
+  Entry plan(const Record& record, const Survey& survey, const Periods& periods);
+
+ private:
+  Entry next_step(const Situation& situation);
+  Entry next_steps_of_tasks(const Situation& situation);
+
+  std::map<WorldId, WorldTimes> times_;
+  WantedKeepers wanted_keepers_;
+  TaskPlan tasks_;
+  Time next_task_entry_ = kLongAgo;
+};
+
+}  // namespace halyard::launcher::record

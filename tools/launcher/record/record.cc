@@ -1,0 +1,75 @@
+#include "launcher/record/record.h"
+
+#include <set>
+
+#include "base/digest.h"
+#include "launcher/record/thresholds.h"
+
+namespace halyard::launcher::record {
+
+const Share& World::share_of(Rank rank) const {
+  HALYARD_ASSERT(rank >= 0 && rank < ranks);
+  return *std::ranges::partition_point(placement, [&](const Share& share) { return share.ranks.end() <= rank; });
+}
+
+std::vector<Rank> World::ranks_on(Token host) const {
+  std::vector<Rank> found;
+  for (const Share& share : placement)
+    for (Rank rank = share.ranks.first; share.host == host && rank < share.ranks.end(); ++rank) found.push_back(rank);
+  return found;
+}
+
+std::vector<Token> World::hosts() const {
+  std::set<Token> seen;
+  std::vector<Token> found;
+  for (const Share& share : placement)
+    if (seen.insert(share.host).second) found.push_back(share.host);
+  return found;
+}
+
+const Member* Record::member(Token token) const {
+  const auto found = members.find(token);
+  return found == members.end() ? nullptr : &found->second;
+}
+
+const Departure* Record::departure_of(Token token) const {
+  const auto found = std::ranges::find(departures, token, &Departure::host);
+  return found == departures.end() ? nullptr : &*found;
+}
+
+bool Record::has_drain() const {
+  return std::ranges::any_of(members, [](const auto& each) { return each.second.leaving == Member::Leaving::kDrain; });
+}
+
+void Record::note_progress(WorldId id) {
+  World& world = worlds.at(id);
+  world.restarts_in_a_row = 0;
+  for (const Share& share : world.placement)
+    if (const auto found = members.find(share.host); found != members.end()) found->second.blames = 0;
+}
+
+Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, const Tasks& tasks) {
+  Record record{.job = job, .version = 1, .ranks = ranks, .hosts = static_cast<HostIndex>(founders.size())};
+  World& world = record.worlds[0] = {.ranks = ranks};
+  for (HostIndex index = 0; index < record.hosts; ++index) {
+    const Applicant& founder = founders[index];
+    record.restarts = std::max(record.restarts, founder.restarts);
+    record.commands.push_back(founder.command);
+    record.members[founder.contact.token] = {.applicant = founder, .index = index, .proven = true};
+    world.placement.push_back({founder.contact.token, index, block_of(index, ranks, record.hosts)});
+  }
+  record.tasks = tasks;
+  if (record.has_tasks()) record.worlds.clear();
+  // Evenly spread, since adjacent hosts tend to fail together.
+  const size_t keepers = std::min(founders.size(), kMostKeepers);
+  for (size_t keeper = 0; keeper < keepers; ++keeper)
+    record.keepers.push_back(founders[keeper * founders.size() / keepers].contact.token);
+  return record;
+}
+
+JobId job_id_of(const Record& record, WorldId world) {
+  const JobId first = mix(record.job, world, 0);
+  return first >> 32 << 32 | static_cast<uint32_t>(first + record.worlds.at(world).incarnation);
+}
+
+}  // namespace halyard::launcher::record

@@ -1,0 +1,128 @@
+// The record: everything on which the launchers of a job agree. Each keeps a copy. It changes only by entries that a
+// majority of its keepers has accepted, so two copies of one version are equal.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "base/time.h"
+#include "launcher/core/blocks.h"
+#include "launcher/record/catalog.h"
+#include "launcher/record/tasks.h"
+
+namespace halyard::launcher::record {
+
+// A launcher that belongs to the job.
+struct Member {
+  enum class Leaving : uint8_t { kNo, kDrain, kNotice };
+
+  Applicant applicant;
+  HostIndex index = kNoHost;  // a spare has none
+  Leaving leaving = Leaving::kNo;
+  bool shunned = false;  // it is slow, or incarnations keep failing there, so it gets ranks only if no other host can
+  bool proven = false;   // it founded the job, or its ranks have come through halyard_init
+  uint32_t blames = 0;   // the cuts and failed starts in a row that it has had a part in, or the failed tasks
+  bool silent = false;   // with tasks: it is given no shards, while its own tasks may only be behind a full link
+  HALYARD_FIELDS(applicant, index, leaving, shunned, proven, blames, silent)
+
+  Token token() const { return applicant.contact.token; }
+  bool stays() const { return leaving == Leaving::kNo; }
+};
+
+// Ranks that run on one host. A host with guests has several shares.
+struct Share {
+  Token host = kNoToken;
+  HostIndex index = 0;  // the host's, when the incarnation was opened
+  RankRange ranks;
+  HALYARD_FIELDS(host, index, ranks)
+};
+
+// A host that may still have processes of a closed incarnation.
+struct Straggler {
+  Token host = kNoToken;
+  Duration after_closing{};     // if it stays silent, they have ended this long after the closing, and after its lease
+  bool may_be_watched = false;  // its task was cut off whole, and so goes on for kWatchedBeyondLease
+  HALYARD_FIELDS(host, after_closing, may_be_watched)
+};
+
+struct World {
+  Rank ranks = 0;
+  Incarnation incarnation = 0;   // counts every start
+  Incarnation shown = 0;         // what halyard_incarnation gives: it counts only the starts whose ranks met
+  std::vector<Share> placement;  // in the order of the ranks; empty while a task waits for room
+  std::vector<Share> former;     // while it waits: the placement before
+  // No rank is let through halyard_init until this is empty.
+  std::vector<Straggler> stragglers;
+  // If it is not zero, the ranks are to save and stand still. It is the version that asked for that.
+  Version move = 0;
+  bool closed = false;
+  // Of the latest closing, which may be that of the incarnation before. The cause is provisional while `closed`.
+  Version closed_in = 0;
+  Cause cause;
+  uint32_t failures = 0;           // the restarts so far, without the moves
+  uint32_t restarts_in_a_row = 0;  // those since the latest progress
+  HALYARD_FIELDS(ranks, incarnation, shown, placement, former, stragglers, move, closed, closed_in, cause, failures,
+                 restarts_in_a_row)
+
+  bool is_open(Incarnation which) const { return !closed && which == incarnation; }
+  bool uses(Token host) const { return std::ranges::count(placement, host, &Share::host) > 0; }
+  bool waits() const { return placement.empty(); }
+  const Share& share_of(Rank rank) const;
+  bool runs_on(Rank rank, Token host) const { return !waits() && share_of(rank).host == host; }
+  std::vector<Rank> ranks_on(Token host) const;
+  std::vector<Token> hosts() const;  // each once, in the order of their first ranks
+};
+
+// A launcher that is no longer a member.
+struct Departure {
+  Token host = kNoToken;
+  HostIndex index = kNoHost;
+  bool lost = false;    // it fell silent, and may come back as a spare; otherwise it is free to exit
+  Version version = 0;  // the first without it
+  HALYARD_FIELDS(host, index, lost, version)
+};
+
+struct Refusal {
+  uint64_t drain = 0;  // DrainRequest::id
+  std::string reason;
+  HALYARD_FIELDS(drain, reason)
+};
+
+struct Record {
+  JobId job = 0;
+  Version version = 0;
+  Rank ranks = 0;
+  HostIndex hosts = 0;
+  uint32_t restarts = 0;           // the most that any founder allows
+  std::vector<uint64_t> commands;  // for each index, its founder's Applicant::command
+  std::map<Token, Member> members;
+  std::vector<Token> keepers;  // a majority of these decides the next version
+  std::map<WorldId, World> worlds;
+  std::vector<Departure> departures;  // the latest ones
+  std::vector<Refusal> refusals;      // likewise
+  Tasks tasks;
+  Catalog catalog;
+  std::string flaw;             // the first HostReport::flaw, which outlives its host
+  std::optional<Cause> ending;  // with the status of every launcher; no version follows it
+  HALYARD_FIELDS(job, version, ranks, hosts, restarts, commands, members, keepers, worlds, departures, refusals, tasks,
+                 catalog, flaw, ending)
+
+  bool has_tasks() const { return tasks.count > 0; }
+  // The job goes on after a failure, by a restart or with its other tasks.
+  bool outlives_failures() const { return restarts > 0 || has_tasks(); }
+  const Member* member(Token token) const;
+  const Departure* departure_of(Token token) const;
+  bool is_keeper(Token token) const { return std::ranges::count(keepers, token) > 0; }
+  bool has_drain() const;
+  // A world has saved work that no earlier incarnation had.
+  void note_progress(WorldId world);
+};
+
+// The first version, which every founder works out for itself. `founders` are in the order of their indices.
+Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, const Tasks& tasks = {});
+
+// The id that an incarnation's ranks put in their handshakes and datagrams, so that nothing crosses to another.
+// The upper half, which users see, is the same for all of a world's, and the lower counts them.
+JobId job_id_of(const Record& record, WorldId world);
+
+}  // namespace halyard::launcher::record

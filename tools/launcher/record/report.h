@@ -1,0 +1,101 @@
+// What each launcher tells the leader of the keepers. It is state and not news: it is repeated whole, and a new leader
+// needs nothing else.
+#pragma once
+
+#include "launcher/record/record.h"
+
+namespace halyard::launcher::record {
+
+constexpr Incarnation kNoIncarnation = std::numeric_limits<Incarnation>::max();
+
+// A launcher has one for each world that is placed on it, or of which it still has a process. Its duties are these.
+//
+// 1. It starts its ranks of an open incarnation once, when its own processes of earlier ones have gone.
+// 2. It lets them through halyard_init only while it has a lease, and the world has no stragglers.
+// 3. It ends them within kGraceBeforeRestart of seeing that their incarnation is not open.
+// 4. When its lease runs out in a job with restarts, it kills them at once and reports a kConsequence, unless they are
+//    `watched`. Then it does so as soon as they no longer are. It starts none without a lease.
+//
+// A task can be cut off whole, and its program need not call halyard_init. So its ranks are not even started while
+// there are stragglers, and watched ones outlive the lease only by kWatchedBeyondLease.
+struct WorldReport {
+  // How far its ranks have come. It never goes back, and stays when they have failed.
+  enum class Phase : uint8_t {
+    kStarting,
+    kMet,       // they have been given the table of endpoints
+    kFinished,  // all have exited with 0, and their output is written
+  };
+  enum class Readiness : uint8_t {
+    kBusy,      // a move would now lose work
+    kIdle,      // no rank has begun a checkpoint loop
+    kStanding,  // each that has, has saved for the move `move` and stands still
+  };
+
+  WorldId world = 0;
+  Incarnation incarnation = 0;                  // the latest that was placed here; all but the next field are about it
+  Incarnation oldest_process = kNoIncarnation;  // the earliest that still has a process here
+  Phase phase = Phase::kStarting;
+  // The ranks' own detector would notice a failure: halyard_init has returned in each, none has finalized or ended,
+  // none has heard of a failure, and the incarnation is open. A full link may starve a lease, and must fail nobody.
+  bool watched = false;
+  bool congested = false;      // they are watched, and know of a full link somewhere in the world
+  bool waits_in_init = false;  // some rank here is inside halyard_init, and must hear of a lost host within 3 s
+  Version move = 0;            // World::move, as this host has seen it
+  Readiness readiness = Readiness::kIdle;
+  std::optional<Cause> failure;  // the best account that this host has
+  std::vector<Token> silent;     // the hosts of ranks that have a verdict of HALYARD_CAUSE_SILENT
+  HALYARD_FIELDS(world, incarnation, oldest_process, phase, watched, congested, waits_in_init, move, readiness, failure,
+                 silent)
+};
+
+// It is repeated until the record has a refusal of `id`, or a departure of `host`.
+struct DrainRequest {
+  uint64_t id = 0;  // random
+  Token host = kNoToken;
+};
+
+struct HostReport {
+  std::vector<WorldReport> worlds;
+  uint32_t most_guests = 0;  // how many ranks it has room for beside one index's own, whatever it runs now
+  // Its machine is about to go. If no restart can follow, this becomes the job's ending.
+  std::optional<Cause> notice;
+  bool cannot_wait = false;  // with a notice: there is no more time for the ranks to save
+  bool is_slow = false;      // it holds the job back, and would yield to a spare
+  std::vector<DrainRequest> drains;
+  std::optional<Cause> ending;  // the whole job is to end, as after Ctrl-C
+  std::string flaw;             // why the job cannot succeed, though it may as well finish
+  std::string objection;        // why a restart would fail, so that none is to be made by choice
+  TaskSet done_earlier;         // what its disk knows of tasks that the record has yet to begin
+  StoreReport store;
+  HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, drains, ending, flaw, objection, done_earlier,
+                 store)
+
+  const WorldReport* of(WorldId world) const {
+    const auto found = std::ranges::find(worlds, world, &WorldReport::world);
+    return found == worlds.end() ? nullptr : &*found;
+  }
+};
+
+// The latest report of one launcher, which may not be a member yet.
+struct Observation {
+  Applicant applicant;
+  Version version = 0;  // of the record on which it had acted
+  HostReport report;
+  Time heard_at{};
+  uint32_t sequence = 0;
+};
+
+// What the leader knows beside the record.
+struct Survey {
+  Time now{};
+  Time leading_since{};
+  Time earlier_leases_from{};  // no earlier leader has granted a lease that counts from later than this
+  std::map<Token, Observation> hosts;
+
+  const Observation* of(Token host) const {
+    const auto found = hosts.find(host);
+    return found == hosts.end() ? nullptr : &found->second;
+  }
+};
+
+}  // namespace halyard::launcher::record

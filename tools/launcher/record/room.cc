@@ -1,0 +1,81 @@
+#include "launcher/record/room.h"
+
+namespace halyard::launcher::record {
+
+bool fits_a_task(const Record& record, Token without) {
+  Rank slots = 0;
+  for (const auto& [host, member] : record.members) {
+    if (member.stays() && host != without) slots += slots_of(record, member.index);
+    if (slots >= record.tasks.ranks) return true;
+  }
+  return false;
+}
+
+Room::Room(const Record& record, std::span<const Member* const> usable) : ranks_(record.tasks.ranks) {
+  std::map<Token, Rank> held;
+  for (const auto& [id, world] : record.worlds)
+    for (const Share& share : world.placement) held[share.host] += share.ranks.count;
+  for (const Member* member : usable) {
+    usable_.emplace(member->token(), member->index);
+    if (const Rank slots = slots_of(record, member->index) - held[member->token()]; slots > 0)
+      free_[member->index] = {member->token(), slots};
+  }
+}
+
+void Room::give_back(std::span<const Share> placement) {
+  for (const Share& share : placement) {
+    const auto found = usable_.find(share.host);
+    if (found == usable_.end() || found->second != share.index) continue;
+    free_[share.index].host = share.host;
+    free_[share.index].slots += share.ranks.count;
+  }
+}
+
+std::vector<Share> Room::take(std::span<const Share> former, Token avoided) {
+  FreeByIndex allowed = free_;
+  std::erase_if(allowed, [&](const auto& each) { return each.second.host == avoided; });
+  World best{.placement = place(allowed, {})};
+  if (!former.empty())
+    if (World near{.placement = place(allowed, former)}; near.hosts().size() <= best.hosts().size())
+      best = std::move(near);
+  for (const Share& share : best.placement)
+    if ((free_.at(share.index).slots -= share.ranks.count) == 0) free_.erase(share.index);
+  return best.placement;
+}
+
+// The ranks that are not kept go to the fullest host that takes them all, and until there is one, to the emptiest.
+std::vector<Share> Room::place(FreeByIndex free, std::span<const Share> kept) const {
+  std::vector<Share> placement;
+  std::vector<RankRange> gaps;
+  if (kept.empty()) gaps.push_back({0, ranks_});
+  Rank left = ranks_;
+  for (const Share& share : kept) {
+    const auto found = free.find(share.index);
+    if (found == free.end() || found->second.host != share.host || found->second.slots < share.ranks.count) {
+      gaps.push_back(share.ranks);
+      continue;
+    }
+    placement.push_back(share);
+    left -= share.ranks.count;
+    if ((found->second.slots -= share.ranks.count) == 0) free.erase(found);
+  }
+  const auto misfit = [&](const auto& each) {
+    return std::pair(each.second.slots < left, std::abs(each.second.slots - left));
+  };
+  for (auto gap = gaps.begin(); left > 0;) {
+    if (free.empty()) return {};
+    const auto chosen = free.extract(std::ranges::min_element(free, {}, misfit));
+    for (Rank slots = chosen.mapped().slots; slots > 0 && left > 0;) {
+      const Rank count = std::min(slots, gap->count);
+      placement.push_back({chosen.mapped().host, chosen.key(), {gap->first, count}});
+      slots -= count;
+      left -= count;
+      *gap = {gap->first + count, gap->count - count};
+      if (gap->count == 0) ++gap;
+    }
+  }
+  std::ranges::sort(placement, {}, [](const Share& share) { return share.ranks.first; });
+  return placement;
+}
+
+}  // namespace halyard::launcher::record

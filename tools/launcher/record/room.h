@@ -1,0 +1,40 @@
+// The slots of a pool that no task holds. A slot is room for one rank.
+#pragma once
+
+#include "launcher/record/record.h"
+
+namespace halyard::launcher::record {
+
+// A founder's index has its share of -n. A machine beyond those has as many as the largest share.
+inline Rank slots_of(const Record& record, HostIndex index) {
+  return block_of(index < record.hosts ? index : 0, record.ranks, record.hosts).count;
+}
+
+// Whether the members that stay, but for `without`, could run a task if they ran nothing else.
+bool fits_a_task(const Record& record, Token without = kNoToken);
+
+class Room {
+ public:
+  // Counts the slots of those members that no world's placement has.
+  Room(const Record& record, std::span<const Member* const> usable);
+
+  void give_back(std::span<const Share> placement);
+  // Places one task on as few hosts as the free slots allow, and none of it on `avoided`. If the hosts of `former` will
+  // do as well, its ranks stay with their checkpoints. The result is empty if there is no room.
+  std::vector<Share> take(std::span<const Share> former = {}, Token avoided = kNoToken);
+
+ private:
+  struct Free {
+    Token host = kNoToken;
+    Rank slots = 0;
+  };
+  using FreeByIndex = std::map<HostIndex, Free>;
+
+  std::vector<Share> place(FreeByIndex free, std::span<const Share> kept) const;
+
+  Rank ranks_;
+  std::map<Token, HostIndex> usable_;
+  FreeByIndex free_;  // no host is in it with none
+};
+
+}  // namespace halyard::launcher::record

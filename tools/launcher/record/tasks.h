@@ -1,0 +1,55 @@
+// The queue of a job of tasks. Task T is world T, and is in Record::worlds from its first placement until it has ended.
+#pragma once
+
+#include <map>
+
+#include "launcher/record/cause.h"
+
+namespace halyard::launcher::record {
+
+// Tasks end nearly in order, so a set of them is a few ranges.
+class TaskSet {
+ public:
+  void add(WorldId first, WorldId end);
+  void add(WorldId task) { add(task, task + 1); }
+  void add(const TaskSet& others);
+
+  bool empty() const { return ends_.empty(); }
+  uint32_t size() const;
+  bool contains(WorldId task) const { return first_missing(task) != task; }
+  WorldId first_missing(WorldId from) const;
+  TaskSet within(WorldId first, WorldId end) const;
+  bool includes(const TaskSet& others) const;
+  // Such as "3, 7-9, 12".
+  std::string text() const;
+
+  bool operator==(const TaskSet&) const = default;
+
+ private:
+  std::map<WorldId, WorldId> ends_;  // of each range, by its first task; no two ranges touch
+
+ public:
+  HALYARD_FIELDS(ends_)
+};
+
+// A task is done if the status is 0, and is otherwise given up.
+struct TaskEnding {
+  WorldId task = 0;
+  Cause cause;
+  HALYARD_FIELDS(task, cause)
+};
+
+struct Tasks {
+  uint32_t count = 0;  // zero in a job without tasks
+  Rank ranks = 0;      // of each
+  WorldId next = 0;    // every task before this one has begun, or was done by an earlier job
+  TaskSet done;
+  TaskSet failed;
+  std::vector<TaskEnding> failures;  // the latest ones
+  HALYARD_FIELDS(count, ranks, next, done, failed, failures)
+
+  // What an earlier job's record of done tasks adds to this one. A task that has begun again is left to finish.
+  TaskSet news_in(const TaskSet& found) const;
+};
+
+}  // namespace halyard::launcher::record

@@ -1,0 +1,339 @@
+#include "launcher/record/world_plan.h"
+
+#include <fmt/format.h>
+
+#include "launcher/record/member_plan.h"
+
+namespace halyard::launcher::record {
+
+WorldPlan::WorldPlan(const Situation& situation, WorldId id, WorldTimes& times)
+    : situation_(situation),
+      record_(situation.record),
+      id_(id),
+      world_(record_.worlds.at(id)),
+      times_(times),
+      hosts_(world_.hosts()) {
+  if (world_.closed) best_account_ = world_.cause;
+  for (const Token host : hosts_) {
+    const WorldReport* report = situation.report_of(host, id);
+    if (!report) continue;
+    reports_.push_back(report);
+    if (report->congested) times.congested = std::max(times.congested, situation.survey.of(host)->heard_at);
+    // A closed incarnation cannot succeed, not even by an abort with status 0.
+    const std::optional<Cause>& failure = report->failure;
+    if (failure && failure->kind > best_account_.kind && !(world_.closed && failure->exit_status == 0))
+      best_account_ = *failure;
+  }
+
+  const Time now = situation.survey.now;
+  if (times.incarnation != world_.incarnation)
+    times = {.incarnation = world_.incarnation, .opened = now, .closed_in = times.closed_in, .closed = times.closed};
+  if (std::exchange(times.closed_in, world_.closed_in) != world_.closed_in) times.closed = now;
+  if (any(&WorldReport::watched)) times.watched = std::min(times.watched, now);
+}
+
+std::optional<Cause> WorldPlan::ending() const {
+  if (world_.waits()) return std::nullopt;
+  if (best_account_.is_final()) return best_account_;
+  const size_t finished = std::ranges::count(reports_, WorldReport::Phase::kFinished, &WorldReport::phase);
+  if (!world_.closed && best_account_.kind == Cause::Kind::kNone && finished == hosts_.size())
+    return Cause{.exit_status = record_.flaw.empty() || record_.has_tasks() ? 0 : 1, .text = record_.flaw};
+  return std::nullopt;
+}
+
+// Watched ranks outlive their host's lease. They notice that the others have gone as they would notice any failure.
+Close WorldPlan::close(Cause cause) const {
+  return {id_, std::move(cause), kGraceBeforeRestart + situation_.periods.lease + kRollCall};
+}
+
+Cause WorldPlan::loss_of(Token host) const {
+  const Share& share = *std::ranges::find(world_.placement, host, &Share::host);
+  return {.kind = Cause::Kind::kHostLost,
+          .rank = share.ranks.first,
+          .host = host,
+          .text = fmt::format("lost host {}", share.index)};
+}
+
+Entry WorldPlan::while_open() {
+  if (best_account_.kind == Cause::Kind::kExit && !record_.outlives_failures()) return {End{final_cause()}};
+  if (best_account_.kind != Cause::Kind::kNone) return {close(best_account_)};
+  if (const std::optional<Token> host = unheard_host()) return {close(loss_of(*host))};
+  if (const std::optional<Cause> stall = stalled_start()) return {close(*stall)};
+  if (!world_.stragglers.empty() &&
+      std::ranges::all_of(world_.stragglers, [&](const Straggler& each) { return is_gone(each); }))
+    return {Release{id_}};
+  return plan_move();
+}
+
+// The ranks' detector can tell a full link from a cut, so while it runs, it is left to decide. But a launcher
+// that stays silent holds up output and saves, so it is given up in the end, unless a full link explains it.
+std::optional<Token> WorldPlan::unheard_host() const {
+  const bool is_watched = std::ranges::any_of(hosts_, [&](Token host) {
+    const WorldReport* report = situation_.report_of(host, id_);
+    return report && report->watched && situation_.hears(host);
+  });
+  const bool is_urgent = !is_watched && (record_.outlives_failures() || any(&WorldReport::waits_in_init));
+  Duration limit = is_urgent ? situation_.periods.unwatched_silence : situation_.periods.long_silence;
+  // A task of which no host is heard may be behind a full link, and could not restart any sooner.
+  const auto is_heard = [&](Token host) { return situation_.hears(host); };
+  if (record_.has_tasks() && (is_watched || (any(&WorldReport::watched) && std::ranges::none_of(hosts_, is_heard))))
+    limit = situation_.periods.lease + kWatchedBeyondLease - kRollCall;
+  else if (situation_.since(times_.congested) <= limit)
+    return std::nullopt;
+  for (const Token host : hosts_) {
+    // The first packet between two hosts of a large network can take seconds.
+    const bool may_be_cold = !situation_.survey.of(host) && record_.hosts > kMostKeepers;
+    const Duration patience = may_be_cold ? limit + situation_.periods.spare_silence : limit;
+    if (situation_.whole_silence_of(host) <= patience && record_.member(host))
+      continue;  // another task may have missed it
+    const WorldReport* report = situation_.report_of(host, id_);
+    if (!report || report->phase != WorldReport::Phase::kFinished) return host;
+  }
+  return std::nullopt;
+}
+
+const Member* WorldPlan::unproven_host() const {
+  for (const Token host : hosts_)
+    if (const Member* member = record_.member(host); member && !member->proven && !member->shunned) return member;
+  return nullptr;
+}
+
+// Ranks that have never heard each other wait out the start-up timeout, as for a slow route. With a host that has never
+// worked, a firewall is likelier.
+std::optional<Cause> WorldPlan::stalled_start() {
+  if (!any(&WorldReport::waits_in_init) || !have_met()) return std::nullopt;
+  times_.met = std::min(times_.met, situation_.survey.now);
+  const Member* suspect = situation_.since(times_.met) > situation_.periods.unproven_start ? unproven_host() : nullptr;
+  if (!suspect) return std::nullopt;
+  return Cause{.kind = Cause::Kind::kVerdict,
+               .rank = loss_of(suspect->token()).rank,
+               .host = suspect->token(),
+               .text = fmt::format("the ranks of host {} cannot join the others; a firewall must pass both TCP and UDP",
+                                   suspect->index)};
+}
+
+bool WorldPlan::is_gone(const Straggler& straggler) const {
+  const Duration beyond_lease = straggler.may_be_watched ? kWatchedBeyondLease : 0s;
+  return has_cleared(situation_, straggler.host, id_) ||
+         (situation_.since(situation_.leased_at(straggler.host)) - beyond_lease >
+              situation_.periods.lease + kClockMargin &&
+          situation_.since(times_.closed) >= straggler.after_closing);
+}
+
+std::optional<Cause> WorldPlan::reason_to_leave() const {
+  std::optional<Cause> reason;
+  for (const Token host : hosts_) {
+    const Member* member = record_.member(host);
+    if (!member || member->stays()) continue;
+    const Observation* seen = situation_.survey.of(host);
+    const bool has_notice = seen && seen->report.notice;
+    reason = has_notice ? *seen->report.notice : Cause{.text = fmt::format("host {} is being drained", member->index)};
+    reason->kind = Cause::Kind::kMove;
+    reason->host = host;
+    reason->rank = loss_of(host).rank;
+    if (has_notice) break;
+  }
+  return reason;
+}
+
+std::optional<Cause> WorldPlan::reason_to_move() const {
+  const auto is_shunned = [&](Token host) { return record_.member(host) && record_.member(host)->shunned; };
+  if (record_.restarts == 0 || record_.has_tasks() || situation_.objection() ||
+      (hosts_.size() == record_.hosts && std::ranges::none_of(hosts_, is_shunned)))
+    return std::nullopt;
+  const std::optional<Layout> layout = lay_out(situation_);
+  for (HostIndex index = 0; layout && index < record_.hosts; ++index) {
+    const Share& share = world_.share_of(block_of(index, record_.ranks, record_.hosts).first);
+    const bool is_guest = share.index != index;
+    if (layout->holders[index] == (is_guest ? kNoToken : share.host)) continue;
+    return Cause{.kind = Cause::Kind::kMove,
+                 .rank = share.ranks.first,
+                 .host = share.host,
+                 .text = is_guest ? fmt::format("a spare has come for the ranks of host {}", index)
+                                  : fmt::format("host {} is slow or unreliable, and gives up its ranks", index)};
+  }
+  return std::nullopt;
+}
+
+Entry WorldPlan::plan_move() {
+  const std::optional<Cause> leaver = reason_to_leave();
+  std::optional<Cause> reason = leaver ? leaver : reason_to_move();
+  if (!reason) {
+    times_.move_wanted = times_.first_stood = kNever;
+    if (world_.move != 0 && situation_.is_settled()) return {AskToMove{id_, false}};
+    return {};
+  }
+  times_.move_wanted = std::min(times_.move_wanted, situation_.survey.now);
+  if (world_.move != 0) {
+    // Replacing a slow host is not worth the work of ranks that do not save, so that move has no deadline.
+    if (!leaver && hosts_.size() == record_.hosts) times_.move_wanted = situation_.survey.now;
+    if (!is_ready_to_move()) return {};
+    reason->at_checkpoint = times_.first_stood != kNever &&
+                            std::ranges::count(reports_, WorldReport::Readiness::kBusy, &WorldReport::readiness) == 0;
+    return {close(*reason)};
+  }
+  if (leaver || situation_.since(times_.move_wanted) >= kToBatchMoves) return {AskToMove{id_, true}};
+  return {};
+}
+
+bool WorldPlan::is_ready_to_move() {
+  size_t ready = 0;
+  for (const WorldReport* report : reports_) {
+    if (report->move != world_.move) continue;
+    ready += report->readiness != WorldReport::Readiness::kBusy;
+    if (report->readiness == WorldReport::Readiness::kStanding)
+      times_.first_stood = std::min(times_.first_stood, situation_.survey.now);
+  }
+  const auto cannot_wait = [&](Token host) {
+    const Observation* seen = situation_.survey.of(host);
+    return seen && seen->report.cannot_wait;
+  };
+  return ready == hosts_.size() || std::ranges::any_of(hosts_, cannot_wait) ||
+         (times_.first_stood != kNever && situation_.since(times_.first_stood) > kLongestStandstill) ||
+         situation_.since(times_.move_wanted) > situation_.periods.startup;
+}
+
+Entry WorldPlan::while_closed() {
+  if (std::optional<Entry> losses = call_the_roll()) return *losses;
+  const Duration waited = situation_.since(times_.closed);
+  const Cause cause = final_cause();
+  if (cause.kind == Cause::Kind::kConsequence && waited < kForBetterAccount) return {};
+  if (record_.has_tasks()) return reopen_task(cause);
+  if (record_.restarts == 0) return give_up(cause, "");
+  const auto has_notice = [](const auto& each) { return each.second.leaving == Member::Leaving::kNotice; };
+  if (std::ranges::all_of(record_.members, has_notice)) {
+    // A host that is lost among notices has most likely had one too.
+    for (const auto& [host, seen] : situation_.survey.hosts)
+      if (cause.kind < Cause::Kind::kExit && seen.report.notice && record_.member(host))
+        return give_up(*seen.report.notice, "");
+    return give_up(cause, "");
+  }
+
+  Record next = record_;
+  const bool counts = cause.kind != Cause::Kind::kMove && !lay_blame(cause, next);
+  if (counts && world_.restarts_in_a_row >= record_.restarts) return give_up(cause, ", and no restarts are left");
+  if ((counts && backs_off()) || situation_.awaits_a_spare()) return {};
+  if (const std::optional<Layout> layout = lay_out({next, situation_.survey, situation_.periods}))
+    return open(std::move(next), *layout, cause, counts);
+  if (waited < situation_.periods.startup) return {};
+  return give_up(cause, ", and no host had room for its ranks within HALYARD_STARTUP_TIMEOUT");
+}
+
+Entry WorldPlan::give_up(Cause cause, std::string_view why) const {
+  cause.text += why;
+  if (cause.exit_status == 0) cause.exit_status = 1;
+  return {record_.has_tasks() ? Change(TaskEnding{id_, cause}) : End{cause}};
+}
+
+bool WorldPlan::backs_off() const {
+  return world_.restarts_in_a_row >= 2 && times_.closed - times_.opened < kLongestBackOff &&
+         situation_.since(times_.closed) <
+             std::min(kLongestBackOff, kFirstBackOff * (1 << std::min(world_.restarts_in_a_row - 2, 8u)));
+}
+
+Entry WorldPlan::reopen_task(const Cause& cause) const {
+  const bool counts = cause.kind != Cause::Kind::kMove;
+  if (record_.restarts == 0) return give_up(cause, "");
+  if (counts && world_.restarts_in_a_row >= record_.restarts) return give_up(cause, ", and no restarts are left");
+  if (counts && backs_off()) return {};
+  return {Open{id_, {}, cause, have_met(), counts, sooner_stragglers()}};
+}
+
+std::optional<Entry> WorldPlan::call_the_roll() const {
+  const Duration waited = situation_.since(times_.closed);
+  std::optional<Entry> losses;
+  for (const Token host : hosts_) {
+    const Member* member = record_.member(host);
+    const bool is_heard = situation_.hears(host);
+    if (!member || (is_heard && situation_.survey.of(host)->version >= world_.closed_in)) continue;
+    if (!losses) losses.emplace();
+    const bool is_silent = !is_heard && situation_.since(situation_.leased_at(host)) >= situation_.periods.silence;
+    if (situation_.is_settled() && waited >= (is_silent ? kRollCall : situation_.periods.long_silence))
+      losses->push_back(Departure{host, member->index, true, record_.version + 1});
+  }
+  return losses;
+}
+
+// What befalls a host that is leaving is part of its move.
+Cause WorldPlan::final_cause() const {
+  Cause cause = best_account_;
+  for (const Token host : hosts_)
+    if (!record_.member(host) && cause.kind < Cause::Kind::kExit && cause.kind != Cause::Kind::kHostLost)
+      cause = loss_of(host);
+  if (record_.restarts == 0 && cause.kind == Cause::Kind::kHostLost && best_account_.kind == Cause::Kind::kVerdict)
+    cause.text += ": " + best_account_.text;
+  if (const Member* culprit = record_.member(cause.host); culprit && !culprit->stays())
+    cause = reason_to_leave().value_or(cause);
+  cause.at_checkpoint = best_account_.at_checkpoint;
+  return cause;
+}
+
+// A lasting cut ends an incarnation as soon as the detector can tell.
+bool WorldPlan::was_short_lived() const {
+  return times_.watched == kNever || times_.closed - times_.watched < situation_.periods.spare_silence;
+}
+
+bool WorldPlan::lay_blame(const Cause& cause, Record& next) const {
+  for (auto& [host, member] : next.members) {
+    const bool had_part = host == cause.host || host == cause.other_host;
+    if (member.proven && (!had_part || !was_short_lived())) member.blames = 0;
+    // One that once worked is a better place for a lost host's ranks than the hosts that have their own.
+    if (cause.kind == Cause::Kind::kHostLost && member.proven && member.index == kNoHost &&
+        !situation_.has_free_spare())
+      member.shunned = false;
+  }
+  const bool is_cut = cause.kind == Cause::Kind::kCut;
+  // Ranks that do not hear each other cannot tell whose fault that is.
+  const Member* newcomer = cause.kind <= Cause::Kind::kVerdict ? unproven_host() : nullptr;
+  const Token blamed = newcomer ? newcomer->token() : cause.host;
+  if (!next.member(blamed) || !(is_cut || newcomer || times_.watched == kNever)) return false;
+  Member& culprit = next.members.at(blamed);
+  const bool is_excused = !culprit.proven && !culprit.shunned;
+  culprit.blames += 1;
+  if (is_cut && cause.other_host != cause.host && next.member(cause.other_host))
+    next.members.at(cause.other_host).blames += 1;
+  // A program that fails by itself does so on any host.
+  const bool may_be_at_fault = !culprit.proven || cause.kind != Cause::Kind::kExit || situation_.has_free_spare();
+  culprit.shunned |= (is_cut && situation_.has_free_spare()) || (culprit.blames >= 2 && may_be_at_fault);
+  return is_excused;
+}
+
+// Ranks are watched only once every host's have met. And those that the others have found silent are about to find
+// themselves cut off. But if no host has answered, the ranks may have nothing to notice.
+std::vector<Straggler> WorldPlan::sooner_stragglers() const {
+  std::set<Token> silent;
+  for (const WorldReport* report : reports_) silent.insert(report->silent.begin(), report->silent.end());
+  const bool is_lost_whole = std::ranges::none_of(hosts_, [&](Token host) { return record_.member(host); });
+  std::vector<Straggler> sooner;
+  for (const Token host : hosts_) {
+    if (record_.member(host)) continue;
+    if (is_lost_whole && record_.has_tasks())
+      sooner.push_back({.host = host, .may_be_watched = true});
+    else if (silent.contains(host))
+      sooner.push_back({host, kEndAfterVerdict});
+    else if (!have_met())
+      sooner.push_back({host, 0s});
+  }
+  return sooner;
+}
+
+// Whether halyard_init may have returned anywhere. The hosts that are left have all answered since the closing.
+bool WorldPlan::have_met() const {
+  return std::ranges::all_of(hosts_, [&](Token host) {
+    const WorldReport* report = situation_.report_of(host, id_);
+    return !record_.member(host) || (report && report->phase >= WorldReport::Phase::kMet);
+  });
+}
+
+Entry WorldPlan::open(Record next, const Layout& layout, const Cause& cause, bool counts) const {
+  for (auto& [host, member] : next.members) member.index = kNoHost;
+  for (HostIndex index = 0; index < record_.hosts; ++index)
+    if (layout.holders[index] != kNoToken) next.members.at(layout.holders[index]).index = index;
+  Entry entry;
+  for (const auto& [host, member] : next.members)
+    if (encoding::encode(member) != encoding::encode(*record_.member(host))) entry.push_back(SetMember{member});
+  entry.push_back(Open{id_, layout.guests, cause, have_met(), counts, sooner_stragglers()});
+  return entry;
+}
+
+}  // namespace halyard::launcher::record

@@ -1,0 +1,58 @@
+#include "launcher/store/context.h"
+
+namespace halyard::launcher::store {
+
+std::vector<Outgoing> bundle(std::vector<Outgoing> messages) {
+  constexpr size_t kLongestBundle = 512 * kKiB;
+  std::vector<Outgoing> bundles;
+  std::map<std::pair<Token, Channel>, size_t> latest;
+  for (Outgoing& each : messages) {
+    const auto [found, is_first] = latest.try_emplace({each.to, each.channel});
+    if (is_first || bundles[found->second].message.size() + each.message.size() > kLongestBundle) {
+      found->second = bundles.size();
+      bundles.push_back(std::move(each));
+    } else {
+      Bytes& joined = bundles[found->second].message;
+      joined.insert(joined.end(), each.message.begin(), each.message.end());
+    }
+  }
+  return bundles;
+}
+
+std::vector<Body> unbundle(ByteView message) {
+  std::vector<Body> bodies;
+  while (!message.empty()) encoding::take(message, bodies.emplace_back());
+  return bodies;
+}
+
+const record::Saved* Context::saved(const CheckpointId& id) const {
+  const std::optional<record::Saved>& latest = catalog().object(id.world, id.object).saved;
+  return latest && latest->checkpoint.id == id ? &*latest : nullptr;
+}
+
+std::string Context::name_of(Token host) const {
+  const record::Member* member = record->member(host);
+  if (!member) return "a host that has left the job";
+  return member->index == kNoHost ? "a spare" : fmt::format("host {}", member->index);
+}
+
+void Context::send(Token to, Body body) {
+  if (to == config.self) return to_self.push_back(std::move(body));
+  const auto* piece = std::get_if<Piece>(&body);
+  const auto* blocks = std::get_if<Blocks>(&body);
+  constexpr size_t kRoomForFields = 256;  // and for those that the transport appends, so that the bytes are copied once
+  Bytes message;
+  message.reserve(kRoomForFields + (piece ? piece->bytes.size() : blocks && blocks->bytes ? blocks->bytes->size() : 0));
+  encoding::put(message, body);
+  outbox.push_back({to, piece || blocks ? Channel::kShards : Channel::kStore, std::move(message)});
+}
+
+void Context::warn(const std::string& sentence) {
+  constexpr size_t kWarningsRemembered = 64;
+  if (std::ranges::count(warned, sentence) > 0) return;
+  if (warned.size() == kWarningsRemembered) warned.pop_front();
+  warned.push_back(sentence);
+  warnings.push_back(sentence);
+}
+
+}  // namespace halyard::launcher::store

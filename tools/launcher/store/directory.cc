@@ -1,0 +1,221 @@
+#include "launcher/store/directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/utsname.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <thread>
+
+#include "archive/durable_files.h"
+#include "archive/manifest.h"
+#include "archive/names.h"
+#include "archive/old_files.h"
+#include "base/digest.h"
+#include "base/text.h"
+
+namespace halyard::launcher::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kLockName = "lock";
+// How long a job waits for the locks of one that may just have been killed.
+constexpr Duration kLockTimeout = 2s;
+// In a shared directory a folder is left so long for the host that has the index of its last owner, and so its ranks.
+constexpr Duration kFirstRefusal = 1s;
+constexpr Duration kFolderCheckPeriod = 50ms;
+
+uint32_t digest_of_machine() {
+  utsname names{};
+  uname(&names);
+  return static_cast<uint32_t>(digest(bytes_of(names.nodename)));
+}
+
+std::string stem_of(const Checkpoint& checkpoint) {
+  const auto& [world, object, stamp] = checkpoint.id;
+  const archive::CheckpointId id{stamp.run, static_cast<Incarnation>(stamp.incarnation), stamp.count, checkpoint.step};
+  return fmt::format("{}-{:016x}-{}", world, object, id.text());
+}
+
+void note_unreadable(std::string_view name, Disk::Contents& contents) {
+  const std::string_view stem = name.substr(0, name.find('.'));
+  const auto id = archive::CheckpointId::parse(stem.substr(stem.find('-', stem.find('-') + 1) + 1));
+  if (!id) return;
+  const auto world = static_cast<record::WorldId>(archive::number_in(stem, 0));
+  contents.unreadable[{world, archive::number_in(stem, 1, 16), {id->run, id->incarnation, id->count}}] = id->step;
+}
+
+bool is_locked(const fs::path& folder) {
+  const Fd lock = archive::open_if_there(folder / kLockName);
+  if (!lock || flock(lock.get(), LOCK_SH | LOCK_NB) == 0) return false;
+  if (errno != EWOULDBLOCK) require_success(-1);
+  return true;
+}
+
+}  // namespace
+
+std::string Directory::Tenant::name() const {
+  return fmt::format("{}{:016x}-{:x}-{:08x}-{:016x}", kFolderPrefix, job, index, machine, token);
+}
+
+std::optional<Directory::Tenant> Directory::Tenant::parse(std::string_view name) {
+  const std::vector<std::string_view> words = split(name, '-');
+  if (words.size() != 5) return std::nullopt;
+  const auto read = [&](size_t at, auto& number) { std::from_chars(words[at].begin(), words[at].end(), number, 16); };
+  Tenant tenant;
+  read(1, tenant.job), read(2, tenant.index), read(3, tenant.machine), read(4, tenant.token);
+  return tenant.name() == name ? std::optional(tenant) : std::nullopt;
+}
+
+Directory::Directory(const fs::path& path, Token self, uint64_t command)
+    : path_(fs::absolute(path)), self_{.machine = digest_of_machine(), .token = self}, command_(command) {
+  try {
+    archive::refuse_old_files(path_, archive::old_files_in(path_));
+    make_locked_folder(fmt::format("probe-{:016x}", self));
+  } catch (const std::system_error& error) {
+    // A spare with a full disk can still hold shards in memory.
+    if (error.code().value() != ENOSPC && error.code().value() != EDQUOT) {
+      remove_folder_if_empty();
+      fail(HALYARD_NO_RESOURCES,
+           "cannot use {} as --checkpoint-dir: {}; give a directory in which files can be written, locked and renamed",
+           path_.string(), error.what());
+    }
+  }
+  remove_folder_if_empty();
+}
+
+Directory::~Directory() { remove_folder_if_empty(); }
+
+// It gets its name once it is locked, so that nobody takes it over.
+void Directory::make_locked_folder(const std::string& name) {
+  folder_name_ = name + std::string(kUnfinishedEnding);
+  own_ = std::make_unique<StoreFolder>(StoreFolder{Folder::make_own(path_ / folder_name_), path_, command_});
+  lock_ = own_->folder.open(kLockName, O_RDWR | O_CREAT);
+  require_success(flock(lock_.get(), LOCK_EX | LOCK_NB));
+  const Folder top = Folder::reach(path_);
+  require_success(renameat(top.get(), folder_name_.c_str(), top.get(), name.c_str()));
+  folder_name_ = name;
+  top.sync();
+}
+
+void Directory::remove_folder_if_empty() try {
+  const std::unique_ptr<StoreFolder> own = std::move(own_);
+  lock_ = {};
+  if (!own) return;
+  archive::remove_file(own->folder, kLockName);
+  unlinkat(Folder::reach(path_).get(), folder_name_.c_str(), AT_REMOVEDIR);
+} catch (const std::system_error&) {
+  return;  // the next job removes it
+}
+
+// Some file systems show a lock only on its own machine. So this job's folders on others count as ended only if the
+// lock of some such folder can be seen.
+std::vector<Directory::Tenant> Directory::ended_tenants() const {
+  const Time deadline = now() + kLockTimeout;
+  std::vector<Tenant> ended;
+  bool sees_all_locks = false;
+  for (const std::string& name : names_in(path_)) {
+    const std::optional<Tenant> tenant = Tenant::parse(name);
+    if (!tenant || tenant->token == self_.token) continue;
+    for (; tenant->job != self_.job && is_locked(path_ / name); std::this_thread::sleep_for(kFolderCheckPeriod))
+      if (now() >= deadline)
+        fail(HALYARD_NO_RESOURCES, "cannot use {}, which another job is using; give each job its own --checkpoint-dir",
+             path_.string());
+    if (tenant->job == self_.job && is_locked(path_ / name))
+      sees_all_locks |= tenant->machine != self_.machine;
+    else
+      ended.push_back(*tenant);
+  }
+  std::erase_if(ended, [&](const Tenant& tenant) {
+    return tenant.job == self_.job && tenant.machine != self_.machine && !sees_all_locks;
+  });
+  return ended;
+}
+
+// Of the hosts that try to move one folder, exactly one succeeds.
+void Directory::take_over_folders() {
+  const Folder top = Folder::reach(path_);
+  std::vector<Tenant> ended = ended_tenants();
+  const Time deadline = now() + (ended.size() > 1 ? kFirstRefusal : 0s);
+  const auto is_taken = [&](const Tenant& tenant) {
+    const std::string name = tenant.name();
+    if ((tenant.index != self_.index || self_.index == kNoHost) && now() < deadline)
+      return !archive::has_name(top, name);
+    if (renameat(top.get(), name.c_str(), own_->folder.get(), name.c_str()) != 0 && errno != ENOENT)
+      require_success(-1);
+    return true;
+  };
+  for (std::erase_if(ended, is_taken); !ended.empty(); std::erase_if(ended, is_taken))
+    std::this_thread::sleep_for(kFolderCheckPeriod);
+}
+
+// A launcher that was killed while it did this has left folders inside its own.
+void Directory::gather(const fs::path& inner, Contents& contents) {
+  for (const std::string& name : list_privately(path_ / folder_name_ / inner)) {
+    if (Tenant::parse(name)) {
+      gather(inner / name, contents);
+      own_->folder.sync();
+      unlinkat(own_->folder.get(), (inner / name).c_str(), AT_REMOVEDIR);
+    } else if (name != kLockName && !name.ends_with(kUnfinishedEnding)) {
+      read_file(inner / name, contents);
+    } else if (!inner.empty()) {
+      archive::remove_file(own_->folder, inner / name);
+    }
+  }
+}
+
+// Two folders may have had the same file, and one that cannot be read must not take the other's place.
+void Directory::read_file(const fs::path& name, Contents& contents) {
+  const Folder& folder = own_->folder;
+  std::optional<Trailer> trailer;
+  std::string flaw = "it is damaged";
+  try {
+    trailer = read_trailer(folder.open(name, O_RDONLY));
+  } catch (const std::system_error& error) {
+    flaw = error.what();
+  }
+  if (!trailer && archive::has_name(folder, name.filename())) return archive::remove_file(folder, name);
+  require_success(renameat(folder.get(), name.c_str(), folder.get(), name.filename().c_str()));
+  if (!trailer) {
+    note_unreadable(name.filename().string(), contents);
+    return contents.warnings.push_back(fmt::format("cannot read {}: {}; it stays until you remove it",
+                                                   (path_ / folder_name_ / name.filename()).string(), flaw));
+  }
+  contents.found.push_back({trailer->label, trailer->command == command_, std::move(trailer->digests), trailer->receipt,
+                            std::make_unique<StoreFile>(*own_, name.filename())});
+}
+
+Disk::Contents Directory::open(JobId job, HostIndex index) try {
+  self_.job = job;
+  self_.index = index;
+  make_locked_folder(self_.name());
+  take_over_folders();
+  Contents contents{.least_run = static_cast<uint64_t>(unix_now()) * record::kRunsPerSecond};
+  gather({}, contents);
+  return contents;
+} catch (const std::system_error& error) {
+  fail(HALYARD_NO_RESOURCES, "cannot search {} for checkpoints: {}", path_.string(), error.what());
+}
+
+std::unique_ptr<Space> Directory::allocate(const Label& label) {
+  const auto [data, index] = label.shard;
+  auto file = std::make_unique<StoreFile>(
+      *own_, fmt::format("{}.rank-{}.{}", stem_of(label.checkpoint), label.rank,
+                         label.shard == kWhole ? "part" : fmt::format("{}-{}.shard", data, index)));
+  file->create(label.bytes());
+  return file;
+}
+
+std::unique_ptr<Space> Directory::write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
+                                                const Space* replaced) {
+  auto file = std::make_unique<StoreFile>(
+      *own_, replaced ? static_cast<const StoreFile*>(replaced)->name()
+                      : fmt::format("{}.{:016x}.receipt", stem_of(checkpoint), self_.token));
+  file->create(0);
+  file->finish({{checkpoint}, command_, receipt});
+  return file;
+}
+
+}  // namespace halyard::launcher::store

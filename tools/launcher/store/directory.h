@@ -1,0 +1,49 @@
+// --checkpoint-dir, which may be local or shared. Every file in it has one owner: a launcher writes only in its own
+// folder, which it keeps locked, and moves into that the files of launchers that have ended.
+#pragma once
+
+#include "launcher/store/store_file.h"
+
+namespace halyard::launcher::store {
+
+class Directory final : public Disk {
+ public:
+  // Makes the directory. Throws unless files in it can be locked, synced and renamed.
+  Directory(const std::filesystem::path& path, Token self, uint64_t command);
+  Directory(const Directory&) = delete;
+  ~Directory();
+
+  // Throws if another job is using the directory.
+  Contents open(JobId job, HostIndex index) override;
+  std::unique_ptr<Space> allocate(const Label& label) override;
+  std::unique_ptr<Space> write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
+                                       const Space* replaced) override;
+
+ private:
+  // What a folder's name says of its launcher.
+  struct Tenant {
+    JobId job = 0;
+    HostIndex index = kNoHost;
+    uint32_t machine = 0;
+    Token token = kNoToken;
+
+    std::string name() const;
+    static std::optional<Tenant> parse(std::string_view name);
+  };
+
+  void make_locked_folder(const std::string& name);
+  void remove_folder_if_empty();
+  std::vector<Tenant> ended_tenants() const;
+  void take_over_folders();
+  void gather(const std::filesystem::path& inner, Contents& contents);
+  void read_file(const std::filesystem::path& name, Contents& contents);
+
+  std::filesystem::path path_;
+  Tenant self_;
+  uint64_t command_;
+  std::string folder_name_;
+  std::unique_ptr<StoreFolder> own_;
+  Fd lock_;
+};
+
+}  // namespace halyard::launcher::store

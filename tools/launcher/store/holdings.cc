@@ -1,0 +1,243 @@
+#include "launcher/store/holdings.h"
+
+namespace halyard::launcher::store {
+namespace {
+
+constexpr const char* kCannotReadBack = "cannot read what it has written to its disk";
+// A failing disk may take seconds over a read, and retries get only one part in so many of the store's time.
+constexpr int kRestAfterRetry = 10;
+
+}  // namespace
+
+void Holdings::open_disk() try {
+  const record::Member* self = context_.record->member(context_.config.self);
+  Disk::Contents contents = disk_->open(context_.record->job, self ? self->index : kNoHost);
+  least_run_ = contents.least_run;
+  unreadable_ = std::move(contents.unreadable);
+  for (const auto& [id, step] : unreadable_) least_run_ = std::max(least_run_, id.stamp.run + 1);
+  for (const std::string& warning : contents.warnings) context_.warn(warning);
+  for (Disk::Found& found : contents.found) {
+    least_run_ = std::max(least_run_, found.label.checkpoint.id.stamp.run + 1);
+    if (found.receipt) {
+      receipts_.inherit(found.label.checkpoint, found.same_command, *found.receipt, std::move(found.file));
+    } else {
+      auto blob = std::make_shared<Blob>(found.label, std::move(found.file), std::move(found.digests));
+      held_[found.label.id()] = {std::move(blob), true, found.same_command, false};
+    }
+  }
+} catch (const std::runtime_error& error) {
+  open_error_ = error.what();
+  context_.warn("this host " + open_error_);
+}
+
+void Holdings::review() {
+  if (disk_ && !std::exchange(opened_, true)) open_disk();
+  if (disk_ && open_error_.empty()) receipts_.write_new(*disk_, least_run_);
+  const auto remove_if_unwanted = [&](const auto& each) {
+    if (is_wanted(*each.second.blob)) return false;
+    each.second.blob->space().remove();
+    return true;
+  };
+  std::erase_if(held_, remove_if_unwanted);
+  std::erase_if(aside_, remove_if_unwanted);
+  receipts_.drop_old();
+}
+
+Time Holdings::poll() {
+  if (const Time began = std::exchange(retried_at_, kNever); began != kNever)
+    retry_at_ = began + std::max(kLongestRetry, kRestAfterRetry * (context_.now - began));
+  const auto is_missed = [&](const auto& each) {
+    const CheckpointId& id = each.first.part.checkpoint;
+    return !held_.contains(each.first) && (context_.saved(id) || context_.catalog().may_resume(id.world, id.object));
+  };
+  if (std::ranges::none_of(aside_, is_missed)) return kNever;
+  if (context_.now < retry_at_) return retry_at_;
+  for (const auto& each : std::map(aside_)) {
+    if (!is_missed(each)) continue;
+    held_.insert(aside_.extract(each.first));
+    find_verified(each.first);
+  }
+  return retried_at_ = context_.now;
+}
+
+bool Holdings::is_wanted(const Blob& blob) const {
+  const Label& label = blob.label();
+  const CheckpointId& id = label.checkpoint.id;
+  const bool is_file = blob.space().on_disk() && blob.is_complete();
+  if (const record::Saved* saved = context_.saved(id)) {
+    // Until a repair has ended, any shard may be the one that saves a part.
+    if (saved->layout == record::kNoSerial || saved->layout != context_.catalog().shelf(id.world).current_layout())
+      return true;
+    const record::Member* self = context_.record->member(context_.config.self);
+    if (is_file && !(saved->on_disk && self && self->stays())) return true;
+    return std::ranges::count(context_.catalog().holders(saved->checkpoint, saved->layout, label.rank),
+                              record::Holder{context_.config.self, label.shard}) > 0;
+  }
+  return may_commit(*context_.record, id) || (is_file && receipts_.keeps_files_of(label.checkpoint));
+}
+
+void Holdings::add_to(record::StoreReport& report) const {
+  report.searching = disk_ && !opened_;
+  report.least_run = least_run_;
+  if (!open_error_.empty()) report.search_error = context_.name_of(context_.config.self) + " " + open_error_;
+  report.findings = receipts_.findings();
+  for (const auto& [id, step] : unreadable_)
+    if (context_.catalog().may_resume(id.world, id.object)) report.unreadable.push_back({id, step});
+  for (const auto& [id, held] : held_) {
+    const auto [checkpoint, rank] = id.part;
+    if (!held.inherited || !context_.catalog().may_resume(checkpoint.world, checkpoint.object)) continue;
+    auto finding = std::ranges::find(report.findings, checkpoint, [](const auto& each) { return each.checkpoint.id; });
+    if (finding == report.findings.end())
+      finding = report.findings.insert(finding, {held.blob->label().checkpoint, held.same_command});
+    const auto run = std::ranges::find(finding->held, std::pair(id.shard, rank),
+                                       [](const auto& each) { return std::pair(each.shard, each.ranks.end()); });
+    if (run == finding->held.end())
+      finding->held.push_back({{rank, 1}, id.shard});
+    else
+      ++run->ranks.count;
+  }
+}
+
+std::shared_ptr<Blob> Holdings::find(const ShardId& id) const {
+  const auto found = held_.find(id);
+  return found != held_.end() && found->second.blob->is_complete() ? found->second.blob : nullptr;
+}
+
+std::shared_ptr<Blob> Holdings::find_verified(const ShardId& id) try {
+  std::shared_ptr<Blob> blob = find(id);
+  if (blob) {
+    blob->verify();
+    held_.at(id).verified = true;
+  }
+  return blob;
+} catch (const std::runtime_error& error) {
+  set_aside(id, error);
+  return nullptr;
+}
+
+std::optional<ByteView> Holdings::read_blocks(const ShardId& id, uint64_t first, uint64_t count, Bytes& buffer) try {
+  const std::shared_ptr<Blob> blob = find(id);
+  return blob ? std::optional(blob->read(first, count, buffer)) : std::nullopt;
+} catch (const std::runtime_error& error) {
+  set_aside(id, error);
+  return std::nullopt;
+}
+
+// Its file stays, since the error may pass.
+void Holdings::set_aside(const ShardId& id, const std::runtime_error& error) {
+  context_.warn(fmt::format("this host cannot read what it holds of rank {} at step {}: {}", id.part.rank,
+                            held_.at(id).blob->label().checkpoint.step, error.what()));
+  if (!held_.at(id).inherited) distrusted_ = id.part.checkpoint;
+  if (held_.at(id).blob->space().on_disk()) {
+    has_failed_a_read_ = true;
+    aside_[id] = held_.at(id);
+  }
+  held_.erase(id);
+}
+
+std::shared_ptr<Blob> Holdings::allocate(const Label& label) {
+  std::string disk_error = open_error_;
+  if (disk_ && label.checkpoint.id == distrusted_) disk_error = kCannotReadBack;
+  try {
+    if (disk_ && disk_error.empty()) return std::make_shared<Blob>(label, disk_->allocate(label));
+  } catch (const std::runtime_error& error) {
+    disk_error = error.what();
+  }
+  auto blob = std::make_shared<Blob>(label, memory_.allocate(label));
+  blob->set_disk_error(disk_error);
+  return blob;
+}
+
+bool Holdings::append(std::shared_ptr<Blob>& blob, ByteView bytes, uint64_t count) try {
+  blob->append(bytes, count, memory_);
+  if (!has_failed_a_read_ || !blob->is_complete() || !blob->space().on_disk()) return true;
+  aside_[blob->label().id()] = {blob};  // any earlier one has lost its name to this
+  blob->space().drop_cache();
+  blob->verify();
+  aside_.erase(blob->label().id());
+  return true;
+} catch (const Unreadable& error) {
+  has_failed_a_read_ = true;
+  distrusted_ = blob->label().checkpoint.id;
+  context_.warn(fmt::format("this host {}: {}", kCannotReadBack, error.what()));
+  blob = allocate(blob->label());
+  return false;
+}
+
+void Holdings::keep(std::shared_ptr<Blob> blob) {
+  const ShardId id = blob->label().id();
+  const std::shared_ptr<Blob> before = find(id);
+  if (before && before->space().on_disk()) return;
+  if (before && !blob->space().on_disk()) blob->set_disk_error(before->disk_error());
+  held_[id] = {std::move(blob)};
+}
+
+void Holdings::try_disk_again(const Blob& blob) try {
+  if (!disk_ || !open_error_.empty() || blob.space().on_disk()) return;
+  auto file = std::make_shared<Blob>(blob.label(), disk_->allocate(blob.label()));
+  Bytes buffer;
+  if (append(file, blob.read(0, blob.blocks(), buffer), blob.blocks())) keep(std::move(file));
+} catch (const std::runtime_error&) {
+  return;  // it stays in memory, with the reason that it has
+}
+
+void Holdings::handle(Token from, const Piece& piece) {
+  const ShardId id = piece.label.id();
+  const CheckpointId& checkpoint = id.part.checkpoint;
+  if (piece.layout != context_.catalog().shelf(checkpoint.world).current_layout()) return;
+  if (!context_.saved(checkpoint) && !may_commit(*context_.record, checkpoint)) return;
+  if (const auto found = held_.find(id); found != held_.end() && !found->second.verified) find_verified(id);
+  if (const std::shared_ptr<Blob> blob = find(id); blob && context_.saved(checkpoint)) try_disk_again(*blob);
+
+  Acknowledgement answer{.id = id, .layout = piece.layout, .round = piece.round};
+  try {
+    if (!held_.contains(id)) held_.emplace(id, Held{allocate(piece.label)});
+    std::shared_ptr<Blob>& blob = held_.at(id).blob;
+    if (blob->label().checksum != piece.label.checksum) fail(HALYARD_MISMATCH, "it had another part of that name");
+    answer.gap = take(piece, blob);
+    answer.blocks = blob->blocks();
+    answer.on_disk = blob->space().on_disk();
+    answer.disk_error = blob->disk_error();
+  } catch (const std::exception& error) {
+    held_.erase(id);
+    answer.error = error.what();
+  }
+  context_.send(from, std::move(answer));
+}
+
+Acknowledgement::Gap Holdings::take(const Piece& piece, std::shared_ptr<Blob>& blob) {
+  if (piece.first > blob->blocks()) return Acknowledgement::Gap::kLostPiece;
+  const uint64_t changed_from = piece.first + piece.unchanged;
+  if (blob->blocks() < changed_from) {
+    ShardId base = piece.label.id();
+    base.part.checkpoint.stamp = piece.base;
+    const std::shared_ptr<Blob> before = find(base);
+    if (!before || changed_from > like_stripes(before->label().part_bytes, piece.label.part_bytes, base.shard.data))
+      return Acknowledgement::Gap::kNoBase;
+    if (const uint64_t count = changed_from - blob->blocks(); !blob->append_shared(*before, count)) {
+      Bytes buffer;
+      const std::optional<ByteView> bytes = read_blocks(base, blob->blocks(), count, buffer);
+      if (!bytes) return Acknowledgement::Gap::kNoBase;
+      if (!append(blob, *bytes, count)) return Acknowledgement::Gap::kLostPiece;
+    }
+  }
+  if (const uint64_t had = blob->blocks() - changed_from; had < piece.changed)
+    if (!append(blob, ByteView(piece.bytes).subspan(had * kBlockBytes), piece.changed - had))
+      return Acknowledgement::Gap::kLostPiece;
+  return Acknowledgement::Gap::kNone;
+}
+
+void Holdings::handle(Token from, const Search& search) {
+  for (auto each = held_.lower_bound({search.part}); each != held_.end() && each->first.part == search.part; ++each)
+    if (each->second.blob->is_complete()) context_.send(from, Offer{each->second.blob->label()});
+}
+
+void Holdings::handle(Token from, const ReadBlocks& read) {
+  Blocks answer{read.id, read.first};
+  Bytes buffer;
+  if (const std::optional<ByteView> bytes = read_blocks(read.id, read.first, read.count, buffer))
+    answer.bytes.emplace(bytes->begin(), bytes->end());
+  context_.send(from, std::move(answer));
+}
+
+}  // namespace halyard::launcher::store

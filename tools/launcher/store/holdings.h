@@ -1,0 +1,74 @@
+// The shards and whole parts that one store holds. It takes them from other stores, hands them out, and lets them go
+// when the record allows.
+#pragma once
+
+#include "launcher/store/blob.h"
+#include "launcher/store/context.h"
+#include "launcher/store/receipts.h"
+
+namespace halyard::launcher::store {
+
+class Holdings {
+ public:
+  // `disk` may be null.
+  Holdings(Context& context, Memory& memory, Disk* disk)
+      : context_(context), memory_(memory), disk_(disk), receipts_(context) {}
+
+  Memory& memory() const { return memory_; }
+  bool has_disk() const { return disk_ != nullptr; }
+
+  // Acts on a new version of the record.
+  void review();
+  // Tries again the files that could not be read. Returns when it should next be called.
+  Time poll();
+  // Says what the disk held at the start.
+  void add_to(record::StoreReport& report) const;
+
+  // Null unless it is complete.
+  std::shared_ptr<Blob> find(const ShardId& id) const;
+  // Also null if it is damaged.
+  std::shared_ptr<Blob> find_verified(const ShardId& id);
+  // An empty blob, on the disk if that has room. It is not held yet.
+  std::shared_ptr<Blob> allocate(const Label& label);
+  // Returns false if the disk has not given back what was written. `blob` is then a new and empty one, in memory.
+  bool append(std::shared_ptr<Blob>& blob, ByteView bytes, uint64_t count);
+  // It takes the place of any copy but a complete one on the disk.
+  void keep(std::shared_ptr<Blob> blob);
+
+  void handle(Token from, const Piece& piece);
+  void handle(Token from, const Search& search);
+  void handle(Token from, const ReadBlocks& read);
+
+ private:
+  struct Held {
+    std::shared_ptr<Blob> blob;
+    bool inherited = false;  // from an earlier launcher
+    bool same_command = false;
+    bool verified = true;
+  };
+
+  void open_disk();
+  bool is_wanted(const Blob& blob) const;
+  void try_disk_again(const Blob& blob);
+  Acknowledgement::Gap take(const Piece& piece, std::shared_ptr<Blob>& blob);
+  std::optional<ByteView> read_blocks(const ShardId& id, uint64_t first, uint64_t count, Bytes& buffer);
+  void set_aside(const ShardId& id, const std::runtime_error& error);
+
+  Context& context_;
+  Memory& memory_;
+  Disk* disk_;
+  bool opened_ = false;
+  uint64_t least_run_ = 0;
+  std::string open_error_;
+  std::map<CheckpointId, uint64_t> unreadable_;
+  // The disk has not given back what was written of this one, so the rest of it is kept in memory.
+  CheckpointId distrusted_;
+  bool has_failed_a_read_ = false;  // so each new file is read back whole, and not only its label
+  std::map<ShardId, Held> held_;
+  std::map<ShardId, Held> aside_;  // files that could not be read
+  Time retry_at_ = kLongAgo;
+  Time retried_at_ = kNever;  // until the next poll has shown how long that took
+  Receipts receipts_;
+};
+
+}  // namespace halyard::launcher::store

@@ -1,0 +1,66 @@
+// What stores say to each other. Each question is repeated until it is answered, and may be answered twice.
+#pragma once
+
+#include "launcher/store/medium.h"
+
+namespace halyard::launcher::store {
+
+// The most blocks that one message carries.
+constexpr uint64_t kMostBlocksInMessage = 16;
+
+// Some blocks of a shard, for its holder. With none, it only asks how far the holder has come.
+struct Piece {
+  Label label;
+  record::Serial layout = 0;
+  uint32_t round = 0;  // how often the sender has gone back
+  uint64_t first = 0;
+  uint32_t unchanged = 0;  // so many blocks are as in the checkpoint `base`; they lie in one chunk
+  record::Stamp base;
+  uint32_t changed = 0;  // these follow them, in `bytes`
+  Bytes bytes;
+  HALYARD_FIELDS(label, layout, round, first, unchanged, base, changed, bytes)
+};
+
+// A holder that has acknowledged every block keeps the shard for as long as it could be committed under `layout`.
+struct Acknowledgement {
+  enum class Gap : uint8_t { kNone, kLostPiece, kNoBase };
+
+  ShardId id;
+  record::Serial layout = 0;
+  uint32_t round = 0;
+  uint64_t blocks = 0;  // how many it has
+  Gap gap = Gap::kNone;
+  bool on_disk = false;
+  std::string disk_error;
+  std::string error;  // why it cannot hold the shard at all
+  HALYARD_FIELDS(id, layout, round, blocks, gap, on_disk, disk_error, error)
+};
+
+struct Search {
+  PartId part;
+  HALYARD_FIELDS(part)
+};
+
+// Answers a search, once for each shard of the part that is here.
+struct Offer {
+  Label label;
+  HALYARD_FIELDS(label)
+};
+
+struct ReadBlocks {
+  ShardId id;
+  uint64_t first = 0;
+  uint32_t count = 0;
+  HALYARD_FIELDS(id, first, count)
+};
+
+struct Blocks {
+  ShardId id;
+  uint64_t first = 0;
+  std::optional<Bytes> bytes;  // nothing if the shard has gone, or is damaged
+  HALYARD_FIELDS(id, first, bytes)
+};
+
+using Body = std::variant<Piece, Acknowledgement, Search, Offer, ReadBlocks, Blocks>;
+
+}  // namespace halyard::launcher::store

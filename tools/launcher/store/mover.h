@@ -1,0 +1,60 @@
+// Moves the parts for which this host answers: those that its ranks are saving, those that they want back, and those of
+// live checkpoints that it owns under a new layout.
+#pragma once
+
+#include <set>
+
+#include "launcher/store/fetch.h"
+#include "launcher/store/spread.h"
+
+namespace halyard::launcher::store {
+
+class Mover {
+ public:
+  Mover(Context& context, Holdings& holdings) : context_(context), holdings_(holdings) {}
+
+  // Spreads a new part, for as long as its checkpoint may be committed.
+  void save(std::shared_ptr<Blob> part, bool is_first_step);
+  void fail_save(const Checkpoint& checkpoint, Rank rank, std::string reason);
+  bool is_saving(const PartId& part) const { return duties_.contains(part); }
+  // A fetch goes on for as long as it is asked for before each `poll`.
+  const Fetch& fetch(const PartId& part);
+
+  // Acts on a new version of the record.
+  void review();
+  void handle(Token from, const Acknowledgement& acknowledgement);
+  void handle(Token from, const Offer& offer);
+  void handle(Token from, Blocks& blocks);
+  // Returns when it should next be called.
+  Time poll();
+
+  std::vector<record::SpreadParts> report() const;
+
+ private:
+  // One part that is to be spread under one layout.
+  struct Duty {
+    Checkpoint checkpoint;
+    record::Serial layout = record::kNoSerial;
+    bool is_repair = false;
+    std::shared_ptr<Blob> new_part;
+    bool is_first_step = false;
+    bool has_begun = false;  // under any layout
+    std::unique_ptr<Spread> spread;
+    std::string error;
+    Time retry_at = kLongAgo;
+  };
+
+  void take_on_repair(const record::Saved& saved, record::Serial layout);
+  bool awaits_other_parts(const Checkpoint& checkpoint) const;
+  Time advance_save(const PartId& part, Duty& duty);
+  bool must_stay_on_disk(const CheckpointId& id) const;
+  Time advance_repair(const PartId& part, Duty& duty);
+
+  Context& context_;
+  Holdings& holdings_;
+  std::map<PartId, Duty> duties_;
+  std::map<PartId, Fetch> fetches_;
+  std::set<PartId> wanted_;
+};
+
+}  // namespace halyard::launcher::store

@@ -1,0 +1,252 @@
+#include "launcher/store/service.h"
+
+#include <malloc.h>
+#include <sys/eventfd.h>
+
+#include <condition_variable>
+#include <mutex>
+
+#include "base/digest.h"
+#include "base/threads.h"
+#include "bootstrap/control.h"
+#include "launcher/store/directory.h"
+#include "launcher/store/host_memory.h"
+#include "launcher/store/store.h"
+
+namespace halyard::launcher::store {
+namespace {
+
+// The loop sends so much before it looks at anything else.
+constexpr size_t kMostBytesInTurn = 1 * kMiB;
+// Otherwise the heap gives its pages back after each burst of messages, and the kernel clears them for the next.
+constexpr int kFreedBytesKept = 32 * kMiB;
+// A launcher does not wait longer for a thread that a disk holds up.
+constexpr Duration kTimeToStop = 1s;
+
+}  // namespace
+
+struct RankCall {
+  Fd socket;
+  Request request;
+  uint64_t series = 0;
+};
+struct PeerMessage {
+  Token from;
+  std::vector<Body> bodies;
+};
+using StoreInput = std::variant<std::shared_ptr<const record::Record>, RankCall, PeerMessage>;
+
+// What the loop and the store's thread hand each other.
+struct Mailboxes {
+  const Fd wake_loop = Fd::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an event descriptor");
+  std::mutex mutex;
+  std::condition_variable changed;
+  std::deque<StoreInput> inputs;
+  std::deque<Outgoing> outbox;
+  std::vector<std::string> warnings;
+  std::optional<record::StoreReport> report;
+  record::Version acted_on = 0;
+  bool stopping = false;
+  bool stopped = false;
+};
+
+// Runs the store, and answers the ranks.
+class StoreThread {
+ public:
+  explicit StoreThread(const Options& options)
+      : directory_(options.directory.empty()
+                       ? nullptr
+                       : std::make_unique<Directory>(options.directory, options.self,
+                                                     digest(std::as_bytes(std::span(options.command))))),
+        store_({options.self, options.timing.startup_timeout, options.window}, memory_, directory_.get()) {}
+
+  Mailboxes& mail() { return mail_; }
+
+  void run() {
+    mallopt(M_MMAP_THRESHOLD, kChunkBytes);
+    mallopt(M_TRIM_THRESHOLD, kFreedBytesKept);
+    for (Time next = kNever; wait_for_inputs(next);) {
+      try {
+        for (; !inputs_.empty(); inputs_.pop_front()) std::visit([&](auto& input) { take(input); }, inputs_.front());
+        next = store_.poll(now());
+        hand_out();
+      } catch (const std::bad_alloc&) {
+        std::this_thread::sleep_for(kFirstRetry);
+        next = now();
+      }
+    }
+  }
+
+ private:
+  bool wait_for_inputs(Time limit) {
+    std::unique_lock lock(mail_.mutex);
+    mail_.changed.wait_until(lock, limit, [&] { return mail_.stopping || !mail_.inputs.empty(); });
+    if (inputs_.empty()) inputs_.swap(mail_.inputs);
+    mail_.stopped = mail_.stopping;
+    if (mail_.stopped) mail_.changed.notify_all();
+    return !mail_.stopped;
+  }
+
+  void take(const std::shared_ptr<const record::Record>& record) {
+    store_.set_record(record, now());
+    version_ = record->version;
+  }
+
+  void take(PeerMessage& message) try {
+    for (Body& body : message.bodies) store_.handle(message.from, std::move(body), now());
+  } catch (const std::exception&) {
+    return;  // it counts as lost
+  }
+
+  void take(RankCall& call) try {
+    Request& request = call.request;
+    Fd file;
+    if (!receive_packet(call.socket, writable_bytes_of(request.asked), file))
+      fail(HALYARD_MISMATCH, "the store cannot read the request; use the library that came with this `halyard run`");
+    for (uint64_t* object : {&request.asked.object, &request.asked.former_object})
+      if (call.series != 0) *object = mix(*object, call.series);
+    if (request.asked.kind == StoreRequest::Kind::kSave) map_part_of(request, std::move(file));
+    request.id = ++requests_;
+    sockets_.emplace(request.id, std::move(call.socket));
+    store_.serve(std::move(request), now());
+  } catch (const Error& error) {
+    send_packet(call.socket, bytes_of(refusal(error.status(), error.what())));
+  }
+
+  static void map_part_of(Request& request, Fd file) try {
+    request.part = map_part(std::move(file), request.asked.bytes);
+  } catch (const Error& error) {
+    request.error = error.what();
+  }
+
+  static void reply(const Fd& socket, const Answer& answer) try {
+    const Fd file = answer.part ? answer.part->space().share() : Fd();
+    send_packet(socket, bytes_of(answer.answer), file ? &file : nullptr);
+  } catch (const std::runtime_error& error) {
+    const std::string reason = fmt::format("the store cannot open the checkpoint: {}", error.what());
+    send_packet(socket, bytes_of(refusal(HALYARD_NO_RESOURCES, reason)));
+  }
+
+  // The warnings go first, so that the launcher has them before any rank can end.
+  void hand_out() {
+    record::StoreReport report = store_.report();
+    Bytes encoded = encoding::encode(report);
+    std::vector<Outgoing> messages = bundle(store_.take_outbox());
+    {
+      const std::lock_guard lock(mail_.mutex);
+      std::ranges::move(messages, std::back_inserter(mail_.outbox));
+      std::ranges::move(store_.take_warnings(), std::back_inserter(mail_.warnings));
+      if (encoded != reported_) mail_.report = std::move(report);
+      reported_ = std::move(encoded);
+      if (std::exchange(mail_.acted_on, version_) != version_ || mail_.report || !mail_.outbox.empty() ||
+          !mail_.warnings.empty())
+        eventfd_write(mail_.wake_loop.get(), 1);
+    }
+    for (const Answer& answer : store_.take_answers()) {
+      reply(sockets_.at(answer.id), answer);
+      sockets_.erase(answer.id);
+    }
+  }
+
+  Mailboxes mail_;
+  HostMemory memory_;
+  std::unique_ptr<Directory> directory_;
+  Store store_;
+  std::deque<StoreInput> inputs_;
+  record::Version version_ = 0;
+  Bytes reported_;
+  uint64_t requests_ = 0;
+  std::map<uint64_t, Fd> sockets_;
+};
+
+// The loop's side of the mailboxes.
+class Service::Worker {
+ public:
+  Worker(Loop& loop, Transport& transport, const Options& options, Listener listener)
+      : transport_(transport),
+        listener_(std::move(listener)),
+        has_disk_(!options.directory.empty()),
+        report_{.searching = has_disk_},
+        store_(std::make_shared<StoreThread>(options)),
+        mail_(store_->mail()),
+        watch_(loop, mail_.wake_loop.get(), [this] { collect(); }) {
+    for (const Channel channel : {Channel::kStore, Channel::kShards})
+      transport.subscribe(channel, [this](Token from, ByteView message) {
+        post(PeerMessage{from, unbundle(message)});
+      });
+  }
+  Worker(const Worker&) = delete;
+
+  ~Worker() {
+    if (!thread_.joinable()) return;
+    std::unique_lock lock(mail_.mutex);
+    mail_.stopping = true;
+    mail_.changed.notify_all();
+    if (!mail_.changed.wait_for(lock, kTimeToStop, [&] { return mail_.stopped; })) thread_.detach();
+  }
+
+  void set_record(const record::Record& record) {
+    unposted_ = std::make_shared<record::Record>(record);
+    version_ = record.version;
+    if (thread_.joinable() || has_disk_ || !record.catalog.shelves.empty()) post(std::exchange(unposted_, nullptr));
+  }
+
+  void post(StoreInput input) {
+    if (!thread_.joinable()) thread_ = start_thread("halyard-store", [store = store_] { store->run(); });
+    {
+      const std::lock_guard lock(mail_.mutex);
+      if (unposted_) mail_.inputs.emplace_back(std::exchange(unposted_, nullptr));
+      mail_.inputs.push_back(std::move(input));
+    }
+    mail_.changed.notify_all();
+  }
+
+  const record::StoreReport& report() const { return report_; }
+  bool is_writing() const { return has_disk_ && acted_on_ != version_; }
+
+ private:
+  void collect() {
+    std::unique_lock lock(mail_.mutex);
+    std::vector<Outgoing> messages;
+    for (size_t bytes = 0; !mail_.outbox.empty() && bytes < kMostBytesInTurn; mail_.outbox.pop_front())
+      bytes += messages.emplace_back(std::move(mail_.outbox.front())).message.size();
+    if (eventfd_t count = 0; mail_.outbox.empty()) eventfd_read(mail_.wake_loop.get(), &count);
+    const std::vector<std::string> warnings = std::exchange(mail_.warnings, {});
+    std::optional<record::StoreReport> report = std::exchange(mail_.report, std::nullopt);
+    const bool was_writing = is_writing();
+    acted_on_ = mail_.acted_on;
+    lock.unlock();
+
+    for (Outgoing& each : messages) transport_.send(each.to, each.channel, std::move(each.message));
+    for (const std::string& warning : warnings) listener_.on_warning(warning);
+    if (report) report_ = std::move(*report);
+    if (report || was_writing != is_writing()) listener_.on_change();
+  }
+
+  Transport& transport_;
+  Listener listener_;
+  bool has_disk_;
+  record::StoreReport report_;
+  record::Version version_ = 0;
+  record::Version acted_on_ = 0;
+  std::shared_ptr<const record::Record> unposted_;
+  std::shared_ptr<StoreThread> store_;
+  Mailboxes& mail_;
+  FdWatch watch_;
+  std::jthread thread_;
+};
+
+Service::Service(Loop& loop, Transport& transport, const Options& options, Listener listener)
+    : worker_(std::make_unique<Worker>(loop, transport, options, std::move(listener))) {}
+Service::~Service() = default;
+
+void Service::set_record(const record::Record& record) { worker_->set_record(record); }
+
+void Service::serve(Fd socket, record::WorldId world, Incarnation incarnation, Rank rank, uint64_t series) {
+  worker_->post(RankCall{std::move(socket), {.world = world, .incarnation = incarnation, .rank = rank}, series});
+}
+
+const record::StoreReport& Service::report() const { return worker_->report(); }
+bool Service::is_writing() const { return worker_->is_writing(); }
+
+}  // namespace halyard::launcher::store

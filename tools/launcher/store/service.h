@@ -1,0 +1,54 @@
+// A host's store: it keeps the checkpoints of the host's ranks, and shards of other hosts' checkpoints. It outlives the
+// ranks and moves data without them. Its work is done on a thread of its own, so no call here waits.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/handles.h"
+#include "launcher/core/loop.h"
+#include "launcher/core/transport.h"
+#include "launcher/record/record.h"
+#include "launcher/record/thresholds.h"
+
+namespace halyard::launcher::store {
+
+struct Options {
+  Token self = kNoToken;
+  record::Timing timing;
+  std::string directory;     // --checkpoint-dir, or empty
+  std::string command;       // the job's program and arguments, which tell its files from a stranger's
+  size_t window = 4 * kMiB;  // HALYARD_CHECKPOINT_WINDOW
+};
+
+class Service {
+ public:
+  // These are called from the loop, never from inside a call of the service.
+  struct Listener {
+    std::function<void()> on_change;                     // of `report` or `is_writing`
+    std::function<void(const std::string&)> on_warning;  // a sentence for the user
+  };
+
+  // It subscribes to Channel::kStore and Channel::kShards, and starts no thread until it has work. Throws if the
+  // directory cannot hold checkpoints.
+  Service(Loop& loop, Transport& transport, const Options& options, Listener listener);
+  ~Service();
+
+  // Takes each new version, before any rank that the version places here is started.
+  void set_record(const record::Record& record);
+  // Takes the socket that came with a rank's Report::kStoreRequest. `incarnation` is World::incarnation.
+  // Objects that differ in `series` have nothing to do with each other.
+  void serve(Fd socket, record::WorldId world, Incarnation incarnation, Rank rank, uint64_t series = 0);
+
+  // For HostReport::store.
+  const record::StoreReport& report() const;
+  // This host's disk has yet to be told of the latest record. A launcher that has the time does not exit yet.
+  bool is_writing() const;
+
+ private:
+  class Worker;
+  std::unique_ptr<Worker> worker_;
+};
+
+}  // namespace halyard::launcher::store

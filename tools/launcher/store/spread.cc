@@ -1,0 +1,131 @@
+#include "launcher/store/spread.h"
+
+namespace halyard::launcher::store {
+
+Spread::Spread(Context& context, std::shared_ptr<const Blob> part, record::Serial layout, bool is_new, const Blob* base)
+    : context_(context), part_(std::move(part)), layout_(layout) {
+  if (base) {
+    base_ = base->label().checkpoint.id.stamp;
+    base_digests_ = base->digests();
+    base_bytes_ = base->label().part_bytes;
+  }
+  for (const record::Holder& holder : context.catalog().holders(label().checkpoint, layout, label().rank)) {
+    const bool may_send = is_new && holder.host != context.config.self;
+    transfers_.push_back({.holder = holder,
+                          .blocks = stripes_of(label().part_bytes, holder.shard.data),
+                          .may_send = may_send,
+                          .progress_at = context.now,
+                          .ask_at = context.now + (may_send ? kFirstRetry : 0s)});
+  }
+}
+
+bool Spread::is_done() const {
+  return std::ranges::all_of(transfers_, [](const Transfer& each) { return each.acknowledged == each.blocks; });
+}
+
+void Spread::handle(Token from, const Acknowledgement& acknowledgement) {
+  const auto found = std::ranges::find(transfers_, record::Holder{from, acknowledgement.id.shard}, &Transfer::holder);
+  if (acknowledgement.layout != layout_ || found == transfers_.end() || found->acknowledged == found->blocks) return;
+  Transfer& transfer = *found;
+  if (acknowledgement.blocks > transfer.blocks) encoding::fail_malformed();
+  if (!acknowledgement.error.empty()) {
+    error_ = fmt::format("{} cannot hold its share: {}", context_.name_of(from), acknowledgement.error);
+    return;
+  }
+  if (acknowledgement.blocks > transfer.acknowledged || !transfer.may_send) {
+    transfer.acknowledged = acknowledgement.blocks;
+    transfer.sent = std::max(transfer.sent, transfer.acknowledged);
+    transfer.may_send = true;
+    transfer.progress_at = context_.now;
+    transfer.ask_at = context_.now + kFirstRetry;
+  }
+  const bool goes_back = acknowledgement.gap != Acknowledgement::Gap::kNone && acknowledgement.round == transfer.round;
+  if (goes_back) {
+    transfer.sent = transfer.acknowledged = acknowledgement.blocks;
+    transfer.has_base &= acknowledgement.gap != Acknowledgement::Gap::kNoBase;
+    ++transfer.round;
+  }
+  for (auto& pieces = transfer.in_flight; !pieces.empty(); pieces.pop_front()) {
+    if (!goes_back && pieces.front().first > transfer.acknowledged) break;
+    in_flight_ -= pieces.front().second;
+  }
+  if (transfer.acknowledged < transfer.blocks || acknowledgement.on_disk) return;
+  on_disk_ = false;
+  if (disk_error_.empty() || !acknowledgement.disk_error.empty())
+    disk_error_ =
+        fmt::format("the latest checkpoint is only in memory, since {} {}", context_.name_of(from),
+                    acknowledgement.disk_error.empty() ? "has no --checkpoint-dir" : acknowledgement.disk_error);
+}
+
+Time Spread::poll() {
+  if (!error_.empty()) return kNever;
+  try {
+    fill_window();
+  } catch (const std::runtime_error& error) {
+    error_ = fmt::format("{} cannot read rank {}'s part: {}", context_.name_of(context_.config.self), label().rank,
+                         error.what());
+  }
+  Time next = kNever;
+  for (Transfer& transfer : transfers_) {
+    if (transfer.acknowledged == transfer.blocks) continue;
+    if (const Duration silence = context_.now - transfer.progress_at; silence >= context_.config.timeout) {
+      error_ = fmt::format("{} has not taken its share within HALYARD_STARTUP_TIMEOUT; check its network and disk",
+                           context_.name_of(transfer.holder.host));
+    } else if (context_.now >= transfer.ask_at) {
+      // Only the holder's word sends data again, so a slow link or disk gets no second copy.
+      context_.send(transfer.holder.host, empty_piece(transfer));
+      transfer.ask_at = context_.now + std::clamp<Duration>(silence / 2, kFirstRetry, kLongestRetry);
+    }
+    next = std::min(next, transfer.ask_at);
+  }
+  return next;
+}
+
+void Spread::fill_window() {
+  for (size_t idle = 0; idle < transfers_.size() && in_flight_ < context_.config.window;) {
+    Transfer& transfer = transfers_[turn_++ % transfers_.size()];
+    const bool sends = transfer.may_send && transfer.sent < transfer.blocks;
+    if (sends) send_piece(transfer);
+    idle = sends ? 0 : idle + 1;
+  }
+}
+
+Piece Spread::empty_piece(const Transfer& transfer) const {
+  Piece piece{.label = label(), .layout = layout_, .round = transfer.round, .first = transfer.sent, .base = base_};
+  piece.label.shard = transfer.holder.shard;
+  return piece;
+}
+
+bool Spread::is_unchanged(const Transfer& transfer, uint64_t stripe) const {
+  const auto [data, index] = transfer.holder.shard;
+  if (base_digests_.empty() || !transfer.has_base || stripe >= like_stripes(label().part_bytes, base_bytes_, data))
+    return false;
+  const uint64_t first = stripe * data + (index < data ? index : 0);
+  for (uint64_t block = first; block < std::min(first + (index < data ? 1 : data), part_->blocks()); ++block)
+    if (part_->digests()[block] != base_digests_[block]) return false;
+  return first < part_->blocks();
+}
+
+void Spread::send_piece(Transfer& transfer) {
+  const uint64_t most = std::clamp<uint64_t>(context_.config.window / (4 * kBlockBytes), 1, kMostBlocksInMessage);
+  Piece piece = empty_piece(transfer);
+  uint64_t end = piece.first;
+  const uint64_t chunk_end = std::min(transfer.blocks, round_up(end + 1, kChunkBlocks));
+  for (; end < chunk_end && is_unchanged(transfer, end); ++end) ++piece.unchanged;
+  for (; end < transfer.blocks && piece.changed < most && !is_unchanged(transfer, end); ++end) ++piece.changed;
+
+  const Shard shard = transfer.holder.shard;
+  Bytes buffer;
+  piece.bytes.reserve(piece.label.bytes(end) - piece.label.bytes(end - piece.changed));
+  encode_shard(shard,
+               part_->read_again((end - piece.changed) * shard.data, uint64_t{piece.changed} * shard.data, buffer),
+               piece.bytes);
+  // Copying takes the holder's time, so it too counts against the window.
+  const size_t cost = piece.bytes.size() + piece.unchanged * kBlockBytes * kMostBlocksInMessage / kChunkBlocks;
+  context_.send(transfer.holder.host, std::move(piece));
+  transfer.in_flight.emplace_back(end, cost);
+  transfer.sent = end;
+  in_flight_ += cost;
+}
+
+}  // namespace halyard::launcher::store

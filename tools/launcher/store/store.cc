@@ -1,0 +1,282 @@
+#include "launcher/store/store.h"
+
+#include "halyard/checkpoint.h"
+#include "launcher/core/wording.h"
+
+namespace halyard::launcher::store {
+namespace {
+
+using Found = StoreAnswer::Found;
+
+// Beyond these, pieces that come ahead of the record are dropped, and so sent again.
+constexpr size_t kMostEarlyPieces = 256;
+// A rank that can read the same checkpoint from a shared directory waits only for holders that answer promptly.
+constexpr Duration kPatienceWithOtherCopy = 500ms;
+// A resumed job's restore waits at most this long for other objects' files to reach their new holders.
+constexpr Duration kPatienceWithOtherObjects = 5s;
+
+StoreAnswer answer_about(const Checkpoint& checkpoint, Found found, std::string_view reason) {
+  StoreAnswer answer = refusal(HALYARD_OK, reason);
+  answer.found = found;
+  answer.count = checkpoint.id.stamp.count;
+  answer.step = checkpoint.step;
+  answer.members = checkpoint.members;
+  return answer;
+}
+
+bool is_valid(Shard shard) { return shard.data >= 1 && shard.data <= record::kMostDataShards; }
+
+bool is_well_formed(const Body& body) {
+  if (const auto* offer = std::get_if<Offer>(&body)) return is_valid(offer->label.shard);
+  if (const auto* read = std::get_if<ReadBlocks>(&body))
+    return read->count <= kMostBlocksInMessage && read->first <= UINT64_MAX - read->count;
+  const auto* piece = std::get_if<Piece>(&body);
+  if (!piece) return true;
+  const Label& label = piece->label;
+  const uint64_t end = piece->first + piece->unchanged + piece->changed;
+  return is_valid(label.shard) && piece->first <= end && end <= label.blocks() &&
+         piece->bytes.size() == label.bytes(end) - label.bytes(end - piece->changed);
+}
+
+}  // namespace
+
+StoreAnswer refusal(halyard_status status, std::string_view reason) {
+  StoreAnswer answer{.status = status};
+  reason.copy(answer.reason.data(), answer.reason.size() - 1);
+  return answer;
+}
+
+void Store::set_record(std::shared_ptr<const record::Record> record, Time now) {
+  if (record->members.size() != context_.record->members.size()) members_changed_at_ = now;
+  context_.record = std::move(record);
+  context_.now = now;
+  std::erase_if(
+      paces_, [&](const auto& each) { return !context_.catalog().object(each.first.first, each.first.second).saved; });
+  mover_.review();
+  holdings_.review();
+  for (auto& [from, body] : std::exchange(early_, {})) receive(from, body);
+}
+
+void Store::handle(Token from, Body body, Time now) {
+  context_.now = now;
+  if (!is_well_formed(body)) encoding::fail_malformed();
+  receive(from, body);
+}
+
+void Store::receive(Token from, Body& body) {
+  if (const auto* piece = std::get_if<Piece>(&body); piece && piece->layout > context_.catalog().last_serial) {
+    if (early_.size() < kMostEarlyPieces) early_.emplace_back(from, std::move(body));
+    return;
+  }
+  const auto dispatch = [&]<typename Message>(Message& message) {
+    if constexpr (requires(Holdings holdings) { holdings.handle(from, message); })
+      holdings_.handle(from, message);
+    else
+      mover_.handle(from, message);
+  };
+  std::visit(dispatch, body);
+}
+
+void Store::serve(Request request, Time now) {
+  const StoreRequest& asked = request.asked;
+  if (asked.kind == StoreRequest::Kind::kSave || asked.kind == StoreRequest::Kind::kRestore)
+    return waiting_.push_back({std::move(request), now});
+  Use& use = uses_[key_of(request)];
+  use.members = asked.members;
+  if (asked.kind == StoreRequest::Kind::kBegin)
+    use.first_step = asked.step;
+  else if (asked.kind == StoreRequest::Kind::kPace)
+    paces_[{request.world, asked.object}] = asked.pace;
+  else
+    use.destroyed_by.insert(request.rank);
+  answers_.push_back({request.id});
+}
+
+Time Store::poll(Time now) {
+  context_.now = now;
+  for (Body& body : std::exchange(context_.to_self, {})) receive(context_.config.self, body);
+  for (auto each = waiting_.begin(); each != waiting_.end();) {
+    std::optional<Answer> answer = try_to_answer(*each);
+    if (answer) answer->answer.has_disk = holdings_.has_disk();
+    if (answer) answers_.emplace_back(std::move(*answer)).id = each->request.id;
+    each = answer ? waiting_.erase(each) : std::next(each);
+  }
+  drop_ended_uses();
+  const Time next = std::min({mover_.poll(), holdings_.poll(), waiting_.empty() ? kNever : now + kFirstRetry});
+  return context_.to_self.empty() ? next : now;
+}
+
+// Destroying an object lets go only of checkpoints in memory. Those on the disks are for a later job.
+void Store::drop_ended_uses() {
+  std::erase_if(uses_, [&](const auto& each) {
+    const auto [world, incarnation, id] = each.first;
+    if (!is_running(*context_.record, world, incarnation)) return true;
+    if (each.second.destroyed_by.empty()) return false;
+    const record::StoredObject& object = context_.catalog().object(world, id);
+    const auto key_of_waiting = [](const Waiting& waiting) { return key_of(waiting.request); };
+    return !object.on_disk.empty() ||
+           !(object.saved || object.failed || std::ranges::count(waiting_, each.first, key_of_waiting) > 0);
+  });
+}
+
+std::optional<Answer> Store::try_to_answer(Waiting& waiting) {
+  const Request& request = waiting.request;
+  const bool is_save = request.asked.kind == StoreRequest::Kind::kSave;
+  const record::Shelf& shelf = context_.catalog().shelf(request.world);
+  if (!shelf.refusal.empty()) return Answer{.answer = refusal(HALYARD_NO_RESOURCES, shelf.refusal)};
+  if (is_save && shelf.run != 0)
+    if (const std::optional<StoreAnswer> answer = advance_save(waiting)) return Answer{.answer = *answer};
+  // Without restarts, a group that has lost nobody may still begin a new loop.
+  const bool begins_late =
+      context_.record->restarts == 0 && !is_save && shelf.run != 0 && !shelf.objects.contains(request.asked.object);
+  if (!is_running(*context_.record, request.world, request.incarnation) && !begins_late)
+    return Answer{.answer = refusal(HALYARD_PEER_FAILED, "the ranks' incarnation has been closed")};
+  if (is_save || shelf.run == 0) return std::nullopt;
+
+  // What has gone on from the former one has a higher count. A job of another size may have begun afresh beside it.
+  const auto& own = context_.catalog().object(request.world, request.asked.object).saved;
+  const auto& former = context_.catalog().object(request.world, request.asked.former_object).saved;
+  if (former && (!own || own->checkpoint.id.stamp.count < former->checkpoint.id.stamp.count))
+    return advance_restore(waiting, *former);
+  if (own) return advance_restore(waiting, *own);
+  if (const record::Forgotten* last = shelf.find_forgotten(request.asked.object))
+    return Answer{.answer = {.found = Found::kForgotten, .count = last->stamp.count, .step = last->step}};
+  const auto is_earlier_jobs = [&](const auto& each) {
+    return each.second.saved && each.second.saved->checkpoint.id.stamp.run != shelf.run;
+  };
+  if (request.asked.member == 0 && request.incarnation == 0 && !has_restored_ &&
+      std::ranges::any_of(shelf.objects, is_earlier_jobs))
+    context_.warn(
+        "--checkpoint-dir holds checkpoints, but none of this program, name, description and group; so this work "
+        "starts afresh, and those files stay");
+  return Answer{.answer = {.found = Found::kNothing}};
+}
+
+// Only the record decides a save, so that every member hears the same.
+std::optional<StoreAnswer> Store::advance_save(Waiting& waiting) {
+  Request& request = waiting.request;
+  const StoreRequest& asked = request.asked;
+  const record::Record& record = *context_.record;
+  const record::StoredObject& object = record.catalog.object(request.world, asked.object);
+  const record::Stamp stamp{record.catalog.shelf(request.world).run, request.incarnation, asked.count};
+  const CheckpointId id{request.world, asked.object, stamp};
+  if (const record::Saved* saved = context_.saved(id); saved && waiting.has_begun) return describe(request, *saved);
+  if (!is_running(record, request.world, request.incarnation)) return std::nullopt;
+  if (!may_commit(record, id) || (!waiting.has_begun && mover_.is_saving({id, request.rank}))) {
+    const bool has_failed = object.failed && stamp <= object.failed->stamp;
+    return refusal(HALYARD_NO_RESOURCES, has_failed ? object.failed->reason : "the object has a save that is as new");
+  }
+  if (std::exchange(waiting.has_begun, true)) return std::nullopt;
+
+  // Shards that nothing could ever restore would only make a group wait for the hosts of other groups.
+  const bool needs_no_shards = !record.outlives_failures() && !holdings_.has_disk() &&
+                               std::cmp_less(asked.members, record.worlds.at(request.world).ranks);
+  const uint16_t losses = std::min<uint16_t>(asked.hosts_lost, record::kMostHostsLost);
+  const Checkpoint checkpoint{.id = id,
+                              .step = asked.step,
+                              .members = asked.members,
+                              .world_ranks = record.worlds.at(request.world).ranks,
+                              .redundancy = {needs_no_shards ? record::Redundancy::kNone : losses,
+                                             asked.redundancy == HALYARD_REDUNDANCY_COPIES},
+                              .lineage = object.saved ? object.saved->checkpoint.lineage : record.job};
+  if (!request.part) {
+    mover_.fail_save(checkpoint, request.rank,
+                     fmt::format("{} cannot take rank {}'s part: {}", context_.name_of(context_.config.self),
+                                 request.rank, request.error));
+    return std::nullopt;
+  }
+  const auto use = uses_.find(key_of(request));
+  mover_.save(Blob::of_part({checkpoint, request.rank, kWhole, asked.bytes}, std::move(request.part)),
+              use != uses_.end() && use->second.first_step == asked.step);
+  return std::nullopt;
+}
+
+std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Saved& saved) {
+  const Request& request = waiting.request;
+  const auto rank = static_cast<Rank>(request.asked.other_rank < 0 ? request.rank : request.asked.other_rank);
+  const PartId part{saved.checkpoint.id, rank % std::max(saved.checkpoint.world_ranks, 1)};
+  const record::StoredObject& object = context_.catalog().object(request.world, part.checkpoint.object);
+  const auto lost = [&](std::string_view why) { return Answer{0, answer_about(saved.checkpoint, Found::kLost, why)}; };
+  const bool has_other_copy = request.asked.count != 0 && part.checkpoint.stamp.count <= request.asked.count;
+  const auto has_waited = [&](Time since, Duration most) {
+    return context_.now - since >= (has_other_copy ? kPatienceWithOtherCopy : most);
+  };
+
+  // An earlier job's checkpoint may yet prove damaged at another member, and be given up for the one before.
+  if (saved.layout == record::kNoSerial) {
+    if (object.failed && object.failed->stamp == part.checkpoint.stamp)
+      return Answer{.answer = refusal(HALYARD_NO_RESOURCES, object.failed->reason)};
+    if (!saved.is_missing()) {
+      waiting.since = context_.now;
+      return std::nullopt;
+    }
+    const bool may_come_back = std::ranges::any_of(context_.record->departures, &record::Departure::lost);
+    const Duration most = std::min(may_come_back ? Duration::max() : record::kLateDiskTimeout, context_.config.timeout);
+    if (has_waited(std::max(waiting.since, members_changed_at_), most)) return lost(saved.remark);
+    return std::nullopt;
+  }
+  // Until another object has been laid out anew, it has two sets of files, and this one's saves may find no room.
+  const auto is_being_laid_out = [](const auto& each) {
+    const std::optional<record::Saved>& its = each.second.saved;
+    return its && its->layout == record::kNoSerial && !its->is_missing() && !each.second.failed;
+  };
+  if (std::ranges::any_of(context_.catalog().shelf(request.world).objects, is_being_laid_out) &&
+      !has_waited(waiting.since, std::min(kPatienceWithOtherObjects, context_.config.timeout / 4)))
+    return std::nullopt;
+  if (std::shared_ptr<Blob> whole = holdings_.find_verified({part})) {
+    if (request.asked.member == 0 && object.is_of_other_command)
+      context_.warn(
+          fmt::format("resuming from step {}, which a job with other arguments has saved; if the input has "
+                      "changed, stop this job and give it an empty --checkpoint-dir",
+                      saved.checkpoint.step));
+    has_restored_ = true;
+    Answer answer{.answer = describe(request, saved), .part = std::move(whole)};
+    answer.answer.pace = paces_[{request.world, request.asked.object}];
+    answer.answer.bytes = answer.part->label().part_bytes;
+    return answer;
+  }
+  const Fetch& fetch = mover_.fetch(part);
+  if (!fetch.error().empty()) return Answer{.answer = refusal(HALYARD_NO_RESOURCES, fetch.error())};
+  if (has_waited(std::max(waiting.since, fetch.progress_at()), context_.config.timeout))
+    return lost(name_missing_holders(saved, part.rank));
+  return std::nullopt;
+}
+
+StoreAnswer Store::describe(const Request& request, const record::Saved& saved) {
+  if (request.asked.member == 0 && !saved.remark.empty()) context_.warn(saved.remark);
+  StoreAnswer answer = answer_about(saved.checkpoint, Found::kPart, saved.remark);
+  answer.hosts_lost = hosts_lost_survived(*context_.record, saved);
+  answer.on_disk = saved.on_disk;
+  return answer;
+}
+
+// A host is named by its place in the ring, which is the index that it had when it took its shard.
+std::string Store::name_missing_holders(const record::Saved& saved, Rank rank) const {
+  const record::Ring& ring = context_.catalog().ring_of(saved.checkpoint.id.world, saved.layout);
+  std::vector<uint32_t> all;
+  std::vector<uint32_t> gone;
+  for (const record::Holder& holder : context_.catalog().holders(saved.checkpoint, saved.layout, rank)) {
+    all.push_back(static_cast<uint32_t>(std::ranges::find(ring, holder.host) - ring.begin()));
+    if (!context_.record->member(holder.host)) gone.push_back(all.back());
+  }
+  std::vector<uint32_t>& named = gone.empty() ? all : gone;
+  std::ranges::sort(named);
+  return fmt::format("too little of rank {}'s part is left {} {}", rank, gone.empty() ? "on" : "without",
+                     name_some("host", named, named.size()));
+}
+
+record::StoreReport Store::report() const {
+  record::StoreReport report{.spread = mover_.report()};
+  holdings_.add_to(report);
+  for (const auto& [request, since, has_begun] : waiting_)
+    if (context_.catalog().shelf(request.world).run == 0 && std::ranges::count(report.asked, request.world) == 0)
+      report.asked.push_back(request.world);
+  for (const auto& [key, use] : uses_) {
+    const auto [world, incarnation, object] = key;
+    if (const auto here = static_cast<uint32_t>(use.destroyed_by.size()))
+      report.destroyed.push_back({world, incarnation, object, use.members, here});
+  }
+  return report;
+}
+
+}  // namespace halyard::launcher::store

@@ -1,0 +1,119 @@
+#include "launcher/store/store_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "archive/durable_files.h"
+#include "archive/sealed_block.h"
+
+namespace halyard::launcher::store {
+namespace {
+
+constexpr archive::Magic kTrailerMagic{'H', 'A', 'L', 'Y', 'S', 'T', 'R', '3'};
+// So much of a file may wait in memory for its disk. The last sync is thus short, and the holder never long silent.
+constexpr off_t kMostUnwrittenBytes = 8 * kMiB;
+
+}  // namespace
+
+std::optional<Trailer> read_trailer(const Fd& file) try {
+  uint64_t length = 0;
+  const size_t size = archive::size_of(file);
+  if (size < sizeof length || !archive::read_at(file, size - sizeof length, writable_bytes_of(length)) ||
+      length > std::min(size - sizeof length, size / kKiB + kKiB))
+    return std::nullopt;
+  Bytes block(length);
+  const size_t start = size - sizeof length - length;
+  if (!archive::read_at(file, start, block)) return std::nullopt;
+  std::optional<archive::ValueReader> values = archive::unseal(kTrailerMagic, block);
+  if (!values) return std::nullopt;
+  const std::string encoded = values->get_text();
+  auto trailer = encoding::decode<Trailer>(std::as_bytes(std::span(encoded)));
+  const Label& label = trailer.label;
+  if (!trailer.receipt && (label.shard.data == 0 || start != label.bytes() || trailer.digests.size() != label.blocks()))
+    return std::nullopt;
+  return trailer;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+StoreFile::~StoreFile() {
+  unfinished_ = {};  // NFS would keep an open file under another name
+  if (!unfinished_name_.empty()) unlinkat(place_.folder.get(), unfinished_name_.c_str(), 0);
+}
+
+void StoreFile::fail_to_write(const std::system_error& error) const {
+  throw std::system_error(error.code(), "cannot write to " + place_.directory);
+}
+
+// A part may be fetched while it is also being sent here, so the name is this object's own.
+void StoreFile::create(uint64_t bytes) try {
+  bytes_ = bytes;
+  unfinished_name_ = fmt::format("{}.{:x}{}", name_, reinterpret_cast<uintptr_t>(this), kUnfinishedEnding);
+  unfinished_ = place_.folder.open(unfinished_name_, O_RDWR | O_CREAT | O_TRUNC);
+  if (bytes > 0 && fallocate(unfinished_.get(), 0, 0, static_cast<off_t>(bytes)) != 0 && errno != EOPNOTSUPP)
+    require_success(-1);
+} catch (const std::system_error& error) {
+  fail_to_write(error);
+}
+
+void StoreFile::write(uint64_t offset, ByteView bytes) try {
+  const auto start = static_cast<off_t>(offset);
+  off_t end = start;
+  while (!bytes.empty()) {
+    const ssize_t written = pwrite(unfinished_.get(), bytes.data(), bytes.size(), end);
+    if (written < 0) require_success(-1);
+    bytes = bytes.subspan(written);
+    end += written;
+  }
+  // An error that this call reports is not reported again by fsync.
+  if (start / kMostUnwrittenBytes != end / kMostUnwrittenBytes &&
+      sync_file_range(unfinished_.get(), 0, end, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) != 0 &&
+      errno != ENOSYS)
+    require_success(-1);
+} catch (const std::system_error& error) {
+  fail_to_write(error);
+}
+
+// The cache would answer for a disk that cannot. It lets go only of whole pages, which may be huge.
+void StoreFile::read_trailer_back() const try {
+  posix_fadvise(unfinished_.get(), static_cast<off_t>(bytes_ / kChunkBytes * kChunkBytes), 0, POSIX_FADV_DONTNEED);
+  if (!read_trailer(unfinished_)) throw Unreadable("a checksum is wrong");
+} catch (const std::system_error& error) {
+  throw Unreadable(error.what());
+}
+
+void StoreFile::finish(const Trailer& trailer) try {
+  const Bytes encoded = encoding::encode(trailer);
+  archive::BlockWriter writer;
+  writer.put_text({reinterpret_cast<const char*>(encoded.data()), encoded.size()});
+  Bytes block = std::move(writer).seal(kTrailerMagic, sizeof(uint64_t));
+  encoding::put(block, uint64_t{block.size()});
+  write(bytes_, block);
+  require_success(fsync(unfinished_.get()));
+  if (!trailer.receipt) read_trailer_back();
+  const int folder = place_.folder.get();
+  require_success(renameat(folder, unfinished_name_.c_str(), folder, name_.c_str()));
+  place_.folder.sync();
+  unfinished_name_.clear();
+  unfinished_ = {};
+} catch (const std::system_error& error) {
+  fail_to_write(error);
+}
+
+ByteView StoreFile::read(uint64_t offset, size_t bytes, Bytes& buffer) const {
+  buffer.resize(bytes);
+  const Fd finished = unfinished_ ? Fd() : share();
+  if (!archive::read_at(unfinished_ ? unfinished_ : finished, offset, buffer))
+    throw std::system_error(EIO, std::generic_category(), "the file has been cut short");
+  return buffer;
+}
+
+void StoreFile::remove() {
+  if (unfinished_name_.empty()) unlinkat(place_.folder.get(), name_.c_str(), 0);
+}
+
+void StoreFile::drop_cache() const { posix_fadvise(share().get(), 0, 0, POSIX_FADV_DONTNEED); }
+
+Fd StoreFile::share() const { return place_.folder.open(name_, O_RDONLY); }
+
+}  // namespace halyard::launcher::store

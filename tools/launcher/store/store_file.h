@@ -1,0 +1,69 @@
+// The files in --checkpoint-dir. Each is a whole part, a shard or a receipt, and says so itself:
+//
+//   | the part or shard | a sealed block with its label and the digest of each 16 KiB | that block's length, 8 bytes |
+//
+// journal/the-store.md has the format. Each function throws std::system_error if the system refuses.
+#pragma once
+
+#include "base/private_files.h"
+#include "launcher/store/medium.h"
+
+namespace halyard::launcher::store {
+
+// Each launcher has a folder of its own, whose name begins so.
+constexpr std::string_view kFolderPrefix = "store-";
+// A file has this ending until it is whole and synced.
+constexpr std::string_view kUnfinishedEnding = ".new";
+
+struct Trailer {
+  Label label;
+  uint64_t command = 0;  // a digest of the job's program and arguments
+  std::optional<record::Receipt> receipt;
+  std::vector<uint64_t> digests;
+  HALYARD_FIELDS(label, command, receipt, digests)
+};
+
+// Nothing if it is damaged.
+std::optional<Trailer> read_trailer(const Fd& file);
+
+// Where a launcher's files go, and what it writes in each.
+struct StoreFolder {
+  Folder folder;
+  std::string directory;  // for messages
+  uint64_t command = 0;
+};
+
+// It holds a descriptor only while it is being written, since a large job's host has hundreds of files.
+class StoreFile final : public Space {
+ public:
+  StoreFile(const StoreFolder& place, std::string name) : place_(place), name_(std::move(name)) {}
+  StoreFile(const StoreFile&) = delete;
+  ~StoreFile() override;
+
+  const std::string& name() const { return name_; }
+  // Begins the file, with room for so many bytes before its trailer.
+  void create(uint64_t bytes);
+  void finish(const Trailer& trailer);
+
+  bool on_disk() const override { return true; }
+  ByteView read(uint64_t offset, size_t bytes, Bytes& buffer) const override;
+  void write(uint64_t offset, ByteView bytes) override;
+  void seal(const Label& label, const std::vector<uint64_t>& digests) override {
+    finish({label, place_.command, std::nullopt, digests});
+  }
+  void remove() override;
+  void drop_cache() const override;
+  Fd share() const override;
+
+ private:
+  [[noreturn]] void fail_to_write(const std::system_error& error) const;
+  void read_trailer_back() const;
+
+  const StoreFolder& place_;
+  std::string name_;
+  std::string unfinished_name_;
+  Fd unfinished_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace halyard::launcher::store

@@ -1,0 +1,141 @@
+#include "launcher/store/task_ledger.h"
+
+#include <fmt/format.h>
+
+#include "archive/durable_files.h"
+#include "base/digest.h"
+#include "launcher/store/store_file.h"
+
+namespace halyard::launcher::store {
+
+// A file is this, and then its digest.
+struct LedgerPage {
+  uint32_t format = 1;
+  std::string work;
+  record::TaskSet done;
+  HALYARD_FIELDS(format, work, done)
+};
+
+namespace {
+
+constexpr std::string_view kLedgerPrefix = "done-tasks-";
+
+std::optional<LedgerPage> parse_page(ByteView bytes) {
+  if (bytes.size() < sizeof(uint64_t)) return std::nullopt;
+  const ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
+  if (digest(body) != encoding::decode<uint64_t>(bytes.last(sizeof(uint64_t)))) return std::nullopt;
+  return encoding::decode<LedgerPage>(body);
+}
+
+}  // namespace
+
+struct TaskLedger::State {
+  std::filesystem::path directory;
+  Token self = kNoToken;
+  LedgerPage page;
+  std::vector<std::string> covered;  // the files that say no more than `page`
+  uint64_t serial = 0;
+
+  std::mutex mutex;  // for the rest
+  std::condition_variable changed;
+  record::TaskSet wanted;
+  record::TaskSet written;  // or the write has failed
+  record::TaskSet synced;
+  std::vector<std::string> warnings;
+  bool closing = false;
+
+  void read(const std::string& name) {
+    const Fd file = archive::open_if_there(directory / name);
+    if (!file) return;
+    const std::optional<LedgerPage> earlier = parse_page(archive::read_whole(file));
+    if (!earlier)
+      return warnings.push_back(
+          fmt::format("{} is damaged, so any task that only it records will run again", (directory / name).string()));
+    if (earlier->work != page.work)
+      fail(HALYARD_MISMATCH,
+           "{} records the tasks of another command; give each its own --checkpoint-dir, or empty it to start afresh. "
+           "That command was: {}",
+           directory.string(), earlier->work);
+    page.done.add(earlier->done);
+    covered.push_back(name);
+  }
+
+  // Returns what went wrong, if anything.
+  std::string write_page() try {
+    const Folder folder = Folder::reach(directory);
+    const std::string name = fmt::format("{}{:016x}-{}", kLedgerPrefix, self, ++serial);
+    const std::string unfinished = name + std::string(kUnfinishedEnding);
+    const Bytes body = encoding::encode(page);
+    const uint64_t checksum = digest(body);
+    archive::write_new_file(folder, unfinished, {body, bytes_of(checksum)});
+    require_success(renameat(folder.get(), unfinished.c_str(), folder.get(), name.c_str()));
+    folder.sync();
+    for (const std::string& older : std::exchange(covered, {name})) archive::remove_file(folder, older);
+    return {};
+  } catch (const std::system_error& error) {
+    return error.code().message();
+  }
+
+  void run() {
+    std::unique_lock lock(mutex);
+    for (std::string last_error;;) {
+      changed.wait(lock, [&] { return closing || wanted != written; });
+      if (closing) return;
+      const record::TaskSet taken = wanted;
+      lock.unlock();
+      page.done.add(taken);
+      const std::string error = write_page();
+      lock.lock();
+      written = taken;
+      if (error.empty()) synced = page.done;
+      if (std::exchange(last_error, error) != error && !error.empty())
+        warnings.push_back(fmt::format("cannot record in {} which tasks are done: {}; a later job may run them again",
+                                       directory.string(), error));
+    }
+  }
+};
+
+TaskLedger::TaskLedger(const std::filesystem::path& directory, Token self, const std::string& work)
+    : state_(std::make_shared<State>()) {
+  state_->directory = std::filesystem::absolute(directory);
+  state_->self = self;
+  state_->page.work = work;
+  try {
+    for (const std::string& name : names_in(state_->directory))
+      if (name.starts_with(kLedgerPrefix) && !name.ends_with(kUnfinishedEnding)) state_->read(name);
+  } catch (const std::system_error& error) {
+    fail(HALYARD_NO_RESOURCES, "cannot read from {} which tasks are done: {}", directory.string(), error.what());
+  }
+  found_ = state_->synced = state_->page.done;
+  thread_ = start_thread("halyard-ledger", [state = state_] { state->run(); });
+}
+
+TaskLedger::~TaskLedger() {
+  const std::lock_guard lock(state_->mutex);
+  state_->closing = true;
+  state_->changed.notify_all();
+  if (state_->wanted != state_->written) thread_.detach();
+}
+
+void TaskLedger::write(const record::TaskSet& done) {
+  const std::lock_guard lock(state_->mutex);
+  state_->wanted = done;
+  state_->changed.notify_all();
+}
+
+bool TaskLedger::is_writing() const {
+  const std::lock_guard lock(state_->mutex);
+  return state_->wanted != state_->written;
+}
+
+record::TaskSet TaskLedger::synced() const {
+  const std::lock_guard lock(state_->mutex);
+  return state_->synced;
+}
+
+std::vector<std::string> TaskLedger::take_warnings() {
+  const std::lock_guard lock(state_->mutex);
+  return std::exchange(state_->warnings, {});
+}
+
+}  // namespace halyard::launcher::store

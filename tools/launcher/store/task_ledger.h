@@ -1,0 +1,36 @@
+// Which tasks are done, in --checkpoint-dir. Every launcher writes the whole set, so any one disk is enough. A file is
+// never changed, and is removed only by a launcher whose own synced file says all that it does.
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <mutex>
+
+#include "base/threads.h"
+#include "launcher/record/tasks.h"
+
+namespace halyard::launcher::store {
+
+class TaskLedger {
+ public:
+  // Reads what earlier launchers have written. Throws if any of it is for other `work`.
+  TaskLedger(const std::filesystem::path& directory, Token self, const std::string& work);
+  ~TaskLedger();
+
+  const record::TaskSet& found() const { return found_; }
+  // A thread writes it, with all that was found. One that fails is tried again with the next.
+  void write(const record::TaskSet& done);
+  bool is_writing() const;
+  // What is safely on the disk.
+  record::TaskSet synced() const;
+  std::vector<std::string> take_warnings();
+
+ private:
+  struct State;  // the thread shares it, since one that a disk holds up is left behind
+
+  record::TaskSet found_;
+  std::shared_ptr<State> state_;
+  std::jthread thread_;
+};
+
+}  // namespace halyard::launcher::store

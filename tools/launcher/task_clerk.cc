@@ -1,0 +1,158 @@
+#include "launcher/task_clerk.h"
+
+#include <fmt/format.h>
+
+#include "base/digest.h"
+#include "launcher/narrator.h"
+#include "launcher/process/thresholds.h"
+
+namespace halyard::launcher {
+
+inspect::TaskProgress count_tasks(const Record& record) {
+  inspect::TaskProgress counts{.done = record.tasks.done.size(), .failed = record.tasks.failed.size()};
+  counts.running = std::ranges::count_if(record.worlds, [](const auto& each) { return !each.second.waits(); });
+  counts.waiting = record.tasks.count - counts.done - counts.failed - counts.running;
+  return counts;
+}
+
+TaskClerk::TaskClerk(const Host& host, const std::vector<std::string>& command) : host_(host) {
+  board().secret_digest = digest(std::as_bytes(std::span(host.settings.secret)));
+  if (!host.options.checkpoint_dir.empty())
+    ledger_.emplace(host.options.checkpoint_dir, host.token,
+                    fmt::format("--ranks-per-task {} -- {:?}", host.options.ranks_per_task, fmt::join(command, " ")));
+}
+
+record::TaskSet TaskClerk::done_earlier(const Record& record) const {
+  return ledger_ ? record.tasks.news_in(ledger_->found()) : record::TaskSet();
+}
+
+void TaskClerk::follow(const Record& record) {
+  if (followed_ == 0) failed_ = record.tasks.failed;
+  follow_members(record);
+  follow_endings(record);
+  for (const auto& [id, world] : record.worlds) follow_task(record, id, world);
+  followed_ = record.version;
+  if (record.ending) next_post_ = next_write_ = next_line_ = {};
+  if (!record.ending) tell_store(record);
+}
+
+// The store removes the files of a task that is done. If the ledger did not say so yet, a later job would run the task
+// again, and find its checkpoint damaged.
+void TaskClerk::tell_store(const Record& record) {
+  told_store_ = record.version;
+  if (!ledger_) return host_.store.set_record(record);
+  Record as_on_disk = record;
+  as_on_disk.tasks.done = ledger_->synced();
+  host_.store.set_record(as_on_disk);
+}
+
+void TaskClerk::follow_members(const Record& record) {
+  const auto first = std::ranges::min_element(
+      record.members, {}, [](const auto& each) { return std::pair(each.second.silent, each.second.index); });
+  speaks_ = first != record.members.end() && first->first == host_.token;
+  for (const record::Departure& each : record.departures)
+    if (speaks_ && followed_ != 0 && each.version > followed_ && each.index != kNoHost)
+      host_.output.say(fmt::format("host {} {}", each.index, each.lost ? "is lost" : "has left the job"));
+  const record::Member* self = record.member(host_.token);
+  if (!std::exchange(is_leaving_, self && !self->stays()) && self && is_leaving_)
+    host_.output.say(name_of_host(self->index) + " is leaving, and is given no more tasks");
+  if (std::exchange(blames_, self ? self->blames : 0) < record::kBlamesBeforeRest &&
+      blames_ >= record::kBlamesBeforeRest)
+    host_.output.say(
+        fmt::format("{} tasks in a row have failed on this host; it gets fewer until one succeeds", blames_));
+}
+
+void TaskClerk::follow_endings(const Record& record) {
+  for (const auto& [task, cause] : record.tasks.failures)
+    if (!failed_.contains(task) && (speaks_ || cause.host == host_.token))
+      host_.output.say(fmt::format("task {} is given up: {}", task, cause.text));
+  failed_ = record.tasks.failed;
+  const record::Departure* departure = record.departure_of(host_.token);
+  const bool was_lost = departure ? departure->lost : !record.member(host_.token);  // so others have done its tasks
+  std::erase_if(known_, [&](const auto& each) {
+    const auto& [id, known] = each;
+    if (record.worlds.contains(id)) return false;
+    if (!record.tasks.done.contains(id)) return true;
+    if (known.is_timed) time_taken_ += now() - known.began, ++timed_;
+    if (known.has_rank_0_here && !was_lost) unannounced_.push_back(id), next_write_ = {};
+    return true;
+  });
+}
+
+void TaskClerk::follow_task(const Record& record, record::WorldId id, const record::World& world) {
+  Known& known = known_.try_emplace(id, Known{now(), followed_ != 0, world.incarnation}).first->second;
+  known.has_rank_0_here = !world.closed && world.runs_on(0, host_.token);
+  if (std::exchange(known.incarnation, world.incarnation) != world.incarnation &&
+      (speaks_ || world.cause.host == host_.token))
+    host_.output.say(fmt::format("task {}: {}", id, describe_restart(record, world)));
+}
+
+void TaskClerk::update(const Record& record) {
+  if (ledger_ && now() >= next_write_) {
+    next_write_ = now() + std::max(kLedgerInterval, record.hosts * kLedgerIntervalPerHost);
+    ledger_->write(record.tasks.done);
+  }
+  announce_done();
+  if (told_store_ != record.version && !(ledger_ && ledger_->is_writing())) tell_store(record);
+  if (record.ending ? is_writing() : !unannounced_.empty()) ledger_check_.set(kLedgerCheck, [] {});
+  if (now() >= next_post_) post(record);
+}
+
+// Whoever has been told that a task is done must not see it run again.
+void TaskClerk::announce_done() {
+  if (!unannounced_.empty()) {
+    const bool may_come = ledger_ && ledger_->is_writing();
+    const std::optional<record::TaskSet> synced = ledger_ ? std::optional(ledger_->synced()) : std::nullopt;
+    std::erase_if(unannounced_, [&](record::WorldId task) {
+      if (synced && !synced->contains(task)) return !may_come;
+      host_.output.events().record("task-done {}", task);
+      return true;
+    });
+  }
+  if (ledger_)
+    for (const std::string& warning : ledger_->take_warnings()) host_.output.say(warning);
+}
+
+// Each task that is left is taken to need the mean time of those so far.
+inspect::TaskProgress TaskClerk::progress(const Record& record) const {
+  inspect::TaskProgress progress = count_tasks(record);
+  const Duration mean = time_taken_ / std::max(timed_, 1u);
+  Duration sum{};
+  Duration longest{};
+  for (const auto& [id, world] : record.worlds) {
+    if (world.waits()) continue;
+    const Duration left = std::max<Duration>(mean - (now() - known_.at(id).began), 0s);
+    sum += left;
+    longest = std::max(longest, left);
+  }
+  if (timed_ > 0 && progress.running > 0)
+    progress.left = std::max(progress.waiting > 0 ? mean : longest,
+                             sum / progress.running + mean / progress.running * progress.waiting);
+  return progress;
+}
+
+void TaskClerk::post(const Record& record) {
+  next_post_ = now() + kBoardInterval;
+  const inspect::TaskProgress counts = board().progress = progress(record);
+  uint32_t rows = 0;
+  for (const auto& [id, world] : record.worlds) {
+    const std::vector<Rank> ranks = world.ranks_on(host_.token);
+    if (ranks.empty() || rows == board().rows.size()) continue;
+    board().rows[rows++] = {.job = job_id_of(record, id),
+                            .age = now() - known_.at(id).began,
+                            .task = id,
+                            .failures = world.failures,
+                            .host = world.share_of(ranks.front()).index,
+                            .ranks = static_cast<Rank>(ranks.size())};
+  }
+  board().row_count = rows;
+  board().version = record.version;
+  board().job = record.job;
+
+  const std::array said{counts.done, counts.running, counts.failed};
+  if (!speaks_ || now() < next_line_ || std::exchange(counts_said_, said) == said) return;
+  next_line_ = now() + kProgressInterval;
+  host_.output.say(counts.text());
+}
+
+}  // namespace halyard::launcher

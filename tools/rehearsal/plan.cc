@@ -1,0 +1,55 @@
+#include "rehearsal/plan.h"
+
+#include <algorithm>
+
+namespace halyard::rehearsal {
+namespace {
+
+struct Choice {
+  int64_t began = 0;
+  uint64_t object = 0;
+  std::optional<archive::Moment> odd, even, end;
+};
+
+// By the middle a wave has spread, and half the steps are left for a difference to show. The first step will not do,
+// since the set-up makes its state again.
+std::optional<archive::Moment> middle_step(const archive::Notes& notes, uint64_t parity) {
+  std::vector<archive::Moment> steps;
+  for (const archive::Notes::Row& row : notes.rows)
+    if (!row.moment.is_end && row.moment != notes.rows.front().moment && row.moment.step % 2 == parity)
+      steps.push_back(row.moment);
+  return steps.empty() ? std::nullopt : std::optional(steps[(steps.size() - 1) / 2]);
+}
+
+std::optional<Choice> choose(const archive::RehearsalFolder& folder, uint64_t object) {
+  archive::Notes whole;
+  for (const archive::Notes& notes : folder.notes(object, folder.ranks(object).at(0)))
+    whole.rows.insert(whole.rows.end(), notes.rows.begin(), notes.rows.end());
+  if (whole.rows.empty()) return std::nullopt;
+  const archive::Moment last = whole.rows.back().moment;
+  const Choice choice{whole.rows.front().time, object, middle_step(whole, 1), middle_step(whole, 0),
+                      last.is_end ? std::optional(last) : std::nullopt};
+  return choice.odd || choice.even || choice.end ? std::optional(choice) : std::nullopt;
+}
+
+}  // namespace
+
+Plan make_plan(const archive::RehearsalFolder& undisturbed) {
+  std::vector<Choice> choices;
+  for (const uint64_t object : undisturbed.objects())
+    if (const std::optional<Choice> choice = choose(undisturbed, object)) choices.push_back(*choice);
+  std::ranges::sort(choices, {}, &Choice::began);
+  Plan plan{.loops = choices.size()};
+  if (choices.size() > kMostLoopsStopped)
+    choices.erase(choices.begin() + kMostLoopsStopped / 2, choices.end() - kMostLoopsStopped / 2);
+  for (const Choice& choice : choices) {
+    if (choice.odd) plan.at_odd_steps[choice.object] = *choice.odd;
+    if (choice.even) plan.at_even_steps[choice.object] = *choice.even;
+    if (choice.end) plan.after_loops[choice.object] = *choice.end;
+  }
+  for (const Stops* stops : {&plan.at_odd_steps, &plan.at_even_steps, &plan.after_loops})
+    plan.pauses.insert(stops->begin(), stops->end());
+  return plan;
+}
+
+}  // namespace halyard::rehearsal

@@ -1,0 +1,133 @@
+#include "rehearsal/rehearse.h"
+
+#include <cstdlib>
+#include <set>
+#include <utility>
+
+#include "base/error.h"
+#include "rehearsal/comparison.h"
+#include "rehearsal/stage.h"
+
+namespace halyard::rehearsal {
+namespace {
+
+// A line that shows a time can be the same in two runs by chance. So one that a restart seems to change is tried again.
+constexpr int kTrialsOfALine = 3;
+// Times that are this far apart differ in whole seconds, however they are rounded.
+constexpr Duration kSurelyVisible = 2s;
+
+std::vector<Line> select(std::vector<Line> lines, const Run& run, bool is_printed) {
+  const std::set<Line> printed(run.lines.begin(), run.lines.end());
+  std::erase_if(lines, [&](const Line& line) { return printed.contains(line) != is_printed; });
+  return lines;
+}
+
+std::vector<Line> last_of_each_rank(const std::vector<Line>& lines) {
+  std::map<Rank, std::string> last;
+  for (const auto& [rank, text] : lines) last[rank] = text;
+  return {last.begin(), last.end()};
+}
+
+JobOptions as_first_task(JobOptions options) {
+  fmt::print(stderr, "halyard: rehearsal: of the tasks, only task 0 is rehearsed\n");
+  setenv("HALYARD_TASK", "0", 1);
+  setenv("HALYARD_TASKS", std::to_string(options.tasks).c_str(), 1);
+  options.ranks = std::exchange(options.ranks_per_task, 0);
+  options.tasks = 0;
+  return options;
+}
+
+class Rehearsal {
+ public:
+  Rehearsal(const JobOptions& options, const std::vector<std::string>& command)
+      : stage_(options, command), reference_(stage_.run({"undisturbed"})), plan_(make_plan(reference_.folder)) {}
+
+  // Returns what has been shown, or throws a Failure.
+  std::string perform() {
+    if (plan_.loops == 0) throw Failure{"the program has no checkpoint loop to rehearse"};
+    if (reference_.has_restarted) {
+      fmt::print(stderr,
+                 "halyard: rehearsal: a rank failed by itself, so of the output only last lines are compared\n");
+      reference_.lines = last_of_each_rank(reference_.lines);
+    }
+    run_control(plan_.pauses);
+    try_restarts({"with a restart at an odd step", plan_.at_odd_steps, true});
+    try_restarts({"with a restart at an even step", plan_.at_even_steps, true});
+    try_restarts({"with a restart after each loop", plan_.after_loops, true});
+    if (plan_.loops <= kMostLoopsStopped) return "restarts change nothing";
+    return fmt::format("restarts in the first {0} and the last {0} of the {1} loops change nothing",
+                       kMostLoopsStopped / 2, plan_.loops);
+  }
+
+ private:
+  // The pause makes the lines that show a time differ, and those are compared no further.
+  void run_control(const Stops& stops, bool outlasts_reference = false) {
+    Disturbance control{"with one more save and a pause, but no restart", stops};
+    if (outlasts_reference) control.pause = reference_.took / std::ssize(stops) + kSurelyVisible;
+    const Run run = run_and_compare(control);
+    reference_.lines = select(std::move(reference_.lines), run, true);
+  }
+
+  // State that is left out, and never feeds back into what is saved, shows only in the output.
+  void try_restarts(const Disturbance& disturbance) {
+    if (disturbance.stops.empty()) return;
+    std::vector<Line> missing = select(reference_.lines, run_and_compare(disturbance), false);
+    for (int trial = 1; trial < kTrialsOfALine && !missing.empty(); ++trial) {
+      run_control(disturbance.stops, trial == 1);  // the undisturbed run may have been slower by just the usual pause
+      missing = select(std::move(missing), reference_, true);
+      if (!missing.empty()) missing = select(std::move(missing), run_and_compare(disturbance), false);
+    }
+    if (missing.empty()) return;
+    throw Failure{
+        fmt::format("{}, the saved state is the same, but rank {} no longer prints \"{}\"; add to the checkpoint "
+                    "whatever that line "
+                    "is computed from, or print it to the standard error if it is no result",
+                    disturbance.name, missing.front().first, missing.front().second)};
+  }
+
+  Run run_and_compare(const Disturbance& disturbance) {
+    Run run = stage_.run(disturbance);
+    if (const std::optional<Difference> difference = first_difference(reference_.folder, run.folder))
+      throw Failure{explain(*difference, disturbance)};
+    for (const auto& [object, moment] : disturbance.stops)
+      if (disturbance.kills && run.folder.stop(object))
+        throw Failure{
+            "the program did not come to the step at which it was to be restarted, as it did when undisturbed"};
+    return run;
+  }
+
+  static std::string explain(const Difference& difference, const Disturbance& disturbance) {
+    if (!disturbance.kills && !difference.follows_restart)
+      return fmt::format(
+          "the program differs from itself with no restart: {}; look for a clock, a random seed, memory that is never "
+          "set, a race, or a file that the run before has left",
+          difference.text);
+    return fmt::format("a restart changes the state: {}; {}", difference.text,
+                       difference.has_healed
+                           ? "it is the same again at the loop's end, as when only ghost cells or scratch values come "
+                             "from an array that the checkpoint lacks; add that array"
+                           : "add every array that changes to the checkpoint, and choose among time levels by the "
+                             "step's number");
+  }
+
+  Stage stage_;
+  Run reference_;  // with the lines that every run without a restart has printed
+  const Plan plan_;
+};
+
+}  // namespace
+
+int rehearse(const JobOptions& options, const std::vector<std::string>& command) {
+  if (options.hosts > 1)
+    fail(HALYARD_INVALID_ARGUMENT, "--rehearse runs on one machine; leave out --hosts, and use a small model");
+  try {
+    fmt::print(stderr, "halyard: rehearsal passed: {}\n",
+               Rehearsal(options.tasks > 0 ? as_first_task(options) : options, command).perform());
+    return 0;
+  } catch (const Failure& failure) {
+    fmt::print(stderr, "halyard: rehearsal failed: {}\n", failure.text);
+    return failure.exit_status;
+  }
+}
+
+}  // namespace halyard::rehearsal

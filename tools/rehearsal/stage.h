@@ -1,0 +1,49 @@
+// Runs a program again and again, each time on scratch stores of its own.
+#pragma once
+
+#include "launcher/core/job_options.h"
+#include "rehearsal/plan.h"
+#include "rehearsal/repeated_input.h"
+
+namespace halyard::rehearsal {
+
+struct Disturbance {
+  std::string name;  // completes "running the program ..."
+  Stops stops{};
+  bool kills = false;
+  Duration pause = 1100ms;  // at each stop; it changes most lines that show whole seconds
+};
+
+using Line = std::pair<Rank, std::string>;  // of the standard output
+
+struct Run {
+  archive::RehearsalFolder folder;
+  std::vector<Line> lines{};
+  bool has_restarted = false;
+  Duration took{};
+};
+
+// Ends a rehearsal.
+struct Failure {
+  std::string text;
+  int exit_status = 1;
+};
+
+class Stage {
+ public:
+  Stage(JobOptions options, std::vector<std::string> command);
+  Stage(const Stage&) = delete;
+  ~Stage();
+
+  // Only the first run's standard output is shown. Throws a Failure if the job fails.
+  Run run(const Disturbance& disturbance);
+
+ private:
+  const JobOptions options_;
+  const std::vector<std::string> command_;
+  const RepeatedInput input_;
+  const std::filesystem::path scratch_;
+  int runs_ = 0;
+};
+
+}  // namespace halyard::rehearsal
