@@ -6,10 +6,27 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 [bugs/](bugs/README.md) has a page for each bug, fixed or open, and [cost-of-the-fixes](cost-of-the-fixes.md) what the fixes cost together.
 Those fixes were gathered into a few commits after 1ca4a8b, so a later commit that a page names may not be in the history.
 
+Version 0.2 replaced recovery in place with a restart of every rank. The first table explains that design. Entries that speak of replacements, joining or `halyard_recover`
+describe the old one, which commit d20d084 has.
+
+| Restarting every rank | |
+|---|---|
+| [the-record](the-record.md) | How do the launchers agree, when no rank is alive? |
+| [restart-at-size](restart-at-size.md) | How long does a restart take on 1,000 machines, and why do keepers carry the calls? |
+| [restarts](restarts.md) | How does a host restart its ranks, and what does that cost? |
+| [deleting-recovery-in-place](deleting-recovery-in-place.md) | What went from the library? |
+| [removed-tests](removed-tests.md) | Which tests went, and are their ports as strict? |
+| [mesh](mesh.md) | Why do launchers talk to each other directly? |
+| [the-store](the-store.md) | How do the hosts keep, repair and find the checkpoints? |
+| [rehearsal](rehearsal.md) | How are the mistakes found that only a restart shows? |
+| [checkpoint-loop](checkpoint-loop.md) | What is left to a rank, when the hosts keep the checkpoints? |
+| [tasks](tasks.md) | How do thousands of shots share one pool, and what does that cost? |
+
 | Moving data | |
 |---|---|
 | [receiver-applied-signal](receiver-applied-signal.md) | What keeps a signal behind its data? |
 | [strip-codec](strip-codec.md) | How are strips compressed, with the same bits on every processor? |
+| [rice-codec](rice-codec.md) | How does the codec send a quarter fewer bytes, and what limits its speed? |
 | [when-to-compress](when-to-compress.md) | How does a job find out whether compression makes it faster? |
 | [one-sequence](one-sequence.md) | How is a fragment applied once, and a fence kept, over several paths? |
 | [same-host-writes](same-host-writes.md) | On one host: a direct store, a ring or a socket? |
@@ -21,6 +38,7 @@ Those fixes were gathered into a few commits after 1ca4a8b, so a later commit th
 | [counting-packets](counting-packets.md) | Between machines, where does the gap to bare sockets go? |
 | [cpu-limited-machines](cpu-limited-machines.md) | What does a profile of one-core machines show, and how long should a far path wait before it probes? |
 | [cost-of-a-step](cost-of-a-step.md) | What does one step cost on a machine with one core, and which packets and wake-ups were needless? |
+| [step-at-size](step-at-size.md) | What limits a step on 27 and on 216 real machines, and under loss? |
 | [halved-strips](halved-strips.md) | Why does a strip go as two halves, on two paths? |
 | [batched-sends](batched-sends.md) | Why do a step's strips leave in one system call? |
 | [retained-copy](retained-copy.md) | Where does a blocking put's copy live? |
@@ -28,6 +46,7 @@ Those fixes were gathered into a few commits after 1ca4a8b, so a later commit th
 | [small-behind-large](small-behind-large.md) | How does a small put pass a large one? |
 | [static-variables](static-variables.md) | How do OpenSHMEM's variables get the speed of the heap? |
 | [cliffs](cliffs.md) | Which patterns were far slower than the halo, and what cured them? |
+| [slow-calls](slow-calls.md) | Which calls were far slower than MPI's, what cured them, and which promises set a floor? |
 | [splitting-the-agent](splitting-the-agent.md) | How is the agent divided, when it has one lock? |
 
 | Cores and caches | |
@@ -60,6 +79,7 @@ Those fixes were gathered into a few commits after 1ca4a8b, so a later commit th
 | [recovery-rounds](recovery-rounds.md) | How do members end up in the same attempt to recover? |
 | [failure-in-set-up](failure-in-set-up.md) | How does a job outlive a failure during set-up? |
 | [finalize](finalize.md) | How does a job end after failures? |
+| [relays](relays.md) | How does a job go on when two hosts cannot reach each other? |
 | [large-networks](large-networks.md) | What went wrong on hundreds of machines? |
 | [apart](apart.md) | What still let one group's trouble reach the others, and when is a group given up? |
 | [three-hangs](three-hangs.md) | How are a member that stops early, an uneven shared team and a writer stopped in a sparse array dealt with? |
@@ -67,7 +87,7 @@ Those fixes were gathered into a few commits after 1ca4a8b, so a later commit th
 | [late-answers](late-answers.md) | How is a caller answered in time when it is cut off too, or short of processor time? |
 | [slow-hosts](slow-hosts.md) | How is a slow machine told from a host that has more work? |
 | [ranks-that-move](ranks-that-move.md) | How does membership follow a rank to another machine? |
-| [ten-thousand-hosts](ten-thousand-hosts.md) | What does membership cost on 10,000 hosts, and what breaks first? |
+| [ten-thousand-hosts](ten-thousand-hosts.md) | What do membership and the record cost on 10,000 hosts, and what was done about it? |
 | [spreading-cut](spreading-cut.md) | What does a cut cost when it takes seconds to spread? |
 | [cold-start](cold-start.md) | Why was a healthy rank evicted while a large job started? |
 
@@ -76,22 +96,30 @@ Those fixes were gathered into a few commits after 1ca4a8b, so a later commit th
 | [errors](errors.md) | Why is a failure thrown inside the library, when its calls return statuses? |
 | [one-tree](one-tree.md) | Why do all of a group's collectives use one tree? |
 | [halo-object](halo-object.md) | Why does the halo object need no quiet? |
+| [fewer-passes](fewer-passes.md) | Which copies of a strip cost time, and which could go? |
 | [grid-object](grid-object.md) | Why does the grid object look as it does, is its packing as fast as by hand, and do wider ghosts pay? |
 | [openshmem-layer](openshmem-layer.md) | How are 1,800 calls built on `halyard.h` alone? |
 | [openshmem-recovery](openshmem-recovery.md) | How are locks and teams recovered? |
+| [final-mistakes](final-mistakes.md) | How is a member kept from going on one call behind? |
 | [fortran-arrays](fortran-arrays.md) | How does Fortran pass any section of any array? |
 | [python](python.md) | Why is the Python package not compiled, and how does Ctrl-C end a collective call? |
 | [newcomer-port](newcomer-port.md) | What tripped a programmer who had only the manual, and which mistakes can the library notice? |
+| [seismic-kernel](seismic-kernel.md) | What limits the example's step and its set-up? |
+| [lock-step](lock-step.md) | Which kind of slack keeps a stall from spreading? |
 | [seismic-files](seismic-files.md) | How does the example avoid misreading a model, or destroying a file? |
+| [migration](migration.md) | How does a migration keep several loops, and stack each shot exactly once? |
 
 | Checkpoints | |
 |---|---|
 | [checkpoint-protocol](checkpoint-protocol.md) | Which checkpoint is restored, and how do members agree on when to save? |
 | [checkpoint-redundancy](checkpoint-redundancy.md) | Copies or an erasure code? |
+| [save-cost](save-cost.md) | What does a save cost on small machines, and which bytes need not travel? |
 | [checkpoint-pacing](checkpoint-pacing.md) | What does saving in the background hide, and how is the interval chosen? |
 | [useful-steps](useful-steps.md) | Where does the time go when a host is lost every minute? |
 | [checkpoint-directory](checkpoint-directory.md) | How do files survive a power loss, local disks and a process that wakes? |
 | [files](files.md) | Whose is a checkpoint file, who may remove it, and how is it found on another machine? |
+| [fields](fields.md) | How does a job resume on other ranks, and how is a whole field moved? |
+| [shared-directory](shared-directory.md) | How is a checkpoint committed on a file system that may lack rename, locks or sharing? |
 | [seismic-checkpoints](seismic-checkpoints.md) | How did the example survive before the library had checkpoints? |
 
 | Launching and looking | |
@@ -106,9 +134,13 @@ Those fixes were gathered into a few commits after 1ca4a8b, so a later commit th
 | [ipv6](ipv6.md) | How do IPv6 addresses fit into an endpoint, and why does a job use one version? |
 | [proving-the-secret](proving-the-secret.md) | Why is a connection proven, and not encrypted? |
 | [schedulers-and-packages](schedulers-and-packages.md) | How does a job find itself under Slurm, and how were the packages tried? |
+| [serving-pmix](serving-pmix.md) | How does the launcher start an Open MPI program? |
+| [devito](devito.md) | How does a Devito operator get checkpoints and halos, and what do they cost? |
 | [other-launchers](other-launchers.md) | How does a job start under MPI or Slurm? |
 | [status-page](status-page.md) | How do the tools see into a stopped process? |
 | [debugging](debugging.md) | How does a rank keep its output, its core dump, and its place through Ctrl-Z? |
+| [host-files](host-files.md) | How does one command start a job through ssh, and learn its status? |
+| [metrics](metrics.md) | Who serves the job's numbers, and how is the launcher kept safe from its clients? |
 | [late-rank](late-rank.md) | How does `halyard why` find the late rank? |
 
 | Testing | |
@@ -117,7 +149,10 @@ Those fixes were gathered into a few commits after 1ca4a8b, so a later commit th
 | [fault-checking](fault-checking.md) | `halyard check`: faults on real processes |
 | [checking-checkpoints](checking-checkpoints.md) | How does `halyard check` judge compression, checkpoints and spares, and which bugs does it notice? |
 | [campaign-record](campaign-record.md) | The counts of the fault campaigns |
+| [breaking-the-launcher](breaking-the-launcher.md) | What did campaigns of real jobs find in the launcher and the store? |
 | [build-time](build-time.md) | Where did 16 CPU-minutes of compiling go? |
+| [quick-ci](quick-ci.md) | Why did CI take 43 minutes on 32 cores? |
+| [promise-list](promise-list.md) | Which promises were withdrawn, and why? |
 | [outside-audit](outside-audit.md) | An audit that does not know the code |
 | [attacking-the-code](attacking-the-code.md) | What a hostile reading found |
 | [thread-sanitizer](thread-sanitizer.md) | What it is told, and why |
@@ -126,3 +161,7 @@ Those fixes were gathered into a few commits after 1ca4a8b, so a later commit th
 | [scale-record](scale-record.md) | Every run on up to 1,000 machines, and what went wrong |
 | [compression-and-spares-at-size](compression-and-spares-at-size.md) | Do compression, spares and checkpoints hold on 125 machines? |
 | [benchmark-strips](benchmark-strips.md) | What the halo benchmark sends, and how it stops |
+
+## Code that is not in the product
+
+`trials/` has patches of designs that lost, which their entries name.

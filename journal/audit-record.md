@@ -3,7 +3,7 @@
 This is the full record, with the commits and the runs that went wrong. [docs/promises.md](../docs/promises.md) has the summary.
 
 [tests/audit](../tests/audit) attacks Halyard from outside. All but the developers' `paused.py` and `overload.py` was written from the headers and these documents, with no sight of the
-library or of [`halyard check`](../docs/testing.md). Its clients record what they send and what they get back, and a judge reads only the records.
+library or of [`halyard check`](../tests/README.md). Its clients record what they send and what they get back, and a judge reads only the records.
 
 **At 646d0bd it saw 31 million puts and 973 faults, no wrong byte, and no violation.** Each of its 30 parts was run once: 26 on one machine, and
 4 [on sixteen](#on-sixteen-machines). The slowest answer took 2.91 s of the 3 s allowed. Six aimed runs, all of 12 to 40 hosts, passed too, with 17 million puts and 96 faults more.
@@ -56,7 +56,7 @@ during a recovery; [faults.py](../tests/audit/faults.py) has them all. A fault t
 ### On sixteen machines
 
 The machines are virtual, have two cores each, and four of them are overloaded. Their packets held 60,000 bytes, so a put of about
-60 to 117 KiB could go [as two halves](../docs/protocol.md), and every run made puts of that size. These runs are in no row of the promises.
+60 to 117 KiB could go [as two halves](one-sequence.md#the-protocol-in-version-02), and every run made puts of that size. These runs are in no row of the promises.
 
 **At 646d0bd,** with seeds from 2200, each was run once, and all passed.
 
@@ -115,9 +115,9 @@ Unless it says otherwise, a row saw all the puts and faults on one machine. *Mem
 | Nor in the first 2 s of a full link | *Aimed.* The same pause, with a new cap each time; 22 of them with 64 ranks. | 28 pauses, 14 of them of the capped host; 1.4 million puts | none false (789f325, before giving way: 1 of 10, or 1 of 2 of the capped host) | 64f3c86 |
 | A host that is cut off takes no healthy rank with it | It misses one other host for a second, and is then cut off wholly. | 24 such cuts | none false | 646d0bd |
 | Nor does one that is deaf or mute | Only what it receives is dropped, or only what it sends. | 26 such cuts | none false | 646d0bd |
-| A host whose [watchers](../docs/membership.md#who-observes-whom) all go deaf has not failed | *Aimed.* The hosts that get its regular datagrams hear nothing for 4 s, all at once. The jobs have 16, 24 and 40 hosts, in groups of 3 or 4; the last loses 1%. The script is not in the repository. | 30 such cuts, 9.2 million puts | none false (64f3c86, on the 24 hosts: 4 of 10); told in 2.55 s | 646d0bd |
+| A host whose [watchers](../src/membership/observer_graph.h) all go deaf has not failed | *Aimed.* The hosts that get its regular datagrams hear nothing for 4 s, all at once. The jobs have 16, 24 and 40 hosts, in groups of 3 or 4; the last loses 1%. The script is not in the repository. | 30 such cuts, 9.2 million puts | none false (64f3c86, on the 24 hosts: 4 of 10); told in 2.55 s | 646d0bd |
 | Partial cuts and double faults are answered where not all hosts watch each other | *Aimed.* On 16 hosts: deaf and mute ones, cuts of a pair, splits, and cuts and muteness in stages. On 12: a stopped rank whose host then fails. | 66 faults, 7.5 million puts | 2.69 s, and no false verdict | 646d0bd |
-| A verdict that never spread is [void](../docs/cluster.md#replacing-ranks-and-hosts) | *Aimed.* A host misses another, goes mute, and is healed. | 10 such cuts, 1.2 million puts | none false (d119bba: 2 of 14) | 64f3c86 |
+| A verdict that never spread is [void](../docs/cluster.md#restarts) | *Aimed.* A host misses another, goes mute, and is healed. | 10 such cuts, 1.2 million puts | none false (d119bba: 2 of 14) | 64f3c86 |
 | **Fencing** | A thread writes whatever its calls return. What a failed process wrote to must not change from the error until the recovery, and it must not carry on. | 1,082 failed processes, 8,389 checks | nothing landed | 646d0bd |
 | In flight at a failure: no signal without its data | Each member's last put is examined: a failed one's at the error, and all after the recovery. | not counted | none wrong | 646d0bd |
 | A quiet or barrier that fails does not wait for the living | It has puts and gets to every member, of which one may be stopped or behind a full link. | 3,518 calls | 0.26 s (64f3c86: 0.54 s in an aimed run); the judge allows 0.6 s | 646d0bd |
@@ -172,11 +172,11 @@ None showed a wrong byte. [The journal](outside-audit.md) tells each story but t
 | 64f3c86 | **Healthy ranks put themselves out** when all their host's watchers went deaf, in 4 of 10 such cuts. The audit aimed at this only after the fix, and made this run as a control. | Mended in 646d0bd. The same attack, with the same seed, then cost no healthy rank. |
 | 337f265, 94b99e8 | **All 8 ranks of a one-host job put themselves out** after two pauses of 1.5 s, although they had run for 0.107 s between them. At 94b99e8 only aimed jobs showed it. | Mended in 1485a9f. Twenty such jobs then all passed, where ten of twenty had failed. |
 | 337f265 | **Two quiets took 0.62 and 0.68 s to fail,** and ended 3.3 and 3.4 s after the fault. Their machine had six ranks and two spinning processes on two cores. | Worked on in 37d0028 and a75b34c. At 9df24b6, that run's slowest of 304 took 0.36 s. That does not prove a cure: it is one run, with larger packets, and d119bba passed with 0.41 s before that work. |
-| 337f265 | **Two replacements were started after an abort,** on a host that heard first of the caller's exit. The job still ended in time, with the right status. | Mended in e16744f, but for [a launcher that hears late](../docs/cluster.md#replacing-ranks-and-hosts). 88 scripted cases passed, but the race was rare. |
-| d23730e | **A rank that fell silent inside `halyard_finalize` was replaced after the others had left.** Its launcher alone exited with 1. | Mended in 2968391. A failure [in the last moments](../docs/recovery.md#finishing) can still do that. |
+| 337f265 | **Two replacements were started after an abort,** on a host that heard first of the caller's exit. The job still ended in time, with the right status. | Mended in e16744f, but for [a launcher that hears late](../docs/cluster.md#restarts). 88 scripted cases passed, but the race was rare. |
+| d23730e | **A rank that fell silent inside `halyard_finalize` was replaced after the others had left.** Its launcher alone exited with 1. | Mended in 2968391. A failure [in the last moments](../docs/api.md#which-calls-fail) can still do that. |
 | fc68a5f, d23730e | **A rank that exited with 0 before `halyard_init` held the others there for 60 s,** on one host, and the launcher blamed another. | Mended in 586aa4a |
 | 5615670, b428393 | **A healthy rank was killed** on the word of a host that had missed it for a second and was then cut off. | Mended in 9453457 |
-| 5615670 | **One answer took 3.02 s,** with 16 ranks on each core. | Not mended: it is now [a limit](../docs/semantics.md#limits-of-the-promises). With new seeds the same run took 2.93, 2.92, 2.71, 2.69, 2.997, 2.66, 2.84 and 2.89 s. |
+| 5615670 | **One answer took 3.02 s,** with 16 ranks on each core. | Not mended: it is now [a limit](../docs/limits.md). With new seeds the same run took 2.93, 2.92, 2.71, 2.69, 2.997, 2.66, 2.84 and 2.89 s. |
 | a1b3041 | **Healthy ranks were evicted** behind a full link with no fault: four in 70 s on sixteen machines, and 9 in 40 s on one. | [Mended](full-link.md); see the rows above |
 | a1b3041 | **A quiet took 10.1 s to report a failure** behind that link. With 3% loss as well, some threads were told 39 s late. | Mended; see the rows above. The run with 3% loss has not been repeated. |
 | d23730e, 5615670, 18c0423, f8b0571 | The audit was at fault: a scripted case demanded too much, 24 ranks on each core were too slow for the driver, two audits shared folders, and a rank that gave no answer was very probably in an unrecorded passive spell. | The slow run was not repeated. The rest were corrected. |
@@ -200,12 +200,12 @@ Not by this audit, that is. Other suites cover many of these.
 - **Starting and ending:** other launchers, an allgather callback, ranks that disagree about their options, two claimants at one moment, and the
   launcher's input, output, `--bind`, `--mixed` and Ctrl-Z. That it kills a rank's whole process group. One that hears late of an abort.
 - **Under load, or on many machines:** whatever only a scripted case tests. On the sixteen, a fault or a pause behind a full link, watchers that all go deaf, and a job without io_uring.
-- **[The limits](../docs/semantics.md#limits-of-the-promises)** and their times, and settings that no row names. That includes late answers in a wary job, a pause behind a link that the job hardly uses or that filled 2 to 5 s before, a cut of large packets alone,
+- **[The limits](../docs/limits.md)** and their times, and settings that no row names. That includes late answers in a wary job, a pause behind a link that the job hardly uses or that filled 2 to 5 s before, a cut of large packets alone,
   two full links at once, a link that stays full for more than 130 s or loses more than about 70%, and hundreds of replacements at once, which only
   [the benchmark](scale-record.md#the-cut-that-ended-the-job) has met. The cap is lifted soon after each fault, so few recoveries were made behind it.
 - **[Security](../docs/security.md):** another job with the same secret, a failed incarnation's handshake, a tool with the wrong secret, a caller who
   is another user, and bad frames from a proven peer. The audit cannot make a proof.
-- **[The protocol](../docs/protocol.md)'s insides:** its windows, its budget for copies, and sequence numbers that wrap.
+- **[The protocol](one-sequence.md#the-protocol-in-version-02)'s insides:** its windows, its budget for copies, and sequence numbers that wrap.
 - **The rest:** `halyard top`, `why`, `trace`, `info`, `bench` and `check`, the counters' values, installing, the seismic example, and every figure for speed or scale.
 - **Machines:** more than 96 ranks, 16 machines or 40 hosts, and so whatever only a large job does; packets of 1,500 bytes on the sixteen, since d119bba; several interfaces, lost ARP, slow first packets, Arm, and physical network cards.
 
@@ -256,3 +256,133 @@ They hold 1,218,830 exchanges, 50 restores from memory and 711 answers, the slow
 
 `campaign.py here --seed 2000 --at-once 6` at `f9e6d6a` took 11 minutes, at loads from 270 down to 10, and was run once. 35 of its 36 parts passed, and the other is the fifth finding.
 It made 4,174,667 puts and 3,693,586 exchanges under 1,069 faults. The slowest answer took 2.604 s. [The promises](../docs/promises.md) has the rest.
+
+## The audit of version 0.2
+
+The figures are from one such run, with `--seed 490000000`. It saw **no wrong byte, no wrong state, no lost checkpoint and no false success.**
+Of its 32 parts, 28 passed. The others met the breaches below.
+
+| Promise | Result | What was checked |
+|---|---|---|
+| **Arrival** | Held | 1.2 million checks of 1.4 million puts, and 670,000 strips |
+| **Once** | Held | 1.3 million checks |
+| **Scope** | Held | 102,000 checks |
+| **Fence** | Held | 605,000 checks |
+| **Release** | Held | 39,000 checks |
+| **Progress** | Held | 906 checks. The judge objected once, wrongly: it overlooks that a failure in another group ends the writer's incarnation too. |
+| **Answer** | **Broken** by [known defects](../docs/semantics.md#known-defects) | Some 2,000 timed answers. Two took up to 4.9 s, in a task whose only host was cut off. [With relays](#with-relays), some cuts in stages were answered late too. |
+| **Fencing** | Held | 482,000 checks, and 342 areas of memory that a failed process had been writing |
+| **Exact** | Held | 1.6 GB that was compressed, also between emulated processors, and with histories that were damaged on purpose |
+| **Saved** | Held | 12,378 saves, and 508 restores after losses within the level |
+| **Status** | Held | 692 exit statuses |
+| **Apart** | Held | 1,194 tasks. Each of their 48 restarts followed a fault on the task's own hosts. |
+| **One side** | Held | 2,746 processes that a later incarnation replaced |
+| **Recover** | **Broken** in a job's first second | It held in 25 trials with faults during a restart, and in 23 storms. One of 58 short jobs ended: it lost one of its two hosts before its spare had joined. |
+| **Same result** | Held | 5,036 restored states and 2,483 results |
+| **Told** | **Broken** | 2,065 errors named a process that was indeed gone. But a rank that was in a short pause when another failed was killed before it saw an error. And two healthy ranks were told that they had lost the majority, and not the true cause. |
+| **Rejoin** | **Broken** by the first of those | 57 incarnations of jobs whose ranks all rejoin. The paused rank lost its private memory. |
+| **Ending** | Held | The end of every job |
+| **Drain** | Held | 61 drains and 44 notices |
+| **Resume** | Held | 53 restores in a new job, and 124 machines that came back with an empty or old disk |
+| **Foreign files** | Held | 119 files of other runs, and 3 second jobs |
+| **Full disk** | Held | A shared disk and a local one, each filled twice |
+| **Done once** | Held | The same 1,194 tasks |
+| **Exchange** | Held | 100,000 exchanges of 464 million values |
+| **Calls** | Held | 20,000 checks of collective calls, gets, atomics and the heap. A lack of memory is tried only in `make test` and the full audit. |
+| **Mistakes** | Held | 14 cases |
+| **Languages** | Held | 30 cases, 5 trials, and an OpenSHMEM job under faults |
+| **Strangers** | Held | 414 calls with noise or overheard bytes, and 13,500 silent calls to launchers that were capped at 256 MiB and 1,024 descriptors |
+| **Other users** | Held | 7 cases |
+
+## With relays
+
+The parts `puts`, `two faults`, `cuts`, `lives` and `restarts` set `HALYARD_RELAY=off`, so that a cut between two hosts is a failure. [Relays](../docs/failure.md#a-bad-network) are on by default,
+so these further trials used a copy of the scripts that leaves them on. They too saw no wrong byte, no wrong state, no lost checkpoint and no false success.
+
+| Trials | First seed | Result |
+|---|---|---|
+| 30 of `cuts` | 491100000 | In three, a cut in stages held a call for up to 4.1 s, which was within 3 s of the last stage. In one, a cut healed just before the job ended well, and the spare behind it exited with 1. |
+| 18 of `restarts` | 491200000 | In one, a cut in stages held calls for 3.3 s. |
+| 12 of `lives` | 491300000 | All passed. |
+| 391,000 puts during 12 cuts | 491500001 | All were right. The six cuts between two hosts failed nobody. |
+| 5 jobs with a host cut from one or two others for 28 s | 491400000 | All went on saving, with no restart. |
+
+## With relays, fields and MPI
+
+`campaign.py brief` ran once at 1c9d6b01 with `--seed 717000000`, on four cores of a machine whose others ran the test suite. **Of 33 parts, 25 passed.** It dealt 1,735 faults, and checked 1.45 million puts,
+12,595 saves, 474 restores within the level, 719 exit statuses and 706 tasks. It saw no wrong byte, no wrong state, no lost checkpoint, no false success and no hang.
+
+| Part | What failed | Class |
+|---|---|---|
+| `local directories` | A job of 12 ranks was refused the checkpoint of 6, but its stores had already moved and recoded the files for their own placement. It did so again in 4 of 4 trials. The first job still resumed from its latest step, also with each of the 15 pairs of disks emptied. | **New breach** of Foreign files: the manual says that the files are left alone |
+| `tasks` | In 717450002 and 717450004, a task whose only host was cut off was held in a save for 5.3 and 3.5 s. | Known defect |
+| `cuts` | In 717350004 a save met a pause and then a cut. It was held for 3.85 s, which was 2.5 s after the cut. | Known defect |
+| `two faults` | A rank was in a short pause when its neighbour failed, and was killed with no error. | Known defect |
+| `lives` | In 717360000 files were made unreadable, and the stores renamed their folders. The harness gave the modes back by the old paths, so later jobs were rightly refused. With the modes back, `verify` finds the checkpoints saved. | The audit's mistake |
+| `storms` | In 717400008 the job had finished before the first fault. The harness started every host again, and the judge took that new job for the same one. | The audit's mistake |
+| `busy cases` | `seismic_refusals` forbids resuming on other ranks, and two trace cases forbid gaps among racing threads. The manual now allows both. | The audit is out of date |
+| `scripted` | `forged_page_of_another_user-3` assumes that `top` sees every rank, and one row had no snapshot. | The audit's mistake |
+| `scripted` | Two `python_exit` cases lost healthy ranks while all six Python jobs of that moment stalled for about 25 s. With a failure timeout of 1 s, one pause of nominally 0.75 s was a failure, and one cut was answered 0.07 s late. | **Unexplained.** Starved cores are likely, but not shown. All four passed in one run with less beside them, which does not clear them. |
+
+One side and Ending held in this run. They are listed as broken for known defects: a cut-off rank that outlives its place, a second job behind a cut, and a returned host that exits with 1.
+
+**Not covered:**
+
+- **Fields:** scatter, gather, `.npy` files, the marks, export and `SavedField`. No judge checks the values after a resumption on other ranks.
+- **MPI:** any program that calls it under `halyard run`, and so its restarts, `MPI_Abort` and `halyard-pmix`. The audit only starts its own client with `mpirun` and `mpiexec`.
+- **Devito:** all of it.
+- **Relays:** `detours` passed 4 trials with 8 cuts. Nothing checks the quarter of a second, the return to the direct route, the loss of a relay, or the move after a lasting cut. Several parts switch relays off.
+- **Slow hosts:** one case passed, in which a slow host was moved and no step repeated. Nothing checks the thresholds, a move in vain, a host that merely has more work, or a fault during the move.
+
+## After the wait for other objects' layouts
+
+`campaign.py brief` ran once at 040893f9 with `--seed 269000000`, on four cores of a machine whose others ran the test suite. **Of 33 parts, 27 passed,** and none was run again. It dealt 1,797 faults, and checked
+1.45 million puts, 11,631 saves, 458 restores within the level, 760 exit statuses and 772 tasks. It saw no wrong byte, no wrong state, no lost checkpoint and no false success. No row of the promises changes.
+
+| Part | What failed | Class |
+|---|---|---|
+| `mismatches` | All 12 ranks rightly timed out over a tag. Rank 11 then called with the others' tag, and got `HALYARD_TIMED_OUT` within 0.03 s, not after 4 s. By reading, `CreationBarrier` can take its attempt's number before the broadcast that ended the last attempt has arrived, and then gives up on it. | **New.** `group.h` allows no such early timeout. The cause is not confirmed. |
+| `local directories` | A refused job of another size changed the files. | As before, and now a known defect |
+| `tasks` | In 269450002 a task whose only host was cut off was held for 3.84 s. | As before: known defect |
+| `two faults` | Rank 5 was in a short pause when rank 4 failed, and was killed with no error. | As before: known defect |
+| `busy cases` | `seismic_refusals`, and gaps in four trace cases. | As before: the audit is out of date |
+| `scripted` | `plain_first_contact-connect=3` was answered after 3.28 s. | Fits the known defect of two hosts with no relay |
+| `scripted` | `python_drills-3` ran out of its 75 s. Its ranks took 48 s to start, as did two other Python jobs, and then spent the rest in `views`. With a failure timeout of 1 s, a cut was answered 0.03 s late. | As before: **unexplained.** The records cannot tell starved cores from a hang. |
+| `scripted` | In `failure_in_finalize-cut-late` two ranks were answered after 3.19 s. In `cut_before_init-0-brief` a cut of nominally 1.5 s ended the job; its real length is not recorded. | **New, and unexplained.** Starved cores are likely, but not shown. |
+
+The wait itself (a6a19d09) was read, and no case was found in which it hangs or picks another checkpoint. A closed incarnation is answered ahead of it. These limits are from reading alone:
+
+- The 5 s are for each request. A resumption on other ranks asks for parts one after another, so it can wait for as long as another object's layout takes, even a foreign one's.
+- A restart waits too, but only while an earlier job's object still has no layout.
+- A group that starts afresh does not wait, and one with a copy in a shared directory waits for 0.5 s. Their saves can still find a small disk full.
+
+## What the judges can see
+
+`tests/audit/plant_bugs.py` puts these bugs into a copy of the launcher. The same trials raised no such objection without the bug.
+
+| Planted bug | Trials that objected |
+|---|---|
+| A resumption skips the newest checkpoint | 4 of 6 |
+| Too few disks are taken to mean that nothing was saved | 2 of 4 |
+| A checkpoint claims to survive one host too many | 1 of 4 |
+| A failed job ends with status 0 | 6 of 6 |
+| A second failure in a row ends the job | 3 of 3 |
+| A failure restarts other tasks too | 2 of 2 |
+| A pool forgets the tasks that are done | 1 of 4 |
+| Any proof of the secret is believed | 1 of 1 |
+
+No bug was planted in the data path. Its judges are given doctored records in `make test`.
+
+## What the judges allow
+
+| They allow | Why |
+|---|---|
+| A call that begins after the 3 s, or in a process that was stopped then, has 0.5 s from when it runs. | No call can return before it is made. |
+| In the short trials, a call that begins over 0.2 s after a fault has 3 s from its own start, and a wait that lists only unharmed neighbours has 6 s. | Those clients do not record which call first involved the failed rank. |
+| A call is not timed during a drain, a notice or a storm of overlapping faults, or if the audit itself was starved for 0.25 s. | Ranks stand still for a move on purpose, and the 3 s are real ones. |
+| A put to a living rank behind a full link may take any time. | It involves no failed rank. |
+| A launcher that a fault took out of the job may exit with any status but a false 0. | It may be unable to learn the ending. |
+| A job may take an earlier checkpoint, with a warning that names both steps, if local disks are unreadable or more than `hosts_lost` are gone. | Saved allows that for damaged files. |
+| A task whose ranks finished less than 2 s before a fault hit them may run again, unless the pool died after logging it as done. | Its end may not have been recorded. |
+
+The short trials also shorten the start-up, rejoin and grace timeouts.

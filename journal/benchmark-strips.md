@@ -59,3 +59,20 @@ said nothing. Now every rank prints it, and the launcher drops the repeats.
 
 The two tables take 254 KiB, and are made with integers. A value is one addition and one multiplication, which no compiler can fuse. The strips compress 2.9x. Those of `halyard-seismic`, with its
 model full of waves, compress 3.3x, and recordings of other solvers from 1.9x to 4.2x. Random strips are declared as floats too, so the default run pays for finding out that they do not compress.
+
+## overtake
+
+Rank 0 issues a 64 MiB put to the last rank, and at once an 8-byte one. The target answers each as it arrives, and both are timed
+from before the first is issued. `ratio` is the small one's median over the large one's. On shared memory the large put is a copy that
+is over before its call returns, so the ratio there is about 1.
+
+## incast
+
+First one sender floods rank 0. Then all the others flood the first three ranks, choosing among them by Zipf's law. `ratio` is rank 0's
+intake in the second part over that in the first. `strips_by_second_and_sender` is each sender's progress, as the targets counted it.
+Every counter must end exact. A sender repeats one strip, so only the bytes that are there at the end are checked.
+
+## progress
+
+Rank 0 times a put and its quiet, first while the last rank waits in the library, and then while it computes and makes no calls. The two
+should be alike.

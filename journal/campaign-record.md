@@ -1,6 +1,6 @@
 # The fault campaigns
 
-What `tests/faults/campaign.py` found. [docs/testing.md](../docs/testing.md) describes the scenarios.
+What `tests/faults/campaign.py` found. [docs/testing.md](../tests/README.md) describes the scenarios.
 
 ## With the stencil load, spares and checkpoints
 

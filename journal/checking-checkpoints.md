@@ -45,3 +45,28 @@ Its new hub had not yet heard that the job was running, took them for a mistaken
 - The first run reported thousands of wrong bytes. The load varies the rounding mode between ranks, and the epoch's name was a time multiplied by a million, which then differed by one.
 - The first state changed wholly between any two saves, so it did not exercise saves that send only what has changed. Two runs now save at every second step.
 - Not covered: moves off a slow host, which these runs switch off; directories local to each host; real machines; and compression between different kinds of processor.
+
+## The load and the judge in version 0.2
+
+Each group exchanges six strips a step through a typed halo object, saves a checkpoint every 50 steps, and runs inside
+`halyard_checkpoint_loop`. Strips are compressed only over TCP, so on one machine set `HALYARD_PATHS=tcp` and `HALYARD_COMPRESS=on`.
+
+- **The strips** hold floats, doubles or bytes: mostly a wave, and at times noise or zeros, or with NaNs, infinities, subnormals and negative
+  zeros among them. Neighbours run with different rounding modes, and some flush subnormals to zero.
+- **The state** is two arrays that swap roles, and each step rewrites an eighth of it. It depends on which attempt computed each step, so a step
+  differs from its repetition. After a failure it is overwritten, before the restore.
+- **The faults** are the first table's, but for the floods and `pause-10s`, and also `kill-in-save`, `pause-in-save` and `kill-in-restore`.
+- **Three more must be asked for.** `kill-beyond-level` kills all of a group but one member. `full-disk` keeps the file system of `--checkpoint-dir` full for
+  1.5 s, and refuses one that is larger than 1 GiB. `kill-on-full-disk` does both at once.
+
+| Promise | What must hold |
+|---|---|
+| Exact | Every bit of every strip is what its sender wrote. |
+| Saved | After a restore, every byte of the state is that of the step that was given, and all members have the same step from the same attempt. That step is no older than the latest that any member was told was saved, unless more hosts and more ranks have been lost since than its level names. |
+| Saved, beyond the level | All members are told the same origin, and not that nothing had been saved. The step is no older than the latest that was reported to be in the directory. |
+| Saved, on a full disk | A save that misses the directory is followed by an error, at the same step at every member. There is no such error at other times. |
+| Spares | No two processes join as one incarnation. No two launchers hold one host index in a group. |
+| Drain | If drains were all that happened to a group, it resumes from the step at which it stopped. |
+
+Answer, Apart and false failures are judged as before. A member that is already inside `halyard_checkpoint_loop` need not be told of a
+second failure. With `--json`, each fault's `phase` says what its group was doing: `steps`, `save`, `takeover`, `restore` or `rebuild`.

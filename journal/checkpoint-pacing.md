@@ -45,6 +45,28 @@ there is a real measurement.
 **The time between failures** starts as the program's assumption. Our first version counted that as one observed failure. With a loss each minute and ten minutes assumed, it
 would still have believed in 195 s after three losses. The assumption now counts as a quarter of one, which gives 100 s. It was later lowered to a tenth.
 
+## Giving way to the store
+
+**This has since [been removed](save-cost.md).**
+
+On 288 machines of one core, with four ranks each, a save took 3 to 5 s beside the steps, and cost 1 to 2.5 s of them. It took 1.7 s when the ranks stood still for a
+move. So a rank now sleeps in its step call while its store says that it is busy. The store says that it is idle after 100 ms with no message, so one silent holder does
+not stop the job. It is busy only once every member has its snapshot, so no member can need another's next step.
+
+Four launchers, each with four ranks of 3 MiB on one core, in three runs. The last row's were made after the others, not in turn.
+
+| | A save takes, ms | It costs, ms |
+|---|---|---|
+| Before [the work on its processor time](the-store.md#a-saves-processor-time) | 367, 376, 373 | 129, 132, 134 |
+| After it | 180, 167, 188 | 61, 59, 67 |
+| And giving way | 103, 96, 93 | 86, 80, 76 |
+
+So on four hosts giving way loses: with a failure each minute, Young's formula gives 5.3% against 4.9%. It should gain where the delays of many hosts add up, and
+[on sixteen](useful-steps.md#the-save-was-too-gentle) blocking once cost no more. So it applies from sixteen hosts. We had not measured it at size when we chose that.
+
+Each incarnation also saved half a second after its restore, only to learn the cost. With a fault every 15 s, that job gained 30 steps each time. Each host's store now
+remembers its ranks' measurements, so the first save after a restart comes a whole interval later.
+
 ## Under failures
 
 This was the first attempt. [useful-steps.md](useful-steps.md) explains its slowdown, and has the present figures.
@@ -73,3 +95,14 @@ work, since the interval was still the one for a loss each ten minutes.
 `bench/recovery.py` kills one launcher's ranks, on a machine of 32 cores, three times. With 256 ranks all had restored and rebuilt after 0.25 to 0.31 s, and with 1,024 after 0.87 to 1.07 s, using 13 and 21 ms
 of processor time for each rank. **With 4,096 ranks it gave no result in 100 s,** with every core busy. Background threads then polled for their messages every 4 ms, which would be a million
 wake-ups a second. They now sleep until a message arrives. We have not run it again, so that this was the cause is a guess.
+
+## Incarnations that save nothing
+
+On 1,000 machines the interval grew to 27 s, and with a fault every 12 to 18 s the job restarted four times from one step. More failures shorten Young's interval, but not the floor of three times a save's length.
+Each incarnation in a row that has saved nothing now divides the next one's first interval by four, down to half a second. Halving would still give 13.5 s, and use up `--restarts 3`. It has not been run at size.
+
+## Further rules
+
+After each incarnation in a row that has saved nothing, the first save comes four times as soon. A wait with a timeout that kept the members from meeting at a save is given its time again.
+
+The measured cost is kept over a restart.

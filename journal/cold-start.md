@@ -55,3 +55,23 @@ because host 0 needs that long to hand out the table.
 - That there was nothing more to learn without the machines. The logs had the answer; we had read them one machine at a time.
 - That half of the watchers are as good as all, since one is enough to see a crash.
 - That one word from a peer shows that the way is open.
+
+## The rules in version 0.2
+
+A process returns from its start-up when its observers have answered, or when any verdict comes. Until an
+observer has been heard once, its silence does not count before the start-up deadline.
+
+A job of over 32 hosts opens thousands of network routes at once, and [a few are very slow](cold-start.md).
+So there, after 10 s, half of a process's remote observers are enough. If a peer's first packet takes over a second, a cut between the two evicts
+neither until they have been in touch for 5 s without such a gap, or the start-up deadline has passed (`first_contact.h`).
+Heartbeats and data each have such a grace period. A gap in data counts only if an acknowledgement was overdue.
+
+`halyard_connect` and the final barrier give a first contact the start-up timeout. In a job of over 32 hosts so do all set-up calls and messages for one such timeout after `halyard_init`.
+That is for a route that is slow to open. So a contact that is 0.5 s late has its machine probed by datagram, and while the answers come it is a [stall](full-link.md#stalls) like any other (`open_routes.h`).
+After a gap of 0.6 s in those answers, the route must first work for 5 s.
+
+The cut that caused a restart may still stand, so a restart is less patient. Its first contacts are probed as just described. In a job of up to 32 hosts, an observer whose host
+only others have heard for 1 s is behind a cut, and the start goes on without it. If data must cross that cut, one end is evicted, and after two such restarts the launchers move its ranks.
+
+After a restart, the ranks of a lost host may be *guests* on the others. A guest is observed, counted in the majority and lost together with its host's own ranks, and shares memory with them.
+The index that a rank first had is its *home*. Collective trees, grid placement and `halyard_host_of` use the home, so that all incarnations agree. `halyard_current_host_of` gives the present index.

@@ -38,3 +38,10 @@ The first version passed its test, and then failed it under both sanitizers, whe
    The timeouts now keep restarting for two heartbeats. Then 96 runs of 96 passed, 32 at a time. A real pause that begins in those 0.4 s is answered that much later.
 
 Ctrl-Z also gives a way to use gdb on a running job: stop everything, attach, detach, continue. On several hosts it cannot, and `eu-stack`, which took 23 ms, is the advice.
+
+## Further rules for core dumps
+
+- The launcher notices a dump within about 0.25 s for each 128 ranks on its host, and says "rank 1 was killed by SIGSEGV, and is writing a core dump".
+  The other ranks are told at once that the rank has exited.
+- The launcher does not kill a rank that is dumping core. With `--restarts`, the ranks start again when the dump is complete, or beside it
+  after a quarter of `HALYARD_STARTUP_TIMEOUT`. A second Ctrl-C cuts the dump short.

@@ -44,6 +44,7 @@ timeout. The launchers now tell each other whether any rank has made a smaller g
 ## Open MPI
 
 Its programs found no PMIx server, and each ran as a job of one. Serving PMIx would mean depending on its server library.
+The launcher [has since come to do that](serving-pmix.md), and the trap below has gone.
 
 | | |
 |---|---|
@@ -56,3 +57,23 @@ Its programs found no PMIx server, and each ran as a job of one. Serving PMIx wo
 The launcher's loop and the agent's both wrap epoll, in about 50 lines each. They were left apart. The agent's collects events without its
 lock, so it allows stale ones, and it takes 32 at a time. The launcher must not mistake a stale event for a process's exit, and after a
 long stop it must read everything that has arrived before a timer judges anyone's silence.
+
+## Further rules
+
+- A second signal is ignored if it comes within 0.3 s of the first, as when `timeout` sends one twice.
+- A launcher that leaves because nothing reads its output exits with 141, and one that asks for an index whose holder was never lost exits with 1.
+- If the hosts give different numbers of restarts, the largest holds. A start that fails counts too, and from the third in a row those are up to 1 s apart.
+- A rank that stays stopped is given up 1.5 s after the failure timeout.
+- A longer `HALYARD_FAILURE_TIMEOUT` adds to the time in which launchers notice a lost host, and `off` adds `HALYARD_REJOIN_TIMEOUT`.
+- A launcher is gone after nine tenths of its notice. If no rank saves for a move within `HALYARD_STARTUP_TIMEOUT`, all go back to their latest checkpoint.
+- Two or more other hosts fetch a copy of rank 0's input, in case host 0 is lost.
+- Output is forwarded in lines of up to 4 MiB.
+- The launcher needs four descriptors for each rank. It raises its own soft limit, and leaves the ranks' as it was.
+
+A launcher waits for its output to be read, but after a signal only for as long as its ranks had, or 1 s.
+
+A wrapper cannot hide a failure. If the process that called `halyard_init` dies, or exits with an error, before it has finalized, the rank has failed
+even if the wrapper exits with 0, or runs on for over 2 s (unless `HALYARD_FAILURE_TIMEOUT=off`, for a debugger). Before Linux 6.15, one that calls `_exit(0)` without finalizing can be taken to have died.
+
+A rank's process group is killed when the rank exits, and when the launcher dies, even by `SIGKILL`. A process that the program moves
+to another group is left alone, unless it is the one that called `halyard_init`.

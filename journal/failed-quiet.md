@@ -92,3 +92,8 @@ in the queue forgot it on admission.
   563 to 3,047 with huge pages. Into memory that had been touched it took 71 to 109, so only a reserve of that size would be quick.
 - That whoever runs a failed quiet has been told. A `halyard_free` that [goes ahead](failure-in-set-up.md) hides the failure, and at first
   hid the lost replies with it.
+
+## A bound on the copies
+
+A buffer that is being put to many ranks is copied once. While more than 64 MiB of copies wait for one rank, the context's next `_nbi`
+call to that rank waits for them, as it would behind 256 other operations.

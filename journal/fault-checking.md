@@ -62,3 +62,42 @@ B could go out sooner, whenever it has missed a peer for nearly 3 s and has no m
 own cut from a 1.5 s pause of the others, so a healthy host would be lost; and B may not even watch A. So this is a limit
 of Answer, and the contract says so. The judge gives a process that is itself cut off 3 s from its own cut, and nobody
 else any more time.
+
+## The load and the judge in version 0.2
+
+**The load.** The ranks are split into groups (`--groups`), each of which recovers by itself. A rank sends batches to
+up to eight members of its group, some far more than others (Zipf's law). A batch is up to 64 puts, blocking,
+non-blocking and strided, from 0 bytes to 4 MiB. Buffers are reused at once, and a blocking put's source is overwritten
+as soon as the call returns. After a failure the ranks call `halyard_rejoin` and go on.
+
+**The faults** (`--faults`; all but the last by default):
+
+| Kind | What happens |
+|---|---|
+| `kill` | SIGKILL |
+| `pause-1.5s`, `pause-2.2s`, `pause-10s` | SIGSTOP, then SIGCONT |
+| `pause-mid-copy` | A rank is stopped while it copies without a break into a heap on its host. |
+| `pause-full-window` | A rank is stopped while another floods it. |
+| `kill-in-recovery`, `pause-in-recovery` | A second fault, while a rank that computes holds the restart open. |
+| `quick-restart` | A rank is killed and replaced while another computes. |
+| `compute-60s` | A rank makes no call for a minute. |
+
+**The judge** reads only the records, and shares no logic with the library.
+
+| Promise | What must hold |
+|---|---|
+| Arrival | What a receiver read, the moment it saw a signal or a sum of signals, is what the sender issued. |
+| Once | Signal words, a word that many senders add to, and fetched values are exact. A buffer that has been read and wiped stays wiped. Each completed batch was seen once. |
+| Scope | After the sender's quiet, a third rank gets the bytes that were put. |
+| Fence | Data lands on top of the decoys before a fence, and before the flag after the next. |
+| Answer | Every member of a group that a fault broke, and with restarts every rank, is told within 3 s of its start. One that was computing, or waiting for the disk of its records, is told by its next call. After the answer, every kind of call to the failed rank fails. No process ends unexplained. |
+| Fencing | The memory that a failed process wrote to does not change from the report until the restart. A process that is out writes on purpose, and none of it lands. A process that must fail does not carry on. |
+| Apart | A group whose own hosts are healthy, and can reach each other and a majority, is not told of other groups' failures. It works in every 3 s of them, runs again within 8 s of losing a process of its own meanwhile, and finishes. |
+| Restarts | With `--restarts K` on one host, the faults stop at the first loss for which no restart is left. That rank is not replaced, and none is given up earlier. Other groups finish, and the job ends by itself with a status that is not 0. |
+| No false failure | Each process that is named as failed, or is out, was hit by a kill, a cut or a pause of over 1.6 s. |
+
+Time for which a process sleeps on the disk of its records, in waits of over 0.5 s, is not counted against Answer or Apart. The report lists whatever that has excused, and the fault tests accept no such excuse.
+
+A process appends to its records with plain writes, so a kill loses nothing. `*.events` are a few lines of JSON, and
+are the place to start when a run fails. `*.traffic` holds about 200 bytes for each batch.
+`tools/check/record.h` describes both.

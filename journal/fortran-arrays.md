@@ -35,3 +35,17 @@ Open MPI and MPICH differ in their handles and constants, so a module built agai
 compile would work, and is one more step in every build. But both export `mpi_allgather_` with integer arguments, and `MPI_Type_create_f90_integer`
 gives a one-byte datatype with no constant. So `mpi.c` looks the routines up in the running program, and one build is tested with both. It cannot
 work with an MPI that is linked statically.
+
+## Intrinsic types only
+
+`type(*)` hides a derived type's components, so one with a pointer was sent as an address. Fixing that case by case led to a search of the program's bytes for gfortran's descriptors, overlapping generics that the standard
+forbids, and procedure bodies in C under gfortran's mangled names. It still [missed scalar pointers](bugs/fortran-allocatable-component.md), and [refused plain data](bugs/fortran-old-descriptor.md).
+
+Now each call is a generic over the intrinsic types, with an assumed rank. The first table rejected that as "four types by seven ranks", which was a wrong guess: the rank need not multiply. One include file makes a module for each type.
+
+| Question | Tried, with gfortran 12 | Chosen |
+|---|---|---|
+| How to keep an address | A `pointer, intent(in)` dummy was run on 39 kinds of argument. The address was wrong in 12, and in each of those the descriptor's span was more than the element's size. | That dummy, with a check of the span. An array with no `target` no longer compiles. |
+| A whole pointer to `cells%p` | Its address is right, but its descriptor is that of a section of it, whose address is wrong. | Calls of its own, `_add_part` and `_bind_part`, whose dummy takes only a whole pointer |
+| Derived types | `c_loc` and a count is wrong in silence on a section. `type(*)` with no count cuts a polymorphic scalar short in silence. | `type(*)` and a count, which must agree |
+| `[integer ::]` | `present` is false for it, with an assumed rank too. C sees a descriptor with no address, as it does for an unallocated array, and no descriptor for an absent one. | The list goes straight to C, which refuses one with no address. A second name would have broken every program that lists fields. |

@@ -29,7 +29,7 @@ can wait longer than the start-up timeout behind such a link.
 | Ask many times, and stop at the first answer | Chosen. A doubt that is unfounded costs a few small packets. The measure of crowding, and its 8 bytes, are gone. |
 
 Membership presses a rank that others hear, over UDP. The agent pings the peer's machine over TCP, with fresh connections, because
-a path that has backed off sends nothing. [membership.md](../docs/membership.md#stalls) has the rules.
+a path that has backed off sends nothing. [membership.md](#stalls) has the rules.
 
 | Slowest answer | Before | After |
 |---|---|---|
@@ -95,3 +95,42 @@ failed quiet no longer shows that anything has landed. The waits that this left 
 
 Two simulator tests had staged a full link as a true cut of 5 s, and as data that never passes, which no design can tell from the real thing. They now lose every beat
 for those 5 s, and stop the data but pass pings as they do any packet. Their times, losses and seeds are as they were.
+
+## Stalls
+
+Heartbeats do not show that data can pass. So when a fragment has waited for 0.5 s with nothing heard from the peer's machine, the detector *pings* that machine
+(`src/detector/stall_detector.cc`): it opens TCP connections and closes them, slowly at first, and up to 100 a second. The peer's kernel accepts them
+even for a process that gets no processor time. If a path is timing out, each ping also sends one full-size packet, and only the
+acknowledgement of that counts. If none of 25 such pings connects, data from the peer does not count either, since a cut may
+be one-way. The peer adds each full-size packet to its `rejected` counter.
+
+It is a stall if no ping is answered, or if one fragment has waited for the start-up timeout. Time alone is not enough, since a starved process sends few pings:
+80 must be lost in a row, or 480 among all its peers. Once 25 in a row are lost to one machine, the peers there share one rate of pings and one count of losses.
+A healthy job sends no pings.
+
+A peer that has owed an acknowledgement for 2 s is also reminded by datagram. If one of its threads has been asleep for that long with the agent's lock, as in a page fault, or has run for that long in one hold of it, it excludes
+itself as `PAUSED` (`src/detector/lock_monitor.h`). Its detector never waits for such a lock. While it waits for a holder that only lacks processor time, it goes on with the protocol.
+
+## A full link
+
+A full queue drops heartbeats along with data, and TCP then backs off for many seconds. But a cut loses every packet, and a queue only
+some. So the detector asks many times, at random moments, and stops at the first reply. That is what fast probes and pings are for.
+The data path also [offers such a link less](overload.md).
+
+A process takes the network to be *congested* for 10 s after its pings have been slow, or several were lost before one got through. Then:
+
+- It pings up to 400 times a second, and a stall needs 160 lost in a row. It needs 320 if a ping has lately got through after 40 were lost.
+  A machine that nobody hears is pinged only 40 times a second, since it may have paused.
+- A stall evicts after 2.1 s, and not 2.5, which leaves its verdict time to spread.
+- Small packets are enough as an answer, since a queue that is limited in bytes drops only large ones.
+- A fragment may wait for any time, so long as a full-size ping gets through once in each start-up timeout, or in each 160 that connect.
+- To one such peer at a time, a full-size packet is sent twice a second with as many bytes in smaller ones straight after it (`size_comparison.h`). A full queue that refuses the first cannot take
+  all the rest. So if that happens 16 times before any large one arrives, the network drops packets for their size, and it is a stall. This begins as soon as TCP is 0.5 s overdue, with or without a sign of congestion.
+
+Every datagram passes the news of congestion on, so the whole job knows. Packets lost on a full link and packets lost in [a short pause](machine-pause.md) must not add up to a verdict, so meanwhile:
+
+- An observer that has had no datagram from a remote peer for 0.3 s probes it about 30 times a second, until 0.9 s.
+- An eviction needs some process to have heard the peer, with no gap of over 0.6 s, all through the run of lost pings, or through 0.9 s of fast probes.
+- A process that was itself paused for over 0.6 s does not count that time as other hosts' silence.
+
+A link that is about to lose every ping shows that it is full just before. So a stall that begins over 1.5 s after the last such sign is conclusive at 2.5 s, as on a quiet network.

@@ -45,7 +45,7 @@ the next layer lands on top of itself.
 
 A program that asked for its outbox once, as MPI's persistent requests invite, sent `1 0 3 0 5 0` for 1 to 6, because the buffers alternate. Refusing the second start would have been simple, but by then the
 program has overwritten a strip that the network may still be reading. For the inbox the mistake cannot be detected at all. So the program gets private buffers, which are copied
-at each step. [Two cheaper cures](bugs/kept-halo-pointers.md) only moved the limit.
+at each step. [Two cheaper cures](bugs/kept-halo-pointers.md) only moved the limit. [The calls that lend](fewer-passes.md) need no such copies.
 
 ## A neighbour that has left
 

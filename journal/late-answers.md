@@ -130,3 +130,23 @@ A host that [goes mute](spreading-cut.md#what-is-not-cured) can tell its own ran
 | Hold it briefly, and then report that there is no majority | A lost acknowledgement looks like a lost verdict. On a full link a healthy rank would be told that it is out, and would exit. |
 
 So it remains a known defect.
+
+## Two answers that only the launchers can give
+
+**A save behind a cut in stages** stood for 4.2 s. A rank of another group had been given an unconfirmed verdict 2 s earlier, but its launcher held that back in the hope of a better account.
+Either it or the accused is then out, so with restarts the launcher now closes the incarnation at once. The audit's trial 74000 then kept every promise in 21 runs of 21.
+If the first stage gives no rank a verdict, a save can still wait for the mesh's relays, and then 3 s more. A timeout on the save itself was not built, since a full link would trip it.
+
+**A host that is cut off before `halyard_init`** answered its ranks after 7.8 s, and then only because the cut had healed. It now does so 2.7 s after the call that last renewed its lease, when the keepers
+have given it up. The last 0.7 s are counted as the launcher sees them, so that a job which was stopped as a whole has the time to renew its leases.
+
+## Confirming a verdict
+
+A verdict comes true only if it reaches the majority. So a program is told `SILENT` or `UNREACHABLE` of a remote rank only when hosts that hold a majority are known to have the verdict, or that rank has stopped.
+Each process gossips a bitmap of the hosts that have all of its unconfirmed verdicts, or says that it has none. That takes one round trip in a job of up to eight hosts, and up to 0.1 s on 1,000.
+
+If the answer is due first, the cause is `UNCONFIRMED`: either that rank or this process is out of the job. The rank is fenced all the same, and the launcher acts only on the confirmed verdict. Later errors give that verdict's cause. The wait is 0.3 s at most, and for silence
+ends 2.66 s into it. On a congested network there is none.
+
+A second fault can keep the verdict itself from coming. After 2.76 s a process gives that same answer about a data peer that has left eight requests unanswered, or about any suspect if its own observers leave it no majority. It tells
+nobody else. If it then hears the peer, or has no verdict 2.5 s later, it excludes itself (`early_answers.h`). A process that has just been without a majority for 2 s excludes itself instead. There is no such answer if a link was found to be full within 1.5 s of the silence's start.

@@ -58,3 +58,32 @@ A rank counts as waiting if any of its threads waits, so a "deadlock" may be one
 whose writers vary, such as a lock's, can be laid at the door of an earlier writer that happens to be running.
 
 Since this was written, a *footprint* has become `RecentWrite`, a *milestone* `ProgressCounter`, and a guess *by habit* one from past writes.
+
+## What it prints
+
+Each paragraph is one cause, the most serious first. `--all` lists every wait. A rank's halo objects and grids are numbered
+from 0 in the order in which it made them, and their steps from 1, starting again in each incarnation.
+
+`why` exits with 3 if it finds a *certain* deadlock: no wait in it is a guess, a poll or one with a timeout, and no other thread could break it. It exits with 1 if it cannot find the job, and otherwise with 0.
+
+A wait counts as stuck after 0.1 s, or `--stuck-after`. An OpenSHMEM wait counts from its start, and so does a loop of
+waits that time out. A loop of failing tests counts from when its word last changed. A loop of plain loads, or of
+gets, is not seen as a wait.
+
+A word is named by its region and offset, which are the same on every rank: `heap` is `halyard_alloc`'s, `region0` is
+the first that was registered (in OpenSHMEM, the global variables), and `arena` is the library's own. The JSON also has
+the pointer. "Was", instead of "is", means that the kernel would not let the tool read a registered word, so the value
+is from early in the wait.
+
+### How it knows whom a wait is for
+
+- **Known.** In a halo exchange or a collective call, it is the partners that have not reached that step. For a quiet,
+  a full window, a get or a fetching atomic, it is the peer that has not answered. For your own wait, it is the rank
+  that you named in its options, if you named just one.
+- **From past writes** (`habit` in JSON). Each rank counts its signals, atomics and puts of up to 8 bytes, for each word of each peer. The
+  suspects are the ranks that you named, or else those that have written the word. If their counts are within two of
+  each other, only those with the lowest are blamed.
+- **By elimination.** If nobody has written the word, or past writes explain nothing, the suspects are the ranks that have
+  halted, or else those that are not waiting, if there are at most eight.
+
+The last two are guesses, and the answer then says "probably".

@@ -16,7 +16,7 @@ of the pauses are of that host. Each verdict was made to print its grounds.
 | Nobody had heard a rank for 0.8 s before its pause. | Its watchers nudge it as soon as one beat is lost. |
 | The paused machine woke, and condemned a rank that it had missed before. Its question had never got out. | Its own absence is not counted as another host's silence. |
 
-All four apply only while the job is [wary](../docs/membership.md#a-full-link). Otherwise nothing is sent or awaited that was not before, but each datagram is 8 bytes longer.
+All four apply only while the job is [wary](full-link.md#a-full-link). Otherwise nothing is sent or awaited that was not before, but each datagram is 8 bytes longer.
 
 ## Options
 
@@ -47,7 +47,7 @@ Being wary at the first lost packet might cure them, but healthy large jobs lose
 | The same with 64 ranks | | **3.48 s**, for one cut of data |
 | Ten more such cuts with 64 ranks | 2.32 s | 2.50 s |
 
-The late one was the [known case](../docs/semantics.md#limits-of-the-promises) of a sender that is cut from eight ranks and cannot send its pings in time. Waiting for word of the peer
+The late one was the [known case](../docs/limits.md) of a sender that is cut from eight ranks and cannot send its pings in time. Waiting for word of the peer
 added at most 0.02 to 0.18 s to its verdicts. The judge found nothing else in those runs, except in the last: **one healthy rank was lost** with no cut and no pause, a few seconds after
 the link had filled, to a whole run of lost pings. The rule from before would have given that verdict too, but nudges add to the load. So the link was filled for 7 s, 28 times,
 with 64 ranks and no fault. Neither the old code nor the new lost a rank, and with both the queue dropped 62% on the way in.

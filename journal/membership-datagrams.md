@@ -43,3 +43,31 @@ A beat that is read late must not count as fresh, so it is dated by its stamp.
 A proof keeps a stranger from saying anything, but not from filling the receive buffer, which loses real beats. So each
 datagram starts with eight bytes derived from the secret, and a socket filter drops the rest in the kernel. Someone who
 can read the traffic can copy the mark, and then costs us a hash for each datagram.
+
+## Updates
+
+There are three kinds: verdicts, standings (that a failed process has stopped) and epoch broadcasts. They only accumulate, and give the same view in any order. Each
+process lists them in a log, and sends that log to each observer with acknowledgements, so a new observer simply starts from the first entry.
+An update is passed on within 20 ms. The first after a quiet second goes at once and in three copies, since the program may exit on hearing it.
+When updates keep coming, a host of more than four ranks sends them less often, in larger batches (`gossip_limiter.h`).
+
+The first process past the final barrier sends a `LEFT` verdict, which ends the job for membership: no verdict follows
+it. Each process that leaves waits up to a second for its observers to show that they know.
+
+## Datagrams
+
+A datagram is under 1,400 bytes, and goes to every address of the peer's host. `src/wire/datagram.h` describes each field.
+
+| Bytes | Part |
+|---|---|
+| 8 | The job's tag, derived from its secret. A socket filter drops anything without it, so an outsider cannot fill the buffer. |
+| 1 | Whether it can wait. If so, the kernel puts it in a second socket, which is read without waking for it. |
+| 16 | A keyed BLAKE2b MAC of the job's id and all that follows. |
+| 80 | The header: kind, both identities, the time stamp and its echo, the ends of the alert and of congestion, a digest of the view, and positions in the two logs. |
+| 14 | The lengths of seven lists. |
+| rest | Verdicts, epoch broadcasts, the heartbeat vector, indirect probes, partition reports, standings, and the bitmap that confirms verdicts. |
+
+The stamp is on the job's own clock, which each process advances to the latest stamp that it has seen. A datagram is a sign of life
+only if its stamp is later than the last from that peer, so a replay says nothing new. Datagrams are not encrypted.
+
+`HALYARD_IMPAIR` delays datagrams too. A process tells its program of a verdict only when the datagrams that it is holding have gone, so the answer comes one delay later than on such a network.

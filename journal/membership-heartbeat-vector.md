@@ -109,3 +109,83 @@ nobody and did not reach out to other hosts. But they had no word of the rest to
 | When most watchers are in dispute with this host | Chosen. A deaf watcher complains of every silence, and its complaints are heard. |
 
 Our first guess was that its eight random hosts had all been among the cut. The odds were against that, and a trace showed that it had never tried any.
+
+## An exit that outran its cause
+
+Programs exit on their first error, and a survivor could hear of such an exit before the failure behind it. A launcher's notice of an exit named only that rank, and a lost datagram let a later part of the log arrive first.
+Now the notice begins with the verdict that the rank had heard, and each datagram of the log begins with the sender's first verdict.
+
+In 150 simulated jobs with 10% loss, 82 survivors blamed the wrong rank, 26 with the first change, and 25 with both. Those that were left came from the simulator, which delayed and lost datagrams inside a machine too.
+Without that, none did in 5,000 jobs (`first_cause_test.cc`). A rank that exits on an unconfirmed verdict still has no cause to pass on.
+
+## The protocol in version 0.2
+
+It resembles SWIM and Rapid: each process monitors a few others, a suspicion is checked by indirect probes, and changes spread by gossip. Unlike SWIM it has a deadline, so a verdict needs a majority and is final.
+An *observer* is a process that monitors another's heartbeats, and an *alert* is the time after any suspicion. The times are for the default failure timeout of 2 s.
+Other entries have the rules for [confirming a verdict](late-answers.md#confirming-a-verdict), [partial partitions](partial-partitions.md#the-rules-in-version-02), [stalls and full links](full-link.md#stalls),
+[starting](cold-start.md#the-rules-in-version-02) and [gossip](membership-datagrams.md#updates).
+
+A process also monitors up to 16 other hosts that it exchanges data with, and probes them only when their data stops. For
+any more, it relies on [stalls](full-link.md#stalls). Hosts named in a set-up call get a probe every 10 s, so that the network keeps its route to them.
+
+## How a verdict comes about
+
+| Since the last sign of life | What happens | Cause |
+|---|---|---|
+| at once | An observer on the same machine sees the exit through a `pidfd`, or the launcher announces it. | `EXITED` |
+| 0.44 s | The observer asks for a reply with each heartbeat. | |
+| 0.64 s | If the two exchange data, it probes the peer about 30 times a second, until 0.9 s. | |
+| 0.9 s | It suspects the peer, and raises the alert. If the peer's host is alive, it asks the other observers about the rank. | |
+| about 1.2 s | If others still hear the peer, and the two hosts exchange data, the observer probes it 400 times a second. | |
+| 2 s | A process that wakes after this long excludes itself. | `PAUSED` |
+| 2.3 s | If nobody has heard from the rank, or from its whole host, the observer gives a verdict. | `SILENT` |
+| 2.4 s | If others hear it, and the probes have brought no reply, the observer evicts one of the two. | `UNREACHABLE` |
+| 2.5 s | The same for a stall, in which data does not pass, whether or not the peer is still heard. With no majority, the process excludes itself. | `UNREACHABLE` |
+| 2.5 s | A process that has not heard from a majority excludes itself. | `NO_MAJORITY` |
+| 2.66 s | So does one that still has no verdict on the suspect, and has not heard most of its observers for 0.4 s. It has been cut off meanwhile, and the verdict will never reach it. It stays if those are all on one host, which may only have paused. | `NO_MAJORITY` |
+| 2.7 s | So does one whose eviction of a remote peer the other hosts have not acknowledged in 0.3 s. Until they have, no program is told of that verdict; those that have heard of it and lack the acknowledgements too go with it. There is no such wait on a congested network. | `NO_MAJORITY` |
+| 2.76 s | A process that still has no verdict [answers its callers without one](late-answers.md#confirming-a-verdict). | `UNCONFIRMED` |
+
+An observer gives a verdict only while the hosts heard from in the last 1.5 s are [a majority](#one-side). For
+silence, that majority must also have been heard 1.4 s or more into the silence, by when it would have answered an indirect probe.
+If the suspect's own host has been heard since then, and reports none of its ranks missing, the verdict is left to that host.
+
+A rank that stops together with all its observers is missed only when the rings have closed over them. Its new local observer
+then reads when it last ran from its [status page](../docs/inspecting.md), and so need not wait another 2.3 s.
+
+A process that hears no majority, and has lost most of its remote observers, starts to gossip with eight other ranks.
+
+An excluded process tells its observers so for a second, and then sends nothing. Anything else from it is answered with its verdict.
+
+## One side
+
+Two sets of processes never both go on as the job, and no process acts after the others have stopped counting it. A verdict is one
+observer's opinion, so it changes no count. A process leaves the count only when it is known to have *stopped*:
+it has exited, it has said that it is out, or its lease has run out.
+
+**The majority.** A host counts whole, so a job on one host always has one. A process has a majority if more count for it than against it, or if none counts against it.
+In a job of over 127 hosts [only a sample counts](ten-thousand-hosts.md#the-ranks-detector-a-sample-of-voters), and no lease is proved to have run out.
+
+| A process that | On a host that is heard | On one that is not |
+|---|---|---|
+| has no verdict | for | against |
+| has a verdict and has not stopped | neither | against |
+| has stopped | neither | neither |
+
+An eviction can take the healthy end of a pair, just before a cut takes the other. So an evicted process names the other end's host as its *rival*. If the count is an exact tie, the side without the rival
+wins. Only the lowest rank that is left out of the count is asked, and if a side knows of no rival of that one, it loses.
+
+Programs often exit on hearing a verdict. So a process that exits keeps its vote against the hosts that it had not heard for 1.9 s, until those have stopped. In return,
+a process that has been out of touch for 1.8 s counts each exit against itself, until it has been back for 1.1 s or hears every host.
+
+**The lease** lasts for 3 s from when a process was last *in touch* with a majority: by routes on which each hop had heard the other. Each datagram echoes the receiver's
+latest stamp to show that, and during an alert the heartbeat vector has a second entry for each host. With no alert, being in touch with all its observers is enough, and a
+process raises the alert when that is 1.5 s old. A process whose lease runs out excludes itself. The library's other threads do not wait for that: they apply no frame, and let no wait, test, direct access or quiet succeed,
+once the lease has run out or the detector has not run for 2 s. Data shows being in touch too, unless it is read just after a pause. If the calendar or the job's clock jumps, as when the machine has slept,
+they wait until a majority has been in touch again.
+
+**The proof that a lease has run out** is that a majority has been in touch 3.1 s after anyone last heard the failed process, and after anyone last heard any host outside that majority,
+which might have relayed for it. If the process's own host is still heard, a probe for it must have been out for 1.3 s by then. It takes 1.5 s more for a process whose observers were all cut off with it. The alert stays on until then. So the ranks of a lost host leave
+the count about 3.3 s after the loss, or after the last of several losses that are under 3.1 s apart. An exit needs no such wait.
+
+This assumes that clocks run at about the same rate, that [some clock](bugs/pause-that-stops-the-clock.md) counts a machine's pause, and that the processes of one machine can send each other datagrams.

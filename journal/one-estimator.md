@@ -13,7 +13,7 @@ gap was gone, so the fault was in noticing loss and not in repairing it.
 - Five formulas gave the probe timeout. `HALYARD_IMPAIR` had one of its own, and the simulator had no TCP, so no quick test could show any of this.
 - The change from BBR to CUBIC was refused without root, and nobody was told.
 
-[The three steps](late-fragments.md) of asking the kernel, probing and hedging were sound, and remain. [The protocol](../docs/protocol.md#loss) has the design as it is now.
+[The three steps](late-fragments.md) of asking the kernel, probing and hedging were sound, and remain. [The protocol](#the-timers-in-version-02) has the design as it is now.
 
 All figures are steps a second of `halyard bench halo`: 64 ranks on sixteen 2-core virtual machines, as the median of three to five runs in shuffled order, unless
 they say otherwise. The machines differ between tables, and runs vary by 10% or more. Every run is in [bench/results/loss.jsonl](../bench/results/loss.jsonl).
@@ -134,3 +134,36 @@ So 3 to 6% was lost in four of these. We did not find out whether to this change
 - That halving a strip should stop under loss, since it makes every loss a tail loss. With the new timers the two are equal: 153 against 145, and 102 against 108.
 - That the short retransmit timeout matters most. Without it the exchange lost 0 to 13%; without hedging it lost 22% between machines and 59% on loopback.
 - That one lifetime total of duplicates could be subtracted from one of retransmissions. A network that duplicates packets would then hide its losses, so a duplicate now cancels only a recent retransmission.
+
+## The timers in version 0.2
+
+[loss_recovery.h](../src/link/loss_recovery.h) has the steps for a late fragment. The other paths are probed from the second timeout, a new one is opened from the fifth, and a relay is called 0.2 s later.
+
+If TCP is slowly delivering a fragment that is over 0.1 s old, steps 3 and 4 wait for three of its round trips, and no path that carries a part of it is closed as suspect.
+
+A fragment is also sent again when its path closes. A link never gives up; only a verdict ends it.
+
+Every timer follows from two estimates, after [RFC 9002](https://www.rfc-editor.org/rfc/rfc9002#section-5).
+
+- **The round trip** to each peer, as a smoothed time *S* and a mean deviation *D*. Every acknowledgement gives a sample.
+- **The loss rate,** one for the whole process. It counts TCP's retransmissions, except those that the peer reports as duplicates and those on a path that is reordering packets, and decays with a
+  time constant of 1.5 s. Every frame carries it, and a process believes half of what a peer reports. So one process's loss warns its neighbours at once.
+  It rises from zero only after 4 such retransmissions to a near peer or 1 to a far one, and after up to 32 where packets have lately been duplicated or overtaken.
+
+| Loss rate | The first probe leaves after | Sockets |
+|---|---|---|
+| Under 0.012% | *S* + 4*D* + 40 ms; or + 8 ms, if an acknowledgement was asked for | Reno where BBR is the default; otherwise the default |
+| Light | *S* + 3*D*; and 4 minimum round trips more if fragments are under three packets long, unless an acknowledgement was asked for | The same |
+| Heavy: from 0.4%, until it is under 0.012% again | The same | BBR, and a minimum retransmit timeout of 5 ms, where the kernel allows them |
+
+Where fragments are many packets long, so that many of them meet a loss, the timeout falls gradually to *S* + *D*. For a peer within 100 µs, while *S* is under 8 ms, it is at most 200 µs or *S*/4, whichever is longer, since *S* is then nearly all the time that the peer takes to read. Later probes back off by doubling, up to 200 ms. Sockets that were tuned for heavy loss are replaced about 10 s after its end. Each is closed only once a new one has opened.
+[timeouts.h](../src/link/timeouts.h) is the whole table, and [thresholds.h](../src/link/thresholds.h) gives each constant's reason.
+
+### What the kernel may refuse
+
+`halyard info` says what this kernel grants this user. Nothing depends on any of it, but under heavy loss it is faster.
+
+| Option | Needs | Without it |
+|---|---|---|
+| BBR | Root, or `bbr` in `net.ipv4.tcp_allowed_congestion_control`. A default other than CUBIC or BBR is left alone. | At 1% loss and an MTU of 1,500, 44 to 75% of the speed. No difference at an MTU of 60,000. |
+| A short retransmit timeout | Linux 6.15. `HALYARD_SHORT_RTO=off` does without. | At 1% loss, up to 15% slower |

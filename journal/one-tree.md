@@ -45,7 +45,7 @@ Up to 3 KiB rides in that round. More streams after it through four slots of 64 
 tree working on different pieces.
 
 The price is that a broadcast is as slow as a barrier, and that a large reduction moves all its data through the top. A ring
-would do better there, with two more partners. Nothing that we run needs it yet.
+would do better there, with two more partners. [Long data now has one](slow-calls.md), and a small group on one host has a butterfly.
 
 ## A call that is over should stay over
 

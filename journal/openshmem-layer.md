@@ -90,3 +90,74 @@ A program that writes its own all-to-all out of puts has no such help, and may n
 
 Making and destroying 10,000 teams took 22 s, and each took longer than the last: every new group looked through all the groups
 that there had ever been. It now asks the world first, and 10,000 take 1.2 s. A few hundred bytes are still kept for each.
+
+## Further rules
+
+| | |
+|---|---|
+| Speed | On one host, a put is a direct store: `shmem_init` moves the static variables to shared memory. It does not if the process already has a second thread or has called `halyard_init`, if the executable contains `malloc`, if it calls `syscall` or both `fork` and `makecontext`, if it or a library calls `_Fork` or `clone`, or with `HALYARD_SHARE_VARIABLES=off`. A put to one is then a message, and about ten times slower. |
+| `fork` | The child gets its own static variables, whose written pages are copied at the fork. It cannot make OpenSHMEM calls, and `shmem_finalize` in it only prints a warning. One made by an instruction of the program's own, by a library's `syscall`, or by `_Fork` in a library that was opened after `shmem_init`, gets none, and crashes when it uses one: set `HALYARD_SHARE_VARIABLES=off`. So must a program that forks on a static stack of its own making, or that applies `mmap` or `madvise` to static variables after `shmem_init`. The heap is always shared with a child. |
+| `shmem_ptr` | Works for the heap of a PE on the same host, and for its variables if they were moved, unless `HALYARD_PATHS` leaves out `shm`. `SHMEM_TEAM_SHARED` is those PEs. But if any of them has a `ulimit -v` of less than 32 GiB for each, or cannot map another, that team is only the caller. `shmem_init` settles which it is. After a restart with guests, hosts can have teams of different sizes: a program that needs equal ones must run with `--max-guests 0`. |
+| Waiting for a plain store | A store from another thread or through `shmem_ptr` wakes nobody. A sleeping `shmem_wait_until` sees it within 50 ms. Once anyone has called `shmem_ptr` for its PE, it takes a 32nd of the time waited, from 0.5 ms up to that. Only then does `shmem_signal_wait_until` look for one. |
+| Collectives | Logarithmically many steps and peers. `alltoall` and `alltoalls` put to each PE instead if the team has at most 64, or a block is over 1 KiB. A reduction gives each PE the same bits. |
+| `shmem_global_exit` | Every PE flushes its C streams, whatever it is doing. One whose call it fails also runs its exit handlers. The rest are killed after a second, or end themselves after three. |
+
+## Other people's programs
+
+These ran on an early build of version 0.1, with `oshcc` and `oshrun`.
+
+The first three ran at 2 and at 7 ranks, in four ways: on shared memory, on TCP, and on each of those with
+`HALYARD_IMPAIR=drop=0.01,dup=0.01,jitter=200us,reset=0.0005,seed=7`.
+
+## tests-sos
+
+[openshmem-org/tests-sos](https://github.com/openshmem-org/tests-sos) at `ca9cb12`. The counts are the same in all eight runs.
+
+| Programs | Pass |
+|---|---|
+| The C tests in `unit` | 123 of 123 |
+| The C tests in `spec-example`; the two that also use MPI were built with MPICH | 20 of 20 |
+| Those of `unit` that have a form for the deprecated calls, in that form | 14 of 14 |
+| `rma_coverage` through the profiling names, and `query_thread` with threads | 2 of 2 |
+| The C++ tests in `unit` | 19 of 19 |
+| `apps` | 3 of 3 |
+
+- No C test in `unit` or `spec-example` rests on a vendor's extension. We did not run the `shmemx` folder, which does, nor the
+  four Fortran tests, whose interface left the standard in 1.5.
+- `spam` makes hundreds of thousands of round trips. At 7 ranks on impaired paths and a loaded machine, it takes up to 510 s.
+
+## The specification's examples
+
+All 46 whole programs that are not examples of mistakes or of profiling end as they should. The two that use MPI were built with MPICH,
+and the fence and quiet examples, which write to PE 2, ran at 3 ranks and not at 2.
+
+## shmem4py
+
+[mpi4py/shmem4py](https://github.com/mpi4py/shmem4py) at `39ce71b` builds with no patch. It passes all of its 110 tests, and skips
+none, on shared memory and on TCP.
+
+On impaired paths it fails. Four places in `test_sync.py` put twice to one word with no fence between, and expect the second
+value. [Neither OpenSHMEM nor Halyard promises that](../docs/semantics.md#not-promised). With a fence in those places, all 110 pass there too.
+
+## Other suites and programs
+
+These ran on shared memory and on TCP, unimpaired, at 2 and at 7 ranks, or at the nearest size that they allow.
+
+| Suite | Commit | Pass | The rest |
+|---|---|---|---|
+| [tests-uh](https://github.com/openshmem-org/tests-uh), the C feature tests | `15d685d` | 19 of 19 | |
+| [SHMEMVV](https://github.com/michael-beebe/shmemvv) | `bbffee8` | 139 of 142 | One demands version 1.5. The two C11 `sync` tests fetch a PE's result before it has stored it, and pass with a barrier there. |
+| [tests-mellanox](https://github.com/openshmem-org/tests-mellanox), its quick form, without `analysis` and `mix` | `8a615c3` | 179 of 180 | One wants NULL from `shmemalign(0, 100)`, which the standard leaves undefined. |
+| [tests-cray](https://github.com/openshmem-org/tests-cray), C and C++, without Cray's atomics on `short` and its `put_nb` | `fca777b` | 38 of 39 | One wants memory that is aligned to 63. With 8 ranks on 4 cores `shmem_finc_cswap` also failed 2 runs in 150: it expects swaps in the order of their tickets, with nothing to order them. |
+| [openshmem-examples](https://github.com/openshmem-org/openshmem-examples), in C, at 4 ranks | `4c742d5` | 72 of 72 | |
+| [Parallel Research Kernels](https://github.com/ParRes/Kernels) | `04248b66` | 3 of 4 | `transpose_a2a` gives `shmem_alltoall` memory from `malloc`, and is told so. |
+| [ISx](https://github.com/ParRes/ISx) | `d31936a` | 3 of 3 | |
+| [bale](https://github.com/jdevinney/bale)'s applications | `1b8f673` | 9 of 9 | |
+| [GUPS](https://github.com/openshmem-org/gups-shmem), [NAS IS](https://github.com/openshmem-org/openshmem-npbs), and SSCA1 from [OSB](https://github.com/ornl-languages/osb) | `3558ffa`, `0028e8d`, `39cfcad` | 3 of 3 | |
+| Graph500 from OSB, at scale 14, on shared memory only | `39cfcad` | 1 of 1 | Its own functions had to be renamed, since OpenSHMEM 1.5 took their names. |
+| SHOMS from OSB, built for `start_pes` | `39cfcad` | 1 of 1 | At 8 ranks on TCP it needs a small `--maxsize`: [its full run would take many hours](bugs/shoms-on-tcp.md). Built for `shmem_init`, it makes calls after `shmem_finalize`, and is told so. |
+| The OSU benchmarks, 5.3, on the heap and on globals | | 13 of 13 | |
+| [shmembench](https://github.com/michael-beebe/shmembench) | `60859ca` | 28 of 28 | |
+| `shmem_perf_suite` from tests-sos | `ca9cb12` | 14 of 14 | |
+
+The examples and the last four rows have few checks of their own, so they show little more than that each program runs to its end.

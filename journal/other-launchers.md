@@ -12,3 +12,13 @@ finished. These two sessions are the only process-wide state in the room.
 
 **What Slurm showed.** Its PMI-1 server logs a second `init` from one process as invalid and never answers, where Hydra answers it. So under
 `--mpi=pmi2` a program that uses both must use the callback. Skipping our `init` would cure only the order in which MPI comes first.
+
+## What was seen under each
+
+| Launcher | What was seen, on one machine with Debian 12's packages |
+|---|---|
+| Open MPI 4.1's `mpirun`, MPICH 4.0's `mpiexec` | They work, and `make test` runs both. |
+| Slurm 22.05's `srun --mpi=pmix` | It works. |
+| `srun --mpi=pmi2` | It works. After `halyard_abort`, the status is 137. A program that also uses MPI must use the callback below, since this Slurm never answers a second client in one process. |
+| `srun --mpi=none` | With more than one task, Halyard refuses to start, and says which option to give. |
+| `srun` of `halyard run`, one task for each host | It works, and is [the way to have restarts and spares](../docs/schedulers.md#slurm) under Slurm. |

@@ -43,7 +43,7 @@ A cap on the pacing rate added little to those two, and its delays cannot be cal
 | The pings find the link full | Too late: 64 to 70% were still lost in the second second. A machine that stalls sets it off too. |
 | A connection is stuck | Any slow peer sets it off. |
 | Three are stuck, each with a long round trip and a gap in what has arrived | It took the full host 0.8 to 1.4 s, since so little of what it sends gets out. |
-| The same, or with a burst that its own machine has dropped | Chosen. It takes 0.1 to 0.3 s, and makes the job [wary](../docs/membership.md#a-full-link) too. |
+| The same, or with a burst that its own machine has dropped | Chosen. It takes 0.1 to 0.3 s, and makes the job [wary](full-link.md#a-full-link) too. |
 
 A connection gives way only while it is stuck, so a false alarm ends with the stall that caused it.
 

@@ -152,7 +152,7 @@ So did one at `64f3c86`, which took 1 s to apply, was answered 2.3 s after the f
 ### A cut that spread slowly
 
 On 1,000 machines the order to cut off 100 took 29 s to carry out. The separate beats across it stopped over 2.5 s, and the first evictions imply that it spread over at least 4.3 s. So some machines had
-lost their neighbours among the 100 for longer than the timeout, while the rest still heard both. That is [a dispute](../docs/membership.md#how-a-verdict-comes-about), and it costs one of its ends.
+lost their neighbours among the 100 for longer than the timeout, while the rest still heard both. That is [a dispute](membership-heartbeat-vector.md#how-a-verdict-comes-about), and it costs one of its ends.
 Besides the 400 ranks, 84 were replaced, on 24 machines:
 
 - 78 were evicted, each in a dispute with one of the 100. From inside, such a cut cannot be told from one that will spread no further.
@@ -172,7 +172,7 @@ Only host 0's logs were copied, so the floor's rates at that commit are host 0's
 At `64f3c86` each machine took its times from the first failure in the job's log. But the first 300 still had the log of a rehearsal under the same name, so they played their whole part before the job began.
 Host 0 was again out of step, and the jobs that followed never formed, until we began afresh. There was then no time to run 4,096 ranks at 0.1% loss, or any paced job.
 
-That job met a fault that we had not planned: for 22 s, 700 machines dropped what came from a tenth, while the other 200 still heard it. Each such pair is [a dispute](../docs/membership.md#how-a-verdict-comes-about).
+That job met a fault that we had not planned: for 22 s, 700 machines dropped what came from a tenth, while the other 200 still heard it. Each such pair is [a dispute](membership-heartbeat-vector.md#how-a-verdict-comes-about).
 394 of the tenth's 400 ranks were evicted, and **34 others**, on nine machines, each in a dispute with one of the tenth. Nobody was called silent, every rank had its answer within 2.3 s, no byte was wrong, and the job recovered.
 
 ### The cut that ended the job
@@ -211,3 +211,8 @@ The job runs in lock-step, so on 1,000 machines those with five ranks set the pa
 sustained, or 2.5 if Halyard makes 0.85x of the floor, and the network must carry 215 GB/s in all. That assumes that strips travel during the whole 5 ms. If they
 must travel in the 2 ms that 3 ms of compute leaves, it is 5.2 Gbit/s, or 6.2. Each rank also needs most of a core. So our projection is a 10 Gbit/s port and a
 core for each rank, with one to spare. We have not run on such a network.
+
+## Advice that the manual once drew from these runs
+
+On 125 machines, version 0.1 evicted a healthy machine every few minutes, because that network sometimes held the packets between two machines for 2 to 3.4 s. The cure was a longer `HALYARD_FAILURE_TIMEOUT`.
+[Relays](relays.md) now carry such a pair.

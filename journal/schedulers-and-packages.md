@@ -31,3 +31,8 @@ distribution would want. Open MPI's package owns `/usr/bin/oshcc` and `oshrun`. 
 | The Spack recipe | Spack 0.22.2, from the archive of `make release`, with Debian's packages declared as externals | It built, and a Python job ran. No dependency was built by Spack, and Spack 1.0 was not tried. |
 
 The recipe first used `extends("python")`, which that Spack's older concretizer could not resolve. It now sets `PYTHONPATH` itself.
+
+Spack 0.22.2 builds and installs the recipe, with Debian's packages standing in for its dependencies.
+
+`make deb` packages what this machine builds, with the dependencies that `dpkg-shlibdeps` finds. As root, and with `mmdebstrap`
+installed, `packaging/deb/try build/dist/halyard_*.deb` installs it in a new Debian 12 root and runs the examples there.

@@ -33,3 +33,19 @@ Weights for two axes add eight multiplications to the stencil. One rank took 3.4
 
 libpng's simplified interface deletes a path that it fails to write, which is how a device was once removed. Both outputs are now encoded in memory, written under a temporary name, and renamed. Refusing every
 existing file would break a second run and a recovery, which writes again. So each output names its maker in its first bytes, and only such a file is replaced unasked.
+
+## What is refused
+
+Convert a model in two-way time first. SEG-Y has no field for the domain, so **a file needs `--depth-spacing` unless it says that it is in depth.** It does so by the trace code 25 or 130, or by `DOMAIN: DEPTH` in its
+textual header. "In depth", "depth model", "depth domain" and "converted to depth" count too, if the text speaks of time nowhere else.
+
+SEG-Y is read up to revision 2.1, in either byte order, with extended text and trace header extensions. Trailer records, traces of varying length and other sample formats are refused by name. If an extension
+holds the coordinates or the interval, give `--spacing` or `--depth-spacing`.
+
+The cells must lie on one regular grid. A file is refused if a trace of its first line along x or y is more than a cell from its place, or if its traces differ in their sample interval or in
+the depth of their first sample (byte 109). `--spacing` overrides the first, and `--depth-spacing` the others.
+
+Lengths on the command line are always metres, and positions count from the model's first cell. A warning is printed if the
+shortest wavelength, at 2.5 times the peak frequency, spans fewer than three cells.
+
+The ranks compare digests of the model at every start. The migration knows traces by their path, size and date.

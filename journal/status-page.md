@@ -68,3 +68,16 @@ a file, because a job promises to leave nothing behind.
 The tests parse the traces as JSON and check their events. Perfetto itself was not at hand, so none has been opened in it.
 
 Since this was written, a *vigil* has become `WaitRecorder`, a *footprint* `RecentWrite`, a *milestone* `ProgressCounter`, an *arrear* `OverdueAck`, and a *pulse* `LivenessStamp`.
+
+## Further rules
+
+Beyond 1,024 ranks a trace keeps fewer operations for each, to stay within a million. A wait of a few microseconds is left out, as is one that timed out. Hosts are lined up by their wall clocks.
+
+Each process keeps a *status page* of about 60 KiB: a file in memory that has no name, and goes with the process. The
+tools open it through `/proc/PID/fd`, which Linux allows only to the same user and to root. So they see a job however it
+was launched, from when its ranks have met in `halyard_init`. A page shows 16 waiting threads at most.
+
+For the other hosts, a tool asks their launchers, all at once. Each `halyard run` of a job on several hosts listens
+for that on one more TCP port, within `HALYARD_PORTS`. Both ends prove the job's secret, which the tool takes from a
+page; the answer is not encrypted. A host that is silent for 1 s, or `--timeout`, is reported as unseen, and the rest are
+shown. Under another launcher there is nobody to ask, so each host sees only its own ranks.

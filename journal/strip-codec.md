@@ -164,3 +164,17 @@ No design closed the gap at 1% loss. These are from another sixteen machines, th
 | Compression `on` | 146 (127 to 150) |
 | `on`, predicting only when the strip is there, from eight strips | 147 (146 to 147) |
 | `on`, with four strips of history | 152 (148 to 158) |
+
+## Memory
+
+Each end of an edge has room for the last twelve strips of each field, in each direction. For six edges of 64 KiB that all leave the host, that is 9.2 MiB.
+Reading them is most of the time that compression takes, so the sender uses only as many as repay it.
+`HALYARD_COMPRESS_MEMORY` limits the total for a rank. An object whose histories would pass it keeps fewer strips, which compresses less. If not even
+two fit, it is not compressed. Buffers for the compressed and the expanded strips take about one strip more for each direction, or a few for a field of noise. The histories are on huge pages where the kernel
+allows, which may add up to 1 MiB for each object.
+
+## If the two ends disagree
+
+A strip that is sent raw, or a change of mode, restarts the history at both ends. As a safeguard, every compressed strip also carries its
+position in the history and a 64-bit checksum of its contents. If either is wrong, the receiver reads the uncompressed strip from the sender's
+memory, and both ends restart. `HALYARD_IMPAIR=history=0.01` provokes this, for testing.

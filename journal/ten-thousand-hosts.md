@@ -1,4 +1,6 @@
-# Membership on 10,000 hosts
+# Control traffic on 10,000 hosts
+
+The first sections are of version 0.1, when replacements joined a running job. [What was then changed](#with-incarnations) comes last.
 
 **Everything here is simulated.** The simulator runs the production protocol with 1 to 5 ms of delay, 0.1% loss and up to 20 ms of scheduling lag. It charges nothing for bytes or for
 processor time, so its times hold only where a real machine can carry the traffic below. It leaves out the launchers, the rendezvous and the data path.
@@ -60,3 +62,78 @@ that limit, and `lag=` stands for a core that four busy ranks share. After the s
 | 1,000 | 20 | 5 | 60 | 2 | 0 | 2.42 | 5.0 |
 
 Nobody was evicted, and nothing had to be changed for that. A simulated route stays open once it has opened, which is true only of one that is used every half minute.
+
+## With incarnations
+
+The goal was that an ordinary host's control traffic grows no faster than the logarithm of the job, at rest or in a failure, and that a keeper's stays under 10 Mbit/s. Joining had gone, and with it the largest item above.
+Each cell below is one seed, with four ranks on each host.
+
+### The ranks' detector: a sample of voters
+
+The heartbeat vector served two ends. It showed that a majority is alive, and that nobody else hears the suspect. Only the first needs many hosts, and a sample will do for it.
+
+| Option | |
+|---|---|
+| Gossip from one rank of each host | On paper only. It divides by four, and still grows with the job. |
+| The suspects, and a count of the rest | On paper only. Counts cannot be merged by gossip without counting a host twice, so it needs a tree, which the failure may have cut. |
+| Leave the majority to the launchers | The 3 s must hold under `mpirun` too. |
+| **127 voters, evenly spread, and any other host only while somebody asks about it** | Chosen. Jobs of up to 127 hosts gave the same output as before on 1,000 seeds. |
+
+A process asks about the host of each peer that it suspects. A new question is passed on at once, as a new alert is. A report shows that its reporter was alive, so nobody need ask about reporters. The bitmap that confirms a verdict has a bit for each voter.
+
+| Hosts | 100 | 1,000 | 3,000 | 10,000 |
+|---|--:|--:|--:|--:|
+| kB that a process sends in the second second after one host is lost: before | 23 | 159 | 478 | not run |
+| After | 23 | 26 | not run | 26 |
+| kbit that a host sends to others, with headers: at rest | 142 | 148 | | 144 |
+| In the second with the verdict | 910 | 1,058 | | 1,102 |
+| The same, if programs exit within 0.1 s of their error (`exit=100`) | 1,265 | 2,358 | | 2,800 |
+| The busiest host in that run | 2,063 | 4,661 | | 6,010 |
+| Everyone has been told after, s | 2.35 | 2.34 | | 2.36 |
+
+`membership_sim losses hosts=N costs=1` repeats it. For 10,000 hosts it needs about 16 GB and hours, so that column came from a copy in which the processes share their tables of hosts, and `one_side.h` does not judge.
+`membership_sim sampled` plays 18 of the scenarios on 254 hosts. Its first 52 seeds passed.
+
+What it costs, in jobs of over 127 hosts:
+
+- The majority is that of the sample. Two fifths of the hosts, lost at random, hold it about once in a hundred times. Once every voter's ranks have exited, nobody has a majority, so a healthy group that is left can end at its first short pause. We had let such groups go on, until a second reader showed two sides going on that way, with five voters and `splits 121`.
+- The same reader, with five voters and 6,000 seeds of `splits`, found two more ways to two sides: a rank that was no voter could name the rival that breaks a tie, and exits kept their votes when no voter was left. Both are cured. No test in the suite plays `splits` with a sample.
+- The voters were first at a fixed stride. A second reader saw that on 381 hosts that were dealt to three zones in turn, one zone held them all. Each is now drawn from its own run of hosts.
+- No silent process is written off, since that proof takes word of every host. So losses add up, and the alert stays on. Only a job without `--restarts` lives long enough to notice.
+- The traffic grows with the number of hosts that are *lost*. With 2% lost, a host sent 1.3 Mbit in the second second on 1,000 hosts, and 3.9 on 10,000.
+- Each exit is a verdict that is gossiped to all. A program that lingers after its error hears of many, at the rate that the gossip limiter allows, until its launcher ends it.
+
+### The record: one report for many hosts
+
+`record_sim traffic N` meters the busiest second of any host of each kind, in either direction, with a packet's headers for each message. The figures are kbit.
+
+| Hosts | 100 | 1,000 | 10,000 | 10,000 before |
+|---|--:|--:|--:|--:|
+| An ordinary host, at rest; in a restart | 9; 24 | 9; 24 | 2; 24 | 2; 24 |
+| A keeper, at rest | 56 | 346 | 778 | 1,480 |
+| A keeper, in a save; in a restart | 124; 182 | 750; 1,002 | 2,105; 6,955 | 9,599; 14,206 |
+| The leader, at rest | 197 | 571 | 1,206 | 1,240 |
+| The leader, in a save | 604 | 1,841 | 6,269 | 65,211 |
+| The leader, after a lost host; after a lost leader | 715; 1,557 | 1,601; 1,760 | 6,198; 8,073 | 88,847; 105,349 |
+
+We had expected the couriers to be enough, since an unchanged call costs 13 bytes. But in a save or a restart every report changes several times, and the leader took 10 Mbit in a second on 1,000 hosts already.
+
+| Change | Gain on 10,000 hosts |
+|---|---|
+| A courier sorts the new reports, and sends each different one once, as a patch to the one before. A new leader waits one report interval before it summons anyone. | The leader, from 105 to 8.6 Mbit |
+| Hosts draw their two couriers at random. They had taken adjacent keepers and skipped the leader, so those after the leader had its share too. | The busiest keeper, from 12.6 to 6.6 Mbit |
+
+A general compressor would have been one more dependency, and was not tried. The leader's load is still proportional to the job, so it would pass 10 Mbit/s at about 12,000 hosts.
+
+### What still grows with the job
+
+Both are by calculation, and neither was changed.
+
+- **The table of endpoints** goes down a tree at each start, at about 30 bytes a rank. With 40,000 ranks a host takes 1.2 MB once, and a quarter of the hosts pass on four copies. Not to send it again, ranks would have to take their earlier ports,
+  hosts would keep the pids and socket names to themselves, and the gather would send only the parts that have changed, with a digest. Errors could then no longer name another host's pid. On 1,000 real machines the table and the new processes together took 0.08 to 0.22 s.
+- **The roster** goes from the hub to every founder, once in a job, at 58 bytes a host. On 10,000 hosts that is 5.8 GB, and nearly a minute at the hub's pace. It needs a tree before a job of that size can start in the default time.
+
+### What was not deleted
+
+We looked for parts of the detector that had only served recovery in place, and found none of any size. The proof that a lease has run out, the votes of ranks that have exited, and the rival that breaks a tie all keep a majority alive after a first failure.
+Without `--restarts`, groups that have lost nobody must still finish, and the fault tests ask for that. Witnesses and settled pairs choose which end of a cut is evicted, and the planner moves the host that they name.

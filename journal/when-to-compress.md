@@ -52,3 +52,24 @@ it fades in a real run. We kept the second trial because a wrong `off` costs a t
 Commit df4d99a starts raw, so a job that is limited by its processors pays for one trial and not two. On sixteen machines at 1% loss it made 146 (127 to 151) steps a second, against 150 (148 to 151).
 On one machine, in three runs each, random data made 2,380 (2,280 to 2,450) against 2,370 (2,230 to 2,630), and the solver 439 (399 to 484) against 478 (422 to 570). The solver with `off` ranged from 338 to 616 in the
 same series, and an earlier series was spoilt by other tenants. So neither start showed a gain, and we kept the one that suits the main job.
+
+## Ending a lost trial early
+
+The aim became 0.98 of `off` on a fast link. A job that is sending raw strips now ends a trial after six measured steps if compression is losing decisively. Such a trial costs 14 slow steps and not 28.
+
+| The trial ends if, of six steps | |
+|---|---|
+| The shortest has lost | It never fired where ranks share a core, probably since their steps are short and long in turn. |
+| **The mean without the two longest has lost** | In the noisy simulation, a job whose network has just become slow compresses 92% of its steps, against 95% with whole trials. |
+
+A run of 4,000 steps after its warm-up now compresses 36 and not 64. Each costs about 2.5 raw ones, which by calculation leaves 0.987 in place of 0.977. Our machines are too noisy to confirm a hundredth:
+
+| `--data wave`, steps a second | `off` | `auto` | |
+|---|---|---|--:|
+| Nine hosts on 27 cores, nine runs: 64 KiB, 4,000 steps | 2,040 (1,340 to 2,340) | 2,060 (1,110 to 2,330) | 1.01 |
+| 4 KiB, 12,000 steps | 8,760 (5,740 to 10,270) | 10,070 (8,930 to 10,650) | 1.15 |
+| 4 KiB, 4,000 steps, six runs with the first rule | 10,150 (8,970 to 10,490) | 9,040 (8,280 to 10,950) | 0.89 |
+| Four hosts on four cores, twelve runs: 64 KiB, 4,000 steps | 2,060 (1,610 to 2,210) | 1,970 (1,690 to 2,200) | 0.96 |
+| 4 KiB, 12,000 steps | 8,060 (5,460 to 8,770) | 8,480 (5,930 to 8,920) | 1.05 |
+
+With 4 KiB strips a trial lasts only 2 ms, and some runs chose wrongly until the next, 256 steps later.

@@ -1,21 +1,58 @@
 # Bugs
 
 One page for each bug, or for a few with one cause: how it showed, the cause, the fix, its test and its cost. A name such as `split-brain` is that of the script that first showed the bug
-at 1ca4a8b, a K number is a row of the list of defects that were known then, and a P number is [a promise](../../docs/promise-list.md).
+at 1ca4a8b, a K number is a row of the list of defects that were known then, and a P number is [a promise](../../docs/promises.md).
 
 ## Open, in whole or in part
 
+- [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
+- [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
+- [A cut-off rank can act after the others take it to have stopped](acts-after-it-is-written-off.md)
+- [A library that gets no processor time is waited for](starved-library.md)
+- [A cut of large packets behind a full link is answered late](large-packets-behind-a-full-link.md)
+- [A second cut is answered late on a congested network](late-answers-behind-a-full-link.md)
+- [Behind a full link, pings show a cut late, or show one that is not there](pings-behind-a-full-link.md)
+- [A patient first contact waits for 60 s across a cut](recovery-across-a-cut.md)
+- [A cut in stages can cost the healthy end, and with it the majority](healthy-end-is-evicted.md)
+- [Two hosts that lose TCP together cost a healthy rank, again and again](two-hosts-lose-tcp-together.md)
+- [A restart could not get past a cut between two hosts](restart-across-a-cut.md)
+
+## Closed as limits
+
+What is left of these is a program's own mistake, a platform's fault, or the price of a promise. See [the limits](../../docs/limits.md).
+
+- [An array that was left out of the checkpoint](array-left-out.md)
+- [Time levels that swap were restored into the wrong roles](swapped-levels.md)
+- [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
+- [A forgotten bind exchanged the wrong array](forgotten-bind.md)
+- [A member that never makes a collective call stays one call behind](left-out-collective.md)
+- [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
+- [A section of a pointer to a component sent the wrong elements](fortran-section-of-a-pointer.md)
+- [A rank that has no descriptor for a second leaves the job](no-descriptor-for-a-path.md)
+- [Without userfaultfd, a stopped writer costs itself or its target](no-userfaultfd.md)
+- [Ctrl-C in `init` or `finalize` ended the process without an exception](python-ctrl-c-in-set-up.md)
+- [Forks that crashed once the static variables had moved](shmem-forks.md)
+- [A wrapped rank that called `_exit(0)` counted as dead](wrapped-quick-exit.md)
+- [An error named a rank that lived on](error-names-a-healthy-rank.md)
+- [A call that two faults hold up in turn is answered late](late-answer-after-a-cut-in-a-pause.md)
+- [Two short pauses in turn cost healthy ranks](two-pauses-in-turn.md)
+- [A replacement can start after an abort](late-abort.md)
+- [A process whose clock stood still acts after its lease has run out](pause-that-stops-the-clock.md)
+- [Under a launcher that leaves no sign, each process is a job of one](unknown-launcher-makes-jobs-of-one.md)
+- [What arrives over TCP can wait for 8 ms](progress-lags-by-8-ms.md)
+- [Hosts that return behind a cut start a second job](two-jobs-behind-a-cut.md)
+
+## Fixed
+
+- [Replacements that skipped a checkpoint object got its state in the next one like it](like-objects-change-places.md)
+- [Groups that had lost nobody were not told of a restart, and were ended without one](closing-and-other-groups.md)
 - [A resumed group starts afresh, with only a warning, if the host with its files is lost in the set-up](host-with-files-lost-in-set-up.md)
 - [A job ends with status 0, though a crash has interrupted its last save](death-in-the-last-save.md)
 - [Two gaps in the search of other machines for files](gaps-in-the-search.md)
-- [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
 - [A drain of host 0 ended a job whose rank 0 had read an input that could not be copied](drain-loses-the-input.md)
 - [A replacement of rank 0 read an input file that had been rewritten](input-file-rewritten.md)
 - [Fortran's constant empty list of fields exchanges them all](fortran-empty-list.md)
 - [A replacement in an OpenSHMEM program that never recovers passed every barrier](shmem-replacement-skips-barriers.md)
-- [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
-- [An array that was left out of the checkpoint](array-left-out.md)
-- [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
 - [A lost step's write became part of a replacement's initial state](write-before-a-replacements-loop.md)
 - [A replacement began a later loop without the earlier one's result](later-loop-starts-wrong.md)
 - [A checkpoint of symmetric memory mixed two steps](snapshot-mixes-steps.md)
@@ -24,57 +61,31 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A drain during a long set-up left an earlier job's files behind](drain-in-set-up.md)
 - [A drain that crosses the end of `halyard_finalize` fails the job](drain-as-the-job-finalizes.md)
 - [A drain took away an earlier job's files that a rank had yet to ask for](drain-takes-an-earlier-jobs-files.md)
-- [An error named a rank that lived on](error-names-a-healthy-rank.md)
-- [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A job that has only machines which had crashed resumes from an old step](files-on-absent-machines.md)
 - [Files that other groups had left filled a local disk of the documented size](files-of-other-groups.md)
 - [A move of a group that had finished its loop failed the job](finished-group-moved.md)
 - [In C and Fortran, symmetric levels were restored into other places at different members](followed-symmetric-levels.md)
 - [In C and Fortran, a failure in the middle of a swap restored two levels into one array](pointers-on-one-array.md)
-- [A forgotten bind exchanged the wrong array](forgotten-bind.md)
 - [A checkpoint saved the address of an allocatable component](fortran-allocatable-component.md)
 - [Fortran refused a plain variable for what had been there before](fortran-old-descriptor.md)
-- [A section of a pointer to a component sent the wrong elements](fortran-section-of-a-pointer.md)
 - [Members that made a group alone gave it different ids](groups-made-alone-differ-in-id.md)
 - [Under other launchers, groups that came back on each other's machines began again in silence](groups-under-other-launchers.md)
-- [A cut in stages can cost the healthy end, and with it the majority](healthy-end-is-evicted.md)
 - [A host that is lost just as the job begins was not replaced](host-lost-as-the-job-begins.md)
-- [A cut of large packets behind a full link is answered late](large-packets-behind-a-full-link.md)
-- [A replacement can start after an abort](late-abort.md)
-- [A call that two faults hold up in turn is answered late](late-answer-after-a-cut-in-a-pause.md)
 - [A host that falls silent before it has been heard is noticed late](late-answer-in-init.md)
-- [A second cut is answered late on a congested network](late-answers-behind-a-full-link.md)
-- [A member that never makes a collective call stays one call behind](left-out-collective.md)
-- [Replacements that skipped a checkpoint object got its state in the next one like it](like-objects-change-places.md)
-- [A rank that has no descriptor for a second leaves the job](no-descriptor-for-a-path.md)
 - [A job ends if a host is lost while no rank is left to notice](no-rank-left.md)
 - [Two moves of one index while a rank was paused left no rank in the job](two-moves-in-a-pause.md)
-- [Without userfaultfd, a stopped writer costs itself or its target](no-userfaultfd.md)
-- [A process whose clock stood still acts after its lease has run out](pause-that-stops-the-clock.md)
-- [Behind a full link, pings show a cut late, or show one that is not there](pings-behind-a-full-link.md)
-- [What arrives over TCP can wait for 8 ms](progress-lags-by-8-ms.md)
-- [Ctrl-C in `init` or `finalize` ended the process without an exception](python-ctrl-c-in-set-up.md)
 - [A quiet passes over a lost put once another thread has recovered](quiet-after-another-threads-recovery.md)
 - [A Python checkpoint depended on every grid that had not been closed](python-grids-left-open.md)
 - [A Python restore left swapped private levels in other arrays than at the save](python-private-levels.md)
 - [Python exchanged the values of levels that the program had just filled again](python-levels-filled-again.md)
 - [A second `halyard drain` of a cut-off host waits for it](second-drain-of-a-cut-off-host.md)
-- [A patient first contact waits for 60 s across a cut](recovery-across-a-cut.md)
 - [A group that one member refused to make was taken for its next](refused-creation.md)
 - [An exchange that one member refused, and did not repeat, shifted the rest](refused-exchange.md)
 - [A replacement joined the wrong job](replacement-in-a-later-job.md)
 - [The seismic example took a model in time for one in depth](seismic-model-in-time.md)
-- [Forks that crashed once the static variables had moved](shmem-forks.md)
 - [Replacements made other teams than the survivors had, and the job hung](shmem-teams-differ.md)
 - [An OpenSHMEM replacement still passed every barrier, if failures were returned or Fortran was linked](shmem-never-recovers.md)
 - [The checkpoint loop's recovery left OpenSHMEM's locks held and its teams broken](shmem-after-the-loops-recovery.md)
-- [A library that gets no processor time is waited for](starved-library.md)
-- [Time levels that swap were restored into the wrong roles](swapped-levels.md)
-- [Hosts that return behind a cut start a second job](two-jobs-behind-a-cut.md)
-- [Two hosts that lose TCP together cost a healthy rank, again and again](two-hosts-lose-tcp-together.md)
-- [Two short pauses in turn cost healthy ranks](two-pauses-in-turn.md)
-- [Under a launcher that leaves no sign, each process is a job of one](unknown-launcher-makes-jobs-of-one.md)
-- [A wrapped rank that called `_exit(0)` counted as dead](wrapped-quick-exit.md)
 - [One crash just after a loop ended the job, if each shot had its own grid or group](objects-between-loops.md)
 - [A save of a large state answered a failure late](snapshot-copies-gigabytes.md)
 - [After a crash, a recovery did not learn that a member had destroyed the group](recovery-misses-a-destroy.md)
@@ -85,9 +96,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A spare whose ranks could not join ended a job that would have lived without it](spare-whose-ranks-cannot-join.md)
 - [An exit with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
 - [With step numbers that count down, old files on local disks were restored in silence](steps-that-count-down.md)
-
-## Fixed
-
 - [Python restored symmetric levels into other places when the heap had another size](python-places-in-another-heap.md)
 - [A Python state with levels and views of them was restored wrongly](python-views-of-levels.md)
 - [One retransmission whose report went missing was taken for loss](one-missing-report-is-loss.md)
@@ -275,6 +283,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [One death during a write filled the disk for good](room-for-three.md)
 - [A SEG-Y model was taken for a regular grid though its headers said otherwise](segy-irregular-grid.md)
 - [A SEG-Y model with no sample interval took the spacing along x in silence](segy-without-an-interval.md)
+- [Halyard ended the PMI session that MPI had begun](pmi-session-of-mpi.md)
+- [The seismic example called valid files of SEG-Y's revision 2 broken](segy-revision-2.md)
 - [The seismic example ignored CDP numbers](seismic-cdp-order.md)
 - [The seismic example opened its pipe again after a recovery](seismic-pipe-written-twice.md)
 - [The seismic example shifted its traces](seismic-time-zero.md)

@@ -11,7 +11,7 @@
 **That fix ended healthy processes,** as a tester who tried to break it found. After `halyard_finalize` with no `shmem_finalize`, the thread took whatever was mapped at the heap's old address for a notice, and exited, with status 0
 for the value 1.0. The word now counts only while a seal follows it. `test_memory_that_is_used_again_after_halyard_finalize_is_no_notice_of_an_exit`, in `shmem.Lifecycle`, shows it.
 
-**Open.** In part: `halyard_abort` after `MPI_Finalize`, under MPICH. The launcher gives a process one connection, and that has ended. The ranks would have to pass the abort on and end themselves, but the core library never ends a process.
+**Closed** as [a stated limit](../../docs/limits.md), with no test. In part: `halyard_abort` after `MPI_Finalize`, under MPICH. The launcher gives a process one connection, and that has ended. The ranks would have to pass the abort on and end themselves, but the core library never ends a process.
 
 **Attempts,** with MPICH 4.0.2 and three processes, on one proxy and on two:
 
@@ -25,6 +25,6 @@ for the value 1.0. The word now counts only while a seal follows it. `test_memor
 
 A relay in a process of its own would outlive those, at the price of a child beside every rank of every MPICH job; that was not tried. Ranks that ended themselves would not end those outside the communicator.
 
-**Tests.** `launch.OpenMpi` and `launch.Mpich`: `test_so_it_does_in_a_job_that_was_started_from_a_communicator` and `test_a_global_exit_ends_every_pe_though_the_launcher_does_not_hear_of_it`. In Python, `test_after_an_abort_that_no_launcher_hears_it_resigns_before_mpi_would_wait_at_exit`. `known_bug.abort_after_mpi_finalize` shows what is open.
+**Tests.** `launch.OpenMpi` and `launch.Mpich`: `test_so_it_does_in_a_job_that_was_started_from_a_communicator` and `test_a_global_exit_ends_every_pe_though_the_launcher_does_not_hear_of_it`. In Python, `test_after_an_abort_that_no_launcher_hears_it_resigns_before_mpi_would_wait_at_exit`.
 
 **Cost.** One descriptor. The abort also ends MPI's processes outside the communicator.

@@ -2,7 +2,9 @@
 
 **Found by** the review of `1ca4a8b`, which wrote the script.
 
-**Open.** An array that no grid exchanges can still be left out in silence (K21). A field's time level that is left out now draws a warning in Python, and often an error
+**Closed** as [a stated limit](../../docs/limits.md), which [a rehearsal](../rehearsal.md) finds. `rehearsal.InC`, `.InFortran` and `.InPython` take the place of the expected failures named below. The rest of this page tells how it stood before.
+
+An array that no grid exchanges can still be left out in silence (K21). A field's time level that is left out now draws a warning in Python, and often an error
 (`known-array-left-out`). `halyard_checkpoint_add_grid` always makes it an error in C and Fortran.
 
 **Fix, in Python.** C's rule, that a field must be bound to kept memory at each save, would refuse Python programs that exchange scratch arrays or copies. So the binding looks for

@@ -2,7 +2,7 @@
 
 **Found by** the developers, who had listed it by `1ca4a8b`.
 
-**Open.** These are what remains of K67 after [standstills](longer-deadlocks.md). In each, a correct program looks the same for as long as it likes, so no check can be certain. `halyard why` shows who waits for whom.
+**Closed** as [a stated limit](../../docs/limits.md), and its test is gone: a program's own deadlock breaks no promise. These are what remains of K67 after [standstills](longer-deadlocks.md). In each, a correct program looks the same for as long as it likes, so no check can be certain. `halyard why` shows who waits for whom.
 
 | Some rank | A correct program that looks the same |
 |---|---|
@@ -14,5 +14,3 @@
 A standstill is also not found while a rank is missing, or waits in a checkpoint's call.
 
 A creation does end: at its deadline, [if a member finalizes](creation-waits-for-finalize.md), or [in a standstill](creation-waits-out-a-standstill.md).
-
-**Test.** `known_bug.longer_deadlocks`, for the last row.

@@ -2,8 +2,6 @@
 
 **Found by** a tester of the core. It is what is left of [a last save that failed unseen](destroy-hides-a-failed-write.md).
 
-**Open.**
-
 **How it shows.** A program with no checkpoint loop ends with `halyard_checkpoint_save`, `halyard_checkpoint_destroy` and `halyard_finalize`. One member is killed just after the first of those. Its replacement is told that the others have left, and finalizes.
 Every call of the others succeeds, the job's status is 0, and the directory has nothing of that save (P4, P87). No call had said that it was saved.
 
@@ -15,4 +13,6 @@ Every call of the others succeeds, the job's status is 0, and the directory has 
 
 **Left to try.** Returning that error only if no call has told this process of the failure; or a warning.
 
-**Test.** `known_bug.checkpoint.death_in_the_last_save`.
+**Test.** `checkpoint.death_in_the_last_save`.
+
+**What removed it.** An incarnation in which a rank has failed cannot end with status 0 ([the design](../checkpoint-loop.md)). The expected failures that are named above have gone, and its tests are in `checkpoint.Restarts`.

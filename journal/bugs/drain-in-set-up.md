@@ -2,7 +2,7 @@
 
 **Found by:** not recorded.
 
-**Open.** In part: a notice, and a replacement that recovers before it names its directory, if the files are of another command. Neither has a fix.
+**Open until `d20d084`.** In part: a notice, and a replacement that recovers before it names its directory, if the files are of another command. Neither has a fix.
 
 **How it showed.** A job resumes, and a group runs on one host whose own disk has its files. That host is drained more than 3 s after its ranks started, and before their first restore. The group got `HALYARD_NO_CHECKPOINT`
 if the drained launcher had gone by the time that the replacements restored. It went after `HALYARD_STARTUP_TIMEOUT`, and at once if the ranks were replacements themselves. `halyard drain` did not wait for it at all.
@@ -32,9 +32,11 @@ A link for each such rank and command stays in `/var/tmp` for 30 days. If the ra
 
 - A notice takes the machine away after 25 s. A group on one host with a local directory reports `hosts_lost` as 0, so this loss is beyond its level, and Halyard has not chosen it. To do better, the launcher would have to copy
   the files off. But until a process names its directory, the same calls have been made for every path that it could name, so that means every file of the machine. The launcher's last line says that they had yet to be looked for.
-- A replacement calls `halyard_recover` first, or saves another object, and makes this one later. [The manual](../../docs/checkpoints.md#what-the-program-must-do) asks for a set-up that only allocates and makes objects. Take two jobs with the same command and disks and no note, of which
+- A replacement calls `halyard_recover` first, or saves another object, and makes this one later. [The manual](../../docs/failure.md#five-rules) asks for a set-up that only allocates and makes objects. Take two jobs with the same command and disks and no note, of which
   one will make such an object after any given time, and the other never will. Until then they make the same calls. The drain of the second must return while its job runs, so at that moment the drain of the first does too.
   The disks cannot decide it, since files stay when their jobs end, and so may lie there for both. `known_bug.drain_in_set_up` shows it.
 
 There is no note if the files were written with other arguments or from another working directory, or were copied in, or if `/var/tmp` was cleaned, or with `--mixed`. A note by the program's name alone would hold up the drains of every job
 that shares a name such as `python3`.
+
+**Removed** by the hosts' store, whose record lists every checkpoint and its holders. `moves.DrainInSetUp` is the test.

@@ -15,7 +15,7 @@ A tester of this fix edited the shared file after the spare had taken its digest
 
 **Cost.** Each launcher whose input is a large file reads it once at the start. The drain is refused even if the program's replacements would not have read, which no launcher can know; SIGTERM still moves it.
 
-**Still open,** with `known_bug.mapped_input`. A rank that maps its input, or opens `/dev/stdin` anew, leaves the file's offset alone, and so counts as having read nothing. A guest that goes home is not asked, and a change to only the spare's own copy is not noticed.
+**Open until `d20d084`,** with `known_bug.mapped_input`. A rank that maps its input, or opens `/dev/stdin` anew, leaves the file's offset alone, and so counts as having read nothing. A guest that goes home is not asked, and a change to only the spare's own copy is not noticed.
 
 **Attempts.** Three other signs of a read were built, and each was run with a file of 30 MiB and a spare that lacked it. The table says what became of `halyard drain 0`, with the wrong outcomes in bold.
 
@@ -27,3 +27,5 @@ A tester of this fix edited the shared file after the spare had taken its digest
 | inotify reports that it was opened | Allowed | **Refused** | **Allowed** | **Allowed** | Refused |
 
 All were undone. The first and the last refuse drains that work today: an event does not say who opened the file. The second misses the test's own case, and has the launcher's loop read every rank's map for each report.
+
+**Removed** by [restarting every rank](../restarts.md). A file is sealed at the launch and follows rank 0. One that is too large for that keeps every rank where it is. `launch.MappedInput` is the test.

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the launchers.
 
-**Open.** In part: where the machine has no note of those files. And a drain waits for interrupted work that its rank never takes up.
+**Open until `d20d084`.** In part: where the machine has no note of those files. And a drain waits for interrupted work that its rank never takes up.
 
 **How it showed.** With no fault, a group on one host with a local directory began again at step 0, with no warning, after `halyard drain` had returned 0.
 
@@ -32,3 +32,5 @@ The tester also ran a resumed job that gave the interrupted shots to other ranks
 - They were written by another command or from another working directory, or `/var/tmp` was cleaned. [That cannot be decided](drain-in-set-up.md) from the disk. `known_bug.drain_of_another_commands_files` shows it.
 - The group was on several machines, and all of those are drained before it restores.
 - They are of work that the earlier job had finished and this one does again, other than the rank's first. Or a job in between was interrupted too, before it came to them.
+
+**Removed** by the hosts' store, whose record lists every checkpoint and its holders. `moves.DrainOfAnEarlierJobsFiles` is the test.

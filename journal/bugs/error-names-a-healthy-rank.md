@@ -2,7 +2,7 @@
 
 **Found by** the review of `1ca4a8b`, which wrote the script.
 
-**Open.** In part: an unconfirmed error can still carry a healthy rank's number, and no answer that comes in time can do better.
+**Open until `d20d084`.** In part: an unconfirmed error can still carry a healthy rank's number, and no answer that comes in time can do better.
 
 A host that had gone mute evicted a peer, told its own programs, and nobody else ever heard (`error-names-healthy-rank`, `error-names-a-healthy-rank`, K68). A side that lost its majority in the second before it
 found a rank silent did the same. So did an eviction on a congested network, or in a job of over eight hosts.
@@ -40,3 +40,5 @@ before it acts, so that would be a late answer by another name.
 until the last 0.5 s now leaves at once, with `HALYARD_CAUSE_NO_MAJORITY`. In 8,000 such cuts with 10% loss, four named a healthy rank before and none does now, and as many jobs lost a rank.
 
 In seed `8027366`, an even split on a cold network, a rank that had lost its majority named one on its own side. It now names one that an observer has reported.
+
+**Closed** as a [limit](../../docs/limits.md), and its expected failure has gone. The error names the peer that the caller has lost.

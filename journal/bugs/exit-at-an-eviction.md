@@ -9,11 +9,13 @@ every replacement got `HALYARD_NO_CHECKPOINT`, in 23 runs of 24.
 
 **Fix.** `halyard_is_out` leaves them before it says yes. The same pauses then lost nothing in 12 runs.
 
-**Open.** In part. A program that calls `_exit` or `abort` at the error itself, as an `assert` on the status does, still counts as a crash, so the checkpoint is lost if more ranks do that than its level survives. That is reported.
+**It then stayed open** in part. A program that calls `_exit` or `abort` at the error itself, as an `assert` on the status does, still counts as a crash, so the checkpoint is lost if more ranks do that than its level survives. That is reported.
 
 Leaving the shards before any call returns `HALYARD_PEER_FAILED` was built and run, and cured it. But with 256 MiB of state the error came 1 s later, and a process that is cut off has used most of its 3 s by then. So every program
 with a large state would have been answered late, and it was undone.
 
-**Tests.** `checkpoint.ExitOnceOut`, and `known_bug.checkpoint.exit_at_an_eviction` for the rest.
+**Tests.** `checkpoint.ExitOnceOut`, and `checkpoint.exit_at_an_eviction` for the rest.
 
 **Cost.** In a process that is out, the first `halyard_is_out` takes as long as that copy.
+
+**What removed it.** The hosts keep the checkpoints, so a rank takes nothing with it ([the design](../checkpoint-loop.md)). The expected failures that are named above have gone, and its tests are in `checkpoint.ExitAtTheError`.

@@ -16,7 +16,7 @@
 - Three more threads that fault the copy's pages in: the script's answer took 3.6 and 3.8 s on four cores, against 4.6 and 4.7.
 - Beginning the copy when a quiet has waited for 0.9 s, before any verdict: 3.3 and 3.6 s. With both, 2.3 and 2.4 s, and the script is right. That was not kept. It needs idle cores, and only moves the size at which the answer is late.
   And a healthy job, which cannot know yet that it is one, would double the memory of each long put, at the risk of being killed for it.
-- Dropping the rest of the put. That loses a write between two healthy ranks, and everything that is fenced behind it.
+- Dropping the rest of the put. That loses a write between two healthy ranks, and everything that is fenced behind it. It was [weighed again](../deleting-recovery-in-place.md#decisions) once no error was ever cleared.
 - Excluding the caller at the deadline. In an all-to-all every rank would then go at once, and the checkpoint with them.
 
 So for a source in the heap, of any size, the three cannot all hold: its old bytes exist in one place, which the program may overwrite at once.

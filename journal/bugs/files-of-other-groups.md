@@ -15,7 +15,7 @@ and the job ended (P94). Each further group would have added two more.
 
 So nothing goes while there is room. A later job that has only such a disk is told, as before.
 
-**Open.** A group's last file stays until the group has saved a later step, since until then it is one of the group's two newest. Until then a write on a disk with room for just three can fail, and says so. Another job's files are never removed,
+**Open until `d20d084`.** A group's last file stays until the group has saved a later step, since until then it is one of the group's two newest. Until then a write on a disk with room for just three can fail, and says so. Another job's files are never removed,
 nor are any under other launchers.
 
 **An attempt that was undone.** A resumed group saves its restored step again at once. That save was reported to the launchers, and the old file of the same step then counted as superseded. The other group's writes all succeeded,
@@ -31,3 +31,5 @@ A write that fails and says so is the lesser harm.
 **Tests.** `checkpoint.FilesOfOtherGroups`. Two cases failed without the fix, and the other three show what must stay. `known_bug.checkpoint.file_of_a_slow_group` shows what is open.
 
 **Cost.** After a disk has been full, removing the `*.left` notes may no longer bring back the superseded checkpoint. A write to a full disk costs two queries to the launcher, and two more tries if that has ever made room.
+
+**Removed** by the hosts' store, whose record lists every checkpoint and its holders. `archive.local.SmallDisks` is the test.

@@ -2,7 +2,7 @@
 
 **Found by:** not recorded.
 
-**Open.** In part, with no fix. Each host of a group with local directories crashes in turn, and spares take over. The job is then started on the old machines alone. It resumes from the last step
+**Open until `d20d084`.** In part, with no fix. Each host of a group with local directories crashes in turn, and spares take over. The job is then started on the old machines alone. It resumes from the last step
 that those disks have, with a warning. The newer files are not harmed, and a later job that has the spares takes whichever checkpoint is further on.
 
 **Why that cannot be refused.** A machine that crashes writes nothing. So those disks are, byte for byte, what a job leaves that was killed just as its last old host crashed, and whose spares are gone for good. That is within
@@ -27,3 +27,5 @@ There is no warning if the last old host crashed during that restore, before it 
 
 **Cost.** A job with restarts that resumes from local disks, of which one is empty or old, starts 10 s later. A job that has only the old machine of a drained group is refused, even if the group was killed before it had made a further step.
 The launchers have one more message, and two have changed. Other cases are [found or refused](files-on-other-machines.md), and a shared directory has none.
+
+**Removed** by the hosts' store, whose record lists every checkpoint and its holders. The old machines alone now get an error, but for [one limit](../the-store.md#disks). `test_it_is_told_if_they_never_come` in `archive.local.LateSpares` is the test.

@@ -2,7 +2,7 @@
 
 **Found by** a tester of operations.
 
-**Open.** In part: a notice to a whole group that has destroyed a checkpoint in memory, or that is still at work after its loop on several hosts.
+**Open until `d20d084`.** In part: a notice to a whole group that has destroyed a checkpoint in memory, or that is still at work after its loop on several hosts.
 
 **How it showed.** One group had ended its loop and waited in `halyard_finalize`, while others worked. After a notice to its host, the replacements got `HALYARD_NO_CHECKPOINT` until no restarts were left, and no loss had been named.
 So it was after a drain, if the group had destroyed its object. And the drain of a host that had only such ranks never returned, since it waited for a checkpoint.
@@ -32,5 +32,7 @@ for the next, got the finished work's state in place of an error. [The two make 
 **Cost.** The replacements repeat the steps since the last checkpoint, and the end of the body, unless the program skips loops that have ended. That now also happens to a job that would have ended in a notice's last 10 s, and a rank that still needs those ranks' memory then gets `HALYARD_PEER_FAILED`. That takes a whole group on the host, with no directory that another host sees, or with a local one in any loop that it has finished. Or it takes local directories, and notices to as many ranks as the group has.
 This is kept, since without it every notice to such a group fails a job that goes on for longer. Ranks send two more kinds of report.
 
-**What is left.** A checkpoint in memory that the program has destroyed is gone. If its whole group is then given notice, the replacements must skip that loop, as [the manual](../../docs/checkpoints.md#what-the-program-must-do) says. If they do not, the job fails, and the launcher names the loss: `known_bug.notice_of_a_destroyed_checkpoint`.
+**What is left.** A checkpoint in memory that the program has destroyed is gone. If its whole group is then given notice, the replacements must skip that loop, as [the manual](../../docs/failure.md#five-rules) says. If they do not, the job fails, and the launcher names the loss: `known_bug.notice_of_a_destroyed_checkpoint`.
 So it may be for a group on several hosts that all have notice, if it is still at work after its loop for the whole 25 s.
+
+**Removed** by the hosts' store, whose record lists every checkpoint and its holders. `moves.NoticesOfFinishedGroups` is the test.

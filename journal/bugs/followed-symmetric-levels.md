@@ -2,7 +2,7 @@
 
 **Found by** a tester of the bindings.
 
-**Open.** In part: a program that names such levels ends with an error, and does not finish (`known_bug.checkpoint.swapped_symmetric_levels`). Two cases cannot be told from a right program, and are still silent.
+**It then stayed open** in part: a program that names such levels ends with an error, and does not finish (`checkpoint.swapped_symmetric_levels`). Two cases cannot be told from a right program, and are still silent.
 
 **How it showed.** Two arrays from `halyard_alloc` swapped at each step, both were given to `halyard_checkpoint_add_pointer`, and each rank read its neighbour's. A kill after an odd number of swaps gave 4,597 for 5,114, with status 0.
 
@@ -29,5 +29,7 @@ Two kinds of program were right by luck, and now get the error too, if a failure
 Each makes the same calls as a wrong one, and a wrong result is the worse bug.
 
 **What the check cannot see.** Swaps that a replacement skips, and that came before any object followed the pointers. The members then add pointers that lead to different places, and name them.
-A right program in which even ranks begin with one array and odd ranks with the other makes the very same calls, as `ThatWereAddedInAnotherOrderAreJudgedByWhereTheyAreNow` does. `known_bug.checkpoint.levels_swapped_before_any_object` shows it.
-Nor does it see a pointer to other memory from which the program computes the address of a peer's level (`known_bug.checkpoint.level_reached_from_another_pointer`).
+A right program in which even ranks begin with one array and odd ranks with the other makes the very same calls, as `ThatWereAddedInAnotherOrderAreJudgedByWhereTheyAreNow` does. `checkpoint.levels_swapped_before_any_object` shows it.
+Nor does it see a pointer to other memory from which the program computes the address of a peer's level (`checkpoint.level_reached_from_another_pointer`).
+
+**What removed it.** Every rank now starts again from the top, so all have swapped alike. The checks that compared their pointers have gone ([the design](../checkpoint-loop.md)). The expected failures that are named above have gone, and its tests are in `checkpoint.Swapping`.

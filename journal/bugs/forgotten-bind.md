@@ -2,8 +2,8 @@
 
 **Found by** the review of `1ca4a8b`, which wrote the script.
 
-**Open.** A program that swaps two arrays and does not bind the field still gets a wrong result in silence (`known-forgotten-bind`), and no check for that can be sound. In Python, one that makes a new
-array at each step gets an error (`known-forgotten-bind-python`), also if it binds or gathers the field at the end.
+**Closed.** In Python [an exchange takes the array itself](../python.md#a-name-is-fixed-to-one-array), so there is no bind to forget, and a field of `Levels` refuses an exchange that names none.
+A program that names no array, and swaps or replaces its own variables with no bind, makes a mistake that no library can see. That is a limit, in every language. The check below read reference counts, and has been deleted.
 
 **Fix, in Python.** An exchange is noted if nothing but the fields refers to any of its arrays, the program held each at an earlier exchange, and it has made another array of that shape since the last one.
 If it never asks the field for that array, and such exchanges were the grid's last or outnumber those after them, closing the grid or finalizing raises.
@@ -23,4 +23,4 @@ which exchanges an array that nobody reads.
 The second exchanges all its fields at each step, as many programs do. The two make the same calls and hold the same bytes at every moment. Whatever fails the first fails the second.
 So it is with more levels, or a new array at each step, for as long as the program keeps the bound one. If C or Fortran frees that, the exchange uses freed memory, which the library cannot tell from any other.
 
-**Tests.** `python.Mistakes` and `python.ForgottenBinds`. `known_bug.python.SwappedWithoutABind` shows what is open.
+**Tests.** `python.ExchangedArrays`.

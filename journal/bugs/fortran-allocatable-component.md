@@ -2,7 +2,7 @@
 
 **Found by** the review of `1ca4a8b`, which wrote the script.
 
-**Open.** Only for a scalar *pointer* component, and for an allocatable scalar that is sent inside an array, or by a put or a get. gfortran 12 tells a procedure nothing that would show those.
+**Removed** by [taking only intrinsic types](../fortran-arrays.md#intrinsic-types-only). A derived type compiles only in the `_bytes` calls (`fortran.Compiling`). The rest of this page tells how it stood before.
 
 A variable whose type had an allocatable array was added to a checkpoint. The survivor was not restored, and the replacement crashed on its
 predecessor's address (`fortran-allocatable-component`). With an allocatable scalar, or a string of deferred length, it was the same.

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Open.**
+**Removed.** [C can see that list](../fortran-arrays.md#intrinsic-types-only), and refuses it with the cure (`fortran.empty_list`). The rest of this page tells how it stood before.
 
 **How it showed.** `halyard_grid_exchange(grid, [integer ::])` filled every field's ghost cells. A list that is computed, and empty, fills none.
 

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Open.** In part: a variable that is sent or saved while part of it is unset can still be refused (`known_bug.fortran.OldDescriptor`). That is an error, and setting the whole variable cures it.
+**Removed** by [taking only intrinsic types](../fortran-arrays.md#intrinsic-types-only). Nothing searches the bytes now (`fortran.sent_types`). The rest of this page tells how it stood before.
 
 **How it showed.** A broadcast into a local variable of a plain derived type stopped with "a derived type has an allocatable or pointer component".
 

@@ -16,7 +16,7 @@
 
 ## Files of another kind are refused only on the group's own hosts
 
-**Open,** with `known_bug.checkpoint.other_kind_on_another_host`.
+**Open until `d20d084`,** with `known_bug.checkpoint.other_kind_on_another_host`.
 
 **How it showed.** Groups came back on each other's machines, with a state of another size. They began at step 0 with no warning, where in the same order they get `HALYARD_MISMATCH` (P90). The files stay, and nothing wrong is restored.
 
@@ -24,3 +24,5 @@
 
 **An attempt that was undone.** Those of another kind were refused too, and the test passed. But groups on machines of their own may share a name, and one that began after the other had saved was then refused, though it runs today.
 A file's name has only a digest of its group and memory together, so the two cases look alike.
+
+**Removed** by the hosts' store, whose record lists every checkpoint and its holders. An object is looked up by name, and its layout is then compared. `archive.local.OtherKindOnAnotherHost` and `archive.local.BackupOnASpare` are the tests.

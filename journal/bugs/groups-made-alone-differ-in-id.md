@@ -43,14 +43,16 @@ A tester then found that an idle OpenMP pool was enough for the error, since eve
 different times, skip, hold, and recover in order or by threads, 51 gave a wrong sum before and 212 an error. Now none gives a wrong sum, and 55 an error. None of them kept a last group that others had destroyed.
 
 **Cost.** 48 more bytes in a recovery's first all-reduce, and 8 in a creation's. 5 of those programs used to succeed, and now get the error. Each has threads, and survivors that come to the recovery with a
-temporary like group, which [the rules](../../docs/recovery.md#a-failure-during-set-up) tell them to destroy first. Its calls are those of a program whose replacement has skipped a group, up to the moment of the pairing.
+temporary like group, which the rules tell them to destroy first. Its calls are those of a program whose replacement has skipped a group, up to the moment of the pairing.
 
 ## What remains
 
-**Open.** Only for a replacement that skips a group, though it is told to repeat them all. A tag for each group avoids it.
+**It stayed open.** Only for a replacement that skips a group, though it is told to repeat them all. A tag for each group avoids it.
 
 **It also keeps a later one, which the survivors have destroyed.** Threads can then still pair two groups wrongly (`known_bug.skipped_and_kept_groups`). No fix is possible. The survivors make four like groups, destroy the first and the
 last, and recover the second. The replacement makes three, and recovers its second. If it has skipped the first, that is another group, and the threads that would show it may be late by any time. If it has left out the last, and destroys the
 first later, it is the same group, and the program keeps every rule. So the recovery must succeed.
 
 **Or a survivor still holds the skipped group, or a temporary one.** The recovery may then end with `HALYARD_MISMATCH`, or wait while any rank is running. The members differ in both their ordinals and their positions, so nothing is left to match them by.
+
+**Removed** by [deleting recovery in place](../deleting-recovery-in-place.md). Every group is now made by all its members, who agree on its id. `collective.LikeGroups.*` is the test.

@@ -6,11 +6,12 @@
 
 **Cause.** Other machines' files are read through `halyard run`. With no such launcher the list of them was empty, as if every machine had been asked.
 
-**Fix, in part.** The group is told. Each rank leaves a note on its disk. A group that finds nothing is refused if one of its ranks is new to a disk which has a checkpoint of the same command, and the note of a rank that now runs outside
+**The first fix, in part.** The group is told. Each rank leaves a note on its disk. A group that finds nothing is refused if one of its ranks is new to a disk which has a checkpoint of the same command, and the note of a rank that now runs outside
 the group's machines. Another group's files alone would not show that: it may share the machine or the directory, and have saved first.
 A tester of the fixes showed that this missed a machine which had only gained ranks. So a note also has a digest of the ranks on its machine, and one that differs counts too.
 
-**Open.** In part: the group does not resume. [Known defects](../../docs/semantics.md#known-defects) lists the cases in which the notes show nothing.
+**Removed by** refusing a `directory` that is not shared, at the first restore, even for a group on one host: see [the shared directory](../shared-directory.md#is-it-shared).
+Local disks now need `halyard run --checkpoint-dir`, whose stores find a group's files on any machine of the job. The notes are gone.
 
 **Tried.** Ranks served their own disks by control messages, from their first restore until the job's last barrier, and left a `.left` note beside each file that they gave out. A group asked one rank of every other machine, for up to 10 s.
 
@@ -22,6 +23,6 @@ A tester of the fixes showed that this missed a machine which had only gained ra
 Both were undone. The first cures only cases that get an error today, and takes away that error's promise that the earlier order resumes: it then depends on another group's set-up.
 A server in every process from `halyard_init` would not depend on that. But each group's first restore would then connect to every machine of the job, and a cut from any of them could evict it. That has not been built.
 
-**Tests.** `launch.Reordered`, and `known_bug.groups_under_other_launchers`.
+**Tests.** `launch.Reordered`, `archive.NotShared` and `archive.local.OtherMachines`.
 
-**Cost.** An empty file for each rank and command, under other launchers only. The same command is refused on reordered machines even if its groups have new work; the message says how to go on.
+**Cost.** Under other launchers, checkpoints on disk need a shared file system.

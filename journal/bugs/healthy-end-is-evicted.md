@@ -8,7 +8,7 @@ If the healthy end goes and the majority was bare, the job used to end, and some
 **Fixed: the cut is complete before the eviction.** The loser went by itself although the winner had been cut off for up to half a second. That side never heard of it, so neither side had a majority.
 The loser now waits until the winner has been heard again, and otherwise evicts it. `OneSide.TheMajorityLosesNobodyIfACutIsCompletedJustBeforeItsEviction` shows it.
 
-**Fixed: the evictions leave a tie,** as the loss of one host of a bare majority does if the hosts are equal. The evicted process's vote now counts for that much: it [names the other end's host](../../docs/membership.md#one-side), whose side loses a tie
+**Fixed: the evictions leave a tie,** as the loss of one host of a bare majority does if the hosts are equal. The evicted process's vote now counts for that much: it [names the other end's host](../membership-heartbeat-vector.md#one-side), whose side loses a tie
 until the rank's replacement has a vote. `OneSide.ABareMajorityGoesOn*` show it, and `Quorum.IsNeverOnBothSidesOfACut` checks it for every belief of each side.
 
 **Fixed: a host that goes deaf.** It went on being heard, so nothing showed against it until its reports did, 0.9 s later. It now reports at 0.4 s that its observers leave it no majority. `HostThatGoesDeafInStages.*` shows it.
@@ -30,7 +30,7 @@ A standing has four more bytes.
 **What is left** is evictions that take more than the majority's margin, followed by the rest of the cut before they have been replaced. `known_bug.healthy_end_is_evicted` shows it.
 
 - If the first hosts have heard of the evictions, they are the majority of the living, and go on, though the launchers' majority is elsewhere and nobody is replaced. They cannot tell this from the crash of the others, which they
-  [are promised to survive](../../docs/promise-list.md).
+  [are promised to survive](../../docs/promises.md).
 - If the cut comes while that news is on its way, neither side goes on. One side must win if the cut is early and the other if it is late, and no message can be known to have arrived last, so at some moment both must stop.
 
 **An attempt.** Each evicted process's vote was counted in full: against the side with its rival, and for the other. That passed the known bug's test, but `Quorum.IsNeverOnBothSidesOfACut` then found two majorities on three hosts.
@@ -38,5 +38,5 @@ The rival's side can learn that the process has stopped and not why, as from a l
 
 [A healthy host also went on a cold network](witnesses-on-a-cold-network.md), which is fixed. Two seeds are tests. In `7024189` each end evicted the other, and in `7092540` loss made an uncut pair look broken. Both pass only because the timing has changed.
 
-With three hosts and five ranks, a gap of 1.85 to 2.1 s can leave the first host's two ranks running alone. They replace nobody, so the job stalls. `faults.cut_in_stages` asks for 1.75 s, and fails on that outcome unless
-it has measured that a busy machine stretched its gap by over 0.1 s.
+**With restarts it no longer decides anything,** since the keepers' majority restarts the world, whatever the ranks conclude. `cut-in-stages` was run with gaps of 1.85 to 3 s, on three hosts and on five, with relays and without.
+The majority went on after one restart in all 32 runs. With relays, a first stage that they span evicts nobody. So what is open is a job without restarts, whose other groups may be stopped.

@@ -2,7 +2,7 @@
 
 **Found by:** not recorded.
 
-**Open.** In part: only for the host that serves the only rendezvous, if nothing serves that address again. This is what was left of [a loss during start-up](host-lost-during-start-up.md).
+**Fixed.** This is what was left of [a loss during start-up](host-lost-during-start-up.md).
 
 **How it showed.** When every host has come, the launchers exchange their addresses, which takes one round trip. If a host was lost within it, the job ended with status 1 and a spare free.
 
@@ -14,9 +14,10 @@ That still needed every host to have called the second hub. A campaign that kill
 every host's token, and a host that has no placement a second later repeats it to every hub. Such a hub also tells the hosts that missed the beginning. A new hub at the only address will do too, as when its host is started again within 20 s.
 Of 737 trials of that campaign since, 7 stalled, and each of those had lost half of its hosts or more.
 
-**What is left, and why.** Until the only hub has told the launchers of each other, its address is all that they and the spares know. Telling them sooner moves that moment by a round trip, and cannot remove it.
-List two addresses in `--rendezvous`, as the launchers do under Slurm.
+That left the host that serves the only rendezvous. It seemed that telling the launchers of each other sooner could only move the moment by a round trip.
 
-**Test.** `launch.FirstMoment`, `HubTest.AHostThatIsLostBeforeItHasGivenItsAddressIsInTheFirstPlacementThoughAnotherHubBeganTheJob` and the one after it. What is left: `known_bug.only_rendezvous_lost_at_once`.
+**What removed the rest.** With [direct connections](../mesh.md), the message that begins a job is the roster itself, with every address. Each host has pledged itself to the job's id by then.
+One that misses the roster joins as soon as any other calls it with that id, and spares are told before the roster leaves. If the hub fails before any other host has the roster, no job has begun,
+and the launchers wait for a rendezvous as at any earlier time.
 
-**Cost.** The job that cannot be saved ends after 20 s, and not 2 s. With `--restarts`, the hub sends each host 8 more bytes for every host.
+**Test.** `launch.FirstMoment`, `launch.OnlyRendezvous`, and `Hubs.GiveTheRosterAgainToAFounderThatMissedItThoughItsOldCallSpeaksLast`.

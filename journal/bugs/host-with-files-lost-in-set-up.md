@@ -2,7 +2,7 @@
 
 **Found by** a tester of the operator's tools.
 
-**Open.** In part. A job with local directories is resumed with its machines in other places. The machine that has one group's only files is lost, and replaced, before that group's first restore. The group starts at step 0.
+**Open until `d20d084`.** In part. A job with local directories is resumed with its machines in other places. The machine that has one group's only files is lost, and replaced, before that group's first restore. The group starts at step 0.
 That was silent, and now has a warning, but the program still gets `HALYARD_ORIGIN_START` and no error (P88, P92, P156). The files stay on that disk, but a later job that has them prefers the newer run.
 
 **Cause.** A listing asks the present holders of the indices, and warned only of those that were lost while it was under way. A holder that was replaced before was named nowhere, so finding nothing was taken for certain.
@@ -18,3 +18,5 @@ That has not been built. It could rest only on the launcher's notes, which exist
 The launcher's answer to its own ranks is 400 bytes longer, so it and the library must be of one build. No message between machines has changed, nor the handshake's version.
 
 **What to do.** Share the directory, or keep the machines' order. At the warning, stop the job. If the group has saved since, remove those new files before the job is started again with every machine.
+
+**Removed** by the hosts' store, whose record lists every checkpoint and its holders. `moves.HostsLostInSetUp` is the test.

@@ -2,8 +2,6 @@
 
 **Found by** a tester of the core.
 
-**Open.**
-
 **How it shows.** A loop over shots saves every second one. Each shot has a loop of its own, with its own description, on one child of the world. A rank is killed, all go back by one shot, and that shot's loop ends with `HALYARD_MISMATCH` at every member.
 No result is wrong. It did so in 10 of 10 runs, at `1ca4a8b` too, and in none of 10 in which no finished loop had to run again.
 
@@ -14,4 +12,6 @@ Going back does not lower the survivors' count, and the replacement's is 0.
 
 **Left to try.** Setting the counts of a group's children back when a loop on it restores.
 
-**Test.** `known_bug.checkpoint.inner_loop_that_runs_again`.
+**Test.** `checkpoint.inner_loop_that_runs_again`.
+
+**What removed it.** Every rank now starts again from the top, and an inner loop is known by the step of the outer one, not by a count ([the design](../checkpoint-loop.md)). The expected failures that are named above have gone, and its tests are in `checkpoint.InnerLoopThatRunsAgain`.

@@ -27,7 +27,7 @@ A change after the read leaves the first copy alone.
 **An attempt that was undone.** The first process was given the copy too. It and its replacement then agreed, both on the old bytes, but two programs went wrong with no fault. One that follows a growing file read `1` and not `1 2`.
 And after a rank had read the first of two lines, the script's next command got both.
 
-**Still open,** with `known_bug.input_changed_early`, which shows the first of these. A replacement on another machine gets an earlier copy if:
+**Open until `d20d084`,** with `known_bug.input_changed_early`, which shows the first of these. A replacement on another machine gets an earlier copy if:
 
 - rank 0 maps the file, opens it anew or uses `pread`, so that the offset shows nothing, or finds it empty;
 - the file is changed between two of the rank's reads;
@@ -38,3 +38,5 @@ And after a rank had read the first of two lines, the script's next command got 
 **A regression,** found by a tester of the fixes. Rank 0 read its input and left the offset alone, by rewinding or through `/dev/stdin`. The file changed, and the rank read it again. Its replacement on host 0 got the new bytes both times, in silence, where it had been given up.
 The launcher now remembers a read that was not its own and came before a write, and host 0 then gives up such a replacement again. So it does if the reader was only an editor, as it did before the fix. A replacement on another machine gets the second copy.
 The test is `test_but_not_if_the_rank_had_read_the_old_bytes_too`.
+
+**Removed** by [restarting every rank](../restarts.md). Every incarnation reads a copy that was sealed at the launch. `launch.ChangedInput` is the test.

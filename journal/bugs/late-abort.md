@@ -2,7 +2,7 @@
 
 **Found by** the developers, who had listed it by `1ca4a8b`.
 
-**Open.** In part. This is what is left of K41.
+**Open until `d20d084`.** In part. This is what is left of K41.
 
 **How it showed.** The launcher of the rank that called `halyard_abort` was stopped or starved. The other hosts took that rank's exit for a failure, and replaced the ranks that failed because of it.
 
@@ -17,3 +17,5 @@ make the call hang behind a cut. The replacement is ended when the news comes, u
 **Test.** `launch.Abort` and `AbortNotice.CountsOnlyWithTheSecret`. What is left: `known_bug.late_abort`.
 
 **Cost.** One more kind of hello, and a pipe in each launcher.
+
+**Closed** as a [limit](../../docs/limits.md), and its expected failure has gone. An abort that nobody hears looks like a crash.

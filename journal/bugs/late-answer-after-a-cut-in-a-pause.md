@@ -2,7 +2,7 @@
 
 **Found by** the outside check of the promises.
 
-**Open.** A partition heals before its verdicts and gives way to another, or a pause to a partition. A call that both hold up is answered up to 3 s after the second began, and so up to 6 s after the first. No link is full, and no data is wrong.
+**Open until `d20d084`.** A partition heals before its verdicts and gives way to another, or a pause to a partition. A call that both hold up is answered up to 3 s after the second began, and so up to 6 s after the first. No link is full, and no data is wrong.
 
 **Fixed** where the same peer stays silent throughout: [the call is answered without a verdict](late-answer-to-a-second-fault.md).
 
@@ -29,3 +29,5 @@ Wherever the answer came in time, the run that looks the same until then lost ev
 in their place would evict a rank for one pause of 1.5 s (P40). The answer that does come is within 3 s of the only fault that lasts.
 
 `known_bug.late_answer_after_a_cut_in_a_pause` shows it.
+
+**Closed** as a [limit](../../docs/limits.md): the 3 s count from the fault that lasts.

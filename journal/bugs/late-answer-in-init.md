@@ -2,7 +2,7 @@
 
 **Found by** the developers, who had listed it by `1ca4a8b`.
 
-**Open.** In part (K33).
+**Open until `d20d084`.** In part (K33).
 
 **How it showed.** With no `--restarts`, the other ranks waited in `halyard_init` until the start-up deadline, or until the hub had heard nothing for 30 s.
 
@@ -20,3 +20,5 @@ The ranks' own datagrams cannot decide it, since an observer that has never been
 **Test.** `launch.InInit`. What is left: `known_bug.late_answer_in_init`.
 
 **Cost.** With no `--restarts`, a launcher that is stopped for 5 s while other hosts' ranks wait to hear their observers now ends the job.
+
+**Removed** by [restarting every rank](../restarts.md). The keepers watch every host from the launch. `launch.LateInInit` is the test.

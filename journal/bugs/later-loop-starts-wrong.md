@@ -2,7 +2,7 @@
 
 **Found by** a tester of the core.
 
-**Open.** In part: a failure between the two loops gives only a warning.
+**It then stayed open** in part: a failure between the two loops gives only a warning.
 
 **How it showed.** A forward pass and a backward pass kept one array. A rank was killed in the second, before its first save. The job ended with 7,000 for 8,000, and status 0. A kill at any later step gave the right result.
 
@@ -15,7 +15,7 @@ It is no checkpoint: the origin is still `HALYARD_ORIGIN_START`, nothing counts 
 
 **Cost.** Each loop after a process's first waits for as long as one save in memory takes, and holds one checkpoint's memory from its beginning. The first loop, and jobs with no restarts, pay nothing.
 
-**What is left, and why.** The rank may fail after the first loop and before its shards have landed, or more may be lost than they survive. The replacement then begins from its own memory, and prints a warning: `known_bug.checkpoint.failure_between_loops`.
+**What is left, and why.** The rank may fail after the first loop and before its shards have landed, or more may be lost than they survive. The replacement then begins from its own memory, and prints a warning: `checkpoint.failure_between_loops`.
 A new job that skips the first loop has no member that knows of it, and so gives no warning.
 
 **Attempts.** Three were built, and run on the case `carried` with rank 1 killed between the loops, and on three correct variants of it. In those, the replacement *loads* the first loop's result, or the body *fills* the state at step 0, or rank 1 alone *resets* its state between the loops.
@@ -29,3 +29,5 @@ A new job that skips the first loop has no member that knows of it, and so gives
 
 All were undone. The first also failed six tests of independent loops, in `checkpoint.Loops`, `ShotsWithObjects` and `ShotsWithGroups`. The third kept the states in plain files on one machine, to try the rule; a real one would hold a checkpoint's memory
 after every loop, even once the object had been destroyed. No rule can serve both `carried` and *resets*: up to the restore, every process has made the same calls with the same memory in the two, and they need different states.
+
+**What removed it.** Every rank now starts again from the top, each loop goes on from its own checkpoint, and a later loop saves its initial state. So no program has to skip a loop ([the design](../checkpoint-loop.md)). The expected failures that are named above have gone, and its tests are in `checkpoint.LaterLoops`.

@@ -2,7 +2,9 @@
 
 **Found by:** not recorded.
 
-**Open.** If a member's own code skips a collective call, its next one is a mismatch at every member, unless the two are alike. If the program goes on after that error, the member's later broadcasts
+**Removed** by [making a detected mistake final](../final-mistakes.md). `collective.LeftOut.ACallThatIsNeverMadeShiftsNoLaterOne` shows it. A skip among like calls causes no mismatch, and is [a stated limit](../../docs/limits.md). The rest of this page tells how it stood before.
+
+If a member's own code skips a collective call, its next one is a mismatch at every member, unless the two are alike. If the program goes on after that error, the member's later broadcasts
 return `HALYARD_OK` with the data of the one before. Calls that reach the library and return early [are counted, and shift nothing](refused-collective.md).
 
 **Why no fix is possible.** Member 0 calls a barrier and member 1 a broadcast. Both get `HALYARD_MISMATCH`, and both then call a broadcast. If member 1 had skipped the barrier, that is its second and member 0's

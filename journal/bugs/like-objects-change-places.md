@@ -2,7 +2,9 @@
 
 **Found by:** not recorded.
 
-**Open.** In part: replacements that skip objects or make them in another order, and so make the same calls as right ones. What is left is at the end.
+**Removed** by [knowing each object by its name](../checkpoint-loop.md). A second use of one is refused, with no fault too. `python.Twins` has the cases that were left. The rest of this page tells how it stood before.
+
+It was open in part: replacements that skip objects or make them in another order, and so make the same calls as right ones. What is left is at the end.
 
 **How it showed.** A group with no directory had two *twins*: objects with equal names, descriptions, options and memory. Every member was put out, as when half of the ranks pause. The replacements
 made only the second, or restored the two in another order. The second then got the first's state, with no error. And if they skipped a finished piece of work, the piece after next got the interrupted one's.

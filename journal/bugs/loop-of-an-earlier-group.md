@@ -12,4 +12,4 @@ first one's parameters. The result was wrong, and the status 0. On one group thi
 **Test.** `checkpoint.LikeGroups`.
 
 **Cost.** 32 bytes in a restore's first all-reduce. One program used to work and now gets that error: its loops have the same description, and its replacement skips the earlier shots together with their groups. It makes the very calls of the
-one that does not skip. It works with a description or a tag for each shot, or if the replacement repeats every creation, as [the rules](../../docs/recovery.md#carrying-on) say.
+one that does not skip. It works with a description or a tag for each shot, or if the replacement repeats every creation, as the rules say.

@@ -17,7 +17,7 @@
 
 **Cause.** Each launcher stopped ranks on a flag or a timer. Nobody knew which ranks were leaving other hosts at the same time, or whether the shards outside them sufficed.
 
-**Fix.** Every move is [one transaction](../../docs/spares.md#every-move-is-one-transaction). The placement orders the moves of all hosts. Each leaving rank is given the
+**Fix.** Every move is one transaction. The placement orders the moves of all hosts. Each leaving rank is given the
 leavers of its own move and of those ahead of it, and works out from its shard maps whether every object can do without them and without the members that have failed.
 Of any set of moves the last has therefore counted them all. A thread answers for the process, so an object need not be stepped. What cannot go together goes in turn,
 and guests that are too many for one host's move are left for the next. A host that cannot yield for a cut asks the other end to.

@@ -2,8 +2,6 @@
 
 **Found by** a tester of the core. The fix of [a crash just after a loop](objects-between-loops.md) had missed it.
 
-**Open.**
-
 **How it shows.** The first shot runs on four ranks, and the second on pairs, or on the same ranks in another order. Each group is made when its shot begins, and each process has one thread.
 Rank 0 leaves the first loop, records its end, and is killed before any other has left. Its replacement goes on to the second shot, while the rest wait for it in the first one's recovery.
 After about 10 s they get `HALYARD_MISMATCH`, since every rank is waiting. No result is wrong.
@@ -17,4 +15,6 @@ Members that recover a group with another list never read it.
 
 **Left to try.** Naming the topic by the replacement alone, if it has one thread.
 
-**Test.** `known_bug.checkpoint.next_loop_with_another_list`.
+**Test.** `checkpoint.next_loop_with_another_list`.
+
+**What removed it.** Every rank now starts again from the top, so the members are never in different loops ([the design](../checkpoint-loop.md)). The expected failures that are named above have gone, and its tests are in `checkpoint.NextLoopWithAnotherList`.

@@ -2,7 +2,7 @@
 
 **Found by:** not recorded.
 
-**Open.** In part: if the program has used up `ulimit -n`, and the library has no path to close in exchange, it cannot reach a new peer. After a second the rank leaves the job, and its calls return
+**Closed** as [a stated limit](../../docs/limits.md), since the error is right. In part: if the program has used up `ulimit -n`, and the library has no path to close in exchange, it cannot reach a new peer. After a second the rank leaves the job, and its calls return
 `HALYARD_NO_RESOURCES` with the cure in the message.
 
 **Fix.** The usual soft limit of 1,024 is far below the hard one. So to call or accept a peer over TCP, or to ping one, the library raises the soft limit for those system calls, and puts it back. The socket stays valid.
@@ -25,4 +25,4 @@ Neither was kept. Closing a reserve to make room for `accept` was not built: the
 **Why some limit must stay.** For the first 3 s, a shortage that will end is the same to the library as one that will not. In the second case a peer's put can never land, so the peer is due an error by then, and the only error that ends a put
 is that its target has failed.
 
-**Test.** `known_bug.no_descriptor_for_a_path`.
+**Test.** `Descriptors.RunningOutIsAnErrorThatSaysSoAndNeverAHang`.

@@ -2,13 +2,13 @@
 
 **Found by** the developers, who had listed it by `1ca4a8b`.
 
-**Open.** The last part of K96. Every rank of the other hosts crashes, within about 3 s of a host's loss. Their replacements are never admitted, no spare takes the host, and the job ends with status 1. Nothing wrong is computed,
+**Open until `d20d084`.** The last part of K96. Every rank of the other hosts crashes, within about 3 s of a host's loss. Their replacements are never admitted, no spare takes the host, and the job ends with status 1. Nothing wrong is computed,
 and no checkpoint in memory could have outlived those crashes.
 
 It takes no crash if the whole network is down for some seconds, or most hosts are paused, which puts every rank out. A host that is lost then, or just after, ends the job too, and with it the shards that those ranks have left with their launchers.
 
 **Why.** Only a member can admit a replacement or give a verdict, and there is none. Replacements start the job afresh only if every rank was seen to exit. The lost host's may be alive behind a cut, and
-[still act as the job](../../docs/membership.md#one-side), since exits do not count against them.
+[still act as the job](../membership-heartbeat-vector.md#one-side), since exits do not count against them.
 
 **An attempt that failed.** When no launcher had a member, a majority of them took the hubs' word that the host was lost, and gave its index to a spare. The spare waited 5 s, longer than a lease, and then started its ranks
 as if it had seen their predecessors exit. The test below passed. But then, on four machines made of namespaces and with each rank in a group of its own, ranks 0 and 1 were killed, and host 2 was cut off 0.5 s later.
@@ -31,3 +31,5 @@ the spare receive the same in the first row as in the second, if host 2 is mute 
 Only something that can switch host 2 off could tell them apart. A job with a checkpoint directory can be started again.
 
 **Test.** `known_bug.no_rank_left`.
+
+**Removed** by [restarting every rank](../restarts.md). The keepers close an incarnation and drop a silent host with no living rank. `launch.NoRankLeft` is the test.

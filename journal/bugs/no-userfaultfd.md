@@ -2,7 +2,7 @@
 
 **Found by** the developers, who had listed it by `1ca4a8b`.
 
-**Open.** This is what is left of K36 and K37, after [the fix](writer-stopped-inside-a-put.md). That needs Linux 5.19, a filter that allows `userfaultfd`, which Docker's default does not,
+**Closed** as [a stated limit](../../docs/limits.md). This is what is left of K36 and K37, after [the fix](writer-stopped-inside-a-put.md). That needs Linux 5.19, a filter that allows `userfaultfd`, which Docker's default does not,
 and a descriptor for the writer. Without one of those, a process that is paused for over 2 s inside a put on its own host, or with a pointer, is killed by the heap's owner and gets no error.
 If it cannot be killed either, the owner makes its heap private and returns `HALYARD_NO_RESOURCES` from then on. The same goes for one that has used its pointer as the local buffer of a transfer over a socket. No wrong byte lands in any of these cases.
 
@@ -17,4 +17,4 @@ Giving such a writer no pointer would be safe, but would end programs that work 
 **An attempt for the writer that is killed.** Frames would spare it too, at that same cost for every job under Docker's default filter. That was the run above, and it was not made the rule: the writer has already failed, and would gain only its error.
 A restartable sequence was not built. It starts again only in a thread that its own kernel has stopped, and not in one on a virtual processor that the hypervisor has, so the owner would still have to kill a writer that seems to run.
 
-**Tests.** `known_bug.paused_writer_is_killed` and `known_bug.unkillable_writer`.
+**Tests.** `agent.writerguard` checks both outcomes, and that nothing lands.

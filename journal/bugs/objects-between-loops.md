@@ -15,10 +15,12 @@ from a recovery between different grids, or after 10 s from recoveries of differ
 
 It does not leave as soon as its barrier fails, though it knows by then that every body has ended well. If nobody has passed, the replacement finds no record of the end, and needs the others in this loop.
 
-**Open.** In part. Only the failed member had passed, the next shot has another group, the replacement has made both groups, and there are several threads. The members then wait for each other, and get `HALYARD_MISMATCH` if the whole
-job waits (`known_bug.checkpoint.held_back_with_threads`). No fix is possible: a program that runs the two loops on two threads makes the same calls, and its replacement needs the others in this loop, however late it comes.
+**It then stayed open** in part. Only the failed member had passed, the next shot has another group, the replacement has made both groups, and there are several threads. The members then wait for each other, and get `HALYARD_MISMATCH` if the whole
+job waits (`checkpoint.held_back_with_threads`). No fix is possible: a program that runs the two loops on two threads makes the same calls, and its replacement needs the others in this loop, however late it comes.
 Make each group when its shot begins.
 
 **Tests.** `checkpoint.ShotsWithObjects` and `checkpoint.ShotsWithGroups`.
 
 **Cost.** 24 more bytes in a recovery's first all-reduce, 4 KiB, and up to four broadcasts for a loop's recovery that lasts over a second.
+
+**What removed it.** Every rank now starts again from the top, so the members are never in different loops ([the design](../checkpoint-loop.md)). The expected failures that are named above have gone, and its tests are in `checkpoint.ShotsWithGroups`.

@@ -8,7 +8,7 @@ Two crashes and a cut did the same (`split-brain`).
 **Cause.** Each process took its majority from a count that its own verdicts shrank and its own admissions grew.
 
 **Fix.** A process leaves the count, and is replaced, only when it has stopped: it exited, said that it is out, or its lease ran out. A replacement has no vote until every process that still acts
-knows of it. [The manual](../../docs/membership.md#one-side) has the rules. Say that sides A and B each count a majority. Each counts the other's voters against itself, since those are known to it and have not
+knows of it. [The manual](../membership-heartbeat-vector.md#one-side) has the rules. Say that sides A and B each count a majority. Each counts the other's voters against itself, since those are known to it and have not
 stopped. So A > B and B > A. A joiner also no longer starts a job by itself unless every other joiner is still asking to be let in.
 
 **Tests.** `OneSide.*`; `faults.cut_in_stages` on real processes; `membership_splits`, of whose 450 seeds the old code broke 132; and `sim/one_side.h`, which judges every step of every simulated run.

@@ -2,7 +2,7 @@
 
 **Found by:** not recorded.
 
-**Open.** Fixed wherever anything shows the pause; open for a hypervisor that stops every clock, until the first datagram comes. The lease is timed by `CLOCK_MONOTONIC`, which counts neither, so a process woke with up to 2 s of lease left, though it had been replaced.
+**Open until `d20d084`.** Fixed wherever anything shows the pause; open for a hypervisor that stops every clock, until the first datagram comes. The lease is timed by `CLOCK_MONOTONIC`, which counts neither, so a process woke with up to 2 s of lease left, though it had been replaced.
 
 **Fix.** A sleep moves the calendar ahead of that clock. Each look at the lease now compares the two. After a jump of 50 ms no wait succeeds, and no frame is applied, until a majority has been in touch again.
 A job that had not given the process up goes on, as does one that slept as a whole. Counting the sleep as a pause, with `CLOCK_BOOTTIME`, would have ended every job on a laptop that was closed.
@@ -19,3 +19,5 @@ Two more cases were once put under the proof below, which does not cover them.
 **Why the rest cannot be fixed.** If no clock has moved and no datagram has come, the process is in just the state that it was in before the pause, in which it had to act. Only a round trip to a majority for every call could tell the two apart.
 It acts until it reads any datagram, within 0.2 s, or for 2.5 s if it is cut off too. It can read stale data meanwhile. Nothing that it writes lands, since the others have fenced it.
 `known_bug.pause_that_stops_every_clock` shows it.
+
+**Closed** as a [limit](../../docs/limits.md), and its expected failure has gone. A lease needs a clock.

@@ -2,7 +2,7 @@
 
 **Found by:** not recorded.
 
-**Open.** Only while `init(comm)` waits inside MPI's own `Allgather`.
+**Closed,** with a limit that is MPI's: while `init(comm)` waits inside its `Allgather`, Ctrl-C ends the process with status 130, and raises nothing.
 
 **How it showed.** While a rank waited in one of these calls for a peer, Ctrl-C ended it with status 130. No `finally` or exit handler ran, and buffered files were lost.
 
@@ -16,4 +16,4 @@ and mpi4py would then call `MPI_Finalize` at exit with that call under way. The 
 
 **Cost.** Those wake-ups. A process that has resigned inside `halyard_init` cannot join another job.
 
-**Tests.** `python.Interrupts`. `known_bug.python.CtrlCInMpi` shows what is open.
+**Tests.** `python.Interrupts`. `python.CtrlCInMpi` has the limit.

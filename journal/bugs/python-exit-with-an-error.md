@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Open.** In part: four rare endings are still misread.
+**Removed by** [finalizing in a C exit handler](#how-a-python-rank-learns-its-exit-status), which is given the real status. `python.RareEndings` has the endings that were misread. Beside mpi4py the status comes too late, which is a limit. Up to that section, this page describes the patching of `SystemExit` that this replaced.
 
 **How it showed.** The ranks of a ring waited for each other's signals, and one called `sys.exit("bad input")`. Nobody got an error, and the job never ended. So it was with `raise SystemExit(1)` and the built-in `exit`.
 
@@ -33,3 +33,37 @@ It now also asks whether the exception passed through the outermost frame. `pyth
 
 **What is left.** The three endings above, and an uncaught exception whose `sys.excepthook` has a second one printed through `PyRun_SimpleString`. The second replaces `sys.last_traceback`, and did not pass through the outermost frame, so the rank finalizes and the others are not told.
 No fix for these was built. `known_bug.python.MisreadEndings` shows this one, and the class with its own `code` and `__getattribute__`.
+
+## How a Python rank learns its exit status
+
+### The problem
+
+A program may end without calling `finalize`. If it ends well, the rank must finalize and wait for the others, however long they take. If it ends with an
+error, they may be waiting for it, and must be told. Python gives its exit handlers no status.
+
+### Options
+
+| Option | Outcome |
+|---|---|
+| Wrap `sys.exit`, and watch `SystemExit.code` | Built three times. It changed a built-in class, and still misread four endings. |
+| Always finalize, and give `Mismatch` to those who wait for that rank | Not enough alone. A wait that names no ranks may be for any of them, and fails only when all have finalized. Two such waiters hang, which is the bug as first found. Failing it sooner would break every program in which one rank ends early. |
+| Take every exit without `finalize` for a failure, as in C | Not built. It breaks programs that the manual allows. |
+| **Finalize in a C handler, from `on_exit`** | Chosen. The C library passes it the real status, so nothing is inferred. |
+
+The last had been rejected before, because by then Python has freed the program's arrays. That was a wrong guess: one reference that is never given
+back keeps all those that the library may still use. The tests of endings passed unchanged, but for Ctrl-C, below.
+
+An uncaught exception is still noticed earlier, from `sys.last_traceback`, so that the rank resigns before Python joins a thread that waits. If that misses
+one, the status tells 2 s later.
+
+### What it costs
+
+- The package has a compiled file, `at-exit.so`. It uses nothing of Python's, so one installation still serves every interpreter.
+- Ctrl-C in that last wait ends the process by the signal, and prints no `KeyboardInterrupt`.
+- mpi4py calls `MPI_Finalize` before any C handler. That waits for the other ranks, which may be waiting in `halyard.finalize` for this one. So while MPI has
+  several ranks, the package finalizes first, with no status. After `sys.exit(3)` there, collective calls, exchanges and waits that name the rank raise
+  `Mismatch`. Waits that name nobody raise it when the whole job stands still, after about 10 s: a rank that they depend on has finalized, and no other can
+  ever write. For that, the slices of a Python wait carry one number, by which the library counts them as one wait with no timeout. The package gives it only if
+  the process has no other Python thread and no signal handler. MPI's and NumPy's threads are taken not to write, since MPI's sleep in `epoll` and would hide every
+  standstill. The same number lets the members at a save go on after 10 s, where they had waited for the whole start-up timeout.
+  A rank that waits inside MPI for the one that has left still hangs, as in any mpi4py program.

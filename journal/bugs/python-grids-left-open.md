@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Open.** In part: one contrived case, which cannot be told from a right program, still binds the wrong field in silence.
+**Removed by** [fixing each name to one array](../python.md#a-name-is-fixed-to-one-array). A restore binds no field, so none is identified. `python.LikeFields` has the case that was left. The rest of this page describes the code and the tests that went with that.
 
 **How it showed.** Each shot of a program made a grid and a checkpoint object, and left the grid open. A replacement that skipped the first shot's job, or a new job that skipped the first shot, got `Mismatch`, and the checkpoint was of no use.
 

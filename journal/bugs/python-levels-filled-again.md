@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Open.** In part: after a return to the initial state, a fill whose bits differ each time, or a partial one that writes what the other level began with.
+**Removed by** [fixing each name to one array](../python.md#a-name-is-fixed-to-one-array). `step` no longer writes to the program's arrays. `python.LevelsByTheStep` has the cases that were left. The rest of this page describes the code and the tests that went with that.
 
 **How it showed.** The work began each shot with `state.u, state.new = a, b`, filled both, and called `step`. After one crash the result was 10190.619 for 22476.721, with status 0, in 8 of 8 runs (P82, P139).
 

@@ -12,3 +12,5 @@ Until [a recovery allowed for a smaller heap](smaller-heap-fails-recovery.md), t
 **Tests.** Two cases of `python.SymmetricLevelsInTheState`, which failed without the fix.
 
 **Cost.** None. The number is that of the usual 8 GiB, so older files match.
+
+**Since then,** [fixing each name to one array](../python.md#a-name-is-fixed-to-one-array) has removed the cause, and this fix with it: the library restores straight into the program's arrays.

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Open.** In part: entries that are chosen by the step's number only after `step` or `save`, or before an exchange or a read that precedes the call, or in a job that resumes from files of 05ac8a8. And a field that is chosen by the array that it was made with, if no process survives.
+**Removed by** [fixing each name to one array](../python.md#a-name-is-fixed-to-one-array). Levels are chosen by the step's number, anywhere in the step, and a swap of entries raises at the next step. `python.LevelsByTheStep` has the cases that were left, and `python.ReboundEntries` the error. The rest of this page describes the code and the tests that went with that.
 
 **How it showed.** With status 0, each time:
 

@@ -22,3 +22,5 @@ array that it held at the save would alias it with a spare level that the progra
 replaces an entry must read it from the state again after a restore, as the manual always said.
 
 **Test.** `python.RandomPrograms` holds nine ways of keeping time levels, on random grids, dtypes and views, against a serial run, while every rank is killed once.
+
+**Since then,** [fixing each name to one array](../python.md#a-name-is-fixed-to-one-array) has removed the cause, and this fix with it: the library restores straight into the program's arrays.

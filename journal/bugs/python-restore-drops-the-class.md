@@ -22,3 +22,5 @@ It was found by running 55 small programs on the binding from before those cures
 **Cost.** The last needs a digest of that array, at up to 20 exchanges.
 
 **Tests.** `python.Restores`, `python.agreement` and `python.ForgottenBinds`.
+
+**Since then,** [fixing each name to one array](../python.md#a-name-is-fixed-to-one-array) has removed the cause, and this fix with it: the library restores straight into the program's arrays.

@@ -16,3 +16,5 @@ The callback at first referred to its object, which kept a closed checkpoint's s
 **Test.** `python.mixed`, and `python.Restores` for the closed checkpoint.
 
 **Cost.** A new call.
+
+**Since then,** [fixing each name to one array](../python.md#a-name-is-fixed-to-one-array) has removed the cause, and this fix with it: the library restores straight into the program's arrays.

@@ -19,3 +19,5 @@ array back would make it the same array as the program's spare. Numbering places
 **Cost.** Eight bytes for each entry, and a small reduction after each restore in a program that has symmetric memory. A program that keeps a symmetric level outside the state, against the manual,
 and names it at its peers, is refused after such a restore even if it would have been right, as one that picks its inboxes by the step's parity can be.
 In a group with a member [in another language](python-with-c.md), each rank knows only of its own arrays.
+
+**Since then,** [fixing each name to one array](../python.md#a-name-is-fixed-to-one-array) has removed the cause, and this fix with it: the library restores straight into the program's arrays.

@@ -18,3 +18,5 @@
 **Tests.** `python.InOneArray`, and the first case of `python.SymmetricLevelsInTheState`. Both failed without the fix.
 
 **Cost.** None. If `levels` comes first in the state, the other two stay with their arrays, [as private levels do](python-private-levels.md), so its halves may have changed places.
+
+**Since then,** [fixing each name to one array](../python.md#a-name-is-fixed-to-one-array) has removed the cause, and this fix with it: the library restores straight into the program's arrays.

@@ -2,8 +2,6 @@
 
 **Found by** a tester of the core, by reading.
 
-**Open.**
-
 **How it shows.** Thread A puts to a rank, which dies before the put has landed. Thread B recovers a group that holds the rank. A then quiets for the first time, and gets `HALYARD_OK`.
 A quiet that was already waiting does fail, and so does one that has lost a reply.
 
@@ -25,6 +23,8 @@ They differ only in what the threads tell each other through their own memory, w
 A lost reply is different, since it leaves a wrong value in the survivor's memory. A lost put leaves what one that had landed would have left: both die with the rank.
 
 **To avoid it.** Stop or tell the other threads before a recovery. A thread that works in a group of its own can trust a quiet once a later call on that group, such as `halyard_sync`, has succeeded, because that group stays broken.
-The same goes for its gets, which [reach the replacement](../../docs/recovery.md#several-groups).
+The same goes for its gets, which reach the replacement.
 
 **Test.** `known_bug.quiet_after_another_threads_recovery`.
+
+**Removed** by [deleting recovery in place](../deleting-recovery-in-place.md). No error is ever cleared. `collective.LostPut.FailsEveryQuiet` is the test.

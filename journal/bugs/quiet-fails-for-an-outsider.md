@@ -3,7 +3,7 @@
 **Found by** a tester of the core.
 
 **How it showed.** Two ranks read a parameter from rank 0, passed a barrier, and then worked in a group of their own. Rank 0 died later. Each of their quiets named it from then on,
-and the loop of [the manual](../../docs/recovery.md) made 741 recoveries in 8 s. That breaks Apart (P48).
+and the loop of [the manual](../../docs/api.md#keeping-private-memory) made 741 recoveries in 8 s. That breaks Apart (P48).
 
 **Cause.** A context noted every rank that it had used. Only a quiet that succeeded forgot them, or a recovery of a group that held the failed rank.
 

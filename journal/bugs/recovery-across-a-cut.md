@@ -2,7 +2,7 @@
 
 **Found by** the developers, who had listed it by `1ca4a8b`.
 
-**Open** for a cut of everything, and fixed for a cut of TCP. This is what was left of K76, after [the fix for set-up calls and saves](first-contact-in-set-up-and-saves.md).
+**Open** for a cut of everything that [no relay](../relays.md) gets round, and fixed for a cut of TCP. This is what was left of K76, after [the fix for set-up calls and saves](first-contact-in-set-up-and-saves.md).
 
 **How it showed.** TCP was cut between two hosts whose ranks had never exchanged data, while heartbeats passed. `halyard_connect` waited for `HALYARD_STARTUP_TIMEOUT`, and so did `halyard_finalize` after a
 replacement. In a job of over 32 hosts so did a recovery, and the set-up calls and saves of the first minute.

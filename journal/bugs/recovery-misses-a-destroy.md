@@ -2,7 +2,7 @@
 
 **Found by** a tester of the core.
 
-**Open.** In part: a destroyer that seems to have finished its work is waited for until it finalizes. No known bug's test shows that.
+**It stayed open.** In part: a destroyer that seems to have finished its work is waited for until it finalizes. No known bug's test shows that.
 
 **How it showed.** One member died, and another destroyed the group and went on with other work. The rest stayed in `halyard_recover` for as long as that lasted, where they are promised `HALYARD_MISMATCH` in 1 to 2 s.
 
@@ -30,3 +30,5 @@ After a crash they also wait if the destroyer gave up just after a call in which
 **Tests.** `collective.Destroyed.AGroupCannotBeRecovered*`, `collective.Destroyed.AGroupThat*` and `collective.Destroyed.AGroupWhose*`. `known_bug.destroy_after_a_loop` shows what is left.
 
 **Cost.** One broadcast for a recovery that lasts over a second, and 4 KiB. Each collective call counts itself.
+
+**Removed** by [deleting recovery in place](../deleting-recovery-in-place.md). No group outlives an incarnation. `collective.Restart.FollowsALoopWhoseGroupOnlySomeHaveDestroyed` is the test.

@@ -7,7 +7,7 @@ So they did after a bad handle, `halyard_free(NULL)` where the others freed a bl
 
 **Cause.** Such a call returned before the round in which members compare their calls, and left no trace.
 
-**Fix.** It still returns at once, but is counted, by its kind (`collective/left_out_calls.h`). A bad handle counts in all of the process's groups, and that of a group which was lately destroyed in those of the same ranks. The counts ride on the next round.
+**Fix,** since replaced by [a simpler rule](../final-mistakes.md). It still returns at once, but is counted, by its kind (`collective/left_out_calls.h`). A bad handle counts in all of the process's groups, and that of a group which was lately destroyed in those of the same ranks. The counts ride on the next round.
 If they differ, and either the calls differ or the present call could pass for one that was left out, every member gets `HALYARD_MISMATCH`. So does each later collective call on the group, until
 `halyard_recover`. If the member makes no further call, those that wait in the one it left out learn of it by gossip, after 10 s. The Python and Fortran modules pass their own refusals on to the library.
 

@@ -2,7 +2,7 @@
 
 **Found by:** not recorded. A developer who read the code found three of the first fix's four gaps.
 
-**Open.** Only the part that no design can fix is left.
+**Removed** by [making a detected mistake final](../final-mistakes.md). `collective.LeftOut.ACreationShiftsNoLaterOne` shows it. The rest of this page tells how it stood before.
 
 **How it showed.** One member's `halyard_group_create` was refused, and it went on. Its next group of that list and tag met the others' first, and a broadcast on it returned
 `HALYARD_OK` with the data of the turn before.

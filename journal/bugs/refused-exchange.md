@@ -2,7 +2,7 @@
 
 **Found by:** not recorded.
 
-**Open.** Only the part that no design can fix is left.
+**Removed** by [making a detected mistake final](../final-mistakes.md). `grid.OfCellsThatDoNotChangeShiftsNoLaterOne` shows it. The rest of this page tells how it stood before.
 
 **How it showed.** One member's `halyard_grid_exchange` or `halyard_halo_start` returned `HALYARD_INVALID_ARGUMENT`, and it went on to its next step. From then on its exchanges returned
 `HALYARD_OK` with the cells of the step before, and its neighbours' with those of the step after. The mismatch came only at the end. [A refused creation of a group](refused-creation.md) did the like.

@@ -2,7 +2,7 @@
 
 **Found by** the review of `1ca4a8b`, which wrote the script.
 
-**Open.** In part: a job that nothing tells from an earlier one replaces no rank, and a first job with no name takes any replacement. No design can do either, as shown below.
+**Open until `d20d084`.** In part: a job that nothing tells from an earlier one replaces no rank, and a first job with no name takes any replacement. No design can do either, as shown below.
 
 **How it showed.** `replacement-joins-wrong-job`: a rank crashed in a program's second job. Its replacement's first `halyard_init` joined that job, and a sum mixed the two phases.
 
@@ -44,3 +44,5 @@ and the two runs are alike to the end. With names the replacement is refused at 
 **Test.** `launch.LaterJobs`, `JobKeys.*`, `python.Recovery`, `collective.Unreplaced.ALaterJobTakesNoReplacement`. What is left: `known_bug.unnamed_jobs_in_a_loop` and `known_bug.unnamed_job_skipped_too_soon`.
 
 **Cost.** A new setting, the option `call_path` for bindings, and 24 bytes for each rank in what is gathered.
+
+**Removed** by [restarting every rank](../restarts.md). With `--restarts` a process has one job, and no process joins a running one. `launch.LaterJobs` is the test.

@@ -2,7 +2,7 @@
 
 **Found by** the developers, who had listed it by `1ca4a8b`.
 
-**Open.** Only for a file that shows no sign of time, which no reader could refuse.
+**Removed.** A file needs `--depth-spacing` unless it says that it is in depth, so the interval decides nothing (`seismic.Models`). The rest of this page tells how it stood before.
 
 A model in two-way time with samples of 4 ms ran as one with cells of 4 m (K23).
 

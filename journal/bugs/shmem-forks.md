@@ -2,7 +2,7 @@
 
 **Found by** the review of `1ca4a8b`, which wrote the script.
 
-**Open.** Only for a child that is made by a system call which no imported name shows. These are fixed:
+**Closed** as [a stated limit](../../docs/limits.md). Only for a child that is made by a system call which no imported name shows. These are fixed:
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -18,4 +18,4 @@ UCX and Open MPI all import it, so hardly a program's variables would move. `HAL
 **Cost.** A fork reads `/proc/self/maps`. Puts to the static variables of those executables are messages, and about ten times slower, also if they use `syscall` for something else. The library's constructors run
 before the C library's, so they must not read the environment. A sanitized build is not started first.
 
-**Tests.** `shmem.Forks`. `known_bug.shmem.InstructionFork` shows what is open.
+**Tests.** `shmem.Forks`. `shmem.InstructionFork` shows that the setting cures the rest.

@@ -18,5 +18,7 @@
 So each PE counts its splits of the world, and a replacement that has recovered reads the counts. If no PE is ahead of it, the split is new, and it takes part. That costs it a get from each PE, once.
 `test_and_makes_a_new_team_with_the_others` failed without this, and `test_but_makes_alone_one_that_the_others_have` guards the other program.
 
-**Still open.** If the survivors have made a team that the replacement has not, as in the loop's work, its next split is taken for that one, and hangs: `known_bug.shmem.TeamInTheLoop`. The replacement's calls are just those of the guarded program.
+**What stayed open.** If the survivors have made a team that the replacement has not, as in the loop's work, its next split is taken for that one, and hangs: `known_bug.shmem.TeamInTheLoop`. The replacement's calls are just those of the guarded program.
 A split of `SHMEM_TEAM_SHARED` before the next barrier is still made alone too.
+
+**Removed** by [deleting recovery in place](../deleting-recovery-in-place.md). No barrier is skipped, and no team is made alone. `test_or_makes_teams_in_the_loop` in `shmem.Recovery` is the test.

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Open.** In part: the job now ends with an error, where it could have gone on.
+**It stayed open.** In part: the job now ends with an error, where it could have gone on.
 
 **How it showed.** A set-up split the world by the size of `SHMEM_TEAM_SHARED`. A host was lost, and its two PEs came back on two other hosts. Every `shmemx_recover` returned 0, and the next reduction on a team never did.
 
@@ -16,3 +16,5 @@ that team, as OpenSHMEM allows. The two ask the same question and need opposite 
 **Tests.** In `shmem.Recovery`, `test_replacements_that_are_spread_over_other_hosts_*` and `test_a_collective_on_a_team_that_a_replacement_lacks_is_an_error`. `known_bug.shmem.SpreadNodeTeams` and, for the pointers on a spare, `known_bug.shmem.NodePointersOnASpare` show what is left.
 
 **Cost.** One more reduction in each recovery, and a gather if the teams differ.
+
+**Removed** by [deleting recovery in place](../deleting-recovery-in-place.md). All PEs make their teams again, together, and `SHMEM_TEAM_SHARED` is the PEs that share a host now. While it still went by their first hosts, guests were teams of one, and this program hung. `shmem.SpreadNodeTeams` and `shmem.NodePointersOnASpare` are the tests.

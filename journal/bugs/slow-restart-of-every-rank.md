@@ -17,6 +17,6 @@ One that had never had its request asked it only as one of all the ranks in turn
 | 8 of 16 | over 25 | 4 | 6 to 7.5 |
 | 40 of 2 | over 25 | 13.5 | 14 |
 
-In the last, joiners [search slowly](../../docs/membership.md#joining) at first, to spare a large network.
+In the last, joiners search slowly at first, to spare a large network.
 
 **Cost.** Up to 80 more datagrams a second from one joiner, while it waits.

@@ -16,7 +16,9 @@ and the other launchers have then answered it at once, twice running. That tells
 had no majority without it, and the job ended, where it used to go on. Counting the ranks that its own table showed in place still lost a job with two such spares on three hosts.
 Now the spare leaves only if the hosts that never changed hands have most of the ranks: `moves.HalfOfTheJobOnASpareThatIsDeafForAWhile`.
 
-**Still open.** If half of the job or more has moved to spares, and one of them never gets UDP, the job ends as before: `known_bug.half_of_the_job_on_a_deaf_spare`. Telling the others of the stopped rank's exit has not been tried.
+**Open until `d20d084`.** If half of the job or more has moved to spares, and one of them never gets UDP, the job ends as before: `known_bug.half_of_the_job_on_a_deaf_spare`. Telling the others of the stopped rank's exit has not been tried.
 
 **Cost.** The job stands still for about 10 s in the first case and 30 s in the second. The spare exits with 1, even if its fault would have passed.
 On over 32 hosts it asks only every 25 s, so in the second case it leaves after 50 s, close to the default start-up timeout. That was not run.
+
+**Removed** by [restarting every rank](../restarts.md). A failed start is one more incarnation, without that spare. `moves.HalfOfTheJobOnADeafSpare` is the test.

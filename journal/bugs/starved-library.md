@@ -13,3 +13,6 @@ on an overloaded core, but takes a turn of the protocol every 20 ms meanwhile. I
 starved for 4 s survives, and for its first 3 s it cannot be told from one that is starved for ever. So no rule can pass both tests. A thread that has had the processor, or sleeps, can be told apart, and is.
 
 **Test.** `known_bug.starved_library`. It is skipped where tracing is not allowed.
+
+**Weighed again** with restarts: an agent that has not run for 2 s could count as paused. That fails the test above of a rank that is starved for 4 s, and a false verdict now restarts every rank. So it was not done.
+The control is `Stall.OfAPeerThatStaysStarvedIsAnsweredAtTheStartUpTimeout`.

@@ -14,14 +14,16 @@ There is no warning (P80, P88, P156). The state is a true one of that older step
 **Cause.** Whether a file is out of date is decided by its *progress*: its step, plus an offset that `History::name_next_file` raised just enough to keep the progress from falling. While the numbers fell, every file had the same progress.
 So a replacement saw nothing newer in what the launchers had kept, and no launcher wrote [a note](files-on-absent-machines.md).
 
-**Fix.** The progress grows by as much as the step number has fallen. A save under the same number keeps its progress, since a restore saves the same state again.
+**The first fix.** The progress grows by as much as the step number has fallen. A save under the same number keeps its progress, since a restore saves the same state again.
 So a program that saves different states by hand under one number is not helped: nothing tells those from one state.
 
 A tester of the fix found an older case: with numbers just under 2^64, as negative ones become, the sum wrapped after a rollback, and an older step was restored in 6 of 235 jobs.
 It now stops at the largest number, and none of 280 jobs showed it.
 
-**Open** from 2^63 upwards, where the progress has no room to grow as the numbers fall: `known_bug.checkpoint.negative_steps_that_fall`. Counting it from a run's first step has not been tried.
+That left the numbers from 2^63 upwards, where the progress had no room to grow as they fell.
 
-**Tests.** `checkpoint.StepsThatCountDown`, with both cases, which was an expected failure, and the unit tests of `History`.
+**Removed by** [format 3](../shared-directory.md). The run, the incarnation and a count of the saves order the checkpoints, and the step is only a label.
 
-**Cost.** None. File names keep their form.
+**Tests.** `archive.StepsThatCountDown`, `archive.local.StepsThatCountDown`, and the unit test `Saving.KeepsTheLatestTwoWhateverTheirStepsAreCalled`.
+
+**Cost.** None.

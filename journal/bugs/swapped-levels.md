@@ -2,7 +2,9 @@
 
 **Found by** the review of `1ca4a8b`, which wrote the script.
 
-**Open.** It is now an error where a grid exchanges the levels (`known-swapped-pointers`, `known-python-swapped-variables`). It is still silent where none does
+**Closed** as [a stated limit](../../docs/limits.md), which [a rehearsal](../rehearsal.md) finds. `rehearsal.InC`, `.InFortran` and `.InPython` take the place of the expected failures named below. The rest of this page tells how it stood before.
+
+It is now an error where a grid exchanges the levels (`known-swapped-pointers`, `known-python-swapped-variables`). It is still silent where none does
 (`swapped-pointers`), and only a warning in a new job that resumes from files (K4).
 
 **Cause.** A restore gives back arrays, and not the program's variables that point to them.

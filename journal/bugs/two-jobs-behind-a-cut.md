@@ -2,7 +2,7 @@
 
 **Found by:** not recorded.
 
-**Open.** In part: if they have lost their disks, the cut outlasts `HALYARD_REJOIN_TIMEOUT`, or the spares that they knew seem to have ended. No design can do more.
+**A stated limit.** A machine rejoins with `--spare`, which never founds a job. Machines that are all given `--host-index` still do if they have lost their disks, the cut outlasts `HALYARD_REJOIN_TIMEOUT`, or the spares that they knew seem to have ended. No design can do more.
 
 **How it showed.** It is what was left of [two jobs in place of one](two-jobs-in-place-of-one.md). A job had moved to spares, and a launcher was started for every index, with the same command, secret and rendezvous,
 on machines that could not reach those spares. They began a job of their own.
@@ -27,7 +27,7 @@ It now counts their ranks. A checkpoint directory's lock keeps the two apart unt
 | The noted spares' launchers have ended with the job | Those have been replaced in their turn, after the last of the first hosts had gone |
 | The same | The cut is a firewall that rejects calls, just as a machine with no launcher does |
 
-**Test.** `spares.Notes`, `spares.NotesOfCrashedHosts` and `JobNotes.*`. `spares.Healing` and `HubTest.OrIfOneCallsThatHasMostOfThatJobsRanksAsGuests` show the ending. What is left: `known_bug.two_jobs_behind_a_cut`.
+**Test.** `spares.Notes`, `spares.NotesOfCrashedHosts` and `JobNotes.*`. `spares.Healing` and `HubTest.OrIfOneCallsThatHasMostOfThatJobsRanksAsGuests` show the ending. `spares.Rejoining` has the same fault with `--spare`.
 
 **Cost.** A small file in `/var/tmp/halyard-UID`, and a field in two of the launchers' messages. A host that leaves for good leaves its note, of under 1 KiB, to [later jobs' cleaning](notes-accumulate.md), or the system's.
 A job that had moved to spares, was not seen to end, and is resumed with the same secret while those

@@ -2,7 +2,7 @@
 
 **Found by** the outside check of the promises.
 
-**Open.** A cure would break the 3 s, and those win.
+**Open until `d20d084`.** A cure would break the 3 s, and those win.
 
 **How it showed.** Some hosts are stopped for 1.5 s, and all the others are stopped for 1.5 s just before those wake. No rank has failed (P40), but the two sides do not meet for nearly 3 s.
 In the cases that were read, ranks of the side that woke first found no majority and went out, just as the other side woke. They were replaced, and no data was wrong.
@@ -12,7 +12,7 @@ This lost ranks in 5 of 80 rounds at `8739fed`, with packet loss and without, an
     HALYARD_PATHS=tcp python3 tests/audit/run.py FOLDER --variants bulk --hosts 5 --ranks-per-host 3 --teams 1 --loss 0 \
         --kinds staggered_short_pause --rounds 20 --seed 900001
 
-**Cause.** [The lease](../../docs/membership.md#one-side) of the side that paused first runs out, if that side is the minority. It was last in touch at its last heartbeat, up to 0.2 s before its pause, and the majority
+**Cause.** [The lease](../membership-heartbeat-vector.md#one-side) of the side that paused first runs out, if that side is the minority. It was last in touch at its last heartbeat, up to 0.2 s before its pause, and the majority
 wakes up to 3 s after that pause began. In the simulator a rank is lost only if the pauses overlap by less than 0.25 s.
 
 **Why no rule can keep it.** Take a second run, in which the first side goes mute just after that heartbeat, and deaf at the moment when the rest would have paused. Until the rest wake, it receives the same datagrams in both
@@ -35,3 +35,5 @@ Neither cures it, since the lease still runs out. The second passed the membersh
 
 **Tests.** `known_bug.two_pauses_in_turn`, in the simulator. `Waking.TwoPausesInTurnCostARankOnlyWhenACutThatLooksTheSameIsDueItsAnswer` plays both runs, and fails with the longer lease.
 The audit's parts of *puts* each have one such round.
+
+**Closed** as a [limit](../../docs/limits.md), and its expected failure has gone. It costs one restart.

@@ -2,7 +2,7 @@
 
 **Found by** the developers, who had listed it by `1ca4a8b`.
 
-**Open.** In part (K22): under a launcher other than `halyard run`, or across a change of user. No design can do more there.
+**Open until `d20d084`.** In part (K22): under a launcher other than `halyard run`, or across a change of user. No design can do more there.
 
 **How it showed.** `halyard run -n 2 -- env -i ./program` ran rank 0 of 1 twice, and exited with 0. So did a wrapper that closes the descriptors too, as `sudo` and Python's `subprocess` do.
 
@@ -30,3 +30,5 @@ A program can check `halyard_size`.
 
 **Cost.** To run jobs of one under `halyard run` on purpose, remove `HALYARD_LAUNCHER_FD`, `HALYARD_RANK`, `PMI_FD` and `PMI_SIZE`, and not the whole environment.
 A process that starts alone lists its ancestors' descriptors once.
+
+**Closed** as a [limit](../../docs/limits.md), and its expected failure has gone. A program can check `halyard_size`.

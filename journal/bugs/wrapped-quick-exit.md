@@ -2,7 +2,7 @@
 
 **Found by** the developers, who had listed it by `1ca4a8b`.
 
-**Open.** Only before Linux 6.15.
+**Closed** as [a stated limit](../../docs/limits.md): an exit without finalizing may count as a failure. Only before Linux 6.15.
 
 **How it showed.** K44: the job failed with "died without finalizing".
 
@@ -16,4 +16,4 @@ and so in most containers. A wrong 0 is worse than a wrong 1, so it was not buil
 
 **Not tried.** Defining `_exit` in the library would miss a program that loads it at run time, as Python does. Tracing the rank would keep debuggers out.
 
-**Test.** `launch.Statuses`: `test_a_wrapped_rank_that_calls_underscore_exit_with_0_has_not_died`. What is left: `known_bug.wrapped_quick_exit`.
+**Test.** `launch.Statuses`: `test_a_wrapped_rank_that_calls_underscore_exit_with_0_has_not_died`.
