@@ -1,0 +1,13 @@
+# Tidewater's size
+
+## The question for real machines
+
+What does the main job get on 1,000 two-core machines, spares included? [Runs on up to 300](step-at-size.md) cannot say, since each step waits for the slowest machine and each save for the slowest store.
+One machine cannot hold 4,096 ranks of the solver. We ask for:
+
+1. A wavefield's steps a second beside version 0.1, bare sockets, and bare sockets with 4 KiB strips, three times each in turn, and at 0.1% loss.
+2. The time until the last rank has its error, and until the last steps again, after a kill, a pause, a cut and a notice.
+3. The useful steps when a host is lost each minute, and whether the job outlives fifty hosts at once.
+4. Whether anything restarts with no fault, and whether every run gives the calm checksum.
+
+The script was first run on twelve namespaces.
