@@ -17,6 +17,8 @@ receive. `src/base/sanitizer.h` now says the same of direct stores and of waits 
 
 The price is that a race between two threads is missed in a run where such a pair happens to fall between the two accesses.
 
+A fifth kind came later, from [memory that is mapped or moved without its knowledge](bugs/ring-in-a-moved-page.md).
+
 ## Why the example's fault tests were so slow
 
 Those tests choose their number of steps from the solver's speed, and the stencil is not instrumented. So under the sanitizer they make as many steps as

@@ -187,6 +187,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [The audit failed a rank that was making no call when its host was cut off](flaky-passive-rank.md)
 - [Two tests of returning hosts failed now and then](flaky-returning-hosts.md)
 - [Tests that stop a child failed when the shell that started them exited](flaky-stopped-children.md)
+- [The thread sanitizer reported races on a new io_uring ring](ring-in-a-moved-page.md)
 - [Another user's status page could crash root's tools or a launcher, and write to the terminal](forged-status-pages.md)
 - [Fortran kept the address of a temporary](fortran-component-sections.md)
 - [Fortran arguments that meant something else](fortran-misread-arguments.md)

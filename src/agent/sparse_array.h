@@ -8,6 +8,8 @@
 #include <new>
 #include <span>
 
+#include "base/handles.h"
+
 namespace halyard {
 
 // Bytes of zero must be a default-constructed `Element`.
@@ -22,7 +24,7 @@ class SparseArray {
   SparseArray(const SparseArray&) = delete;
   ~SparseArray() {
     std::destroy(begin(), end());
-    munmap(elements_.data(), elements_.size_bytes());
+    unmap_pages(elements_.data(), elements_.size_bytes());
   }
 
   Element& operator[](size_t index) const { return elements_[index]; }

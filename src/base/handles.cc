@@ -69,6 +69,8 @@ void for_each_extent(int file, size_t start, size_t bytes, FunctionRef<void(size
   }
 }
 
+void unmap_pages(void* start, size_t bytes) { munmap(start, round_up(bytes, getpagesize())); }
+
 Mapping::Mapping(const Fd& file, Access access, size_t alignment, size_t aligned_offset) {
   struct stat facts {};
   if (fstat(file.get(), &facts) != 0) fail_errno("measure shared memory");
@@ -93,7 +95,7 @@ Mapping::Mapping(const Fd& file, Access access, size_t alignment, size_t aligned
 }
 
 Mapping::~Mapping() {
-  if (data_ && !kept_) munmap(data_, size_);
+  if (data_ && !kept_) unmap_pages(data_, size_);
 }
 
 void Mapping::truncate(size_t bytes) {

@@ -42,6 +42,9 @@ bool cannot_shrink(const Fd& file);
 // `start`.
 void for_each_extent(int file, size_t start, size_t bytes, FunctionRef<void(size_t offset, size_t bytes)> visit);
 
+// As munmap, after which the thread sanitizer would remember the accesses to a last page that `bytes` do not fill.
+void unmap_pages(void* start, size_t bytes);
+
 class Mapping {
  public:
   enum class Access { kRead, kReadWrite };

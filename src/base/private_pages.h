@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/handles.h"
 
 namespace halyard {
 
@@ -34,7 +35,7 @@ class PrivatePages {
  private:
   struct Unmap {
     size_t bytes;
-    void operator()(std::byte* pages) const { munmap(pages, bytes); }
+    void operator()(std::byte* pages) const { unmap_pages(pages, bytes); }
   };
 
   static std::byte* map(size_t bytes) {

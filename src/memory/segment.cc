@@ -111,6 +111,7 @@ void Segment::release(uint32_t own_guard) {
     syscall(SYS_mmap, start() + kept, kControlBytes - kept, long{PROT_NONE}, kZeros | MAP_FIXED, -1L, 0L);
   else
     mapping_.truncate(kept);
+  const sanitizer::Unwatched unwatched;  // it does not see mremap
   auto* copy = static_cast<Control*>(mmap(nullptr, kept, kReadWrite, kZeros, -1, 0));
   if (copy == MAP_FAILED) return;
   copy->shared_data_region = control().shared_data_region.load();
@@ -128,9 +129,9 @@ ByteSpan Segment::sparse_data() const {
 }
 
 void Segment::make_private(const Fd& file) {
-  // No lock orders this copy after the program's stores, and a process that has to stop needs none of the latest. The
-  // thread sanitizer is shown that it follows those which came before the program's last write to a peer.
-  sanitizer::acquire_from_other_processes();
+  // No lock orders this copy after the program's stores, and a process that has to stop needs none of the latest.
+  // Nor does the thread sanitizer see mremap.
+  const sanitizer::Unwatched unwatched;
   shared_data_.make_private(file, !sparse_data().empty());
   for (size_t at = kControlBytes + sizes_.shared_data; at < mapping_.size(); at += thresholds::kPrivateCopyPieceBytes) {
     const size_t bytes = std::min(thresholds::kPrivateCopyPieceBytes, mapping_.size() - at);

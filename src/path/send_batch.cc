@@ -35,9 +35,7 @@ class SendBatch::Ring {
     for (size_t index = 0; index < paths.size(); ++index) {
       parts_[index] = paths[index]->unsent();
       messages_[index] = {.msg_iov = parts_[index].data(), .msg_iovlen = parts_[index].size()};
-      io_uring_sqe* request = io_uring_get_sqe(&ring_);
-      io_uring_prep_sendmsg(request, paths[index]->socket().get(), &messages_[index], MSG_DONTWAIT | MSG_NOSIGNAL);
-      request->user_data = index;
+      queue(index, paths[index]->socket().get());
     }
     sanitizer::release_to_other_processes();
     const size_t submitted = std::max(io_uring_submit(&ring_), 0);
@@ -46,18 +44,28 @@ class SendBatch::Ring {
     std::array<int, kMaxSendsPerBatch> results;
     results.fill(-EIO);
     size_t ended = 0;
-    for (io_uring_cqe* result = nullptr; ended < submitted && await(result); ++ended) {
-      results[result->user_data] = result->res;
-      io_uring_cqe_seen(&ring_, result);
-    }
+    while (ended < submitted && await_one(results)) ++ended;
     for (size_t index = 0; index < submitted; ++index) paths[index]->on_sent(results[index]);
     return ended;
   }
 
  private:
-  bool await(io_uring_cqe*& result) {
-    for (;;)
-      if (const int error = io_uring_wait_cqe(&ring_, &result); error != -EINTR) return error == 0;
+  // liburing maps the ring by a direct system call. A race between two senders still shows, on `messages_`.
+  void queue(size_t index, int socket) {
+    const sanitizer::Unwatched unwatched;
+    io_uring_sqe* request = io_uring_get_sqe(&ring_);
+    io_uring_prep_sendmsg(request, socket, &messages_[index], MSG_DONTWAIT | MSG_NOSIGNAL);
+    request->user_data = index;
+  }
+
+  bool await_one(std::span<int> results) {
+    const sanitizer::Unwatched unwatched;
+    io_uring_cqe* result = nullptr;
+    while (const int error = io_uring_wait_cqe(&ring_, &result))
+      if (error != -EINTR) return false;
+    results[result->user_data] = result->res;
+    io_uring_cqe_seen(&ring_, result);
+    return true;
   }
 
   io_uring ring_{};

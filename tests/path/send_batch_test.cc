@@ -5,6 +5,7 @@
 #include <linux/io_uring.h>
 #include <linux/seccomp.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -12,6 +13,7 @@
 #include <deque>
 
 #include "support/pattern.h"
+#include "support/unordered.h"
 
 namespace halyard {
 namespace {
@@ -145,6 +147,29 @@ TEST_F(SendBatches, InterruptNobodyOnceTheyHaveEnded) {
   epoll_event event{};
   EXPECT_EQ(epoll_wait(Fd(epoll_create1(0)).get(), &event, 1, 500), 0);
 }
+
+// It is the thread sanitizer that would object.
+TEST_F(SendBatches, MayLieWhereAnotherThreadsMemoryWas) {
+  open(2);
+  for (Line& line : lines) lend(line, 10);
+  const auto use_and_unmap_unseen = [] {
+    std::array<void*, 256> pages{};
+    for (void*& page : pages) page = mmap(nullptr, getpagesize(), PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    for (void* page : pages) syscall(SYS_munmap, page, long{getpagesize()});
+  };
+  test::in_turn_but_unordered(use_and_unmap_unseen, [&] { EXPECT_EQ(fire_and_flush(), 2U); });
+  EXPECT_TRUE(std::ranges::all_of(lines, delivers));
+}
+
+#ifdef __SANITIZE_THREAD__
+TEST_F(SendBatches, AreReportedWhenTwoThreadsShareOneWithoutALock) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // the sanitizer may check nothing in a child that has only forked
+  open(6);
+  for (Line& line : lines) lend(line, 10);
+  const auto submit = [&](size_t first) { batch->submit(std::array{&lines[first].near, &lines[first + 1].near}); };
+  EXPECT_DEATH((submit(0), test::in_turn_but_unordered([&] { submit(2); }, [&] { submit(4); }), _exit(1)), "data race");
+}
+#endif
 
 TEST_F(SendBatches, LeaveEverythingToPlainSendsWhereTheyAreForbidden) {
   EXPECT_EXIT(deliver_without(SYS_io_uring_setup), testing::ExitedWithCode(0), "");
