@@ -188,6 +188,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Two tests of returning hosts failed now and then](flaky-returning-hosts.md)
 - [Tests that stop a child failed when the shell that started them exited](flaky-stopped-children.md)
 - [The thread sanitizer reported races on a new io_uring ring](ring-in-a-moved-page.md)
+- [`halyard check` called a true report of a failed start false](judge-lacks-a-starting-host.md)
 - [Another user's status page could crash root's tools or a launcher, and write to the terminal](forged-status-pages.md)
 - [Fortran kept the address of a temporary](fortran-component-sections.md)
 - [Fortran arguments that meant something else](fortran-misread-arguments.md)

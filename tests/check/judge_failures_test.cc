@@ -258,5 +258,19 @@ TEST_F(JudgeFailures, SumsUpAnOutageWithoutTheFaults) {
   EXPECT_EQ(outages[0].named.begin()->first, kVictim);
 }
 
+TEST_F(JudgeFailures, FindsTheHostOfAProcessThatAFailedStartNames) {
+  for (const Process starting : {Process{1, -1, 1}, Process{5, -1, 5}})
+    records.logs.push_back({starting, {{.kind = Kind::kStarted, .time = 40, .process = starting}}});
+  add(records.logs.size() - 1, {.kind = Kind::kTold, .time = 41, .process = {1, 2}, .call = "init", .cause = "exited"});
+  const auto false_failures_after_a_kill = [&](int host, UnixTime at) {
+    records.faults.resize(1);
+    records.faults.push_back({.kind = Fault::Kind::kKill, .at = at, .until = at, .hosts = {host}});
+    return judge(records, terms).false_failures;
+  };
+  EXPECT_THAT(false_failures_after_a_kill(1, 40.5), IsEmpty());
+  for (const auto& [host, at] : {std::pair(2, 40.5), {1, 39.5}, {1, 41.5}})
+    EXPECT_EQ(false_failures_after_a_kill(host, at).size(), 1U) << host << " at " << at;
+}
+
 }  // namespace
 }  // namespace halyard::check

@@ -38,6 +38,7 @@ class FailureJudge {
   bool may_have_been_ended(const ProcessLog& log) const;
   bool has_left(const Process& process, UnixTime time) const;
   bool was_hit_while_rejoining(const Process& process, UnixTime time) const;
+  bool was_hit_while_starting(const Process& process, UnixTime time) const;
   bool may_have_left_unrecorded(const ProcessLog& witness, const Event& told) const;
   void judge_closing(const ProcessLog& log, UnixTime time, std::string_view source);
   bool was_sent_home(const ProcessLog& log) const;
@@ -114,6 +115,16 @@ bool FailureJudge::was_hit_while_rejoining(const Process& process, UnixTime time
          });
 }
 
+// The report of a failed start names no host, so that comes from the logs that may be the process's own.
+bool FailureJudge::was_hit_while_starting(const Process& process, UnixTime time) const {
+  const auto [begin, end] = logs_.equal_range(process.rank);
+  return process.host < 0 && std::any_of(begin, end, [&](const auto& item) {
+           const ProcessLog& log = *item.second;
+           const bool may_be_it = log.process == process || log.process.incarnation < 0;
+           return may_be_it && explained(log.process, log.events.front().time, time);
+         });
+}
+
 bool FailureJudge::was_job_hit(UnixTime from, UnixTime to) const {
   return std::ranges::any_of(records_.faults, [&](const Fault& fault) {
     return may_fail(fault) && fault.at - options_.skew <= to && fault.until + kAnswerSeconds >= from;
@@ -168,6 +179,7 @@ void FailureJudge::judge_claims() {
     if (explained(process, log ? log->events.front().time : 0, claim.time) || has_left(process, claim.time)) continue;
     if (claim.time > abandoned_ || was_hit_while_rejoining(process, claim.time) || (log && was_sent_home(*log)))
       continue;
+    if (was_hit_while_starting(process, claim.time)) continue;
     judgement_.false_failures.push_back(
         fmt::format("nothing had happened to {}, yet at {:.3f} {}", describe(process), claim.time, claim.source));
   }
