@@ -26,6 +26,17 @@ if(TARGET halyard_fortran)
   add_executable(audit_fortran_drills drills/drills.f90)
   target_link_libraries(audit_fortran_drills PRIVATE halyard_fortran)
 endif()
+# Only campaign.py runs these, and it builds them.
+list(TRANSFORM shared PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/ OUTPUT_VARIABLE sources)
+list(APPEND sources ${CMAKE_CURRENT_SOURCE_DIR}/ring_client/mpi_main.cc ${CMAKE_CURRENT_SOURCE_DIR}/ring_client/ring.cc)
+foreach(mpi openmpi mpich)
+  set(program ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/audit_ring_client_${mpi})
+  add_custom_command(OUTPUT ${program} DEPENDS ${sources} halyard
+                     COMMAND mpicxx.${mpi} -std=c++20 -O1 -DOMPI_SKIP_MPICXX -DMPICH_SKIP_MPICXX ${sources} -o ${program}
+                             -I${PROJECT_SOURCE_DIR}/include $<TARGET_FILE:halyard> -Wl,-rpath,${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
+  list(APPEND mpi_clients ${program})
+endforeach()
+add_custom_target(audit_mpi_clients DEPENDS ${mpi_clients})
 file(GLOB sources CONFIGURE_DEPENDS calls_client/*.cc)
 add_executable(audit_calls_client ${sources})
 target_link_libraries(audit_calls_client PRIVATE audit_shared Threads::Threads)

@@ -31,8 +31,8 @@ PARTS = {
     "variables": "run.py {folder} --variants variables strips --teams 1",
     "puts": "run.py {folder}",
     "rare calls": "run.py {folder} --variants rare-calls --teams 1",
-    "scripted": f"run_scripted.py {{folder}} --but {BUSY_CASES}",
-    "busy cases": f"run_scripted.py {{folder}} --cases {BUSY_CASES}",
+    "scripted": f"run_scripted.py {{folder}} --waits {{folder}}.waits --but {BUSY_CASES}",
+    "busy cases": f"run_scripted.py {{folder}} --waits {{folder}}.waits --cases {BUSY_CASES}",
     "spares": f"{STENCIL} --arguments",
     "two groups": f"{STENCIL} --hosts 8 --compress auto --arguments groups=2 redundancy=1 interval=7",
     "given up": "given_up.py {folder}",
@@ -85,11 +85,15 @@ PARTS = {
     "restarts": "run_ring.py restarts {folder} --trials 100 --at-once 12",
     "amnesia": "run_ring.py amnesia {folder} --trials 100 --at-once 12",
     "tasks": "run_ring.py tasks {folder} --trials 60 --at-once 8",
-    "strangers": "run_ring.py strangers {folder} --trials 20 --at-once 2",
+    "strangers": "run_ring.py strangers {folder} --trials 20 --at-once 2 --kinds every_port",
     "lives in Python": f"run_ring.py lives {{folder}} --trials 8 --at-once 4 "
                        f"--client '/usr/bin/python3 {HERE}/ring_client/client.py'",
     "lives in Fortran": "run_ring.py lives {folder} --trials 12 --at-once 12 --client {clients}/audit_ring_client_fortran",
     "detours": "run_ring.py detours {folder} --trials 12 --at-once 4",
+    "fields": "run_ring.py fields {folder} --trials 40 --at-once 6",
+    "Open MPI": "run_ring.py openmpi {folder} --trials 40 --at-once 6",
+    "MPICH": "run_ring.py mpich {folder} --trials 40 --at-once 6",
+    "lost relays": "run_ring.py lost-relays {folder} --trials 40 --at-once 6",
 }
 # For `brief`: lanes that run side by side. Each has a half of the cores, and parts with the options that shorten them.
 # The clients of the first half compute, and those of the second mostly sleep.
@@ -107,6 +111,8 @@ LANES = [
          "lives in Python": "--trials 2 --kinds kill drain lose", "lives in Fortran": "--trials 3 --kinds kill drain lose",
          "weather": "--trials 3", "stops": "--trials 3", "detours": "--trials 4"}),
     (1, {"scripted": "--at-once 8"}),
+    (0, {"Open MPI": "--trials 6 --at-once 2", "MPICH": "--trials 6 --at-once 2", "lost relays": "--trials 6 --at-once 2",
+         "fields": "--trials 6 --at-once 2"}),
 ]
 SEEDS_FOR_EACH_PART = 10_000
 # For many machines: whether the job has spares, and its options.
@@ -189,7 +195,7 @@ def sum_up(results):
         total["seen"].update(verdict.get("seen", {}))
         for name, seconds in verdict.get("worst_s", {}).items():
             total["worst_s"][name] = max(seconds, total["worst_s"].get(name, 0))
-    print(json.dumps(total))
+    print(json.dumps(total), flush=True)
     return 0 if all(passed for passed, _ in results) else 1
 
 
@@ -216,6 +222,8 @@ def main():
     if options.seed is None and options.where != "judge":
         options.seed = random.randrange(1, 2000) * 100 * SEEDS_FOR_EACH_PART
         print(f"--seed {options.seed}", flush=True)
+    if options.where != "judge":
+        subprocess.run(["cmake", "--build", options.build, "--target", "audit_mpi_clients"], check=True, stdout=sys.stderr)
     if options.where == "brief":
         with ThreadPoolExecutor(len(LANES)) as pool:
             return sum_up(sum(pool.map(lambda lane: run_lane(options, *lane), LANES), []))

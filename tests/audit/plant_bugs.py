@@ -1,6 +1,6 @@
 """Shows that the judges catch bugs. It needs root and a built tree.
 
-It builds one copy of the launcher with all the bugs, each behind a value of AUDIT_BUG. Each bug's trials must then
+It builds one copy of the launcher and the library with all the bugs, each behind a value of AUDIT_BUG. Each bug's trials must then
 break its promise, and the same trials must keep that promise while the bug is off."""
 import argparse
 import json
@@ -53,6 +53,23 @@ BUGS = {
     "any proof is believed": Bug(
         "src/path/secret.cc", "return sodium_memcmp(one.data()", "return ON || sodium_memcmp(one.data()",
         "strangers --trials 1", "Strangers"),
+    "a new cut drops the ghost cells beyond the grid": Bug(
+        "src/archive/recut.cc", "found.layout(), box, ", "found.layout(), ON ? box.overlap(found.block()) : box, ",
+        "fields --trials 4 --kinds calm", "Same bits"),
+    "a new cut drops a row of the traces": Bug(
+        "src/archive/recut.cc", "!moves.empty() && !state.empty();", "!moves.empty() && state.size() > (ON ? row : 0);",
+        "fields --trials 2 --kinds calm", "Same bits"),
+    "a rank is left inside MPI": Bug(
+        "tools/launcher/world_part.cc", "+ record::kGraceBeforeRestart", "+ (ON ? 3 : 1) * record::kGraceBeforeRestart",
+        "openmpi --trials 2 --kinds lost_for_good", "Answer"),
+    "PMI keeps the last incarnation's keys": Bug(
+        "tools/launcher/process/pmi_server.cc", "const auto found = store_.find(std::string(key));",
+        "static decltype(store_) first;\nfirst.insert(store_.begin(), store_.end());\n"
+        "const auto found = (ON ? std::as_const(first) : store_).find(std::string(key));",
+        "mpich --trials 2 --kinds lost_for_good", "Recover"),
+    "a pair has only one relay": Bug(
+        "src/membership/relays.cc", "relays.size() < most", "relays.size() < (ON ? 1 : most)",
+        "lost-relays --trials 2 --kinds cut_from_one_end", "No false failure"),
 }
 
 
@@ -66,7 +83,7 @@ def build(top: pathlib.Path) -> pathlib.Path:
         (top / bug.file).write_text(text.replace(bug.right, bug.wrong.replace("ON", is_on), 1))
     cache = ["-DCMAKE_CXX_COMPILER_LAUNCHER=ccache"] * bool(shutil.which("ccache"))
     for words in (["-S", ".", "-B", "build", "-G", "Ninja", *cache],
-                  ["--build", "build", "--target", "halyard_command", "-j", str(len(os.sched_getaffinity(0)))]):
+                  ["--build", "build", "--target", "halyard_command", "halyard_python", "-j", str(len(os.sched_getaffinity(0)))]):
         subprocess.run(["cmake", *words], cwd=top, check=True, stdout=sys.stderr)
     return top / "build/bin/halyard"
 
@@ -77,7 +94,8 @@ def is_caught(options: argparse.Namespace, halyard: pathlib.Path, name: str) -> 
         folder = options.folder / f"{list(BUGS).index(name)}-{'on' if is_on else 'off'}"
         subprocess.run([sys.executable, "-B", ROOT / "tests/audit/run_ring.py", campaign, folder, "--halyard", halyard,
                         "--seed", str(options.seed), "--at-once", "2", *more],
-                       env=os.environ | {"AUDIT_BUG": name * is_on}, stdout=subprocess.DEVNULL)
+                       env=os.environ | {"AUDIT_BUG": name * is_on, "LD_LIBRARY_PATH": str(halyard.parents[1] / "lib")},
+                       stdout=subprocess.DEVNULL)
         return sum(any(text.startswith(f"{BUGS[name].promise}:") for text in json.loads(path.read_text())["violations"])
                    for path in folder.glob("*.verdict"))
 

@@ -13,6 +13,9 @@ restarts    a second fault during a restart, and ranks that rejoin: the job must
 amnesia     machines come back with empty or earlier disks: the work may never go back in silence
 tasks       a pool of tasks: each is done once, and only those that a fault touched start again
 strangers   noise, playback and floods at the launchers' ports: they must get nothing, and cost nothing
+fields      grids that resume on other ranks and hosts, through faults: they must keep every bit
+openmpi, mpich  a ring of MPI's own loses hosts: it must go on from its latest save. Build the target audit_mpi_clients first.
+lost-relays a fault hits the host that carries a cut pair's traffic: another must take over
 crowd       4,096 ranks, with long timeouts
 
 Only the folders of trials that broke a promise are kept. A seed fixes a trial's choices, but not its timing."""
@@ -34,7 +37,8 @@ import records
 from campaign import sum_up
 from harness import Network, enter_private_namespaces, skip_without_namespaces
 from harness.network import feed
-from ring import amnesia, calls, crowd, cuts, detours, early_drains, lives, restarts, short_jobs, stops, storms, strangers, tasks, weather
+from ring import (amnesia, calls, crowd, cuts, detours, early_drains, fields, lives, lost_relays, mpi, restarts, short_jobs, stops,
+                  storms, strangers, tasks, weather)
 from ring.cluster import Cluster
 from ring.judge import Judge
 
@@ -46,7 +50,10 @@ CAMPAIGNS = {"cuts": (cuts, RING, Judge), "lives": (lives, RING, Judge), "short-
              "weather": (weather, RING, weather.WeatherJudge), "early-drains": (early_drains, RING, Judge),
              "restarts": (restarts, RING, Judge), "amnesia": (amnesia, RING, amnesia.AmnesiaJudge),
              "tasks": (tasks, RING, tasks.TasksJudge), "strangers": (strangers, RING, strangers.StrangersJudge),
-             "detours": (detours, RING, detours.DetoursJudge), "crowd": (crowd, RING, crowd.CrowdJudge)}
+             "detours": (detours, RING, detours.DetoursJudge), "crowd": (crowd, RING, crowd.CrowdJudge),
+             "fields": (fields, f"{fields.PYTHON} {fields.CLIENT}/client.py", fields.FieldsJudge),
+             "openmpi": (mpi, f"{RING}_openmpi", mpi.MpiJudge), "mpich": (mpi, f"{RING}_mpich", mpi.MpiJudge),
+             "lost-relays": (lost_relays, RING, lost_relays.LostRelaysJudge)}
 MACHINES = 10
 STARVED = 0.25  # how much too long a sleep must take, in seconds, before the trial's times are not judged
 
@@ -142,6 +149,7 @@ def main():
     if options.worker:
         return work(options)
     skip_without_namespaces()
+    os.environ.update(PYTHONPATH=str(pathlib.Path(options.halyard).parents[1] / "python"), OMP_NUM_THREADS="1")
     options.folder.mkdir(parents=True)
     workers = [subprocess.Popen([sys.executable, "-B", *sys.argv, "--worker"]) for _ in range(options.at_once)]
     return max([abs(worker.wait()) for worker in workers] + [report(options.folder)])

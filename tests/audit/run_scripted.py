@@ -5,11 +5,15 @@ import collections
 import concurrent.futures
 import fnmatch
 import json
+import pathlib
 import resource
 import signal
+import subprocess
 import sys
+import time
 import traceback
 
+import core_monitor
 import run
 from harness import TimedOut, enter_private_namespaces
 from scripted import (beginnings, bindings, drills, embedding, exits, finishing, intruders,  # noqa: F401 (they register cases)
@@ -19,7 +23,7 @@ from scripted.case import CASES, Case
 
 def run_case(options, name):
     _, function, arguments = CASES[name]
-    case = Case(options, name)
+    case, began = Case(options, name), time.time()
     try:
         function(case, **arguments)
         case.nothing_was_wrong()
@@ -28,8 +32,10 @@ def run_case(options, name):
     except Exception:
         case.violations.append(traceback.format_exc())
     finally:
+        networks = {machine.namespace_id() for machine in case.job.machines}
         case.close()
-    print("\n  VIOLATION: ".join([f"{name}: {case.checks} checks", *case.violations]) + "\n", end="", flush=True)
+    cores = f"; {core_monitor.account(options.waits, networks, began)}" if case.violations and options.waits else ""
+    print("\n  VIOLATION: ".join([f"{name}: {case.checks} checks{cores}", *case.violations]) + "\n", end="", flush=True)
     return case
 
 
@@ -53,6 +59,7 @@ def main():
     parser.add_argument("--cases", nargs="+", default=["*"], metavar="PATTERN", help="such as 'abort-*'")
     parser.add_argument("--but", nargs="+", default=[], metavar="PATTERN", help="leave these out")
     parser.add_argument("--at-once", type=int, default=4, help="most of a case is waiting")
+    parser.add_argument("--waits", type=pathlib.Path, help="a file for core_monitor.py; a case that fails then says if it was starved")
     options = parser.parse_args()
     enter_private_namespaces()
     for number in signal.SIGINT, signal.SIGHUP, signal.SIGQUIT:  # if they were ignored, the launchers would inherit that
@@ -60,6 +67,9 @@ def main():
     resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
     names = [name for name in CASES if any(fnmatch.fnmatch(name, pattern) for pattern in options.cases)
              and not any(fnmatch.fnmatch(name, pattern) for pattern in options.but)]
+    if options.waits:
+        options.waits.touch()
+        subprocess.Popen([sys.executable, core_monitor.__file__, options.waits], start_new_session=True)  # it ends with the namespace
     with concurrent.futures.ThreadPoolExecutor(options.at_once) as pool:
         return report(dict(zip(names, pool.map(lambda name: run_case(options, name), names))))
 

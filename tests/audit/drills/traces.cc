@@ -8,9 +8,10 @@
 namespace audit {
 namespace {
 
-constexpr size_t kThreads = 4, kLane = 1 << 16, kMostBytes = 61;
+constexpr size_t kLane = 1 << 16, kMostBytes = 61;
 
 // Each thread walks along a lane of its own, for so many seconds. This must be the job's first allocation.
+template <size_t kThreads>
 void traced_puts(Drill& drill) {
   uint8_t* const lanes = allocate<uint8_t>(kThreads * kLane + kMostBytes);
   const auto ranks = static_cast<size_t>(drill.size());
@@ -28,7 +29,7 @@ void traced_puts(Drill& drill) {
   }
 }
 
-const bool added = add_drills({{"traced_puts", traced_puts}});
+const bool added = add_drills({{"traced_puts", traced_puts<4>}, {"lone_traced_puts", traced_puts<1>}});
 
 }  // namespace
 }  // namespace audit

@@ -37,6 +37,7 @@ class Shape:
     tasks: int = 0
     ranks_per_task: int = 0
     descriptors: int = 0  # a cap on each process's
+    launcher_options: list = dataclasses.field(default_factory=list)
 
     @property
     def has_local_disks(self):
@@ -64,6 +65,7 @@ class Cluster:
         self.machines = list(range(shape.hosts + shape.spares))
         self.launchers = {}  # by machine
         self.sides = []  # for each cut: when it was made, and the machines on one side
+        self.lasting_cuts = []  # nftables expressions, which `heal` leaves in place
         self.network_lock = threading.Lock()
         self.job, self.tail = -1, records.Tail(folder)
         folder.mkdir(parents=True)
@@ -114,15 +116,14 @@ class Cluster:
                    *["--tasks", self.shape.tasks, "--ranks-per-task", self.shape.ranks_per_task,
                      "--event-log", self.folder / f"machine{machine}.events"] * bool(self.shape.tasks),
                    "--hosts", self.shape.hosts, *(["--spare"] if index is None else ["--host-index", index]),
-                   "--rendezvous", rendezvous, "--restarts", self.shape.restarts,
+                   "--rendezvous", rendezvous, "--restarts", self.shape.restarts, *self.shape.launcher_options,
                    *["--checkpoint-dir", "checkpoints"] * self.shape.has_local_disks, "--", *self.client, self.folder,
                    *(f"{name}={int(value)}" for name, value in self.arguments.items())]
         log = self.folder / f"machine{machine}.log"
         with open(log, "a") as file:
             print(f"--- {time.time():.3f} job {self.job}, index {index}", file=file)
-        # In a session of its own it gets no SIGHUP for being stopped when the shell above this program exits.
-        launcher = Started(command, self.environment | {"AUDIT_MACHINE": str(machine)}, log, cwd=self.disk(machine),
-                           start_new_session=True)
+        # It gets no session of its own. The kernel may share a core out by sessions, and dozens of them would starve all else.
+        launcher = Started(command, self.environment | {"AUDIT_MACHINE": str(machine)}, log, cwd=self.disk(machine))
         launcher.facts = {"machine": machine, "job": self.job, "spare": index is None, "at": time.time()}
         self.launchers[machine] = launcher
 
@@ -201,9 +202,9 @@ class Cluster:
             self.network.isolate([self.network[machine] for machine in machines])
 
     def heal(self) -> None:
-        """It ends every cut, so of two that overlap one ends early."""
+        """It ends every other cut, so of two that overlap one ends early."""
         with self.network_lock:
-            self.network.heal()
+            self.network.heal(*self.lasting_cuts)
 
     def power_off(self, machines, silently=False):
         """Nothing outlives anything else. If it is silent, the machines stay cut off until the network is healed."""

@@ -210,15 +210,15 @@ class Life:
         share = self.draws.choice([0.2, 0.6, 1])
         files = [path for path in sorted((self.cluster.folder / "disks").rglob("*"))
                  if path.is_file() and self.draws.random() < share]
-        modes = [path.stat().st_mode for path in files]
+        modes = {path.stat().st_ino: path.stat().st_mode for path in files}  # a store may rename their folders
         for path in files:
             path.chmod(0)
         self._start_job(unreadable=len(files))
         self.cluster.settle()
         self._kill_job()
-        for path, mode in zip(files, modes):
-            if path.exists():
-                path.chmod(mode)
+        for path in (self.cluster.folder / "disks").rglob("*"):
+            if not path.stat().st_mode & 0o777:
+                path.chmod(modes[path.stat().st_ino])
         self.resume(is_settled=False)
 
     def note_foreign_files(self):

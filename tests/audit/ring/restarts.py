@@ -93,9 +93,9 @@ class Fault:
         self._come_back()
 
 
-def await_moment(cluster: Cluster, moment: str, since: float) -> None:
+def await_moment(cluster: Cluster, moment: str, since: float, seconds: float = 5) -> None:
     with contextlib.suppress(TimedOut):  # no process may be left to record it
-        until(lambda: any(each.first(moment, since) for each in cluster.tail.newest(joined=False).values()), moment, 5,
+        until(lambda: any(each.first(moment, since) for each in cluster.tail.newest(joined=False).values()), moment, seconds,
               interval=0.005)
 
 

@@ -1,12 +1,15 @@
 """A machine without the secret calls every port of the job's launchers, whose memory and descriptors are capped.
 
 It sends noise, plays back what it has overheard, holds thousands of silent calls, and poses as a spare. None of that
-may be answered, cost a process or take much memory, and a host that is lost meanwhile must be replaced."""
+may be answered, cost a process or take much memory, and a host that is lost meanwhile must be replaced.
+
+With the kind every_port it also floods the relays' datagram ports and the metrics, and on each host the port for PMIx."""
 import contextlib
 import pathlib
 import random
 import re
 import resource
+import select
 import socket
 
 from ring.cluster import Cluster, Shape
@@ -17,6 +20,7 @@ from scripted.tap import Tap, listeners
 MIB = 1 << 20
 MEMORY_CAP, DESCRIPTOR_CAP, MOST_GROWTH = 256 * MIB, 1024, 16 * MIB
 SILENT_CALLS = 1500  # to each port of one launcher
+METRICS_PORT, DATAGRAMS = 6000, 20000
 Address = tuple[str, int]
 
 
@@ -38,7 +42,7 @@ class Stranger:
     def doors(self, machine: int) -> list[Address]:
         there, pid = self.cluster.network[machine], self.cluster.launchers[machine].process.pid
         return [(there.address, each.address[1]) for each in listeners(there)
-                if each.kind == "tcp" and each.pid == pid and each.address[0] != "127.0.0.1"]
+                if each.kind == "tcp" and each.pid == pid and each.address[0] != "127.0.0.1" and each.address[1] != METRICS_PORT]
 
     def call(self, kind: str, calls: list[tuple[Address, bytes]]) -> None:
         answers = []
@@ -82,10 +86,27 @@ class Stranger:
                     caller.send(beginning[:self.draws.randrange(96)] * (count % 4 == 0))
             self.cluster.note("flood of silent calls")
 
+    def flood_other_ports(self, held: contextlib.ExitStack, machine: int) -> None:
+        there, pid = self.cluster.network[machine], self.cluster.launchers[machine].process.pid
+        ports = [each for each in listeners(there) if each.pid == pid]
+        local = [(there, each.address) for each in ports if each.kind == "tcp" and each.address[0] == "127.0.0.1"]
+        for door in *local, (self.machine, (there.address, METRICS_PORT)):
+            for count in range(SILENT_CALLS):
+                with contextlib.suppress(ConnectionError):
+                    held.enter_context(connect_from(*door)).send(self.draws.randbytes(self.draws.randrange(5000) * (count % 2)))
+        with self.machine.inside():
+            sender = held.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        for port in (datagram_ports := [each.address[1] for each in ports if each.kind == "udp"]) * DATAGRAMS:
+            sender.sendto(self.draws.randbytes(self.draws.randrange(1 << self.draws.randrange(3, 14))), (there.address, port))
+        self.cluster.note("flood of other ports", found=[len(local), len(datagram_ports)],
+                          was_answered=bool(select.select([sender], [], [], 0.5)[0]))
 
-def deal(cluster: Cluster, draws: random.Random, _kinds: list[str] | None = None) -> None:
+
+def deal(cluster: Cluster, draws: random.Random, kinds: list[str] | None = None) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
     stranger, (target, lost) = Stranger(cluster, draws), draws.sample(range(cluster.shape.hosts), 2)
+    if every_port := "every_port" in (kinds or []):
+        cluster.shape.launcher_options = ["--metrics", f"0.0.0.0:{METRICS_PORT}"]
     tap = Tap(cluster.network[target])
     with tap.socket:
         cluster.start_job(cluster.machines)
@@ -102,6 +123,8 @@ def deal(cluster: Cluster, draws: random.Random, _kinds: list[str] | None = None
     with contextlib.ExitStack() as held:
         for machine in target, cluster.machines[-1]:
             stranger.hold_calls(held, machine, overheard)
+        if every_port:
+            stranger.flood_other_ports(held, target)
         cluster.note("siege", growth=max(peak_memory(pid) - peak for pid, peak in before.items()))
         with cluster.noted("lost host", "all", [lost]):
             cluster.power_off([lost])
@@ -120,6 +143,9 @@ class StrangersJudge(Judge):
             for address, hung_up, heard in note["answers"]:
                 self.require(hung_up and heard <= 4 * CHALLENGE, "Strangers",
                              f"{address} answered {note['kind']} with {heard} bytes; hung up: {hung_up}")
+        for note in self.noted("flood of other ports"):
+            self.require(all(note["found"]), "The audit", f"it missed a port: {note}")
+            self.require(not note["was_answered"], "Strangers", "a datagram was answered")
         for note in self.noted("false spare"):
             ran = any(process.machine == note["machine"] for process in self.processes)
             self.require(note["status"] and not note["files"] and not ran, "Strangers", f"a false spare was let in: {note}")

@@ -104,7 +104,7 @@ class Client {
     must(status);
   }
 
-  void write_result() { recorder_.note("result", "%s", described().c_str()); }
+  void write_result() { recorder_.note("result", "%s", state_.described().c_str()); }
 
  private:
   halyard_checkpoint_info info() const {
@@ -112,11 +112,6 @@ class Client {
     info.size = sizeof info;
     halyard_checkpoint_get_info(checkpoint_, &info);
     return info;
-  }
-
-  std::string described() const {
-    return R"("state":)" + listed(std::array{state_.input, state_.rank, state_.step, state_.sum}) + R"(,"whole":)" +
-           std::to_string(state_.is_whole());
   }
 
   void note_saves() {
@@ -140,7 +135,7 @@ class Client {
     int host = 0;
     halyard_current_host_of(rank_, &host);
     recorder_.note("restored", R"("step":%)" PRIu64 R"(,"origin":%d,"host":%d,%s)", step, info().origin, host,
-                   described().c_str());
+                   state_.described().c_str());
     recorder_.note("running", R"("epoch":%)" PRIu64, ring_.begin());
     for (; !is_over(step); ++step) {
       must(halyard_checkpoint_step(checkpoint_, step));

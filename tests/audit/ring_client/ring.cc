@@ -9,8 +9,6 @@
 namespace audit {
 namespace {
 
-uint64_t value_of(uint64_t input, uint64_t rank, uint64_t step) { return (input * 1000 + rank + 1) * (step + 1); }
-
 template <size_t kWords>
 std::array<uint64_t, kWords> filling_for(uint64_t seed) {
   std::array<uint64_t, kWords> words;
@@ -24,9 +22,15 @@ auto filling_for(const State& state) {
 
 }  // namespace
 
+uint64_t value_of(uint64_t input, uint64_t rank, uint64_t step) { return (input * 1000 + rank + 1) * (step + 1); }
+
 void State::seal() { filling = filling_for(*this); }
 
 bool State::is_whole() const { return filling == filling_for(*this); }
+
+std::string State::described() const {
+  return R"("state":)" + listed(std::array{input, rank, step, sum}) + R"(,"whole":)" + std::to_string(is_whole());
+}
 
 Ring::Ring(Recorder& recorder, halyard_group group, const std::vector<int>& ranks, int rank, bool list_neighbours)
     : recorder_(recorder) {

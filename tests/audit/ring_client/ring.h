@@ -6,11 +6,14 @@
 
 #include <array>
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "../client/recorder.h"
 
 namespace audit {
+
+uint64_t value_of(uint64_t input, uint64_t rank, uint64_t step);
 
 // What a checkpoint keeps.
 struct State {
@@ -18,6 +21,7 @@ struct State {
 
   void seal();
   bool is_whole() const;
+  std::string described() const;  // as fields of a record
 
   uint64_t input, rank, step = 0;
   uint64_t sum = 0;  // of the values that the neighbours have sent

@@ -152,6 +152,7 @@ class Case:
             return self.signal(signal.SIGKILL if how == "kill" else signal.SIGSTOP, [rank]), [rank]
         at = time.time()
         self.job.machines[self.host_of(rank)].filter("drop", "drop")
+        records.note_fault(self.job.folder, {"kind": "cut", "at": at, "in_place": time.time()})
         return at, self.job.ranks_on(self.host_of(rank))
 
     def heal(self, how, rank):
@@ -160,6 +161,7 @@ class Case:
             self.signal(signal.SIGCONT, [rank])
         if how == "cut":
             self.job.machines[self.host_of(rank)].filter()
+            records.note_fault(self.job.folder, {"kind": "heal", "at": at, "in_place": time.time()})
         return at
 
     def require(self, holds, text):

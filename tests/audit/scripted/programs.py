@@ -106,16 +106,20 @@ def write_model(path, speed):
 
 @scripted_case("Seismic")
 def seismic_refusals(case):
+    """Another number of ranks is no reason for one."""
     case.open("", hosts=2, each=1, absent=range(2))
     folder = case.job.folder.resolve()
     model, saving = write_model(folder / "0.raw", 2000), ["--checkpoint-dir", folder / "saved", "--checkpoint-every", 5]
-    case.require(run_alone(case, *model, *saving).returncode == 0, "the model was refused")
+    case.require((alone := run_alone(case, *model, *saving)).returncode == 0, "the model was refused")
     for what, words in (("another model's checkpoints", [*write_model(folder / "1.raw", 2100), *saving]),
                         ("another size's checkpoints", ["--size", "24x24x25", "--steps", 20, *saving]),
                         ("speeds in no known unit", write_model(folder / "odd.raw", 90)),
                         ("a model of no known size", model[:2])):
         case.require(run_alone(case, *words).returncode != 0, f"it accepted {what}")
-    case.require(case.tool("run", "-n", 2, "--", *seismic(case, *model, *saving)).returncode != 0, "it resumed on two ranks")
+    two = case.tool("run", "-n", 2, "--", *seismic(case, *model, *saving))
+    wanted, found = (re.findall(r"checksum.*", run.stdout) for run in (alone, two))
+    case.require(two.returncode == 0 and re.search("resumed at step [1-9]", two.stdout) and wanted and found == wanted,
+                 f"on two ranks it did not resume and give {wanted}: {two}")
     case.job.program = ["sh", "-c", f'exec "$@" --model {folder}/$HALYARD_RANK.raw', "sh", *seismic(case, *model[2:])]
     for host in range(2):
         case.job.launch(host)
