@@ -1,7 +1,7 @@
 """The whole audit. README.md says how to run it.
 
 here     runs every part on this machine, and sums up.
-brief    runs a shorter form of most parts, in about ten minutes on four cores.
+brief    runs a shorter form of most parts, in about thirteen minutes on four cores.
 machine  is started on each of many machines, and runs a series of jobs by the clock.
 judge    judges that series, once every machine's folder has been copied under one."""
 import argparse
@@ -15,6 +15,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from typing import Iterable
 
 import run_stencil
 from harness import sleep_until
@@ -151,10 +152,22 @@ def run_here(options, name, more="", prefix=()):
     return run_part(options, name, [*prefix, *script(*words)], environment)
 
 
-def run_lane(options: argparse.Namespace, half: int, parts: dict[str, str]) -> list[tuple]:
-    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[half::2]))
-    return [run_here(options, name, more, ["taskset", "-c", cores])
-            for name, more in parts.items() if name in (options.parts or PARTS)]
+def run_lane(options: argparse.Namespace, half: int, parts: dict[str, str]) -> dict[str, tuple]:
+    """It runs one part at a time for each two of its cores."""
+    cores, names = sorted(os.sched_getaffinity(0))[half::2], [name for name in parts if name in (options.parts or PARTS)]
+    prefix = ["taskset", "-c", ",".join(map(str, cores))]
+    with ThreadPoolExecutor(max(1, len(cores) // 2)) as pool:
+        return dict(zip(names, pool.map(lambda name: run_here(options, name, parts[name], prefix), names)))
+
+
+def run_brief(options: argparse.Namespace) -> int:
+    """It leaves a summary for tally.py."""
+    with ThreadPoolExecutor(len(LANES)) as pool:
+        results = collections.ChainMap(*pool.map(lambda lane: run_lane(options, *lane), LANES))
+    passed = {name: passed for name, (passed, _) in results.items()}
+    (options.folder / "summary.json").write_text(json.dumps({"seed": options.seed, "passed": passed} | total_of(results.values())))
+    print(f"{sum(passed.values())} of {len(passed)} parts passed")
+    return 0 if all(passed.values()) else 1
 
 
 def run_series(options):
@@ -188,14 +201,18 @@ def judge_series(options, name):
                                           "--spares", int(SERIES[name][0])))
 
 
-def sum_up(results):
+def total_of(results: Iterable[tuple]) -> dict:
     total = {"faults": collections.Counter(), "seen": collections.Counter(), "worst_s": {}}
     for verdict in (verdict for _, verdicts in results for verdict in verdicts):
         total["faults"].update(verdict.get("faults", {}))
         total["seen"].update(verdict.get("seen", {}))
         for name, seconds in verdict.get("worst_s", {}).items():
             total["worst_s"][name] = max(seconds, total["worst_s"].get(name, 0))
-    print(json.dumps(total), flush=True)
+    return total
+
+
+def sum_up(results):
+    print(json.dumps(total_of(results)))
     return 0 if all(passed for passed, _ in results) else 1
 
 
@@ -225,8 +242,7 @@ def main():
     if options.where != "judge":
         subprocess.run(["cmake", "--build", options.build, "--target", "audit_mpi_clients"], check=True, stdout=sys.stderr)
     if options.where == "brief":
-        with ThreadPoolExecutor(len(LANES)) as pool:
-            return sum_up(sum(pool.map(lambda lane: run_lane(options, *lane), LANES), []))
+        return run_brief(options)
     run, names = (run_here, PARTS) if options.where == "here" else (judge_series, SERIES)
     with ThreadPoolExecutor(options.at_once) as pool:
         return sum_up(list(pool.map(lambda name: run(options, name), options.parts or names)))

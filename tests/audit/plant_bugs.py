@@ -58,7 +58,7 @@ BUGS = {
         "fields --trials 4 --kinds calm", "Same bits"),
     "a new cut drops a row of the traces": Bug(
         "src/archive/recut.cc", "!moves.empty() && !state.empty();", "!moves.empty() && state.size() > (ON ? row : 0);",
-        "fields --trials 2 --kinds calm", "Same bits"),
+        "fields --trials 4 --kinds calm", "Same bits"),
     "a rank is left inside MPI": Bug(
         "tools/launcher/world_part.cc", "+ record::kGraceBeforeRestart", "+ (ON ? 3 : 1) * record::kGraceBeforeRestart",
         "openmpi --trials 2 --kinds lost_for_good", "Answer"),

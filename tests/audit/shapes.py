@@ -39,6 +39,8 @@ def judged(options, folder, draws):
     judge = Judge(History.load([folder]))
     verdict = judge.verdict(judge.saved, judge.endings)
     verdict["violations"] += [f"Exit status: {status}"] * (status != 0)
+    is_history_damaged = settings["HALYARD_IMPAIR"].startswith("history")
+    verdict["violations"] += ["Exact: strips failed their checksums"] * (verdict["seen"]["refetched"] > 0 and not is_history_damaged)
     for text in verdict["violations"][:3]:
         print(f"{folder.name}, {ranks} ranks, {settings}, {arguments}: {text}", flush=True)
     return verdict

@@ -9,7 +9,6 @@ import pathlib
 import random
 import re
 import resource
-import select
 import socket
 
 from ring.cluster import Cluster, Shape
@@ -98,8 +97,10 @@ class Stranger:
             sender = held.enter_context(socket.socket(type=socket.SOCK_DGRAM))
         for port in (datagram_ports := [each.address[1] for each in ports if each.kind == "udp"]) * DATAGRAMS:
             sender.sendto(self.draws.randbytes(self.draws.randrange(1 << self.draws.randrange(3, 14))), (there.address, port))
-        self.cluster.note("flood of other ports", found=[len(local), len(datagram_ports)],
-                          was_answered=bool(select.select([sender], [], [], 0.5)[0]))
+        self.cluster.note("flood of other ports", found=[len(local), len(datagram_ports)])
+        sender.settimeout(0.5)
+        with contextlib.suppress(socket.timeout):
+            self.cluster.note("answer to a datagram", bytes=len(sender.recv(1 << 16)))
 
 
 def deal(cluster: Cluster, draws: random.Random, kinds: list[str] | None = None) -> None:
@@ -145,7 +146,7 @@ class StrangersJudge(Judge):
                              f"{address} answered {note['kind']} with {heard} bytes; hung up: {hung_up}")
         for note in self.noted("flood of other ports"):
             self.require(all(note["found"]), "The audit", f"it missed a port: {note}")
-            self.require(not note["was_answered"], "Strangers", "a datagram was answered")
+        self.require(not self.noted("answer to a datagram"), "Strangers", "a datagram was answered")
         for note in self.noted("false spare"):
             ran = any(process.machine == note["machine"] for process in self.processes)
             self.require(note["status"] and not note["files"] and not ran, "Strangers", f"a false spare was let in: {note}")
