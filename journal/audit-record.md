@@ -309,7 +309,7 @@ so these further trials used a copy of the scripts that leaves them on. They too
 
 ## With relays, fields and MPI
 
-`campaign.py brief` ran once at 1c9d6b01 with `--seed 717000000`, on four cores of a machine whose others ran the test suite. **Of 33 parts, 25 passed.** It dealt 1,735 faults, and checked 1.45 million puts,
+`campaign.py brief` ran once with `--seed 717000000`, on four cores of a machine whose others ran the test suite. **Of 33 parts, 25 passed.** It dealt 1,735 faults, and checked 1.45 million puts,
 12,595 saves, 474 restores within the level, 719 exit statuses and 706 tasks. It saw no wrong byte, no wrong state, no lost checkpoint, no false success and no hang.
 
 | Part | What failed | Class |
@@ -336,7 +336,7 @@ One side and Ending held in this run. They are listed as broken for known defect
 
 ## After the wait for other objects' layouts
 
-`campaign.py brief` ran once at 040893f9 with `--seed 269000000`, on four cores of a machine whose others ran the test suite. **Of 33 parts, 27 passed,** and none was run again. It dealt 1,797 faults, and checked
+`campaign.py brief` ran once with `--seed 269000000`, on four cores of a machine whose others ran the test suite. **Of 33 parts, 27 passed,** and none was run again. It dealt 1,797 faults, and checked
 1.45 million puts, 11,631 saves, 458 restores within the level, 760 exit statuses and 772 tasks. It saw no wrong byte, no wrong state, no lost checkpoint and no false success. No row of the promises changes.
 
 | Part | What failed | Class |
@@ -350,15 +350,56 @@ One side and Ending held in this run. They are listed as broken for known defect
 | `scripted` | `python_drills-3` ran out of its 75 s. Its ranks took 48 s to start, as did two other Python jobs, and then spent the rest in `views`. With a failure timeout of 1 s, a cut was answered 0.03 s late. | As before: **unexplained.** The records cannot tell starved cores from a hang. |
 | `scripted` | In `failure_in_finalize-cut-late` two ranks were answered after 3.19 s. In `cut_before_init-0-brief` a cut of nominally 1.5 s ended the job; its real length is not recorded. | **New, and unexplained.** Starved cores are likely, but not shown. |
 
-The wait itself (a6a19d09) was read, and no case was found in which it hangs or picks another checkpoint. A closed incarnation is answered ahead of it. These limits are from reading alone:
+The wait itself was read, and no case was found in which it hangs or picks another checkpoint. A closed incarnation is answered ahead of it. These limits are from reading alone:
 
 - The 5 s are for each request. A resumption on other ranks asks for parts one after another, so it can wait for as long as another object's layout takes, even a foreign one's.
 - A restart waits too, but only while an earlier job's object still has no layout.
 - A group that starts afresh does not wait, and one with a copy in a shared directory waits for 0.5 s. Their saves can still find a small disk full.
 
+## The unexplained failures were the audit's own
+
+Both runs above had scripted cases that stalled or were answered late. `core_monitor.py` now reads how long each thread was ready and had no core. With nothing else changed, the scripted lane and the lane of
+short trials ran again on their two cores, with `--seed 1301000000`. Eleven cases failed before that run was stopped. In every one a thread had waited 9 to 13 s for a core, and had run for under 0.1 s meanwhile.
+The Python stall came too: a rank of `python_drills-3` waited 30 s of its 37, and ran for 0.6 s. So it was starved, and not hung. Healing a cut took the harness up to 4.4 s, so a cut of nominally 1.5 s could be a real failure.
+Making one took up to 0.18 s, which counts against the 3 s, and is about what the answer of 3.19 s was late by. The old records are gone, so those three are explained by their likeness to these.
+
+The short trials gave each launcher a session of its own. With `sched_autogroup_enabled`, Linux shares a core out among sessions first, so dozens of them stood against one that held every scripted job, the harness, and the
+rest of the machine's work. Beside three busy processes, a fourth got 25% of a core if they were in its session, and 0.4% if each had its own.
+Without those sessions, and with the same load, every scripted case passed. No limit was changed.
+
+| Other repair | Why it is as strict |
+|---|---|
+| `seismic_refusals` no longer demands a refusal on two ranks | It demands a resumption there, with the same checksum. |
+| Racing threads' traces may have gaps | They still may not repeat or go back, and new cases with one thread allow no gap. |
+| `forged_page_of_another_user` gives `top` 5 s to hear from other hosts | It must still show every true rank. The manual names that option for a host that is slow to answer. |
+| `lives` finds unreadable files again by inode | The judge is the same. |
+| `storms` does not start again a launcher that exited with 0, if the storm hits every host | The judge is the same. To start them all would be a new job. |
+
+## Fields, MPI and lost relays
+
+These were the first trials of the new campaigns, apart from one or two of each that tried the scripts.
+
+| Trials | First seed | What they saw | Result |
+|---|---|---|---|
+| 18 of `fields` | 400 | 55 resumptions on other ranks, 35 faults in them, 679 boxes of cells | No wrong bit. In 401 and 404 the audit shrank a job to one host with spares, which the launcher refuses. Alone with an empty disk, the host of 401 began at step 0. Such trials now keep two hosts. |
+| 16 of `openmpi` | 200 | 47 restarts, 18 lost hosts | All passed. The longest wait inside MPI was 3.75 s, where the manual allows 4.5. |
+| 12 of `mpich` | 300 | 37 restarts, 12 lost hosts | The same. Its messages go through shared memory, so only Halyard meets the cuts. |
+| 18 of `lost-relays` | 500 | 36 faults of a relay at work, 2.1 million strips | All passed. The 18 faults that spared its ranks cost no restart, and each pair went back to the direct route. |
+
+## The latest run
+
+`campaign.py brief` ran once with `--seed 1402000000`. **Of 37 parts, 34 passed.** It dealt 1,870 faults, and checked 973,703 puts,
+10,023 saves, 408 restores within the level, 812 exit statuses and 710 tasks.
+
+| Part | What failed | Class |
+|---|---|---|
+| `two faults` | Rank 7 was in a short pause when rank 6 failed, and was killed with no error. | Known defect |
+| `local directories` | A refused job of another size changed the files. | Known defect |
+| `strangers` | The new flood of other ports gave `select` too high a descriptor. With that mended, the same seeds passed. | The audit's mistake |
+
 ## What the judges can see
 
-`tests/audit/plant_bugs.py` puts these bugs into a copy of the launcher. The same trials raised no such objection without the bug.
+`tests/audit/plant_bugs.py` puts these bugs into a copy of the launcher and the library. The same trials raised no such objection without the bug.
 
 | Planted bug | Trials that objected |
 |---|---|
@@ -370,6 +411,11 @@ The wait itself (a6a19d09) was read, and no case was found in which it hangs or 
 | A failure restarts other tasks too | 2 of 2 |
 | A pool forgets the tasks that are done | 1 of 4 |
 | Any proof of the secret is believed | 1 of 1 |
+| A resumption on other ranks drops the ghost cells beyond the grid | 4 of 4 |
+| It drops the last row of the receivers' traces | 1 of 2 |
+| A rank that waits inside MPI is left for three times as long | 2 of 2 |
+| PMI gives the keys of the first incarnation | 2 of 2 |
+| A pair of hosts tries only one relay | 2 of 2 |
 
 No bug was planted in the data path. Its judges are given doctored records in `make test`.
 
