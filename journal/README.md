@@ -4,7 +4,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 written. What the code does now is in [docs/](../docs), starting with [the architecture](../docs/architecture.md).
 
 [bugs/](bugs/README.md) has a page for each bug, fixed or open, and [cost-of-the-fixes](cost-of-the-fixes.md) what the fixes cost together.
-Those fixes were gathered into a few commits after 1ca4a8b, so a later commit that a page names may not be in the history.
+Those fixes were gathered into a few commits after 1ca4a8b, and so was most of the work after d20d084. Where the code that was measured has no commit, its page says in words which it was.
 
 Version 0.2 replaced recovery in place with a restart of every rank. The first table explains that design. Entries that speak of replacements, joining or `halyard_recover`
 describe the old one, which commit d20d084 has.
@@ -164,4 +164,12 @@ describe the old one, which commit d20d084 has.
 
 ## Code that is not in the product
 
-`trials/` has patches of designs that lost, which their entries name.
+`trials/` has patches of designs that lost. Two were made against code that is not in the history, so read those, or apply them with `git apply --reject`.
+
+| Patch | Its entry | Applies to release 0.2 |
+|---|---|---|
+| [deputies](trials/deputies.patch) | [restart-at-size](restart-at-size.md) | No: four files of `tools/launcher/record` have changed |
+| [shots-on-own-ranks](trials/shots-on-own-ranks.patch) | [lock-step](lock-step.md) | No: three files of `examples/seismic` have changed |
+| [ring-that-copies](trials/ring-that-copies.patch) | [slow-calls](slow-calls.md) | Yes |
+| [solver-timing](trials/solver-timing.patch), [stencil-variants](trials/stencil-variants.patch) | [seismic-kernel](seismic-kernel.md) | Yes |
+| [three-axes](trials/three-axes.patch) | [save-cost](save-cost.md) | Yes |

@@ -20,10 +20,10 @@ All were on six cores, with 18 to 56 lanes, and mostly beside each other. A shor
 | Short jobs | 120000 | 2,000 | | none |
 | **Short jobs, with all fixes** | 300000 | 10,800 | | **none** |
 | **Life, with all fixes** | 400000 | 170 | 2,234 | **none** |
-| Short jobs, at e7b98788 | 500000 | 3,000 | | none |
-| Life, at e7b98788 | 600000 | 80 | 1,052 | none |
+| Short jobs, on later code | 500000 | 3,000 | | none |
+| Life, on later code | 600000 | 80 | 1,052 | none |
 
-The two in bold ran at f9777db8. A fault struck 10,277 of the 10,800 jobs, and 1,874 of them twice; the others ended first. There were 2,500 drains, 2,433 cuts, 2,427 notices and shutdowns, 2,412 pauses and 2,379 kills.
+In the two in bold, a fault struck 10,277 of the 10,800 jobs, and 1,874 of them twice; the others ended first. There were 2,500 drains, 2,433 cuts, 2,427 notices and shutdowns, 2,412 pauses and 2,379 kills.
 
 | How they ended | Jobs |
 |---|--:|

@@ -1,12 +1,12 @@
 # What the fixes cost together
 
-Each page of [bugs/](bugs/README.md) has its own fix's cost. This one compares 1ca4a8b with 4156702.
+Each page of [bugs/](bugs/README.md) has its own fix's cost. This one compares 1ca4a8b with the code after those fixes, which came before d20d084 and has no commit of its own.
 
 ## Speed
 
 The two were timed in turn, five times each, on one virtual machine of 32 cores. The figures are medians, with their ranges.
 
-| With 8 ranks | 1ca4a8b | 4156702 | |
+| With 8 ranks | 1ca4a8b | With the fixes | |
 |---|--:|--:|---|
 | `bench halo`, shared memory, steps a second | 13,152 (12,321-13,633) | 11,109 (10,407-11,643) | **16% fewer** |
 | `bench halo`, TCP, steps a second | 3,640 (2,984-3,724) | 3,298 (3,093-3,407) | 9% fewer, though the ranges overlap |
@@ -16,7 +16,7 @@ The two were timed in turn, five times each, on one virtual machine of 32 cores.
 | The same, saving every 100 steps, s | 3.7 (3.4-5.2) | 4.2 (3.1-4.6) | within the noise |
 | The same, with a crash and its recovery, s | 3.9 (3.4-5.3) | 4.3 (3.3-5.4) | within the noise |
 
-The machine was noisy, so the seismic rows would hide a change of a third. Earlier series, at a9ecde3 and 4fb2717, gave 19 and 14% fewer steps in the first row, and 7 and 6% in the second. The halo object now
+The machine was noisy, so the seismic rows would hide a change of a third. Two earlier series, with only some of the fixes, gave 19 and 14% fewer steps in the first row, and 7 and 6% in the second. The halo object now
 [copies each strip twice more](bugs/kept-halo-pointers.md), which is the likely cause. The grid object, which the seismic example uses, does not.
 
 The same comparison, after the fixes of what the testers found, gave 10% fewer steps over shared memory (9,619 against 10,679) and 3% fewer over TCP (3,080 against 3,189). The ranges overlapped, and the seismic runs varied threefold.

@@ -156,7 +156,7 @@ typedef enum halyard_origin {
   HALYARD_ORIGIN_START = 0, /* nothing had been saved yet */
   HALYARD_ORIGIN_MEMORY,
   HALYARD_ORIGIN_DIRECTORY,
-  HALYARD_ORIGIN_LOST /* too many shards were lost, or every member that knew of a checkpoint has failed */
+  HALYARD_ORIGIN_LOST /* a checkpoint had been saved, but too much of it is missing or damaged */
 } halyard_origin;
 
 /* Set `size` before the call. */
@@ -168,7 +168,7 @@ typedef struct halyard_checkpoint_info {
   int hosts_lost;          /* how many hosts it can lose with a majority of the job left; 0 for a group on one host */
   int ranks_lost;          /* how many processes it can lose, on hosts that stay */
   int in_directory;        /* whether it is in the directory too */
-  uint64_t failures;       /* failures that the group has recovered from; drains do not count */
+  uint64_t failures;       /* failures after which the ranks have started again; drains do not count */
   double cost_seconds;     /* how much a checkpoint delays the work */
   double save_seconds;     /* how long the latest one took in the background */
   double interval_seconds; /* the interval that the library has chosen, or would choose */

@@ -28,7 +28,7 @@ Now and then one pair of four missed the cut behind a long queue, because [its p
 |---|--:|--:|--:|--:|
 | No trials | 752 | 220 | 0 | 1.4 s |
 | Trials | 784 | 341 | 1 | 1.2 s |
-| Trials, later, at 9509764 | 400 | 0 | 0 | |
+| Trials, on later code | 400 | 0 | 0 | |
 
 That one rank was not behind the queue, sent no data through it, and was silent even to the three ranks beside it, for 2.3 s. Within the same minute, plain TCP streams between other namespaces failed for want of ARP, as the machine started
 thousands of processes. So it seems to have been paused; the test now prints each rank's error, which would say so. The rule itself was attacked with 22 floods of other sizes, at 50 to 600 Mbit/s, where a queue can drain between a trial's packets.

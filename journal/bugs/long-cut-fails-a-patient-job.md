@@ -5,7 +5,7 @@
 With `HALYARD_FAILURE_TIMEOUT` at `60s` or `off`, a host was cut off for 35 s, and the job ended just after the cut had healed. Every rank finalized well. But every launcher exited with 1,
 and said that it had lost a host before its ranks were known to have ended well (P46, P95).
 
-**How it showed.** `tests/audit/run_scripted.py FOLDER --cases 'launchers_are_as_patient-*-cut'`, at `26fcb2a`: in three runs of four.
+**How it showed.** `tests/audit/run_scripted.py FOLDER --cases 'launchers_are_as_patient-*-cut'`, with recovery in place: in three runs of four.
 
 **Cause.** The launchers' limits did not follow the setting. A caller gave its hub up after 20 s of silence, and a hub its caller after 30 s, and each counted the other as lost 1.5 s later.
 The job then failed if it ended before the next call came through.

@@ -12,7 +12,7 @@
 
 On cores with many busy ranks the answer can also be late after the verdict, since [the caller's threads wait for a core](../late-answers.md#tracing-the-last-half-second). That has no test.
 The audit's `full link`, with 12 ranks on three cores, answered within 2.36 s in two runs, and within 3.56 s in one that shared those cores with other tests.
-At 59637e2 it was run ten times, with seeds 3001 to 3010, two at a time on four cores. All 130 faults passed. Each run's slowest answer took 2.35 to 2.48 s, so the slowest of all was **2.48 s**.
+Later, still with recovery in place, it was run ten times, with seeds 3001 to 3010, two at a time on four cores. All 130 faults passed. Each run's slowest answer took 2.35 to 2.48 s, so the slowest of all was **2.48 s**.
 
 Both late answers were tried. With six lost pings enough, the starved sender was in time, and so was a false verdict in `Pings.OfAStarvedProcessAreTooFewToMakeAStall`. With the peer's packets ignored under congestion, the cut in one direction
 was in time, and a link that still passed some of TCP's packets became a cut, in `Pings.BehindAFullLinkMakeNoStallWhileThePeersMachineIsHeard`. On real processes the second also made a stall of 1.3 to 1.6 s

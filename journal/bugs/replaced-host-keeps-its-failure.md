@@ -5,7 +5,7 @@
 A host was cut off, and a spare took its ranks. The cut healed, and the job ended well 2 or 3 s later. The launcher of the host that was replaced then exited with 1,
 and named the failure of one of its old ranks. The others exited with 0, and every result was right. All should have the job's status (P96).
 
-**How it showed.** In the audit's *cuts* at `26fcb2a`, on busy cores: `tests/audit/run_ring.py cuts FOLDER --seed 32000018`, and `32000135`. Those seeds seldom show it.
+**How it showed.** In the audit's *cuts*, with recovery in place, on busy cores: `tests/audit/run_ring.py cuts FOLDER --seed 32000018`, and `32000135`. Those seeds seldom show it.
 
 **Cause.** A hub tells a launcher that calls again at once that the job has finalized. The new placement has to be asked for, and comes a round trip later, if anyone is left to give it.
 In between, the launcher took its ranks, which had failed or were still joining, for ones that could no longer be replaced, and ended.

@@ -79,9 +79,9 @@ void parse_compress(Settings& settings, Text text) {
 }
 
 constexpr SettingInfo kTable[] = {
-    {"HALYARD_PATHS", "shm,tcp", "which kinds of path may be used; tcp alone sends same-host traffic through TCP too",
+    {"HALYARD_PATHS", "shm,tcp", "whether to use shared memory and TCP; tcp alone sends same-host traffic by TCP too",
      parse_paths},
-    {"HALYARD_TCP_PATHS", "2", "TCP paths kept open to each peer; there is at least one for each interface",
+    {"HALYARD_TCP_PATHS", "2", "TCP connections kept open to each peer; there is at least one for each interface",
      [](Settings& s, Text text) { s.tcp_paths = parse_integer(text, 1, 4); }},
     {"HALYARD_SHORT_RTO", "on", "shorten TCP's minimum retransmit timeout, on kernels that allow it",
      [](Settings& s, Text text) { s.short_rto = parse_switch(text); }},
@@ -110,18 +110,17 @@ constexpr SettingInfo kTable[] = {
      "4 or 6: which to use where an interface or the rendezvous's name has both; auto follows the rendezvous, or "
      "takes 4",
      parse_ip_version},
-    {"HALYARD_PORTS", "any", "the ports that ranks may listen on, TCP and UDP, such as 9000-9999", parse_ports},
+    {"HALYARD_PORTS", "any", "the TCP and UDP ports for ranks and launchers, such as 9000-9999", parse_ports},
     // Shows on one machine how a program bears a bad network; that gain has no figure. Off because it harms on purpose:
     // drop=0.001,dup=0.001,jitter=2ms,reset=0.0001 took 64 KiB puts from 11,100 a second to 4,420, on a busy machine.
     // Turn it on only in tests. See journal/receiver-applied-signal.md.
     {"HALYARD_IMPAIR", "",
-     "inject faults into the frames on every path: drop=0.001,dup=0.001,delay=200us,jitter=2ms,reset=0.0001,seed=7; "
+     "inject faults into the traffic between ranks: drop=0.001,dup=0.001,delay=200us,jitter=2ms,reset=0.0001,seed=7; "
      "history=0.01 damages compression histories",
      parse_impairment},
     {"HALYARD_HEAP_SIZE", "auto",
      "the size of the symmetric heap, of which only touched pages cost memory; auto is 8GiB, or less under ulimit -v "
-     "or "
-     "-f",
+     "or -f",
      [](Settings& s, Text text) { s.heap_bytes = text == "auto" ? 0 : parse_size(text); }},
     {"HALYARD_ARENA_SIZE", "auto",
      "the size of the memory that groups, halo objects and checkpoints share; auto is 16GiB, or less under those "
@@ -141,12 +140,12 @@ constexpr SettingInfo kTable[] = {
      "if longer than the failure timeout, how long a peer may take to answer at first, whatever holds it up",
      [](Settings& s, Text text) { s.first_contact_timeout = parse_duration(text); }},
     {"HALYARD_STARTUP_TIMEOUT", "60s",
-     "the deadline for start-up, for opening paths in set-up calls, and for a new group to meet",
+     "the deadline for start-up, for connecting in set-up calls, and for a new group to meet",
      [](Settings& s, Text text) { s.startup_timeout = parse_duration(text); }},
     {"HALYARD_REJOIN_TIMEOUT", "900s",
      "how long a launcher that is cut off from a job with restarts keeps trying to return to it, as a spare",
      [](Settings& s, Text text) { s.rejoin_timeout = parse_duration(text); }},
-    {"HALYARD_GRACE", "10s", "how long the launcher lets the survivors of a failure run before it ends them",
+    {"HALYARD_GRACE", "10s", "how long the survivors may run after a failure that ends the job",
      [](Settings& s, Text text) { s.grace = parse_duration(text); }},
     {"HALYARD_SECRET", "", "the job's key; the launcher makes one for a job on one machine",
      [](Settings& s, Text text) {
@@ -163,7 +162,7 @@ constexpr SettingInfo kTable[] = {
     {"HALYARD_STATUS_PORT", "", "set by the launcher: the port on which it shows its ranks to halyard top and why",
      [](Settings& s, Text text) { s.status_port = parse_integer(text, 0, UINT16_MAX); }},
     {"HALYARD_WARNED_OF", "", "set by the launcher: the misspelt settings that it has already warned of", nullptr},
-    {"HALYARD_RANK", "", "set by the launcher in each process", nullptr},
+    {"HALYARD_RANK", "", "set by the launcher: the process's rank", nullptr},
     {"HALYARD_TASK", "", "set by the launcher in a job of tasks: the task's number, by which its checkpoints are known",
      [](Settings& s, Text text) {
        if (!text.empty()) s.task = parse_integer(text, 0, UINT32_MAX);
