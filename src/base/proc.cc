@@ -47,13 +47,21 @@ std::optional<KernelStatus> kernel_status_of(pid_t pid) {
                       number(kTerminal) != 0};
 }
 
-std::vector<pid_t> threads_of(pid_t pid) {
-  std::vector<pid_t> threads;
-  const std::unique_ptr<DIR, int (*)(DIR*)> folder(opendir(fmt::format("/proc/{}/task", pid).c_str()), closedir);
+std::vector<int> numbers_in_folder(const char* path) {
+  std::vector<int> numbers;
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder(opendir(path), closedir);
   while (const dirent* entry = folder ? readdir(folder.get()) : nullptr)
-    if (entry->d_name[0] != '.') threads.push_back(std::atoi(entry->d_name));
-  return threads;
+    if (entry->d_name[0] >= '0' && entry->d_name[0] <= '9') numbers.push_back(std::atoi(entry->d_name));
+  return numbers;
 }
+
+std::string host_name() {
+  std::array<char, 256> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+std::vector<pid_t> threads_of(pid_t pid) { return numbers_in_folder(fmt::format("/proc/{}/task", pid).c_str()); }
 
 // A thread has its process's name unless it was given another.
 std::vector<pid_t> program_threads_among(pid_t pid, std::vector<pid_t> threads) {

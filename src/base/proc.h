@@ -1,4 +1,4 @@
-// What /proc says about a process.
+// What /proc says about a process, and about this machine.
 #pragma once
 
 #include <sys/types.h>
@@ -26,6 +26,11 @@ std::string read_proc_file(pid_t pid, const char* name);
 
 // From /proc/PID/stat, which a process has until it has been reaped. Nothing if that cannot be read.
 std::optional<KernelStatus> kernel_status_of(pid_t pid);
+
+// The entries of a folder of /proc whose names are numbers: processes, threads or descriptors.
+std::vector<int> numbers_in_folder(const char* path);
+
+std::string host_name();
 
 // Empty if the process has gone.
 std::vector<pid_t> threads_of(pid_t pid);

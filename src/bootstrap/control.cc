@@ -1,13 +1,12 @@
 #include "bootstrap/control.h"
 
-#include <dirent.h>
 #include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
-#include <cstdlib>
-#include <memory>
+#include <tuple>
 
+#include "base/proc.h"
 #include "path/secret.h"
 #include "path/sockets.h"
 
@@ -46,10 +45,8 @@ void name_control_socket(const Fd& launchers_end) {
 }
 
 Fd find_control_socket() {
-  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir("/proc/self/fd"), closedir);
-  while (const dirent* entry = listing ? readdir(listing.get()) : nullptr)
-    if (const int descriptor = static_cast<int>(std::strtol(entry->d_name, nullptr, 10)); is_control_socket(descriptor))
-      return Fd(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+  for (const int descriptor : numbers_in_folder("/proc/self/fd"))
+    if (is_control_socket(descriptor)) return Fd(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
   return {};
 }
 

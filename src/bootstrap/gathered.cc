@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/digest.h"
+#include "base/proc.h"
 #include "bootstrap/sources.h"
 #include "path/handshake.h"
 #include "path/interfaces.h"
@@ -40,9 +41,7 @@ std::string first_line_of(const std::string& path) {
 
 // Ranks share a host if they can see each other's processes and local sockets.
 uint64_t identify_host() {
-  char name[HOST_NAME_MAX + 1]{};
-  gethostname(name, HOST_NAME_MAX);
-  std::string identity = name + first_line_of("/proc/sys/kernel/random/boot_id");
+  std::string identity = host_name() + first_line_of("/proc/sys/kernel/random/boot_id");
   for (const char* space : {"/proc/self/ns/pid", "/proc/self/ns/net"})
     if (struct stat facts{}; stat(space, &facts) == 0) identity += fmt::format(" {}", facts.st_ino);
   return digest(std::as_bytes(std::span(identity)));

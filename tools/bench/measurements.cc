@@ -1,8 +1,8 @@
 #include "bench/measurements.h"
 
-#include <filesystem>
 #include <fstream>
 
+#include "base/proc.h"
 #include "bench/worker.h"
 
 namespace halyard::bench {
@@ -15,12 +15,6 @@ uint64_t anonymous_bytes() {
   for (std::string word; status >> word;)
     if (word == "RssAnon:") status >> kibibytes;
   return kibibytes << 10;
-}
-
-uint64_t open_descriptors() {
-  std::error_code ignored;
-  const std::filesystem::directory_iterator listing("/proc/self/fd", ignored);
-  return std::max<int64_t>(std::distance(listing, {}) - 1, 0);  // less the listing's own
 }
 
 }  // namespace
@@ -40,7 +34,7 @@ void Measurements::read_process() {
   hedges = counter("hedges");
   probes = counter("probes");
   private_bytes = anonymous_bytes();
-  descriptors = open_descriptors();
+  descriptors = std::max<size_t>(numbers_in_folder("/proc/self/fd").size(), 1) - 1;  // less the listing's own
 }
 
 Measurements& Measurements::operator+=(const Measurements& other) {

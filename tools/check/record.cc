@@ -198,21 +198,9 @@ RecordFile::RecordFile(const fs::path& path)
     : file_(Fd::checked(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), "create a record")) {}
 
 void RecordFile::append(const Entry& entry) { write(bytes_of(entry)); }
-
-void RecordFile::append(const Event& event) {
-  const std::string line = line_of(event);
-  write(std::as_bytes(std::span(line)));
-}
-
-void RecordFile::append(const Fault& fault) {
-  const std::string line = line_of(fault);
-  write(std::as_bytes(std::span(line)));
-}
-
-void RecordFile::append(const DiskWait& wait) {
-  const std::string line = json(wait).dump() + '\n';
-  write(std::as_bytes(std::span(line)));
-}
+void RecordFile::append(const Event& event) { write(line_of(event)); }
+void RecordFile::append(const Fault& fault) { write(line_of(fault)); }
+void RecordFile::append(const DiskWait& wait) { write(json(wait).dump() + '\n'); }
 
 void RecordFile::write(ByteView item) {
   while (!item.empty()) {

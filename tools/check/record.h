@@ -203,6 +203,7 @@ class RecordFile {
 
  private:
   void write(ByteView item);
+  void write(std::string_view line) { write(std::as_bytes(std::span(line))); }
 
   Fd file_;
 };

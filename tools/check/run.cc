@@ -10,6 +10,7 @@
 #include <cstdlib>
 
 #include "base/error.h"
+#include "base/proc.h"
 #include "base/text.h"
 #include "check/batch.h"
 #include "check/injector.h"
@@ -58,8 +59,7 @@ std::vector<Step> complete_workload(Options& options) {
   if (workload.strip_bytes < 64 || workload.strip_bytes > 256 * kMiB || workload.state_bytes < 64)
     fail(HALYARD_INVALID_ARGUMENT, "--strip-bytes must be from 64 to 256MiB, and --state-bytes at least 64");
   workload.launcher_id = Random{static_cast<uint64_t>(unix_now() * 1e6), static_cast<uint64_t>(getpid())}.next();
-  if (std::array<char, 256> name{}; workload.machine.empty() && gethostname(name.data(), name.size() - 1) == 0)
-    workload.machine = name.data();
+  if (workload.machine.empty()) workload.machine = host_name();
   if (options.faults.empty()) options.faults = default_fault_kinds(workload.load);
 
   std::vector<Step> schedule = draw_schedule(workload, job.ranks, options.faults);

@@ -25,9 +25,7 @@ std::pair<CLI::App*, Options*> add_benchmark(CLI::App& bench, Invocation invocat
   const auto options = std::make_shared<Options>();
   CLI::App* command = bench.add_subcommand(name, help);
   add_job_options(*command, common->job);
-  // Gives a script fields to read; that gain has no figure. Off because people read the text. Turn it on in scripts. No
-  // journal entry covers it.
-  command->add_flag("--json", common->json, "Print the result as a last line of JSON");
+  add_json_flag(*command, common->json, "Print the result as a last line of JSON");
   command->add_option("--launched-at", common->launched_unix)->group("");
   // Not for users: the launcher passes it to the ranks when its own output is a terminal, which they cannot see. It has
   // no gain to measure, and no journal entry.

@@ -88,9 +88,7 @@ void halyard::add_check_command(CLI::App& app, int& exit_status) {
       ->type_name("KIND,...")
       ->delimiter(',')
       ->check(CLI::IsMember(kinds).description(""));
-  // Gives a script fields to read; that gain has no figure. Off because people read the text. Turn it on in scripts. No
-  // journal entry covers it.
-  command.add_flag("--json", options->json, "Print the result as a last line of JSON");
+  add_json_flag(command, options->json, "Print the result as a last line of JSON");
   command.add_option("--records", options->workload.records, "Keep this host's records in an empty folder")
       ->type_name("DIR");
   command.add_option("--judge", options->records_to_judge, "Run nothing, and judge these records and *.faults files")

@@ -40,9 +40,7 @@ void halyard::add_inspect_commands(CLI::App& app, int& exit_status) {
   top->add_option_function<std::string>(
          "--sort", [=](const std::string& name) { options->order = orders.at(name); }, "The order of the ranks")
       ->check(CLI::IsMember(orders));
-  // Gives a script fields to read; that gain has no figure. Off because people read the text. Turn it on in scripts. No
-  // journal entry covers it.
-  top->add_flag("--json", options->json, "Print each sample as one line of JSON");
+  add_json_flag(*top, options->json, "Print each sample as one line of JSON");
   top->footer("Examples:\n  halyard top\n  halyard top --json --count 0 --interval 10s >job.log");
   top->callback([=] { run_top(*options); });
 
@@ -52,9 +50,7 @@ void halyard::add_inspect_commands(CLI::App& app, int& exit_status) {
   // the cause. Turn it on when the short answer leaves out a rank that you suspect. No journal entry covers the switch;
   // journal/late-rank.md says how the cause is found.
   why->add_flag("--all", options->all, "List every wait, and not only those nearest to the cause");
-  // Gives a script fields to read; that gain has no figure. Off because people read the text. Turn it on in scripts. No
-  // journal entry covers it.
-  why->add_flag("--json", options->json, "Print one line of JSON");
+  add_json_flag(*why, options->json, "Print one line of JSON");
   why->footer(
       fmt::format("It exits with {} if it finds a certain deadlock.\nExample:\n  halyard why", kDeadlockStatus));
   why->callback([=, &exit_status] { exit_status = run_why(*options); });

@@ -4,22 +4,10 @@
 
 #include <algorithm>
 
-#include "base/error.h"
 #include "base/text.h"
 #include "launcher/slurm.h"
 
 namespace halyard {
-namespace {
-
-Duration parse_notice(const std::string& text) {
-  try {
-    return parse_duration(text);
-  } catch (const Error& error) {
-    throw CLI::ValidationError("--notice", error.what());
-  }
-}
-
-}  // namespace
 
 void add_job_options(CLI::App& command, JobOptions& options) {
   command.add_option("-n,--ranks,--np", options.ranks, "How many ranks the whole job has; -np works too")
@@ -32,10 +20,8 @@ void add_job_options(CLI::App& command, JobOptions& options) {
       .add_option("--restarts", options.restarts,
                   "After a failure start every rank again, up to K times in a row with no new checkpoint")
       ->type_name("K");
-  command
-      .add_option_function<std::string>(
-          "--notice", [&options](const std::string& text) { options.notice = parse_notice(text); },
-          "How long this machine lives after SIGTERM; 30s by default")
+  add_parsed(command, "--notice", options.notice, parse_duration,
+             "How long this machine lives after SIGTERM; 30s by default")
       ->type_name("TIME");
   // Gains up to 13% on a crowded machine over shared memory, but nothing once ranks are shuffled and uneven. Off
   // because the paced exchange over TCP took 29% more CPU, and because it confines a rank's threads and puts two jobs

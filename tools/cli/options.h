@@ -17,6 +17,10 @@ void add_job_options(CLI::App& command, JobOptions& options);
 // `per_host_options` names such options of this subcommand. Hidden ones are left out too.
 std::string describe_work(const CLI::App& command, std::vector<std::string> per_host_options);
 
+// Gives a script fields to read; that gain has no figure. Off because people read the text. Turn it on in scripts. No
+// journal entry covers it.
+inline void add_json_flag(CLI::App& command, bool& json, const char* help) { command.add_flag("--json", json, help); }
+
 // An option that one of the library's own parsers reads.
 template <typename T>
 CLI::Option* add_parsed(CLI::App& command, const char* name, T& value, auto parse, const std::string& help) {

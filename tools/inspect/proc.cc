@@ -1,24 +1,12 @@
 #include "inspect/proc.h"
 
-#include <dirent.h>
 #include <fmt/format.h>
 
-#include <charconv>
-#include <memory>
+#include <cstdlib>
 
 #include "base/text.h"
 
 namespace halyard::inspect {
-namespace {
-
-// -1 unless the text starts with one.
-int64_t number_in(std::string_view text) {
-  int64_t number = -1;
-  std::from_chars(text.data(), text.data() + text.size(), number);
-  return number;
-}
-
-}  // namespace
 
 std::optional<KernelStatus> read_process(pid_t pid) {
   std::optional<KernelStatus> facts = kernel_status_of(pid);
@@ -42,7 +30,7 @@ pid_t launcher_above(pid_t pid) {
 pid_t inner_pid(pid_t pid) {
   const std::string text = read_proc_file(pid, "status");
   for (const std::string_view line : split(text, '\n'))
-    if (line.starts_with("NSpid:")) return static_cast<pid_t>(number_in(split(line, '\t').back()));
+    if (line.starts_with("NSpid:")) return std::atoi(split(line, '\t').back().data());
   return pid;
 }
 
@@ -50,12 +38,6 @@ bool runs_only_as(pid_t pid, uid_t user) {
   return read_proc_file(pid, "status").find(fmt::format("\nUid:\t{0}\t{0}\t{0}\t", user)) != std::string::npos;
 }
 
-std::vector<pid_t> all_processes() {
-  std::vector<pid_t> pids;
-  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir("/proc"), closedir);
-  while (const dirent* entry = listing ? readdir(listing.get()) : nullptr)
-    if (const int64_t number = number_in(entry->d_name); number >= 0) pids.push_back(static_cast<pid_t>(number));
-  return pids;
-}
+std::vector<pid_t> all_processes() { return numbers_in_folder("/proc"); }
 
 }  // namespace halyard::inspect

@@ -82,12 +82,6 @@ size_t most_connections() {
   return std::max(limit.rlim_cur, kOtherUses + 1) - kOtherUses;
 }
 
-std::string hostname() {
-  std::array<char, 256> name{};
-  gethostname(name.data(), name.size() - 1);
-  return name.data();
-}
-
 std::string unreachable(int error) { return fmt::format("cannot be reached: {}", std::strerror(error)); }
 
 // Adds the answer to the survey, or says what is wrong with it.
@@ -173,7 +167,7 @@ Survey Surveyor::take(Detail detail) {
                 .hosts = facts_.hosts,
                 .unix_time = unix_now(),
                 .seen_from = facts_.host,
-                .hostname = hostname(),
+                .hostname = host_name(),
                 .ranks = std::vector<std::optional<Snapshot>>(facts_.ranks)};
   std::vector<bool> here(facts_.hosts);
   here[facts_.host] = true;
