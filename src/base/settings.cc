@@ -163,12 +163,12 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.status_port = parse_integer(text, 0, UINT16_MAX); }},
     {"HALYARD_WARNED_OF", "", "set by the launcher: the misspelt settings that it has already warned of", nullptr},
     {"HALYARD_RANK", "", "set by the launcher: the process's rank", nullptr},
-    {"HALYARD_TASK", "", "set by the launcher in a job of tasks: the task's number, by which its checkpoints are known",
+    {"HALYARD_TASK", "", "set by the launcher: in a job of tasks, this task's number, from 0",
      [](Settings& s, Text text) {
        if (!text.empty()) s.task = parse_integer(text, 0, UINT32_MAX);
      }},
-    {"HALYARD_TASKS", "", "set by the launcher in a job of tasks: how many there are", nullptr},
-    {"HALYARD_REHEARSAL", "", "set by the launcher under --rehearse: the folder for the run's notes and checkpoints",
+    {"HALYARD_TASKS", "", "set by the launcher: in a job of tasks, how many there are", nullptr},
+    {"HALYARD_REHEARSAL", "", "set by the launcher: under --rehearse, the folder for the run's notes and checkpoints",
      [](Settings& s, Text text) { s.rehearsal = text; }},
     {"HALYARD_LAUNCHER_FD", "", "set by the launcher: the socket on which a rank talks to it", nullptr},
 };
