@@ -159,6 +159,7 @@ describe the old one, which commit d20d084 has.
 | [audit-record](audit-record.md) | Every run of that audit, and those that failed |
 | [performance-record](performance-record.md) | Every comparison with MPI and bare sockets, on one machine and on sixteen |
 | [scale-record](scale-record.md) | Every run on up to 1,000 machines, and what went wrong |
+| [full-size](full-size.md) | What only a run of release 0.2 on 1,000 machines can show |
 | [compression-and-spares-at-size](compression-and-spares-at-size.md) | Do compression, spares and checkpoints hold on 125 machines? |
 | [benchmark-strips](benchmark-strips.md) | What the halo benchmark sends, and how it stops |
 
