@@ -25,6 +25,12 @@ void send_signal(const Fd& process, int signal) { syscall(SYS_pidfd_send_signal,
 void leave_job() { kill(getpid(), SIGTERM); }
 void end_job() { kill(getpid(), SIGINT); }
 
+sigset_t only_sigint() {
+  sigset_t set{};
+  sigaddset(&set, SIGINT);
+  return set;
+}
+
 }  // namespace
 
 std::filesystem::path fault_file(const std::filesystem::path& records, int host) {
@@ -39,13 +45,22 @@ Injector::Injector(const Workload& workload, const JobOptions& job, std::vector<
   const auto ranks = job.block_of(job.host_index);
   std::erase_if(schedule_, [&](const Step& step) { return !ranks.holds(step.rank); });
   for (Rank rank = ranks.first; rank < ranks.end(); ++rank) pages_.try_emplace(rank, workload.pages, rank);
+  const sigset_t sigint = only_sigint();
+  pthread_sigmask(SIG_BLOCK, &sigint, &mask_before_);  // the launcher lets it through while it runs
   thread_ = start_thread("injector", [this] { run(); });
 }
 
+// Every host notices a hang at the same moment, so this one's signal may come after another's has ended the job.
 Injector::~Injector() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   over_ = true;
+  lock.unlock();
   ended_.notify_one();
+  thread_.join();
+  const sigset_t sigint = only_sigint();
+  const timespec at_once{};
+  sigtimedwait(&sigint, nullptr, &at_once);
+  pthread_sigmask(SIG_SETMASK, &mask_before_, nullptr);
 }
 
 LaunchHooks Injector::hooks() {

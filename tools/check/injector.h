@@ -3,6 +3,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <csignal>
 #include <map>
 #include <mutex>
 
@@ -60,6 +61,7 @@ class Injector {
   bool over_ = false;
   std::map<int, pid_t> children_;
 
+  sigset_t mask_before_{};
   std::jthread thread_;
 };
 
