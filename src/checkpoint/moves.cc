@@ -66,8 +66,10 @@ void Moves::Seat::on_saved(uint64_t move, bool enlists_siblings) {
   self_->saved_for = move;
   is_due_ = true;
   has_yielded_ = false;
-  for (Object& other : moves_.objects_)
-    if (enlists_siblings && is_sibling(other) && other.saved_for != move) other.enlisted_for = move;
+  for (Object& other : moves_.objects_) {
+    const bool recurs = other.is_stepped || self_->calls > 1;  // a save by hand before the first round is the set-up's
+    if (enlists_siblings && recurs && is_sibling(other) && other.saved_for != move) other.enlisted_for = move;
+  }
 }
 
 void Moves::Seat::stand_if_due() {

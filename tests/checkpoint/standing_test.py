@@ -34,6 +34,9 @@ class Standing(Test):
         job, _ = self.move(workload="checkpoint_moves_workload", by_hand=1, table=1)
         self.assertEqual(sorted(origin for _, origin in job.events("table")), ["memory"] * 6 + ["start"] * 6)
 
+    def test_such_a_loop_at_its_first_save(self) -> None:
+        self.move(workload="checkpoint_moves_workload", by_hand=1, table=1, first_step_ms=3000)
+
     def test_a_group_that_is_finalizing_is_not_waited_for(self) -> None:
         self.move(range(4), workload="checkpoint_moves_workload", shape="000011", finish=self.folder)
 
