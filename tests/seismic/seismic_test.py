@@ -1,4 +1,5 @@
 """halyard-seismic, as a user runs it."""
+import contextlib
 import functools
 import math
 import os
@@ -17,8 +18,21 @@ SMALL = ("--size", "16x4x8", "--steps", 120, "--checkpoint-every", 20)
 A_TENTH_DONE = "[##."
 
 
+class FiniteJob(LoopbackJob):
+    def pid_of(self, rank: int) -> int:
+        """Looks among the launchers' children first. The job would step on through a search of a crowded machine, and
+        might end before its faults."""
+        for launcher in self.launchers.values():
+            with contextlib.suppress(OSError):
+                for children in Path(f"/proc/{launcher.process.pid}/task").glob("*/children"):
+                    for pid in children.read_text().split():
+                        if f"HALYARD_RANK={rank}".encode() in Path(f"/proc/{pid}/environ").read_bytes().split(b"\0"):
+                            return int(pid)
+        return super().pid_of(rank)
+
+
 def start(ranks, *arguments, restarts=0, **more):
-    return LoopbackJob(["run"], ["-n", ranks, "--restarts", restarts, "--", program("halyard-seismic"), *arguments], **more)
+    return FiniteJob(["run"], ["-n", ranks, "--restarts", restarts, "--", program("halyard-seismic"), *arguments], **more)
 
 
 def checksum_of(job):
