@@ -5,6 +5,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
+- [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A cut-off rank can act after the others take it to have stopped](acts-after-it-is-written-off.md)
@@ -142,6 +143,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A send took away a SIGPIPE that the program had blocked](blocked-sigpipe-taken-away.md)
 - [A broadcast wrote to its root's buffer](broadcast-writes-to-root.md)
 - [`halyard check` drained a job that hung, and did not end it](check-drains-a-hung-job.md)
+- [`halyard check` died of its own signal, and made no report](check-dies-of-its-own-signal.md)
 - [`halyard check` exited with 0 though its report could not be written](check-loses-its-report.md)
 - [`halyard check` took a wait for its own disk for a late answer](check-waits-for-its-disk.md)
 - [A checkpoint object that was destroyed in a broken group kept its addresses](checkpoint-keeps-addresses.md)
