@@ -118,10 +118,42 @@ class ServingPmix(LaunchTest):
         self.assertNotEqual(job.wait(), 0, job)
         self.assertEqual(results(job), [])
 
-    def test_a_server_that_cannot_start_fails_only_a_program_that_needs_it(self) -> None:
+    def launcher_without_server(self) -> str:
         (self.folder / "bin").mkdir()
         (self.folder / "lib").symlink_to(Path(HALYARD).parents[1] / "lib")
-        moved = shutil.copy(HALYARD, self.folder / "bin")
+        return shutil.copy(HALYARD, self.folder / "bin")
+
+    def run_with_first_server_given(self, name: str) -> Started:
+        """The signal comes before the server has answered its launcher."""
+        server = self.folder / "libexec/halyard-pmix"
+        server.parent.mkdir()
+        real = Path(HALYARD).parents[1] / "libexec/halyard-pmix"
+        server.write_text(f'#!/bin/sh\nmkdir "$0.once" && kill -{name} $$\nexec "{real}" "$@"\n')
+        server.chmod(0o755)
+        job = self.start(["env", f"TMPDIR={self.folder}", self.launcher_without_server(), "run", "-n", 2, "--restarts", 1, "--",
+                          *PROGRAM, "launcher"])
+        self.expect(job, 0)
+        self.assertCountEqual(results(job), [f"rank {r}: 2 on its host, MPI 1, Halyard 1" for r in range(2)])
+        return job
+
+    def test_a_server_that_is_killed_in_the_first_start_costs_a_restart(self) -> None:
+        self.assertRegex(self.run_with_first_server_given("KILL").err, "lost its PMIx server.*; restarting")
+
+    def test_one_that_is_stopped_there_costs_nothing(self) -> None:
+        self.assertNotIn("restarting", self.run_with_first_server_given("STOP").err)
+
+    def test_nor_does_one_that_is_stopped_later(self) -> None:
+        script = '"$@"; until [ -e "$0" ]; do sleep 0.05; done; exec "$@"'
+        job = self.run_job(2, "sh", "-c", script, self.stop_file, *PROGRAM, "never")
+        job.wait_for("on its host", 2)
+        [server] = servers_of(job)
+        os.kill(server, signal.SIGSTOP)
+        self.stop_file.touch()
+        self.expect(job, 0)
+        self.assertCountEqual(results(job), [f"rank {r}: 2 on its host, MPI 1, Halyard -1" for r in range(2)] * 2)
+
+    def test_a_server_that_cannot_start_fails_only_a_program_that_needs_it(self) -> None:
+        moved = self.launcher_without_server()
         for command, reason in ([moved], "libexec/halyard-pmix"), (["env", f"TMPDIR={self.folder}/none", HALYARD], "No such file"):
             self.expect(self.start([*command, "run", "-n", 2, "--", "true"]), 0)
             job = self.start([*command, "run", "-n", 2, "--restarts", 3, "--", *PROGRAM, "never"], GRACE="0")

@@ -2,6 +2,9 @@
 
 #include <sys/wait.h>
 
+#include "base/proc.h"
+#include "launcher/process/pmix_protocol.h"
+
 namespace halyard::launcher {
 
 void Children::add(RankProcess& process) {
@@ -25,6 +28,9 @@ void Children::release(const RankProcess& process) {
 void Children::reap() {
   int status = 0;
   for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED | __WNOTHREAD)) > 0;) {
+    // No detector watches that server, and MPI would wait for it for ever.
+    if (WIFSTOPPED(status) && kernel_status_of(pid).value_or(KernelStatus{}).name == pmix::kServerName)
+      kill(pid, SIGCONT);
     const auto child = unreaped_.find(pid);
     if (child == unreaped_.end()) continue;
     RankProcess& process = *child->second;

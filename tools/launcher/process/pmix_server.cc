@@ -71,11 +71,12 @@ std::vector<std::string> PmixServer::variables(Rank rank) const {
   return all;
 }
 
-// Nothing that goes wrong in a step matters unless a rank is using the server.
+// A server that cannot be run, or says that it cannot serve, is a mistake in the installation. Any other end is a loss,
+// which matters until every rank has finished with it.
 void PmixServer::serve(FunctionRef<void()> step) try {
   if (state_ != State::kFailed) step();
 } catch (const Error& error) {
-  const bool had_started = std::exchange(state_, State::kFailed) == State::kServing;
+  const bool had_started = std::exchange(state_, State::kFailed) >= State::kStarting;
   watch_.reset();
   messages_ = {};
   connections_ = {};
@@ -83,8 +84,9 @@ void PmixServer::serve(FunctionRef<void()> step) try {
   if (!had_started)
     return listener_.on_start_failed(world_.hosts[world_.own_host].front(),
                                      fmt::format("its MPI needs a PMIx server: {}", error.what()));
-  for (const auto& [rank, use] : uses_)
-    if (use == PmiServer::Use::kUnfinished) return listener_.on_pmix_lost(rank, error.what());
+  for (const Rank rank : world_.hosts[world_.own_host])
+    if (!uses_.contains(rank) || uses_.at(rank) == PmiServer::Use::kUnfinished)
+      return listener_.on_pmix_lost(rank, error.what());
 }
 
 void PmixServer::start() {
@@ -113,6 +115,7 @@ void PmixServer::read_messages() {
 }
 
 void PmixServer::on(const pmix::Started& started) {
+  if (!started.failure.empty() && state_ == State::kStarting) state_ = State::kUnable;
   if (!started.failure.empty()) fail(HALYARD_LAUNCH_FAILED, "{}", started.failure);
   state_ = State::kServing;
   hand_over_calls();

@@ -52,7 +52,7 @@ class PmixServer {
   void on(const pmix::Finalized& finalized);
   void on(const pmix::Aborted& aborted) { listener_.on_mpi_abort(aborted.rank, aborted.exit_status); }
 
-  enum class State : uint8_t { kUnused, kStarting, kServing, kFailed };
+  enum class State : uint8_t { kUnused, kUnable, kStarting, kServing, kFailed };
 
   Loop& loop_;
   Listener& listener_;
