@@ -13,7 +13,8 @@ namespace halyard {
 Groups::Groups(Agent& agent) : agent_(agent), arena_(agent.regions().region(Address::kArena)) {
   std::vector<Rank> everyone(agent.size());
   std::iota(everyone.begin(), everyone.end(), 0);
-  world_ = &make(intern(std::move(everyone)), 0, nullptr);
+  // The world has no deadline here: its members cannot disagree about it, and start-up has its own.
+  world_ = &make(intern(std::move(everyone)), 0, nullptr, kNever);
 }
 
 Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const std::shared_ptr<const GroupState>& parent) {
@@ -22,9 +23,17 @@ Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const std::shared_p
   // A group with a parent breaks with that parent, so it adds nothing that could outlive a lost rank.
   if (!parent && members->size() < world_->members().size() && !has_subgroup_.exchange(true)) note_first_subgroup();
   const std::vector<Rank> partners = members->partners();
-  Group& group = make(members, tag, parent);
-  agent_.routes().hold(partners);
-  return group;
+  const Duration timeout = agent_.settings().startup_timeout;
+  for (const Time began = now();;) {
+    try {
+      Group& group = make(members, tag, parent, began + timeout);
+      agent_.routes().hold(partners);
+      return group;
+    } catch (const Error& error) {
+      // The attempt may have been over before this call, which then belongs to the next.
+      if (error.status() != HALYARD_TIMED_OUT || now() - began >= std::min(timeout, thresholds::kNewsOfATimeout)) throw;
+    }
+  }
 }
 
 void Groups::note_first_subgroup() {
@@ -98,12 +107,10 @@ std::vector<std::shared_ptr<const Members>> Groups::member_lists() const {
 
 // Groups of one name are told apart by their order, since the messages between two members keep theirs.
 Group& Groups::make(const std::shared_ptr<const Members>& members, uint64_t tag,
-                    const std::shared_ptr<const GroupState>& parent) {
+                    const std::shared_ptr<const GroupState>& parent, Time deadline) {
   const bool is_world = !world_;
   const uint64_t name = mix(members->digest(), tag, parent ? parent->id() : 0, is_world);
-  // The world has no deadline here: its members cannot disagree about it, and start-up has its own.
-  CreationBarrier creation_barrier(agent_, *members, name,
-                                   is_world ? kNever : now() + agent_.settings().startup_timeout);
+  CreationBarrier creation_barrier(agent_, *members, name, deadline);
   const auto abort_check = [&] {
     members->check(agent_);
     if (parent) parent->check();

@@ -44,7 +44,7 @@ class Groups {
 
  private:
   Group& make(const std::shared_ptr<const Members>& members, uint64_t tag,
-              const std::shared_ptr<const GroupState>& parent);
+              const std::shared_ptr<const GroupState>& parent, Time deadline);
   void note_first_subgroup();
   void release_world_tree(AbortCheck abort_check);
   std::shared_ptr<const Members> intern(std::vector<Rank> ranks);

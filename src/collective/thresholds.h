@@ -47,6 +47,9 @@ constexpr Duration kAbandonedWait = 2500ms;
 constexpr Duration kDeadlockedWait = 10s;
 // A wait is part of a standstill only when it has had time to end in those other ways.
 constexpr Duration kShortestStandstill = 2 * kAbandonedWait;
+// The news that a creation has timed out at another member can take this long, as when this one has been paused.
+constexpr Duration kNewsOfATimeout = 2s;
+static_assert(kNewsOfATimeout < kAbandonedWait);
 
 // How long the destruction of a group waits for its notices to be acknowledged. It needs no other member, and one that
 // has paused must not hold it up for long.

@@ -19,9 +19,7 @@ void disagree(const std::array<std::vector<int>, 3>& lists, uint64_t tag) {
 
   ASSERT_OK(halyard_sync(HALYARD_WORLD));
   // A rank that was not in the first attempt at this one may hear of its end only now.
-  halyard_status status = HALYARD_TIMED_OUT;
-  for (int tries = 0; tries < 2 && status == HALYARD_TIMED_OUT; ++tries) status = create({0, 1, 2}, 0, group);
-  ASSERT_OK(status);
+  ASSERT_OK(create({0, 1, 2}, 0, group));
   EXPECT_OK(halyard_barrier(group));
   EXPECT_OK(halyard_finalize());
 }
@@ -41,6 +39,24 @@ TEST(NewGroup, WithAMemberThatFinalizesEndsAndCannotBeRetriedForEver) {
     EXPECT_THAT(last_message(), testing::HasSubstr("rank 2 has called halyard_finalize"));
     EXPECT_OK(halyard_barrier(make_group({0, 1, 3})));
   }
+  EXPECT_OK(halyard_finalize());
+}
+
+// Rank 1 comes just before it hears of rank 0's timeout, as it would if that news were slow.
+TEST(NewGroup, IsNotEndedAtOnceByAnEarlierCallsTimeout) {
+  join();
+  halyard_group group = nullptr;
+  auto* cue = allocate<uint64_t>();
+  if (my_rank() == 0) {
+    signal_to(1, cue);
+    EXPECT_STATUS(create({0, 1, 2}, 0, group), HALYARD_TIMED_OUT);
+    signal_to(2, cue);
+  } else {
+    await(cue, 1);
+  }
+  if (my_rank() == 1) std::this_thread::sleep_for(5s - 100ms);
+  ASSERT_OK(create({0, 1, 2}, 0, group));
+  EXPECT_OK(halyard_barrier(group));
   EXPECT_OK(halyard_finalize());
 }
 
