@@ -48,6 +48,7 @@ struct StoreRequest {
   SavePace pace{};
   uint64_t former_object = 0;  // a restore takes its checkpoint, if `object` has none
   int64_t other_rank = -1;     // a restore of that rank's part, in place of its own
+  uint64_t takes_sample = 0;   // a restore may be answered with kSample
 };
 
 struct StoreAnswer {
@@ -56,6 +57,7 @@ struct StoreAnswer {
     kPart,       // the answer carries it, in a file; one in memory may be written once a later save has succeeded
     kForgotten,  // an earlier incarnation destroyed the object
     kLost,       // too few of the holders of `step` have answered within HALYARD_STARTUP_TIMEOUT; `reason` names them
+    kSample,     // a job of another size saved it; this may carry any member's part; asking again takes it up
   };
 
   halyard_status status = HALYARD_OK;  // a save that fails does so at every member, and is never committed later

@@ -71,21 +71,23 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank)
   if (const Snapshot* own = snapshots_.latest())
     return {.origin = HALYARD_ORIGIN_MEMORY, .state = own->state(), .count = latest_.count, .step = latest_.step};
   if (!session_.launch().has_store()) return {};
-  StoreCall call(
-      session_,
-      {.kind = StoreRequest::Kind::kRestore, .count = waits_for_holders ? 0 : UINT64_MAX, .other_rank = other_rank});
+  StoreCall call(session_, {.kind = StoreRequest::Kind::kRestore,
+                            .count = waits_for_holders ? 0 : UINT64_MAX,
+                            .other_rank = other_rank,
+                            .takes_sample = takes_sample_ && other_rank < 0});
   const StoreAnswer answer = call.await();
   if (answer.status != HALYARD_OK) throw Error(answer.status, answer.reason.data());
   Loaded loaded{.origin = answer.found == Found::kLost ? HALYARD_ORIGIN_LOST : HALYARD_ORIGIN_START,
                 .count = answer.count,
                 .step = answer.step,
                 .is_forgotten = answer.found == Found::kForgotten,
-                .loss = answer.reason.data()};
+                .loss = answer.reason.data(),
+                .is_sample = answer.found == Found::kSample};
   earlier_pace_ = answer.pace;
   expects_two_snapshots_ = answer.found == Found::kNothing && answer.has_disk == 0;
   compresses_ = answer.has_disk == 0 && options_.directory.empty() && session_.launch().hosts > 1 &&
                 !codec::best_kernels().is_emulated;
-  if (answer.found != Found::kPart) return loaded;
+  if (answer.found != Found::kPart && answer.bytes == 0) return loaded;
 
   if (!call.part()) fail(HALYARD_NO_RESOURCES, "no descriptor is free for the checkpoint; raise ulimit -n");
   loaded.mapping = Mapping(call.part(), Mapping::Access::kRead);
@@ -119,11 +121,16 @@ bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders) {
   const std::optional<Error> error = error_of([&] { loaded = find_in_memory(waits_for_holders); });
   struct {
     Unanimous count;
-    uint64_t step, exists, is_missing, is_forgotten, has_error, needs_recut;
+    uint64_t step, exists, is_missing, is_forgotten, has_error, needs_recut, is_sample;
   } words{Unanimous(loaded.count), loaded.step,         loaded.origin != HALYARD_ORIGIN_START,
           !loaded.state,           loaded.is_forgotten, error.has_value(),
-          loaded.needs_recut};
+          loaded.needs_recut,      loaded.is_sample};
   messenger_.maximum(words);
+  if (words.is_sample) {
+    loaded = {.error = error};
+    takes_sample_ = words.has_error != 0;
+    return !words.has_error && agree_on_memory(loaded, waits_for_holders);
+  }
   count_ = std::max(count_, words.count.greatest);
   if (words.exists && (words.is_missing || !words.count.holds()))
     loaded = {.origin = HALYARD_ORIGIN_LOST,

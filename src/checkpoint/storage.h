@@ -23,6 +23,7 @@ class Storage {
     std::optional<archive::Layout> layout;  // of a part from the store
     size_t members = 0;                     // of the group that saved it
     bool needs_recut = false;               // `state` is of another cut
+    bool is_sample = false;                 // as in StoreAnswer
     ByteSpan recut;                         // `state` again, if it has been cut anew and so has gaps
     Bytes buffer;                           // may hold that
   };
@@ -78,6 +79,7 @@ class Storage {
   Fd restored_file_;                    // the first save frees it, and its pages need not be made
   bool compresses_ = false;             // parts go to other hosts, and to no file
   bool store_has_closed_ = false;
+  bool takes_sample_ = true;
   SavePace earlier_pace_;
   uint64_t count_ = 0;  // the highest that any checkpoint of the object is known to have had
   struct {

@@ -158,6 +158,21 @@ class Refusals(Test):
         self.assertIn("'counts: float64[3]' was saved, and is not kept", waves(2, options | {"success": False}, odd=None))
         self.assertIn(f"from 4 checksum {calm()[0]}", waves(3, options, odd="extra"))
 
+    def test_a_job_of_another_size_moves_no_file(self) -> None:
+        def files() -> dict[tuple[Path, str], bytes]:
+            """Each job gives a disk's folder its own name."""
+            return {(disk, path.name): path.read_bytes() for disk in disks for path in disk.rglob("*") if path.is_file()}
+
+        disks = [self.folder / name for name in "abc"]
+        waves(3, {"hosts": 3, "disks": disks}, steps=5, odd="unmarked")
+        before = files()
+        for ranks, hosts in (5, 3), (2, 2):
+            said = waves(ranks, {"hosts": hosts, "disks": disks, "success": False}, odd="unmarked")
+            self.assertIn("'counts: float64[3]' is neither a grid's field", said)
+            self.assertCountEqual(files(), before)
+            self.assertTrue(files() == before, "a file has been rewritten")
+        self.assertIn(f"from 4 checksum {calm()[0]}", waves(3, {"hosts": 3, "disks": disks}, odd="unmarked"))
+
 
 class Exports(Test):
     def check(self, text):

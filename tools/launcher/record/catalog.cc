@@ -177,7 +177,15 @@ bool store_needs(const Record& record, Token host) {
   return false;
 }
 
+bool awaits_acceptance(const Record& record, const Saved& saved) {
+  const auto world = record.worlds.find(saved.checkpoint.id.world);
+  return world != record.worlds.end() && world->second.ranks != saved.checkpoint.world_ranks &&
+         record.catalog.shelf(world->first).run == 0 && !saved.sources.empty() && record.departures.empty() &&
+         std::ranges::all_of(record.members, [](const auto& each) { return each.second.stays(); });
+}
+
 bool needs_repair(const Record& record, const Saved& saved) {
+  if (awaits_acceptance(record, saved)) return false;
   const CheckpointId& id = saved.checkpoint.id;
   if (saved.layout != record.catalog.shelf(id.world).current_layout()) return true;
   const bool is_only_in_memory = saved.layout != kNoSerial && !saved.on_disk;

@@ -241,6 +241,8 @@ void apply(Record& record, const CatalogChange& change);
 std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& survey);
 // Whether a live checkpoint still counts on that host, so that it may not leave.
 bool store_needs(const Record& record, Token host);
+// A job of another size may be refused the checkpoint, so the files stay where they are until its ranks have looked.
+bool awaits_acceptance(const Record& record, const Saved& saved);
 // Whether the stores are to spread it again: over other holders, or onto their disks for a drain that waits for that.
 bool needs_repair(const Record& record, const Saved& saved);
 

@@ -131,14 +131,15 @@ std::optional<Answer> Store::try_to_answer(Waiting& waiting) {
       context_.record->restarts == 0 && !is_save && shelf.run != 0 && !shelf.objects.contains(request.asked.object);
   if (!is_running(*context_.record, request.world, request.incarnation) && !begins_late)
     return Answer{.answer = refusal(HALYARD_PEER_FAILED, "the ranks' incarnation has been closed")};
-  if (is_save || shelf.run == 0) return std::nullopt;
+  if (is_save) return std::nullopt;
 
   // What has gone on from the former one has a higher count. A job of another size may have begun afresh beside it.
   const auto& own = context_.catalog().object(request.world, request.asked.object).saved;
   const auto& former = context_.catalog().object(request.world, request.asked.former_object).saved;
-  if (former && (!own || own->checkpoint.id.stamp.count < former->checkpoint.id.stamp.count))
-    return advance_restore(waiting, *former);
-  if (own) return advance_restore(waiting, *own);
+  const auto& latest =
+      former && (!own || own->checkpoint.id.stamp.count < former->checkpoint.id.stamp.count) ? former : own;
+  if (shelf.run == 0) return latest ? sample(request.asked, *latest) : std::nullopt;
+  if (latest) return advance_restore(waiting, *latest);
   if (const record::Forgotten* last = shelf.find_forgotten(request.asked.object))
     return Answer{.answer = {.found = Found::kForgotten, .count = last->stamp.count, .step = last->step}};
   const auto is_earlier_jobs = [&](const auto& each) {
@@ -150,6 +151,17 @@ std::optional<Answer> Store::try_to_answer(Waiting& waiting) {
         "--checkpoint-dir holds checkpoints, but none of this program, name, description and group; so this work "
         "starts afresh, and those files stay");
   return Answer{.answer = {.found = Found::kNothing}};
+}
+
+// It is any part that is already here, since fetching one would write to the disk.
+std::optional<Answer> Store::sample(const StoreRequest& asked, const record::Saved& saved) {
+  if (!asked.takes_sample || asked.members == saved.checkpoint.members || !awaits_acceptance(*context_.record, saved))
+    return std::nullopt;
+  Answer answer{.answer = answer_about(saved.checkpoint, Found::kSample, "")};
+  for (const auto& [rank, hosts] : saved.sources)
+    if (!answer.part) answer.part = holdings_.find_verified({{saved.checkpoint.id, rank}});
+  if (answer.part) answer.answer.bytes = answer.part->label().part_bytes;
+  return answer;
 }
 
 // Only the record decides a save, so that every member hears the same.
@@ -269,7 +281,8 @@ record::StoreReport Store::report() const {
   record::StoreReport report{.spread = mover_.report()};
   holdings_.add_to(report);
   for (const auto& [request, since, has_begun] : waiting_)
-    if (context_.catalog().shelf(request.world).run == 0 && std::ranges::count(report.asked, request.world) == 0)
+    if ((context_.catalog().surveyed || !request.asked.takes_sample) &&
+        context_.catalog().shelf(request.world).run == 0 && std::ranges::count(report.asked, request.world) == 0)
       report.asked.push_back(request.world);
   for (const auto& [key, use] : uses_) {
     const auto [world, incarnation, object] = key;

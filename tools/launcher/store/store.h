@@ -65,6 +65,7 @@ class Store {
   void receive(Token from, Body& body);
   void drop_ended_uses();
   std::optional<Answer> try_to_answer(Waiting& waiting);
+  std::optional<Answer> sample(const StoreRequest& asked, const record::Saved& saved);
   std::optional<StoreAnswer> advance_save(Waiting& waiting);
   std::optional<Answer> advance_restore(Waiting& waiting, const record::Saved& saved);
   StoreAnswer describe(const Request& request, const record::Saved& saved);
