@@ -39,6 +39,7 @@ struct Report {
     kStanding,      // every checkpoint loop of the process has saved for the move in `step`, and stands still
     kCongested,     // its detector knows of a full link somewhere in the job; repeated while that lasts
     kMtuMismatch,   // small packets reach `rank`, and large ones do not; sent once
+    kHeldUp,        // some loop has begun to stand still for the move in `step`
   };
 
   Kind kind{};
@@ -49,7 +50,7 @@ struct Report {
   int32_t exit_status = 0;
   uint32_t failure_timeout_ms = 0;  // with kEndpoint, since every rank must have the same
   Milestone milestone{};
-  uint64_t step = 0;  // with kMilestone and kStanding
+  uint64_t step = 0;  // with kMilestone, kStanding and kHeldUp
 };
 static_assert(std::has_unique_object_representations_v<Report>, "padding would be sent uninitialized");
 

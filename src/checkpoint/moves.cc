@@ -85,6 +85,7 @@ void Moves::Seat::stand_if_due() {
   lock.unlock();
 
   const Session& session = *self_->session;
+  session.agent().bootstrap().report({.kind = Report::Kind::kHeldUp, .step = move}, {});
   for (bool has_reported = false; session.launch().move() == move; std::this_thread::sleep_for(kPromptCheckPeriod)) {
     session.check();
     if (has_reported || !moves_.are_all_standing(move)) continue;

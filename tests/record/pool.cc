@@ -147,14 +147,12 @@ void Pool::follow_orders(Machine& machine, WorldId id, Part& part) {
   Processes& processes = part.processes;
   for (;;) {
     const Duties::Order order = part.duties.review(
-        known,
-        {.has_lease = machine.node->lease_end() > now_ + machine.clock_offset,
-         .is_long_unleased = machine.node->lease_end() <= now_ + machine.clock_offset - kWatchedBeyondLease,
-         .has_processes = processes.stage != Stage::kNone,
-         .watched = processes.stage == Stage::kStepping,
-         .congested = network.is_congested,
-         .readiness = processes.stage == Stage::kFinalizing || !ranks_will_save ? WorldReport::Readiness::kBusy
-                                                                                : WorldReport::Readiness::kStanding});
+        known, {.has_lease = machine.node->lease_end() > now_ + machine.clock_offset,
+                .is_long_unleased = machine.node->lease_end() <= now_ + machine.clock_offset - kWatchedBeyondLease,
+                .has_processes = processes.stage != Stage::kNone,
+                .watched = processes.stage == Stage::kStepping,
+                .congested = network.is_congested,
+                .readiness = processes.stage == Stage::kFinalizing ? WorldReport::Readiness::kBusy : readiness});
     if (order == Duties::Order::kNone) break;
     if (order == Duties::Order::kKill) processes.stage = Stage::kNone;
     if (order == Duties::Order::kEnd && processes.stage != Stage::kNone)

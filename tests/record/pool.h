@@ -49,10 +49,10 @@ class Pool {
   Duration task_length{};         // or, if it is not zero, those that have stepped so long, give or take a half
   Duration save_interval{};       // if it is not zero, ranks save when they begin to step, and then so often
   bool has_faults = true;         // without, ranks that step need not be looked at
-  bool ranks_will_save = true;    // when they are asked to, for a move
   bool has_lingerers = true;      // some ranks take all their grace
   bool judges_admissions = true;  // which takes time in proportion to the square of the hosts
   bool traces = false;
+  WorldReport::Readiness readiness = WorldReport::Readiness::kStanding;  // of ranks that are asked to save for a move
 
  private:
   Machine& add_machine();

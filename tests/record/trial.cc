@@ -132,7 +132,7 @@ class Trial {
 
   void unsaved() {
     const Duration deadline = Timing{}.startup_timeout;
-    pool_.ranks_will_save = false;
+    pool_.readiness = WorldReport::Readiness::kBusy;
     pool_.add_spare();
     pool_.run_for(3s);
     Machine& slow = pool_.machine(world().placement.back().host);
@@ -146,6 +146,18 @@ class Trial {
     demand(world().incarnation == 0, "a drain has its own time in which to wait");
     pool_.run_for(deadline);
     demand(world().incarnation == 1, "a drain does not wait for ever");
+
+    Machine& drained = pool_.machine(world().placement.back().host);
+    drained.report.drains.push_back({dice_.word(), drained.token});
+    pool_.run_launcher(drained);
+    pool_.run_for(deadline + 5s);
+    pool_.add_spare();
+    pool_.run_for(2 * deadline);
+    demand(world().move != 0 && world().incarnation == 2, "guests wait for a save before they go home");
+    pool_.readiness = WorldReport::Readiness::kHeldUp;
+    pool_.run_for(deadline + 5s);
+    demand(world().incarnation == 3,
+           "a loop that has saved does not stand still for ever, while another does not save");
   }
 
  private:

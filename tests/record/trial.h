@@ -9,7 +9,7 @@ enum class Weather {
   kCalm,        // short pauses and full links, which must restart nothing
   kFullLink,    // one launcher is starved for minutes, which must cost its host only if no link is full
   kMoves,       // drains, notices and spares, which must use no restart
-  kUnsaved,     // a slow host must stay for as long as the ranks do not save, but a drained one must go
+  kUnsaved,     // a slow host and guests must stay while the ranks do not save, but a drained host must go
   kShutdown,    // every machine has notice, and the job must end with its status
   kCut,         // a minority is cut off for good, in stages and perhaps one way, and the rest must go on
   kLostLeader,  // which must be replaced by one election

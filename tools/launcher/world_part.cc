@@ -88,7 +88,9 @@ WorldReport::Readiness WorldPart::readiness(record::Version move) const {
   };
   const bool is_writing_last_output = run_ && run_->ended_well == run_->start.ranks.size() && report() &&
                                       report()->phase != WorldReport::Phase::kFinished;
-  if (is_writing_last_output || ranks_.count(is_busy) > 0) return WorldReport::Readiness::kBusy;
+  const auto is_held_up = [&](const RankProcess& each) { return move != 0 && each.held_up_by() == move; };
+  if (is_writing_last_output || ranks_.count(is_busy) > 0)
+    return ranks_.count(is_held_up) > 0 ? WorldReport::Readiness::kHeldUp : WorldReport::Readiness::kBusy;
   return keeps_checkpoints() ? WorldReport::Readiness::kStanding : WorldReport::Readiness::kIdle;
 }
 

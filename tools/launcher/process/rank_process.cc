@@ -84,6 +84,9 @@ void RankProcess::note(const Report& report) {
       member_called_exit_ = true;
       if (wrapped_) wrapped_->exit_status = report.exit_status;
       return;
+    case Report::Kind::kHeldUp:
+      held_up_by_ = report.step;
+      return;
     case Report::Kind::kStanding:
       stands_for_ = report.step;
       return;

@@ -89,6 +89,7 @@ class RankProcess {
   bool is_resilient() const { return is_resilient_; }
   bool keeps_checkpoints() const { return keeps_checkpoints_; }
   uint64_t stands_for() const { return stands_for_; }  // a move
+  uint64_t held_up_by() const { return held_up_by_; }
   // The latest job that it was welcomed to has ended well.
   bool has_finalized() const { return finalized_pid_ != 0; }
   bool begins_second_job() const { return stage_ == Stage::kWaiting && finalized_pid_ == member_pid_; }
@@ -142,6 +143,7 @@ class RankProcess {
   Report application_;
   pid_t finalized_pid_ = 0;
   uint64_t stands_for_ = 0;
+  uint64_t held_up_by_ = 0;
   bool reached_init_ = false;
   bool has_started_alone_ = false;
   bool is_resilient_ = false;

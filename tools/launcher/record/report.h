@@ -27,6 +27,7 @@ struct WorldReport {
   };
   enum class Readiness : uint8_t {
     kBusy,      // a move would now lose work
+    kHeldUp,    // so it would, but some loop already stands still for it
     kIdle,      // no rank has begun a checkpoint loop
     kStanding,  // each that has, has saved for the move `move` and stands still
   };
@@ -46,6 +47,9 @@ struct WorldReport {
   std::vector<Token> silent;     // the hosts of ranks that have a verdict of HALYARD_CAUSE_SILENT
   HALYARD_FIELDS(world, incarnation, oldest_process, phase, watched, congested, waits_in_init, move, readiness, failure,
                  silent)
+
+  bool is_busy() const { return readiness == Readiness::kBusy || readiness == Readiness::kHeldUp; }
+  bool stands() const { return readiness == Readiness::kStanding || readiness == Readiness::kHeldUp; }
 };
 
 // It is repeated until the record has a refusal of `id`, or a departure of `host`.

@@ -165,11 +165,10 @@ Entry WorldPlan::plan_move() {
   }
   times_.move_wanted = std::min(times_.move_wanted, situation_.survey.now);
   if (world_.move != 0) {
-    // Replacing a slow host is not worth the work of ranks that do not save, so that move has no deadline.
-    if (!leaver && hosts_.size() == record_.hosts) times_.move_wanted = situation_.survey.now;
+    // A move for speed is not worth unsaved work, so its time runs only while some loop stands still for it.
+    if (!leaver && std::ranges::none_of(reports_, &WorldReport::stands)) times_.move_wanted = situation_.survey.now;
     if (!is_ready_to_move()) return {};
-    reason->at_checkpoint = times_.first_stood != kNever &&
-                            std::ranges::count(reports_, WorldReport::Readiness::kBusy, &WorldReport::readiness) == 0;
+    reason->at_checkpoint = times_.first_stood != kNever && std::ranges::none_of(reports_, &WorldReport::is_busy);
     return {close(*reason)};
   }
   if (leaver || situation_.since(times_.move_wanted) >= kToBatchMoves) return {AskToMove{id_, true}};
@@ -180,7 +179,7 @@ bool WorldPlan::is_ready_to_move() {
   size_t ready = 0;
   for (const WorldReport* report : reports_) {
     if (report->move != world_.move) continue;
-    ready += report->readiness != WorldReport::Readiness::kBusy;
+    ready += !report->is_busy();
     if (report->readiness == WorldReport::Readiness::kStanding)
       times_.first_stood = std::min(times_.first_stood, situation_.survey.now);
   }
