@@ -64,7 +64,6 @@ A time limit on the socket cured that, but a whole greeting of random bytes arou
 
 `halyard run -n 4 -- true` took a median of 32.4 ms before the port and 32.4 ms with it, in 200 alternating runs of each.
 
-## Open
+## Later
 
-A checker found two things, neither a wrong answer. A `halyard-pmix` that is stopped by itself is never noticed, so the ranks wait in `MPI_Init` or `MPI_Finalize`. One that is killed before it has answered, in the first incarnation,
-is taken for a mistake in the installation, and ends the job with its restarts unused.
+A checker found that [a stopped or killed server](bugs/pmix-server-stopped-or-killed.md) could hang or end the job, which is fixed. [A cut that only MPI crosses](bugs/cut-that-only-mpi-crosses.md) is open.

@@ -23,7 +23,7 @@ typedef struct halyard_group_s* halyard_group;
  * by `tag`, and those with the same tag too by the order in which they are made.
  *
  * A member that gives a different list or tag cannot be told apart from one that is late. Once any member has waited
- * for HALYARD_STARTUP_TIMEOUT, all those that are waiting get HALYARD_TIMED_OUT, and the error names the rank that each
+ * for HALYARD_STARTUP_TIMEOUT, all that have waited for 2 s get HALYARD_TIMED_OUT, which names the rank that each
  * was waiting for. No member has the group then. To wait longer, call it again. It comes sooner if every thread of the
  * job is waiting for another, or if a member has called halyard_finalize, after which calling again returns
  * HALYARD_MISMATCH. A process that has been refused a creation can make no more: those that list it return

@@ -17,6 +17,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A cut in stages can cost the healthy end, and with it the majority](healthy-end-is-evicted.md)
 - [Two hosts that lose TCP together cost a healthy rank, again and again](two-hosts-lose-tcp-together.md)
 - [A restart could not get past a cut between two hosts](restart-across-a-cut.md)
+- [A cut that only MPI's traffic crosses is not noticed](cut-that-only-mpi-crosses.md)
+- [A job that is refused a checkpoint moves its files](refused-job-moves-files.md)
 
 ## Closed as limits
 
@@ -45,6 +47,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [A stopped PMIx server hung the job, and one that died in the first start ended it](pmix-server-stopped-or-killed.md)
+- [A group's creation timed out at once, after one that had timed out](creation-times-out-at-once.md)
+- [Guests that went home threw away unsaved work](guests-discard-unsaved-work.md)
 - [Replacements that skipped a checkpoint object got its state in the next one like it](like-objects-change-places.md)
 - [Groups that had lost nobody were not told of a restart, and were ended without one](closing-and-other-groups.md)
 - [A resumed group starts afresh, with only a warning, if the host with its files is lost in the set-up](host-with-files-lost-in-set-up.md)
