@@ -7,8 +7,14 @@
 **Cause.** The rank was killed inside `halyard_init`, late enough for another's `halyard_init` to name it. That other has no job yet, and cannot ask for the host.
 The judge compared the fault's hosts with none.
 
-**Fix.** It takes the host from those logs of the rank that may be that process's. The fault must still fall between the log's start and the report.
+**Fix.** It takes the host from those logs of the rank that may be that process's. The fault must still fall between the log's start and the report, and at most 3 s before that.
 
 **Test.** `JudgeFailures.FindsTheHostOfAProcessThatAFailedStartNames`.
 
 **Cost.** None.
+
+## A guest that was sent home before it had joined
+
+`faults.stranger` failed once on starved cores: "rank 5 (still starting, on host 1) crashed, hung or was killed". It had started as a guest over 3 s after its host was lost,
+and its launcher ended it because the replacement had come. The judge knew guests only by their joining. Now a process also counts as one if its rank's next process
+joined at home, on another host. The test is `JudgeFailures.LetsAGuestBeSentHomeBeforeItHasJoined`.

@@ -270,6 +270,20 @@ TEST_F(JudgeFailures, FindsTheHostOfAProcessThatAFailedStartNames) {
   EXPECT_THAT(false_failures_after_a_kill(1, 40.5), IsEmpty());
   for (const auto& [host, at] : {std::pair(2, 40.5), {1, 39.5}, {1, 41.5}})
     EXPECT_EQ(false_failures_after_a_kill(host, at).size(), 1U) << host << " at " << at;
+  event(records.logs.size() - 1, Kind::kTold).time = 43.6;
+  EXPECT_EQ(false_failures_after_a_kill(1, 40.5).size(), 1U) << "it may name a later process";
+}
+
+TEST_F(JudgeFailures, LetsAGuestBeSentHomeBeforeItHasJoined) {
+  const auto findings_with_a_start = [&](int host, UnixTime time) {
+    const Process starting{1, -1, host};
+    records.logs.resize(2 * kNext);
+    records.logs.push_back({starting, {{.kind = Kind::kStarted, .time = time, .process = starting}}});
+    return findings();
+  };
+  EXPECT_THAT(findings_with_a_start(2, 0.1), IsEmpty());
+  EXPECT_THAT(findings_with_a_start(1, 0.1), ElementsAre("Answer")) << "it was no guest";
+  EXPECT_THAT(findings_with_a_start(2, 40), ElementsAre("Answer")) << "it never ran at home again";
 }
 
 }  // namespace

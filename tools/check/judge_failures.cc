@@ -42,6 +42,7 @@ class FailureJudge {
   bool may_have_left_unrecorded(const ProcessLog& witness, const Event& told) const;
   void judge_closing(const ProcessLog& log, UnixTime time, std::string_view source);
   bool was_sent_home(const ProcessLog& log) const;
+  bool was_sent_home_while_starting(const ProcessLog& log) const;
   bool was_job_hit(UnixTime from, UnixTime to) const;
 
   const Records& records_;
@@ -121,7 +122,10 @@ bool FailureJudge::was_hit_while_starting(const Process& process, UnixTime time)
   return process.host < 0 && std::any_of(begin, end, [&](const auto& item) {
            const ProcessLog& log = *item.second;
            const bool may_be_it = log.process == process || log.process.incarnation < 0;
-           return may_be_it && explained(log.process, log.events.front().time, time);
+           return may_be_it && std::ranges::any_of(records_.faults, [&](const Fault& fault) {
+                    return may_fail(fault) && hits(fault, log) && time >= fault.at - options_.skew &&
+                           time <= fault.until + kAnswerSeconds;
+                  });
          });
 }
 
@@ -140,6 +144,16 @@ bool FailureJudge::was_sent_home(const ProcessLog& log) const {
   return !arrived.is_guest || std::ranges::any_of(records_.faults, [&](const Fault& fault) {
     return may_fail(fault) && fault.at > joined->time && fault.at < arrived.time;
   });
+}
+
+// One that has not joined does not know that it is a guest. It was one if its rank's next process is at home elsewhere.
+bool FailureJudge::was_sent_home_while_starting(const ProcessLog& log) const {
+  std::map<UnixTime, const Event*> joinings;  // by the process's start
+  for (auto [item, end] = logs_.equal_range(log.process.rank); item != end; ++item)
+    joinings[item->second->events.front().time] = item->second->first(Kind::kJoined);
+  const auto next = joinings.upper_bound(log.events.front().time);
+  const Event* arrived = next == joinings.end() ? nullptr : next->second;
+  return arrived && !arrived->is_guest && log.process.host >= 0 && arrived->process.host != log.process.host;
 }
 
 // An error for lack of a majority is a report of the caller's own failure, though it names a rank that is out of reach.
@@ -193,6 +207,7 @@ void FailureJudge::judge_end(const ProcessLog& log) {
   const bool doomed = abandoned_ != std::numeric_limits<UnixTime>::max();
   if (!log.first(Kind::kJoined) && was_job_hit(log.events.front().time, log.last_time() + kAnswerSeconds)) return;
   const Ending ending = log.ending();
+  if (ending == Ending::kNone && !log.first(Kind::kJoined) && was_sent_home_while_starting(log)) return;
   if (ending == Ending::kError) violate("Answer", "failed in " + log.first(Kind::kEnded)->message);
   if ((ending != Ending::kNone && ending != Ending::kNoReplacement) || doomed || may_have_been_ended(log) ||
       was_sent_home(log))
