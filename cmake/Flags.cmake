@@ -33,6 +33,10 @@ if(HALYARD_SANITIZE)
   # GCC warns that its thread sanitizer ignores fences. Ours order accesses between processes, which it cannot see.
   add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>)
 endif()
+if(HALYARD_SANITIZE MATCHES thread)
+  add_library(sanitizer_options OBJECT ${CMAKE_CURRENT_LIST_DIR}/thread_sanitizer.c)
+  link_libraries($<BUILD_INTERFACE:$<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:$<TARGET_OBJECTS:sanitizer_options>>>)
+endif()
 
 # A put crosses three layers. Link-time optimisation inlines the calls between them.
 include(CheckIPOSupported)

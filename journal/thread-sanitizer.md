@@ -19,6 +19,9 @@ The price is that a race between two threads is missed in a run where such a pai
 
 A fifth kind came later, from [memory that is mapped or moved without its knowledge](bugs/ring-in-a-moved-page.md).
 
+Sending all reports to files, with `log_path`, showed a sixth that no test had noticed: "thread leak", in ranks that exit on an error after a checkpoint's thread has ended.
+Such a report depends on timing, and changes the rank's output and status. `cmake/thread_sanitizer.c` turns that kind off. A real leak needs a lost owner, which the address sanitizer finds.
+
 ## Why the example's fault tests were so slow
 
 Those tests choose their number of steps from the solver's speed, and the stencil is not instrumented. So under the sanitizer they make as many steps as
