@@ -87,6 +87,7 @@ describe the old one, which commit d20d084 has.
 | [late-answers](late-answers.md) | How is a caller answered in time when it is cut off too, or short of processor time? |
 | [slow-hosts](slow-hosts.md) | How is a slow machine told from a host that has more work? |
 | [ranks-that-move](ranks-that-move.md) | How does membership follow a rank to another machine? |
+| [table-of-endpoints](table-of-endpoints.md) | How does a restart send each host only the endpoints that have changed? |
 | [ten-thousand-hosts](ten-thousand-hosts.md) | What do membership and the record cost on 10,000 hosts, and what was done about it? |
 | [spreading-cut](spreading-cut.md) | What does a cut cost when it takes seconds to spread? |
 | [cold-start](cold-start.md) | Why was a healthy rank evicted while a large job started? |

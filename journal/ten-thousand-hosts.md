@@ -127,7 +127,7 @@ A general compressor would have been one more dependency, and was not tried. The
 
 ### What still grows with the job
 
-Both are by calculation, and neither was changed.
+Both are by calculation. The first [has since been cured](table-of-endpoints.md).
 
 - **The table of endpoints** goes down a tree at each start, at about 30 bytes a rank. With 40,000 ranks a host takes 1.2 MB once, and a quarter of the hosts pass on four copies. Not to send it again, ranks would have to take their earlier ports,
   hosts would keep the pids and socket names to themselves, and the gather would send only the parts that have changed, with a digest. Errors could then no longer name another host's pid. On 1,000 real machines the table and the new processes together took 0.08 to 0.22 s.

@@ -43,10 +43,10 @@ void MembershipView::check(FunctionRef<bool(Rank)> chosen) const {
 
 Error MembershipView::error_for(const Verdict& verdict) const {
   Error plain(verdict);
-  if (!is_rank(verdict.process.rank) || endpoint(verdict.process.rank).pid == 0) return plain;
+  if (!is_rank(verdict.process.rank) || endpoint(verdict.process.rank).stream_port == 0) return plain;
   const Endpoint& at = endpoint(verdict.process.rank);
-  return {verdict,
-          fmt::format("{} [pid {} on host {}, {}]", plain.what(), at.pid, at.host, address_text(at.addresses[0]))};
+  const std::string pid = at.pid == 0 ? "" : fmt::format("pid {} ", at.pid);
+  return {verdict, fmt::format("{} [{}on host {}, {}]", plain.what(), pid, at.host, address_text(at.addresses[0]))};
 }
 
 void MembershipView::record(const Verdict& verdict) {

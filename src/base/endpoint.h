@@ -32,6 +32,8 @@ struct Endpoint {
   // As in halyard_init_options. These are the two bits of the token that are not random.
   int compares_types() const { return static_cast<int>(token & 3); }
   void set_compares_types(int way) { token = (token & ~uint64_t{3}) | static_cast<uint64_t>(way); }
+  // Leaves what other hosts need, all of which can be the same for the rank's next process.
+  void forget_process() { pid = 0, token = compares_types(); }
 
   bool operator==(const Endpoint&) const = default;
 };

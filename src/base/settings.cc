@@ -161,6 +161,8 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.trace_file = text; }},
     {"HALYARD_STATUS_PORT", "", "set by the launcher: the port on which it shows its ranks to halyard top and why",
      [](Settings& s, Text text) { s.status_port = parse_integer(text, 0, UINT16_MAX); }},
+    {"HALYARD_RESERVED_PORT", "", "set by the launcher: the port that the rank keeps through restarts",
+     [](Settings& s, Text text) { s.reserved_port = parse_integer(text, 0, UINT16_MAX); }},
     {"HALYARD_WARNED_OF", "", "set by the launcher: the misspelt settings that it has already warned of", nullptr},
     {"HALYARD_RANK", "", "set by the launcher: the process's rank", nullptr},
     {"HALYARD_TASK", "", "set by the launcher: in a job of tasks, this task's number, from 0",

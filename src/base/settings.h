@@ -65,6 +65,7 @@ struct Settings {
   std::string secret;
   std::string trace_file;
   uint16_t status_port{};
+  uint16_t reserved_port{};
   std::optional<uint64_t> task;
   std::string rehearsal;
   // Only the program can ask for these five.

@@ -134,15 +134,17 @@ size_t DatagramSocket::drain(const Fd& socket, Handler handle) {
                                .msg_iovlen = 1};
   }
 
+  const ByteView tag = bytes_of(seal_.job_tag());
   size_t unproven = 0;
   for (size_t batch = 0; batch < thresholds::kReadsPerTurn; ++batch) {
     const int count = recvmmsg(socket.get(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
     for (int index = 0; index < count; ++index) {
-      if (const auto opened = seal_.open(ByteView(buffers[index]).first(messages[index].msg_len))) {
+      const ByteView packet = ByteView(buffers[index]).first(messages[index].msg_len);
+      if (const auto opened = seal_.open(packet)) {
         heard_from_.insert(sources[index].ip());
         handle(opened->body, opened->marks);
-      } else {
-        ++unproven;
+      } else if (packet.size() >= tag.size() && std::ranges::equal(packet.first(tag.size()), tag)) {
+        ++unproven;  // any other came before there was a filter, as an earlier incarnation's can
       }
     }
     if (count < static_cast<int>(kBatch)) break;

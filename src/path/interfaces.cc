@@ -157,14 +157,15 @@ IpAddress loopback_address() {
   return own.empty() || has_version(own, IpVersion::k4) ? IpAddress::from_v4(htonl(INADDR_LOOPBACK)) : own.front();
 }
 
-BoundSocket bind_socket(int type, const IpAddress& address, PortRange ports) {
+BoundSocket bind_socket(int type, const IpAddress& address, PortRange ports, uint16_t reserved) {
   const uint32_t count = ports.last - ports.first + 1;
   const auto start = static_cast<uint32_t>(getpid());  // so that ranks on one host seldom try the same port
-  for (uint32_t attempt = 0; attempt < count; ++attempt) {
-    const SocketAddress local(address, ports.first + (start + attempt) % count);
+  const bool is_allowed = reserved != 0 && (ports.first == 0 || (ports.first <= reserved && reserved <= ports.last));
+  for (uint32_t attempt = is_allowed ? 0 : 1; attempt <= count; ++attempt) {
+    const SocketAddress local(address, attempt == 0 ? reserved : ports.first + (start + attempt - 1) % count);
     Fd socket = Fd::checked(::socket(local.family(), type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a socket");
     if (address.empty()) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-    if (type == SOCK_STREAM && ports.first != 0)  // past an earlier job's TIME_WAIT
+    if (type == SOCK_STREAM && local.port() != 0)  // past an earlier job's TIME_WAIT
       set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
     if (!try_port(socket, type, local)) continue;
     const uint16_t port = SocketAddress::local_end(socket).port();
@@ -172,6 +173,21 @@ BoundSocket bind_socket(int type, const IpAddress& address, PortRange ports) {
   }
   if (ports.first == 0) fail(HALYARD_NO_RESOURCES, "this machine has no free port; widen net.ipv4.ip_local_port_range");
   fail(HALYARD_NO_RESOURCES, "no port from {} to {} is free; widen HALYARD_PORTS", ports.first, ports.last);
+}
+
+BoundSocket reserve_port(PortRange ports) {
+  for (const IpVersion version : {IpVersion::k6, IpVersion::k4}) {
+    Fd socket(::socket(version == IpVersion::k6 ? AF_INET6 : AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+    for (uint32_t port = ports.first; socket && port <= ports.last; ++port) {
+      const SocketAddress local(any_address(version), port);
+      if (bind(socket.get(), local.get(), local.size()) != 0) continue;
+      set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);  // only now, so that no port is reserved twice
+      const uint16_t bound = SocketAddress::local_end(socket).port();
+      return {std::move(socket), bound};
+    }
+  }
+  return {};
 }
 
 }  // namespace halyard

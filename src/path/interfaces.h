@@ -45,7 +45,11 @@ struct BoundSocket {
 };
 
 // A non-blocking socket of `type` on a free port of the range; a stream socket is also listening. It takes traffic to
-// `address`, which may be any_address(). That of IPv6 takes IPv4 too.
-BoundSocket bind_socket(int type, const IpAddress& address, PortRange ports);
+// `address`, which may be any_address(). That of IPv6 takes IPv4 too. A port that has been `reserved` for it is tried
+// first.
+BoundSocket bind_socket(int type, const IpAddress& address, PortRange ports, uint16_t reserved = 0);
+// A TCP socket that does not listen, so calls to its port are refused. The kernel gives that port to nobody who does
+// not ask for it. It is empty if there is none to be had.
+BoundSocket reserve_port(PortRange ports);
 
 }  // namespace halyard

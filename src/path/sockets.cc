@@ -55,13 +55,13 @@ Listeners::Listeners(const Settings& settings, const AddressList& addresses) {
   endpoint.addresses = addresses;
   const IpAddress bound = addresses.size() == 1 ? addresses[0] : any_address(addresses.version());
 
-  BoundSocket stream = bind_socket(SOCK_STREAM, bound, settings.ports);
+  BoundSocket stream = bind_socket(SOCK_STREAM, bound, settings.ports, settings.reserved_port);
   tcp = std::move(stream.socket);
   endpoint.stream_port = stream.port;
   tune_new_socket(tcp);
   set_option(tcp, IPPROTO_TCP, TCP_DEFER_ACCEPT, kDeferAcceptTimeout.count());
 
-  BoundSocket datagram = bind_socket(SOCK_DGRAM, bound, settings.ports);
+  BoundSocket datagram = bind_socket(SOCK_DGRAM, bound, settings.ports, settings.reserved_port);
   datagrams = std::move(datagram.socket);
   endpoint.datagram_port = datagram.port;
 

@@ -2,3 +2,7 @@ halyard_unit_tests(mesh)
 target_link_libraries(mesh_test PRIVATE halyard_launcher_mesh)
 # GCC 12 reports overflows that cannot happen where the encoding appends to an empty vector.
 target_compile_options(mesh_test PRIVATE -O1 "$<$<CXX_COMPILER_ID:GNU>:-Wno-array-bounds;-Wno-stringop-overflow;-Wno-maybe-uninitialized>")
+
+add_executable(table_traffic programs/table_traffic.cc)
+target_link_libraries(table_traffic PRIVATE halyard_launcher)
+add_test(NAME mesh.table_traffic COMMAND table_traffic 100)

@@ -24,14 +24,16 @@ Fd sealed_table(std::span<const Endpoint> endpoints) {
 
 }  // namespace
 
-Admission::Admission(const Host& host, const Start& start, LocalRanks& ranks, Time& began)
+Admission::Admission(const Host& host, const Start& start, LocalRanks& ranks, Time& began,
+                     mesh::SharedBaseline baseline)
     : host_(host),
       start_(start),
       ranks_(ranks),
       began_(began),
       number_(start.index),
       gather_(host.gathers, start.job, start.world.hosts(),
-              {.on_gathered = std::bind_front(&Admission::on_gathered, this), .on_absence = [] {}}) {
+              {.on_gathered = std::bind_front(&Admission::on_gathered, this), .on_absence = [] {}},
+              std::move(baseline)) {
   std::map<Token, size_t> numbers;
   std::vector<PmiServer::Run> layout;
   layout.reserve(start.world.placement.size());
@@ -55,16 +57,19 @@ void Admission::update(bool may_admit) {
 }
 
 void Admission::contribute() {
-  const auto seconds_run = static_cast<uint64_t>((now() - began_) / 1s);
-  std::vector<Entry> entries;
+  own_.clear();
   for (const auto& [rank, process] : ranks_.processes()) {
     Endpoint endpoint = process.application().endpoint;
     endpoint.set_host(number_, host_.options.host_of(rank));
     endpoint.launcher_id = launcher_id_of(host_.token);
     endpoint.incarnation = 0;
-    entries.push_back({seconds_run, rank, process.application().failure_timeout_ms, endpoint});
+    own_.push_back({rank, process.application().failure_timeout_ms, endpoint});
   }
-  gather_.contribute(mesh::Topic::kEndpoints, delta_encode<Entry>(entries));
+  std::vector<Entry> entries = own_;
+  // Ranks that have their earlier ports then give the same part as before, which need not be sent.
+  if (start_.keeps_ports)
+    for (Entry& entry : entries) entry.endpoint.forget_process();
+  gather_.contribute(mesh::Topic::kEndpoints, delta_encode<Entry>(entries), (now() - began_) / 1s);
   state_ = State::kGathering;
 }
 
@@ -75,6 +80,7 @@ void Admission::on_gathered(mesh::Topic topic, const std::vector<Bytes>& parts) 
   gathered_.clear();
   for (const Bytes& part : parts) std::ranges::copy(delta_decode<Entry>(part), std::back_inserter(gathered_));
   std::ranges::sort(gathered_, {}, &Entry::rank);
+  seconds_run_ = gather_.greatest(topic);
   state_ = State::kGathered;
 }
 
@@ -98,8 +104,8 @@ void Admission::welcome() {
   table_.clear();
   exited_.clear();
   std::ranges::transform(gathered_, std::back_inserter(table_), &Entry::endpoint);
-  const auto seconds_run = static_cast<uint32_t>(std::ranges::max(gathered_, {}, &Entry::seconds_run).seconds_run);
-  began_ = std::min(began_, now() - seconds_run * 1s);
+  for (const Entry& entry : own_) table_[entry.rank] = entry.endpoint;
+  began_ = std::min(began_, now() - seconds_run_ * 1s);
   // No relay carries MPI's traffic, which would wait out a cut that the job had got round. A restart moves one end.
   if (!start_.can_restart || !ranks_.use_mpi()) host_.relay.add_job(job(), table_);
   const Fd table = sealed_table(table_);
@@ -111,7 +117,7 @@ void Admission::welcome() {
                   .incarnation = start_.world.shown,
                   .failures = start_.world.failures,
                   .restarts_in_a_row = start_.world.restarts_in_a_row,
-                  .seconds_run = seconds_run,
+                  .seconds_run = seconds_run_,
                   .hosts = static_cast<uint32_t>(start_.world.hosts().size())};
   for (const Rank rank : start_.ranks) {
     welcome.rank = rank;

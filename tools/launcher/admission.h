@@ -12,7 +12,7 @@ namespace halyard::launcher {
 class Admission {
  public:
   // `began` is when the world first started. It is corrected if another host remembers an earlier time.
-  Admission(const Host& host, const Start& start, LocalRanks& ranks, Time& began);
+  Admission(const Host& host, const Start& start, LocalRanks& ranks, Time& began, mesh::SharedBaseline baseline);
   ~Admission() { host_.relay.remove_job(job()); }
 
   // Gives this host's endpoints once every rank waits, and welcomes them once it has the table and `may_admit`.
@@ -35,13 +35,13 @@ class Admission {
   // Of the latest job, once the ranks have met.
   JobId job() const;
   const Endpoint& endpoint(Rank rank) const { return table_.at(rank); }
+  mesh::SharedBaseline baseline() const { return gather_.baseline(); }
   LauncherPage& page() { return *reinterpret_cast<LauncherPage*>(page_.data()); }
 
  private:
   enum class State : uint8_t { kAwaitingRanks, kGathering, kGathered };
   // What is gathered for each rank.
   struct Entry {
-    uint64_t seconds_run = 0;
     Rank rank = kNoRank;
     uint32_t failure_timeout_ms = 0;
     Endpoint endpoint;
@@ -62,7 +62,9 @@ class Admission {
   Fd page_file_ = make_memory_file("halyard-flags", sizeof(LauncherPage));
   Mapping page_{page_file_, Mapping::Access::kReadWrite};
   State state_ = State::kAwaitingRanks;
+  std::vector<Entry> own_;  // with what only this host needs
   std::vector<Entry> gathered_;
+  uint32_t seconds_run_ = 0;
   std::vector<Endpoint> table_;
   std::set<Rank> exited_;  // of that table
   uint32_t jobs_ = 0;

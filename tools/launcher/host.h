@@ -36,6 +36,7 @@ struct Start {
   HostIndex index = 0;       // this host's
   std::vector<Rank> ranks;   // likewise
   bool can_restart = false;  // or is a task, which its first failure ends as well
+  bool keeps_ports = false;  // for the next incarnation, so that its table of endpoints is mostly the same
 
   bool is_rank(Rank rank) const { return rank >= 0 && rank < world.ranks; }
 };

@@ -49,7 +49,7 @@ WorldPart::WorldPart(const Host& host, record::WorldId id)
 
 WorldPart::Run::Run(WorldPart& part, Start its_start)
     : start(std::move(its_start)),
-      admission(part.host_, start, part.ranks_, part.began_),
+      admission(part.host_, start, part.ranks_, part.began_, std::move(part.baseline_)),
       inquest(part.host_, start, part.ranks_, admission, part.duties_) {}
 
 void WorldPart::update(const Record& record, const Circumstances& circumstances) {
@@ -118,9 +118,12 @@ void WorldPart::start(const Record& record) {
   const record::World& world = record.worlds.at(id_);
   std::vector<Rank> ranks = world.ranks_on(host_.token);
   const HostIndex index = world.share_of(ranks.front()).index;
+  if (run_) baseline_ = run_->admission.baseline();
   run_.reset();
   run_ = std::make_unique<Run>(
-      *this, Start{world, record.job, job_id_of(record, id_), index, std::move(ranks), record.outlives_failures()});
+      *this, Start{world, record.job, job_id_of(record, id_), index, std::move(ranks), record.outlives_failures(),
+                   record.restarts > 0 && record.hosts > 1 && !record.has_tasks()});
+  if (run_->start.keeps_ports) host_.processes.spawner.reserve_ports(run_->start.ranks, host_.settings.ports);
   ranks_.seat(run_->start.ranks);
   for (const Rank rank : run_->start.ranks) {
     RankProcess* survivor = ranks_.find(rank);

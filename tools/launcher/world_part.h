@@ -102,8 +102,9 @@ class WorldPart final : LocalRanks::Listener {
   record::Duties duties_;
   LocalRanks ranks_;
   Time began_ = now();
-  std::unique_ptr<Run> run_;     // there is one whenever there is a process
-  uint32_t mtu_mismatches_ = 0;  // incarnations that have had one here
+  mesh::SharedBaseline baseline_;  // on its way from one run to the next
+  std::unique_ptr<Run> run_;       // there is one whenever there is a process
+  uint32_t mtu_mismatches_ = 0;    // incarnations that have had one here
   std::optional<Notice> notice_;
   Timer output_check_{host_.loop};
 };

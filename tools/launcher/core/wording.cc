@@ -27,7 +27,8 @@ std::string location_of(pid_t pid, HostIndex host) {
 }
 
 std::string location_of(const Endpoint& endpoint) {
-  return fmt::format(" [pid {} on host {}, {}]", endpoint.pid, endpoint.host, address_text(endpoint.addresses[0]));
+  const std::string pid = endpoint.pid == 0 ? "" : fmt::format("pid {} ", endpoint.pid);
+  return fmt::format(" [{}on host {}, {}]", pid, endpoint.host, address_text(endpoint.addresses[0]));
 }
 
 std::string describe_lost_hosts(std::span<const HostIndex> hosts) {

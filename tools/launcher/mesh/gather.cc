@@ -1,5 +1,7 @@
 #include "launcher/mesh/gather.h"
 
+#include "base/digest.h"
+
 namespace halyard::launcher::mesh {
 namespace {
 
@@ -18,14 +20,23 @@ void add_missing(std::vector<Token>& hosts, std::span<const Token> more) {
     if (hosts.size() < kMostMissing && std::ranges::count(hosts, host) == 0) hosts.push_back(host);
 }
 
+SharedBaseline make_baseline(std::span<const Token> hosts, const std::vector<Bytes>& parts) {
+  auto baseline = std::make_shared<Baseline>();
+  for (size_t index = 0; index < hosts.size(); ++index) baseline->parts[hosts[index]] = parts[index];
+  baseline->digest = digest(encoding::encode(baseline->parts)) | 1;
+  return baseline;
+}
+
 }  // namespace
 
 namespace gathering {
 
-// From a child, those of its subtree. From the parent, everyone's.
+// From a child, those of its subtree. From the parent, everyone's. Each was given in this round, even if left out.
 struct Parts {
-  std::vector<Bytes> parts;
-  HALYARD_FIELDS(parts)
+  uint64_t baseline = 0;              // the digest of the one that has those that are left out, or zero
+  std::map<uint32_t, Bytes> changed;  // by their places among those hosts
+  uint32_t greatest = 0;
+  HALYARD_FIELDS(baseline, changed, greatest)
 };
 
 // Repeated to the parent by a host that waits. It is answered by the whole, or else by a NotYet.
@@ -37,7 +48,8 @@ struct Ask {
 struct NotYet {
   bool lacks_yours = false;  // though the Ask said that they were sent
   std::vector<Token> missing;
-  HALYARD_FIELDS(lacks_yours, missing)
+  uint64_t baseline = 0;  // the sender's
+  HALYARD_FIELDS(lacks_yours, missing, baseline)
 };
 
 // Repeated to each neighbour until it has said the same: no round from this one on can complete.
@@ -59,7 +71,7 @@ struct Letter {
 class Series {
  public:
   Series(Transport& transport, JobId job, uint8_t topic, std::span<const Token> hosts, Token self)
-      : transport_(transport), job_(job), topic_(topic), self_(self), hosts_(hosts.size()) {
+      : transport_(transport), job_(job), topic_(topic), self_(self), hosts_(hosts) {
     // A subtree is consecutive hosts, of which the first is its root. So parts are always in the order of the hosts.
     const auto own = std::ranges::find(hosts, self);
     HALYARD_ASSERT(own != hosts.end());
@@ -68,15 +80,17 @@ class Series {
       return hosts.subspan(first, std::min(stride(), hosts.size() - first));
     };
     while (hosts.front() != self) {
-      parent_ = Neighbour{hosts.front()};
+      parent_ = Neighbour{hosts.front(), hosts_};
       hosts = subtree_at(1 + (&*own - hosts.data() - 1) / stride() * stride());
     }
+    subtree_ = hosts;
     for (size_t first = 1; first < hosts.size(); first += stride())
-      children_.push_back({hosts[first], subtree_at(first).size()});
+      children_.push_back({hosts[first], subtree_at(first)});
   }
 
-  void contribute(Bytes part) {
+  void contribute(Bytes part, uint32_t number) {
     HALYARD_ASSERT(!part_);
+    greatest = std::max(greatest, number);
     part_ = std::move(part);
     send_up();
   }
@@ -93,13 +107,19 @@ class Series {
   // Passes the whole on, if it is here, and begins the next round.
   std::optional<std::vector<Bytes>> take_whole() {
     if (!has_whole()) return std::nullopt;
-    Letter letter{job_, topic_, round_++, Parts{is_root() ? subtree_parts() : std::move(parent_.parts)}};
-    if (!children_.empty()) last_whole_ = encoding::encode(letter);
-    for (Neighbour& child : children_) transport_.send(child.token, Channel::kGather, last_whole_);
-    for_each_neighbour([](Neighbour& each) { each.parts.clear(), each.missing.clear(), each.late_asks = 0; });
+    std::vector<Bytes> whole = is_root() ? subtree_parts() : std::move(parent_.parts);
+    for (Neighbour& child : children_) {
+      child.last_whole = encoding::encode(Letter{job_, topic_, round_, abridge(whole, hosts_, child)});
+      transport_.send(child.token, Channel::kGather, child.last_whole);
+    }
+    if (Topic{topic_} == Topic::kEndpoints) baseline = make_baseline(hosts_, whole);
+    for_each_neighbour([](Neighbour& each) {
+      each.parts.clear(), each.missing.clear(), each.late_asks = 0, each.shares_baseline = true;
+    });
+    ++round_;
     part_.reset();
     unanswered_asks_ = 0;
-    return std::move(std::get<Parts>(letter.body).parts);
+    return whole;
   }
 
   // Returns whether there was anything to repeat.
@@ -119,38 +139,49 @@ class Series {
     return hosts;
   }
 
+  SharedBaseline baseline;
+  uint32_t greatest = 0;
+
  private:
   struct Neighbour {
     Token token = kNoToken;
-    size_t hosts = 0;  // in a child's subtree
+    std::span<const Token> hosts{};  // whose parts it sends
     // What it has sent in this round.
     std::vector<Bytes> parts{};
     std::vector<Token> missing{};
-    unsigned late_asks = 0;  // for the round before
+    bool shares_baseline = true;  // until it says otherwise
+    unsigned late_asks = 0;       // for the round before
+    Bytes last_whole{};           // of that round, as it was sent
     Round knows_absence_from = kNoRound;
   };
 
   void on(Neighbour& sender, Round round, Parts& message) {
-    const bool is_whole = &sender == &parent_;
-    if (message.parts.size() != (is_whole ? hosts_ : sender.hosts)) return;
     if (round != round_ || !sender.parts.empty()) return;
-    sender.parts = std::move(message.parts);
+    const bool is_whole = &sender == &parent_;
+    if (message.baseline != 0 && message.baseline != baseline_digest()) {
+      if (!is_whole) send(sender, round, NotYet{true, missing(), baseline_digest()});
+      return;
+    }
+    sender.parts = complete(message, sender.hosts);
+    sender.shares_baseline = message.baseline != 0;
+    greatest = std::max(greatest, message.greatest);
     if (!is_whole) send_up();
   }
 
   void on(Neighbour& sender, Round round, Ask& ask) {
     // The first such Ask has most likely crossed the whole, and a child that is slow is not helped by many copies.
     if (round + 1 == round_ && ++sender.late_asks % kAsksPerWhole == 2)
-      transport_.send(sender.token, Channel::kGather, last_whole_);
+      transport_.send(sender.token, Channel::kGather, sender.last_whole);
     if (round != round_) return;
     sender.missing = std::move(ask.missing);
-    send(sender, round, NotYet{sender.missing.empty() && sender.parts.empty(), missing()});
+    send(sender, round, NotYet{sender.missing.empty() && sender.parts.empty(), missing(), baseline_digest()});
   }
 
   void on(Neighbour& sender, Round round, NotYet& answer) {
     if (round != round_) return;
     unanswered_asks_ = 0;
     sender.missing = std::move(answer.missing);
+    sender.shares_baseline = answer.baseline == baseline_digest();
     if (answer.lacks_yours) send_up();
   }
 
@@ -192,8 +223,36 @@ class Series {
     return parts;
   }
 
+  uint64_t baseline_digest() const { return baseline ? baseline->digest : 0; }
+
+  const Bytes* part_in_baseline(const Parts& message, Token host) const {
+    if (message.baseline == 0) return nullptr;
+    const auto found = baseline->parts.find(host);
+    return found == baseline->parts.end() ? nullptr : &found->second;
+  }
+
+  Parts abridge(const std::vector<Bytes>& parts, std::span<const Token> hosts, const Neighbour& to) const {
+    Parts message{.baseline = to.shares_baseline ? baseline_digest() : 0, .greatest = greatest};
+    for (uint32_t place = 0; place < hosts.size(); ++place)
+      if (const Bytes* earlier = part_in_baseline(message, hosts[place]); !earlier || *earlier != parts[place])
+        message.changed.emplace_hint(message.changed.end(), place, parts[place]);
+    return message;
+  }
+
+  // Returns none if one is lacking.
+  std::vector<Bytes> complete(const Parts& message, std::span<const Token> hosts) const {
+    std::vector<Bytes> parts;
+    for (uint32_t place = 0; place < hosts.size(); ++place) {
+      const auto changed = message.changed.find(place);
+      const Bytes* part = changed == message.changed.end() ? part_in_baseline(message, hosts[place]) : &changed->second;
+      if (!part) return {};
+      parts.push_back(*part);
+    }
+    return parts;
+  }
+
   void send_up() {
-    if (!is_root() && missing_below().empty()) send(parent_, round_, Parts{subtree_parts()});
+    if (!is_root() && missing_below().empty()) send(parent_, round_, abridge(subtree_parts(), subtree_, parent_));
   }
 
   void send(const Neighbour& to, Round round, decltype(Letter::body) body) {
@@ -211,14 +270,14 @@ class Series {
   JobId job_;
   uint8_t topic_;
   Token self_;
-  size_t hosts_;
+  std::span<const Token> hosts_;
+  std::span<const Token> subtree_;
   Neighbour parent_;
   std::vector<Neighbour> children_;
 
   Round round_ = 0;  // a child's is this or the one before, since it has its wholes from here
   std::optional<Bytes> part_;
   int unanswered_asks_ = 0;
-  Bytes last_whole_;  // as it was sent
   Round absent_from_ = kNoRound;
   Rank absent_ = kNoRank;
   bool has_absence_news_ = false;
@@ -229,9 +288,9 @@ class Series {
 class Gather::State {
  public:
   State(Gathers& its_gathers, JobId its_job, std::span<const Token> hosts, Handlers handlers)
-      : gathers(its_gathers), job(its_job), handlers_(std::move(handlers)) {
+      : gathers(its_gathers), job(its_job), hosts_(hosts.begin(), hosts.end()), handlers_(std::move(handlers)) {
     for (size_t topic = 0; topic < kTopics; ++topic)
-      series.emplace_back(gathers.transport_, job, topic, hosts, gathers.self_);
+      series.emplace_back(gathers.transport_, job, topic, hosts_, gathers.self_);
   }
 
   gathering::Series& of(Topic topic) { return series.at(static_cast<size_t>(topic)); }
@@ -265,6 +324,7 @@ class Gather::State {
       if (each.repeat()) repeater_.set(kRepeatGap, [this] { repeat(); });
   }
 
+  const std::vector<Token> hosts_;
   Handlers handlers_;
   Timer teller_{gathers.loop_};
   Timer repeater_{gathers.loop_};
@@ -289,8 +349,9 @@ void Gathers::receive(Token from, ByteView message) {
     early_bytes_ -= early_.front().message.size();
 }
 
-Gather::Gather(Gathers& gathers, JobId job, const std::vector<Token>& hosts, Handlers handlers)
+Gather::Gather(Gathers& gathers, JobId job, const std::vector<Token>& hosts, Handlers handlers, SharedBaseline baseline)
     : state_(std::make_unique<State>(gathers, job, hosts, std::move(handlers))) {
+  state_->of(Topic::kEndpoints).baseline = std::move(baseline);
   const bool is_new = gathers.begun_.emplace(job, this).second;
   HALYARD_ASSERT(is_new);
   std::erase_if(gathers.early_, [&](const Gathers::Early& early) {
@@ -303,10 +364,14 @@ Gather::Gather(Gathers& gathers, JobId job, const std::vector<Token>& hosts, Han
 
 Gather::~Gather() { state_->gathers.begun_.erase(state_->job); }
 
-void Gather::contribute(Topic topic, Bytes part) {
-  state_->of(topic).contribute(std::move(part));
+void Gather::contribute(Topic topic, Bytes part, uint32_t number) {
+  state_->of(topic).contribute(std::move(part), number);
   state_->note_change();
 }
+
+uint32_t Gather::greatest(Topic topic) const { return state_->of(topic).greatest; }
+
+SharedBaseline Gather::baseline() const { return state_->of(Topic::kEndpoints).baseline; }
 
 void Gather::excuse(Rank rank) {
   for (gathering::Series& each : state_->series) each.excuse(rank);

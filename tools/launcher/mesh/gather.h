@@ -1,4 +1,5 @@
-// An all-gather among the hosts of one incarnation. Parts go up a tree, and the whole comes down it.
+// An all-gather among the hosts of one incarnation. Parts go up a tree, and the whole comes down it. Two
+// neighbours that remember the same table of endpoints send each other only the parts that differ from it.
 #pragma once
 
 #include <array>
@@ -19,6 +20,13 @@ constexpr size_t kTopics = 3;
 using Round = uint32_t;
 
 class Gather;
+
+// The latest whole of Topic::kEndpoints that a host has had. It outlives incarnations.
+struct Baseline {
+  std::map<Token, Bytes> parts;
+  uint64_t digest = 0;  // of those, and never zero
+};
+using SharedBaseline = std::shared_ptr<const Baseline>;
 
 // A launcher has one. It hands each message of Channel::kGather to its Gather, or keeps it for one that has yet to
 // begin.
@@ -54,12 +62,17 @@ class Gather {
     std::function<void()> on_absence;                                  // `absent` may have a new answer
   };
 
-  // `job` is the incarnation's. Every host gives the same `hosts`, and is in it once.
-  Gather(Gathers& gathers, JobId job, const std::vector<Token>& hosts, Handlers handlers);
+  // `job` is the incarnation's. Every host gives the same `hosts`, and is in it once. Any `baseline` gives the same
+  // wholes, and only the traffic depends on it.
+  Gather(Gathers& gathers, JobId job, const std::vector<Token>& hosts, Handlers handlers, SharedBaseline baseline = {});
   ~Gather();
 
   // Gives this host's part of the topic's next round. The round before must have been gathered.
-  void contribute(Topic topic, Bytes part);
+  void contribute(Topic topic, Bytes part, uint32_t number = 0);
+  // In `on_gathered`: the greatest `number` that any host has given so far.
+  uint32_t greatest(Topic topic) const;
+  // For the next incarnation's Gather.
+  SharedBaseline baseline() const;
   // `rank`, of this host, has exited. No round to which this host has yet to contribute can complete.
   void excuse(Rank rank);
   // A rank for want of which the topic's present round can never complete.

@@ -37,12 +37,13 @@ struct ChildResources {
   std::vector<char*> environment;
 
   ChildResources(Rank rank, bool terminal, std::vector<std::string>& common, const std::optional<LocalTask>& task,
-                 const PmixServer& pmix)
+                 const PmixServer& pmix, uint16_t port)
       : out(terminal ? Pipe::terminal() : Pipe()),
         variables{fmt::format("HALYARD_RANK={}", rank), fmt::format("HALYARD_LAUNCHER_FD={}", control.theirs.get()),
                   fmt::format("PMI_RANK={}", rank), fmt::format("PMI_FD={}", pmi.theirs.get())},
         environment(pointers_to(common)) {
     if (task) variables.push_back(fmt::format("HALYARD_TASK={}", task->number));
+    if (port != 0) variables.push_back(fmt::format("HALYARD_RESERVED_PORT={}", port));
     std::ranges::copy(pmix.variables(rank), std::back_inserter(variables));
     for (std::string& variable : variables) environment.insert(environment.end() - 1, variable.data());
   }
@@ -96,7 +97,8 @@ Spawner::Spawner(const JobOptions& options, const Settings& settings, std::vecto
   for (char** entry = environ; *entry; ++entry) {
     const std::string_view variable = *entry;
     const bool outer_launcher = variable.starts_with("PMI_") || variable.starts_with("PMIX_") ||
-                                variable.starts_with("HALYARD_RANK=") || variable.starts_with("HALYARD_LAUNCHER_FD=");
+                                variable.starts_with("HALYARD_RANK=") || variable.starts_with("HALYARD_LAUNCHER_FD=") ||
+                                variable.starts_with("HALYARD_RESERVED_PORT=");
     if (!outer_launcher && !(options.tasks > 0 && variable.starts_with("HALYARD_TASK=")))
       environment_.emplace_back(variable);
   }
@@ -118,6 +120,17 @@ void Spawner::bind_cores(RankRange ranks) {
   bound_ = ranks;
 }
 
+void Spawner::reserve_ports(std::span<const Rank> ranks, PortRange ports) {
+  std::map<Rank, BoundSocket> earlier = std::exchange(reserved_, {});
+  if (2 * descriptors_for(static_cast<Rank>(ranks.size())) > descriptor_limit()) return;
+  for (const Rank rank : ranks) {
+    if (reserved_.insert(earlier.extract(rank)).inserted) continue;
+    const BoundSocket fresh = reserve_port(ports);
+    if (Fd kept(fcntl(fresh.socket.get(), F_DUPFD_CLOEXEC, kFirstKeptDescriptor)); kept)
+      reserved_[rank] = {std::move(kept), fresh.port};
+  }
+}
+
 std::vector<Spawned> Spawner::spawn(std::span<const Rank> ranks, int input, const std::optional<LocalTask>& task,
                                     const PmixServer& pmix) {
   const std::vector<char*> arguments = pointers_to(command_);
@@ -125,7 +138,8 @@ std::vector<Spawned> Spawner::spawn(std::span<const Rank> ranks, int input, cons
   std::vector<ExecRequest> requests;
   std::vector<Spawned> spawned;
   for (const Rank rank : ranks) {
-    const ChildResources& its = resources.emplace_back(rank, terminals_, environment_, task, pmix);
+    const uint16_t port = reserved_.contains(rank) ? reserved_[rank].port : 0;
+    const ChildResources& its = resources.emplace_back(rank, terminals_, environment_, task, pmix, port);
     const Rank seat = task ? task->slots.at(rank) : rank;
     if (has_several_ranks_) name_control_socket(its.control.ours);
     spawned.push_back({rank, 0, keep(its.out.read), keep(its.error.read), keep(its.control.ours), keep(its.pmi.ours)});

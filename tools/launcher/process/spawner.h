@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/resource.h>
 
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,6 +14,7 @@
 #include "launcher/core/job_options.h"
 #include "launcher/process/pmix_server.h"
 #include "launcher/process/slots.h"
+#include "path/interfaces.h"
 
 namespace halyard::launcher {
 
@@ -37,6 +39,8 @@ class Spawner {
   void set_variable(std::string_view name, std::string_view value);
   // With --bind, shares the cores among these ranks, or slots. Any other rank may use them all.
   void bind_cores(RankRange ranks);
+  // Each of these ranks, and no other, gets the same port in all its processes, unless ports or descriptors are short.
+  void reserve_ports(std::span<const Rank> ranks, PortRange ports);
   // No more than `kBatch` ranks, which start in parallel. `input` is for rank 0, unless it is of a task.
   std::vector<Spawned> spawn(std::span<const Rank> ranks, int input, const std::optional<LocalTask>& task,
                              const PmixServer& pmix);
@@ -49,6 +53,7 @@ class Spawner {
   std::string program_;
   std::vector<std::string> environment_;
   std::vector<cpu_set_t> cores_;  // for each rank of `bound_`
+  std::map<Rank, BoundSocket> reserved_;
   rlimit ranks_limit_{};
   Fd nothing_;
   bool terminals_ = false;
