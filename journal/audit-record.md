@@ -371,9 +371,10 @@ Without those sessions, and with the same load, every scripted case passed. No l
 |---|---|
 | `seismic_refusals` no longer demands a refusal on two ranks | It demands a resumption there, with the same checksum. |
 | Racing threads' traces may have gaps | They still may not repeat or go back, and new cases with one thread allow no gap. |
-| `forged_page_of_another_user` gives `top` 5 s to hear from other hosts | It must still show every true rank. The manual names that option for a host that is slow to answer. |
 | `lives` finds unreadable files again by inode | The judge is the same. |
-| `storms` does not start again a launcher that exited with 0, if the storm hits every host | The judge is the same. To start them all would be a new job. |
+| `storms` does not start again a launcher that exited with 0, if a storm at the job's end hits every host | The judge is the same. To start them all would be a new job. |
+
+A second model read these, and refused two first forms. One gave `top` 5 s in `forged_page_of_another_user`, which was a looser limit, so that case is as it was. The other kept hosts away after a storm in the middle of a job too.
 
 ## Fields, MPI and lost relays
 
@@ -385,6 +386,7 @@ These were the first trials of the new campaigns, apart from one or two of each 
 | 16 of `openmpi` | 200 | 47 restarts, 18 lost hosts | All passed. The longest wait inside MPI was 3.75 s, where the manual allows 4.5. |
 | 12 of `mpich` | 300 | 37 restarts, 12 lost hosts | The same. Its messages go through shared memory, so only Halyard meets the cuts. |
 | 18 of `lost-relays` | 500 | 36 faults of a relay at work, 2.1 million strips | All passed. The 18 faults that spared its ranks cost no restart, and each pair went back to the direct route. |
+| 35, 44, 56 and 20 more of the four, 15 at once on four cores | 81000, 82000, 83000, 84000 | 109 resumptions on other ranks, 232 restarts of MPI, 40 faults of a relay | All passed. |
 
 ## The latest run
 

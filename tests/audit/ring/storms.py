@@ -24,8 +24,8 @@ def shape(draws):
 class Blow:
     """One fault, of one machine. It runs on a thread of its own, and its seconds were drawn beforehand."""
 
-    def __init__(self, cluster, machine, seconds, hits_every_host: bool):
-        self.cluster, self.machine, self.seconds, self.hits_every_host = cluster, machine, seconds, hits_every_host
+    def __init__(self, cluster, machine, seconds, hits_all_at_the_end: bool):
+        self.cluster, self.machine, self.seconds, self.hits_all_at_the_end = cluster, machine, seconds, hits_all_at_the_end
         self.launcher = cluster.launchers[machine]
 
     def _ranks(self):
@@ -35,7 +35,7 @@ class Blow:
         """To start every host of a job that has ended well would be to start another job, which rightly runs."""
         self.cluster.status_of(self.launcher, 40)
         time.sleep(self.seconds)
-        if self.launcher.exited and not (self.hits_every_host and self.launcher.process.returncode == 0):
+        if self.launcher.exited and not (self.hits_all_at_the_end and self.launcher.process.returncode == 0):
             self.launcher.close()
             self.cluster.start(self.machine)
 
@@ -105,7 +105,7 @@ def deal(cluster, draws, kinds=None):
     present = [machine for machine in cluster.machines if machine not in absent]
     for machine in (struck := draws.sample(present, draws.randint(1, min(4, len(present))))):
         blow = Blow(cluster, machine, draws.choice([0.3, 1.5, 2.3, 4, 4, 7]) * draws.uniform(0.8, 1.2),
-                    set(range(cluster.shape.hosts)) <= set(struck))
+                    finishes and set(range(cluster.shape.hosts)) <= set(struck))
         events.append(threading.Timer(draws.uniform(0, 2 * gap + 0.7 * finishes), blow.strike, [draws.choice(kinds or KINDS)]))
     for event in events:
         event.start()

@@ -147,7 +147,7 @@ def forged_page_of_another_user(case, hosts):
         forger.stdin.close()
         case.require(forger.stdout.readline(), "the forger did not start")
         for _ in range(10):
-            top = case.tool("top", "--json", "--sort", "rank", "--interval", "10ms", "--timeout", "5s", "--pid", pids[0])
+            top = case.tool("top", "--json", "--sort", "rank", "--interval", "10ms", "--pid", pids[0])
             case.require([rank["pid"] for rank in json.loads(top.stdout)["ranks"]] == pids, f"top said {top}")
             for words in ["why", "--all"], ["top", "--count", 1, "--interval", "10ms"], ["trace", trace], ["drain", 0]:
                 run = case.tool(*words, *["--timeout", "50ms"] * (words[0] != "drain"), "--pid", forger.pid)
