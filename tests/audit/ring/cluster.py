@@ -137,7 +137,7 @@ class Cluster:
                 "env", f"LD_PRELOAD={self.fickle_kernel}", f"AUDIT_LAG={lag}"]
 
     def running(self):
-        return [machine for machine, launcher in self.launchers.items() if not launcher.exited]
+        return [machine for machine, launcher in self.launchers.copy().items() if not launcher.exited]
 
     def pids(self, machines):
         return Network.processes([self.network[machine] for machine in machines])

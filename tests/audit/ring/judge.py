@@ -128,6 +128,8 @@ class Judge(Findings):
         by_name = {(process.job, process.rank, process.joined["incarnation"]): process for process in self.members}
         for process, error in self.each("told", "gave up"):
             named = by_name.get((process.job, error["rank"], error["incarnation"]))
+            if named and named.started > error["at"]:
+                continue  # it has the number of a start in which no rank's halyard_init returned, and the error is of that start
             if named and error["status"] == PEER_FAILED and EXITED <= error["cause"] <= UNREACHABLE:
                 self.seen["errors that name a process"] += 1
                 self.require(not lives_on(named, error["at"] + ANSWER), "Blame",

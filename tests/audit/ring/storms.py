@@ -7,7 +7,7 @@ from signal import SIGKILL, SIGSTOP
 
 from harness import send_signal
 from ring.cluster import Shape, some_impairment
-from ring.judge import Judge, leaves_a_majority
+from ring.judge import Judge
 
 KINDS = ["kill", "kill", "kill_newest", "kill_launcher", "reboot", "pause", "pause_launcher", "pause_ranks", "cut", "mute",
          "resets", "notice", "drain", "drain"]
@@ -128,6 +128,13 @@ class StormsJudge(Judge):
     def checks(self):
         return self.data, self.states, self.one_side, self.blame, self.saved, self.survival, self.endings, self.results
 
+    def leaves_most_keepers(self, blows: list[dict]) -> bool:
+        """The keepers are the hosts, and if their number is even, one of the spares."""
+        hosts, hit = self.shape.hosts, {machine for blow in blows for machine in blow["machines"]}
+        spare_votes = hosts % 2 == 0 and self.shape.spares > 0
+        lost = sum(machine < hosts for machine in hit) + (spare_votes and any(machine >= hosts for machine in hit))
+        return 2 * lost < hosts + spare_votes
+
     def results(self):
         self.require(not self.noted("hung drain"), "No hang", "a drain did not end")
         for end in self.noted("end"):
@@ -143,6 +150,6 @@ class StormsJudge(Judge):
         self.require(not self.noted("stalled"), "No hang", f"the job neither worked nor ended after {self.faults}")
         blows = [fault for fault in self.faults if fault["kind"].endswith("in a storm") and fault["kind"].split()[0] not in RANKS_ONLY]
         has_begun = any(note["at"] < self.faults[0]["at"] for note in self.noted("settled"))
-        if has_begun and leaves_a_majority(blows):
+        if has_begun and self.leaves_most_keepers(blows):
             self.seen["storms that had to be survived"] += 1
             self.require(not self.noted("refused", "ended"), "Recover", f"the job stopped after {self.faults}")

@@ -4,7 +4,7 @@ import time
 
 from harness import send_signal
 from judge import ANSWER, GRACE, NEXT_CALL
-from scripted.case import BAD_SETTING, FAULTS, NOT_OK, OK, PEER_FAILED, READY, TIMED_OUT, scripted_case
+from scripted.case import BAD_SETTING, FAULTS, NOT_OK, OK, PEER_FAILED, READY, TIMED_OUT, Case, scripted_case
 
 WAITS = "wait", "wait_any", "wait_all"
 PAUSE = 1.5
@@ -175,3 +175,9 @@ def cut_before_init(case, host, end):
         time.sleep(1.5 if end == "brief" else 4)
         case.heal("cut", 2 * host)
         case.ends_well() if end == "brief" else case.returns(case.but(), "init", NOT_OK, at, within=ANSWER)
+
+
+@scripted_case("Cut in set-up", take=range(32))
+def brief_cut_after_the_launchers_talk(case: Case, take: int) -> None:
+    """If it takes a delayed acknowledgement, their connection later looks healed while TCP still backs off."""
+    cut_before_init(case, 0, "brief")
