@@ -1,6 +1,5 @@
 """Status 0 means that every rank did its work, every launcher gives the same status, and none waits for ever."""
 import contextlib
-import fcntl
 import hashlib
 import os
 import re
@@ -80,9 +79,7 @@ class Statuses(EndingsTest):
 
     def test_output_that_a_drained_host_has_lost_fails_the_job(self):
         job = 3, 3, MEMBER, "steps", self.stop_file
-        full = self.enterContext(open(os.memfd_create("full", os.MFD_ALLOW_SEALING), "wb"))
-        fcntl.fcntl(full, fcntl.F_ADD_SEALS, fcntl.F_SEAL_GROW)
-        drained = self.host(1, *job, options=RESTARTS, streams={"stdout": full})
+        drained = self.host(1, *job, options=RESTARTS, streams={"stdout": self.full_file()})
         launchers = self.stepping([self.host(index, *job, options=RESTARTS) for index in (0, 2)])
         launchers.append(self.waiting_spare(*job, options=RESTARTS))
         self.drain(1)

@@ -1,4 +1,5 @@
 """Launchers under a test's control, each as one host of a job that lies wholly on this machine's loopback."""
+import fcntl
 import os
 import secrets
 import signal
@@ -6,6 +7,7 @@ import socket
 import tempfile
 import unittest
 from pathlib import Path
+from typing import BinaryIO
 
 import harness
 from harness import HANG_SECONDS, until
@@ -37,6 +39,11 @@ class LaunchTest(unittest.TestCase):
 
     def reserve_port(self):
         return self.enterContext(reserve_port("0.0.0.0")).getsockname()[1]
+
+    def full_file(self) -> BinaryIO:
+        full = self.enterContext(open(os.memfd_create("full", os.MFD_ALLOW_SEALING), "wb"))
+        fcntl.fcntl(full, fcntl.F_ADD_SEALS, fcntl.F_SEAL_GROW)
+        return full
 
     def start(self, command, streams=None, **settings):
         environment = os.environ | {f"HALYARD_{name}": value for name, value in settings.items()}

@@ -230,8 +230,8 @@ class Ending(LaunchTest):
         self.expect(self.run_job(2, "true", options=["--event-log", self.folder / "events"], before=limited), 0)
 
     def test_output_that_could_not_be_written_is_a_failure(self):
-        full = self.enterContext(open("/dev/full", "w"))
-        self.expect(self.run_job(2, "echo", "lost", streams={"stdout": full}), 1, "No space left")
+        job = self.run_job(2, "echo", "lost", streams={"stdout": self.full_file()})
+        self.expect(job, 1, "some output was lost: Operation not permitted")
 
     def test_a_reader_that_is_stuck_does_not_keep_a_failure_from_ending_the_job(self):
         script = f"[ $HALYARD_RANK = 0 ] && exec yes; touch {self.stop_file}; sleep 1; exit 3"
