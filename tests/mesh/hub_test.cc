@@ -125,6 +125,14 @@ TEST_F(Hubs, FoundNothingWhileOneMemberCallsUnlessItIsCutOffOrFallsSilent) {
   EXPECT_NE(proposed(), 0);
 }
 
+TEST_F(Hubs, ShowAJobThatIsCutOffToOneOfItsKeepersThatMissedTheRoster) {
+  say(9, member_of(9, {.job = 5, .keepers = {{.token = 102}, {.token = 108}, {.token = 109}}, .cut_off = true}));
+  say(1, join_of(1, 1));
+  EXPECT_FALSE(latest<Running>(1));
+  say(2, join_of(2, 2));
+  EXPECT_EQ(latest<Running>(2).value_or(Running{}).job, 5);
+}
+
 TEST_F(Hubs, RefuseASecondClaimForGoodOnlyOnceARunningJobWouldHaveCalledAndIfTheFirstIsAlive) {
   say(1, join_of(1, 1));
   say(2, join_of(2, 1));

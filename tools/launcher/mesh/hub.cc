@@ -140,10 +140,19 @@ bool Hub::knows_of_job() const {
 
 // Of two jobs, one that has moved is the earlier. Members that are calling come first, since they are alive.
 Running Hub::find_running() const {
+  const auto missed_roster = [&](const Contact& keeper) {
+    const auto found = connection_of_.find(keeper.token);
+    return found != connection_of_.end() && !callers_.at(found->second).join.membership;
+  };
   const Membership* best = nullptr;
-  for (const auto& [id, caller] : callers_)
-    if (const Membership* each = caller.speaks_for(); each && (!best || (each->has_moved && !best->has_moved)))
-      best = each;
+  std::vector<const Join*> speakers;
+  for (const auto& [id, caller] : callers_) {
+    const std::optional<Membership>& each = caller.join.membership;
+    // A job may be cut off only for want of that keeper's vote.
+    if (!each || (!caller.speaks_for() && std::ranges::none_of(each->keepers, missed_roster))) continue;
+    speakers.push_back(&caller.join);
+    if (!best || (each->has_moved && !best->has_moved)) best = &*each;
+  }
   if (!best) return {};
   Running running{.job = best->job};
   const auto show = [&](const Contact& member) {
@@ -151,13 +160,9 @@ Running Hub::find_running() const {
         std::ranges::count(running.members, member.token, &Contact::token) == 0)
       running.members.push_back(member);
   };
-  std::vector<const Membership*> accounts;
-  for (const auto& [id, caller] : callers_) {
-    if (!caller.speaks_for() || caller.speaks_for()->job != running.job) continue;
-    show(caller.join.applicant.contact);
-    accounts.push_back(caller.speaks_for());
-  }
-  for (const Membership* each : accounts) std::ranges::for_each(each->keepers, show);
+  std::erase_if(speakers, [&](const Join* each) { return each->membership.value().job != running.job; });
+  for (const Join* each : speakers) show(each->applicant.contact);
+  for (const Join* each : speakers) std::ranges::for_each(each->membership.value().keepers, show);
   return running;
 }
 
