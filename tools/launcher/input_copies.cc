@@ -36,6 +36,7 @@ bool InputCopies::update(const Record& record) {
   if (reader == host_.token && now() >= give_up_at_) unanswered_.clear();
   if (now() >= next_question_) {
     next_question_ = now() + kInputQuestionInterval;
+    has_source_ = false;
     for (const Token token : unanswered_) send(token, Question{received_, largest_});
   }
   return unanswered_.empty();
@@ -55,7 +56,7 @@ void InputCopies::receive(Token from, const Question& question) {
   if (file) fstat(file->get(), &facts);
   const uint64_t size = facts.st_size;
   if (!file || size > question.largest || question.offset > size) return send(from, Nothing{});
-  Piece piece{size, question.offset, Bytes(std::min(size - question.offset, kInputPiece))};
+  Piece piece{size, question.offset, Bytes(std::min({size - question.offset, question.length, kLongestInputPiece}))};
   if (!piece.bytes.empty() &&
       pread(file->get(), piece.bytes.data(), piece.bytes.size(), static_cast<off_t>(piece.offset)) < 0)
     fail_errno("read the input");
@@ -72,9 +73,11 @@ void InputCopies::receive(Token from, const Piece& piece) {
     fail_errno("copy the input");
   received_ += piece.bytes.size();
   if (received_ == piece.size) return input_.adopt(std::move(copy_));
-  give_up_at_ = now() + kInputTimeout;
-  next_question_ = now() + kInputQuestionInterval;
-  send(from, Question{received_, largest_});
+  if (std::exchange(has_source_, true) && piece.bytes.empty()) return;
+  if (!piece.bytes.empty()) give_up_at_ = now() + kInputTimeout;
+  const Time asked_at = std::exchange(next_question_, now() + kInputQuestionInterval) - kInputQuestionInterval;
+  const size_t length = now() - asked_at < kQuickInputPiece ? 2 * piece.bytes.size() : piece.bytes.size() / 2;
+  send(from, Question{received_, largest_, std::max(length, kFirstInputPiece)});
 }
 
 }  // namespace halyard::launcher

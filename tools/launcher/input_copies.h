@@ -21,6 +21,8 @@ class InputCopies {
   struct Question {
     uint64_t offset = 0;
     uint64_t largest = 0;  // input that the asker would keep
+    // Only an answer leads to a question for bytes. If repeats cost a piece each, a slow host would get ever slower.
+    uint64_t length = 0;
   };
   struct Nothing {
     HALYARD_FIELDS()
@@ -50,6 +52,7 @@ class InputCopies {
   uint64_t received_ = 0;
   uint64_t largest_ = 0;
   bool has_offered_ = false;
+  bool has_source_ = false;  // the first to answer the latest round of questions
   std::optional<Incarnation> needed_in_;
   std::set<Token> unanswered_;  // of those who were asked for that
   Time give_up_at_{};

@@ -98,7 +98,10 @@ constexpr Duration kProgressInterval = 10s;
 constexpr size_t kMostInputCopied = 64 * kMiB;
 // A larger file would take the ranks' memory. It is read again in place, if it has not changed.
 constexpr size_t kMostInputSealed = 1024 * kMiB;
-constexpr size_t kInputPiece = 4 * kMiB;
+// Pieces double for as long as each comes quickly, so neither a slow link nor a busy launcher is given long ones.
+constexpr size_t kFirstInputPiece = 256 * kKiB;
+constexpr size_t kLongestInputPiece = 4 * kMiB;
+constexpr Duration kQuickInputPiece = 100ms;
 // Between questions for an input that has not come, and how long rank 0 waits for launchers that do not answer.
 constexpr Duration kInputQuestionInterval = 1s;
 constexpr Duration kInputTimeout = 5s;
