@@ -193,6 +193,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [`Unreplaced.NoReplacementComes` failed now and then](flaky-no-replacement-comes.md)
 - [The audit failed a rank that was making no call when its host was cut off](flaky-passive-rank.md)
 - [Two tests of returning hosts failed now and then](flaky-returning-hosts.md)
+- [Tests of moves and of tasks took a process for another incarnation's](flaky-moves-and-tasks.md)
 - [Tests that stop a child failed when the shell that started them exited](flaky-stopped-children.md)
 - [The thread sanitizer reported races on a new io_uring ring](ring-in-a-moved-page.md)
 - [`halyard check` called a true report of a failed start false](judge-lacks-a-starting-host.md)
@@ -288,6 +289,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A replaced host's launcher reports its old failure, though the job ends well](replaced-host-keeps-its-failure.md)
 - [A replacement numbered a group differently](replacement-other-group-id.md)
 - [Rank 0's replacement read an empty input, or another](replacement-reads-another-input.md)
+- [Repeated questions for rank 0's input overwhelmed its launcher, or a slow link](input-questions-pile-up.md)
+- [A founder that missed the roster was not shown the job that needed its vote](founder-misses-a-cut-off-job.md)
 - [One damaged byte left no room for any later save](room-beside-a-damaged-checkpoint.md)
 - [One death during a write filled the disk for good](room-for-three.md)
 - [A SEG-Y model was taken for a regular grid though its headers said otherwise](segy-irregular-grid.md)

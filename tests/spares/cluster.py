@@ -46,6 +46,13 @@ class Cluster(Job):
             self.start_spare(machine)
         for machine in range(self.hosts):
             self.start_host(machine)
+        return self.await_spares()
+
+    def await_spares(self) -> "Cluster":
+        """A job steps without waiting for them, so a fault could otherwise come before they have joined."""
+        for machine, launcher in self.launchers.items():
+            if machine >= self.hosts:
+                launcher.wait_for("waits as a spare")
         return self
 
     def __str__(self):

@@ -62,15 +62,17 @@ class FailuresInMoves(HandOverTest):
 
 class LastRanksInMoves(HandOverTest):
     def test_a_job_of_two_survives_the_crash_of_one_before_the_others_replacement_has_joined(self):
-        for drained in 0, 1:
+        for drained, other in (0, 1), (1, 0):
             with self.subTest(drained=drained):
                 job = self.start(2, 2, "unborn={}/unborn", spares=[5])
                 (job.folder / "unborn").touch()
+                first = job.pid_of(other)
                 drain = self.begin_drain(drained)
-                until(lambda: job.launchers[5].pids_of(drained), lambda: f"a replacement: {job}")
+                until(lambda: job.launchers[5].pids_of(drained) and (pids := job.launchers[other].pids_of(other))
+                      and first not in pids, lambda: f"both ranks' next processes: {job}")
                 job.forget_events()
-                job.kill(1 - drained)
-                job.launchers[1 - drained].wait_for("SIGKILL")
+                job.kill(other)
+                job.launchers[other].wait_for("SIGKILL")
                 (job.folder / "unborn").unlink()
                 self.assertEqual(drain.wait(), 0, job)
                 self.settled()

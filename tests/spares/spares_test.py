@@ -63,6 +63,7 @@ class Takeover(ClusterTest):
     def test_one_spare_takes_each_lost_host_even_the_one_that_served_the_rendezvous(self):
         job = self.cluster(spares=[5, 6])
         job.start_spare(7)  # during the job
+        job.await_spares()
         for lost in 3, 0:
             job.power_off(lost)
             self.settled()
@@ -79,6 +80,7 @@ class Takeover(ClusterTest):
         leaver = job.start_host(1, stdout=subprocess.PIPE)
         while b" saved " not in (line := leaver.process.stdout.readline()):
             self.assertTrue(line, job)
+        job.await_spares()
         leaver.process.stdout.close()
         self.assertEqual(job.launchers.pop(1).wait(), 128 + signal.SIGPIPE)
         self.settled()
@@ -112,7 +114,7 @@ class Takeover(ClusterTest):
         job = self.cluster(spares=[5])
         job.start_spare(6)
         job.start_spare(7)
-        job.await_stepping()
+        job.await_spares().await_stepping()
         job.power_off(5, 1)
         (first,) = until(lambda: self.takers_of(1), lambda: f"a takeover: {job}", interval=0.002)
         job.power_off(first)
@@ -126,8 +128,9 @@ class Takeover(ClusterTest):
         self.settled()
         job.power_on(0)
         returned = job.start_host(0)
+        returned.wait_for("waits as a spare")
         job.await_stepping()
-        job.drain(1)  # which shows that the returned machine has joined, since it takes the index
+        job.drain(1)
         returned.wait_for("in place of host 1")
         idle = job.start_spare(7)
         idle.wait_for("waits as a spare")
@@ -640,6 +643,20 @@ class Draining(ClusterTest):
         job.launchers[5].wait_for("read the model\n")
         self.settled()
         job.finish()
+
+    def test_and_on_one_behind_a_slow_link(self) -> None:
+        job = self.cluster(running=False, hosts=3, ranks=3)
+        (job.folder / "input").write_bytes(bytes(4 << 20))
+        job.program = ["sh", "-c", '[ $HALYARD_RANK = 0 ] && echo "read $(cat | wc -c)"; exec "$@"', "wrapper", *job.program]
+        job.start_host(0, stdin=self.enterContext(open(job.folder / "input")))
+        for machine in 1, 2:
+            job.start_host(machine)
+        job.await_stepping()
+        job.start_spare(5).wait_for("waits as a spare")
+        network[5].throttle("5mbit")
+        self.addCleanup(network[5].unthrottle)
+        job.drain(0)
+        job.launchers[5].wait_for(f"read {4 << 20}\n")
 
 
 if __name__ == "__main__":

@@ -19,7 +19,7 @@ from pathlib import Path
 
 from harness import HANG_SECONDS, Network, enter_private_namespaces, expect, send_signal
 from harness.job import RENDEZVOUS_PORT
-from pool import Pool, Shape
+from pool import Mark, Pool, Shape
 
 KINDS = ("kill", "power", "pause", "cut", "notice")
 SETTLING = 1  # seconds for which a machine that is back still counts as hit
@@ -56,7 +56,11 @@ class Campaign:
         for fault in self.faults:
             if fault.ended == math.inf:
                 self.mend(fault, rejoins=False)
-        self.pool.finish()
+        self.pool.finish(self.is_waking)
+
+    def is_waking(self, mark: Mark) -> bool:
+        return any((fault.kind, fault.machine) == ("pause", mark.machine) and fault.began < mark.time < fault.ended + SETTLING
+                   for fault in self.faults)
 
     def strike(self) -> None:
         self.agenda.enter(self.options.gap, 0, self.strike)

@@ -2,7 +2,7 @@
 import signal
 from collections import Counter, defaultdict
 from pathlib import Path
-from typing import NamedTuple, Sequence
+from typing import Callable, NamedTuple, Sequence
 
 from harness import HANG_SECONDS, Job, Network, Started, expect, test_program, until
 
@@ -102,12 +102,17 @@ class Pool(Job):
         for hold in self.folder.glob("hold-*"):
             hold.unlink()
 
-    def finish(self) -> None:
-        """Every launcher exits with 0, every result is right, and no task has run again once it was done."""
+    def finish(self, is_waking: Callable[[Mark], bool] = lambda _: False) -> None:
+        """Every launcher exits with 0, every result is right, and no task has run again once it was done.
+
+        A process that was paused at its birth leaves its first mark only on waking. It does not count, unless it is let in.
+        """
         self.release()
         self.await_exit(HANG_SECONDS)
         started, finished, announced = self.by_task("started"), self.by_task("finished"), self.announced()
+        joined = {(mark.task, mark.pid) for mark in self.marks("joined")}
         for task in range(self.shape.tasks):
+            started[task] = [mark for mark in started[task] if (task, mark.pid) in joined or not is_waking(mark)]
             result = (self.folder / f"result-{task}").read_text()
             expect(result == str(right_result(self.shape, task)), f"task {task} has the wrong result {result}")
             last = {mark.rank: mark.pid for mark in started[task]}
