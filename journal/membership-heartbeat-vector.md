@@ -175,7 +175,7 @@ In a job of over 127 hosts [only a sample counts](ten-thousand-hosts.md#the-rank
 An eviction can take the healthy end of a pair, just before a cut takes the other. So an evicted process names the other end's host as its *rival*. If the count is an exact tie, the side without the rival
 wins. Only the lowest rank that is left out of the count is asked, and if a side knows of no rival of that one, it loses.
 
-Programs often exit on hearing a verdict. So a process that exits keeps its vote against the hosts that it had not heard for 1.9 s, until those have stopped. In return,
+Programs often exit on hearing a verdict. So a process that exits keeps its vote against the hosts that it had not heard for 1.9 s, until those have stopped, on a side that still has a living voter. In return,
 a process that has been out of touch for 1.8 s counts each exit against itself, until it has been back for 1.1 s or hears every host.
 
 **The lease** lasts for 3 s from when a process was last *in touch* with a majority: by routes on which each hop had heard the other. Each datagram echoes the receiver's

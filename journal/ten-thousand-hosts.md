@@ -97,7 +97,9 @@ A process asks about the host of each peer that it suspects. A new question is p
 What it costs, in jobs of over 127 hosts:
 
 - The majority is that of the sample. Two fifths of the hosts, lost at random, hold it about once in a hundred times. Once every voter's ranks have exited, nobody has a majority, so a healthy group that is left can end at its first short pause. We had let such groups go on, until a second reader showed two sides going on that way, with five voters and `splits 121`.
-- The same reader, with five voters and 6,000 seeds of `splits`, found two more ways to two sides: a rank that was no voter could name the rival that breaks a tie, and exits kept their votes when no voter was left. Both are cured. No test in the suite plays `splits` with a sample.
+- The same reader, with five voters and 6,000 seeds of `splits`, found two more ways to two sides: a rank that was no voter could name the rival that breaks a tie, and exits kept their votes when no voter was left. Both are cured. So is [a third](bugs/acts-after-it-is-written-off.md). `membership_sim few-voters` now plays `splits` with five voters, in the suite too.
+- Two cures for the group with no voter were worked out on paper, and neither was built. Its observers could stand for the majority during an alert too. But nobody can give a verdict there, so a rank that waits for a stopped one would get its error only as
+  the leases ran out, ring by ring. Or a second sample could take over once all the first one's ranks have stopped. That looks safe, but every vector and bitmap must then say which sample it is of, and it does nothing after a voter has gone silent, which is the usual reason for so many exits.
 - The voters were first at a fixed stride. A second reader saw that on 381 hosts that were dealt to three zones in turn, one zone held them all. Each is now drawn from its own run of hosts.
 - No silent process is written off, since that proof takes word of every host. So losses add up, and the alert stays on. Only a job without `--restarts` lives long enough to notice.
 - The traffic grows with the number of hosts that are *lost*. With 2% lost, a host sent 1.3 Mbit in the second second on 1,000 hosts, and 3.9 on 10,000.

@@ -8,7 +8,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
-- [A cut-off rank can act after the others take it to have stopped](acts-after-it-is-written-off.md)
 - [A library that gets no processor time is waited for](starved-library.md)
 - [A cut of large packets behind a full link is answered late](large-packets-behind-a-full-link.md)
 - [A second cut is answered late on a congested network](late-answers-behind-a-full-link.md)
@@ -55,6 +54,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A resumed group starts afresh, with only a warning, if the host with its files is lost in the set-up](host-with-files-lost-in-set-up.md)
 - [A job ends with status 0, though a crash has interrupted its last save](death-in-the-last-save.md)
 - [Two gaps in the search of other machines for files](gaps-in-the-search.md)
+- [A cut-off rank acted after the others took it to have stopped](acts-after-it-is-written-off.md)
 - [A drain of host 0 ended a job whose rank 0 had read an input that could not be copied](drain-loses-the-input.md)
 - [A replacement of rank 0 read an input file that had been rewritten](input-file-rewritten.md)
 - [Fortran's constant empty list of fields exchanges them all](fortran-empty-list.md)

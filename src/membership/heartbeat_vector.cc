@@ -72,9 +72,9 @@ Time HeartbeatVector::last_sign(HostIndex host) const {
 
 void HeartbeatVector::note_exit(HostIndex host, bool in_doubt, Time now) {
   Exits& exits = exits_[host];
-  if (clock_.start_of(exits.latest) < now - timing_.last_word) exits.count = 0;
   exits.latest = clock_.tick_of(now);
-  ++(in_doubt ? doubtful_exits_ : exits.count);
+  doubtful_exits_ += in_doubt;
+  if (!in_doubt) exits.undoubted.push_back(exits.latest);
 }
 
 bool HeartbeatVector::quorum_since(Time since) const {
@@ -101,9 +101,9 @@ bool HeartbeatVector::is_quorum(FunctionRef<bool(HostIndex)> chosen) const {
       against += view_.counted_on(host);
   }
   const Rank margin = in_favour - against - doubtful_exits_;
-  // With no voter left, both sides of a cut would count nothing against them.
-  if (against == 0) return in_favour > 0;
-  if (margin > 0) return true;
+  // Two sides that have no living voter would count nothing against each other.
+  if (in_favour == 0) return false;
+  if (against == 0 || margin > 0) return true;
   if (const std::optional<HostIndex> loser = margin == 0 ? view_.tie_breaker() : std::nullopt)
     if (!is_heard(*loser)) return true;
   if (exits_.empty()) return false;
@@ -113,12 +113,13 @@ bool HeartbeatVector::is_quorum(FunctionRef<bool(HostIndex)> chosen) const {
     if (!is_heard(host) && view_.counted_on(host) > 0)
       opposed_at = std::max({opposed_at, host_alive(host), in_touch(host)});
   Rank kept = 0;
+  const Time informed_at = listening_since_ + timing_.round_trip;  // before the alert, heartbeats had no vector
   for (const auto& [host, exits] : exits_) {
-    const Time exited = clock_.start_of(exits.latest);
-    const Time last_word = std::min(host_alive(host), exited);
-    const Time informed_at = listening_since_ + timing_.round_trip;  // before the alert, its heartbeats had no vector
-    if (last_word >= std::max({exited - timing_.last_word, opposed_at + timing_.doubt_proof, informed_at}))
-      kept += exits.count;
+    for (const Tick tick : exits.undoubted) {
+      const Time exited = clock_.start_of(tick);
+      const Time last_word = std::min(host_alive(host), exited);
+      kept += last_word >= std::max({exited - timing_.last_word, opposed_at + timing_.doubt_proof, informed_at});
+    }
   }
   return margin + kept > 0;
 }

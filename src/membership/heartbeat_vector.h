@@ -107,7 +107,7 @@ class HeartbeatVector {
 
   struct Exits {
     Tick latest = kNeverHeard;
-    Rank count = 0;  // of those that came with the latest, while this process was not in doubt
+    std::vector<Tick> undoubted;  // each that came while this process was not in doubt
   };
 
   const Timing& timing_;

@@ -6,6 +6,15 @@
 
 namespace halyard {
 
+// While the job forms, an observer may not have started. But one that an exit has brought in, on a host that has been
+// heard before, must not hide that this host is now out of touch.
+Time Lease::excused_until(const PeerState& peer) const {
+  const HostIndex host = view_.host_of(peer.id.rank);
+  if (!view_.first_verdict() || !view_.votes(host) || vector_.in_touch(host) < clock_.start_of(0))
+    return peer.counts_from;
+  return std::min(peer.counts_from, vector_.in_touch(host));
+}
+
 // With no alert there is no heartbeat vector, and the observers stand for the majority: each of them hears all of its
 // own, or it would have raised the alert.
 void Lease::renew(bool formed, Time now) {
@@ -14,10 +23,9 @@ void Lease::renew(bool formed, Time now) {
   Time excused_observers = now;  // as if each had been in touch when its silence began to count
   for (const auto& [rank, peer] : peers_) {
     if (!peer.fixed) continue;
-    observers = std::min(observers, peer.in_touch_at);
+    observers = std::min(observers, std::max(peer.in_touch_at, formed ? kLongAgo : excused_until(peer)));
     excused_observers = std::min(excused_observers, std::max(peer.in_touch_at, peer.counts_from));
   }
-  if (!formed) observers = excused_observers;
   const bool stale = std::min(excused_observers, std::max(since_, began_at_)) <= now - timing_.recent;
   if (!view_.unstopped().empty() || (timing_.enforced && (stale || is_in_question())))
     vector_.raise_alert(clock_.stamp(now) + timing_.alert, now);

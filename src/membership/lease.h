@@ -44,6 +44,7 @@ class Lease {
   std::vector<Identity> find_expired(Time now);
 
  private:
+  Time excused_until(const PeerState& peer) const;
   Time last_heard(Rank failed, Time now);
   Time start_of_silence(Time earliest, Time now) const;
   bool is_observed_by_hosts_heard(HostIndex host, Time since) const;

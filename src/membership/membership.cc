@@ -18,7 +18,7 @@ bool may_still_run(const std::optional<Verdict>& verdict) {
 }  // namespace
 
 Membership::Membership(const Setup& setup, Time now)
-    : view_(setup.endpoints, setup.rank),
+    : view_(setup.endpoints, setup.rank, setup.most_voters),
       timing_(setup.failure_timeout, setup.startup_timeout, view_.host_count()),
       mine_(setup.mine),
       was_suspended_(setup.was_suspended),

@@ -37,6 +37,7 @@ class Membership {
     // If set, it is asked after a pause whether every process of the job was stopped together, as Ctrl-Z does.
     std::function<bool()> was_suspended;
     bool is_restart = false;  // an earlier incarnation has opened the network's routes
+    size_t most_voters = thresholds::kMostVoters;
   };
 
   struct Outgoing {

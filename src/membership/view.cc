@@ -4,11 +4,10 @@
 #include <numeric>
 
 #include "base/digest.h"
-#include "membership/thresholds.h"
 
 namespace halyard {
 
-View::View(std::span<const Endpoint> endpoints, Rank own_rank)
+View::View(std::span<const Endpoint> endpoints, Rank own_rank, size_t most_voters)
     : endpoints_(endpoints), own_rank_(own_rank), by_host_(endpoints.size()), living_(endpoints.size(), true) {
   for (const Endpoint& endpoint : endpoints) {
     living_on_.resize(std::max<size_t>(living_on_.size(), endpoint.host + 1));
@@ -22,8 +21,8 @@ View::View(std::span<const Endpoint> endpoints, Rank own_rank)
 
   std::vector<HostIndex> fit;
   for (HostIndex host = 0; host < host_count(); ++host)
-    if (living_on_[host] > 0 || host_count() <= thresholds::kMostVoters) fit.push_back(host);
-  voters_.resize(std::min(fit.size(), thresholds::kMostVoters));
+    if (living_on_[host] > 0 || host_count() <= most_voters) fit.push_back(host);
+  voters_.resize(std::min(fit.size(), most_voters));
   static_assert(thresholds::kMostVoters <= kNoPlace);
   place_of_.resize(host_count(), kNoPlace);
   for (size_t place = 0; place < voters_.size(); ++place) {

@@ -13,6 +13,7 @@
 #include <variant>
 #include <vector>
 
+#include "membership/thresholds.h"
 #include "wire/datagram.h"
 
 namespace halyard {
@@ -22,7 +23,7 @@ using Update = std::variant<Verdict, EpochBroadcast>;
 class View {
  public:
   // Starts with every rank alive. The endpoints must outlive the view.
-  View(std::span<const Endpoint> endpoints, Rank own_rank);
+  View(std::span<const Endpoint> endpoints, Rank own_rank, size_t most_voters = thresholds::kMostVoters);
 
   Rank size() const { return static_cast<Rank>(endpoints_.size()); }
   // A host whose ranks are guests elsewhere keeps its index, and has no ranks.

@@ -132,6 +132,43 @@ TEST(OneSide, ProgramsThatExitOnAVerdictDoNotTakeTheMajorityWithThem) {
   }
 }
 
+// Host 1 hears of the first exits, which make it the majority. Host 0 must not count them together with the last.
+TEST(OneSide, ALateExitRevivesNoVoteOfAnEarlierOne) {
+  Job job({0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 1});
+  job.world.run_for(1s);
+  for (const Rank rank : {1, 2, 3, 4, 5}) job.crash(rank);
+  job.world.run_for(300ms);
+  job.world.is_cut = [](Machine, Machine) { return true; };
+  for (const Rank rank : {6, 7, 8}) {
+    job.world.run_for(660ms);
+    job.crash(rank);
+  }
+  job.world.run_for(10s);
+  EXPECT_TRUE(job[0].out);
+  EXPECT_TRUE(job[9].in_job());
+  EXPECT_THAT(job.world.violations, IsEmpty());
+}
+
+// One voter is lost, and the programs on the others exit when they hear of it. Then the hosts that are left are cut.
+TEST(OneSide, VotersThatHaveExitedAreNoMajorityByThemselves) {
+  Trial trial(1, even_placement(6, 1));
+  World& world = trial.world;
+  world.most_voters = 3;
+  trial.start_job();
+  const View view(world.endpoints(), 0, world.most_voters);
+  world.kill(world.processes[view.voters().front()]);
+  world.run_for(3s);
+  for (const HostIndex voter : view.voters().subspan(1)) {
+    world.kill(world.processes[voter]);
+    world.announce_exit(world.processes[voter]);
+  }
+  world.run_for(500ms);
+  world.is_cut = [](Machine, Machine) { return true; };
+  world.run_for(10s);
+  EXPECT_LE(std::ranges::count_if(world.processes, &Process::in_job), 1);
+  EXPECT_THAT(world.violations, IsEmpty());
+}
+
 TEST(OneSide, AJobDwindlesToTwoHostsIfItLosesThemOneAtATime) {
   Job job(even_placement(7, 1));
   for (Rank rank = 6; rank >= 2; --rank) {

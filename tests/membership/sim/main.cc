@@ -2,7 +2,9 @@
 //        membership_sim SEED           replays one, and prints what every process was told
 //        membership_sim spares ...     the first two forms, for the losses that move ranks, and for jobs with guests
 //        membership_sim splits ...     the same, for those that try to split the job in two
+//        membership_sim exits ...      the same, for exits that shift the majority around a cut
 //        membership_sim sampled ...    the same, in jobs so large that only some hosts vote
+//        membership_sim few-voters ... `splits`, in small jobs where only five hosts vote
 //        membership_sim scale          what monitoring costs, and how long answers take, up to 4,096 ranks
 //        membership_sim losses ...     cuts off hosts of a large halo exchange; --help lists the options
 #include <cmath>
@@ -31,6 +33,14 @@ std::vector<Scenario> sampled_scenarios() {
     fit.push_back(scenario);
   }
   return fit;
+}
+
+// A small sample is soon tied or gone, which one of the real size hardly ever is.
+std::vector<Scenario> few_voter_scenarios() {
+  std::vector<Scenario> scenarios = split_scenarios();
+  scenarios.push_back(exit_scenarios().back());
+  for (Scenario& scenario : scenarios) scenario.shape = {.least_hosts = 9, .most_hosts = 12, .most_voters = 5};
+  return scenarios;
 }
 
 int run_seeds(const std::vector<Scenario>& scenarios, uint64_t first, uint64_t count, bool tracing) {
@@ -140,14 +150,18 @@ int main(int count, char** arguments) {
   std::vector<std::string> words(arguments + 1, arguments + count);
   if (words == std::vector<std::string>{"scale"}) return run_scale();
   if (!words.empty() && words[0] == "losses") return run_losses_command(count - 1, arguments + 1);
-  const std::string set = words.empty() ? "" : words[0];
-  if (set == "spares" || set == "splits" || set == "sampled") words.erase(words.begin());
-  const std::vector<Scenario> scenarios = set == "spares"    ? spare_scenarios()
-                                          : set == "splits"  ? split_scenarios()
-                                          : set == "sampled" ? sampled_scenarios()
-                                                             : all_scenarios();
+  const std::map<std::string, std::vector<Scenario>> sets{{"spares", spare_scenarios()},
+                                                          {"splits", split_scenarios()},
+                                                          {"exits", exit_scenarios()},
+                                                          {"sampled", sampled_scenarios()},
+                                                          {"few-voters", few_voter_scenarios()}};
+  const auto set = words.empty() ? sets.end() : sets.find(words[0]);
+  if (set != sets.end()) words.erase(words.begin());
+  const std::vector<Scenario> scenarios = set == sets.end() ? all_scenarios() : set->second;
   if (words.size() == 1) return run_seeds(scenarios, std::stoull(words[0]), 1, true);
   if (words.size() == 2) return run_seeds(scenarios, std::stoull(words[0]), std::stoull(words[1]), false);
-  fmt::print(stderr, "usage: membership_sim [spares|splits|sampled] SEED [COUNT] | scale | losses [OPTIONS]\n");
+  fmt::print(
+      stderr,
+      "usage: membership_sim [spares|splits|exits|sampled|few-voters] SEED [COUNT] | scale | losses [OPTIONS]\n");
   return 2;
 }

@@ -65,18 +65,46 @@ void staged_cut(Trial& trial) {
   run_and_heal(trial, trial.scaled(16s));
 }
 
+void crash_after(World& world, Process& process, Duration span) {
+  world.after(span, [&] {
+    world.kill(process);
+    world.announce_exit(process);
+  });
+}
+
 // Some ranks crash before the cut or during it.
 void crashes_and_a_cut(Trial& trial) {
   begin(trial);
   World& world = trial.world;
   cut_in_stages(trial, world.now() + trial.dice.up_to(trial.scaled(1s)));
   const Duration window = trial.scaled(trial.dice.one_of<Duration>({1s, 6s}));
-  for (Process* process : trial.some_ranks(trial.dice.between(1, trial.size() - 1))) {
-    world.after(trial.dice.up_to(window), [&world, process] {
-      world.kill(*process);
-      world.announce_exit(*process);
-    });
-  }
+  for (Process* process : trial.some_ranks(trial.dice.between(1, trial.size() - 1)))
+    crash_after(world, *process, trial.dice.up_to(window));
+  run_and_heal(trial, trial.scaled(16s));
+}
+
+// The exits shift the majority to the other hosts, which may or may not hear of them.
+void dwindling_host_and_a_cut(Trial& trial) {
+  begin(trial);
+  World& world = trial.world;
+  cut_in_stages(trial, world.now() + trial.dice.up_to(trial.scaled(1s)));
+  const Duration window = trial.scaled(trial.dice.between(1s, 5s));
+  for (Process* process : trial.on_hosts({HostIndex(trial.dice.between(0, trial.host_count() - 1))}))
+    if (trial.dice.chance(0.7)) crash_after(world, *process, trial.dice.up_to(window));
+  run_and_heal(trial, trial.scaled(16s));
+}
+
+// Each exit gives others new observers, while they are still patient with those that have not started.
+void crashes_and_a_cut_at_the_start(Trial& trial) {
+  World& world = trial.world;
+  for (Process& process : world.processes) world.start(process);
+  const Time limit = world.now() + 15s;
+  while (!std::ranges::all_of(world.processes, &Process::ready) && world.now() < limit) world.run_for(100us);
+  trial.expect(world.now() < limit, "the job did not start");
+  trial.fault(trial.everyone());
+  cut_in_stages(trial, world.now());
+  for (Process* process : trial.some_ranks(trial.dice.between(1, trial.size() / 2)))
+    crash_after(world, *process, trial.dice.up_to(trial.scaled(3s)));
   run_and_heal(trial, trial.scaled(16s));
 }
 
@@ -107,6 +135,23 @@ void flapping_cut(Trial& trial) {
   run_and_heal(trial, trial.scaled(14s));
 }
 
+// Most voters' programs exit when they hear of the first cut, and the second divides those that are left.
+void exits_between_two_cuts(Trial& trial) {
+  begin(trial);
+  World& world = trial.world;
+  Cuts cuts = cut_in_stages(trial, world.now() + trial.dice.up_to(trial.scaled(5s)));
+  const View view(world.endpoints(), 0, world.most_voters);
+  const Machine lost = trial.dice.between(0, trial.host_count() - 1);
+  for (Machine other = 0; other < Machine(trial.host_count()); ++other) {
+    cuts.add(lost, other, world.now());
+    cuts.add(other, lost, world.now());
+    const double share = view.votes(other) ? trial.dice.one_of<double>({0, 0.5, 1, 1, 1}) : 0;
+    for (Process* process : trial.on_hosts({other}))
+      if (trial.dice.chance(share)) exit_on_a_verdict(world, *process);
+  }
+  run_and_heal(trial, trial.scaled(18s));
+}
+
 }  // namespace
 
 std::vector<Scenario> split_scenarios() {
@@ -114,6 +159,16 @@ std::vector<Scenario> split_scenarios() {
       {"a cut in stages", {.least_hosts = 2}, staged_cut},
       {"crashes and a cut", {.least_hosts = 2, .least_ranks = 3}, crashes_and_a_cut},
       {"a flapping cut", {.least_hosts = 3}, flapping_cut},
+  };
+}
+
+std::vector<Scenario> exit_scenarios() {
+  const Shape few{.least_hosts = 2, .most_hosts = 3, .least_ranks = 5};
+  return {
+      {"a dwindling host and a cut", few, dwindling_host_and_a_cut},
+      {"crashes and a cut", few, crashes_and_a_cut},
+      {"crashes and a cut at the start", {.least_hosts = 2, .most_hosts = 12}, crashes_and_a_cut_at_the_start},
+      {"exits between two cuts", {.least_hosts = 3, .most_hosts = 8}, exits_between_two_cuts},
   };
 }
 

@@ -44,6 +44,7 @@ Trial::Trial(uint64_t seed, const Shape& shape)
       timeout_(dice.chance(0.05) ? 5s : 2s),
       world(placement_, timeout_, dice) {
   world.conditions = choose_conditions(dice);
+  world.most_voters = shape.most_voters;
 }
 
 Trial::Trial(uint64_t seed, const std::vector<HostIndex>& placement)

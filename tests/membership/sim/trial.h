@@ -16,6 +16,7 @@ struct Shape {
   int least_ranks = 2;
   bool equal_hosts = false;
   bool guests = false;  // one host has been lost earlier, and its ranks run on the others
+  size_t most_voters = thresholds::kMostVoters;
 };
 
 class Trial {
@@ -84,5 +85,6 @@ std::vector<Scenario> fault_scenarios();
 std::vector<Scenario> sequel_scenarios();
 std::vector<Scenario> spare_scenarios();
 std::vector<Scenario> split_scenarios();
+std::vector<Scenario> exit_scenarios();
 
 }  // namespace halyard::sim

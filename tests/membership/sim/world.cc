@@ -72,6 +72,7 @@ void World::run_until(Time end) {
 void World::start(Process& process) {
   if (process.dead) return;
   Membership::Setup setup{endpoints_, process.rank, process.endpoint, failure_timeout_, kStartupTimeout};
+  setup.most_voters = most_voters;
   setup.was_suspended = [this] { return suspended; };
   process.membership = std::make_unique<Membership>(setup, now_);
   wake(process, now_);

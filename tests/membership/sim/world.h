@@ -108,7 +108,8 @@ class World {
   void start_flow(Process& one, Process& other, Route route = Route::kWarm);
 
   Conditions conditions;
-  bool suspended = false;  // the launcher says that it has stopped the whole job
+  size_t most_voters = thresholds::kMostVoters;  // with fewer, a small job has a sample too
+  bool suspended = false;                        // the launcher says that it has stopped the whole job
   std::function<bool(Machine from, Machine to)> is_cut = [](HostIndex, HostIndex) { return false; };
   std::function<Duration(Machine from, Machine to)> queueing = [](HostIndex, HostIndex) { return Duration(); };
   std::set<std::pair<Rank, Rank>> black_holes;  // these carry datagrams but no data
