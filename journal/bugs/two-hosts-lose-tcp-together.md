@@ -37,4 +37,15 @@ In the fourth row it is mostly right that the others go, since they are the smal
 There was no time left for anyone else to try to break it. It is also only part of a fix: three witnesses can seldom show that a majority is lost in a larger job. In the first row it took the wrong evictions from 51 to none on five and six hosts,
 but only from 32 to 29 on seven, and it changed nothing on eight or twelve.
 
-**Left to try:** the second rule, with more witnesses once some are lost, until a majority has been reached or lost.
+**A third attempt** had each end report *how many* witnesses it had lost, in the report that large networks use for [heartbeats](../spreading-cut.md). Either the present test of a clear lead then chose, or the end with
+more broken pairs and lost witnesses together went. The table counts the runs that lost a rank of the majority, of 4,000 other simulated cuts, with data in a star, a chain or a tree.
+
+| The minority's hosts | Runs | Present rule | A clear lead, with 3 witnesses | With 7 | The sum, with 3 | With 7 |
+|---|---|---|---|---|---|---|
+| Keep each other | 1,156 | 217 | 166 (0) | 190 (25) | 96 (6) | 48 (4) |
+| Each lose about two thirds of the hosts | 591 | 124 | 98 (0) | 84 (2) | 63 (0) | 43 (0) |
+
+Of the last column's 48, 41 had twelve hosts, where the observers are not the whole job. It is the best rule so far, and [the patch](../trials/counting-data-witnesses.patch) has it with the comparison: set `NEW=1`, and `W` to the number of witnesses.
+It was not kept, because one lost witness then decides, and the stand-in's pings are never late or lost by chance. It was not run on real processes, where two ends whose counts are changing could each evict the other.
+
+**Left to try:** that rule, in a campaign on real processes with loss and load.
