@@ -23,7 +23,7 @@ nothing. Only the last of these options was built; the others were rejected by r
 | UDP | The record and the shards would need fragments and congestion control |
 | **Ask the kernel, and never close** | `TCP_INFO` says that a retransmission is unanswered and that nothing has been acknowledged for 0.5 s. The launcher then calls every address each 250 ms. The old connection is only retired, so a wrong guess costs duplicates and loses nothing. |
 
-The question costs one system call in half a second, and none while the peer is being heard. An idle peer has no timer.
+The question costs a few system calls a second, [even while the peer is being heard](bugs/launcher-stuck-one-way.md). An idle peer has no timer.
 
 While a way is stuck, copies go through a keeper. A relay that is paused, or cut off from the target too, looks healthy to the sender. So the target
 sends a receipt back through the relay, and half a second without one means another relay.

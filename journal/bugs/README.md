@@ -196,6 +196,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Tests of moves and of tasks took a process for another incarnation's](flaky-moves-and-tasks.md)
 - [Tests that stop a child failed when the shell that started them exited](flaky-stopped-children.md)
 - [The thread sanitizer reported races on a new io_uring ring](ring-in-a-moved-page.md)
+- [A full link cost a host whose launcher was heard but not answered](launcher-stuck-one-way.md)
 - [`halyard check` called a true report of a failed start false](judge-lacks-a-starting-host.md)
 - [Another user's status page could crash root's tools or a launcher, and write to the terminal](forged-status-pages.md)
 - [Fortran kept the address of a temporary](fortran-component-sections.md)

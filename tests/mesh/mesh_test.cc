@@ -282,6 +282,22 @@ TEST_F(Cuts, SoAreThoseThatTheSendersOwnKernelMakes) {
   EXPECT_TRUE(passes(*a_, *b_, "relayed_after_ms"));
 }
 
+// As when TCP has backed off at one end only: that end's acknowledgements still pass.
+TEST_F(Cuts, OfOneEndsDataAreBridgedThoughItKeepsHearingTheOther) {
+  ASSERT_TRUE(passes(*a_, *b_));
+  a_->mesh.set_relays({3});
+  ASSERT_EQ(std::system("nft 'add table ip cut; add chain ip cut rules { type filter hook input priority 0; }; "
+                        "add rule ip cut rules ip daddr 127.0.1.1 tcp flags psh drop'"),
+            0);
+  ASSERT_TRUE(passes(*b_, *a_));
+  b_->got.clear();
+  for (const Time end = now() + kHang; std::ranges::count(b_->got, 100) == 0; run_for(20ms)) {
+    ASSERT_LT(now(), end);
+    a_->send(*b_, 100);
+    b_->send(*a_, 100);
+  }
+}
+
 TEST_F(Cuts, AreBridgedByAnotherRelayWhenOneStops) {
   a_->mesh.set_relays({3, 4});
   cut();

@@ -17,6 +17,7 @@ constexpr Duration kRedialGapWhenTaken = 2s;
 // For such a call, for the oldest call, and for frames on a way that is stuck. Their senders have long repeated them.
 constexpr Duration kPatience = 10s;
 constexpr Duration kRetiredLife = 30s;  // without progress
+constexpr int kTimeoutsWhenStuck = 2;   // in a row, which take at least 0.6 s
 
 constexpr size_t most_queued(Lane lane) { return lane == Lane::kBulk ? 256 * kMiB : 64 * kMiB; }
 size_t cost_of(const Bytes& frame) { return frame.size() + 64; }
@@ -162,12 +163,13 @@ void Way::review() {
   review_after(kRedialGap);
 }
 
-// Returns whether it works. One on which the peer has lately been heard costs no system call.
+// Returns whether it works. Hearing the peer does not show that, since TCP backs off in each direction by itself.
 bool Way::review_connection() {
+  const TcpInfo info(current_->socket());
+  if (goes_unanswered(info) && info.tcpi_backoff >= kTimeoutsWhenStuck) return false;
   if (const Duration silence = now() - current_->heard_at(); !stuck_ && silence < kStuckAfter) {
     review_after(kStuckAfter - silence);
   } else {
-    const TcpInfo info(current_->socket());
     if (goes_unanswered(info) && (stuck_ || info.tcpi_last_ack_recv * 1ms >= kStuckAfter)) return false;
     const bool is_idle = is_acknowledged(info) && current_->drained() && queue_.empty();
     is_idle ? last_fed_.reset() : review_after(kBusyReview);
