@@ -18,3 +18,9 @@ The judge compared the fault's hosts with none.
 `faults.stranger` failed once on starved cores: "rank 5 (still starting, on host 1) crashed, hung or was killed". It had started as a guest over 3 s after its host was lost,
 and its launcher ended it because the replacement had come. The judge knew guests only by their joining. Now a process also counts as one if its rank's next process
 joined at home, on another host. The test is `JudgeFailures.LetsAGuestBeSentHomeBeforeItHasJoined`.
+
+## A kill in `halyard_rejoin`, judged by another host
+
+`faults.own_faults` failed once, when a restart took over a second and the next kill fell inside it. That fault is recorded against the incarnation that its victim had left,
+and a host that judges alone lacks the log which links the two. It now lets the fault explain, for 3 s, a failed start that names the same rank in the next incarnation.
+The test is `JudgeFailures.OfOneHostLetsAKillElsewhereFailTheNextStart`.

@@ -274,6 +274,23 @@ TEST_F(JudgeFailures, FindsTheHostOfAProcessThatAFailedStartNames) {
   EXPECT_EQ(false_failures_after_a_kill(1, 40.5).size(), 1U) << "it may name a later process";
 }
 
+// It lacks the log which would show that the victim was in halyard_rejoin.
+TEST_F(JudgeFailures, OfOneHostLetsAKillElsewhereFailTheNextStart) {
+  const Process starting{5, -1, 5};
+  records.logs = {{starting, {{.kind = Kind::kStarted, .time = 40, .process = starting}}}};
+  add(0, {.kind = Kind::kTold, .time = 41, .process = {1, 2}, .call = "init", .cause = "exited"});
+  const auto false_failures_after_a_kill = [&](Process victim, UnixTime at) {
+    records.faults = {{.kind = Fault::Kind::kKill, .at = at, .until = at, .process = victim}};
+    return judge(records, terms).false_failures.size();
+  };
+  EXPECT_EQ(false_failures_after_a_kill({1, 1, 1}, 40.5), 0U);
+  EXPECT_EQ(false_failures_after_a_kill({2, 1, 2}, 40.5), 1U);
+  EXPECT_EQ(false_failures_after_a_kill({1, 0, 1}, 40.5), 1U);
+  EXPECT_EQ(false_failures_after_a_kill({1, 1, 1}, 37.5), 1U);
+  event(0, Kind::kTold).process.host = 1;
+  EXPECT_EQ(false_failures_after_a_kill({1, 1, 1}, 40.5), 1U) << "that start had succeeded";
+}
+
 TEST_F(JudgeFailures, LetsAGuestBeSentHomeBeforeItHasJoined) {
   const auto findings_with_a_start = [&](int host, UnixTime time) {
     const Process starting{1, -1, host};

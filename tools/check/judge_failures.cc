@@ -110,10 +110,12 @@ bool FailureJudge::may_have_left_unrecorded(const ProcessLog& witness, const Eve
 bool FailureJudge::was_hit_while_rejoining(const Process& process, UnixTime time) const {
   const ProcessLog* before = predecessor_of(records_, process);
   const Event* left = before ? before->first(Kind::kRecovering) : nullptr;
-  return left && std::ranges::any_of(records_.faults, [&](const Fault& fault) {
-           return may_fail(fault) && hits(fault, *before) && fault.until >= left->time &&
-                  time >= fault.at - options_.skew && time <= fault.until + kAnswerSeconds;
-         });
+  const bool is_unrecorded_start = process.host < 0 && !logs_.contains(process.rank);  // at a host that judges alone
+  return std::ranges::any_of(records_.faults, [&](const Fault& fault) {
+    const bool is_hit = left ? hits(fault, *before) && fault.until >= left->time
+                             : is_unrecorded_start && fault.process == Process{process.rank, process.incarnation - 1};
+    return may_fail(fault) && is_hit && time >= fault.at - options_.skew && time <= fault.until + kAnswerSeconds;
+  });
 }
 
 // The report of a failed start names no host, so that comes from the logs that may be the process's own.
