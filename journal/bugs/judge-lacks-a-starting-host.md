@@ -24,3 +24,8 @@ joined at home, on another host. The test is `JudgeFailures.LetsAGuestBeSentHome
 `faults.own_faults` failed once, when a restart took over a second and the next kill fell inside it. That fault is recorded against the incarnation that its victim had left,
 and a host that judges alone lacks the log which links the two. It now lets the fault explain, for 3 s, a failed start that names the same rank in the next incarnation.
 The test is `JudgeFailures.OfOneHostLetsAKillElsewhereFailTheNextStart`.
+
+## An order that a restart swallowed
+
+`faults.one_host` failed once with "it missed the recovery". The restart after a kill took 1.6 s, so the order to compute, which was to hold the next restart open, came during it and was lost.
+The injector now waits up to 2 s for that rank to be at work. The schedule is the same. The test is `Injector.KeepsAnOrderForARankThatIsRejoining`.

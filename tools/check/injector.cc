@@ -84,6 +84,7 @@ void Injector::run() {
   for (const Step& step : schedule_) {
     if (*origin + step.at < began - kMostLateness) continue;
     if (!sleep_until(*origin + step.at)) break;
+    if (step.order == Order::kCompute) await_work(step.rank);
     if (step.during == Step::During::kRecovery) await_recovery(step.rank);
     if (step.during == Step::During::kRestore) await_restore(step.rank);
     if (step.during == Step::During::kSave) await([&] { return pages_.at(step.rank)->saving.load(); }, kBriefPhase);
@@ -117,6 +118,17 @@ bool Injector::sleep_until(UnixTime time) {
     if (!wakes) return true;
     wake_first();
   }
+}
+
+// The restart after the last fault may be slow, and a rank forgets its order when it joins an incarnation.
+void Injector::await_work(int rank) {
+  await(
+      [&] {
+        const WorkerPage& page = pages_.at(rank);
+        const std::lock_guard lock(mutex_);
+        return page->call != ApiCall::recover && children_.contains(rank) && children_.at(rank) == page->pid;
+      },
+      kBriefPhase);
 }
 
 // A rank that is waiting for a slow peer does not read its order, and the next fault must hit while it computes.

@@ -35,6 +35,7 @@ class Injector {
   std::optional<UnixTime> await_origin();
   // Meanwhile it resumes each paused process whose time has come. Returns false if the job ended first.
   bool sleep_until(UnixTime time);
+  void await_work(int rank);
   void await_order_taken(int rank);
   void await_recovery(int rank);
   void await_restore(int rank);

@@ -102,6 +102,7 @@ void WorkerProcess::rejoin() {
     const halyard_status status = halyard_rejoin();
     if (status == HALYARD_LAUNCH_FAILED)
       exit(Ending::kNoReplacement, fmt::format("recover: {}", halyard_last_error()->message));
+    recorder_->page()->pid = 0;
     return status;
   });
   load_.reset();
