@@ -15,3 +15,8 @@ threads have other groups' objects may disagree on whether to, and a disagreemen
 **Test.** `checkpoint.Standing`, `test_such_a_loop_at_its_first_save`.
 
 **Cost.** None was measured.
+
+## The other objects saved a round before the loop
+
+Until their first calls no objects were siblings, so any could take the order to move. If the others took it and the loop had not, they saved step 0 and the loop saved step 1. Each checkpoint was right by itself.
+Now an object that has not been called leaves the order to a loop that has not been called either. The test, in `checkpoint.Standing` too, failed 5 times of 5 without that.

@@ -39,18 +39,24 @@ uint64_t Moves::Seat::count_call(bool is_step) {
   return std::exchange(self_->enlisted_for, 0);
 }
 
-bool Moves::Seat::is_sibling(const Object& other) const {
-  return &other != &*self_ && other.caller == self_->caller && other.calls > 0 &&
-         other.latest_call > self_->previous_call &&
+bool Moves::Seat::is_beside(const Object& other) const {
+  return &other != &*self_ && other.caller == self_->caller &&
          other.session->group().members().digest() == self_->session->group().members().digest();
 }
 
-// A sibling that is only saved by hand may never be called again.
+bool Moves::Seat::is_sibling(const Object& other) const {
+  return other.calls > 0 && other.latest_call > self_->previous_call && is_beside(other);
+}
+
+// A sibling that is only saved by hand may never be called again. Before the first round there are no siblings yet, and
+// an object that took an order then would save a round earlier than the loop around it.
 bool Moves::Seat::leads() const {
   const std::lock_guard lock(moves_.mutex_);
   const auto order = [](const Object& object) { return std::pair(!object.is_stepped, object.first_call); };
-  return std::ranges::none_of(moves_.objects_,
-                              [&](const Object& other) { return is_sibling(other) && order(other) < order(*self_); });
+  return std::ranges::none_of(moves_.objects_, [&](const Object& other) {
+    const bool may_be_sibling = self_->calls == 0 && other.calls == 0 && is_beside(other);
+    return (may_be_sibling || is_sibling(other)) && order(other) < order(*self_);
+  });
 }
 
 uint64_t Moves::Seat::digest_of_siblings() const {

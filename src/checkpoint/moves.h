@@ -45,6 +45,7 @@ class Moves {
     void stand_if_due();
 
    private:
+    bool is_beside(const Object& other) const;  // with the same thread and members
     bool is_sibling(const Object& other) const;
 
     Moves& moves_;

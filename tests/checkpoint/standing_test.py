@@ -1,5 +1,6 @@
 """For a move, every loop saves and stands still, so that no step is computed twice."""
 import signal
+import time
 import unittest
 
 from faults_test import LONGEST, Test, Workload
@@ -9,10 +10,11 @@ PATIENT = {"HALYARD_STARTUP_TIMEOUT": "1000s", "HALYARD_MOVE_SLOW_HOSTS": "off"}
 
 
 class Standing(Test):
-    def move(self, ranks: range = range(6), **arguments: object) -> tuple[Workload, int]:
+    def move(self, ranks: range = range(6), after: float = 0, **arguments: object) -> tuple[Workload, int]:
         """Gives one of three hosts notice. Returns the step at which those ranks stood, and from which they go on."""
         job = self.start(6, 3, restarts=1, environment=PATIENT, options=["--notice", "1000s"], stop=self.stop, **arguments)
         job.until(lambda: all(job.restores(rank) for rank in range(6)), "the loops")
+        time.sleep(after)
         job.launchers[1].process.send_signal(signal.SIGTERM)
         self.assertEqual(job.launchers[1].wait(LONGEST), 128 + signal.SIGTERM, job)
         job.events("interrupted")  # which reads that launcher's last lines
@@ -28,6 +30,11 @@ class Standing(Test):
 
     def test_every_object_that_the_loop_steps_saves_in_the_same_round(self) -> None:
         job, step = self.move(every=10**9, step_us=1000, others=2)
+        self.assertEqual({int(rest.split()[2]) for _, rest in job.events("other")}, {0, step})
+
+    def test_so_they_do_if_the_others_learn_of_the_move_first_just_before_their_first_step(self) -> None:
+        """Each object asks every 250 ms from its restore. So the notice falls after the loop has asked, and before they do."""
+        job, step = self.move(after=0.27, every=10**9, step_us=1000, others=2, before_others_us=150_000, after_others_us=290_000)
         self.assertEqual({int(rest.split()[2]) for _, rest in job.events("other")}, {0, step})
 
     def test_a_loop_that_saves_by_hand_beside_an_object_that_is_saved_once(self) -> None:

@@ -141,7 +141,9 @@ class Workload {
 
   // It ends after `steps`, or else once the file `stop` exists.
   halyard_status work() {
+    std::this_thread::sleep_for(microseconds(number("before_others_us")));
     TRY(restore_others());
+    std::this_thread::sleep_for(microseconds(number("after_others_us")));
     for (const uint64_t steps = number("steps", UINT64_MAX); step_ < steps; write_state(++step_)) {
       TRY(checkpoint());
       for (Other& other : others_) {
