@@ -3,6 +3,7 @@
 //
 //   shape=0011     a digit for each rank, which names its group
 //   table=1        a second object, which is saved once and never stepped
+//   awaits_table=1 the loop waits for that save
 //   by_hand=1      halyard_checkpoint_save in place of halyard_checkpoint_step
 //   slow=FILE      while it exists, the steps of group 1 take `slow_ms`
 //   hold=FILE      while it exists, group 1 makes no steps
@@ -134,7 +135,9 @@ class Workload {
     const halyard_status status = halyard_checkpoint_restore(table_, &step);
     if (status != HALYARD_OK && status != HALYARD_NO_CHECKPOINT) return status;
     std::printf("%d table %s\n", rank, origin_of(table_));
-    return status == HALYARD_OK ? status : halyard_checkpoint_save(table_, 1);
+    if (status == HALYARD_OK) return status;
+    const halyard_status begun = halyard_checkpoint_save(table_, 1);
+    return begun == HALYARD_OK && number("awaits_table") != 0 ? halyard_checkpoint_wait(table_) : begun;
   }
 
   void begin_next_work() {

@@ -38,7 +38,7 @@ class Standing(Test):
         self.assertEqual({int(rest.split()[2]) for _, rest in job.events("other")}, {0, step})
 
     def test_a_loop_that_saves_by_hand_beside_an_object_that_is_saved_once(self) -> None:
-        job, _ = self.move(workload="checkpoint_moves_workload", by_hand=1, table=1)
+        job, _ = self.move(workload="checkpoint_moves_workload", by_hand=1, table=1, awaits_table=1)
         self.assertEqual(sorted(origin for _, origin in job.events("table")), ["memory"] * 6 + ["start"] * 6)
 
     def test_such_a_loop_at_its_first_save(self) -> None:

@@ -178,9 +178,8 @@ class Workload {
     const bool goes_on = status == HALYARD_NO_RESOURCES && text("ignore_full_disk");
     if (goes_on) std::printf("%d ignored %s\n", rank, halyard_last_error()->message);
     if (const halyard_checkpoint_info now = info(); now.saves != saves_) {
-      saves_ = now.saves;
       std::printf("%d saved %lu %d %d %d\n", rank, now.saved_step, now.hosts_lost, now.ranks_lost, now.in_directory);
-      reach("saved", now.saves);
+      while (saves_ < now.saves) reach("saved", ++saves_);  // two can end between one look and the next
     }
     return goes_on ? HALYARD_OK : status;
   }
