@@ -11,3 +11,5 @@ One machine cannot hold 4,096 ranks of the solver. We ask for:
 4. Whether anything restarts with no fault, and whether every run gives the calm checksum.
 
 The script was first run on twelve namespaces.
+
+**We asked for 1,000 machines, and no more than 500 could be had.** So each question is put twice to 500 two-core machines: with four ranks on each, as Tidewater has, and with all 4,096 ranks, at over twice that load.
