@@ -13,3 +13,8 @@ One machine cannot hold 4,096 ranks of the solver. We ask for:
 The script was first run on twelve namespaces.
 
 **We asked for 1,000 machines, and no more than 500 could be had.** So each question is put twice to 500 two-core machines: with four ranks on each, as Tidewater has, and with all 4,096 ranks, at over twice that load.
+
+## A second question
+
+In six runs of six the wavefield was faster at 0.1% loss than the clean runs beside it. Under loss a link probes early. If a clean network drops one packet in a million, no process would notice, but a job of this size would stand still for each.
+So: should a large job always probe early? The effect was the other way on 216 machines, so we ask on 500 again, and count TCP's retransmissions.
