@@ -14,7 +14,7 @@ class RestartingWorld {
     Host(RestartingWorld& its_world, Token its_token) : world(its_world), token(its_token) {}
     void send(Token to, Channel /*channel*/, Bytes message) override {
       sent += message.size();
-      world.letters_.push_back({token, to, std::move(message)});
+      world.letters_.push_back({token, to, world.job_, std::move(message)});
     }
     void subscribe(Channel /*channel*/, Handler its_handler) override { handler = std::move(its_handler); }
 
@@ -59,6 +59,7 @@ class RestartingWorld {
  private:
   struct Letter {
     Token from, to;
+    JobId sent_in;
     Bytes bytes;
   };
 
@@ -69,12 +70,17 @@ class RestartingWorld {
       for (auto& [token, host] : hosts) host.loop.run_once({});
       return;
     }
-    if (trouble(random_)) std::swap(letters_.back(), letters_[random_() % letters_.size()]);
-    const Letter letter = letters_.back();
-    if (!trouble(random_)) letters_.pop_back();
+    // The latest pair goes first, so that few tables are held at once. But only trouble reorders one pair's letters,
+    // since a question that overtook its parts would have them sent twice.
+    auto next = std::ranges::find_if(letters_, [&last = letters_.back()](const Letter& each) {
+      return each.from == last.from && each.to == last.to;
+    });
+    if (trouble(random_)) next = letters_.begin() + random_() % letters_.size();
+    const Letter letter = *next;
+    if (!trouble(random_)) letters_.erase(next);
     if (trouble(random_)) return;
     Host& host = hosts.at(letter.to);
-    host.received += letter.bytes.size();
+    if (letter.sent_in == job_) host.received += letter.bytes.size();
     host.handler(letter.from, letter.bytes);
     host.loop.run_once({});
   }
