@@ -27,13 +27,23 @@ A route that drops a few flows by their ports now meets the same flows of datagr
 Each host remembers the latest table that it had, its *baseline*. A message names the baseline's digest, and has only the parts that differ from it. A parent with another baseline says so, and the two then send everything.
 Every host still gives its part in every incarnation, so a part is left out only by a host that has just seen it to be equal. Parts are remembered by the launcher's token, so the tree may change.
 
-`table_traffic HOSTS` runs the production gather with no sockets, four ranks on each host, and checks every host's table. These are bytes of messages, without headers, and without the question that a waiting host repeats four times a second.
+`table_traffic HOSTS` runs the production gather with no sockets, four ranks on each host, and checks every host's table. These are bytes of messages, without headers, and with few of the small questions that a waiting host repeats four times a second.
 A restart used to cost what the first start does, with entries that were larger.
 
-| Hosts | 100 | 1,000 |
-|---|--:|--:|
-| The median host receives: at the first start | 8,268 | 82,599 |
-| After a killed rank | 60 | 30 |
+| Hosts | 100 | 1,000 | 10,000 |
+|---|--:|--:|--:|
+| **The median host receives:** at the first start | 8,268 | 82,599 | 828,550 |
+| After a killed rank | 60 | 30 | 30 |
+| After a spare has taken a middle host's place | 141 | 113 | 113 |
+| After a lost host's ranks have become guests | 197 | 167 | 167 |
+| After spares have taken 2% of the places | 223 | 1,687 | 16,607 |
+| **The busiest host sends:** at the first start | 34,694 | 351,172 | 3,521,922 |
+| After a killed rank | 150 | 168 | 614 |
+| With guests | 835 | 853 | 853 |
+| With a spare for a middle host | 8,268 | 82,956 | 829,020 |
+| With a spare for host 0, the tree's root | 32,816 | 330,584 | 3,314,388 |
+
+Each column is one run, and the last takes a quarter of an hour.
 
 With real launchers on loopback, and four ranks each, we killed one rank, and read from the kernel what the median launcher received over TCP until all were stepping again. That includes the record's traffic.
 The two versions ran in turn, on two cores that other work shared, so the times show only that there is no large change.
@@ -51,7 +61,23 @@ Neither half gains much by itself: with new ports every part differs, and with n
 ## What still grows with the job
 
 - **A spare has no baseline.** Its parent sends it the whole table, and it sends that to its children, which are four at most. So do two neighbours of which only one had the table of a start that failed.
+  On 10,000 hosts one copy is 6.6 Mbit, so a keeper that is beside a spare in the tree can pass the goal of 10 Mbit in that second.
   A spare could pass on changes that it cannot read, and fetch one copy for itself. That would spare only its children, and was not built.
 - **MPI's own exchange** at each start uses the same tree, and is sent whole.
 - **The work** of building the table is still proportional to the job on each host. So is the baseline's memory, about 2 MB on 10,000 hosts by calculation.
 - **The first roster** still goes from one hub to every founder.
+
+## A tree for the roster, which was not merged
+
+[A patch](trials/roster-tree.patch) of about 20 lines has each founder of a job of over 128 hosts pass the roster on to four others. The hub goes on sending at its own pace, to those that have not hung up, so a lost founder needs no timeout.
+We ran the production rendezvous and mesh of every host in one thread, on loopback, and counted the packets' bytes. Each version ran three times, in turn. One thread favours the tree, since a hop takes only a few of the hub's bursts.
+
+| Hosts | 250 | 500 | 1,000 |
+|---|--:|--:|--:|
+| MB from the hub: today | 3.9 | 15.0 | 59.0 |
+| With the tree | 3.9 | 7.9 | 11.9 |
+| MB from all hosts: today | 4.2 | 15.7 | 60.4 |
+| With the tree | 8.0 | 23.5 | 72.2 |
+
+On 1,000 hosts it could save half a second, once in a job. But a founder must then take calls before it has a record, and each level of the tree needs a new route, which takes seconds on some networks.
+It passes the mesh's own tests. It has not run with whole launchers, or with a founder lost during the start, and it needs both before a job of several thousand hosts relies on it.
