@@ -1,6 +1,8 @@
 // What launchers and their stores say to each other, through the parsers.
 #include "fuzz/script.h"
 #include "launcher/delta_code.h"
+#include "launcher/hostfile/protocol.h"
+#include "launcher/process/pmix_protocol.h"
 #include "launcher/record/messages.h"
 #include "launcher/store/messages.h"
 
@@ -36,7 +38,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const size_t record_bytes = 8 * (1 + script.take() % 4);
   const ByteView input = script.bytes(size);
   parse<record::Envelope>(input);
+  parse<record::HostReport>(input);
   parse<store::Body>(input);
+  parse<pmix::Message>(input);
+  parse<hostfile::Commission>(input);
+  parse<hostfile::Bulletin>(input);
   parse_endpoints(input, record_bytes);
   return 0;
 }
