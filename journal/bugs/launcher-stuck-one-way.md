@@ -13,3 +13,14 @@ and a call from a host that hears no leader does not count. We infer that the sa
 **Test.** `Cuts.OfOneEndsDataAreBridgedThoughItKeepsHearingTheOther`.
 
 **Cost.** A few system calls a second for each peer in use. It was not measured at 1,000 hosts.
+
+## A cut of 1.5 s cost a host
+
+**Found by** the outside audit, in 18 of 120 cuts of host 0 just after the start.
+
+**Cause.** After the cut, the peer's first packet acknowledged older data, since its delayed acknowledgement had been lost. That clears the kernel's count of timeouts, so the way seemed to work,
+and the launcher stopped calling anew. The rest then waited for TCP's timer, which had backed off.
+
+**Fix.** A retransmission that is still in flight counts as unanswered. None of 180 cuts failed after that.
+
+**Test.** `tests/audit/run_scripted.py FOLDER --cases 'brief_cut_after*'`.

@@ -25,8 +25,10 @@ size_t cost_of(const Bytes& frame) { return frame.size() + 64; }
 bool is_acknowledged(const TcpInfo& info) { return info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0; }
 
 // The kernel counts probes when it cannot send at all. A peer whose window is full answers at least every other one.
+// An acknowledgement of older data clears its count of timeouts, though what was sent again is still unanswered.
 bool goes_unanswered(const TcpInfo& info) {
-  return info.tcpi_retransmits > 0 || info.tcpi_probes > (info.tcpi_snd_wnd < info.tcpi_snd_mss ? 1 : 0);
+  return info.tcpi_retransmits > 0 || info.tcpi_retrans > 0 ||
+         info.tcpi_probes > (info.tcpi_snd_wnd < info.tcpi_snd_mss ? 1 : 0);
 }
 
 // An empty frame says that no more will follow.
