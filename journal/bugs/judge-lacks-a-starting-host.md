@@ -28,4 +28,5 @@ The test is `JudgeFailures.OfOneHostLetsAKillElsewhereFailTheNextStart`.
 ## An order that a restart swallowed
 
 `faults.one_host` failed once with "it missed the recovery". The restart after a kill took 1.6 s, so the order to compute, which was to hold the next restart open, came during it and was lost.
-The injector now waits up to 2 s for that rank to be at work. The schedule is the same. The test is `Injector.KeepsAnOrderForARankThatIsRejoining`.
+The injector now waits up to 2 s for that rank to be at work. The schedule is the same.
+A rank is not at work, and so takes no step, from the return of `halyard_rejoin` until its set-up is over. That used to begin a moment later, with its new log. The test is `Injector.KeepsAnOrderForARankThatIsRejoining`.
