@@ -111,9 +111,8 @@ LANES = [
          "short jobs": "--at-once 4 --seconds 35", "strangers": "--at-once 1 --trials 2",
          "lives in Python": "--trials 2 --kinds kill drain lose", "lives in Fortran": "--trials 3 --kinds kill drain lose",
          "weather": "--trials 3", "stops": "--trials 3", "detours": "--trials 4"}),
-    (1, {"scripted": "--at-once 8"}),
-    (0, {"Open MPI": "--trials 6 --at-once 2", "MPICH": "--trials 6 --at-once 2", "lost relays": "--trials 6 --at-once 2",
-         "fields": "--trials 6 --at-once 2"}),
+    (1, {"scripted": "--at-once 8", "Open MPI": "--trials 6 --at-once 2", "MPICH": "--trials 6 --at-once 2",
+         "lost relays": "--trials 6 --at-once 2", "fields": "--trials 6 --at-once 2"}),
 ]
 SEEDS_FOR_EACH_PART = 10_000
 # For many machines: whether the job has spares, and its options.
