@@ -356,12 +356,12 @@ The wait itself was read, and no case was found in which it hangs or picks anoth
 - A restart waits too, but only while an earlier job's object still has no layout.
 - A group that starts afresh does not wait, and one with a copy in a shared directory waits for 0.5 s. Their saves can still find a small disk full.
 
-## The unexplained failures were the audit's own
+## The scripted cases were starved
 
 Both runs above had scripted cases that stalled or were answered late. `core_monitor.py` now reads how long each thread was ready and had no core. With nothing else changed, the scripted lane and the lane of
 short trials ran again on their two cores, with `--seed 1301000000`. Eleven cases failed before that run was stopped. In every one a thread had waited 9 to 13 s for a core, and had run for under 0.1 s meanwhile.
 The Python stall came too: a rank of `python_drills-3` waited 30 s of its 37, and ran for 0.6 s. So it was starved, and not hung. Healing a cut took the harness up to 4.4 s, so a cut of nominally 1.5 s could be a real failure.
-Making one took up to 0.18 s, which counts against the 3 s, and is about what the answer of 3.19 s was late by. The old records are gone, so those three are explained by their likeness to these.
+Making one took up to 0.18 s, which counts against the 3 s, and is about what the answer of 3.19 s was late by. The old records are gone, so those failures are explained only by their likeness to these. The brief cut had a second cause, [in the launcher](#a-brief-cut-could-cost-a-host).
 
 The short trials gave each launcher a session of its own. With `sched_autogroup_enabled`, Linux shares a core out among sessions first, so dozens of them stood against one that held every scripted job, the harness, and the
 rest of the machine's work. Beside three busy processes, a fourth got 25% of a core if they were in its session, and 0.4% if each had its own.
@@ -388,7 +388,7 @@ These were the first trials of the new campaigns, apart from one or two of each 
 | 18 of `lost-relays` | 500 | 36 faults of a relay at work, 2.1 million strips | All passed. The 18 faults that spared its ranks cost no restart, and each pair went back to the direct route. |
 | 35, 44, 56 and 20 more of the four, 15 at once on four cores | 81000, 82000, 83000, 84000 | 109 resumptions on other ranks, 232 restarts of MPI, 40 faults of a relay | All passed. |
 
-## The latest run
+## With the new parts
 
 `campaign.py brief` ran once with `--seed 1402000000`. **Of 37 parts, 34 passed.** It dealt 1,870 faults, and checked 973,703 puts,
 10,023 saves, 408 restores within the level, 812 exit statuses and 710 tasks.
@@ -398,6 +398,33 @@ These were the first trials of the new campaigns, apart from one or two of each 
 | `two faults` | Rank 7 was in a short pause when rank 6 failed, and was killed with no error. | Known defect |
 | `local directories` | A refused job of another size changed the files. | Known defect |
 | `strangers` | The new flood of other ports gave `select` too high a descriptor. With that mended, the same seeds passed. | The audit's mistake |
+
+## A brief cut could cost a host
+
+Starvation was not the whole explanation. `cut_before_init-0-brief` failed again with a cut of at most 1.59 s, and then in 10 of 60 runs on idle cores. A cut of host 2, or a pause of host 0, failed in none of 60 each.
+A capture showed the other launchers cease to call after the heal. Host 0's first packet seems to acknowledge older data, which clears TCP's count of retransmissions, so the connection looked well while the rest waited for
+its backed-off timer. Counting a retransmission in flight as unanswered took the failures from 28 of 96 to none. `brief_cut_after_the_launchers_talk` repeats that cut 32 times.
+
+## More trials, 20 at once on four cores
+
+| Trials | First seed | Result |
+|---|---|---|
+| 35 of `amnesia` | 93000 | All passed. |
+| 46 of `lives` and 64 of `restarts`, with relays | 92000, 94000 | In seven, a cut in stages held a call for up to 3.9 s, which was within 3 s of the last stage: a known defect. |
+| One of those | 94012 | An error rightly named a dead process, in a start where no `halyard_init` returned. The next start had the same number, and the judge took its process for the one named. It now leaves out a process that began after the error. |
+| 267 of `storms` | 91000 | In 91106 two of three hosts died, and the job ended as the manual says. The judge had given every spare a vote, and now counts the manual's keepers. |
+
+## The latest run
+
+`campaign.py brief` ran once with `--seed 1230000000`. **Of 37 parts, 33 passed.** It dealt 1,916 faults, and checked 959,363 puts,
+9,553 saves, 419 restores within the level, 814 exit statuses and 582 tasks.
+
+| Part | What failed | Class |
+|---|---|---|
+| `scripted` | Two of the 32 brief cuts cost host 0. | The launcher's bug above, which was fixed after this run |
+| `cuts` | In 1230350003 a group that was cut off whole was killed with no error. | **New,** and now [a known defect](bugs/cut-off-group-is-not-told.md) |
+| `restarts` | In 1230430003 a cut in stages held two ranks for 3.15 s, which was 1.9 s after the last stage. | Known defect |
+| `processors` | Emulated ranks took 6 s for the 16 steps between two records, and saved every 2 s meanwhile. | The audit's mistake: the new parts had been added to the load on their cores. They now follow `scripted`. |
 
 ## What the judges can see
 

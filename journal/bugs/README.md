@@ -7,6 +7,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
+- [A group on a host that loses the majority is killed with no error](cut-off-group-is-not-told.md)
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A library that gets no processor time is waited for](starved-library.md)
 - [A cut of large packets behind a full link is answered late](large-packets-behind-a-full-link.md)
