@@ -56,7 +56,7 @@ The two versions ran in turn, on two cores that other work shared, so the times 
 | Seconds before | 0.17 to 0.29 | 0.41 to 0.77 | 2.5 to 4.1 |
 | Seconds after | 0.17 to 0.20 | 0.37 to 0.73 | 3.0 to 4.5 |
 
-Neither half gains much by itself: with new ports every part differs, and with no baseline every part is sent. None of this has run on separate machines.
+Neither half gains much by itself: with new ports every part differs, and with no baseline every part is sent. On [432 crowded machines](full-size.md#faults) an earlier form of it made six restarts, in which new processes and the table took 0.1 to 0.3 s, and once 0.7.
 
 ## What still grows with the job
 
