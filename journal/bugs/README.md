@@ -196,6 +196,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Two tests of returning hosts failed now and then](flaky-returning-hosts.md)
 - [Tests of moves and of tasks took a process for another incarnation's](flaky-moves-and-tasks.md)
 - [Tests that stop a child failed when the shell that started them exited](flaky-stopped-children.md)
+- [Two checkpoint tests took the pace of background saves for granted](flaky-counted-saves.md)
 - [The thread sanitizer reported races on a new io_uring ring](ring-in-a-moved-page.md)
 - [A full link cost a host whose launcher was heard but not answered](launcher-stuck-one-way.md)
 - [`halyard check` called a true report of a failed start false](judge-lacks-a-starting-host.md)
