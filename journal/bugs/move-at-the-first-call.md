@@ -11,7 +11,6 @@ The table was never called again, so the thread stood still at the loop's next c
 
 **What is left.** A program that saves a second object by hand at only some steps repeats the work between two calls, if the move's save falls on the call just after such a step. Saving again at the next call would cure that, but members whose
 threads have other groups' objects may disagree on whether to, and a disagreement is an error. That was read in the code, and not tried.
-A move also drops such a save if it is still under way, as [a test has seen](flaky-counted-saves.md). It had not been reported as saved, and `halyard_checkpoint_wait` prevents that.
 
 **Test.** `checkpoint.Standing`, `test_such_a_loop_at_its_first_save`.
 

@@ -140,7 +140,7 @@ void Checkpoint::open(Use use) {
     return Pacer::Wishes{options_.interval_steps == 0 && storage_->snapshots().is_ready(), seat_->leads()};
   };
   if (const std::optional<Error> error = error_of([&] {
-        seat_ = std::make_unique<Moves::Seat>(registry_.moves, session_, use == Use::kInLoop);
+        seat_ = std::make_unique<Moves::Seat>(registry_.moves, session_, is_task_saving_, use == Use::kInLoop);
         const auto [cost, save] = storage_->earlier_pace();
         pacer_ = std::make_unique<Pacer>(session_, hazard, Timings{cost, save}, wishes);
       })) {
@@ -216,8 +216,11 @@ void Checkpoint::start_save(uint64_t step, Reason reason) {
   if (!meets && reason == Reason::kUsual) copy_time_ = copy_state();
   const uint64_t position = mix(calls_, step);
   const uint64_t siblings = reason == Reason::kMove ? seat_->digest_of_siblings() : 0;
-  task_ = std::make_unique<BackgroundTask>(messenger_, "halyard-save",
-                                           [=, this] { complete_save(position, siblings, meets); });
+  is_task_saving_ = true;
+  task_ = std::make_unique<BackgroundTask>(messenger_, "halyard-save", [=, this] {
+    complete_save(position, siblings, meets);
+    is_task_saving_ = false;
+  });
   is_saving_ = true;
   if (!meets) return;
   barrier_->around(reason != Reason::kMove, [&](bool have_all_come) {

@@ -94,7 +94,8 @@ class Checkpoint {
   std::optional<Error> save_error_;           // every member has it, and reports it at the same call
   std::optional<uint64_t> call_of_report_;    // the latest at which one was reported
   bool is_symmetric_ = false;                 // some member keeps memory that others can write
-  bool is_saving_ = false;
+  bool is_saving_ = false;                    // until the program's thread has seen the outcome
+  std::atomic<bool> is_task_saving_ = false;
   bool has_reported_break_ = false;
 
   // From the first restore on.

@@ -15,10 +15,12 @@ void report_standing(const Agent& agent, uint64_t move) {
 
 }  // namespace
 
-Moves::Seat::Seat(Moves& moves, const Session& session, bool is_loop) : moves_(moves) {
+Moves::Seat::Seat(Moves& moves, const Session& session, const std::atomic<bool>& is_saving, bool is_loop)
+    : moves_(moves) {
   const std::lock_guard lock(moves_.mutex_);
   const uint64_t tick = ++moves_.ticks_;
   self_ = moves_.objects_.insert(moves_.objects_.end(), {.session = &session,
+                                                         .is_saving = &is_saving,
                                                          .caller = std::this_thread::get_id(),
                                                          .previous_call = tick,
                                                          .latest_call = tick,
@@ -71,11 +73,19 @@ void Moves::Seat::on_saved(uint64_t move, bool enlists_siblings) {
   const std::lock_guard lock(moves_.mutex_);
   self_->saved_for = move;
   is_due_ = true;
+  have_same_siblings_ = enlists_siblings;
   has_yielded_ = false;
   for (Object& other : moves_.objects_) {
     const bool recurs = other.is_stepped || self_->calls > 1;  // a save by hand before the first round is the set-up's
     if (enlists_siblings && recurs && is_sibling(other) && other.saved_for != move) other.enlisted_for = move;
   }
+}
+
+// If the members have made the same calls, each has begun that save, so it needs none of their programs any more.
+bool Moves::Seat::awaits_a_save() const {
+  const std::lock_guard lock(moves_.mutex_);
+  const auto is_saving = [&](const Object& other) { return is_beside(other) && *other.is_saving; };
+  return have_same_siblings_ && std::ranges::any_of(moves_.objects_, is_saving);
 }
 
 void Moves::Seat::stand_if_due() {
@@ -94,7 +104,7 @@ void Moves::Seat::stand_if_due() {
   session.agent().bootstrap().report({.kind = Report::Kind::kHeldUp, .step = move}, {});
   for (bool has_reported = false; session.launch().move() == move; std::this_thread::sleep_for(kPromptCheckPeriod)) {
     session.check();
-    if (has_reported || !moves_.are_all_standing(move)) continue;
+    if (has_reported || awaits_a_save() || !moves_.are_all_standing(move)) continue;
     report_standing(session.agent(), move);
     has_reported = true;
   }

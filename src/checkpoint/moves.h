@@ -14,6 +14,7 @@ namespace halyard::checkpoint {
 class Moves {
   struct Object {
     const Session* session;
+    const std::atomic<bool>* is_saving;
     std::thread::id caller;
     uint64_t calls = 0;
     uint64_t previous_call = 0;  // these three are readings of `ticks_`
@@ -29,7 +30,7 @@ class Moves {
   // One object's place among them.
   class Seat {
    public:
-    Seat(Moves& moves, const Session& session, bool is_loop);
+    Seat(Moves& moves, const Session& session, const std::atomic<bool>& is_saving, bool is_loop);
     Seat(const Seat&) = delete;
     ~Seat();
 
@@ -47,10 +48,12 @@ class Moves {
    private:
     bool is_beside(const Object& other) const;  // with the same thread and members
     bool is_sibling(const Object& other) const;
+    bool awaits_a_save() const;
 
     Moves& moves_;
     std::list<Object>::iterator self_;
     bool is_due_ = false;
+    bool have_same_siblings_ = false;
     bool has_yielded_ = false;  // it has let the thread go on once since that save
   };
 

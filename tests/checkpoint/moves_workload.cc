@@ -2,8 +2,7 @@
 // state that it is given back. Its arguments are NAME=VALUE, and $DISK is its checkpoint directory:
 //
 //   shape=0011     a digit for each rank, which names its group
-//   table=1        a second object, which is saved once and never stepped
-//   awaits_table=1 the loop waits for that save
+//   table=1        a second object, which is saved once and never stepped; it has `table_bytes`
 //   by_hand=1      halyard_checkpoint_save in place of halyard_checkpoint_step
 //   slow=FILE      while it exists, the steps of group 1 take `slow_ms`
 //   hold=FILE      while it exists, group 1 makes no steps
@@ -97,7 +96,7 @@ class Workload {
     if (number("table") == 0) return;
     const halyard_checkpoint_options table{.size = sizeof table, .name = "table"};
     must(halyard_checkpoint_create(group_, &table, &table_));
-    must(halyard_checkpoint_add(table_, "table", &table_word_, sizeof table_word_));
+    must(halyard_checkpoint_add(table_, "table", table_bytes_.data(), table_bytes_.size()));
   }
 
   halyard_status run(uint32_t incarnation) {
@@ -135,9 +134,7 @@ class Workload {
     const halyard_status status = halyard_checkpoint_restore(table_, &step);
     if (status != HALYARD_OK && status != HALYARD_NO_CHECKPOINT) return status;
     std::printf("%d table %s\n", rank, origin_of(table_));
-    if (status == HALYARD_OK) return status;
-    const halyard_status begun = halyard_checkpoint_save(table_, 1);
-    return begun == HALYARD_OK && number("awaits_table") != 0 ? halyard_checkpoint_wait(table_) : begun;
+    return status == HALYARD_OK ? status : halyard_checkpoint_save(table_, 1);
   }
 
   void begin_next_work() {
@@ -184,7 +181,7 @@ class Workload {
   halyard_checkpoint later_ = nullptr;
   halyard_checkpoint next_ = nullptr;
   std::vector<uint64_t> state_ = std::vector<uint64_t>(number("bytes", 8000) / 8);
-  uint64_t table_word_ = 0;
+  std::vector<char> table_bytes_ = std::vector<char>(number("table_bytes", 8), 1);
   uint64_t step_ = 0;
   uint64_t saves_ = 0;
 };

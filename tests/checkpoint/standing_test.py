@@ -38,11 +38,15 @@ class Standing(Test):
         self.assertEqual({int(rest.split()[2]) for _, rest in job.events("other")}, {0, step})
 
     def test_a_loop_that_saves_by_hand_beside_an_object_that_is_saved_once(self) -> None:
-        job, _ = self.move(workload="checkpoint_moves_workload", by_hand=1, table=1, awaits_table=1)
+        job, _ = self.move(workload="checkpoint_moves_workload", by_hand=1, table=1)
         self.assertEqual(sorted(origin for _, origin in job.events("table")), ["memory"] * 6 + ["start"] * 6)
 
     def test_such_a_loop_at_its_first_save(self) -> None:
         self.move(workload="checkpoint_moves_workload", by_hand=1, table=1, first_step_ms=3000)
+
+    def test_the_move_waits_for_that_objects_save(self) -> None:
+        job, _ = self.move(workload="checkpoint_moves_workload", by_hand=1, table=1, table_bytes=32 << 20, first_step_ms=3000)
+        self.assertEqual(sorted(origin for _, origin in job.events("table")), ["memory"] * 6 + ["start"] * 6)
 
     def test_a_group_that_is_finalizing_is_not_waited_for(self) -> None:
         self.move(range(4), workload="checkpoint_moves_workload", shape="000011", finish=self.folder)
