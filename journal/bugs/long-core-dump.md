@@ -11,3 +11,13 @@
 **Test.** `debugging.CoreDumps`: `test_a_dump_that_outlasts_the_start_up_timeout_does_not_fail_the_recovery`.
 
 **Cost.** The host needs memory, and ports, for both processes until the dump ends.
+
+## The end of such a dump failed the next incarnation
+
+**Found by** `debugging.CoreDumps`, once, when a busy machine made the dump last just over its 15 s.
+
+**Cause.** When the process that had been set aside at last exited, its launcher announced that as the exit of its rank in the incarnation that was then running.
+
+**Fix.** Nothing that such a process says or does reaches the incarnation.
+
+**Test.** `test_nor_does_the_end_of_such_a_dump_fail_the_next_incarnation`.

@@ -94,6 +94,17 @@ class CoreDumps(StepperTest):
         time.sleep(2)  # a job that fails would have said so by now
         self.assertNotIn("the other ranks have", job.err)
 
+    def test_nor_does_the_end_of_such_a_dump_fail_the_next_incarnation(self) -> None:
+        (self.folder / "endless").touch()
+        job = self.crash(options=["--restarts", 1], STARTUP_TIMEOUT="12s")
+        job.wait_for("runs as", 6)
+        dumping = int(re.findall(r"rank 1 runs as (\d+)", job.out)[0])
+        os.kill(dumping, signal.SIGKILL)
+        until(lambda: not Path(f"/proc/{dumping}").exists(), "the dump to end")
+        time.sleep(0.5)  # for a verdict to come
+        self.stop_file.touch()
+        self.expect(job, 0)
+
     def test_a_job_that_ends_waits_for_the_core(self):
         self.expect(self.crash(GRACE="100ms"), 128 + signal.SIGSEGV, "rank 1 was killed by SIGSEGV")
         self.assert_the_core_is_whole()

@@ -23,7 +23,11 @@ static void crash(void) {
 int main(int argc, char** argv) {
   int rank = 0;
   uint32_t incarnation = 0;
-  if (argc != 2 || chdir(argv[1]) != 0 || halyard_init(NULL) != HALYARD_OK) return 2;
+  if (argc != 2 || chdir(argv[1]) != 0) return 2;
+  if (halyard_init(NULL) != HALYARD_OK) {
+    printf("process %d could not join: %s\n", getpid(), halyard_last_error()->message);
+    return 2;
+  }
   halyard_rank(&rank);
   halyard_incarnation(&incarnation);
   halyard_status status = halyard_barrier(HALYARD_WORLD);

@@ -234,6 +234,7 @@ void WorldPart::on_abort_notice(const AbortNotice& notice) {
 }
 
 void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachment) {
+  if (ranks_.is_set_aside(process)) return;
   const Rank rank = process.rank();
   run_->inquest.on_report(process, report);
   switch (report.kind) {
@@ -294,6 +295,7 @@ void WorldPart::on_endpoint(RankProcess& process, const Fd& pidfd) {
 }
 
 void WorldPart::on_member_exit(RankProcess& process) {
+  if (ranks_.is_set_aside(process)) return;
   run_->admission.announce_exit(process, run_->inquest.heard_by(process.rank()));
   run_->inquest.on_member_exit(process);
 }

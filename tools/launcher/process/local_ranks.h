@@ -54,6 +54,8 @@ class LocalRanks {
   void cut_core_dumps_short();
 
   RankProcess* find(Rank rank);
+  // It was left to finish its core dump. Its rank may since have begun another incarnation.
+  bool is_set_aside(const RankProcess& process) { return find(process.rank()) != &process; }
   std::map<Rank, RankProcess>& processes() { return processes_; }
   const std::map<Rank, RankProcess>& processes() const { return processes_; }
   template <typename Predicate>
