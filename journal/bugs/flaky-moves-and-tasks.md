@@ -13,3 +13,5 @@ The tests with spares now also wait until those have joined, which they had take
 **Tried.** Random delays of up to 0.3 s in the launchers' system calls and in the harness showed neither in 287 tests. Full cores under the sanitizer showed both in 182.
 
 **Cost.** None.
+
+`spares.Draining` once found two holders of one index. The drained launcher says that it has gone only as it exits, and it may linger to serve rank 0's input. The tests now wait for it to exit, with 0, before they judge the placement.

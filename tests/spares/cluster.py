@@ -23,6 +23,7 @@ class Cluster(Job):
         self.program = program or [test_program("checkpoint_workload"), f"stop={self.stop_file}", "every=100",
                                    "step_us=2000", "start_again=1"]
         self.history = []  # every launcher that was ever started
+        self.drained = []  # those whose drain has succeeded
         self._founders = []
         self._counted_from = {}  # by launcher: where in its output
 
@@ -108,8 +109,12 @@ class Cluster(Job):
     def drain(self, host, machine=None):
         """Runs `halyard drain`, on a machine or from outside them all."""
         enter = self.network[machine].enter if machine is not None else []
-        return subprocess.run([*enter, self.halyard, "drain", str(host)], env=self.environment, text=True,
-                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=100)
+        holders = [launcher for each, launcher in self.launchers.items() if self.index_of(each) == host]
+        result = subprocess.run([*enter, self.halyard, "drain", str(host)], env=self.environment, text=True,
+                                stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=100)
+        if result.returncode == 0:
+            self.drained += holders
+        return result
 
     def forget_events(self):
         """`events` and `steps_computed_twice` then cover only what comes after."""

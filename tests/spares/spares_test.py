@@ -48,6 +48,8 @@ class ClusterTest(unittest.TestCase):
         def moves():
             return self.job.everything_said().count("a spare has come for")
 
+        for launcher in self.job.drained:  # it says that it has given up its index only as it exits
+            self.assertEqual(launcher.wait(), 0, self.job)
         before = moves()
         self.job.await_stepping()
         try:
