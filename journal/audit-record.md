@@ -414,7 +414,7 @@ its backed-off timer. Counting a retransmission in flight as unanswered took the
 | One of those | 94012 | An error rightly named a dead process, in a start where no `halyard_init` returned. The next start had the same number, and the judge took its process for the one named. It now leaves out a process that began after the error. |
 | 267 of `storms` | 91000 | In 91106 two of three hosts died, and the job ended as the manual says. The judge had given every spare a vote, and now counts the manual's keepers. |
 
-## The latest run
+## Before the last fixes
 
 `campaign.py brief` ran once with `--seed 1230000000`. **Of 37 parts, 33 passed.** It dealt 1,916 faults, and checked 959,363 puts,
 9,553 saves, 419 restores within the level, 814 exit statuses and 582 tasks.
@@ -425,6 +425,20 @@ its backed-off timer. Counting a retransmission in flight as unanswered took the
 | `cuts` | In 1230350003 a group that was cut off whole was killed with no error. | **New,** and now [a known defect](bugs/cut-off-group-is-not-told.md) |
 | `restarts` | In 1230430003 a cut in stages held two ranks for 3.15 s, which was 1.9 s after the last stage. | Known defect |
 | `processors` | Emulated ranks took 6 s for the 16 steps between two records, and saved every 2 s meanwhile. | The audit's mistake: the new parts had been added to the load on their cores. They now follow `scripted`. |
+
+## The latest run
+
+`campaign.py brief` ran once with `--seed 1130000000`. **Of 37 parts, 34 passed.** It dealt 1,923 faults, and checked 1,075,848 puts,
+9,580 saves, 449 restores within the level, 814 exit statuses and 498 tasks.
+The code was that of 06bce93e, on four cores of a machine whose others ran the test suite. No part was run again. It saw no wrong byte, no wrong state, no lost checkpoint, no false success and no hang.
+
+| Part | What failed | Class |
+|---|---|---|
+| `two faults` | Rank 5 was in a short pause when rank 4 failed, and was killed with no error. | Known defect |
+| `cuts` | In 1130350008 a cut in slow stages held rank 5 for 3.11 s, at a step where a save was due. Its error came 2.44 s after the last stage. | Known defect |
+| `scripted` | In both cases of `no_rank_starts_without_every_host`, the launchers ended after 5.05 to 5.13 s, where 5 are allowed. By the files' times, the harness spent 2.0 s of that before it started them. They gave up after their 3 s, with the right message. | The audit's mistake: its clock starts before its own set-up. The case is unchanged. |
+
+Apart and Drain held in this run. Their rows now say that they are broken, because known defects break them.
 
 ## What the judges can see
 
