@@ -48,10 +48,11 @@ class ClusterTest(unittest.TestCase):
         def moves():
             return self.job.everything_said().count("a spare has come for")
 
-        for launcher in self.job.drained:  # it says that it has given up its index only as it exits
-            self.assertEqual(launcher.wait(), 0, self.job)
         before = moves()
         self.job.await_stepping()
+        for launcher in self.job.drained:  # it says that it has given up its index only as it exits
+            self.assertTrue(launcher.exited or not any(map(launcher.pids_of, range(self.job.ranks))), self.job)
+            self.assertEqual(launcher.wait(), 0, self.job)
         try:
             self.job.check_placement(machines)
         except Failed:
