@@ -45,14 +45,14 @@ to others, so each seed of the other 17 keeps its scenario.
 
 ## The size of the whole
 
-The aim was that `src`, `tools`, `bindings` and `include`, new features included, would be no larger than the 77,860 lines of d20d084. **It was missed:** they had 81,204 when this table was made.
+The aim was that `src`, `tools`, `bindings` and `include`, new features included, would be no larger than the 77,860 lines of d20d084. **It was missed:** they had 81,515 when this table was made.
 It sums `git diff -M --numstat d20d084 -- src tools bindings include`, with each file in the first row that names it.
 
 | Part | Files | Removed | Added | Net |
 |---|---|--:|--:|--:|
 | Tasks | `task_*`, `tasks.*` | 0 | 893 | +893 |
 | Relays | `relay/`, `relays.*`, `detours.*` | 0 | 516 | +516 |
-| PMIx | `tools/pmix`, `pmix_*`, `open_mpi.*` | 25 | 679 | +654 |
+| PMIx | `tools/pmix`, `pmix_*`, `open_mpi.*` | 25 | 682 | +657 |
 | Devito | `*devito*` | 0 | 290 | +290 |
 | Whole fields, and resuming on other ranks | `whole_field.*`, `npy.*`, `recut.*`, `value_type.*`, `export.cc` | 0 | 1,113 | +1,113 |
 | Listing, verifying and upgrading files | the rest of `tools/files`, `old_files.*`, `inventory.*`, `cli/checkpoint.cc` | 0 | 1,197 | +1,197 |
@@ -60,16 +60,16 @@ It sums `git diff -M --numstat d20d084 -- src tools bindings include`, with each
 | Metrics | `*metrics*` | 0 | 386 | +386 |
 | Rehearsal | `*rehearsal*` | 0 | 774 | +774 |
 | Speed: the codec, collective calls, and saves | `src/codec`, `ring.*`, `pipe.*`, `tree*`, `reductions.cc`, `program_boxes.h`, `field_codec.*`, `tracked_memory.*` | 1,187 | 2,122 | +935 |
-| **New features** |  | 1,212 | 8,914 | +7,702 |
-| Checkpoints in the ranks, and their files | `src/checkpoint`, `src/archive`, `src/bootstrap` | 7,580 | 4,542 | -3,038 |
-| The rest of the library | `src`, `include` | 6,330 | 3,346 | -2,984 |
+| **New features** |  | 1,212 | 8,917 | +7,705 |
+| Checkpoints in the ranks, and their files | `src/checkpoint`, `src/archive`, `src/bootstrap` | 7,580 | 4,581 | -2,999 |
+| The rest of the library | `src`, `include` | 6,357 | 3,421 | -2,936 |
 | Python and Fortran | `bindings` | 3,070 | 1,958 | -1,112 |
-| The hosts' store | `launcher/store`, `record/catalog*` | 0 | 3,940 | +3,940 |
-| The record and its planner | `launcher/record`, `launcher/placement*` | 1,689 | 2,762 | +1,073 |
-| The rest of the launcher | `tools/launcher` | 9,607 | 7,006 | -2,601 |
-| The other tools | `tools` | 625 | 989 | +364 |
-| **Recovery's redesign, with all that is in shared files** |  | 28,901 | 24,543 | -4,358 |
-| **In all** |  | 30,113 | 33,457 | +3,344 |
+| The hosts' store | `launcher/store`, `record/catalog*` | 0 | 3,964 | +3,964 |
+| The record and its planner | `launcher/record`, `launcher/placement*` | 1,689 | 2,765 | +1,076 |
+| The rest of the launcher | `tools/launcher` | 9,609 | 7,154 | -2,455 |
+| The other tools | `tools` | 626 | 1,038 | +412 |
+| **Recovery's redesign, with all that is in shared files** |  | 28,931 | 24,881 | -4,050 |
+| **In all** |  | 30,143 | 33,798 | +3,655 |
 
 Whole files are assigned, and the assignment is model-labelled. A feature's lines in a file that has other uses, such as its options, its calls and their bindings, count against the redesign. So do the work for 10,000 hosts, most fixes,
 the speed work in `halo` and `agent`, and the rewriting of Fortran's typed calls. A file that moved and changed by more than half counts as removed and added, so trust the last column most.

@@ -18,6 +18,6 @@
 
 **Cause.** When the process that had been set aside at last exited, its launcher announced that as the exit of its rank in the incarnation that was then running.
 
-**Fix.** Nothing that such a process says or does reaches the incarnation.
+**Fix.** Such a process's reports and exit no longer reach the incarnation. By reading, a wrapper around it that is stopped for 2 s could still cost a restart.
 
 **Test.** `test_nor_does_the_end_of_such_a_dump_fail_the_next_incarnation`.
