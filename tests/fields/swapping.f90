@@ -83,7 +83,7 @@ program swapping
     call halyard_grid_gather(grid, 1, whole, ranks - 1)
     if (rank == ranks - 1) print '(a, i0, a, z0)', 'from ', first, ' checksum ', iparity(transfer([whole, heard], [0_int64]))
   end do
-  if (stat /= HALYARD_OK) error stop 'the loop'
+  if (stat /= HALYARD_OK) error stop halyard_message(stat)
 
   whole = transpose(whole)
   call halyard_grid_scatter(grid, 1, whole, ranks - 1, stat)
