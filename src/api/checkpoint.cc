@@ -67,6 +67,7 @@ Options checked_options(const halyard_checkpoint_options* pointer, const Group& 
       .name = given.name ? given.name : fmt::format("group-{}", group.members().rank_of(0)),
       .description = given.description ? given.description : "",
       .program = given.program ? given.program : program_invocation_short_name,
+      .command = CommandIdentity::of(given.program ? given.program : own_executable(), own_arguments()),
       .place = process().checkpoints().identities.place_here(group.agent().settings().task),
       .interval_steps = given.interval_steps,
       .time_between_failures = seconds > 0 ? std::optional(Duration(std::llround(seconds * 1e9))) : std::nullopt,
@@ -74,6 +75,7 @@ Options checked_options(const halyard_checkpoint_options* pointer, const Group& 
       .hosts_lost = static_cast<uint16_t>(given.hosts_lost),
       .start_again_if_lost = given.start_again_if_lost != 0,
       .is_named = given.name != nullptr};
+  options.command.is_described = !options.description.empty() || options.place.descriptions != 0;
   if (const std::string& scratch = group.agent().settings().rehearsal; given.directory && !scratch.empty())
     options.directory =
         archive::RehearsalFolder(scratch).checkpoints() / std::to_string(options.identity(group.members().digest()));

@@ -9,7 +9,7 @@ namespace {
 
 struct LastError {
   halyard_error error{HALYARD_OK, HALYARD_CAUSE_NONE, kNoRank, 0, "no error"};
-  std::array<char, 512> text{};
+  std::array<char, 1280> text{};
 };
 
 thread_local LastError last;

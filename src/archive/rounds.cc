@@ -49,7 +49,7 @@ Bytes Rounds::run_on_bytes(size_t result_bytes, FunctionRef<void(ByteSpan)> work
 void Rounds::throw_everywhere(int root, const std::optional<Error>& own) {
   struct {
     halyard_status status = HALYARD_OK;
-    std::array<char, 1020> message{};
+    std::array<char, 1276> message{};
   } shared;
   if (own) {
     shared.status = own->status();

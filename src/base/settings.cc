@@ -131,6 +131,10 @@ constexpr SettingInfo kTable[] = {
     // Turn it on to debug a crash that depends on symmetric data. See journal/resource-limits.md.
     {"HALYARD_DUMP_HEAP", "off", "put what has been allocated from the symmetric heap into core files",
      [](Settings& s, Text text) { s.dump_heap = parse_switch(text); }},
+    // It keeps the saved work of a program that has moved, or whose arguments have changed harmlessly. It is off
+    // because another command's state gives a wrong result. Turn it on for one job. See journal/command-identity.md.
+    {"HALYARD_SAME_WORK", "off", "resume from what was saved with other arguments, or by the program at another path",
+     [](Settings& s, Text text) { s.same_work = parse_switch(text); }},
     {"HALYARD_FAILURE_TIMEOUT", "2s", "how long a process may be silent before it has failed; off for a debugger",
      [](Settings& s, Text text) { s.failure_timeout = text == "off" ? Duration::zero() : parse_duration(text); }},
     // Keeps a healthy rank whose first packet is slow; how many it keeps was not measured. Off because a slow route

@@ -8,6 +8,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/command.h"
 #include "halyard/status.h"
 
 namespace halyard {
@@ -34,6 +35,14 @@ struct StoreRequest {
     kBegin,
     // The store remembers `pace`, for this host's ranks of later incarnations. It is answered at once.
     kPace,
+    // Every member has agreed to go on as `accepted` says, from `count` and `step`. Each sends it after a restore that
+    // was not refused, and before its first save. It is answered at once.
+    kAccept,
+  };
+  enum class Accepted : uint32_t {
+    kAfresh,     // from the initial state, whatever the store has
+    kStored,     // from the checkpoint that the store gave
+    kElsewhere,  // from one in the program's shared directory
   };
 
   Kind kind{};
@@ -46,9 +55,18 @@ struct StoreRequest {
   uint64_t step = 0;        // only a label
   uint64_t bytes = 0;       // of the part, from the start of the file
   SavePace pace{};
-  uint64_t former_object = 0;  // a restore takes its checkpoint, if `object` has none
-  int64_t other_rank = -1;     // a restore of that rank's part, in place of its own
-  uint64_t takes_sample = 0;   // a restore may be answered with kSample
+  // What older files call the object, or 0. A restore takes the checkpoint with the highest count, `object`'s on a tie.
+  std::array<uint64_t, 2> former_objects{};
+  int64_t other_rank = -1;    // a restore of that rank's part, in place of its own
+  uint64_t takes_sample = 0;  // a restore may be answered with kSample
+  Accepted accepted{};
+
+  // The rest is the same in every request about an object, from every member.
+  uint32_t is_same_work = 0;  // HALYARD_SAME_WORK: an earlier job's checkpoint is taken whatever its command
+  uint64_t outer_object = 0;  // the `object` of the innermost loop in whose body this one was made, or 0
+  uint64_t outer_step = 0;    // that loop's step
+  uint64_t name = 0;          // a digest of all that `object` stands for but programs and descriptions
+  CommandIdentity command{};  // the first member's
 };
 
 struct StoreAnswer {
@@ -70,7 +88,7 @@ struct StoreAnswer {
   uint64_t has_disk = 0;           // this host has that option
   uint64_t members = 0;            // of the job that saved it; a rank that it did not have gets another's part
   SavePace pace{};                 // of a restore
-  std::array<char, 480> reason{};  // ends in a zero
+  std::array<char, 960> reason{};  // ends in a zero
 };
 
 }  // namespace halyard

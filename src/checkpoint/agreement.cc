@@ -40,7 +40,7 @@ void Agreement::throw_everywhere() {
 
   struct {
     halyard_status status;
-    std::array<char, 512> message;
+    std::array<char, 1200> message;
   } shared{};
   if (error_) {
     shared.status = error_->status();

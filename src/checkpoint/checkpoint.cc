@@ -3,6 +3,7 @@
 #include "base/digest.h"
 #include "base/threads.h"
 #include "checkpoint/agreement.h"
+#include "checkpoint/identity_vote.h"
 #include "collective/operations.h"
 
 namespace halyard::checkpoint {
@@ -77,6 +78,7 @@ uint64_t Checkpoint::restore(Use use) {
   });
   agreement.maximum_of_each({});
 
+  if (loaded.state || starts) storage_->accept(loaded);
   info_.origin = loaded.origin;
   step_in_hand_ = present_step_ = loaded.state ? loaded.step : 0;
   restored_step_ = loaded.state || starts ? step_in_hand_ : std::nullopt;
@@ -99,9 +101,10 @@ bool Checkpoint::begin(Use use) {
   agent.bootstrap().report({.kind = Report::Kind::kCheckpointing}, {});
   struct {
     Unanimous options;
-    uint64_t follows_a_loop, is_symmetric = 0, program = 0;
-  } words{Unanimous(mix(options_.digest(), use)), use == Use::kInLoop && registry_.identities.begin_loop()};
-  if (group().members().self() == 0) words.program = digest(std::as_bytes(std::span(options_.program)));
+    IdentityVote identity;
+    uint64_t follows_a_loop, is_symmetric = 0;
+  } words{Unanimous(mix(options_.digest(), use)), IdentityVote(session_, options_),
+          use == Use::kInLoop && registry_.identities.begin_loop()};
   const uint64_t own_options = words.options.greatest;
 
   std::unique_ptr<Storage> storage;
@@ -125,7 +128,7 @@ bool Checkpoint::begin(Use use) {
   agreement.maximum(words);
   if (!words.options.holds())
     fail_different_options(agreement, agent.self().rank, own_options == words.options.greatest);
-  session_.set_program(words.program, options_.identity(0));
+  if (storage) session_.set_stored(words.identity.result(session_, options_));
   if (storage) storage_ = std::move(storage);
   is_symmetric_ = words.is_symmetric != 0;
   return words.follows_a_loop != 0;

@@ -28,6 +28,8 @@ class Checkpoint {
   Checkpoint(const Checkpoint&) = delete;
 
   Group& group() const { return session_.group(); }
+  const Options& options() const { return options_; }
+  uint64_t stored_object() const { return session_.stored().object; }
   // The list to which the program adds memory. Throws once the first restore has fixed the layout.
   KeptMemory& memory_to_add_to();
   void note_change(ByteView range) { memory_.note_change(range); }

@@ -19,11 +19,18 @@ uint64_t Options::digest() const {
              hosts_lost, start_again_if_lost);
 }
 
-std::string Identities::place_here(std::optional<uint64_t> task) const {
-  std::string place = task ? fmt::format(".task-{}", *task) : "";
+Place Identities::place_here(std::optional<uint64_t> task) const {
+  Place place{task ? fmt::format(".task-{}", *task) : ""};
   const std::lock_guard lock(mutex_);
-  for (const Body& body : bodies_)
-    if (body.thread == std::this_thread::get_id()) place += fmt::format(".step-{}", body.step->load());
+  for (const Body& body : bodies_) {
+    if (body.thread != std::this_thread::get_id()) continue;
+    const Options& outer = *body.options;
+    place.outer_object = body.stored_object;
+    place.outer_step = body.step->load();
+    place.text += fmt::format(".step-{}", place.outer_step);
+    place.names = mix(place.names, digest_of(outer.name));
+    if (!outer.description.empty()) place.descriptions = mix(place.descriptions, digest_of(outer.description));
+  }
   return place;
 }
 
@@ -43,9 +50,9 @@ void Identities::claim(const Options& options, uint64_t members) {
   if (has_files) claimed_.insert(files);
 }
 
-void Identities::enter_body(const std::atomic<uint64_t>& step) {
+void Identities::enter_body(const std::atomic<uint64_t>& step, const Options& options, uint64_t stored_object) {
   const std::lock_guard lock(mutex_);
-  bodies_.push_back({std::this_thread::get_id(), &step});
+  bodies_.push_back({std::this_thread::get_id(), &step, &options, stored_object});
 }
 
 void Identities::leave_body(const std::atomic<uint64_t>& step) {

@@ -10,9 +10,30 @@
 #include <thread>
 #include <vector>
 
+#include "base/command.h"
 #include "base/time.h"
 
 namespace halyard::checkpoint {
+
+// What the hosts' stores know an object by. It is the same at every member. StoreRequest explains each.
+struct StoredIdentity {
+  uint64_t object = 0;
+  std::array<uint64_t, 2> former_objects{};
+  bool is_same_work = false;
+  uint64_t outer_object = 0;
+  uint64_t outer_step = 0;
+  uint64_t name = 0;
+  CommandIdentity command;
+};
+
+// The task, and the loops, in which an object was made.
+struct Place {
+  std::string text;           // the task, and each loop's step, outermost first, as in ".task-3.step-17"
+  uint64_t names = 0;         // a digest of the loops' names; 0 outside all loops
+  uint64_t descriptions = 0;  // a digest of their descriptions; 0 if none has one
+  uint64_t outer_object = 0;  // as in StoreRequest
+  uint64_t outer_step = 0;
+};
 
 // halyard_checkpoint_options, once they have been checked.
 struct Options {
@@ -20,7 +41,8 @@ struct Options {
   std::string name;
   std::string description;
   std::string program;
-  std::string place;  // see Identities::place_here
+  CommandIdentity command;
+  Place place;
   uint64_t interval_steps = 0;
   std::optional<Duration> time_between_failures;
   uint16_t redundancy = 0;
@@ -28,7 +50,7 @@ struct Options {
   bool start_again_if_lost = false;
   bool is_named = false;  // by the program
 
-  std::string full_name() const { return name + place; }
+  std::string full_name() const { return name + place.text; }
   // `members` is the digest of the group's list. The program is left out, since the members may run different ones.
   uint64_t identity(uint64_t members) const;
   // Of all that the members must give alike. They may reach one directory by different paths.
@@ -38,21 +60,22 @@ struct Options {
 // The identities that this process has used in this incarnation, and the loops whose bodies its threads are in.
 class Identities {
  public:
-  // The task, and the step of each loop around the caller, outermost first, as in ".task-3.step-17".
-  std::string place_here(std::optional<uint64_t> task) const;
+  Place place_here(std::optional<uint64_t> task) const;
   // Throws if the identity, or the name in that directory, has been claimed before.
   void claim(const Options& options, uint64_t members);
 
   // Returns whether a loop had begun before.
   bool begin_loop() { return has_loop_begun_.exchange(true); }
   // `step` is the loop's present one, and stands for the loop.
-  void enter_body(const std::atomic<uint64_t>& step);
+  void enter_body(const std::atomic<uint64_t>& step, const Options& options, uint64_t stored_object);
   void leave_body(const std::atomic<uint64_t>& step);
 
  private:
   struct Body {
     std::thread::id thread;
     const std::atomic<uint64_t>* step;
+    const Options* options;
+    uint64_t stored_object;
   };
 
   mutable std::mutex mutex_;

@@ -20,8 +20,8 @@ Rehearsal::Rehearsal(const Session& session, KeptMemory& memory, std::string obj
     : session_(session),
       memory_(memory),
       folder_(session.agent().settings().rehearsal),
-      stop_(folder_.stop(session.stored_identity())),
-      notes_(folder_.begin_notes(session.stored_identity(), session.agent().self().rank,
+      stop_(folder_.stop(session.stored().object)),
+      notes_(folder_.begin_notes(session.stored().object, session.agent().self().rank,
                                  {std::move(object_name), names_in(memory), world_incarnation})),
       digests_(memory.entries().size()) {}
 
@@ -33,7 +33,7 @@ void Rehearsal::note(archive::Moment moment, bool is_spoilt) {
 // What the program has printed so far is compared too, so it must not be lost.
 void Rehearsal::die_if_due(archive::Moment moment) const {
   if (!stop_ || stop_->moment != moment || !stop_->kills || session_.group().members().self() != 0) return;
-  folder_.remove_stop(session_.stored_identity());
+  folder_.remove_stop(session_.stored().object);
   flush_streams_and_end([] { raise(SIGKILL); });
 }
 

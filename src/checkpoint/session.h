@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/digest.h"
+#include "checkpoint/identity.h"
 #include "checkpoint/unanimous.h"
 #include "collective/group.h"
 
@@ -28,15 +29,9 @@ class Session {
   bool is_whole_job() const {
     return group_.members().size() == agent().size() && std::ranges::is_sorted(group_.members().ranks());
   }
-  // What the hosts' stores know the object by. For the whole job's that is the same whatever its size, though older
-  // files have it under the identity that a smaller group would have.
-  uint64_t stored_identity() const { return stored_identity_; }
-  uint64_t former_stored_identity() const { return former_stored_identity_; }
-  // `program` is a digest of the first member's, and `of_any_members` is the identity without the members.
-  void set_program(uint64_t program, uint64_t of_any_members) {
-    former_stored_identity_ = mix(identity_, program);
-    stored_identity_ = is_whole_job() ? mix(of_any_members, program) : former_stored_identity_;
-  }
+  // From the first restore on.
+  const StoredIdentity& stored() const { return stored_; }
+  void set_stored(const StoredIdentity& stored) { stored_ = stored; }
 
   // Throws if the group has broken, or the incarnation is closed. An error that was given to `fail` comes first.
   void check() const;
@@ -50,8 +45,7 @@ class Session {
  private:
   Group& group_;
   const uint64_t identity_;
-  uint64_t stored_identity_ = 0;
-  uint64_t former_stored_identity_ = 0;
+  StoredIdentity stored_;
   std::once_flag failing_;
   std::optional<Error> error_;
   std::atomic<bool> has_failed_ = false;  // set after `error_`

@@ -36,6 +36,16 @@ Storage::Loaded Storage::load() {
   return loaded;
 }
 
+void Storage::accept(const Loaded& loaded) {
+  using enum StoreRequest::Accepted;
+  has_accepted_ = true;
+  if (!loaded.state) return notify({.kind = StoreRequest::Kind::kAccept, .accepted = kAfresh});
+  notify({.kind = StoreRequest::Kind::kAccept,
+          .count = loaded.count,
+          .step = loaded.step,
+          .accepted = loaded.is_from_files ? kElsewhere : kStored});
+}
+
 // What this throws, every member has, unless the session has broken.
 void Storage::find(Loaded& loaded) {
   const bool has_directory = !options_.directory.empty();
@@ -173,7 +183,11 @@ void Storage::prefer_directory(Loaded& loaded) {
   if (read && (!loaded.state || read->count > loaded.count)) {
     if (loaded.origin == HALYARD_ORIGIN_LOST && loaded.count > read->count)
       session_.warn(fmt::format("{}; going back to step {}, from the directory", loaded.loss, read->step));
-    loaded = {.origin = HALYARD_ORIGIN_DIRECTORY, .state = state, .count = read->count, .step = read->step};
+    loaded = {.origin = HALYARD_ORIGIN_DIRECTORY,
+              .state = state,
+              .count = read->count,
+              .step = read->step,
+              .is_from_files = true};
     if (directory_->has_recut()) loaded.recut = state;
   } else if (loaded.state) {
     session_.warn(fmt::format("the latest checkpoint in {} is damaged; going back to step {}, which the hosts have",
@@ -198,6 +212,7 @@ void Storage::take_snapshot(KeptMemory& memory) {
 // The store works while the files are written.
 Storage::Saved Storage::save(uint64_t step, bool is_initial) {
   const Snapshot& snapshot = snapshots_.spare();
+  if (!has_accepted_) accept({});  // a loop of the program's own has gone on after HALYARD_NO_CHECKPOINT
   Saved saved{.error = shared_error_of([&] { open_directory(true); })};
   count_ = count_after(count_, is_initial);
   std::optional<StoreCall> call;

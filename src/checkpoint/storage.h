@@ -16,6 +16,7 @@ class Storage {
     std::optional<ByteView> state;  // valid until the next snapshot
     uint64_t count = 0;
     uint64_t step = 0;
+    bool is_from_files = false;             // of the program's directory
     bool is_forgotten = false;              // an earlier incarnation has destroyed the object
     std::string loss;                       // with HALYARD_ORIGIN_LOST, what is missing
     std::optional<Error> error;             // not every member need have it
@@ -46,6 +47,8 @@ class Storage {
 
   // Finds the latest checkpoint, which is the same at every member.
   Loaded load();
+  // Tells the store that every member goes on from that, or afresh if it has no state.
+  void accept(const Loaded& loaded);
   // Copies the state into the spare snapshot.
   void take_snapshot(KeptMemory& memory);
   // Saves the spare snapshot. An initial state is given back by `load` as HALYARD_ORIGIN_START.
@@ -80,6 +83,7 @@ class Storage {
   bool compresses_ = false;             // parts go to other hosts, and to no file
   bool store_has_closed_ = false;
   bool takes_sample_ = true;
+  bool has_accepted_ = false;
   SavePace earlier_pace_;
   uint64_t count_ = 0;  // the highest that any checkpoint of the object is known to have had
   struct {

@@ -11,8 +11,14 @@ namespace halyard::checkpoint {
 StoreCall::StoreCall(const Session& session, StoreRequest request, const Fd* part) : session_(session) {
   request.member = session.group().members().self();
   request.members = session.group().members().size();
-  request.object = session.stored_identity();
-  request.former_object = session.former_stored_identity();
+  const StoredIdentity& stored = session.stored();
+  request.object = stored.object;
+  request.former_objects = stored.former_objects;
+  request.is_same_work = stored.is_same_work;
+  request.outer_object = stored.outer_object;
+  request.outer_step = stored.outer_step;
+  request.name = stored.name;
+  request.command = stored.command;
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) fail_errno("make a pair of sockets");
   socket_ = Fd(ends[0]);

@@ -69,7 +69,7 @@ TEST_F(Resumption, ASmallerJobSharesOutAllThePartsAndAnyRankCanHaveAnyOneUnderTh
   std::map<Token, int> owned;
   for (Rank rank = 0; rank < 12; ++rank) {
     const StoreRequest request{
-        .kind = Group::Kind::kRestore, .members = 6, .object = 2, .former_object = 1, .other_rank = rank};
+        .kind = Group::Kind::kRestore, .members = 6, .object = 2, .former_objects = {1}, .other_rank = rank};
     const Ticket ticket = job->ask(job->world().incarnation, rank % 5, request, {});
     ASSERT_TRUE(job->run_until([&] { return ticket->has_value(); }));
     EXPECT_EQ(ticket->value().members, 12U);
@@ -84,8 +84,9 @@ TEST_F(Resumption, WorkThatBeganAfreshHidesTheFormerIdentitysOnlyOnceItHasCaught
   fresh.step = 10;
   for (const uint64_t expected : {3, 3, 13}) {
     fresh.save(*job);
-    const Ticket ticket = job->ask(job->world().incarnation, 0,
-                                   {.kind = Group::Kind::kRestore, .members = 12, .object = 2, .former_object = 1}, {});
+    const Ticket ticket =
+        job->ask(job->world().incarnation, 0,
+                 {.kind = Group::Kind::kRestore, .members = 12, .object = 2, .former_objects = {1}}, {});
     ASSERT_TRUE(job->run_until([&] { return ticket->has_value(); }));
     EXPECT_EQ(ticket->value().step, expected);
   }

@@ -103,8 +103,9 @@ class StoreThread {
     Fd file;
     if (!receive_packet(call.socket, writable_bytes_of(request.asked), file))
       fail(HALYARD_MISMATCH, "the store cannot read the request; use the library that came with this `halyard run`");
-    for (uint64_t* object : {&request.asked.object, &request.asked.former_object})
-      if (call.series != 0) *object = mix(*object, call.series);
+    auto& [former, oldest] = request.asked.former_objects;
+    for (uint64_t* object : {&request.asked.object, &former, &oldest, &request.asked.outer_object, &request.asked.name})
+      if (call.series != 0 && *object != 0) *object = mix(*object, call.series);
     if (request.asked.kind == StoreRequest::Kind::kSave) map_part_of(request, std::move(file));
     request.id = ++requests_;
     sockets_.emplace(request.id, std::move(call.socket));

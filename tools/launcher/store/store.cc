@@ -87,7 +87,7 @@ void Store::serve(Request request, Time now) {
     use.first_step = asked.step;
   else if (asked.kind == StoreRequest::Kind::kPace)
     paces_[{request.world, asked.object}] = asked.pace;
-  else
+  else if (asked.kind == StoreRequest::Kind::kForget)
     use.destroyed_by.insert(request.rank);
   answers_.push_back({request.id});
 }
@@ -134,10 +134,11 @@ std::optional<Answer> Store::try_to_answer(Waiting& waiting) {
   if (is_save) return std::nullopt;
 
   // What has gone on from the former one has a higher count. A job of another size may have begun afresh beside it.
-  const auto& own = context_.catalog().object(request.world, request.asked.object).saved;
-  const auto& former = context_.catalog().object(request.world, request.asked.former_object).saved;
-  const auto& latest =
-      former && (!own || own->checkpoint.id.stamp.count < former->checkpoint.id.stamp.count) ? former : own;
+  const record::Saved* latest = nullptr;
+  for (const uint64_t id : {request.asked.object, request.asked.former_objects[0], request.asked.former_objects[1]}) {
+    const auto& saved = context_.catalog().object(request.world, id).saved;
+    if (saved && (!latest || latest->checkpoint.id.stamp.count < saved->checkpoint.id.stamp.count)) latest = &*saved;
+  }
   if (shelf.run == 0) return latest ? sample(request.asked, *latest) : std::nullopt;
   if (latest) return advance_restore(waiting, *latest);
   if (const record::Forgotten* last = shelf.find_forgotten(request.asked.object))

@@ -1,0 +1,100 @@
+#include "base/command.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+
+#include "base/digest.h"
+
+namespace halyard {
+namespace {
+
+// A program may cut up its arguments, or overwrite them to change what ps shows, or change its working directory.
+struct Invocation {
+  Invocation() noexcept {
+    std::error_code ignored;
+    executable = std::filesystem::read_symlink("/proc/self/exe", ignored);
+    constexpr std::string_view kReplaced = " (deleted)";
+    if (executable.ends_with(kReplaced)) executable.resize(executable.size() - kReplaced.size());
+    folder = std::filesystem::current_path(ignored);
+    std::ifstream words("/proc/self/cmdline");
+    std::string word;
+    std::getline(words, word, '\0');
+    while (std::getline(words, word, '\0')) arguments.push_back(word);
+  }
+
+  std::string executable;
+  std::filesystem::path folder;
+  std::vector<std::string> arguments;
+};
+
+const Invocation& invocation() {
+  static const Invocation& own = *new Invocation;  // an exit handler may yet make a checkpoint object
+  return own;
+}
+
+[[gnu::constructor]] void note_invocation() { invocation(); }
+
+uint64_t digest_of_words(std::span<const std::string> words) {
+  uint64_t all = 0;
+  for (const std::string& word : words) all = mix(all, digest(std::as_bytes(std::span(word))));
+  return all;
+}
+
+// As in "model.segy" or "--model=model.segy".
+bool names_file_in(const std::filesystem::path& folder, const std::string& argument) {
+  const auto is_there = [&](const std::filesystem::path& path) {
+    std::error_code ignored;
+    return !path.empty() && path.is_relative() && exists(folder / path, ignored);
+  };
+  return is_there(argument) || is_there(argument.substr(argument.find('=') + 1));
+}
+
+std::string_view text_of_command(const CommandIdentity& command) {
+  return {command.text.data(), strnlen(command.text.data(), command.text.size())};
+}
+
+}  // namespace
+
+CommandIdentity CommandIdentity::of(const std::string& program, std::span<const std::string> arguments) {
+  const std::string folder = invocation().folder;
+  const auto is_in_folder = [&](const std::string& argument) { return names_file_in(folder, argument); };
+  CommandIdentity command{.program = digest_of_words({&program, 1}),
+                          .arguments = digest_of_words(arguments),
+                          .folder = digest_of_words({&folder, 1}),
+                          .needs_folder = std::ranges::any_of(arguments, is_in_folder)};
+  std::string text = program;
+  for (const std::string& argument : arguments) text += " " + argument;
+  if (command.needs_folder) text += fmt::format(" (in {})", folder);
+  std::ranges::replace_if(
+      text, [](unsigned char each) { return each < ' '; }, ' ');
+  const size_t most = command.text.size() - 1;
+  if (text.size() > most) text.replace(most / 2, text.size() - most + 3, "...");
+  text.copy(command.text.data(), most);
+  return command;
+}
+
+std::optional<std::string> difference(const CommandIdentity& saved, const CommandIdentity& own) {
+  if (!saved.is_known() || !own.is_known()) return std::nullopt;
+  const auto refusal = [&](std::string_view how, std::string_view further_cure) {
+    return fmt::format(
+        "was saved {}: by '{}', and this is '{}'. Give this work a directory of its own. If it is the same work, run "
+        "it once with HALYARD_SAME_WORK=on{}",
+        how, text_of_command(saved), text_of_command(own), further_cure);
+  };
+  if (saved.program != own.program) return refusal("by another program", "");
+  if (saved.is_described && own.is_described) return std::nullopt;
+  constexpr std::string_view kDescribe = "; a checkpoint object that has a description may change its arguments";
+  if (saved.arguments != own.arguments) return refusal("with other arguments", kDescribe);
+  if (saved.folder != own.folder && (saved.needs_folder || own.needs_folder))
+    return refusal("in another working directory, where its arguments name other files", kDescribe);
+  return std::nullopt;
+}
+
+std::string own_executable() { return invocation().executable; }
+std::vector<std::string> own_arguments() { return invocation().arguments; }
+
+}  // namespace halyard

@@ -1,0 +1,38 @@
+// The command that does a piece of work: its program, as found, and its arguments. What one command has saved is not
+// given to another, whether that is a checkpoint in a shared directory, one on local disks, or a survey's done tasks.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace halyard {
+
+// It is sent and stored as it lies in memory. All zeros stand for an unknown command, as in files of format 3.
+struct CommandIdentity {
+  // `program` is a resolved path, or the name that the program gives itself. The arguments leave out argv[0].
+  static CommandIdentity of(const std::string& program, std::span<const std::string> arguments);
+
+  uint64_t program = 0;  // a digest, as the next two are
+  uint64_t arguments = 0;
+  uint64_t folder = 0;           // the working directory
+  uint32_t needs_folder = 0;     // an argument is a relative path that exists, and so means something else elsewhere
+  uint32_t is_described = 0;     // the program says what its work depends on, so the arguments may change
+  std::array<char, 240> text{};  // for messages; it may be shortened, and ends in a zero
+
+  bool is_known() const { return program != 0; }
+  bool operator==(const CommandIdentity&) const = default;
+};
+
+// Nothing if `own` may go on from what `saved` has saved, as it may if either is unknown. Otherwise a text that
+// completes "the checkpoint ...". It names both commands and the cures, in under 800 characters.
+std::optional<std::string> difference(const CommandIdentity& saved, const CommandIdentity& own);
+
+// This process's executable, with every link resolved, and its arguments as they were when the library was loaded.
+std::string own_executable();
+std::vector<std::string> own_arguments();
+
+}  // namespace halyard

@@ -1,0 +1,33 @@
+#include "checkpoint/identity_vote.h"
+
+#include <bit>
+
+namespace halyard::checkpoint {
+
+IdentityVote::IdentityVote(const Session& session, const Options& options)
+    : outer_object_(options.place.outer_object), is_same_work_(session.agent().settings().same_work) {
+  if (session.group().members().self() != 0) return;
+  program_ = digest(std::as_bytes(std::span(options.program)));
+  outer_names_ = options.place.names;
+  outer_descriptions_ = options.place.descriptions;
+  command_ = std::bit_cast<CommandWords>(options.command);
+}
+
+// The whole job's object is the same whatever the job's size. Files of format 3 knew nothing of the loops around an
+// object but their steps, and the earliest of them counted the members of the whole job too.
+StoredIdentity IdentityVote::result(const Session& session, const Options& options) const {
+  const uint64_t listed = session.group().members().digest();
+  const uint64_t members = session.is_whole_job() ? 0 : listed;
+  const uint64_t by_itself = mix(options.identity(members), program_);
+  const bool is_inner = outer_names_ != 0;
+  const bool has_one_outer = is_inner && outer_object_.holds();
+  return {.object = is_inner ? mix(by_itself, outer_names_, outer_descriptions_) : by_itself,
+          .former_objects = {is_inner ? by_itself : 0, mix(options.identity(listed), program_)},
+          .is_same_work = is_same_work_ != 0,
+          .outer_object = has_one_outer ? options.place.outer_object : 0,
+          .outer_step = has_one_outer ? options.place.outer_step : 0,
+          .name = mix(members, digest(std::as_bytes(std::span<const char>(options.full_name()))), outer_names_),
+          .command = std::bit_cast<CommandIdentity>(command_)};
+}
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,26 @@
+// How the members come to one StoredIdentity: each makes a vote, and they take the maximum of each of its words.
+#pragma once
+
+#include "checkpoint/session.h"
+
+namespace halyard::checkpoint {
+
+class IdentityVote {
+ public:
+  IdentityVote(const Session& session, const Options& options);
+
+  StoredIdentity result(const Session& session, const Options& options) const;
+
+ private:
+  using CommandWords = std::array<uint64_t, sizeof(CommandIdentity) / sizeof(uint64_t)>;
+
+  Unanimous outer_object_;
+  uint64_t is_same_work_;
+  // The members may run different programs, or be in different loops. Only the first gives these.
+  uint64_t program_ = 0;
+  uint64_t outer_names_ = 0;
+  uint64_t outer_descriptions_ = 0;
+  CommandWords command_{};
+};
+
+}  // namespace halyard::checkpoint
