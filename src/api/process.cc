@@ -58,6 +58,7 @@ void destroy_unless_in_use(Process* process) {
     return;
   }
   process->agent().discard_heap();
+  process->groups().world().arena().freeze();
   delete process;
 }
 

@@ -32,10 +32,14 @@ size_t Arena::free_bytes() {
 }
 
 void Arena::quarantine(Block block, std::function<bool()> is_safe) {
-  std::byte* const memory = block.get();
-  quarantine(std::move(block));
+  std::byte* const memory = block.release();
   const std::lock_guard lock(quarantine_mutex_);
   quarantined_.push_back({memory, std::move(is_safe)});
+}
+
+void Arena::freeze() {
+  const std::lock_guard lock(mutex_);
+  is_frozen_ = true;
 }
 
 void Arena::end_quarantines() {
@@ -50,6 +54,7 @@ void Arena::end_quarantines() {
 
 void Arena::release(std::byte* block, bool reusable) {
   const std::lock_guard lock(mutex_);
+  if (is_frozen_) return;
   wipe({block, allocator_.blocks().at(offset_of(block))});
   try {
     if (reusable) allocator_.release(offset_of(block));

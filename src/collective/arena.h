@@ -29,7 +29,7 @@ class Arena {
   };
 
  public:
-  // A block is page-aligned and starts as zeros. Release it only when no write can still land in it.
+  // A block is page-aligned and starts as zeros. Release it only when no peer can still read or write it.
   using Block = std::unique_ptr<std::byte, Release>;
 
   explicit Arena(ByteSpan region) : region_(region), allocator_(region.size()) {}
@@ -37,8 +37,10 @@ class Arena {
   Block allocate(size_t bytes);
   // Releases a block that a late write may still reach. Its pages are freed, but its addresses are never reused.
   void quarantine(Block block) { release(block.release(), false); }
-  // The same, but only until `is_safe`, which each later allocation tries.
+  // Leaves a block as it is until `is_safe`, which each later allocation tries, and then releases it.
   void quarantine(Block block, std::function<bool()> is_safe);
+  // For a process that leaves while its peers may still read. No block is wiped or used again from now on.
+  void freeze();
 
   size_t capacity() const { return region_.size(); }
   size_t free_bytes();
@@ -58,6 +60,7 @@ class Arena {
   const ByteSpan region_;
   std::mutex mutex_;
   Allocator allocator_;
+  bool is_frozen_ = false;
   std::mutex quarantine_mutex_;  // taken before `mutex_`
   std::list<Quarantined> quarantined_;
 };

@@ -15,6 +15,11 @@ Group::Group(Groups& groups, Arena& arena, std::shared_ptr<const Members> member
 
 Group::~Group() = default;
 
+void Group::read_from(Rank rank, Address address, ByteSpan into) const {
+  agent_.transfers().get(context(), rank, address, into, Buffer::kReleased);
+  check();
+}
+
 void Group::collectively(FunctionRef<void(AbortCheck)> body) {
   check();
   const std::unique_lock call_lock(call_mutex_, std::try_to_lock);

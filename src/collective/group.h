@@ -42,6 +42,10 @@ class Group {
     return [state = state_.get()] { state->check(); };
   }
 
+  // Reads a member's library memory. Members clean up once the group is broken, so it throws unless the group was whole
+  // after the read.
+  void read_from(Rank rank, Address address, ByteSpan into) const;
+
   // Runs one collective call. If it fails at this member alone, the group is broken so that the others stop waiting.
   void collectively(FunctionRef<void(AbortCheck)> body);
   // A collective call that carries no data.

@@ -13,6 +13,13 @@ bool takes_ring(const Group& group, size_t bytes) {
   return group.members().size() > 1 && bytes / group.members().size() >= thresholds::kLeastRingShareBytes;
 }
 
+// The round that checks the arguments of a call whose data follows. It returns the members' notes.
+uint32_t open_long_call(Group& group, const CollectiveCall& call, bool by_ring, AbortCheck abort_check,
+                        uint32_t notes = 0) {
+  if (by_ring) group.ring().expect_writes();
+  return group.channels().agree(call, abort_check, notes);
+}
+
 // Calls `visit` for each piece of `data`. Empty data is one empty piece, since the arguments must still be checked.
 template <typename Visit>
 void in_pieces(ByteSpan data, size_t piece_bytes, const Visit& visit) {
@@ -146,10 +153,10 @@ void broadcast(Group& group, ByteSpan data, Member root, uint64_t type) {
     if (data.size() <= kMostEagerBytes)
       return in_pieces(data, EagerMessage::kMaxPayload,
                        [&](ByteSpan piece, size_t) { broadcast_eagerly(group, call, piece, root, abort_check); });
-    group.channels().agree(call, abort_check);
     // The tree carries a broadcast only once, so it loses later than with a reduction.
-    takes_ring(group, data.size() / 2) ? group.ring().broadcast(data, root, abort_check)
-                                       : broadcast_along_tree(group, data, root, abort_check);
+    const bool by_ring = takes_ring(group, data.size() / 2);
+    open_long_call(group, call, by_ring, abort_check);
+    by_ring ? group.ring().broadcast(data, root, abort_check) : broadcast_along_tree(group, data, root, abort_check);
   });
 }
 
@@ -157,10 +164,10 @@ void allgather(Group& group, ByteView mine, ByteSpan all, uint64_t type) {
   const CollectiveCall call{CollectiveCall::kAllgather, {mine.size()}, type};
   group.collectively([&](AbortCheck abort_check) {
     if (all.size() <= EagerMessage::kMaxPayload) return allgather_eagerly(group, call, mine, all, abort_check);
-    group.channels().agree(call, abort_check);
     // A gather takes half as many steps as the others.
-    takes_ring(group, 2 * all.size()) ? group.ring().allgather(mine, all, abort_check)
-                                      : allgather_along_tree(group, mine, all, abort_check);
+    const bool by_ring = takes_ring(group, 2 * all.size());
+    open_long_call(group, call, by_ring, abort_check);
+    by_ring ? group.ring().allgather(mine, all, abort_check) : allgather_along_tree(group, mine, all, abort_check);
   });
 }
 
@@ -174,7 +181,8 @@ bool allreduce(Group& group, const CollectiveCall& call, const Reduction& reduct
       return in_pieces(result, piece_bytes, [&](ByteSpan piece, size_t at) {
         is_reduced &= allreduce_eagerly(group, call, reduction, mine.subspan(at, piece.size()), piece, abort_check);
       });
-    is_reduced = channels.agree(call, abort_check, reduction.notes & ArgumentCheck::kSumMayOverflow) == 0;
+    is_reduced =
+        open_long_call(group, call, by_ring, abort_check, reduction.notes & ArgumentCheck::kSumMayOverflow) == 0;
     if (!is_reduced || mine.empty()) return;
     by_ring ? group.ring().allreduce(reduction, mine, result, abort_check)
             : allreduce_along_tree(channels, reduction, mine, result, abort_check);

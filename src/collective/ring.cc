@@ -87,7 +87,7 @@ void Ring::allreduce(const Reduction& reduction, ByteView mine, ByteSpan result,
 
 // The puts borrow the caller's buffers, which are free again however the call ends.
 void Ring::run(AbortCheck abort_check, FunctionRef<void(Pipe&)> body) {
-  is_settled_ = false;
+  HALYARD_ASSERT(!is_settled_);
   const std::exception_ptr fault = capture_error([&] {
     if (!pipe_) open(abort_check);
     body(*pipe_);

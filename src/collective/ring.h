@@ -14,6 +14,9 @@ class Ring {
  public:
   explicit Ring(Group& group) : group_(group) {}
 
+  // Call this before the round that opens such a call. A member that has passed the round writes here, even if it fails
+  // at this one.
+  void expect_writes() { is_settled_ = false; }
   // Each is the rest of a call that the members have agreed on.
   void broadcast(ByteSpan data, Member root, AbortCheck abort_check);
   void allgather(ByteView mine, ByteSpan all, AbortCheck abort_check);

@@ -86,6 +86,13 @@ std::byte* Grid::room(size_t bytes) const {
   return room_.get();
 }
 
+void Grid::leave_room_to(std::vector<Rank> readers) const {
+  room_bytes_ = 0;
+  group_.arena().quarantine(std::move(room_), [&view = group_.agent().view(), readers = std::move(readers)] {
+    return std::ranges::none_of(readers, [&](Rank reader) { return view.is_current({reader}); });
+  });
+}
+
 void Grid::bind(int field, void* data, size_t bytes) {
   require_no_exchange("halyard_grid_bind");
   fields_[checked_field(field)].bind(data, bytes);

@@ -32,6 +32,8 @@ class Grid {
 
   // In the arena, for moving a whole field. It is kept, since making its pages takes far longer than filling them.
   std::byte* room(size_t bytes) const;
+  // After a call that has failed. Those ranks may still read the room, so it stays as it is while any is in the job.
+  void leave_room_to(std::vector<Rank> readers) const;
 
   void bind(int field, void* data, size_t bytes);
   // `checked_fields` throws if the caller's list is not valid.

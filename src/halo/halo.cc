@@ -268,7 +268,7 @@ void Halo::expand(size_t index, size_t section, ByteSpan contents) {
   if (compression_->decode(index, section, contents)) return;
   const Edge& edge = edges_[index];
   const Address original = edge.destination.outbox[step_ % 2] + edge.buffers.received_offset(section);
-  group_.agent().transfers().get(group_.context(), edge.rank, original, contents, Buffer::kReleased);
+  group_.read_from(edge.rank, original, contents);
 }
 
 void Halo::unpack_inboxes(Unpack unpack) {

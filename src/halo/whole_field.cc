@@ -155,6 +155,10 @@ class WholeField::Conveyor {
     for (; readers_.size() > but; readers_.pop_front()) control_.receive_value<char>(readers_.front());
   }
 
+  void give_up() const {
+    if (!readers_.empty()) field_.grid_.leave_room_to({readers_.begin(), readers_.end()});
+  }
+
  private:
   void send(Rank to, const CellBox& piece, const std::byte* array, const PlacedLayout& layout) {
     await_receipts(kPiecesInFlight - 1);
@@ -164,9 +168,8 @@ class WholeField::Conveyor {
   }
 
   void receive(Rank from, const CellBox& piece, std::byte* array, const PlacedLayout& layout) {
-    Group& group = field_.group_;
-    group.agent().transfers().get(group.context(), from, control_.receive_value<Address>(from),
-                                  ByteSpan(scratch_).first(piece.count() * cell_bytes_), Buffer::kReleased);
+    field_.group_.read_from(from, control_.receive_value<Address>(from),
+                            ByteSpan(scratch_).first(piece.count() * cell_bytes_));
     control_.send_value(from, char{});
     copy_cells(array, layout, scratch_.data(), PlacedLayout::dense(piece, cell_bytes_, order_), piece, cell_bytes_,
                order_);
@@ -209,8 +212,13 @@ void WholeField::convey(bool is_gather, Member root, AxisOrder order, int64_t ce
                         FunctionRef<void(Conveyor&)> work) const {
   group_.collectively([&](AbortCheck abort_check) {
     Conveyor conveyor(*this, abort_check, is_gather, root, order, cell_bytes);
-    work(conveyor);
-    conveyor.await_receipts(0);
+    try {
+      work(conveyor);
+      conveyor.await_receipts(0);
+    } catch (...) {
+      conveyor.give_up();
+      throw;
+    }
   });
 }
 

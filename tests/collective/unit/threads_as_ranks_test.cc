@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "collective/finalize_barrier.h"
+#include "collective/operations.h"
 
 namespace halyard {
 namespace {
@@ -76,6 +77,30 @@ TEST(NewGroup, ThatTimesOutGivesItsAddressesBack) {
     const auto create = [&] { self.groups.create({0, 1}, rank); };
     EXPECT_THAT(create, testing::Throws<Error>(testing::Property(&Error::status, HALYARD_TIMED_OUT)));
     EXPECT_EQ(arena.free_bytes(), before);
+  });
+}
+
+// Another member may have passed the round in which this one's call failed, and be writing to its ring.
+TEST(Ring, IsNotUsedAgainAfterALongCallHasFailedInItsOpeningRound) {
+  ThreadJob job(2);
+  job.run([&](ThreadJob::Process& self, Rank rank) {
+    Arena& arena = self.groups.world().arena();
+    Group& group = self.groups.create({0, 1}, 1);
+    const size_t without_ring = arena.free_bytes();
+    Bytes data(kMiB);
+    broadcast(group, data, 0);
+    EXPECT_LT(arena.free_bytes(), without_ring);
+    job.meet();
+    if (rank == 0) return;
+    const uint64_t rounds = group.channels().rounds();
+    std::jthread breaker([&] {
+      while (group.channels().rounds() == rounds) std::this_thread::yield();
+      group.state().break_after_own_error();
+    });
+    EXPECT_THROW(broadcast(group, data, 0), Error);
+    breaker.join();
+    self.groups.destroy(&group);
+    EXPECT_LT(arena.free_bytes(), without_ring);
   });
 }
 
