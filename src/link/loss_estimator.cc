@@ -27,7 +27,8 @@ void LossEstimator::raise_to_report(Level level, Time now) {
 }
 
 void LossEstimator::decay(Time now) {
-  const double kept = std::exp(-in_seconds(now - decayed_at_) / in_seconds(kLossMemory));
+  constexpr double kForgotten = 64;  // more would change nothing, and could underflow in a program that traps that
+  const double kept = std::exp(-std::min(in_seconds(now - decayed_at_) / in_seconds(kLossMemory), kForgotten));
   decayed_at_ = now;
   packets_ *= kept;
   // Saturating the count bounds the time to forget, and zeroing tiny values keeps denormal numbers out.

@@ -1,6 +1,8 @@
 // What counts as a lost packet, and how the estimate of loss rises, spreads and decays.
 #include "link/loss_estimator.h"
 
+#include <cfenv>
+
 #include <gtest/gtest.h>
 
 #include "link/loss_sampler.h"
@@ -153,6 +155,17 @@ TEST_F(LossSamples, CountNewDuplicatesAndReorderingsAsDisorder) {
 TEST_F(LossSamples, AllowForTotalsThatWrap) {
   sampler.sample({.packets = UINT32_MAX - 1});
   EXPECT_EQ(sampler.sample({.packets = 3}).packets, 5U);
+}
+
+// A program may trap these, and the library's threads inherit that.
+TEST(LossEstimatorArithmetic, RaisesNoExceptionAfterAnySilence) {
+  for (Duration silence = 1s; silence < 1000h; silence += silence / 100) {
+    LossEstimator estimator;
+    std::feclearexcept(FE_ALL_EXCEPT);
+    estimator.add(1000, 1, Time(silence));
+    estimator.add(1000, 1, Time(2 * silence));
+    ASSERT_EQ(std::fetestexcept(FE_ALL_EXCEPT & ~FE_INEXACT), 0) << in_seconds(silence);
+  }
 }
 
 }  // namespace
