@@ -60,6 +60,11 @@ class InFortran(InC):
 class InPython(InC):
     command = [os.environ.get("PYTHON", ""), str(Path(__file__).with_name("fibonacci.py"))]
 
+    def test_a_result_that_is_printed_again_with_another_value_is_found(self) -> None:
+        command = self.command[0], str(Path(__file__).with_name("late_sum.py"))
+        self.expect_a_pass(*command, "u", "total")
+        self.expect(1, 'after each loop.* no longer prints "total 42', *command, "u")
+
     def test_the_example_passes(self) -> None:
         self.expect_a_pass(self.command[0], str(ROOT / "examples/python/wave2d.py"), "--steps", "60")
 

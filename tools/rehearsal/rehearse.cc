@@ -1,5 +1,6 @@
 #include "rehearsal/rehearse.h"
 
+#include <cctype>
 #include <cstdlib>
 #include <set>
 #include <utility>
@@ -20,6 +21,23 @@ std::vector<Line> select(std::vector<Line> lines, const Run& run, bool is_printe
   const std::set<Line> printed(run.lines.begin(), run.lines.end());
   std::erase_if(lines, [&](const Line& line) { return printed.contains(line) != is_printed; });
   return lines;
+}
+
+// The line without its numbers, which are the words that have a digit, and "nan" and "inf".
+Line form_of(const Line& line) {
+  std::string form, word;
+  for (const char letter : line.second + ' ') {
+    if (std::isalnum(static_cast<unsigned char>(letter)) || letter == '.' || letter == '-' || letter == '+') {
+      word += letter;
+      continue;
+    }
+    const bool is_number =
+        word.find_first_of("0123456789") != std::string::npos || word.ends_with("nan") || word.ends_with("inf");
+    form += is_number ? "#" : word;
+    if (letter != ' ') form += letter;
+    word.clear();
+  }
+  return {line.first, form};
 }
 
 std::vector<Line> last_of_each_rank(const std::vector<Line>& lines) {
@@ -53,6 +71,7 @@ class Rehearsal {
     run_control(plan_.pauses);
     try_restarts({"with a restart at an odd step", plan_.at_odd_steps, true});
     try_restarts({"with a restart at an even step", plan_.at_even_steps, true});
+    repeats_results_ = true;
     try_restarts({"with a restart after each loop", plan_.after_loops, true});
     if (plan_.loops <= kMostLoopsStopped) return "restarts change nothing";
     return fmt::format("restarts in the first {0} and the last {0} of the {1} loops change nothing",
@@ -65,17 +84,18 @@ class Rehearsal {
     Disturbance control{"with one more save and a pause, but no restart", stops};
     if (outlasts_reference) control.pause = reference_.took / std::ssize(stops) + kSurelyVisible;
     const Run run = run_and_compare(control);
+    free_forms_.merge(new_forms(run));
     reference_.lines = select(std::move(reference_.lines), run, true);
   }
 
   // State that is left out, and never feeds back into what is saved, shows only in the output.
   void try_restarts(const Disturbance& disturbance) {
     if (disturbance.stops.empty()) return;
-    std::vector<Line> missing = select(reference_.lines, run_and_compare(disturbance), false);
+    std::vector<Line> missing = changed(reference_.lines, run_and_compare(disturbance));
     for (int trial = 1; trial < kTrialsOfALine && !missing.empty(); ++trial) {
       run_control(disturbance.stops, trial == 1);  // the undisturbed run may have been slower by just the usual pause
       missing = select(std::move(missing), reference_, true);
-      if (!missing.empty()) missing = select(std::move(missing), run_and_compare(disturbance), false);
+      if (!missing.empty()) missing = changed(missing, run_and_compare(disturbance));
     }
     if (missing.empty()) return;
     throw Failure{
@@ -83,6 +103,24 @@ class Rehearsal {
                     "whatever that line "
                     "is computed from, or print it to the standard error if it is no result",
                     disturbance.name, missing.front().first, missing.front().second)};
+  }
+
+  // The forms of the lines that the undisturbed run did not print.
+  std::set<Line> new_forms(const Run& run) const {
+    std::set<Line> forms;
+    for (const Line& line : run.lines)
+      if (!first_lines_.contains(line)) forms.insert(form_of(line));
+    return forms;
+  }
+
+  // Those of `lines` that the run has not printed, or has printed a second time with other numbers.
+  std::vector<Line> changed(const std::vector<Line>& lines, const Run& run) {
+    std::set<Line> forms = new_forms(run);
+    if (!repeats_results_) free_forms_.merge(forms);
+    std::vector<Line> found = select(lines, run, false);
+    for (const Line& line : select(lines, run, true))
+      if (const Line form = form_of(line); forms.contains(form) && !free_forms_.contains(form)) found.push_back(line);
+    return found;
   }
 
   Run run_and_compare(const Disturbance& disturbance) {
@@ -113,6 +151,9 @@ class Rehearsal {
   Stage stage_;
   Run reference_;  // with the lines that every run without a restart has printed
   const Plan plan_;
+  const std::set<Line> first_lines_{reference_.lines.begin(), reference_.lines.end()};
+  std::set<Line> free_forms_;     // of lines that show a time, or say that there has been a restart
+  bool repeats_results_ = false;  // the restarts come after the results have been printed once
 };
 
 }  // namespace

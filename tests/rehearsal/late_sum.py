@@ -1,0 +1,23 @@
+"""usage: late_sum.py NAME...      Sums a count over the last steps, and keeps only the named arrays."""
+import sys
+
+import halyard
+import numpy as np
+
+halyard.init(resilient=True)
+arrays = {"u": np.zeros(1), "total": np.zeros(1)}
+checkpoint = halyard.Checkpoint({name: arrays[name] for name in sys.argv[1:]}, interval_steps=5)
+
+
+def work(first: int) -> None:
+    print("from step", first, flush=True)
+    for step in range(first, 12):
+        checkpoint.step(step)
+        arrays["u"] += 1
+        if step >= 8:
+            arrays["total"] += arrays["u"]
+    print("total", arrays["total"][0], flush=True)
+
+
+checkpoint.run(work)
+halyard.finalize()
