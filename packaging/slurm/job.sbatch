@@ -28,7 +28,8 @@ export SRUN_CPUS_PER_TASK=${SLURM_CPUS_PER_TASK:-1}  # since Slurm 22.05, srun d
 requeue() {
   if [ "${SLURM_RESTART_COUNT:-0}" -lt "$requeues" ]; then
     echo "$1; requeueing"
-    scontrol requeue "$SLURM_JOB_ID"
+    # The last task of an array has the id of the whole array.
+    scontrol requeue "${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}"
   else
     echo "$1, and the job has been requeued $requeues times already"
   fi
