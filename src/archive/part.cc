@@ -17,6 +17,7 @@ constexpr size_t kPreambleUnit = 4 * kKiB;
 constexpr uint32_t kIsField = 1;
 constexpr uint32_t kFollowsPointer = 2;
 constexpr uint32_t kHasMarks = 4;
+constexpr std::string_view kCutEntry = "a grid that came after ";
 static_assert(Layout::kHeadBytes == sizeof(BlockHead));
 
 bool are_named_alike(const Entry& one, const Entry& other) {
@@ -145,17 +146,34 @@ std::optional<Layout> Layout::parse(ByteView part) {
 
 uint64_t Layout::digest() const { return halyard::digest(preamble_); }
 
+std::string name_of_cut(uint64_t pointer_bytes) {
+  return fmt::format("{}{} bytes of pointers", kCutEntry, pointer_bytes);
+}
+
 std::optional<std::string> difference(const Layout& found, const Layout& wanted) {
   if (found.order() == Layout::Order::kAsPacked) return first_difference(found.entries(), wanted.entries());
   std::vector<Entry> held = found.entries();
   std::vector<Entry> kept = wanted.entries();
   for (std::vector<Entry>* entries : {&held, &kept})
     std::erase_if(*entries, [](const Entry& entry) { return entry.bytes == 0; });
-  std::stable_partition(held.begin(), held.end(), [&](const Entry& entry) {
+  const auto is_fixed = [&](const Entry& entry) {
     return std::ranges::any_of(kept,
                                [&](const Entry& own) { return are_named_alike(own, entry) && !own.follows_pointer; });
-  });
-  return first_difference(held, kept);
+  };
+  std::stable_partition(held.begin(), held.end(), is_fixed);
+  if (std::optional<std::string> text = first_difference(held, kept)) return text;
+
+  const std::vector<Entry>& listed = found.entries();
+  for (size_t index = 0, pointer_bytes = 0; index < listed.size(); ++index) {
+    if (!is_fixed(listed[index])) pointer_bytes += listed[index].bytes;
+    const std::string next = index + 1 < listed.size() ? listed[index + 1].name : "";
+    if (!is_name_of_field(listed[index].name) || is_name_of_field(next)) continue;
+    // Version 0.2.0 left no entry, and allowed for no pointer.
+    if ((next.starts_with(kCutEntry) ? next : name_of_cut(0)) != name_of_cut(pointer_bytes))
+      return "was upgraded wrongly, since the program adds a pointer before a grid; run 'halyard checkpoint upgrade "
+             "--again', or let version 0.1 resume from the old files and save once";
+  }
+  return std::nullopt;
 }
 
 }  // namespace halyard::archive

@@ -104,6 +104,11 @@ class Layout {
   size_t state_bytes_ = 0;
 };
 
+// An upgrade from format 1 cuts a table out after each grid's fields, and leaves an entry of this name. The state is
+// right only if so many bytes of the entries before it follow pointers.
+std::string name_of_cut(uint64_t pointer_bytes);
+inline bool is_name_of_field(std::string_view name) { return name.find(" of the block at ") != std::string_view::npos; }
+
 // Nothing if a state that was saved as `found` can be restored as `wanted`. Otherwise it completes "the checkpoint
 // ...", as in "holds u (512 bytes), and this member keeps u (1024 bytes)".
 std::optional<std::string> difference(const Layout& found, const Layout& wanted);

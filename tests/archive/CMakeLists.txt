@@ -12,11 +12,11 @@ halyard_python_tests(archive.local local_disks_test.py OtherMachines MachinesLef
                      SmallerHeap BackupOnASpare OtherKindOnAnotherHost Commands OlderFormat EveryLauncherSignalled
                      EveryLauncherSignalledOnSmallDisks GroupsWithoutRestarts UnreadableFiles)
 
-foreach(program plain grid)
+foreach(program plain grid mixed)
   add_executable(archive_${program} old/${program}.c)
   target_link_libraries(archive_${program} PRIVATE halyard)
 endforeach()
-halyard_python_tests(archive.upgrade upgrade_test.py FromC FromLocalDisks FromPython)
+halyard_python_tests(archive.upgrade upgrade_test.py FromC InAnyOrder FromLocalDisks FromPython)
 set_tests_properties(archive.upgrade.FromPython PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION
                      "PYTHON=set:${HALYARD_PYTHON};PYTHONPATH=path_list_append:${PROJECT_BINARY_DIR}/python")
 

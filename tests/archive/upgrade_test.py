@@ -99,6 +99,35 @@ class FromC(UpgradeTest):
         self.assertIn("No such file", self.upgrade(first, self.folder / "typo", status=1))
 
 
+class InAnyOrder(UpgradeTest):
+    def mixed(self, old, order=None):
+        return halyard("run", "-n", 1, "--", test_program("archive_mixed"), order or old.name, old, 30)
+
+    def test_arrays_pointers_and_grids(self):
+        for orders in self.copies("mixed"):
+            for old in orders.iterdir():
+                self.upgrade(old)
+                self.assert_same_result(self.mixed(old), old, 5)
+
+    def test_what_an_earlier_upgrade_has_corrupted_is_refused_until_it_is_upgraded_again(self):
+        old = Path(shutil.copytree(OLD / "upgraded-by-3db911ab/pg", self.folder / "pg"))
+        refused = self.mixed(old)
+        self.assertEqual((refused.returncode != 0, refused.stdout), (True, ""))
+        self.assertIn("upgrade --again", refused.stderr)
+        self.upgrade(old, "--again")
+        self.assert_same_result(self.mixed(old), old, 5)
+        self.assertIn("has already saved step", self.upgrade(old, "--again", status=1))
+
+    def test_an_upgrade_that_was_cut_short_leaves_nothing_beside_the_next(self):
+        for old in self.copies("plain"):
+            self.upgrade(old)
+            for note in old.glob("*.checkpoints/*upgraded*"):
+                note.unlink()
+            self.assertIn("upgraded step 15", self.upgrade(old))
+            self.assertEqual(len(list(old.rglob("*.part"))), 2 * 3)
+            self.assert_same_result(self.plain(old), old)
+
+
 class FromLocalDisks(UpgradeTest):
     def test_they_are_gathered_in_any_order(self):
         for old in self.copies("local"):

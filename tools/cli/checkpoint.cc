@@ -11,6 +11,7 @@ void add_upgrade_command(CLI::App& parent, int& exit_status) {
   struct Arguments {
     std::vector<std::string> directories;
     std::vector<std::string> levels;
+    bool again = false;
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App* command =
@@ -20,6 +21,7 @@ void add_upgrade_command(CLI::App& parent, int& exit_status) {
   command->add_option("--levels", arguments->levels, "Put a Python state's swapped entries into a halyard.Levels")
       ->type_name("NAME=CURRENT,NEXT,...")
       ->allow_extra_args(false);
+  command->add_flag("--again", arguments->again, "Convert files that have been converted before, as --levels does");
   command->footer(
       "Examples:\n"
       "  halyard checkpoint upgrade saved\n"
@@ -27,7 +29,8 @@ void add_upgrade_command(CLI::App& parent, int& exit_status) {
   command->callback([arguments, &exit_status] {
     std::vector<files::LevelsRule> rules;
     std::ranges::transform(arguments->levels, std::back_inserter(rules), files::LevelsRule::parse);
-    exit_status = files::upgrade({arguments->directories.begin(), arguments->directories.end()}, rules) ? 0 : 1;
+    exit_status =
+        files::upgrade({arguments->directories.begin(), arguments->directories.end()}, rules, arguments->again) ? 0 : 1;
   });
 }
 

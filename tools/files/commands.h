@@ -34,7 +34,7 @@ struct LevelsRule {
 };
 
 // Converts the files of formats 1 and 2 in all the directories, and writes the result into the first. Returns whether
-// it could do so for every object.
-bool upgrade(const std::vector<std::filesystem::path>& directories, std::span<const LevelsRule> rules);
+// it could do so for every object. With `again`, or any rule, it also converts what has been converted before.
+bool upgrade(const std::vector<std::filesystem::path>& directories, std::span<const LevelsRule> rules, bool again);
 
 }  // namespace halyard::files

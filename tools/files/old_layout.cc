@@ -16,6 +16,7 @@ using archive::Entry;
 using archive::Layout;
 
 constexpr std::string_view kBlockEntry = "a grid's block of ";
+constexpr std::string_view kTableEntry = "the fields' latest bindings";
 
 struct Piece {
   std::string name;
@@ -41,6 +42,61 @@ std::vector<Piece> pieces_of(const OldState& state) {
     fail(HALYARD_MISMATCH, "a file of step {} holds {} bytes, but lists {}", state.step, state.bytes.size(),
          state.layout);
   return pieces;
+}
+
+// Format 1 kept a table after each grid's fields. For each field it had the arrays of the last eight steps, and then
+// zeros. An array was named by its offset plus one, or by all ones in a state that had any pointer. Returns how many
+// steps it has, if the bytes can be such a table.
+std::optional<size_t> steps_in_table(ByteView bytes, uint64_t most_offset) {
+  std::optional<size_t> steps;
+  for (std::array<uint64_t, 8> row{}; bytes.size() >= sizeof row; bytes = bytes.subspan(sizeof row)) {
+    copy_bytes(bytes.first(sizeof row), writable_bytes_of(row));
+    const size_t named = std::ranges::find(row, 0) - row.begin();
+    const auto is_name = [&](uint64_t word) { return word <= most_offset || word == UINT64_MAX; };
+    if (named + std::ranges::count(row, 0) != row.size() || !std::ranges::all_of(row, is_name) ||
+        steps.value_or(named) != named)
+      return std::nullopt;
+    steps = named;
+  }
+  return steps;
+}
+
+// Pointers were packed last, so a table lies before its listed place by the size of those that are listed before it.
+// The file does not say which they are.
+size_t find_shift(ByteView state, size_t listed_at, size_t bytes, const std::set<size_t>& shifts) {
+  std::optional<size_t> of_zeros;
+  for (const size_t shift : shifts) {
+    const auto steps = steps_in_table(state.subspan(listed_at - shift, bytes), shift == 0 ? state.size() : 0);
+    if (steps > 0U) return shift;
+    if (steps && !of_zeros) of_zeros = shift;
+  }
+  return of_zeros.value_or(0);
+}
+
+// Returns the rest of the state, to which the pieces then refer. In each table's place comes an entry that says where
+// it was taken from, which a restore checks against the program's own pointers.
+Bytes cut_out_tables(std::vector<Piece>& pieces, ByteView state) {
+  constexpr size_t kMostShifts = 100'000;
+  Bytes rest(state.begin(), state.end());
+  std::set<size_t> shifts{0};
+  for (size_t listed_at = 0; Piece & piece : pieces) {
+    const size_t bytes = piece.bytes.size();
+    if (piece.name == kTableEntry) {
+      const size_t shift = find_shift(state, listed_at, bytes, shifts);
+      const auto first = rest.begin() + static_cast<ptrdiff_t>(listed_at - shift - (state.size() - rest.size()));
+      rest.erase(first, first + static_cast<ptrdiff_t>(bytes));
+      piece = {archive::name_of_cut(shift), {}};
+      shifts = {shift};
+    } else if (!archive::is_name_of_field(piece.name) && shifts.size() < kMostShifts) {
+      for (const size_t shift : std::set(shifts)) shifts.insert(shift + bytes);
+    }
+    listed_at += bytes;
+  }
+  for (ByteView left = rest; Piece & piece : pieces) {
+    piece.bytes = left.first(piece.bytes.size());
+    left = left.subspan(piece.bytes.size());
+  }
+  return rest;
 }
 
 // Of a Python tuple such as "(32, 24)" or "(32,)".
@@ -106,11 +162,14 @@ std::string_view without_blocks(std::string_view layout) {
 
 Bytes part_from(const OldState& state, std::span<const LevelsRule> rules) {
   std::vector<Piece> pieces = pieces_of(state);
-  std::erase_if(pieces,
-                [](const Piece& piece) {  // the library's and the Python package's own, which they no longer keep
-                  return piece.name == "the fields' latest bindings" || piece.name == "the entries' and fields' places";
-                });
+  Bytes without_tables;
+  if (state.format == 1) without_tables = cut_out_tables(pieces, state.bytes);
+  // These were the library's and the Python package's own, which they no longer keep.
+  std::erase_if(pieces, [](const Piece& piece) {
+    return piece.name == kTableEntry || piece.name == "the entries' and fields' places";
+  });
   const bool is_exact = state.lists_blocks || (state.format == 1 && give_blocks_entries_of_their_own(pieces));
+  if (is_exact) std::erase_if(pieces, [](const Piece& piece) { return piece.name == archive::name_of_cut(0); });
   for (const LevelsRule& rule : rules) put_into_levels(rule, state.step, pieces);
 
   std::vector<Entry> entries;

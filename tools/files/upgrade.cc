@@ -88,6 +88,7 @@ class ObjectUpgrade {
 
  private:
   void require_no_later_work() const;
+  void remove_unfinished(const std::vector<Candidate>& candidates, uint64_t run) const;
   std::optional<int> convert(const Candidate& candidate, const CheckpointId& id) const;
   void remove_parts(const CheckpointId& id, size_t members) const;
 
@@ -104,6 +105,9 @@ void ObjectUpgrade::run(const std::vector<Candidate>& candidates, const std::vec
   require_no_later_work();
   const uint64_t run = highest_run(folder_) + 1;
   manifests_.enter({run, 0, holder_});
+  const bool is_repeat =
+      std::ranges::any_of(files, [&](const OldFile& file) { return file.is_upgraded_in(folder_.parent_path()); });
+  if (!is_repeat) remove_unfinished(candidates, run);
   int converted = 0;
   std::vector<std::pair<CheckpointId, int>> lost;  // each with a member whose state is missing
   for (size_t index = 0; index < candidates.size() && converted < kKept; ++index) {
@@ -111,6 +115,7 @@ void ObjectUpgrade::run(const std::vector<Candidate>& candidates, const std::vec
     const std::optional<int> lacking = convert(candidates[index], id);
     if (!lacking) ++converted;
     if (lacking && converted == 0 && candidates[index].is_finished()) lost.emplace_back(id, *lacking);
+    if (is_repeat && !lost.empty()) break;  // an earlier step would hide what the first upgrade may have made
   }
   for (const auto& [id, member] : lost) {
     const std::string text = fmt::format(
@@ -137,6 +142,19 @@ void ObjectUpgrade::require_no_later_work() const {
            "away; "
            "to go on from those, move it away",
            id.step, folder_.c_str(), name_, name_);
+}
+
+// Frees the room that earlier attempts took for these same checkpoints.
+void ObjectUpgrade::remove_unfinished(const std::vector<Candidate>& candidates, uint64_t run) const {
+  size_t members = 0;
+  while (exists(member_folder(folder_, members))) ++members;
+  for (uint64_t earlier = 1; earlier < run; ++earlier)
+    for (size_t index = 0; index < candidates.size(); ++index) {
+      const CheckpointId id{earlier, 0, candidates.size() - index, candidates[index].step};
+      if (members > 0) remove_file(Folder::reach_own(member_folder(folder_, 0)), file_name(id, kMarkSuffix));
+      remove_file(Folder::reach_own(folder_), file_name(id, kManifestSuffix));
+      remove_parts(id, members);
+    }
 }
 
 // Returns the first member whose state cannot be had, if there is one, and has then left nothing behind.
@@ -174,8 +192,9 @@ void ObjectUpgrade::remove_parts(const CheckpointId& id, size_t members) const {
 
 // Returns whether there was anything to do.
 bool upgrade_object(const std::filesystem::path& into, const std::string& object, const std::vector<OldFile>& files,
-                    std::span<const LevelsRule> rules) try {
-  if (std::ranges::all_of(files, [&](const OldFile& file) { return !file.is_finished() || file.is_upgraded_in(into); }))
+                    std::span<const LevelsRule> rules, bool again) try {
+  if (!again &&
+      std::ranges::all_of(files, [&](const OldFile& file) { return !file.is_finished() || file.is_upgraded_in(into); }))
     return false;
   const std::vector<Candidate> candidates = candidates_among(object, files);
   Folder::make_own(object_folder(into, object));
@@ -196,7 +215,7 @@ std::vector<OldFile> files_to_upgrade(const std::filesystem::path& directory, bo
 
 }  // namespace
 
-bool upgrade(const std::vector<std::filesystem::path>& directories, std::span<const LevelsRule> rules) {
+bool upgrade(const std::vector<std::filesystem::path>& directories, std::span<const LevelsRule> rules, bool again) {
   const std::filesystem::path& into = directories.front();
   std::map<std::string, std::vector<OldFile>> by_object;
   for (const std::filesystem::path& directory : directories)
@@ -206,7 +225,7 @@ bool upgrade(const std::vector<std::filesystem::path>& directories, std::span<co
   bool has_failed = false;
   for (const auto& [object, files] : by_object) {
     try {
-      had_work |= upgrade_object(into, object, files, rules);
+      had_work |= upgrade_object(into, object, files, rules, again || !rules.empty());
     } catch (const Error& error) {  // the other objects need not wait for this one
       fmt::print(stderr, "halyard: {}\n", error.what());
       has_failed = true;
