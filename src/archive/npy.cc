@@ -1,17 +1,13 @@
 #include "archive/npy.h"
 
-#include <fcntl.h>
 #include <fmt/ranges.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
 #include <set>
 
 #include "archive/sealed_block.h"
-#include "base/digest.h"
 #include "base/error.h"
-#include "base/time.h"
 
 namespace halyard::archive {
 namespace {
@@ -118,45 +114,9 @@ std::string NpyHeader::shape_text() const {
   return fmt::format("({}{})", fmt::join(shape, ", "), shape.size() == 1 ? "," : "");
 }
 
-// Its room is taken at once, so that a full disk shows before any work, and never as a fault in a mapping.
-NewFile::NewFile(const std::filesystem::path& path, size_t bytes) : path_(path) {
-  std::error_code error;
-  if (exists(path, error)) {
-    if (!is_regular_file(path, error))
-      fail(HALYARD_INVALID_ARGUMENT, "cannot write {}, which is not a plain file", path.c_str());
-    if (access(path.c_str(), W_OK) != 0) fail_to_write();
-    if (std::filesystem::path target = canonical(path, error); !error) path_ = std::move(target);
-  }
-  unfinished_ = fmt::format("{}.{:08x}.new", path_.c_str(),
-                            static_cast<uint32_t>(mix(getpid(), now().time_since_epoch().count())));
-  file_ = Fd(open(unfinished_.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
-  if (!file_) fail_to_write();
-  if (const int reason = posix_fallocate(file_.get(), 0, static_cast<off_t>(bytes))) {
-    unlink(unfinished_.c_str());
-    errno = reason;
-    fail_to_write();
-  }
-}
-
-NewFile::~NewFile() {
-  file_ = {};  // NFS would keep an open file under another name
-  if (!unfinished_.empty()) unlink(unfinished_.c_str());
-}
-
-void NewFile::fail_to_write() const {
-  fail(HALYARD_NO_RESOURCES, "cannot write {}: {}", path_.c_str(), std::generic_category().message(errno));
-}
-
-// The disk starts at once, so that it works while the next bytes are gathered.
-void NewFile::append(ByteView bytes) const {
-  for (ssize_t written = 0; !bytes.empty(); bytes = bytes.subspan(std::max<ssize_t>(written, 0)))
-    if (written = write(file_.get(), bytes.data(), bytes.size()); written < 0 && errno != EINTR) fail_to_write();
-  sync_file_range(file_.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
-}
-
-void NewFile::commit() {
-  if (fsync(file_.get()) != 0 || rename(unfinished_.c_str(), path_.c_str()) != 0) fail_to_write();
-  unfinished_.clear();
+void require_plain_file_or_none(const std::filesystem::path& path) {
+  if (std::error_code error; exists(path, error) && !is_regular_file(path, error))
+    fail(HALYARD_INVALID_ARGUMENT, "cannot write {}, which is not a plain file", path.c_str());
 }
 
 }  // namespace halyard::archive

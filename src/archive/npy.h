@@ -27,22 +27,7 @@ struct NpyHeader {
   std::string shape_text() const;  // as in "(3,)"
 };
 
-// A file that takes its name, and the place of any other, only once it is whole. Each call may throw an Error.
-class NewFile {
- public:
-  NewFile(const std::filesystem::path& path, size_t bytes);
-  ~NewFile();
-
-  const Fd& file() const { return file_; }
-  void append(ByteView bytes) const;
-  void commit();
-
- private:
-  [[noreturn]] void fail_to_write() const;
-
-  std::filesystem::path path_;
-  std::string unfinished_;
-  Fd file_;
-};
+// Throws if something else has the name, such as a device, which a new file must not replace.
+void require_plain_file_or_none(const std::filesystem::path& path);
 
 }  // namespace halyard::archive

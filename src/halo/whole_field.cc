@@ -7,6 +7,7 @@
 #include "archive/durable_files.h"
 #include "archive/npy.h"
 #include "base/digest.h"
+#include "base/new_file.h"
 #include "collective/grace_period.h"
 #include "collective/operations.h"
 
@@ -284,8 +285,9 @@ void WholeField::write_npy(const char* path) const {
   const NpyHeader header = NpyHeader::of_field(type_, whole_.high, cut.dimensions(), field_.components(),
                                                cut.order() == HALYARD_ORDER_FORTRAN);
   FileWork work(group_);
-  std::optional<archive::NewFile> file;
+  std::optional<NewFile> file;
   work.attempt([&] {
+    archive::require_plain_file_or_none(path);
     const std::string text = header.encode();
     file.emplace(path, text.size() + bytes()).append(std::as_bytes(std::span(text)));
   });

@@ -8,7 +8,8 @@ foreach(run shm:1 shm:6 tcp:4)
 endforeach()
 
 halyard_python_tests(fields resume_test.py Seismic SeismicOnLocalDisks FromPython Refusals Exports)
-set_tests_properties(fields.FromPython fields.Refusals fields.Exports PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION
+halyard_python_tests(fields levels_test.py ExportedLevels)
+set_tests_properties(fields.ExportedLevels fields.FromPython fields.Refusals fields.Exports PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION
                      PYTHON=set:${HALYARD_PYTHON})
 
 if(TARGET halyard_fortran)

@@ -1,5 +1,6 @@
 // `halyard checkpoint export`. It holds one part at a time, and reads only those that have cells to give.
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <map>
 #include <set>
@@ -8,6 +9,7 @@
 #include "archive/names.h"
 #include "archive/npy.h"
 #include "archive/recut.h"
+#include "base/new_file.h"
 #include "base/private_files.h"
 #include "base/text.h"
 #include "files/commands.h"
@@ -24,10 +26,23 @@ struct SavedField {
   ValueType type;
 };
 
+// How many arrays each halyard.Levels has, whether or not they are known as fields.
+std::map<std::string, size_t> levels_in(const Layout& layout) {
+  std::map<std::string, size_t> levels;
+  for (const Entry& entry : layout.entries()) {
+    const std::string name = entry.name.substr(0, entry.name.rfind(": "));
+    const size_t bracket = name.rfind('[');
+    if (!name.ends_with(']') || bracket == std::string::npos) continue;
+    const std::string stem = name.substr(0, bracket);
+    const size_t counted = levels.contains(stem) ? levels[stem] : 0;
+    if (name != entry.name && name == fmt::format("{}[{}]", stem, counted)) ++levels[stem];
+  }
+  return levels;
+}
+
 // By the names that a user gives. A halyard.Levels called u has u[0] and so on, and u itself is that of the step.
 std::map<std::string, SavedField> fields_in(const Layout& layout, uint64_t step) {
   std::map<std::string, std::vector<SavedField>> entries;
-  std::map<std::string, size_t> levels;
   for (const Piece& piece : pieces_in(layout)) {
     if (!piece.section || piece.section->kind != Section::Kind::kField) continue;
     std::string_view name = piece.name;
@@ -36,7 +51,6 @@ std::map<std::string, SavedField> fields_in(const Layout& layout, uint64_t step)
     const auto dtype = colon == std::string_view::npos ? std::nullopt : ValueType::parse(name.substr(colon + 2));
     if (dtype && dtype->bytes == type.bytes) {
       type = *dtype, name = name.substr(0, colon);
-      if (name.ends_with(']')) ++levels[std::string(name.substr(0, name.rfind('[')))];
     } else if (name.starts_with("field '") && name.ends_with('\'')) {
       name = name.substr(7, name.size() - 8);
     }
@@ -46,7 +60,7 @@ std::map<std::string, SavedField> fields_in(const Layout& layout, uint64_t step)
   for (const auto& [name, all] : entries)
     for (size_t index = 0; index < all.size(); ++index)
       fields.emplace(all.size() == 1 ? name : fmt::format("{}/{}", name, index), all[index]);
-  for (const auto& [name, count] : levels)
+  for (const auto& [name, count] : levels_in(layout))
     if (const auto level = fields.find(fmt::format("{}[{}]", name, step % count)); level != fields.end())
       fields.emplace(name, level->second);
   return fields;
@@ -126,9 +140,10 @@ void export_field(const Export& order) try {
   NpyHeader header = NpyHeader::of_field(type, box.lengths(), shape.dimensions, shape.components, is_fortran_order);
   const AxisOrder axes = axis_order_of(header.is_fortran_order, shape.dimensions);
   const std::string text = header.encode();
+  require_plain_file_or_none(order.file);
   NewFile file(order.file, text.size() + box.count() * shape.cell_bytes());
   file.append(std::as_bytes(std::span(text)));
-  const Mapping output(file.file(), Mapping::Access::kReadWrite);
+  const Mapping output(Fd(dup(file.descriptor())), Mapping::Access::kReadWrite);
 
   int64_t cells = 0;
   Bytes state;
@@ -151,7 +166,8 @@ void export_field(const Export& order) try {
   fmt::print("wrote {} from step {} of '{}', where the field has {} axes and is {} of shape {}\n", order.file.c_str(),
              saved.step, saved.name, shape.dimensions, type.name(), header.shape_text());
 } catch (const std::system_error& error) {
-  fail(HALYARD_NO_RESOURCES, "cannot read the checkpoint directory {}: {}", order.directory.c_str(), error.what());
+  fail(HALYARD_NO_RESOURCES, "cannot export from the checkpoint directory {}: {}", order.directory.c_str(),
+       error.what());
 }
 
 }  // namespace halyard::files
