@@ -4,8 +4,8 @@ find_library(segyio_library segyio REQUIRED)
 
 # The solver, the physics and the files, which both programs share.
 file(GLOB common CONFIGURE_DEPENDS common/*.cc)
-add_library(seismic_common STATIC ${common})
-target_include_directories(seismic_common PUBLIC common ${PROJECT_SOURCE_DIR}/include)
+add_library(seismic_common STATIC ${common} ${PROJECT_SOURCE_DIR}/src/base/new_file.cc)
+target_include_directories(seismic_common PUBLIC common ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(seismic_common PUBLIC fmt::fmt CLI11::CLI11 PRIVATE PNG::PNG ${segyio_library})
 target_compile_definitions(seismic_common PUBLIC XXH_INLINE_ALL)
 # A fused multiply-add rounds differently, and a compiler may use it for some cells and not for others.

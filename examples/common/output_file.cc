@@ -5,11 +5,12 @@
 #include <chrono>
 #include <cstring>
 #include <fstream>
-#include <random>
 #include <thread>
 
+#include "base/new_file.h"
 #include "descriptor.h"
 #include "errors.h"
+#include "segy_file.h"
 
 namespace seismic {
 namespace {
@@ -31,8 +32,11 @@ bool is_stream(const fs::path& path) { return fs::is_character_file(path) || fs:
 bool is_empty_or_ours(const Maker& maker, const fs::path& path) {
   std::string start(kBytesThatNameTheMaker, '\0');
   std::ifstream(path, std::ios::binary).read(start.data(), std::ssize(start));
-  return fs::is_empty(path) || start.find(maker.in_ascii) != std::string::npos ||
-         start.find(maker.in_ebcdic) != std::string::npos;
+  // A picture's second chunk has the name, after the chunk's length.
+  const std::string software = fmt::format("Software{}{}", '\0', maker.in_ascii);
+  const std::string chunk = fmt::format("{}tEXt{}", static_cast<char>(software.size()), software);
+  if (start.starts_with("\x89PNG")) return start.find(chunk) != std::string::npos;
+  return fs::is_empty(path) || first_line_of_segy(path) == maker.first_line();
 }
 
 // The file that a symbolic link points to is replaced, and the link stays.
@@ -67,12 +71,6 @@ bool same_file(const fs::path& one, const fs::path& other) {
   return equivalent(one, other, missing) || weakly_canonical(absolute(one)) == weakly_canonical(absolute(other));
 }
 
-// A directory that may not be read cannot be synced, and some file systems sync none.
-void sync_name(const fs::path& path) {
-  const Descriptor directory(open(fs::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  if (directory && fsync(directory.get()) != 0 && errno != EINVAL) cannot_write(path, errno);
-}
-
 void check_output(const Maker& maker, const fs::path& path, bool overwrite) {
   if (fs::exists(path)) {
     if (access(path.c_str(), W_OK) != 0) cannot_write(path, errno);
@@ -86,7 +84,7 @@ void check_output(const Maker& maker, const fs::path& path, bool overwrite) {
 }
 
 void write_output(const Maker& maker, const fs::path& path, std::string_view bytes, bool overwrite,
-                  bool reader_may_have_left) {
+                  bool reader_may_have_left) try {
   check_output(maker, path, overwrite);
   if (is_stream(path)) {
     const Descriptor stream(
@@ -96,15 +94,11 @@ void write_output(const Maker& maker, const fs::path& path, std::string_view byt
     return;
   }
 
-  const fs::path target = target_of(path);
-  const fs::path temporary = target.parent_path() / fmt::format(".{}-{:08x}", maker.program, std::random_device()());
-  const Descriptor file(open(temporary.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
-  if (!file) cannot_write(path, errno);
-  if (write_all(file, bytes) && fsync(file.get()) == 0 && rename(temporary.c_str(), target.c_str()) == 0)
-    return sync_name(target);
-  const int error = errno;
-  unlink(temporary.c_str());
-  cannot_write(path, error);
+  halyard::NewFile file(path, bytes.size());
+  file.append(std::as_bytes(std::span(bytes)));
+  file.commit();
+} catch (const std::system_error& error) {
+  fail("{}", error.what());
 }
 
 }  // namespace seismic

@@ -4,19 +4,22 @@
 // replaces only an empty file or an earlier result of this program. A device or a pipe is written to, never replaced.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <filesystem>
 #include <string_view>
 
 namespace seismic {
 
-// Every result names its maker within its first bytes, in ASCII or in SEG-Y's EBCDIC.
+// Every result names its maker within its first bytes.
 struct Maker {
-  std::string_view program, in_ascii, in_ebcdic;
+  std::string_view program, in_ascii, product;
+
+  // Of the textual header of its SEG-Y files.
+  std::string first_line() const { return fmt::format("{:<80}", fmt::format("C 1 {}, BY {}", product, in_ascii)); }
 };
 
 bool same_file(const std::filesystem::path& one, const std::filesystem::path& other);
-// Makes the file's name, in its directory, outlast a loss of power.
-void sync_name(const std::filesystem::path& path);
 
 // Throws if write_output would refuse. With `overwrite`, any regular file may be replaced.
 void check_output(const Maker& maker, const std::filesystem::path& path, bool overwrite);

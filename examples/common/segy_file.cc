@@ -1,9 +1,13 @@
 #include "segy_file.h"
 
+#include <endian.h>
+
 #include <bit>
 #include <cctype>
+#include <cmath>
 #include <cstring>
 #include <fstream>
+#include <limits>
 
 #include "errors.h"
 
@@ -22,7 +26,19 @@ std::shared_ptr<segy_file> open_segy(const std::string& path) {
   return {file, segy_close};
 }
 
+// A fraction of 24 bits times a power of 16. segyio misreads a fraction that begins with a zero digit.
+float from_ibm(uint32_t bits) {
+  const double size = std::ldexp(bits & 0xffffff, 4 * static_cast<int>(bits >> 24 & 0x7f) - 4 * 64 - 24);
+  const float value = size > std::numeric_limits<float>::max() ? INFINITY : static_cast<float>(size);
+  return bits >> 31 ? -value : value;
+}
+
 }  // namespace
+
+std::string first_line_of_segy(const std::string& path) {
+  std::string text(SEGY_TEXT_HEADER_SIZE + 1, '\0');
+  return text.substr(0, segy_read_textheader(open_segy(path).get(), text.data()) == SEGY_OK ? 80 : 0);
+}
 
 SegyFile::SegyFile(const std::string& path, const char* use)
     : path_(path), use_(use), headers_(open_segy(path)), values_(open_segy(path)) {
@@ -70,7 +86,10 @@ std::vector<float> SegyFile::trace(int index) const {
   expect(segy_readtrace(values_.get(), index, values.data(), first_, trace_bytes()) == SEGY_OK,
          "a trace cannot be read");
   values.erase(values.begin(), values.end() - samples_);
-  segy_to_native(format_, samples_, values.data());
+  for (float& value : values) {  // segyio has put them in big-endian order
+    const uint32_t bits = be32toh(std::bit_cast<uint32_t>(value));
+    value = format_ == SEGY_IBM_FLOAT_4_BYTE ? from_ibm(bits) : std::bit_cast<float>(bits);
+  }
   return values;
 }
 

@@ -16,6 +16,9 @@ namespace seismic {
 constexpr int kExtendedInterval = 145;
 constexpr std::array kExtendedCoordinates{97, 105, 113, 121, 161, 169};
 
+// The first line of a textual header in EBCDIC. It is empty if the file is too short for one.
+std::string first_line_of_segy(const std::string& path);
+
 class SegyFile {
  public:
   // `use` ends the words "cannot use PATH as".
@@ -28,6 +31,8 @@ class SegyFile {
   std::string text(int record = 0) const;
   // The binary header's sample interval.
   double interval() const;
+  // In such a file, bytes 181 to 240 of a trace's header are free for any use.
+  bool is_revision_0() const { return binary_field(SEGY_BIN_SEGY_REVISION) == 0; }
   bool is_in_feet() const { return binary_field(SEGY_BIN_MEASUREMENT_SYSTEM) == 2; }
 
   // Header fields, by the number of their first byte in the standard: 3201 to 3600 for the binary header, and 1 to 240

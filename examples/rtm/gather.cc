@@ -14,12 +14,16 @@ constexpr std::array kLiveTraces{0, 1, 11};
 
 SegyFile open_traces(const std::string& path) { return {path, "SEG-Y traces"}; }
 
+bool is_live(const SegyFile& file, int trace) {
+  return std::ranges::count(kLiveTraces, file.int16_field(trace, SEGY_TR_TRACE_ID)) != 0;
+}
+
 // A shot is the live traces that have one field record and one source. Shots count in the order of their first traces.
 std::vector<std::vector<int>> find_shots(const SegyFile& file) {
   std::vector<std::vector<int>> shots;
   std::map<std::tuple<int, double, double>, size_t> numbers;
   for (int trace = 0; trace < file.traces(); ++trace) {
-    if (!std::ranges::count(kLiveTraces, file.int16_field(trace, SEGY_TR_TRACE_ID))) continue;
+    if (!is_live(file, trace)) continue;
     const Place source = file.place(trace, SEGY_TR_SOURCE_X);
     const auto [entry, is_new] = numbers.try_emplace(
         {file.int32_field(trace, SEGY_TR_FIELD_RECORD), source.real(), source.imag()}, shots.size());
@@ -43,8 +47,21 @@ Timing timing_of(const SegyFile& file, int trace) {
   if (!std::isfinite(microseconds) || microseconds <= 0) file.refuse("it gives no sample interval (byte 3217 or 117)");
   if (own != 0 && std::abs(own - microseconds) >= 1)
     file.refuse(fmt::format("its headers give two sample intervals, {} and {}", microseconds, own));
-  const double delay = file.scaled(trace, file.int16_field(trace, SEGY_TR_DELAY_REC_TIME), SEGY_TR_SCALAR_TRACE_HEADER);
+  double delay = file.int16_field(trace, SEGY_TR_DELAY_REC_TIME);
+  const double scaled = file.scaled(trace, delay, SEGY_TR_SCALAR_TRACE_HEADER);
+  // Some writers use the scalar, and yet leave the revision out. A scalar is a power of ten.
+  const int scalar = std::abs(file.int16_field(trace, SEGY_TR_SCALAR_TRACE_HEADER));
+  if (!file.is_revision_0())
+    delay = scaled;
+  else if (scaled != delay && std::ranges::count(std::array{10, 100, 1000, 10'000}, scalar) != 0)
+    file.refuse(
+        "byte 215 seems to scale the delay, but is free in revision 0; set it to 0, or set the revision (byte 3501)");
   return {delay / 1e3, microseconds / 1e6};
+}
+
+double end_of(const SegyFile& file, int trace) {
+  const Timing timing = timing_of(file, trace);
+  return timing.first + (file.samples() - 1) * timing.interval;
 }
 
 void check_coordinates(const SegyFile& file, const std::vector<int>& traces) {
@@ -85,6 +102,11 @@ std::pair<Point, Point> ends_of(const SegyFile& file, int trace, const Survey& s
   const Place receiver = frame.from_map(file.place(trace, SEGY_TR_GROUP_X)), offset = receiver - source;
   if (survey.is_2d && std::abs(offset) - std::abs(offset.real()) > survey.model.spacing[0])
     file.refuse(fmt::format("trace {} does not lie along the 2-D model's line; give a 3-D model", trace + 1));
+  // A model that is not on the map lies along any line. A real line is crooked, so the limit is generous.
+  const double aside = std::abs(source.imag());
+  if (survey.is_2d && frame.origin != Place() && aside > survey.model.size[2] * survey.model.spacing[2])
+    file.refuse(
+        fmt::format("the source of trace {} is {:g} m beside the 2-D model's line; see --origin", trace + 1, aside));
   return {cell("source", source, length(SEGY_TR_SOURCE_DEPTH) - length(SEGY_TR_SOURCE_SURF_ELEV)),
           cell("receiver", receiver, 0 - length(SEGY_TR_RECV_GROUP_ELEV))};
 }
@@ -95,14 +117,22 @@ TraceFiles::TraceFiles(const std::vector<std::string>& paths)
     : paths_(paths), shots_in_first_(find_shots(open_traces(paths[0]))) {}
 
 double TraceFiles::duration() const {
-  const SegyFile file = open_traces(paths_[0]);
-  const Timing timing = timing_of(file, shots_in_first_[0][0]);
-  const double last = timing.first + (file.samples() - 1) * timing.interval;
-  if (last <= 0) file.refuse("its traces end before the shot is fired (byte 109)");
-  return last;
+  double longest = 0;
+  const SegyFile first = open_traces(paths_[0]);
+  for (const std::vector<int>& shot : shots_in_first_)
+    for (const int trace : shot) longest = std::max(longest, end_of(first, trace));
+  if (longest <= 0) first.refuse("its traces end before the shot is fired (byte 109)");
+  // A task cannot afford to read every header of the other files. `read` checks the rest.
+  for (size_t index = 1; index < paths_.size(); ++index) {
+    const SegyFile file = open_traces(paths_[index]);
+    int trace = 0;
+    while (trace < file.traces() && !is_live(file, trace)) ++trace;
+    if (trace < file.traces()) longest = std::max(longest, end_of(file, trace));
+  }
+  return longest;
 }
 
-Gather TraceFiles::read(const Survey& survey, const std::vector<double>& origin, int shot) const {
+Gather TraceFiles::read(const Survey& survey, const Options& options, int shot) const {
   const bool has_own_file = paths_.size() > 1;
   const std::string& path = paths_[has_own_file ? shot : 0];
   const SegyFile file = open_traces(path);
@@ -113,7 +143,7 @@ Gather TraceFiles::read(const Survey& survey, const std::vector<double>& origin,
   const std::vector<int>& traces = has_own_file ? in_own_file[0] : shots_in_first_[shot];
   check_coordinates(file, traces);
 
-  const MapFrame frame = frame_of(file, survey.model, origin);
+  const MapFrame frame = frame_of(file, survey.model, options.origin);
   Gather gather;
   for (const int trace : traces) {
     std::tie(gather.source, gather.receivers.emplace_back()) = ends_of(file, trace, survey, frame, path);
@@ -121,6 +151,9 @@ Gather TraceFiles::read(const Survey& survey, const std::vector<double>& origin,
     if (!std::ranges::all_of(samples, [](float sample) { return std::isfinite(sample); }))
       file.refuse(fmt::format("trace {} has a sample that is not a finite number", trace + 1));
     const Timing timing = timing_of(file, trace);
+    const double needed = std::round((survey.peak_time() + end_of(file, trace)) / survey.time_step) + 1;
+    if (options.steps == 0 && needed > survey.steps)
+      file.refuse(fmt::format("trace {} ends later than the first of any shot; give --steps {}", trace + 1, needed));
     const auto sample = [&](double index) { return index >= 0 && index < file.samples() ? samples[index] : 0.0; };
     for (int step = 0; step < survey.steps; ++step) {
       const double at = (step * survey.time_step - survey.peak_time() - timing.first) / timing.interval;

@@ -19,10 +19,10 @@ class TraceFiles {
   explicit TraceFiles(const std::vector<std::string>& paths);
 
   int shots() const { return static_cast<int>(std::max(paths_.size(), shots_in_first_.size())); }
-  // The time of the first shot's last sample, in seconds.
+  // The time of the last sample of the shot that ends last, in seconds.
   double duration() const;
-  // Resamples the traces to the survey's steps. `origin` is that of the command line, or empty.
-  Gather read(const Survey& survey, const std::vector<double>& origin, int shot) const;
+  // Resamples the traces to the survey's steps.
+  Gather read(const Survey& survey, const Options& options, int shot) const;
 
  private:
   std::vector<std::string> paths_;

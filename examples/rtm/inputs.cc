@@ -31,9 +31,11 @@ uint64_t digest_with_traces(const Survey& survey, const Options& options) {
   }
   std::set<std::filesystem::path> paths;
   for (const std::string& name : options.traces_files) {
-    const std::filesystem::path path = std::filesystem::canonical(name);
-    if (!paths.insert(path).second) fail("--traces names {} twice", name);
-    text += fmt::format(" {} {} {}", path.string(), file_size(path), last_write_time(path).time_since_epoch().count());
+    const std::filesystem::path path =
+        std::filesystem::absolute(name).lexically_normal();  // a link may be one host's own
+    if (!paths.insert(std::filesystem::canonical(name)).second) fail("--traces names {} twice", name);
+    text += fmt::format(" {} {} {}", path.string(), std::filesystem::file_size(name),
+                        std::filesystem::last_write_time(name).time_since_epoch().count());
   }
   return XXH3_64bits(text.data(), text.size());
 }
@@ -90,7 +92,7 @@ Gather Inputs::gather(int shot) const {
   at_rank_0([&] {
     const Model& model = survey_.model;
     if (files_)
-      gather = files_->read(survey_, options_.origin, shot);
+      gather = files_->read(survey_, options_, shot);
     else
       gather = {place_sources(model, {}, survey_.shots)[shot], place_receivers(model, "")};
     gather.speed_at_source = model.column(gather.source[0], gather.source[1])[gather.source[2]];

@@ -1,5 +1,9 @@
 #include "options.h"
 
+#include <xxhash.h>
+
+#include <cstring>
+
 #include <CLI/CLI.hpp>
 #include <sstream>
 
@@ -70,6 +74,8 @@ void add_options(CLI::App& app, Options& options, std::vector<std::string>& cras
 
 Options read_options(int argc, char** argv, int ranks) {
   Options options;
+  for (int index = 1; index < argc; ++index)
+    options.command = XXH3_64bits_withSeed(argv[index], std::strlen(argv[index]), options.command);
   std::vector<std::string> crashes;
   CLI::App app("Makes an image of the earth from seismic shots, by reverse-time migration.", "halyard-rtm");
   app.footer("Example:\n  halyard run -n 4 --restarts 3 -- halyard-rtm --image migration.png");

@@ -6,7 +6,7 @@
 
 namespace seismic {
 
-constexpr Maker kMaker{"halyard-rtm", "HALYARD-RTM", "\xc8\xc1\xd3\xe8\xc1\xd9\xc4\x60\xd9\xe3\xd4"};
+constexpr Maker kMaker{"halyard-rtm", "HALYARD-RTM", "MIGRATED IMAGE"};
 
 struct Crash {
   int rank;
@@ -32,6 +32,7 @@ struct Options {
 
   std::optional<int> task;
   std::optional<int> tasks;
+  uint64_t command = 0;  // a digest of the arguments
   std::string shot_directory = "rtm-shots";
   bool stack_only = false;
 

@@ -59,18 +59,32 @@ long depth_interval(const Model& model) {
   return millimetres % 1000 == 0 && millimetres <= 100'000 ? millimetres / 1000 : 0;
 }
 
+// The finest of centimetres, decimetres and metres in which every coordinate fits its 32 bits, or 0 if none does.
+int units_per_metre(const Model& model) {
+  double farthest = 0;
+  for (const int x : {0, model.size[0]})
+    for (const int y : {0, model.size[1]}) {
+      const Place corner = model.frame.to_map({x * model.spacing[0], y * model.spacing[1]});
+      farthest = std::max({farthest, std::abs(corner.real()), std::abs(corner.imag())});
+    }
+  int units = 100;
+  while (farthest * units > INT32_MAX) units /= 10;
+  return units;
+}
+
 std::string encode_volume(const Model& model, const std::vector<float>& image) {
+  const int units = units_per_metre(model);
   const std::string text = fmt::format(
-      "{:<80}{:<3120}", fmt::format("C 1 MIGRATED IMAGE, BY {}", kMaker.in_ascii),
+      "{:<80}{:<3120}", kMaker.first_line(),
       fmt::format("C 2 DOMAIN: DEPTH. SAMPLES ARE {:g} M APART. A RISE IN SPEED IS POSITIVE.", model.spacing[2]));
   return encode_segy(text, {}, model.size[2], depth_interval(model), image, [&](int trace) {
     const int x = trace / model.size[1], y = trace % model.size[1];
     const Place place = model.frame.to_map({x * model.spacing[0], y * model.spacing[1]});
     return SegyFields{{SEGY_TR_ENSEMBLE, trace + 1},
                       {SEGY_TR_TRACE_ID, 1},
-                      {SEGY_TR_SOURCE_GROUP_SCALAR, -100},
-                      {SEGY_TR_CDP_X, std::lround(place.real() * 100)},
-                      {SEGY_TR_CDP_Y, std::lround(place.imag() * 100)},
+                      {SEGY_TR_SOURCE_GROUP_SCALAR, -units},
+                      {SEGY_TR_CDP_X, std::lround(place.real() * units)},
+                      {SEGY_TR_CDP_Y, std::lround(place.imag() * units)},
                       {SEGY_TR_INLINE, y + 1},
                       {SEGY_TR_CROSSLINE, x + 1}};
   });
@@ -92,6 +106,8 @@ void check_results(const Options& options, const Survey& survey) {
   }
   if (!options.segy_file.empty() && (depth_interval(survey.model) == 0 || survey.model.size[2] > kMostIn16Bits))
     fail("SEG-Y cannot state {} depths that are {:g} m apart", survey.model.size[2], survey.model.spacing[2]);
+  if (!options.segy_file.empty() && units_per_metre(survey.model) == 0)
+    fail("SEG-Y cannot state the model's map coordinates; check their scalar (byte 71)");
 }
 
 void write_results(const Options& options, const Survey& survey, const std::vector<float>& stack) {

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <set>
 
+#include "base/new_file.h"
 #include "errors.h"
 #include "options.h"
 
@@ -21,13 +22,34 @@ std::string seal_of(int shot, const std::vector<float>& image) {
 
 std::filesystem::path ShotFiles::path(int shot) const { return directory_ / fmt::format("shot-{}", shot); }
 
-void ShotFiles::prepare(int shot) const {
+void ShotFiles::prepare(int shot, uint64_t command) const {
   std::error_code error;
   create_directories(directory_, error);
   if (error) fail("cannot make {}: {}; give another --shot-dir", directory_.string(), error.message());
-  sync_name(directory_);
-  sync_name(directory_.parent_path());
+  halyard::sync_name(directory_);
+  halyard::sync_name(directory_.parent_path());
   check_output(kMaker, path(shot), true);
+  claim_for(command);
+}
+
+// If one command's tasks came to different surveys, no directory would get all the shots, and no task would stack them.
+// Each leaves a mark before it looks for others', so of two that differ at least one is refused.
+void ShotFiles::claim_for(uint64_t command) const {
+  const std::filesystem::path top = directory_.parent_path();
+  const std::string prefix = fmt::format(".command-{:016x}-", command), count = fmt::format("{}{}", prefix, shots_);
+  const std::filesystem::path own = top / fmt::format("{}.{}", count, directory_.filename().string());
+  const bool is_new = !exists(own);
+  if (is_new) write_output(kMaker, own, "", true, true);
+  for (const std::filesystem::path& mark : std::filesystem::directory_iterator(top)) {
+    if (mark == own || !mark.stem().string().starts_with(prefix) || !mark.has_extension()) continue;
+    const ShotFiles other(top / mark.extension().string().substr(1), shots_, cells_);
+    if (!exists(other.directory_) || (mark.stem() == count && other.missing().empty())) continue;
+    if (is_new) remove(own);
+    fail(
+        "{} has shots of this same command, but of other input files or another number of tasks, and they cannot be "
+        "stacked with this one; give every host the same files, or remove it and run all the tasks again",
+        other.directory_.string());
+  }
 }
 
 void ShotFiles::write(int shot, const std::vector<float>& image) const {
@@ -38,7 +60,8 @@ void ShotFiles::write(int shot, const std::vector<float>& image) const {
 
 std::vector<int> ShotFiles::missing() const {
   if (!exists(directory_))
-    fail("there is no {}; give the options and the files that the tasks had", directory_.string());
+    fail("there is no {}; give the options and the files that the tasks had, and their number as --shots",
+         directory_.string());
   const std::set<std::filesystem::path> present(std::filesystem::directory_iterator(directory_), {});
   std::vector<int> shots;
   for (int shot = 0; shot < shots_; ++shot)

@@ -17,14 +17,16 @@ class ShotFiles {
       : directory_(std::move(directory)), shots_(shots), cells_(cells) {}
 
   std::filesystem::path path(int shot) const;
-  // Makes the directory, and throws if `write` would be refused.
-  void prepare(int shot) const;
+  // Makes the directory, and throws if `write` would be refused. `command` is a digest of the arguments.
+  void prepare(int shot, uint64_t command) const;
   void write(int shot, const std::vector<float>& image) const;
   std::vector<int> missing() const;
   // Throws if any file is missing or damaged.
   std::vector<float> stack() const;
 
  private:
+  void claim_for(uint64_t command) const;
+
   std::filesystem::path directory_;
   int shots_;
   size_t cells_;

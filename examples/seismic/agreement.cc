@@ -46,6 +46,7 @@ void check_same_as_before(uint64_t digest) {
   halyard_checkpoint checkpoint = nullptr;  // it is never destroyed, or the hosts would forget it
   must(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint));
   must(halyard_checkpoint_add(checkpoint, "digest", &first, sizeof first));
+  must(halyard_checkpoint_mark_alike(checkpoint, "digest"));
   uint64_t step = 0;
   if (const halyard_status status = halyard_checkpoint_restore(checkpoint, &step); status == HALYARD_NO_CHECKPOINT) {
     must(halyard_checkpoint_save(checkpoint, 0));

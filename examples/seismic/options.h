@@ -9,8 +9,7 @@
 
 namespace seismic {
 
-constexpr Maker kMaker{"halyard-seismic", "HALYARD-SEISMIC",
-                       "\xc8\xc1\xd3\xe8\xc1\xd9\xc4\x60\xe2\xc5\xc9\xe2\xd4\xc9\xc3"};
+constexpr Maker kMaker{"halyard-seismic", "HALYARD-SEISMIC", "SYNTHETIC SHOT GATHER"};
 
 struct Crash {
   int rank;

@@ -23,8 +23,7 @@ std::string encode_traces(const Survey& survey, int shot, const Recording& recor
   const Point source = survey.sources[shot];
 
   const std::string text =
-      fmt::format("{:<80}{:<3120}", fmt::format("C 1 SYNTHETIC SHOT GATHER, BY {}", kMaker.in_ascii),
-                  "C 2 PRESSURE. TIME ZERO IS THE PEAK OF THE RICKER WAVELET.");
+      fmt::format("{:<80}{:<3120}", kMaker.first_line(), "C 2 PRESSURE. TIME ZERO IS THE PEAK OF THE RICKER WAVELET.");
   const SegyFields binary{{SEGY_BIN_TRACES, receivers <= kMostIn16Bits ? receivers : 0}};
   return encode_segy(text, binary, samples, interval, recording.traces, [&](int x) {
     const Point receiver = survey.receivers[x];

@@ -14,4 +14,5 @@ if(TARGET seismic-mpi)
 endif()
 
 halyard_python_tests(migration migration_test.py Reflectors OwnData BadInput Answers Kills Stacking Pools Tutorial)
+halyard_python_tests(migration odd_files_test.py OddHeaders SplitSurveys ReplacedFiles)
 set_tests_properties(migration.Reflectors migration.Tutorial PROPERTIES LABELS unsanitized) # they are mostly arithmetic
