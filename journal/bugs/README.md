@@ -72,6 +72,14 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Files that other groups had left filled a local disk of the documented size](files-of-other-groups.md)
 - [A move of a group that had finished its loop failed the job](finished-group-moved.md)
 - [In C and Fortran, symmetric levels were restored into other places at different members](followed-symmetric-levels.md)
+- [A survey ended with 0 and no image](survey-with-no-image.md)
+- [The examples misread or replaced unusual SEG-Y files](unusual-segy-files.md)
+- [A rehearsal passed though its own restart had printed a wrong result](rehearsal-passes-a-changed-result.md)
+- [An export gave another time level](export-of-another-level.md)
+- [The upgrade corrupted format 1 if a pointer came before a grid, and could not be repeated](upgrade-with-a-pointer-before-a-grid.md)
+- [Replacing a file lost its mode, its name at a power cut, or room on the disk](replacing-a-file.md)
+- [A program that trapped underflow died in the library](underflow-in-the-library.md)
+- [Cleaning up after a failure gave a slower member zeros, or stale strips](memory-that-a-peer-still-uses.md)
 - [In C and Fortran, a failure in the middle of a swap restored two levels into one array](pointers-on-one-array.md)
 - [A checkpoint saved the address of an allocatable component](fortran-allocatable-component.md)
 - [Fortran refused a plain variable for what had been there before](fortran-old-descriptor.md)

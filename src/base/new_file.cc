@@ -68,9 +68,7 @@ void NewFile::take_permissions(const struct stat& old) const {
   fchmod(file_, old.st_mode & (is_alike ? 0777 : 0707));
 }
 
-void NewFile::fail_to_write(int reason) const {
-  throw std::system_error(reason, std::generic_category(), "cannot write " + path_.string());
-}
+void NewFile::fail_to_write(int reason) const { throw WriteError(path_, reason); }
 
 // The disk starts at once, so that it works while the next bytes are gathered.
 void NewFile::append(std::span<const std::byte> bytes) const {
@@ -90,8 +88,7 @@ void sync_name(const std::filesystem::path& path) {
   const int folder = open(absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
   const int reason = folder >= 0 && fsync(folder) == 0 ? 0 : errno;
   if (folder >= 0) close(folder);
-  if (reason != 0 && reason != EACCES && reason != EINVAL)
-    throw std::system_error(reason, std::generic_category(), "cannot write " + path.string());
+  if (reason != 0 && reason != EACCES && reason != EINVAL) throw WriteError(path, reason);
 }
 
 }  // namespace halyard

@@ -9,8 +9,14 @@
 
 namespace halyard {
 
+// It says "cannot write PATH", and why.
+struct WriteError : std::system_error {
+  WriteError(const std::filesystem::path& path, int reason)
+      : system_error(reason, std::generic_category(), "cannot write " + path.string()) {}
+};
+
 // A file that takes its name, and the place and permissions of any other, only once it is whole. If the name is a
-// symbolic link, the link stays. Each call may throw a std::system_error that says "cannot write PATH".
+// symbolic link, the link stays. Each call may throw a WriteError.
 class NewFile {
  public:
   // It first removes what killed writers of that name have left.

@@ -42,6 +42,7 @@ class OddHeaders(WithSurvey):
 
     def test_coordinates_with_a_zone_number_are_kept(self) -> None:
         self.corner = 32_512_000 + 5_900_000j
+        self.place = lambda byte, along: ((71, "h", 1), (byte, "i", 32_512_000 + along), (byte + 4, "i", 5_900_000))
         checksum(1, *self.model(), "--shots", 1, "--traces", self.traces(), "--segy", self.folder / "image.sgy")
         scalar, east, north = struct.unpack_from(">70xh108xii", (self.folder / "image.sgy").read_bytes(), 3600)
         self.assertEqual(complex(east, north) / -scalar, self.corner)

@@ -165,9 +165,10 @@ void export_field(const Export& order) try {
   header = NpyHeader::of_field(type, shape.grid_cells, shape.dimensions, shape.components, false);
   fmt::print("wrote {} from step {} of '{}', where the field has {} axes and is {} of shape {}\n", order.file.c_str(),
              saved.step, saved.name, shape.dimensions, type.name(), header.shape_text());
+} catch (const WriteError& error) {
+  fail(HALYARD_NO_RESOURCES, "{}", error.what());
 } catch (const std::system_error& error) {
-  fail(HALYARD_NO_RESOURCES, "cannot export from the checkpoint directory {}: {}", order.directory.c_str(),
-       error.what());
+  fail(HALYARD_NO_RESOURCES, "cannot read the checkpoint directory {}: {}", order.directory.c_str(), error.what());
 }
 
 }  // namespace halyard::files
