@@ -10,6 +10,11 @@
 
 namespace halyard {
 
+// Only the low byte of an abort's status reaches the shell, and a failure must not look like success there.
+inline int visible_status(int exit_status) {
+  return exit_status != 0 && exit_status % 256 == 0 ? 1 : exit_status & 255;
+}
+
 struct AbortNotice {
   JobId job = 0;
   Identity caller;

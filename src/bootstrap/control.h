@@ -51,6 +51,8 @@ struct Report {
   uint32_t failure_timeout_ms = 0;  // with kEndpoint, since every rank must have the same
   Milestone milestone{};
   uint64_t step = 0;  // with kMilestone, kStanding and kHeldUp
+
+  bool tells_of_failure() const { return kind == Kind::kVerdict || kind == Kind::kEvicted; }
 };
 static_assert(std::has_unique_object_representations_v<Report>, "padding would be sent uninitialized");
 

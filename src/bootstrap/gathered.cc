@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <climits>
 #include <fstream>
 #include <map>
@@ -9,6 +10,7 @@
 
 #include "base/digest.h"
 #include "base/proc.h"
+#include "bootstrap/abort_notice.h"
 #include "bootstrap/sources.h"
 #include "path/handshake.h"
 #include "path/interfaces.h"
@@ -106,11 +108,13 @@ class Gathered final : public Bootstrap {
 
   void abort(int exit_status) override {
     const std::lock_guard lock(ending_mutex_);
-    if (allgather_) allgather_->abort(exit_status);
+    if (!allgather_ || (!has_heard_of_failure_ && abort_through_own_launcher(exit_status))) return;
+    allgather_->abort(visible_status(exit_status));
   }
 
   // The launcher's session must end at exit, even if this object is kept for a thread that is still inside a call.
   void report(const Report& report, const Fd& /*attachment*/) override {
+    if (report.tells_of_failure()) has_heard_of_failure_ = true;
     if (report.kind != Kind::kFinalized) return;
     const std::lock_guard lock(ending_mutex_);
     allgather_.reset();
@@ -124,6 +128,7 @@ class Gathered final : public Bootstrap {
     return all;
   }
 
+  std::atomic<bool> has_heard_of_failure_ = false;
   std::mutex ending_mutex_;
   std::shared_ptr<Allgather> allgather_;
   std::string passphrase_;

@@ -129,7 +129,7 @@ class Launched final : public Bootstrap {
   // The failure detector must not wait for a stopped launcher. Only a report that an exit may follow is waited for.
   void report(const Report& report, const Fd& attachment) override {
     const Kind kind = report.kind;
-    if (kind == Kind::kEvicted) is_evicted_ = true;
+    if (report.tells_of_failure()) has_heard_of_failure_ = true;
     queue_.send(report, attachment);
     if (kind == Kind::kEvicted || kind == Kind::kFinalized || kind == Kind::kAbort || kind == Kind::kExiting)
       queue_.flush(now() + kLauncherTimeout);
@@ -140,8 +140,9 @@ class Launched final : public Bootstrap {
     report({.kind = Kind::kAbort, .exit_status = exit_status}, {});
     const Time deadline = now() + kForAnAbortToSpread;
     if (!launch_.restarts || await_socket(control_.get(), POLLIN, now() + kBeforeTellingOthers)) return;
-    // Only this host's launcher can say that the job has succeeded, since it has this process's output.
-    if (exit_status != 0 && !is_evicted_)
+    // Only this host's launcher can say that the job has succeeded, since it has this process's output. And only it
+    // knows that an abort has followed from a failure.
+    if (exit_status != 0 && !has_heard_of_failure_ && !launch_.is_closed())
       send_abort_notice({job_, {rank_, 0}, exit_status}, secret_, endpoints(), deadline);
     await_socket(control_.get(), POLLIN, deadline);
   }
@@ -185,10 +186,21 @@ class Launched final : public Bootstrap {
   Mapping page_;
   JobId job_ = 0;
   Rank rank_ = kNoRank;
-  std::atomic<bool> is_evicted_ = false;
+  std::atomic<bool> has_heard_of_failure_ = false;
 };
 
 }  // namespace
+
+// By PMI it would be held back, as if MPI had lost a peer, and the caller's exit would be heard of first.
+bool abort_through_own_launcher(int exit_status) try {
+  const Fd control = borrow(launcher_variable("HALYARD_LAUNCHER_FD"));
+  if (std::getenv("OMPI_COMM_WORLD_SIZE") || std::getenv("MPI_LOCALNRANKS")) return false;  // a rank has run mpirun
+  if (!send_packet(control, bytes_of(Report{.kind = Report::Kind::kAbort, .exit_status = exit_status}))) return false;
+  await_socket(control.get(), POLLIN, now() + kForAnAbortToSpread);
+  return true;
+} catch (const Error&) {
+  return false;
+}
 
 std::unique_ptr<Bootstrap> open_launched(const Settings& settings, int control) {
   return std::make_unique<Launched>(settings, control);

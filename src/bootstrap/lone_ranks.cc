@@ -1,5 +1,6 @@
 #include "bootstrap/lone_ranks.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -14,6 +15,15 @@ constexpr const char* kLoneRanksFile = "halyard-lone-ranks-1";
 // Two children may share a slot. The later one's note is then left, and one is enough to fail the job.
 constexpr size_t kLoneRankSlots = 1024;
 
+constexpr mode_t kMarkedPipe = S_IFIFO | S_IRUSR | S_IWUSR | S_ISVTX;
+constexpr mode_t kNotedPipe = kMarkedPipe | S_IXUSR;
+
+mode_t mode_of_stream(int descriptor) {
+  struct stat facts {};
+  fstat(descriptor, &facts);
+  return facts.st_mode;
+}
+
 off_t slot_offset(pid_t child) { return static_cast<off_t>(child % kLoneRankSlots * sizeof child); }
 
 }  // namespace
@@ -26,6 +36,12 @@ bool LoneRanks::take(pid_t child) {
   return reinterpret_cast<std::atomic<pid_t>*>(mapping_.data() + slot_offset(child))->compare_exchange_strong(child, 0);
 }
 
+void LoneRanks::mark_stream(const Fd& pipe) {
+  if (S_ISFIFO(mode_of_stream(pipe.get()))) fchmod(pipe.get(), kMarkedPipe & ALLPERMS);
+}
+
+bool LoneRanks::is_noted_on(const Fd& pipe) { return mode_of_stream(pipe.get()) == kNotedPipe; }
+
 void LoneRanks::note_self() {
   bool found = false;
   for (pid_t child = getpid(), parent = getppid(); parent > 0 && !found;
@@ -35,6 +51,8 @@ void LoneRanks::note_self() {
           return found = pwrite(file.get(), &child, sizeof child, slot_offset(child)) == sizeof child;
         });
   }
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO})
+    if (!found && mode_of_stream(stream) == kMarkedPipe) fchmod(stream, kNotedPipe & ALLPERMS);
 }
 
 }  // namespace halyard

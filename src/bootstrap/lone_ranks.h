@@ -1,6 +1,9 @@
 // How a launcher learns that a rank has started a job of one behind a wrapper that passed on neither the environment
 // nor the descriptors. Only its ancestry is left to such a process. So the launcher keeps a file in memory, and the
 // process opens that through /proc, as only the same user or root can, and notes the child that it descends from.
+//
+// In a namespace of its own it sees no ancestor, but may still write to the launcher's pipes. Their modes carry the
+// launcher's mark, and the process's answer.
 #pragma once
 
 #include <sys/types.h>
@@ -16,7 +19,11 @@ class LoneRanks {
   // Whether `child`, which has exited, has been noted. It is then forgotten, since its id may be used again.
   bool take(pid_t child);
 
-  // Notes this process with the nearest launcher among its ancestors, if there is one.
+  // For the launcher's end of a rank's output.
+  static void mark_stream(const Fd& pipe);
+  static bool is_noted_on(const Fd& pipe);
+
+  // Notes this process with the nearest launcher among its ancestors, or else with the one that takes its output.
   static void note_self();
 
  private:

@@ -2,20 +2,25 @@
 
 #include <sys/wait.h>
 
+#include "bootstrap/abort_notice.h"
 #include "launcher/core/wording.h"
 #include "launcher/process/thresholds.h"
 
 namespace halyard::launcher {
 namespace {
 
-std::string describe_member_failure(const RankProcess::MemberFailure& failure) {
-  return failure.exit_status ? fmt::format("exited with status {}", *failure.exit_status) : "died";
+std::string describe_member_failure(const RankProcess::MemberFailure& failure, bool is_denied) {
+  const std::string end = failure.exit_status ? fmt::format("exited with status {}", *failure.exit_status) : "died";
+  if (!is_denied) return end + " inside its wrapper";
+  return fmt::format("{} {} finalizing, though its wrapper exited with status 0", end,
+                     failure.had_finalized ? "after" : "without");
 }
 
 // A shell passes on the death of its command as a status.
 bool died_of_signal(const RankProcess& process, int wait_status) {
-  return WIFSIGNALED(wait_status) ||
-         (process.member_pid() != process.pid() && !process.member_called_exit() && WEXITSTATUS(wait_status) > 128);
+  const int status = WEXITSTATUS(wait_status);
+  return WIFSIGNALED(wait_status) || (process.member_pid() != process.pid() && process.member_exit_status() != status &&
+                                      status > 128 && status < 128 + NSIG);
 }
 
 }  // namespace
@@ -136,12 +141,13 @@ void Inquest::put_out(RankProcess& process, const Cause& fault) {
 void Inquest::on_long_stop(RankProcess& process) {
   if (is_closed_ && start_.can_restart) return process.kill();
   const bool is_in_job = process.stage() >= RankProcess::Stage::kWelcomed;
-  if (start_.can_restart ? !process.has_finalized() : is_in_job && host_.options.hosts > 1)
+  if (start_.can_restart || (is_in_job && host_.options.hosts > 1))
     on_evicted(process, {{process.rank(), 0}, HALYARD_CAUSE_PAUSED});
 }
 
 void Inquest::on_member_exit(RankProcess& process) {
-  if (!process.member_failure()) return;
+  const std::optional<RankProcess::MemberFailure>& failure = process.member_failure();
+  if (!failure || failure->is_final()) return;
   // A wrapper must not hold up a restart. With no failure timeout it may be a debugger, at which someone is working.
   if (start_.can_restart)
     process.kill_soon();
@@ -152,9 +158,9 @@ void Inquest::on_member_exit(RankProcess& process) {
 // The wrapper still has HALYARD_GRACE, as the other ranks do.
 void Inquest::on_lingering_wrapper(RankProcess& process) {
   if (const std::optional<RankProcess::MemberFailure>& hidden = process.member_failure())
-    judge(blame(Cause::Kind::kExit, process,
-                {describe_member_failure(*hidden) + " inside its wrapper", hidden->exit_status.value_or(1)}),
-          false);
+    judge(
+        blame(Cause::Kind::kExit, process, {describe_member_failure(*hidden, false), hidden->exit_status.value_or(1)}),
+        false);
 }
 
 // The process will never run again, so the job is told now.
@@ -169,10 +175,7 @@ std::optional<Inquest::Account> Inquest::explain_exit(const RankProcess& process
     return Account{"was killed by " + signal_name(signal), 128 + signal};
   // The launcher kills a wrapper that outlives its member, and the wrapper's own status then says nothing.
   if (const auto& hidden = process.member_failure(); hidden && (wait_status == 0 || process.killed()))
-    return Account{
-        describe_member_failure(*hidden) +
-            (wait_status == 0 ? " without finalizing, though its wrapper exited with status 0" : " inside its wrapper"),
-        hidden->exit_status.value_or(1)};
+    return Account{describe_member_failure(*hidden, wait_status == 0), hidden->exit_status.value_or(1)};
   if (wait_status != 0) return Account{describe_exit(wait_status), process.killed() ? 1 : exit_status_of(wait_status)};
   if (pmi == PmiServer::Use::kUnfinished) return Account{"exited without finalizing"};
   return std::nullopt;
@@ -188,7 +191,9 @@ bool Inquest::on_exit(RankProcess& process, int wait_status, PmiServer::Use pmi)
     return false;
   } else if (account) {
     // A restart would only repeat work that was finished, and end in the same way.
-    const bool is_fatal = process.has_finalized() && !was_killed && pmi != PmiServer::Use::kUnfinished;
+    const std::optional<RankProcess::MemberFailure>& hidden = process.member_failure();
+    const bool is_fatal = (hidden ? hidden->is_final() : process.member_has_finalized() && !was_killed) &&
+                          pmi != PmiServer::Use::kUnfinished;
     judge(blame(is_fatal ? Cause::Kind::kFatal : Cause::Kind::kExit, process, *account),
           was_killed && !process.killed());
   } else if (process.ran_alone() && start_.world.ranks > 1) {
@@ -239,8 +244,7 @@ void Inquest::on_input_unavailable() {
 }
 
 void Inquest::on_abort(Rank rank, int exit_status) {
-  // Only the low byte reaches the shell, and a failure must not look like success there.
-  const int visible = exit_status != 0 && exit_status % 256 == 0 ? 1 : exit_status & 255;
+  const int visible = visible_status(exit_status);
   was_aborted_ = true;
   if (is_at_fault(rank)) return;
   judge(blame(Cause::Kind::kAbort, rank, {fmt::format("aborted the job with status {}", exit_status), visible}), false);

@@ -63,6 +63,7 @@ int Launcher::run() {
     if (std::optional<Cause> outcome = shutdown_.outcome(is_member_ ? node_.get() : nullptr, input_copies_.is_serving(),
                                                          store_.is_writing() || (clerk_ && clerk_->is_writing())))
       return finish(std::move(*outcome));
+    children_.tree().forget();
     loop_.run_once(std::min(next, now() + kDeadlineCheck));
   }
 }
@@ -149,7 +150,7 @@ record::HostReport Launcher::follow_record() {
   if (const auto reason = latecomer_ ? latecomer_->reason_to_leave() : std::nullopt) shutdown_.leave(*reason);
   shutdown_.follow(*node_);
   rendezvous_.set_cut_off(shutdown_.is_cut_off());
-  const Circumstances circumstances{now() < node_->lease_end(),
+  const Circumstances circumstances{node_->lease_end(), now() < node_->lease_end(),
                                     now() - record::kWatchedBeyondLease >= node_->lease_end(),
                                     input_copies_.update(*record), shutdown_.stop()};
   for (auto& [id, world] : worlds_) world.free_slots();

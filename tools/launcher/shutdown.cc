@@ -164,8 +164,9 @@ void Shutdown::follow_own_failures(const Record& record) {
 // While the ranks' own detector is content, the launchers may merely be stopped, or starved by a full link.
 void Shutdown::limit_time_out_of_touch(const record::Node& node) {
   const Record& record = *node.record();
-  const bool is_watched = std::ranges::any_of(
-      worlds_, [](const auto& each) { return each.second.report() && each.second.report()->watched; });
+  const bool is_watched = host_.settings.failure_timeout != 0s && std::ranges::any_of(worlds_, [](const auto& each) {
+                            return each.second.report() && each.second.report()->watched;
+                          });
   std::vector<HostIndex> lost;
   size_t gone = 0;
   for (const Token keeper : record.keepers) {
@@ -206,6 +207,11 @@ bool Shutdown::must_answer_init(const record::Node& node) {
   if (std::ranges::none_of(worlds_, waits_in_init)) return false;
   init_check_.set(kDeadlineCheckInInit, [] {});
   return unrenewed > kUnrenewedInInit;
+}
+
+Time Shutdown::exit_deadline() const {
+  if (signalled_at_ == kNever) return kNever;
+  return std::min(stop_ ? stop_->kill_time : kNever, leaving_ ? leaving_->exit_by : kNever);
 }
 
 bool Shutdown::is_cut_off() const { return unleased_since_ != kNever && now() - unleased_since_ > kBeforeCutOff; }

@@ -29,7 +29,7 @@ class Shutdown {
   // The status and the last line, once it is time to exit. `node` is as `record` above.
   std::optional<Cause> outcome(const record::Node* node, bool serves_input, bool is_writing);
   // When a launcher that has been signalled is to be gone; kNever for any other.
-  Time exit_deadline() const { return signalled_at_ != kNever && stop_ ? stop_->kill_time : kNever; }
+  Time exit_deadline() const;
 
  private:
   struct Leaving {

@@ -70,6 +70,16 @@ void WorldPart::update(const Record& record, const Circumstances& circumstances)
     follow_orders();
   }
   if (run_ && (!is_running() || circumstances.stop)) limit_processes(record, world, circumstances);
+  const Leash leash = leash_for(record, circumstances.lease_end);
+  for (const auto& [rank, process] : ranks_.processes()) host_.processes.children.set_leash(process, leash);
+}
+
+// When Duties would order a kill, if nothing changed.
+Leash WorldPart::leash_for(const Record& record, Time lease_end) const {
+  if (!run_ || !record.outlives_failures() || record.ending || lease_end == kNever) return {};
+  if (!is_running() || host_.settings.failure_timeout == 0s) return {lease_end, lease_end};
+  if (is_watched()) return {record.has_tasks() ? lease_end + record::kWatchedBeyondLease : kNever, lease_end};
+  return {std::max(lease_end, run_->watched_at + kUnleasedAfterFinalize), lease_end};
 }
 
 bool WorldPart::is_watched() const {
@@ -106,6 +116,7 @@ Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& 
       .is_long_unleased = circumstances.is_long_unleased,
       .has_processes = ranks_.is_starting() || between < all,
       .watched = is_watched(),
+      .notices_silence = host_.settings.failure_timeout != 0s,
       .has_just_finalized = is_running() && now() - run_->watched_at < kUnleasedAfterFinalize &&
                             all + run_->ended_well == run_->start.ranks.size() && run_->inquest.is_calm(),
       .congested = is_running() &&
@@ -239,7 +250,8 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
   run_->inquest.on_report(process, report);
   switch (report.kind) {
     case Report::Kind::kStarting:
-      if (run_->start.can_restart) process.time_stops_until_joined(host_.settings.failure_timeout);
+    case Report::Kind::kFinalized:
+      if (run_->start.can_restart) process.time_stops_until_joined(longest_stop(process, host_.settings));
       return;
     case Report::Kind::kEndpoint:
       return on_endpoint(process, attachment);
@@ -252,7 +264,7 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
     case Report::Kind::kPage:
       return host_.trace.keep(attachment);
     case Report::Kind::kStoreRequest:
-      if (attachment) on_store_request(process, std::move(attachment));
+      if (attachment && !ranks_.pmi().has_aborted(rank)) on_store_request(process, std::move(attachment));
       return;
     case Report::Kind::kCongested:
       run_->congested_at = now();
@@ -285,6 +297,7 @@ void WorldPart::on_store_request(const RankProcess& process, Fd socket) {
 void WorldPart::on_endpoint(RankProcess& process, const Fd& pidfd) {
   if (pidfd) host_.processes.children.add_member(process, pidfd);
   if (!run_->start.can_restart) return;
+  if (host_.options.hosts > 1) host_.processes.children.show_reports(process);
   if (process.begins_second_job())
     return process.refuse(Error(HALYARD_LAUNCH_FAILED,
                                 "with --restarts a process cannot call halyard_init again after halyard_finalize; keep "

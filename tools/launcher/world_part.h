@@ -14,6 +14,7 @@ struct Circumstances {
     Time kill_time = kNever;
   };
 
+  Time lease_end = kLongAgo;
   bool has_lease = false;
   bool is_long_unleased = false;  // as in Duties::Facts
   bool has_input = true;          // rank 0 need not wait for a copy of it
@@ -74,6 +75,7 @@ class WorldPart final : LocalRanks::Listener {
   bool is_watched() const;
   record::WorldReport::Readiness readiness(record::Version move) const;
   record::Duties::Facts facts(const record::World& world, const Circumstances& circumstances) const;
+  Leash leash_for(const Record& record, Time lease_end) const;
   void start(const Record& record);
   void advance(const record::World& world);
   void close(const Cause& cause);

@@ -1,5 +1,6 @@
 #include "launcher/process/children.h"
 
+#include <sys/ptrace.h>
 #include <sys/wait.h>
 
 #include "base/proc.h"
@@ -11,7 +12,7 @@ void Children::add(RankProcess& process) {
   unreaped_[process.pid()] = &process;
   if (freed_slots_.empty()) freed_slots_.push_back(slots_.size());
   slots_[&process] = freed_slots_.back();
-  orphan_killer_.set(freed_slots_.back(), process.pid());
+  orphan_killer_.set(freed_slots_.back(), process.family());
   freed_slots_.pop_back();
 }
 
@@ -21,27 +22,31 @@ void Children::add_member(const RankProcess& process, const Fd& pidfd) {
 
 void Children::release(const RankProcess& process) {
   freed_slots_.push_back(slots_.extract(&process).mapped());
-  orphan_killer_.set(freed_slots_.back(), 0);
+  orphan_killer_.set(freed_slots_.back(), {});
 }
 
 // Only this thread's children, so that the caller's other threads can have their own.
 void Children::reap() {
+  std::vector<std::pair<RankProcess*, int>> ended;
   int status = 0;
   for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED | __WNOTHREAD)) > 0;) {
     // No detector watches that server, and MPI would wait for it for ever.
     if (WIFSTOPPED(status) && kernel_status_of(pid).value_or(KernelStatus{}).name == pmix::kServerName)
       kill(pid, SIGCONT);
     const auto child = unreaped_.find(pid);
-    if (child == unreaped_.end()) continue;
+    const bool is_frozen = WIFSTOPPED(status) && status >> 16 == PTRACE_EVENT_STOP;
+    if (child == unreaped_.end() || is_frozen) continue;
     RankProcess& process = *child->second;
     if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
-      process.time_stop(WIFSTOPPED(status) ? settings_.failure_timeout : 0s);
+      process.time_stop(WIFSTOPPED(status) ? longest_stop(process, settings_) : 0s);
     } else {
       unreaped_.erase(child);
       if (lone_ranks_.take(pid)) process.note_started_alone();
-      process.exited(status);
+      ended.emplace_back(&process, status);
     }
   }
+  tree_.forget();  // they may have left orphans
+  for (const auto& [process, wait_status] : ended) process->exited(wait_status);
 }
 
 }  // namespace halyard::launcher

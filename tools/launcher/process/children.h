@@ -11,6 +11,12 @@
 
 namespace halyard::launcher {
 
+// For which a rank may stay stopped, or zero for no limit. One that has finalized holds up only the job's end.
+inline Duration longest_stop(const RankProcess& process, const Settings& settings) {
+  return settings.failure_timeout +
+         (process.member_has_finalized() && settings.failure_timeout != 0s ? settings.startup_timeout : 0s);
+}
+
 class Children {
  public:
   // It forks, so it is to be made before there is any thread.
@@ -19,14 +25,22 @@ class Children {
   void add(RankProcess& process);
   // `pidfd` is of the process that joins the job from inside that wrapper.
   void add_member(const RankProcess& process, const Fd& pidfd);
+  // The guard enforces it if the launcher does not run. It needs to see the reports of a rank that is watched.
+  void set_leash(const RankProcess& process, const Leash& leash) {
+    orphan_killer_.set_leash(slots_.at(&process), leash);
+  }
+  void show_reports(const RankProcess& process) { orphan_killer_.set_reports(slots_.at(&process), process.control()); }
   // It has ended, or is left to finish its core dump.
   void release(const RankProcess& process);
   // To be called on SIGCHLD.
   void reap();
+  // It is to be forgotten after each pass of the loop.
+  ProcessTree& tree() { return tree_; }
 
  private:
   const Settings& settings_;
   OrphanKiller orphan_killer_;
+  ProcessTree tree_;
   LoneRanks lone_ranks_;
   std::unordered_map<pid_t, RankProcess*> unreaped_;
   std::unordered_map<const RankProcess*, size_t> slots_;  // of the orphan killer

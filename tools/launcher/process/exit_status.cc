@@ -7,6 +7,7 @@
 #include <fstream>
 #include <string>
 
+#include "base/proc.h"
 #include "base/text.h"
 
 namespace halyard::launcher {
@@ -21,27 +22,36 @@ struct PidfdInfo {
 };
 constexpr uint64_t kHasWaitStatus = 8;
 
-bool was_reaped_with_0(const Fd& pidfd) {
+std::optional<int> status_of_reaped(const Fd& pidfd) {
   PidfdInfo info{.mask = kHasWaitStatus};
-  return ioctl(pidfd.get(), _IOWR(0xFF, 11, PidfdInfo), &info) == 0 && (info.mask & kHasWaitStatus) != 0 &&
-         info.wait_status == 0;
+  const bool is_known = ioctl(pidfd.get(), _IOWR(0xFF, 11, PidfdInfo), &info) == 0 && (info.mask & kHasWaitStatus) != 0;
+  return is_known ? std::optional(info.wait_status) : std::nullopt;
 }
 
 // The last field of a zombie's stat file is its wait status. It reads as 0 too if the process may not be inspected, and
 // so does the flag in field 35.
-bool is_zombie_with_0(const Fd& pidfd) {
-  std::ifstream facts("/proc/self/fdinfo/" + std::to_string(pidfd.get()));
-  std::string word;
-  while (facts >> word && word != "Pid:") continue;
-  std::string line;
-  if (!(facts >> word) || !std::getline(std::ifstream("/proc/" + word + "/stat"), line)) return false;
+std::optional<int> status_of_zombie(pid_t pid) {
+  const std::string line = read_proc_file(pid, "stat");
+  if (line.empty()) return std::nullopt;
   const std::vector<std::string_view> fields = split(std::string_view(line).substr(line.rfind(')') + 2), ' ');
-  const auto field = [&](size_t number) { return number - 3 < fields.size() ? fields[number - 3] : ""; };
-  return field(3) == "Z" && field(35) == "1" && field(52) == "0";
+  const auto field = [&](size_t number) { return std::string(number - 3 < fields.size() ? fields[number - 3] : ""); };
+  if (field(3) != "Z" || field(35) != "1" || field(52).empty()) return std::nullopt;
+  return std::atoi(field(52).c_str());
 }
 
 }  // namespace
 
-bool has_exited_with_0(const Fd& pidfd) { return is_zombie_with_0(pidfd) || was_reaped_with_0(pidfd); }
+pid_t pid_of(const Fd& pidfd) {
+  std::ifstream facts("/proc/self/fdinfo/" + std::to_string(pidfd.get()));
+  for (std::string word; facts >> word && word != "Pid:";) continue;
+  pid_t pid = 0;
+  facts >> pid;
+  return pid;
+}
+
+std::optional<int> wait_status_of(const Fd& pidfd) {
+  const std::optional<int> status = status_of_zombie(pid_of(pidfd));
+  return status ? status : status_of_reaped(pidfd);
+}
 
 }  // namespace halyard::launcher

@@ -57,9 +57,11 @@ void LocalRanks::adopt(Spawned& spawned) {
   const Rank rank = spawned.rank;
   if (!spawned.failure.empty()) return listener_.on_start_failed(rank, spawned.failure);
   const auto on_its_exit = std::bind_front(&LocalRanks::on_exit, this);
-  parts_.children.add(
-      processes_.try_emplace(rank, loop_, rank, spawned.pid, std::move(spawned.control), listener_, on_its_exit)
-          .first->second);
+  parts_.children.add(processes_
+                          .try_emplace(rank, loop_, parts_.children.tree(), rank,
+                                       Family{spawned.pid, spawned.its_control}, std::move(spawned.control), listener_,
+                                       on_its_exit)
+                          .first->second);
   const std::optional<uint32_t> task = task_ ? std::optional(task_->number) : std::nullopt;
   parts_.output.open({rank, Stream::kOut, spawned.pid}, std::move(spawned.out), task);
   parts_.output.open({rank, Stream::kError, spawned.pid}, std::move(spawned.error), task);
@@ -77,13 +79,14 @@ void LocalRanks::conclude(RankProcess& process, int wait_status) {
   const Rank rank = process.rank();
   parts_.children.release(process);
   parts_.output.close(rank, process.pid());
+  if (parts_.output.take_lone_rank(process.pid())) process.note_started_alone();
   const PmiServer::Use pmi = std::max(pmi_.close(rank), pmix().close(rank));
   if (parts_.hooks.on_exit) parts_.hooks.on_exit(rank, process.pid(), wait_status);
   listener_.on_exit(process, wait_status, pmi);
 }
 
-void LocalRanks::signal_all(int signal) const {
-  for (const auto& [rank, process] : processes_) process.signal(signal);
+void LocalRanks::signal_all(int signal) {
+  for (auto& [rank, process] : processes_) process.signal(signal);
 }
 
 void LocalRanks::cut_core_dumps_short() {

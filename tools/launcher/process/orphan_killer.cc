@@ -8,20 +8,108 @@
 #include <cerrno>
 #include <csignal>
 
+#include "base/assert.h"
 #include "base/threads.h"
 #include "bootstrap/control.h"
 #include "bootstrap/sources.h"
 #include "launcher/core/pipes.h"
+#include "launcher/process/thresholds.h"
 
 namespace halyard::launcher {
 
+// The forked process.
+class OrphanKiller::Guard {
+ public:
+  explicit Guard(std::span<Slot> slots) : slots_(slots) {}
+
+  [[noreturn]] void run(int lifeline) {
+    prctl(PR_SET_NAME, "halyard-guard");
+    setpgid(0, 0);  // out of reach of whatever is sent to the launcher's group
+    block_signals();
+    dup2(lifeline, STDIN_FILENO);
+    closefrom(STDOUT_FILENO);
+
+    const Fd launcher(STDIN_FILENO);
+    for (Time due = now(); take_gift(launcher); await_socket(launcher.get(), POLLIN, due))
+      if (now() >= due) due = enforce_leashes();
+    tree_.forget();
+    for (size_t slot = 0; slot < slots_.size(); ++slot) end(slot);
+    _exit(0);
+  }
+
+ private:
+  struct Held {
+    Fd member;
+    Fd reports;
+    Time finalized_at = kNever;  // when that report was first seen unread
+  };
+
+  // Returns whether the launcher is still there.
+  bool take_gift(const Fd& launcher) {
+    Gift gift;
+    Fd descriptor;
+    errno = 0;
+    if (!receive_packet(launcher, writable_bytes_of(gift), descriptor)) return errno == EAGAIN || errno == EINTR;
+    Held& held = held_[gift.slot];
+    (gift.kind == Gift::kMember ? held.member : held.reports) = std::move(descriptor);
+    return true;
+  }
+
+  // It takes two looks, so that a launcher which can run acts first. Returns the time for the next.
+  Time enforce_leashes() {
+    Time next = now() + kGuardsLongestSleep;
+    const std::set<size_t> seen_before = std::exchange(overdue_, {});
+    tree_.forget();
+    for (size_t slot = 0; slot < slots_.size(); ++slot) {
+      const Time earliest = slots_[slot].unwatched;
+      if (earliest == Time{}) break;  // no later slot has been used either
+      next = std::min(next, std::max(earliest, now() + kGuardsSecondLook));
+      if (!is_overdue(slot)) continue;
+      if (!seen_before.contains(slot)) {
+        overdue_.insert(slot);
+        continue;
+      }
+      end(slot);
+      slots_[slot].unwatched = kNever;
+    }
+    return next;
+  }
+
+  bool is_overdue(size_t slot) {
+    Held& held = held_[slot];
+    if (now() < slots_[slot].unwatched.load()) return held.finalized_at = kNever, false;
+    if (now() >= slots_[slot].watched.load()) return true;
+    const int from_the_first = 0;
+    if (setsockopt(held.reports.get(), SOL_SOCKET, SO_PEEK_OFF, &from_the_first, sizeof from_the_first) != 0)
+      return false;
+    for (Report report; recv(held.reports.get(), &report, sizeof report, MSG_PEEK | MSG_DONTWAIT) > 0;) {
+      using enum Report::Kind;
+      if (report.tells_of_failure()) return true;
+      if (report.kind == kFinalized || report.kind == kExiting) held.finalized_at = std::min(held.finalized_at, now());
+    }
+    return now() - kUnleasedAfterFinalize >= held.finalized_at;
+  }
+
+  void end(size_t slot) {
+    if (const pid_t group = slots_[slot].group; group > 0) tree_.signal({group, slots_[slot].control}, SIGKILL);
+    if (const auto held = held_.find(slot); held != held_.end() && held->second.member)
+      syscall(SYS_pidfd_send_signal, held->second.member.get(), SIGKILL, nullptr, 0);
+  }
+
+  std::span<Slot> slots_;
+  std::map<size_t, Held> held_;
+  std::set<size_t> overdue_;
+  ProcessTree tree_;
+};
+
 OrphanKiller::OrphanKiller(size_t slots)
-    : shared_(make_memory_file("halyard-guard", slots * sizeof(pid_t)), Mapping::Access::kReadWrite) {
+    : shared_(make_memory_file("halyard-guard", slots * sizeof(Slot)), Mapping::Access::kReadWrite) {
   SocketPair lifeline(SOCK_SEQPACKET);
+  Guard guard(this->slots());
   pid_ = fork();
   if (pid_ < 0) fail_errno("start a process");
   lifeline_ = std::move(lifeline.ours);
-  if (pid_ == 0) wait_and_kill(lifeline.theirs.get());
+  if (pid_ == 0) guard.run(lifeline.theirs.get());
 }
 
 OrphanKiller::~OrphanKiller() {
@@ -30,37 +118,23 @@ OrphanKiller::~OrphanKiller() {
   waitpid(pid_, nullptr, 0);
 }
 
-void OrphanKiller::set_member(size_t slot, const Fd& pidfd) const {
-  const Time deadline = now() + 1s;  // the killer may have been stopped
-  while (!send_packet(lifeline_, bytes_of(slot), &pidfd) && errno == EAGAIN &&
-         await_socket(lifeline_.get(), POLLOUT, deadline))
-    continue;
+void OrphanKiller::set(size_t slot, const Family& family) {
+  set_leash(slot, {});
+  slots()[slot].control = family.control;
+  slots()[slot].group = family.group;
 }
 
-void OrphanKiller::wait_and_kill(int lifeline) const {
-  prctl(PR_SET_NAME, "halyard-guard");
-  setpgid(0, 0);  // out of reach of whatever is sent to the launcher's group
-  block_signals();
-  dup2(lifeline, STDIN_FILENO);
-  closefrom(STDOUT_FILENO);
+void OrphanKiller::set_leash(size_t slot, const Leash& leash) {
+  HALYARD_ASSERT(slot < slots().size() && leash.unwatched <= leash.watched);
+  slots()[slot].watched = leash.watched;
+  slots()[slot].unwatched = leash.unwatched;
+}
 
-  const Fd launcher(STDIN_FILENO);
-  std::vector<Fd> members(groups().size());
-  for (;;) {
-    await_socket(launcher.get(), POLLIN, kNever);
-    size_t slot = 0;
-    Fd member;
-    errno = 0;
-    if (receive_packet(launcher, writable_bytes_of(slot), member))
-      members.at(slot) = std::move(member);
-    else if (errno != EAGAIN && errno != EINTR)
-      break;
-  }
-  for (const Fd& member : members)
-    if (member) syscall(SYS_pidfd_send_signal, member.get(), SIGKILL, nullptr, 0);
-  for (const pid_t group : groups())
-    if (group > 0) kill(-group, SIGKILL);
-  _exit(0);
+void OrphanKiller::send(const Gift& gift, const Fd& descriptor) const {
+  const Time deadline = now() + 1s;  // the killer may have been stopped
+  while (!send_packet(lifeline_, bytes_of(gift), &descriptor) && errno == EAGAIN &&
+         await_socket(lifeline_.get(), POLLOUT, deadline))
+    continue;
 }
 
 }  // namespace halyard::launcher

@@ -1,32 +1,51 @@
-// A small process that kills the ranks' process groups when the launcher dies, however it dies. The kernel would kill
-// the ranks themselves, but not the children of a rank that is a script.
+// A small process that kills the ranks when the launcher cannot: when it has died, however it died, or when it does not
+// run as its lease ends. At a death the kernel would kill the ranks themselves, but not the children of a script.
 #pragma once
 
-#include <sys/types.h>
-
+#include <atomic>
 #include <span>
 
-#include "base/assert.h"
 #include "base/handles.h"
+#include "launcher/process/family.h"
 
 namespace halyard::launcher {
+
+// How long a rank may live if its launcher does no more.
+struct Leash {
+  Time watched = kNever;    // while its own detector would notice a failure
+  Time unwatched = kNever;  // once it has reported that this is over; never the later of the two
+};
 
 class OrphanKiller {
  public:
   explicit OrphanKiller(size_t slots);
   ~OrphanKiller();
 
-  // `group` is zero for none.
-  void set(size_t slot, pid_t group) {
-    HALYARD_ASSERT(slot < groups().size());
-    groups()[slot] = group;
-  }
+  // An empty family frees the slot.
+  void set(size_t slot, const Family& family);
+  void set_leash(size_t slot, const Leash& leash);
   // The process that joins the job from inside a wrapper, which may have put it in another group.
-  void set_member(size_t slot, const Fd& pidfd) const;
+  void set_member(size_t slot, const Fd& pidfd) const { send({slot, Gift::kMember}, pidfd); }
+  // The launcher's end of the socket on which the rank reports.
+  void set_reports(size_t slot, const Fd& control) const { send({slot, Gift::kReports}, control); }
 
  private:
-  std::span<pid_t> groups() const { return {reinterpret_cast<pid_t*>(shared_.data()), shared_.size() / sizeof(pid_t)}; }
-  [[noreturn]] void wait_and_kill(int lifeline) const;
+  struct Slot {
+    std::atomic<pid_t> group;
+    std::atomic<ino_t> control;
+    std::atomic<Time> watched;
+    std::atomic<Time> unwatched;
+  };
+  struct Gift {
+    enum Kind : size_t { kMember, kReports };
+
+    size_t slot = 0;
+    Kind kind = kMember;
+  };
+  class Guard;
+
+  std::span<Slot> slots() const { return {reinterpret_cast<Slot*>(shared_.data()), shared_.size() / sizeof(Slot)}; }
+  void send(const Gift& gift, const Fd& descriptor) const;
 
   Mapping shared_;
   Fd lifeline_;

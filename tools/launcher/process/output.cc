@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "bootstrap/lone_ranks.h"
 
 namespace halyard::launcher {
 namespace {
@@ -24,7 +25,7 @@ Output::Output(Loop& loop, const LaunchHooks& hooks, const JobOptions& options)
 
 void Output::open(Key key, Fd pipe, std::optional<uint32_t> task) {
   Source& source = sources_[key];
-  source.author = {key.rank, task};
+  source.author = {key.rank, task, key.pid};
   source.pipe = std::move(pipe);
   source.watch.emplace(pipes_, source.pipe.get(), [this, key] {
     if (!full()) read(key);
@@ -80,6 +81,7 @@ size_t Output::read(Key key) {
 
 void Output::finish(Key key) {
   const auto source = sources_.extract(key);
+  if (LoneRanks::is_noted_on(source.mapped().pipe)) lone_ranks_.insert(key.pid);
   forward(source.mapped().author, key.stream, source.mapped().unfinished);
 }
 
@@ -99,7 +101,7 @@ std::string Output::tag_of(const Author& author) const {
                     : fmt::format("[task {}] ", *author.task);
 }
 
-// A missing newline is supplied only when another's line would run on, so one rank's bytes pass through unchanged.
+// A missing newline is supplied only when another's line would run on, so one process's bytes pass unchanged.
 void Output::write(const Author& author, Stream stream, std::string_view text) {
   const auto queue = [&](std::string_view piece) {
     bytes_queued_ += piece.size();

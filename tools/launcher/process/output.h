@@ -1,6 +1,7 @@
 // Forwards the ranks' output by whole lines. A slow reader slows the ranks that print, but never the launcher.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "launcher/core/job_options.h"
@@ -26,6 +27,8 @@ class Output {
   void open(Key key, Fd pipe, std::optional<uint32_t> task);
   // Forwards what is left in the pipes of a rank that has exited.
   void close(Rank rank, pid_t pid);
+  // As LoneRanks::take, after that.
+  bool take_lone_rank(pid_t pid) { return lone_ranks_.erase(pid) > 0; }
   // A line from the launcher itself. It goes into the event log too.
   void say(std::string_view text);
   // The same with no prefix, and only to the standard error.
@@ -40,11 +43,13 @@ class Output {
   int error() { return writer_.error(); }
   // Any other error in words, or else nothing.
   std::string loss();
+  bool has_lost_since(uint64_t bytes_queued) { return writer_.lost_until() > bytes_queued; }
 
  private:
   struct Author {
     Rank rank = kNoRank;
     std::optional<uint32_t> task;
+    pid_t pid = 0;
 
     bool operator==(const Author&) const = default;
   };
@@ -72,6 +77,7 @@ class Output {
   Timer pause_;
   uint64_t bytes_queued_ = 0;
   std::map<Key, Source> sources_;
+  std::set<pid_t> lone_ranks_;
   std::map<Stream, Author> mid_line_;  // whose line each stream has been left in the middle of
 };
 

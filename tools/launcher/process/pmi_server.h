@@ -41,6 +41,8 @@ class PmiServer {
   enum class Use { kNone, kFinalized, kUnfinished };  // of two, the later counts
   // Reads the last requests of a rank that has exited, and says how far it got with PMI.
   Use close(Rank rank);
+  // It counts all that the rank has sent so far, so nothing that it asks for after an abort overtakes that.
+  bool has_aborted(Rank rank);
 
   bool is_used() const {
     return std::ranges::any_of(clients_, [](const auto& each) { return each.second.use == Use::kUnfinished; });
@@ -53,6 +55,8 @@ class PmiServer {
     Fd socket;
     std::optional<FdWatch> watch;
     std::string received;
+    pid_t sender = 0;  // of the latest bytes
+    bool has_aborted = false;
     Use use = Use::kNone;
   };
 

@@ -1,6 +1,7 @@
 #include "launcher/process/rank_process.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -10,6 +11,7 @@
 #include <map>
 
 #include "base/proc.h"
+#include "bootstrap/sources.h"
 #include "launcher/core/descriptors.h"
 #include "launcher/process/exit_status.h"
 #include "launcher/process/thresholds.h"
@@ -27,10 +29,12 @@ std::map<pid_t, Duration> core_waits_of(pid_t process) {
 
 }  // namespace
 
-RankProcess::RankProcess(Loop& loop, Rank rank, pid_t pid, Fd control, Listener& listener, ExitHandler on_exit)
+RankProcess::RankProcess(Loop& loop, ProcessTree& tree, Rank rank, const Family& family, Fd control, Listener& listener,
+                         ExitHandler on_exit)
     : loop_(loop),
+      tree_(tree),
       rank_(rank),
-      pid_(pid),
+      family_(family),
       listener_(listener),
       on_exit_(std::move(on_exit)),
       control_(std::move(control)) {
@@ -74,14 +78,14 @@ void RankProcess::note(const Report& report) {
       stage_ = Stage::kOutside;
       rejoin_ = Rejoin::kNever;
       finalized_pid_ = member_pid_;
-      return wrapped_.reset();
+      return;
     case Report::Kind::kRejoining:
       stage_ = Stage::kOutside;
       rejoin_ = Rejoin::kBetween;
       keeps_checkpoints_ = false;
       return;
     case Report::Kind::kExiting:
-      member_called_exit_ = true;
+      member_exit_status_ = report.exit_status;
       if (wrapped_) wrapped_->exit_status = report.exit_status;
       return;
     case Report::Kind::kHeldUp:
@@ -99,9 +103,16 @@ void RankProcess::note(const Report& report) {
 }
 
 void RankProcess::note_start(pid_t member) {
-  if (wrapped_ && wrapped_->pid != member) conclude_wrapped_member();  // the wrapper has gone on to another program
-  if (member != pid_) wrapped_ = {member, std::nullopt};
-  if (std::exchange(member_pid_, member) != member) is_resilient_ = member_called_exit_ = false;
+  if (wrapped_ && wrapped_->pid != member) {  // the wrapper has gone on to another program
+    ask_kernel_about_member();
+    const bool runs_on = member_has_finalized() && member_ && !await_socket(member_.get(), POLLIN, now());
+    runs_on ? wrapped_.reset() : conclude_wrapped_member();
+  }
+  if (member != pid_) wrapped_ = {.pid = member};
+  if (std::exchange(member_pid_, member) != member) {
+    is_resilient_ = false;
+    member_exit_status_.reset();
+  }
   reached_init_ = true;
   will_rejoin_ = false;
 }
@@ -122,8 +133,17 @@ void RankProcess::refuse(const Error& error) {
 
 // A member that the launcher has killed did not fail by itself.
 void RankProcess::conclude_wrapped_member() {
-  if (wrapped_ && wrapped_->exit_status != 0 && !member_failure_ && !killed_) member_failure_ = {wrapped_->exit_status};
+  if (!wrapped_) return;
+  std::optional<int> status = wrapped_->exit_status;
+  if (const std::optional<int> known = wrapped_->wait_status)
+    status = WIFEXITED(*known) ? std::optional(WEXITSTATUS(*known)) : std::nullopt;
+  if (status != 0 && !member_failure_ && !killed_) member_failure_ = {status, member_has_finalized()};
   wrapped_.reset();
+}
+
+// One that calls _exit does not say so, and one that has called exit may yet be killed while it flushes its files.
+void RankProcess::ask_kernel_about_member() {
+  if (member_ && wrapped_ && wrapped_->pid == watched_pid_) wrapped_->wait_status = wait_status_of(member_);
 }
 
 // Where descriptors are short the member goes unwatched. It still dies with its process group.
@@ -137,9 +157,8 @@ void RankProcess::adopt(const Fd& member) {
 
 void RankProcess::member_exited() {
   member_exit_.reset();
-  const pid_t exited_with_0 = member_ && has_exited_with_0(member_) ? watched_pid_ : 0;
+  ask_kernel_about_member();
   member_ = {};
-  if (wrapped_ && wrapped_->pid == exited_with_0) wrapped_->exit_status = 0;  // one that calls _exit does not say so
   read_reports();
   // The wrapper may have started another, which says so some time before it can be watched.
   if (member_ || (member_pid_ != watched_pid_ && !wait_status_)) return;
@@ -148,7 +167,7 @@ void RankProcess::member_exited() {
   stage_ = Stage::kOutside;
   rejoin_ = Rejoin::kNever;
   if (!wait_status_) return;
-  signal(SIGKILL);                       // whatever a member that outlived its wrapper has left behind
+  kill_leftovers(*wait_status_);
   const ExitHandler on_exit = on_exit_;  // a copy, since it may destroy this object
   on_exit(*this, *wait_status_);
 }
@@ -184,18 +203,35 @@ void RankProcess::exited(int wait_status) {
     wrapper_deadline_.set(kForSignalToLauncher, [this] {
       if (!expects_sigterm_) signal(SIGKILL);
     });
-  } else {
-    signal(SIGKILL);  // whatever it left behind
-    has_group_ = false;
+  } else if (!member_ || !was_asked_to_end_) {  // or else the member has its grace, as it would with no wrapper
+    kill_leftovers(wait_status);
   }
   wait_status_ = wait_status;
   if (!member_) member_exited();
 }
 
-void RankProcess::signal(int number) const {
-  if (has_group_) ::kill(-pid_, number);
-  // The member may have left the group. If it has not, it must not get a signal that it can count twice.
-  if (member_ && number == SIGKILL) syscall(SYS_pidfd_send_signal, member_.get(), SIGKILL, nullptr, 0);
+// A rank that ends of its own accord may mean to leave a daemon in another group. A script that fails does not.
+void RankProcess::kill_leftovers(int wait_status) {
+  if (family_.group == 0) return;
+  const bool is_own_accord = wait_status == 0 || (WIFEXITED(wait_status) && reached_init_ && member_pid_ == pid_);
+  if (is_own_accord && !member_ && !member_failure_)
+    ::kill(-family_.group, SIGKILL);
+  else
+    signal(SIGKILL);
+  family_.group = 0;
+}
+
+void RankProcess::signal(int number) {
+  if (number == SIGKILL || number == SIGSTOP || number == SIGCONT) {
+    tree_.signal(family_, number);
+    if (member_) syscall(SYS_pidfd_send_signal, member_.get(), number, nullptr, 0);
+    return;
+  }
+  was_asked_to_end_ |= number != 0 && number != SIGUSR1 && number != SIGUSR2;
+  if (family_.group != 0) ::kill(-family_.group, number);
+  const pid_t member = member_ ? pid_of(member_) : 0;
+  const pid_t group = member > 0 ? getpgid(member) : 0;
+  if (group > 1 && group != pid_ && group != getpgrp()) ::kill(-group, number);
 }
 
 void RankProcess::check_for_core_dump() {

@@ -8,6 +8,7 @@
 
 #include "bootstrap/control.h"
 #include "launcher/core/loop.h"
+#include "launcher/process/family.h"
 
 namespace halyard::launcher {
 
@@ -39,16 +40,23 @@ class RankProcess {
     kBetween,   // it has left that, and belongs to none
     kEntering,  // it is a rank of the next, and has yet to be welcomed
   };
-  // How a member inside a wrapper ended, if that was neither after finalizing nor with status 0.
+  // How a member inside a wrapper ended, if that was not with status 0.
   struct MemberFailure {
     std::optional<int> exit_status;  // empty if it never called exit, as when a signal killed it
+    bool had_finalized = false;
+
+    // A restart would only repeat work that was finished, and end in the same way.
+    bool is_final() const { return had_finalized && exit_status; }
   };
 
-  RankProcess(Loop& loop, Rank rank, pid_t pid, Fd control, Listener& listener, ExitHandler on_exit);
+  RankProcess(Loop& loop, ProcessTree& tree, Rank rank, const Family& family, Fd control, Listener& listener,
+              ExitHandler on_exit);
 
   Rank rank() const { return rank_; }
   pid_t pid() const { return pid_; }
   pid_t member_pid() const { return member_pid_; }  // of the latest member, or else of the child
+  const Family& family() const { return family_; }
+  const Fd& control() const { return control_; }
 
   Stage stage() const { return stage_; }
   Rejoin rejoin() const { return rejoin_; }
@@ -58,7 +66,9 @@ class RankProcess {
   void welcome(const Welcome& welcome, const Fd& table, const Fd& page);
   void refuse(const Error& error);
 
-  void signal(int number) const;
+  // One that cannot be caught goes to all that the rank has started, and any other to the groups of the child and the
+  // member.
+  void signal(int number);
   // A process that is dumping core is left to finish.
   void kill();
   // Leaves it a moment to see the error that it is getting, and to say so.
@@ -92,15 +102,17 @@ class RankProcess {
   uint64_t held_up_by() const { return held_up_by_; }
   // The latest job that it was welcomed to has ended well.
   bool has_finalized() const { return finalized_pid_ != 0; }
-  bool begins_second_job() const { return stage_ == Stage::kWaiting && finalized_pid_ == member_pid_; }
-  bool member_called_exit() const { return member_called_exit_; }  // which only one inside a wrapper says
+  bool member_has_finalized() const { return finalized_pid_ == member_pid_; }  // and no other has begun since
+  bool begins_second_job() const { return stage_ == Stage::kWaiting && member_has_finalized(); }
+  std::optional<int> member_exit_status() const { return member_exit_status_; }  // if it has called exit
   const std::optional<MemberFailure>& member_failure() const { return member_failure_; }
 
  private:
-  // A member that is not the launcher's child, and has not finalized.
+  // A member that is not the launcher's child.
   struct WrappedMember {
     pid_t pid;
-    std::optional<int> exit_status;
+    std::optional<int> exit_status{};  // by its own word
+    std::optional<int> wait_status{};  // by the kernel's
   };
 
   void read_reports();
@@ -108,12 +120,16 @@ class RankProcess {
   void note_start(pid_t member);
   void conclude_wrapped_member();
   void adopt(const Fd& member);
+  void ask_kernel_about_member();
   void member_exited();
+  void kill_leftovers(int wait_status);
   void poll_for_stop(Duration limit, bool was_stopped);
 
   Loop& loop_;
+  ProcessTree& tree_;
   Rank rank_;
-  pid_t pid_;
+  Family family_;
+  pid_t pid_ = family_.group;
   pid_t member_pid_ = pid_;
   Listener& listener_;
   ExitHandler on_exit_;
@@ -125,7 +141,6 @@ class RankProcess {
   std::optional<WrappedMember> wrapped_;
   std::optional<MemberFailure> member_failure_;
   std::optional<int> wait_status_;
-  bool has_group_ = true;  // or else its id may be another's by now
 
   Timer killer_{loop_};
   Timer deadline_timer_{loop_};
@@ -135,6 +150,7 @@ class RankProcess {
   Time deadline_ = kNever;
   bool killed_ = false;
   bool expects_sigterm_ = false;
+  bool was_asked_to_end_ = false;
   int core_signal_ = 0;
   Time dump_seen_at_{};  // or, until then, when it was last looked for
 
@@ -149,7 +165,7 @@ class RankProcess {
   bool is_resilient_ = false;
   bool will_rejoin_ = false;
   bool keeps_checkpoints_ = false;
-  bool member_called_exit_ = false;
+  std::optional<int> member_exit_status_;
 };
 
 }  // namespace halyard::launcher

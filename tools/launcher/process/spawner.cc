@@ -9,10 +9,12 @@
 
 #include "base/text.h"
 #include "bootstrap/control.h"
+#include "bootstrap/lone_ranks.h"
 #include "launcher/core/descriptors.h"
 #include "launcher/core/pipes.h"
 #include "launcher/process/binding.h"
 #include "launcher/process/exec.h"
+#include "path/sockets.h"
 
 namespace halyard::launcher {
 namespace {
@@ -42,6 +44,7 @@ struct ChildResources {
         variables{fmt::format("HALYARD_RANK={}", rank), fmt::format("HALYARD_LAUNCHER_FD={}", control.theirs.get()),
                   fmt::format("PMI_RANK={}", rank), fmt::format("PMI_FD={}", pmi.theirs.get())},
         environment(pointers_to(common)) {
+    set_option(pmi.ours, SOL_SOCKET, SO_PASSCRED, 1);
     if (task) variables.push_back(fmt::format("HALYARD_TASK={}", task->number));
     if (port != 0) variables.push_back(fmt::format("HALYARD_RESERVED_PORT={}", port));
     std::ranges::copy(pmix.variables(rank), std::back_inserter(variables));
@@ -103,7 +106,7 @@ Spawner::Spawner(const JobOptions& options, const Settings& settings, std::vecto
       environment_.emplace_back(variable);
   }
   set_variable("HALYARD_SECRET", settings.secret);
-  if (has_several_ranks_) set_mpi_variables(*this);
+  if (options.serves_pmix()) set_mpi_variables(*this);
   if (options.tasks > 0) set_variable("HALYARD_TASKS", std::to_string(options.tasks));
   set_variable("PMI_SIZE", std::to_string(options.world_ranks()));
 }
@@ -141,8 +144,14 @@ std::vector<Spawned> Spawner::spawn(std::span<const Rank> ranks, int input, cons
     const uint16_t port = reserved_.contains(rank) ? reserved_[rank].port : 0;
     const ChildResources& its = resources.emplace_back(rank, terminals_, environment_, task, pmix, port);
     const Rank seat = task ? task->slots.at(rank) : rank;
-    if (has_several_ranks_) name_control_socket(its.control.ours);
-    spawned.push_back({rank, 0, keep(its.out.read), keep(its.error.read), keep(its.control.ours), keep(its.pmi.ours)});
+    if (has_several_ranks_) {
+      name_control_socket(its.control.ours);
+      for (const Pipe* stream : {&its.out, &its.error}) LoneRanks::mark_stream(stream->read);
+    }
+    struct stat control {};
+    fstat(its.control.theirs.get(), &control);
+    spawned.push_back({rank, 0, keep(its.out.read), keep(its.error.read), keep(its.control.ours), keep(its.pmi.ours),
+                       control.st_ino});
     ExecRequest& request = requests.emplace_back(ExecRequest{
         .program = program_.c_str(),
         .arguments = arguments.data(),

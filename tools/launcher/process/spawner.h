@@ -26,7 +26,8 @@ struct Spawned {
   Fd error;
   Fd control;
   Fd pmi;
-  std::string failure;  // why there is no process, if there is none
+  ino_t its_control = 0;  // as in Family
+  std::string failure;    // why there is no process, if there is none
 };
 
 class Spawner {

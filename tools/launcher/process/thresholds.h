@@ -55,6 +55,9 @@ constexpr Duration kMostWaitForEnding = 5s;
 constexpr Duration kDeadlineCheck = 250ms;
 // Ranks that were watched until they finalized may run this long without a lease, which a full link may have starved.
 constexpr Duration kUnleasedAfterFinalize = 3s;
+// The guard looks at the lease more often than the shortest lasts, and leaves the launcher so long to act on its end.
+constexpr Duration kGuardsLongestSleep = 2s;
+constexpr Duration kGuardsSecondLook = 250ms;
 // A launcher that has left keeps its connections for so many versions of the record.
 constexpr uint64_t kVersionsBeforeForgetting = 8;
 // How long a launcher goes on once half of the keepers have exited. Its list of them may be out of date.

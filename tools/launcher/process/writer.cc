@@ -54,7 +54,13 @@ int Writer::error() {
   return state_->error;
 }
 
+uint64_t Writer::lost_until() {
+  const std::lock_guard lock(state_->mutex);
+  return state_->lost_until;
+}
+
 void Writer::run(State& state) {
+  uint64_t taken = 0;
   std::unique_lock lock(state.mutex);
   while (true) {
     state.changed.wait(lock, [&] { return state.closing || !state.queue.empty(); });
@@ -65,7 +71,10 @@ void Writer::run(State& state) {
     const int error = write_all(static_cast<int>(stream), text);
     lock.lock();
     state.queued_bytes -= text.size();
-    if (error != 0) state.error = error;
+    taken += text.size();
+    if (error == 0) continue;
+    state.error = error;
+    state.lost_until = taken;
   }
 }
 

@@ -19,7 +19,8 @@ class Writer {
 
   void write(Stream stream, std::string_view text);
   size_t backlog();
-  int error();  // the errno of the latest write that failed
+  int error();            // the errno of the latest write that failed
+  uint64_t lost_until();  // how many bytes had been given, up to the end of that write
 
  private:
   // The thread shares it, since one that is stuck in a write is left behind.
@@ -30,6 +31,7 @@ class Writer {
     size_t queued_bytes = 0;
     bool closing = false;
     int error = 0;
+    uint64_t lost_until = 0;
   };
 
   static void run(State& state);

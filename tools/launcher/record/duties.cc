@@ -28,8 +28,8 @@ Duties::Order Duties::advance(const Record& record, const World* world, const Fa
     state_ = State::kEnding;
     return Order::kEnd;
   }
-  const bool may_outlive_lease =
-      (facts.watched || facts.has_just_finalized) && !(record.has_tasks() && facts.is_long_unleased);
+  const bool may_outlive_lease = facts.notices_silence && (facts.watched || facts.has_just_finalized) &&
+                                 !(record.has_tasks() && facts.is_long_unleased);
   // Once the job has ended, no incarnation can follow that these processes might disturb.
   const bool needs_lease = record.outlives_failures() && !record.ending && facts.has_processes &&
                            (state_ == State::kEnding || (state_ == State::kRunning && !may_outlive_lease));

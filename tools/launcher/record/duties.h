@@ -26,6 +26,7 @@ class Duties {
     bool is_long_unleased = false;    // for kWatchedBeyondLease
     bool has_processes = false;       // or is about to have, of the incarnation that was last started
     bool watched = false;             // as in WorldReport
+    bool notices_silence = true;      // their detector does, unless HALYARD_FAILURE_TIMEOUT is off
     bool has_just_finalized = false;  // they were watched until then, and that is less than a lease ago
     bool congested = false;
     bool waits_in_init = false;

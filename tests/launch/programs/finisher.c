@@ -1,0 +1,66 @@
+/* A rank that matters at its end.
+ *
+ *   finisher exit N        exits with N after halyard_finalize; `_exit N` skips the exit handlers
+ *   finisher die FILE      is killed after halyard_finalize, if it is the first to make the folder FILE
+ *   finisher write FILE    rank 0 appends its incarnation to FILE after halyard_finalize, in the first one for ever
+ *   finisher late FILE     the same, but finalizes only once FILE exists
+ *   finisher save          at SIGTERM takes a second to save
+ *   finisher abort FILE    steps until FILE exists, and aborts the job at any error
+ */
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "halyard.h"
+
+static volatile sig_atomic_t told;
+
+static void note(int signal) { told = signal; }
+
+static void append(const char* path, uint32_t incarnation) {
+  do {
+    FILE* file = fopen(path, "a");
+    if (!file) exit(1);
+    fprintf(file, "%u", incarnation);
+    fclose(file);
+    usleep(20000);
+  } while (incarnation == 0);
+}
+
+static void step_or_abort(const char* stop_file) {
+  for (int64_t stop = 0; !stop; usleep(2000)) {
+    const int64_t mine = access(stop_file, F_OK) == 0;
+    if (halyard_allreduce(HALYARD_WORLD, &mine, &stop, 1, HALYARD_INT64, HALYARD_SUM) != HALYARD_OK)
+      exit(halyard_abort(9) == HALYARD_OK ? 9 : 1);
+  }
+}
+
+int main(int argc, char** argv) {
+  const char* mode = argv[1];
+  const char* argument = argv[argc - 1];
+  int rank = 0;
+  uint32_t incarnation = 0;
+  if (strcmp(mode, "save") == 0) signal(SIGTERM, note);
+  if (halyard_init(NULL) || halyard_rank(&rank) || halyard_incarnation(&incarnation) || halyard_barrier(HALYARD_WORLD))
+    return 9;
+  printf("rank %d is stepping as %d\n", rank, (int)getpid());
+  if (strcmp(mode, "save") == 0) {
+    while (!told) usleep(1000);
+    for (int part = 0; part < 10; ++part) usleep(100000);
+    puts("saved");
+    return 0;
+  }
+  if (strcmp(mode, "abort") == 0) step_or_abort(argument);
+  const int is_late = strcmp(mode, "late") == 0;
+  while (is_late && access(argument, F_OK) != 0) usleep(1000);
+  if (halyard_finalize()) return 9;
+
+  if (strcmp(mode, "exit") == 0) return atoi(argument);
+  if (strcmp(mode, "_exit") == 0) _exit(atoi(argument));
+  if (strcmp(mode, "die") == 0 && mkdir(argument, 0700) == 0) raise(SIGKILL);
+  if ((strcmp(mode, "write") == 0 || is_late) && rank == 0) append(argument, incarnation);
+  return 0;
+}

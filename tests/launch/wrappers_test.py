@@ -1,0 +1,144 @@
+"""The launcher follows the process that joined to its exit, and reaches all that a rank has started."""
+import os
+import platform
+import re
+import signal
+import subprocess
+import sys
+import time
+import unittest
+
+from endings_test import RESTARTS, EndingsTest
+from launching import MEMBER, PROGRAMS, until
+
+FINISHER = PROGRAMS / "launch_finisher"
+HIDING = '"$@" | cat', '"$@"; true', 'timeout 1h "$@"; true', 'setsid -w "$@"; true'
+OTHER_GROUPS = "timeout 1h", "setsid -w"
+KERNEL = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
+
+
+def inside(script: str, *command: object) -> list[object]:
+    return ["sh", "-c", script, "wrapper", *command]
+
+
+class AfterFinalize(EndingsTest):
+    def test_no_wrapper_hides_an_error(self) -> None:
+        for script in *HIDING, f'"$@"; {MEMBER}; true':
+            for options in [], RESTARTS:
+                job = self.run_job(2, *inside(script, FINISHER, "exit", 3), options=options)
+                self.expect(job, 3, "exited with status 3")
+                self.assertNotIn("restarting", job.err)
+
+    def test_nor_a_kill_which_restarts_the_job(self) -> None:
+        for number, script in enumerate(HIDING):
+            job = self.run_job(2, *inside(script, FINISHER, "die", self.folder / str(number)), options=RESTARTS)
+            self.expect(job, 0)
+            self.assertEqual(job.out.count("is stepping"), 4, job)
+
+    @unittest.skipIf(KERNEL < (6, 15), "the kernel keeps no status of a process that was reaped")
+    def test_underscore_exit_gives_its_status(self) -> None:
+        for script in HIDING[0], f'"$@"; {MEMBER}; true':
+            for status in 0, 3:
+                self.expect(self.run_job(2, *inside(script, FINISHER, "_exit", status)), status)
+
+    def test_a_kill_of_the_next_program_before_it_joins_restarts_the_job(self) -> None:
+        second = f"sh -c '! mkdir {self.stop_file} 2>/dev/null || kill -KILL $$'"
+        job = self.run_job(2, "sh", "-c", f"{MEMBER} && {second}; exit", options=RESTARTS)
+        self.expect(job, 0)
+        self.assertEqual(job.out.count("incarnation 1"), 2, job)
+
+
+class Families(EndingsTest):
+    def test_a_restart_ends_a_program_in_another_group_that_has_yet_to_join(self) -> None:
+        for wrapper in OTHER_GROUPS:
+            for victim in 0, 1:
+                job = self.run_job(2, "sh", "-c", f"echo shell $HALYARD_RANK $$; {wrapper} sh -c 'echo ready; sleep 1000'; exit", options=RESTARTS)
+                job.wait_for("ready", 2)
+                old = set(job.pids_of(0))
+                os.kill(int(re.findall(rf"shell {victim} (\d+)", job.out)[0]), signal.SIGKILL)
+                job.wait_for("ready", 4)
+                until(lambda: not old & set(job.pids_of(0)), "the old rank 0 to go", 20)
+                job.close()
+
+    def test_so_does_the_launchers_death(self) -> None:
+        for wrapper in OTHER_GROUPS:
+            job = self.run_job(2, "sh", "-c", f"{wrapper} sh -c 'echo ready; sleep 1000'; exit")
+            self.addCleanup(job.signal_all, signal.SIGKILL)
+            job.wait_for("ready", 2)
+            job.process.kill()
+            until(lambda: not job.descendants(), "the ranks to go", 20)
+
+    def test_a_wrapped_program_gets_sigterm_and_its_grace(self) -> None:
+        for wrapper in "", *OTHER_GROUPS:
+            job = self.run_job(2, "sh", "-c", f"{wrapper} {FINISHER} save; exit", GRACE="100s")
+            job.wait_for("is stepping", 2)
+            job.process.terminate()
+            self.expect(job, 143)
+            self.assertEqual(job.out.count("saved"), 2, job)
+
+    def test_ranks_that_run_alone_in_a_namespace_fail_the_job(self) -> None:
+        enter = ["unshare", "--pid", "--fork", "--mount-proc"]
+        if subprocess.run([*enter, "true"], stderr=subprocess.DEVNULL).returncode != 0:
+            self.skipTest("no namespaces")
+        wrapper = "import subprocess, sys; sys.exit(subprocess.call(sys.argv[1:], env={'PATH': '/usr/bin:/bin'}))"
+        self.expect(self.run_job(2, sys.executable, "-c", wrapper, *enter, MEMBER), 1, "ran as a job of one")
+        self.expect(self.run_job(2, sys.executable, "-c", wrapper, *enter, "true"), 0)
+
+    def test_a_new_process_does_not_go_on_with_the_old_ones_line(self) -> None:
+        job = self.run_job(1, "sh", "-c", f"mkdir {self.stop_file} 2>/dev/null && printf half && kill -KILL $$; echo whole", options=RESTARTS)
+        self.expect(job, 0)
+        self.assertEqual(job.out, "half\nwhole\n")
+
+
+class StoppedLauncher(EndingsTest):
+    def stop_host_0(self, mode: str) -> None:
+        result = self.folder / "result"
+        launchers = self.stepping(self.hosts(3, 3, FINISHER, mode, result, options=RESTARTS))
+        until(lambda: mode == "late" or result.exists(), "rank 0 to write")
+        launchers[0].process.send_signal(signal.SIGSTOP)
+        result.touch()
+        self.expect(launchers[1:], 0)
+        time.sleep(0.2)
+        self.assertRegex(result.read_text(), r"\A0+[1-9]+\Z", "two incarnations have written side by side")
+
+    def test_its_rank_that_had_finalized_is_gone_before_the_next_incarnation(self) -> None:
+        self.stop_host_0("write")
+
+    def test_so_is_one_that_finalizes_meanwhile(self) -> None:
+        self.stop_host_0("late")
+
+
+class Aborts(EndingsTest):
+    def test_one_that_follows_a_failure_does_not_end_the_job(self) -> None:
+        program = inside('"$@"; status=$?; sleep 0.4; exit $status', FINISHER, "abort", self.stop_file)
+        launchers = self.stepping(self.hosts(3, 3, *program, options=RESTARTS))
+        os.kill(int(launchers[2].out.split()[-1]), signal.SIGKILL)
+        self.stepping(launchers, 2)
+        self.stop_file.touch()
+        self.expect(launchers, 0)
+
+    def test_a_caller_that_waits_for_no_answer_is_stopped(self) -> None:
+        """As in MPICH 5. On several hosts the launcher believes such an abort only after 4 s."""
+        script = f'[ $HALYARD_RANK = 0 ] || {{ echo "cmd=abort exitcode=7" >&$PMI_FD; sleep 2; : >{self.stop_file}; }}; sleep 1000'
+        self.expect(self.hosts(2, 2, *inside('"$@"; exit', "bash", "-c", script), options=RESTARTS), 7, "rank 1 aborted")
+        self.assertFalse(self.stop_file.exists())
+
+
+class AbortsBesideMpi(EndingsTest):
+    def aborts(self, ranks: int, program: str) -> None:
+        job = self.run_job(ranks, PROGRAMS / program, self.stop_file, options=RESTARTS)
+        self.expect(job, 7, "aborted the job")
+        self.assertNotIn("restarting", job.err)
+        self.stop_file.rmdir()
+
+    def test_in_a_communicators_job(self) -> None:
+        for mpi in "ompi-c", "mpich":
+            self.aborts(3, f"launch_aborter_{mpi}")
+
+    def test_of_a_lone_rank(self) -> None:
+        """MPICH 4 tells no launcher of that, and simply exits."""
+        self.aborts(1, "launch_aborter_ompi-c")
+
+
+if __name__ == "__main__":
+    unittest.main()
