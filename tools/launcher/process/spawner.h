@@ -37,6 +37,7 @@ class Spawner {
   // Finds the program, and raises this process's limit on descriptors. The ranks get the old limit.
   Spawner(const JobOptions& options, const Settings& settings, std::vector<std::string> command);
 
+  const std::string& program() const { return program_; }  // as it was found
   void set_variable(std::string_view name, std::string_view value);
   // With --bind, shares the cores among these ranks, or slots. Any other rank may use them all.
   void bind_cores(RankRange ranks);
