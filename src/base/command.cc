@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "base/digest.h"
+#include "base/text.h"
 
 namespace halyard {
 namespace {
@@ -44,13 +45,16 @@ uint64_t digest_of_words(std::span<const std::string> words) {
   return all;
 }
 
-// As in "model.segy" or "--model=model.segy".
+// As in "model.segy", "--model=model.segy" or a shell's "./migrate fast".
 bool names_file_in(const std::filesystem::path& folder, const std::string& argument) {
   const auto is_there = [&](const std::filesystem::path& path) {
     std::error_code ignored;
     return !path.empty() && path.is_relative() && exists(folder / path, ignored);
   };
-  return is_there(argument) || is_there(argument.substr(argument.find('=') + 1));
+  const auto names_one = [&](std::string_view word) {
+    return is_there(word) || is_there(word.substr(word.find('=') + 1));
+  };
+  return names_one(argument) || std::ranges::any_of(split(argument, ' '), names_one);
 }
 
 std::string_view text_of_command(const CommandIdentity& command) {
@@ -87,10 +91,9 @@ std::optional<std::string> difference(const CommandIdentity& saved, const Comman
   };
   if (saved.program != own.program) return refusal("by another program", "");
   if (saved.is_described && own.is_described) return std::nullopt;
-  constexpr std::string_view kDescribe = "; a checkpoint object that has a description may change its arguments";
-  if (saved.arguments != own.arguments) return refusal("with other arguments", kDescribe);
+  if (saved.arguments != own.arguments) return refusal("with other arguments", kCureOfDescribing);
   if (saved.folder != own.folder && (saved.needs_folder || own.needs_folder))
-    return refusal("in another working directory, where its arguments name other files", kDescribe);
+    return refusal("in another working directory, where its arguments name other files", kCureOfDescribing);
   return std::nullopt;
 }
 

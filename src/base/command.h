@@ -30,6 +30,8 @@ struct CommandIdentity {
 // Nothing if `own` may go on from what `saved` has saved, as it may if either is unknown. Otherwise a text that
 // completes "the checkpoint ...". It names both commands and the cures, in under 800 characters.
 std::optional<std::string> difference(const CommandIdentity& saved, const CommandIdentity& own);
+// How that text ends if only the arguments differ. It is no cure for a survey, whose launcher sees no description.
+constexpr std::string_view kCureOfDescribing = "; a checkpoint object that has a description may change its arguments";
 
 // This process's executable, with every link resolved, and its arguments as they were when the library was loaded.
 std::string own_executable();

@@ -17,9 +17,12 @@ inspect::TaskProgress count_tasks(const Record& record) {
 
 TaskClerk::TaskClerk(const Host& host, const std::vector<std::string>& command) : host_(host) {
   board().secret_digest = digest(std::as_bytes(std::span(host.settings.secret)));
-  if (!host.options.checkpoint_dir.empty())
-    ledger_.emplace(host.options.checkpoint_dir, host.token,
-                    fmt::format("--ranks-per-task {} -- {:?}", host.options.ranks_per_task, fmt::join(command, " ")));
+  if (host.options.checkpoint_dir.empty()) return;
+  const std::string program = std::filesystem::weakly_canonical(command.at(0));
+  const store::TaskLedger::Survey survey{host.options.ranks_per_task, command,
+                                         CommandIdentity::of(program, std::span(command).subspan(1)),
+                                         host.settings.same_work};
+  ledger_.emplace(host.options.checkpoint_dir, host.token, survey);
 }
 
 record::TaskSet TaskClerk::done_earlier(const Record& record) const {

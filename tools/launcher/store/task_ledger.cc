@@ -10,9 +10,10 @@ namespace halyard::launcher::store {
 
 // A file is this, and then its digest.
 struct LedgerPage {
-  uint32_t format = 1;
+  uint32_t format = 2;
   std::string work;
   record::TaskSet done;
+  CommandIdentity command{};  // from format 2 on, it follows the fields; a reader ignores whatever comes after it
   HALYARD_FIELDS(format, work, done)
 };
 
@@ -22,9 +23,24 @@ constexpr std::string_view kLedgerPrefix = "done-tasks-";
 
 std::optional<LedgerPage> parse_page(ByteView bytes) {
   if (bytes.size() < sizeof(uint64_t)) return std::nullopt;
-  const ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
+  ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
   if (digest(body) != encoding::decode<uint64_t>(bytes.last(sizeof(uint64_t)))) return std::nullopt;
-  return encoding::decode<LedgerPage>(body);
+  auto page = encoding::taken<LedgerPage>(body);
+  if (page.format > 1) encoding::take(body, page.command);
+  return page;
+}
+
+std::string options_of(const TaskLedger::Survey& survey) {
+  return fmt::format("--ranks-per-task {} -- ", survey.ranks_per_task);
+}
+
+bool has_checkpoints(const std::filesystem::path& directory) {
+  namespace fs = std::filesystem;
+  std::error_code error;  // another launcher may be moving the files
+  for (fs::recursive_directory_iterator each(directory, fs::directory_options::skip_permission_denied, error), end;
+       !error && each != end; each.increment(error))
+    if (each->path().filename().native().find("step-") != std::string::npos) return true;
+  return static_cast<bool>(error);
 }
 
 }  // namespace
@@ -32,17 +48,31 @@ std::optional<LedgerPage> parse_page(ByteView bytes) {
 struct TaskLedger::State {
   std::filesystem::path directory;
   Token self = kNoToken;
+  Survey survey;
   LedgerPage page;
   std::vector<std::string> covered;  // the files that say no more than `page`
   uint64_t serial = 0;
 
   std::mutex mutex;  // for the rest
   std::condition_variable changed;
-  record::TaskSet wanted;
-  record::TaskSet written;  // or the write has failed
+  std::optional<record::TaskSet> wanted;
+  std::optional<record::TaskSet> written;  // or the write has failed
   record::TaskSet synced;
   std::vector<std::string> warnings;
   bool closing = false;
+
+  // Format 1 has only the words that were typed.
+  void require_same_survey(const LedgerPage& earlier) const {
+    const bool goes_by_words = !earlier.command.is_known() && !survey.is_same_work;
+    if (goes_by_words ? earlier.work != page.work : !earlier.work.starts_with(options_of(survey)))
+      fail(HALYARD_MISMATCH,
+           "{} records the tasks of another command; give each its own --checkpoint-dir, or empty it to start afresh. "
+           "That command was: {}",
+           directory.string(), earlier.work);
+    if (const auto words = difference(earlier.command, page.command); words && !survey.is_same_work)
+      fail(HALYARD_MISMATCH, "{} records the tasks of another command. It {}", directory.string(),
+           words->substr(0, words->rfind(kCureOfDescribing)));
+  }
 
   void read(const std::string& name) {
     const Fd file = archive::open_if_there(directory / name);
@@ -51,11 +81,8 @@ struct TaskLedger::State {
     if (!earlier)
       return warnings.push_back(
           fmt::format("{} is damaged, so any task that only it records will run again", (directory / name).string()));
-    if (earlier->work != page.work)
-      fail(HALYARD_MISMATCH,
-           "{} records the tasks of another command; give each its own --checkpoint-dir, or empty it to start afresh. "
-           "That command was: {}",
-           directory.string(), earlier->work);
+    // A command that has left nothing, as a mistyped one does, has no claim on the directory.
+    if (earlier->done != record::TaskSet() || has_checkpoints(directory)) require_same_survey(*earlier);
     page.done.add(earlier->done);
     covered.push_back(name);
   }
@@ -65,7 +92,8 @@ struct TaskLedger::State {
     const Folder folder = Folder::reach(directory);
     const std::string name = fmt::format("{}{:016x}-{}", kLedgerPrefix, self, ++serial);
     const std::string unfinished = name + std::string(kUnfinishedEnding);
-    const Bytes body = encoding::encode(page);
+    Bytes body = encoding::encode(page);
+    encoding::put(body, page.command);
     const uint64_t checksum = digest(body);
     archive::write_new_file(folder, unfinished, {body, bytes_of(checksum)});
     require_success(renameat(folder.get(), unfinished.c_str(), folder.get(), name.c_str()));
@@ -81,7 +109,7 @@ struct TaskLedger::State {
     for (std::string last_error;;) {
       changed.wait(lock, [&] { return closing || wanted != written; });
       if (closing) return;
-      const record::TaskSet taken = wanted;
+      const record::TaskSet taken = wanted.value_or(record::TaskSet());
       lock.unlock();
       page.done.add(taken);
       const std::string error = write_page();
@@ -95,11 +123,13 @@ struct TaskLedger::State {
   }
 };
 
-TaskLedger::TaskLedger(const std::filesystem::path& directory, Token self, const std::string& work)
+TaskLedger::TaskLedger(const std::filesystem::path& directory, Token self, const Survey& survey)
     : state_(std::make_shared<State>()) {
   state_->directory = std::filesystem::absolute(directory);
   state_->self = self;
-  state_->page.work = work;
+  state_->survey = survey;
+  state_->page.work = fmt::format("{}{:?}", options_of(survey), fmt::join(survey.words, " "));
+  state_->page.command = survey.command;
   try {
     for (const std::string& name : names_in(state_->directory))
       if (name.starts_with(kLedgerPrefix) && !name.ends_with(kUnfinishedEnding)) state_->read(name);

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <mutex>
 
+#include "base/command.h"
 #include "base/threads.h"
 #include "launcher/record/tasks.h"
 
@@ -13,12 +14,19 @@ namespace halyard::launcher::store {
 
 class TaskLedger {
  public:
-  // Reads what earlier launchers have written. Throws if any of it is for other `work`.
-  TaskLedger(const std::filesystem::path& directory, Token self, const std::string& work);
+  struct Survey {
+    int ranks_per_task = 0;
+    std::vector<std::string> words;  // as they were typed
+    CommandIdentity command;
+    bool is_same_work = false;  // as that of any command whose files it finds
+  };
+
+  // Reads what earlier launchers have written. Throws if any of it is for another survey.
+  TaskLedger(const std::filesystem::path& directory, Token self, const Survey& survey);
   ~TaskLedger();
 
   const record::TaskSet& found() const { return found_; }
-  // A thread writes it, with all that was found. One that fails is tried again with the next.
+  // A thread writes it, with all that was found, even if it is empty. One that fails is tried again with the next.
   void write(const record::TaskSet& done);
   bool is_writing() const;
   // What is safely on the disk.
