@@ -28,4 +28,11 @@ HALYARD_API int halyard_private_allreduce(halyard_group group, const void* mine,
 /* As halyard_quiet, but if that might wait for a peer, it does nothing and returns -1. */
 HALYARD_API int halyard_private_quiet_at_once(halyard_context context);
 
+/* As halyard_checkpoint_create, for an interpreter. The `count` words of `command` are its script, as found, and that
+ * script's arguments. */
+HALYARD_API halyard_status halyard_private_checkpoint_create(halyard_group group,
+                                                             const halyard_checkpoint_options* options,
+                                                             const char* const* command, size_t count,
+                                                             halyard_checkpoint* checkpoint);
+
 HALYARD_END

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "api/binding_calls.h"
 #include "api/boundary.h"
 #include "api/checks.h"
 #include "api/process.h"
@@ -48,7 +49,13 @@ CheckpointObject& object(halyard_checkpoint handle) {
   return object_of<CheckpointObject>(handle);
 }
 
-Options checked_options(const halyard_checkpoint_options* pointer, const Group& group) {
+CommandIdentity command_of(const char* program, std::span<const char* const> script) {
+  if (script.empty()) return CommandIdentity::of(program ? program : own_executable(), own_arguments());
+  return CommandIdentity::of(script[0], std::vector<std::string>(script.begin() + 1, script.end()));
+}
+
+Options checked_options(const halyard_checkpoint_options* pointer, const Group& group,
+                        std::span<const char* const> script) {
   if (pointer && pointer->size < sizeof *pointer)
     fail(HALYARD_INVALID_ARGUMENT, "set the options' size to sizeof(halyard_checkpoint_options)");
   const halyard_checkpoint_options given = pointer ? *pointer : halyard_checkpoint_options{};
@@ -67,7 +74,7 @@ Options checked_options(const halyard_checkpoint_options* pointer, const Group& 
       .name = given.name ? given.name : fmt::format("group-{}", group.members().rank_of(0)),
       .description = given.description ? given.description : "",
       .program = given.program ? given.program : program_invocation_short_name,
-      .command = CommandIdentity::of(given.program ? given.program : own_executable(), own_arguments()),
+      .command = command_of(given.program, script),
       .place = process().checkpoints().identities.place_here(group.agent().settings().task),
       .interval_steps = given.interval_steps,
       .time_between_failures = seconds > 0 ? std::optional(Duration(std::llround(seconds * 1e9))) : std::nullopt,
@@ -82,19 +89,29 @@ Options checked_options(const halyard_checkpoint_options* pointer, const Group& 
   return options;
 }
 
+void create_object(halyard_group handle, const halyard_checkpoint_options* options, std::span<const char* const> script,
+                   halyard_checkpoint* checkpoint) {
+  Process& self = process();
+  Group& group = self.group(handle);
+  halyard_checkpoint& result = required(checkpoint, "checkpoint");
+  NewHandle reserved;
+  const auto made =
+      std::make_shared<CheckpointObject>(self.checkpoints(), group, checked_options(options, group, script));
+  self.own_until_finalize(made, std::bind_front(&CheckpointObject::close, made.get()));
+  result = reserved.give_to<halyard_checkpoint>(*made, &group);
+}
+
 }  // namespace
 
 halyard_status halyard_checkpoint_create(halyard_group handle, const halyard_checkpoint_options* options,
                                          halyard_checkpoint* checkpoint) {
-  return guarded([&] {
-    Process& self = process();
-    Group& group = self.group(handle);
-    halyard_checkpoint& result = required(checkpoint, "checkpoint");
-    NewHandle reserved;
-    const auto made = std::make_shared<CheckpointObject>(self.checkpoints(), group, checked_options(options, group));
-    self.own_until_finalize(made, std::bind_front(&CheckpointObject::close, made.get()));
-    result = reserved.give_to<halyard_checkpoint>(*made, &group);
-  });
+  return guarded([&] { create_object(handle, options, {}, checkpoint); });
+}
+
+halyard_status halyard_private_checkpoint_create(halyard_group handle, const halyard_checkpoint_options* options,
+                                                 const char* const* command, size_t count,
+                                                 halyard_checkpoint* checkpoint) {
+  return guarded([&] { create_object(handle, options, {command, count}, checkpoint); });
 }
 
 halyard_status halyard_checkpoint_destroy(halyard_checkpoint checkpoint) {

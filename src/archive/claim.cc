@@ -21,10 +21,13 @@ constexpr std::string_view kClaim = "claim";
 // The processes of one holder share a lock on a byte of its own, so that a paused one does not shut out its successor.
 off_t byte_of(const Ticket& claim) { return static_cast<off_t>(1 + (claim.holder >> 2)); }
 
-uint64_t this_kernel() {
+// Two mounts of one store on one machine may each keep their own locks, and then have different devices.
+uint64_t keeper_of_locks(const Fd& lock) {
+  struct stat status {};
+  require_success(fstat(lock.get(), &status));
   std::string id;
   std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), id);
-  return id.empty() ? 0 : digest(std::as_bytes(std::span(id)));
+  return id.empty() ? 0 : mix(digest(std::as_bytes(std::span(id))), status.st_dev);
 }
 
 // Nothing if the claim has gone. Opening it makes NFS ask the server.
@@ -51,7 +54,7 @@ Claim::Claim(const std::filesystem::path& object, uint64_t holder, Incarnation i
   struct flock range {
     .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = byte_of(ticket_), .l_len = 1
   };
-  if (fcntl(lock_.get(), F_OFD_SETLK, &range) == 0) ticket_.kernel = this_kernel();
+  if (fcntl(lock_.get(), F_OFD_SETLK, &range) == 0) ticket_.kernel = keeper_of_locks(lock_);
   file_ = make_empty_file(folder_, name());
   try {
     toucher_->thread = start_thread("halyard-claim", [this, ended = toucher_->living.get_future().share()] {

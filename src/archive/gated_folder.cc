@@ -4,17 +4,19 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/digest.h"
+
 namespace halyard::archive {
 namespace {
 
-// The device on which the folder is, or would be made.
-dev_t nearest_device(std::filesystem::path folder) {
-  struct stat status {};
-  while (stat(folder.c_str(), &status) != 0) {
+// The mount on which the folder is, or would be made. A bind mount may have the same device as what lies under it.
+uint64_t nearest_mount(std::filesystem::path folder) {
+  struct statx status {};
+  while (statx(AT_FDCWD, folder.c_str(), 0, STATX_MNT_ID, &status) != 0) {
     if ((errno != ENOENT && errno != ENOTDIR) || !folder.has_relative_path()) require_success(-1);
     folder = folder.parent_path();
   }
-  return status.st_dev;
+  return mix(status.stx_dev_major, status.stx_dev_minor, status.stx_mnt_id);
 }
 
 }  // namespace
@@ -32,7 +34,7 @@ void GatedFolder::require_no_successor(std::span<const std::string> names) const
 void GatedFolder::enter(const Ticket& writer) {
   writer_ = writer;
   const Folder folder = Folder::make_own(path_);
-  device_ = nearest_device(path_);
+  mount_ = nearest_mount(path_);
   const auto remove_gate = [&](const Ticket& whose) {
     if (unlinkat(folder.get(), whose.name(kGate).c_str(), AT_REMOVEDIR) != 0 && errno != ENOENT) require_success(-1);
   };
@@ -53,11 +55,11 @@ void GatedFolder::enter(const Ticket& writer) {
 
 bool GatedFolder::has_gate() {
   if (struct stat status{}; stat((path_ / writer_.name(kGate)).c_str(), &status) == 0) {
-    device_ = status.st_dev;  // a file system that is mounted again may get another number
+    mount_ = nearest_mount(path_);  // a file system that is mounted again may get another number
     return true;
   }
   // Under a bare mount point the files would lie where no later job looks.
-  if (nearest_device(path_) != device_)
+  if (nearest_mount(path_) != mount_)
     throw std::system_error(ENODEV, std::generic_category(), "its file system has been unmounted");
   require_no_successor(list_privately(path_));
   return false;

@@ -42,7 +42,7 @@ class GatedFolder {
 
   std::filesystem::path path_;
   Ticket writer_;
-  dev_t device_ = 0;  // on which the folder was last seen
+  uint64_t mount_ = 0;  // on which the folder was last seen
 };
 
 }  // namespace halyard::archive

@@ -59,6 +59,9 @@ Bytes Manifest::encode() const {
     writer.put(owner.ranks.at(member));
     writer.put(parts[member]);
   }
+  writer.put(job);
+  writer.put(command);
+  writer.put(outer);
   return std::move(writer).seal(kManifestMagic, 1);
 }
 
@@ -76,6 +79,9 @@ std::optional<Manifest> Manifest::decode(ByteView bytes) {
     manifest.parts.push_back(values.get<PartSummary>());
   }
   if (values.has_overrun() || manifest.parts.empty()) return std::nullopt;
+  manifest.job = number();
+  manifest.command = values.get<CommandIdentity>();
+  manifest.outer = number();
   return manifest;
 }
 

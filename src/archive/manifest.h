@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/command.h"
 #include "base/ids.h"
 
 namespace halyard::archive {
@@ -53,6 +54,10 @@ struct Manifest {
   uint64_t first_run = 0;  // the run that began this work from its initial state
   Owner owner;
   std::vector<PartSummary> parts;  // by member
+  // Format 4 has added these at the end. What a manifest lacks there is read as zeros.
+  uint64_t job = 0;
+  CommandIdentity command{};
+  uint64_t outer = 0;  // a digest of the names and descriptions of the loops around the object, or 0
 
   Bytes encode() const;
   // Returns nothing if the bytes are torn, damaged or no manifest.

@@ -66,6 +66,7 @@ class SharedDirectory::Protocol {
  private:
   struct Start {
     uint64_t run = 0;
+    uint64_t member_folders = 0;
     std::array<char, 120> claim{};  // its name, which ends in a zero
   };
 
@@ -124,7 +125,8 @@ class SharedDirectory::Protocol {
   bool has_made_room_ = false;
   bool has_recut_ = false;
   uint64_t run_ = 0;
-  uint64_t first_run_ = 0;  // as in Manifest; the checkpoints of earlier runs are other work, and stay
+  size_t member_folders_ = 0;  // that earlier jobs have left
+  uint64_t first_run_ = 0;     // as in Manifest; the checkpoints of earlier runs are other work, and stay
   std::optional<CheckpointId> latest_;
   std::optional<CheckpointId> previous_;  // the one that the next save keeps beside its own
 
@@ -172,6 +174,7 @@ SharedDirectory::Protocol::Start SharedDirectory::Protocol::claim() {
   Folder::make_own(parts_.path().parent_path());  // before the claim, so that whoever sees that sees this too
 
   Start start{.run = highest_run(object()) + 1};
+  start.member_folders = names_in(parts_.path().parent_path()).size();
   try {
     const Claim& own = claim_.emplace(object(), holder_, options_.incarnation);
     own.name().copy(start.claim.data(), start.claim.size() - 1);
@@ -187,6 +190,7 @@ SharedDirectory::Protocol::Start SharedDirectory::Protocol::claim() {
 // Returns the latest checkpoint of which this member sees its part and the manifest.
 IdWords SharedDirectory::Protocol::enter(const Start& start) {
   run_ = start.run;
+  member_folders_ = start.member_folders;
   await_file(options_, object() / start.claim.data());
   parts_.enter(writer());
   const Folder folder = Folder::reach_own(object());
@@ -214,6 +218,11 @@ std::optional<Manifest> SharedDirectory::Protocol::next_manifest(size_t& index) 
       const std::filesystem::path file = object() / file_name(id, kManifestSuffix);
       if (const std::optional<Manifest> manifest = reading(file, [&] { return read_manifest(object(), id); })) {
         refuse_if_differs(file, difference(manifest->owner, options_.owner, options_.may_resize));
+        if (manifest->outer != 0 && manifest->outer != options_.outer)
+          refuse_if_differs(file, "was saved inside a loop that has another name or description");
+        if (manifest->job != options_.job && !options_.is_same_work)
+          if (const auto words = difference(manifest->command, options_.command))
+            fail(HALYARD_MISMATCH, "the checkpoint in {} {}", options_.directory.c_str(), *words);
         return manifest->encode();
       }
     }
@@ -321,11 +330,11 @@ void SharedDirectory::Protocol::save(uint64_t count, uint64_t step, ByteView par
 }
 
 // The folders of a larger group's other members are dealt to this one's. It needs no gate, since no job will restore a
-// checkpoint that is obsolete.
+// checkpoint that is obsolete. It looks for no folder that is absent, since a file system may remember that answer.
 void SharedDirectory::Protocol::remove_parts_of_former_members(const CheckpointId& newest) {
   const size_t members = options_.owner.ranks.size();
   if (!std::exchange(may_have_former_parts_, false)) return;
-  for (size_t member = options_.member + members; exists(member_folder(object(), member)); member += members) {
+  for (size_t member = options_.member + members; member < member_folders_; member += members) {
     const Folder folder = Folder::reach_own(member_folder(object(), member));
     for (const CheckpointId& id : ids_among(list_privately(member_folder(object(), member)), kPartSuffix)) {
       may_have_former_parts_ |= id == previous_;
@@ -360,7 +369,7 @@ bool SharedDirectory::Protocol::write(const CheckpointId& id, ByteView part, boo
   };
   const auto commit_if_whole = [&](const std::vector<PartSummary>& parts) {
     if (std::ranges::count(parts, 0, &PartSummary::bytes) != 0) return Bytes();
-    commit({id, first_run_, options_.owner, parts});
+    commit({id, first_run_, options_.owner, parts, options_.job, options_.command, options_.outer});
     return decision_of(true);
   };
   return !rounds_.run<PartSummary>(writing(write_part), writing(commit_if_whole)).empty();

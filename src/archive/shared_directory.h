@@ -45,11 +45,14 @@ class SharedDirectory {
     // mount point, or to a spare's own disk.
     bool was_used = false;
     bool may_resize = false;  // the name means the same work to a group of another size
+    CommandIdentity command{};
+    bool is_same_work = false;  // as that of any command whose files it finds
+    uint64_t outer = 0;         // as in Manifest
   };
 
   // Claims the name, fences earlier incarnations and jobs, and finds what they have saved. It throws HALYARD_MISMATCH
-  // for files of another owner, layout or format, and HALYARD_NO_RESOURCES for a directory that is not shared, cannot
-  // be read, or is in use by another job. `team` must outlive the collective calls.
+  // for files of another owner, command, layout or format, and HALYARD_NO_RESOURCES for a directory that is not shared,
+  // cannot be read, or is in use by another job. `team` must outlive the collective calls.
   SharedDirectory(Options options, Team& team);
   ~SharedDirectory();
 

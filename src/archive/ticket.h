@@ -15,7 +15,7 @@ struct Ticket {
   uint64_t number = 0;  // above every one of its kind that its maker saw
   Incarnation incarnation = 0;
   uint64_t holder = 0;  // a digest of the job's lasting id and the group's ranks
-  uint64_t kernel = 0;  // for a claim, a digest of the boot id of the kernel that granted its lock; otherwise 0
+  uint64_t kernel = 0;  // for a claim, a digest of the kernel and the device that granted its lock; otherwise 0
 
   std::string name(std::string_view kind) const;
   // Of those among `names` that `name` makes, in ascending order.

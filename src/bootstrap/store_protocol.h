@@ -82,12 +82,14 @@ struct StoreAnswer {
   Found found{};
   uint64_t count = 0;
   uint64_t step = 0;
-  uint64_t bytes = 0;              // of the part, from the start of the file
-  int32_t hosts_lost = 0;          // how many hosts' loss a saved checkpoint survives for certain
-  uint32_t on_disk = 0;            // it outlives the job, in --checkpoint-dir
-  uint64_t has_disk = 0;           // this host has that option
-  uint64_t members = 0;            // of the job that saved it; a rank that it did not have gets another's part
-  SavePace pace{};                 // of a restore
+  uint64_t bytes = 0;      // of the part, from the start of the file
+  int32_t hosts_lost = 0;  // how many hosts' loss a saved checkpoint survives for certain
+  uint32_t on_disk = 0;    // it outlives the job, in --checkpoint-dir
+  uint64_t has_disk = 0;   // this host has that option
+  uint64_t members = 0;    // of the job that saved it; a rank that it did not have gets another's part
+  SavePace pace{};         // of a restore
+  uint64_t checksum = 0;   // of the part: the digest of its blocks' digests
+  uint64_t block_bytes = 0;
   std::array<char, 960> reason{};  // ends in a zero
 };
 

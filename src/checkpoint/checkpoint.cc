@@ -1,5 +1,7 @@
 #include "checkpoint/checkpoint.h"
 
+#include <map>
+
 #include "base/digest.h"
 #include "base/threads.h"
 #include "checkpoint/agreement.h"
@@ -54,7 +56,7 @@ KeptMemory& Checkpoint::memory_to_add_to() {
 uint64_t Checkpoint::restore(Use use) {
   session_.check();
   if (is_open()) in_session([&] { finish_save(); });
-  const bool follows_a_loop = begin(use);
+  const bool saves_start = begin(use);
   memory_.note_change_of_all();  // a restore writes to the state, and may read a file into the spare snapshot
   if (const std::optional<Error> error = error_of([&] {
         if (!rehearsal_ && !session_.agent().settings().rehearsal.empty())
@@ -65,16 +67,15 @@ uint64_t Checkpoint::restore(Use use) {
     session_.fail(*error);
   session_.check();
 
-  const Storage::Loaded loaded = std::exchange(loaded_, {});
+  Storage::Loaded loaded = std::exchange(loaded_, {});
   const bool is_lost = loaded.origin == HALYARD_ORIGIN_LOST;
   const bool starts = !loaded.state && use == Use::kInLoop && (!is_lost || options_.start_again_if_lost);
   Agreement agreement(group(), loaded.error);
   agreement.maximum_of_each({});  // a restore that is refused changes no member's memory
   agreement.attempt([&] {
-    if (!loaded.recut.empty()) memory_.fill_gaps(loaded.recut);
-    if (loaded.state) memory_.copy_from(*loaded.state, [&] { session_.check(); });
+    starts ? vouch_for_initial_state(is_lost) : take_state(loaded);
     storage_->prepare_spare();
-    if (starts && follows_a_loop) copy_time_ = copy_state();
+    if ((starts && saves_start) || loaded.is_unwritten) copy_time_ = copy_state();
   });
   agreement.maximum_of_each({});
 
@@ -89,12 +90,37 @@ uint64_t Checkpoint::restore(Use use) {
   if (!restored_step_) fail(HALYARD_NO_CHECKPOINT, "no checkpoint has been saved yet");
 
   if (is_lost) session_.warn(loaded.loss + "; starting again from the initial state");
-  if (starts && follows_a_loop) in_session([&] { start_save(0, Reason::kInitialState), finish_save(); });
+  if (loaded.is_unwritten) in_session([&] { start_save(loaded.step, Reason::kAgain); });
+  if (starts && saves_start) in_session([&] { start_save(0, Reason::kInitialState), finish_save(); });
   session_.agent().bootstrap().report_milestone(Milestone::kRestored, present_step_);
   return present_step_;
 }
 
-// Collective. Returns whether this is a loop, and some member has begun another before.
+// What held the state is freed before the spare snapshot is made.
+void Checkpoint::take_state(Storage::Loaded& loaded) {
+  if (!loaded.state) return;
+  if (!loaded.recut.empty()) memory_.fill_gaps(loaded.recut);
+  memory_.copy_from(*loaded.state, [&] { session_.check(); });
+  loaded.state = loaded.recut = ByteSpan();
+  loaded.part = {};
+  loaded.buffer = Bytes();
+}
+
+// A process that has rejoined did not start from the top, so its memory may still be as some later step left it.
+void Checkpoint::vouch_for_initial_state(bool is_lost) {
+  if (!session_.agent().settings().will_rejoin || !options_.start_again_if_lost) return;
+  static std::mutex mutex;
+  static std::map<uint64_t, std::vector<uint64_t>> first_digests;  // by object; they outlive an incarnation
+  const std::vector<uint64_t> digests = memory_.digests();
+  const std::lock_guard lock(mutex);
+  if (first_digests.try_emplace(stored_object(), digests).first->second != digests && is_lost)
+    fail(HALYARD_NO_CHECKPOINT,
+         "the checkpoint has been lost, and the memory no longer holds the initial state; to start again, set that "
+         "state anew after halyard_rejoin");
+}
+
+// Collective. Returns whether this is a loop whose initial state a restart would not make again: some member has begun
+// another before, or will rejoin.
 bool Checkpoint::begin(Use use) {
   Agent& agent = session_.agent();
   const uint64_t members = group().members().digest();
@@ -102,9 +128,9 @@ bool Checkpoint::begin(Use use) {
   struct {
     Unanimous options;
     IdentityVote identity;
-    uint64_t follows_a_loop, is_symmetric = 0;
+    uint64_t saves_start, is_symmetric = 0;
   } words{Unanimous(mix(options_.digest(), use)), IdentityVote(session_, options_),
-          use == Use::kInLoop && registry_.identities.begin_loop()};
+          use == Use::kInLoop && (registry_.identities.begin_loop() || agent.settings().will_rejoin)};
   const uint64_t own_options = words.options.greatest;
 
   std::unique_ptr<Storage> storage;
@@ -131,7 +157,7 @@ bool Checkpoint::begin(Use use) {
   if (storage) session_.set_stored(words.identity.result(session_, options_));
   if (storage) storage_ = std::move(storage);
   is_symmetric_ = words.is_symmetric != 0;
-  return words.follows_a_loop != 0;
+  return words.saves_start != 0;
 }
 
 void Checkpoint::open(Use use) {
@@ -193,6 +219,10 @@ void Checkpoint::save_for_move(uint64_t step, uint64_t move) {
   start_save(step, Reason::kMove);
   const bool has_met = barrier_->has_met();  // otherwise the save may need this member's next steps
   if (has_met) finish_save();
+  // The ranks may be ended now, before any call could report it.
+  if (const Storage::Saved& saved = outcome_.saved; has_met && saved.is_saved)
+    if (const std::optional<Error>& error = saved.error ? saved.error : saved.missed_disks)
+      session_.warn(fmt::format("step {} is only in memory, and is lost if the job ends now: {}", step, error->what()));
   if (has_met && outcome_.saved.is_saved && !outcome_.has_missed_barrier)
     seat_->on_saved(move, outcome_.have_same_siblings);
   else
@@ -214,7 +244,8 @@ void Checkpoint::start_save(uint64_t step, Reason reason) {
     step_in_hand_ = step;
   }
   outcome_ = {.step = step, .reason = reason};
-  const bool meets = reason == Reason::kMove || (reason != Reason::kInitialState && is_symmetric_);
+  const bool meets =
+      reason == Reason::kMove || (reason != Reason::kInitialState && reason != Reason::kAgain && is_symmetric_);
   if (meets) barrier_->prepare();
   if (!meets && reason == Reason::kUsual) copy_time_ = copy_state();
   const uint64_t position = mix(calls_, step);
@@ -257,6 +288,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   pacer_->on_save_ended(copy_time_ + thread_processor_time() - began);
   if (const Timings timings = pacer_->schedule().timings(now()); options_.interval_steps == 0)
     storage_->note_pace({timings.cost, timings.save});
+  if (!outcome_.saved.is_where_wanted()) return;
   session_.agent().counters().saved_step.set(outcome_.step);
   session_.agent().counters().saved_ns.set(now().time_since_epoch().count());
   if (group().members().self() == 0 && outcome_.reason != Reason::kInitialState)
@@ -279,6 +311,7 @@ void Checkpoint::finish_save() {
 
 void Checkpoint::wait() {
   in_session([&] { finish_save(); });
+  if (!save_error_) save_error_ = outcome_.saved.error;  // it is no more saved for having been reported
   report_failed_save();
   if (outcome_.has_missed_barrier && is_symmetric_ && outcome_.reason != Reason::kLook)
     throw Error(HALYARD_TIMED_OUT, describe_skip(outcome_.step));
@@ -348,6 +381,9 @@ void Checkpoint::close(Work work) {
   }
   if (error && error->status() != HALYARD_PEER_FAILED && !has_reported_break_) throw Error(*error);
   if (!call_of_report_) report_failed_save();
+  // No later job wants the last checkpoint of an inner loop or of a task that has ended.
+  if (!error && !was_broken && options_.place.text.empty() && outcome_.saved.missed_disks)
+    throw Error(*outcome_.saved.missed_disks);
 }
 
 void Checkpoint::in_session(FunctionRef<void()> body) {

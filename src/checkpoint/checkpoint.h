@@ -56,8 +56,9 @@ class Checkpoint {
   void close(Work work);
 
  private:
-  // With kLook nothing is saved: the members meet only so that a rehearsal can read their symmetric memory.
-  enum class Reason : uint8_t { kUsual, kInitialState, kMove, kLook };
+  // With kLook nothing is saved: the members meet only so that a rehearsal can read their symmetric memory. kAgain is
+  // for a state that was restored from memory, and had not reached its disk.
+  enum class Reason : uint8_t { kUsual, kInitialState, kMove, kLook, kAgain };
   struct Outcome {
     uint64_t step = 0;
     Reason reason = Reason::kUsual;
@@ -68,6 +69,8 @@ class Checkpoint {
 
   bool is_open() const { return seat_ && pacer_; }
   bool begin(Use use);
+  void take_state(Storage::Loaded& loaded);
+  void vouch_for_initial_state(bool is_lost);
   void open(Use use);
   // Runs a call that needs an open object. An error that is this member's alone breaks the group.
   void in_session(FunctionRef<void()> body);

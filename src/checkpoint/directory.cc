@@ -22,7 +22,10 @@ archive::SharedDirectory::Options options_for_files(const Session& session, cons
           .group_hosts = static_cast<int>(hosts.size()),
           .job_hosts = static_cast<int>(session.launch().hosts),
           .was_used = was_used,
-          .may_resize = options.is_named || session.is_whole_job()};
+          .may_resize = options.is_named || session.is_whole_job(),
+          .command = session.stored().command,
+          .is_same_work = session.stored().is_same_work,
+          .outer = session.stored().outer};
 }
 
 constexpr auto kAppend = [](Bytes& own, ByteView more) { own.insert(own.end(), more.begin(), more.end()); };

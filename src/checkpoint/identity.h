@@ -24,6 +24,7 @@ struct StoredIdentity {
   uint64_t outer_step = 0;
   uint64_t name = 0;
   CommandIdentity command;
+  uint64_t outer = 0;  // as in archive::Manifest
 };
 
 // The task, and the loops, in which an object was made.

@@ -27,7 +27,8 @@ StoredIdentity IdentityVote::result(const Session& session, const Options& optio
           .outer_object = has_one_outer ? options.place.outer_object : 0,
           .outer_step = has_one_outer ? options.place.outer_step : 0,
           .name = mix(members, digest(std::as_bytes(std::span<const char>(options.full_name()))), outer_names_),
-          .command = std::bit_cast<CommandIdentity>(command_)};
+          .command = std::bit_cast<CommandIdentity>(command_),
+          .outer = is_inner ? mix(outer_names_, outer_descriptions_) : 0};
 }
 
 }  // namespace halyard::checkpoint

@@ -30,7 +30,7 @@ Storage::Loaded Storage::load() {
   if (const std::optional<Error> error = shared_error_of([&] { find(loaded); })) loaded.error = error;
   session_.check();
   if (loaded.error) return loaded;
-  if (loaded.origin != HALYARD_ORIGIN_MEMORY)
+  if (loaded.origin != HALYARD_ORIGIN_MEMORY || loaded.is_unwritten)
     notify({.kind = StoreRequest::Kind::kBegin, .count = count_, .step = loaded.state ? loaded.step : 0});
   if (loaded.state && is_initial_state(loaded)) loaded.origin = HALYARD_ORIGIN_START;
   return loaded;
@@ -62,6 +62,8 @@ void Storage::find(Loaded& loaded) {
   if (needs_holders && !agree_on_memory(loaded, true)) return;
 
   if (in_directory && (!loaded.state || its_count > loaded.count)) prefer_directory(loaded);
+  if (has_directory) loaded.is_unwritten = its_count < loaded.count;
+  loaded.is_unwritten &= loaded.state && !is_initial_state(loaded);
   if (loaded.is_forgotten && loaded.origin == HALYARD_ORIGIN_START)
     session_.warn(fmt::format(
         "the checkpoint object '{}' had been destroyed before the restart, so its work runs again; to keep its "
@@ -76,7 +78,7 @@ void Storage::open_directory(bool was_used) {
   if (const auto latest = directory_->latest()) count_ = std::max(count_, latest->count);
 }
 
-Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank) {
+Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank, int bad_reads) {
   using Found = StoreAnswer::Found;
   if (const Snapshot* own = snapshots_.latest())
     return {.origin = HALYARD_ORIGIN_MEMORY, .state = own->state(), .count = latest_.count, .step = latest_.step};
@@ -94,14 +96,21 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank)
                 .loss = answer.reason.data(),
                 .is_sample = answer.found == Found::kSample};
   earlier_pace_ = answer.pace;
+  if (other_rank < 0) has_disk_ = answer.has_disk != 0;
   expects_two_snapshots_ = answer.found == Found::kNothing && answer.has_disk == 0;
   compresses_ = answer.has_disk == 0 && options_.directory.empty() && session_.launch().hosts > 1 &&
                 !codec::best_kernels().is_emulated;
   if (answer.found != Found::kPart && answer.bytes == 0) return loaded;
 
   if (!call.part()) fail(HALYARD_NO_RESOURCES, "no descriptor is free for the checkpoint; raise ulimit -n");
-  loaded.mapping = Mapping(call.part(), Mapping::Access::kRead);
-  const ByteView part(loaded.mapping.data(), loaded.mapping.size());
+  std::optional<StoredPart> taken = StoredPart::take(call.part(), answer);
+  if (!taken && bad_reads == kMostBadReads)
+    fail(HALYARD_NO_RESOURCES, "the disk of --checkpoint-dir gives other bytes at each read of step {}; replace it",
+         answer.step);
+  if (!taken) return find_in_memory(waits_for_holders, other_rank, bad_reads + 1);
+  loaded.part = std::move(*taken);
+  loaded.is_unwritten = answer.on_disk == 0;
+  const ByteView part = loaded.part.bytes();
   const std::optional<archive::Layout> found = archive::Layout::parse(part);
   if (!found || answer.bytes > part.size() || answer.bytes < found->preamble().size())
     fail(HALYARD_MISMATCH, "the checkpoint is not in the format of this version of Halyard");
@@ -131,11 +140,19 @@ bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders) {
   const std::optional<Error> error = error_of([&] { loaded = find_in_memory(waits_for_holders); });
   struct {
     Unanimous count;
-    uint64_t step, exists, is_missing, is_forgotten, has_error, needs_recut, is_sample;
-  } words{Unanimous(loaded.count), loaded.step,         loaded.origin != HALYARD_ORIGIN_START,
-          !loaded.state,           loaded.is_forgotten, error.has_value(),
-          loaded.needs_recut,      loaded.is_sample};
+    uint64_t step, exists, is_missing, is_forgotten, has_error, needs_recut, is_sample, is_unwritten, lacks_disk;
+  } words{Unanimous(loaded.count),
+          loaded.step,
+          loaded.origin != HALYARD_ORIGIN_START,
+          !loaded.state,
+          loaded.is_forgotten,
+          error.has_value(),
+          loaded.needs_recut,
+          loaded.is_sample,
+          loaded.is_unwritten,
+          !has_disk_};
   messenger_.maximum(words);
+  has_disk_ = words.lacks_disk == 0;
   if (words.is_sample) {
     loaded = {.error = error};
     takes_sample_ = words.has_error != 0;
@@ -148,6 +165,7 @@ bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders) {
                                   loaded.loss.empty() ? "another member's part cannot be rebuilt" : loaded.loss)};
   loaded.count = words.count.greatest;
   loaded.is_forgotten = words.is_forgotten != 0;
+  loaded.is_unwritten = has_disk_ && words.is_unwritten != 0;
   loaded.error = error;
   if (words.needs_recut && !words.has_error && loaded.state) recut_from_store(loaded);
   return !words.has_error;
@@ -158,7 +176,7 @@ void Storage::recut_from_store(Loaded& loaded) {
   const Members& members = session_.group().members();
   archive::Rounds rounds(team_, members.ranks(), members.self());
   restored_file_ = {};
-  loaded.mapping = {};
+  loaded.part = {};
   loaded.buffer.resize(layout_.state_bytes());
   loaded.state = loaded.recut = loaded.buffer;
   const auto read = [&](size_t member, archive::UsePart use) {
@@ -240,10 +258,17 @@ Storage::Saved Storage::save(uint64_t step, bool is_initial) {
     return saved;
   }
   if (answer.status != HALYARD_OK) return {.error = Error(answer.status, answer.reason.data())};
+  if (!call && saved.error) return saved;  // it is nowhere but in this process
   saved.is_saved = true;
   saved.in_store = call.has_value();
   saved.hosts_lost = answer.hosts_lost;
   saved.in_directory |= !directory_ && answer.on_disk != 0;
+  if (has_disk_ && options_.directory.empty() && answer.on_disk == 0 && !is_initial)
+    saved.missed_disks = Error(
+        HALYARD_NO_RESOURCES,
+        fmt::format(
+            "the checkpoint of step {} could not be written to --checkpoint-dir, so a later job cannot resume from it",
+            step));
   latest_ = {count_, step};
   snapshots_.on_saved(answer.on_disk == 0);
   error_of([&] { prepare_spare(); });  // it is saved, even if a member fails meanwhile

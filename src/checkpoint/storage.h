@@ -4,6 +4,7 @@
 #include "checkpoint/directory.h"
 #include "checkpoint/snapshots.h"
 #include "checkpoint/store_call.h"
+#include "checkpoint/stored_part.h"
 #include "halyard/checkpoint.h"
 
 namespace halyard::checkpoint {
@@ -17,10 +18,11 @@ class Storage {
     uint64_t count = 0;
     uint64_t step = 0;
     bool is_from_files = false;             // of the program's directory
+    bool is_unwritten = false;              // it is not on the disk where the user wants it; alike at every member
     bool is_forgotten = false;              // an earlier incarnation has destroyed the object
     std::string loss;                       // with HALYARD_ORIGIN_LOST, what is missing
     std::optional<Error> error;             // not every member need have it
-    Mapping mapping;                        // may hold `state`
+    StoredPart part;                        // may hold `state`
     std::optional<archive::Layout> layout;  // of a part from the store
     size_t members = 0;                     // of the group that saved it
     bool needs_recut = false;               // `state` is of another cut
@@ -36,6 +38,9 @@ class Storage {
     bool is_too_late = false;  // another group's failure has closed the incarnation, and there will be no other
     bool in_directory = false;
     std::optional<Error> error;
+    std::optional<Error> missed_disks;  // it is in memory, despite --checkpoint-dir; that matters only for the last
+
+    bool is_where_wanted() const { return is_saved && !error && !missed_disks; }
   };
 
   Storage(Messenger& messenger, const Options& options, archive::Layout layout)
@@ -65,7 +70,7 @@ class Storage {
  private:
   void find(Loaded& loaded);
   bool agree_on_memory(Loaded& loaded, bool waits_for_holders);
-  Loaded find_in_memory(bool waits_for_holders, Rank other_rank = -1);
+  Loaded find_in_memory(bool waits_for_holders, Rank other_rank = -1, int bad_reads = 0);
   void recut_from_store(Loaded& loaded);
   void open_directory(bool was_used);
   void prefer_directory(Loaded& loaded);
@@ -81,6 +86,7 @@ class Storage {
   bool expects_two_snapshots_ = false;  // the store keeps parts in memory
   Fd restored_file_;                    // the first save frees it, and its pages need not be made
   bool compresses_ = false;             // parts go to other hosts, and to no file
+  bool has_disk_ = false;               // every member's host has --checkpoint-dir
   bool store_has_closed_ = false;
   bool takes_sample_ = true;
   bool has_accepted_ = false;

@@ -65,4 +65,7 @@ constexpr Duration kLongestTimeBetweenFailures = 600s;
 // early failure.
 constexpr double kAssumptionWeight = 0.1;
 
+// A store mends a part that has gone bad when it is asked again. A disk that fails only its ranks is given up.
+constexpr int kMostBadReads = 3;
+
 }  // namespace halyard::checkpoint

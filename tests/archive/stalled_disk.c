@@ -58,6 +58,7 @@ INTERPOSED ssize_t pread(int file, void* into, size_t bytes, off_t offset) {
 }
 
 int main(int count, char** arguments) {
+  setenv("HALYARD_SAME_WORK", "on", 0); /* the last argument only asks for the faults */
   const int pid = getpid(), only_saves = count == 2;
   int rank, pids[2];
   uint32_t incarnation;

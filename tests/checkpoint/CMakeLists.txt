@@ -24,3 +24,13 @@ halyard_python_tests(checkpoint evicted_test.py Evicted ExitOnceOut ExitAtTheErr
 halyard_python_tests(checkpoint edges_test.py NextLoopWithAnotherList InnerLoopThatRunsAgain)
 # One limits the address space, one handles SIGSEGV, and one needs a handler to run in the child of a process that has threads.
 set_tests_properties(checkpoint.ShortOfMemory checkpoint.SlowCopy checkpoint.Sigterm PROPERTIES LABELS unsanitized)
+
+# These run Python programs, and an interpreter that was built without a sanitizer cannot load a library that has one.
+function(checkpoint_script_tests file)
+  halyard_python_tests(checkpoint ${file} ${ARGN})
+  list(TRANSFORM ARGN PREPEND checkpoint. OUTPUT_VARIABLE tests)
+  set_tests_properties(${tests} PROPERTIES LABELS unsanitized SKIP_RETURN_CODE 77 ENVIRONMENT_MODIFICATION
+                       "PYTHON=set:${HALYARD_PYTHON};PYTHONPATH=path_list_append:${PROJECT_BINARY_DIR}/python")
+endfunction()
+checkpoint_script_tests(commands_test.py OtherCommands OtherSurveys InnerLoops)
+checkpoint_script_tests(durability_test.py FailedWrites BindMount)

@@ -617,6 +617,7 @@ void dies_in_last_save() {
 }  // namespace
 
 int main(int argc, char** argv) {
+  setenv("HALYARD_SAME_WORK", "on", 0);  // the arguments only say how far to go, and which faults to make
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   for (int index = 1; index < argc; ++index) {
     const std::string word = argv[index];

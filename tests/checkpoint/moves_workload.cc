@@ -189,6 +189,7 @@ class Workload {
 }  // namespace
 
 int main(int argc, char** argv) {
+  setenv("HALYARD_SAME_WORK", "on", 0);  // the arguments only say how far to go, and which faults to make
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   for (const std::string argument : std::vector(argv + 1, argv + argc))
     arguments[argument.substr(0, argument.find('='))] = argument.substr(argument.find('=') + 1);

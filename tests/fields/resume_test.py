@@ -13,7 +13,7 @@ from harness import Job, LoopbackJob, program, test_program
 
 PYTHON = os.environ.get("PYTHON")
 ENVIRONMENT = {"PYTHONPATH": str(Path(os.environ["BINARIES"]).parent / "python"), "PYTHONDONTWRITEBYTECODE": "1",
-               "HALYARD_MOVE_SLOW_HOSTS": "off"}
+               "HALYARD_MOVE_SLOW_HOSTS": "off", "HALYARD_SAME_WORK": "on"}
 SEISMIC = program("halyard-seismic"), "--size", "16x4x8", "--steps", 60, "--checkpoint-every", 7
 
 

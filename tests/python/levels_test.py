@@ -1,6 +1,8 @@
 """Time levels are chosen by the step's number. What a restart could not repeat is an error, in a run with no fault too."""
 import itertools
+import os
 import unittest
+from unittest import mock
 
 from programs_test import WithFolder, script, start
 
@@ -168,7 +170,8 @@ class SymmetricLevelsInTheState(WithFolder):
         for number, (crash, change) in enumerate(itertools.product((6, 7), changes)):
             directory = str(self.folder / str(number))
             self.run_job(None, last=6, directory=directory)
-            self.run_job(crash, directory=directory, **change)
+            with mock.patch.dict(os.environ, HALYARD_SAME_WORK="on"):  # code that is given with -c is known by its text
+                self.run_job(crash, directory=directory, **change)
 
 
 class ReboundEntries(Stencil):

@@ -4,6 +4,7 @@ from __future__ import annotations
 import dataclasses
 import math
 import os
+import re
 import sys
 from types import SimpleNamespace
 from typing import Any, Callable, Literal, TypeVar
@@ -53,6 +54,7 @@ class Checkpoint:
         directory: Each checkpoint is also written here, and a new job resumes from the newest whole one.
         name: Tells apart the objects that share a group or a directory.
         description: Whatever must be equal for a checkpoint to be valid, such as the model and its size.
+            Without one, only the same script with the same arguments resumes.
         interval_steps: Save whenever the step is a multiple of this. With 0 the library chooses.
         seconds_between_failures: Its first guess for that choice. 0 means 600.
         hosts_lost: How many hosts may be lost at once. With 0 the library chooses.
@@ -73,7 +75,8 @@ class Checkpoint:
         options = sized("halyard_checkpoint_options", **strings, interval_steps=interval_steps, hosts_lost=hosts_lost,
                         seconds_between_failures=seconds_between_failures, start_again_if_lost=start_again_if_lost,
                         redundancy=choose("redundancy", redundancy, _REDUNDANCIES))
-        self._handle = result_of("halyard_checkpoint", lib.halyard_checkpoint_create, group._handle, options)
+        words = [ffi.new("char[]", os.fsencode(word)) for word in _COMMAND]
+        self._handle = result_of("halyard_checkpoint", lib.halyard_checkpoint_create_for, group._handle, options, words, len(words))
         self._parts, self._is_in_work = list(self._state.parts()), False
         _job.open_checkpoints.add(self)
         for part_name, part in self._parts:
@@ -220,3 +223,22 @@ def _program() -> str:
     if spec and spec.name != "__main__":
         return str(spec.name).removesuffix(".__main__")
     return os.path.basename(os.path.abspath(sys.argv[0]).removesuffix("/__main__.py")) if sys.argv[0] else ""
+
+
+def _command() -> list[str]:
+    """The script as it was found, or the code that -c was given, and its arguments. The interpreter's own are left out."""
+    with open("/proc/self/cmdline", "rb") as file:  # a program may have taken words out of sys.argv
+        words = [os.fsdecode(word) for word in file.read().split(b"\0")[1:-1]]
+    while words and words[0].startswith("-") and words[0] != "-":
+        option = re.fullmatch(r"-[a-zA-Z]*?([cmWX])(.*)", words.pop(0), re.DOTALL)
+        if option and option[2]:
+            words.insert(0, option[2])
+        if option and option[1] in "cm":
+            break
+        if option:
+            del words[:1]
+    script = getattr(sys.modules.get("__main__"), "__file__", None)
+    return [os.path.realpath(script), *words[1:]] if script else words or ["-"]
+
+
+_COMMAND = _command()

@@ -98,6 +98,10 @@ Time Store::poll(Time now) {
   for (auto each = waiting_.begin(); each != waiting_.end();) {
     std::optional<Answer> answer = try_to_answer(*each);
     if (answer) answer->answer.has_disk = holdings_.has_disk();
+    if (answer && answer->part) {
+      answer->answer.checksum = answer->part->label().checksum;
+      answer->answer.block_bytes = kBlockBytes;
+    }
     if (answer) answers_.emplace_back(std::move(*answer)).id = each->request.id;
     each = answer ? waiting_.erase(each) : std::next(each);
   }

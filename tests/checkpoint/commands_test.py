@@ -1,0 +1,109 @@
+"""Saved work goes only to the command, and to the loop, that saved it."""
+import unittest
+
+from scripts import COUNT, HEAD, Test
+
+NESTED = """
+halyard.init(resilient=True)
+gain, total = int(os.environ["GAIN"]), np.zeros(1, int)
+def shot(number):
+    u = np.zeros(1, int)
+    inner = halyard.Checkpoint({"u": u}, name="shot", interval_steps=4, directory=os.environ.get("INNER"))
+    loop(inner, lambda step: np.add(u, gain, u), 10)
+    inner.close()
+    total[...] += u
+loop(halyard.Checkpoint({"total": total}, name="survey", description=f"gain {gain}", interval_steps=100), shot, 2)
+say("result", total[0])
+halyard.finalize()
+"""
+
+
+class OtherCommands(Test):
+    def setUp(self) -> None:
+        super().setUp()
+        self.write(COUNT)
+
+    def test_other_arguments_are_refused_and_both_commands_are_named(self) -> None:
+        self.lines(self.start("main.py", 1))
+        before = self.files()
+        self.assert_fails(self.start("main.py", 1000), r"other arguments: by '\S+/main.py 1', and this is '\S+/main.py 1000'")
+        self.assertEqual(self.files(), before)
+
+    def test_the_same_command_resumes_however_it_is_typed_and_after_an_edit(self) -> None:
+        self.lines(self.start("main.py", 1))
+        self.write(COUNT + "# edited\n")
+        self.assertEqual(self.lines(self.start("-u", "-W", "ignore", "./main.py", 1, STEPS=20)), ["from 10", "result 20"])
+
+    def test_a_description_lets_the_arguments_change(self) -> None:
+        self.lines(self.start("main.py", 1, DESCRIPTION="gain 1"))
+        self.assertEqual(self.lines(self.start("main.py", "-v", 1, DESCRIPTION="gain 1")), ["from 10", "result 12"])
+
+    def test_the_user_may_say_once_that_it_is_the_same_work(self) -> None:
+        self.lines(self.start("main.py", 1))
+        self.assertEqual(self.lines(self.start("main.py", "-v", 1, STEPS=17, HALYARD_SAME_WORK="on")), ["from 10", "result 17"])
+        self.assertEqual(self.lines(self.start("main.py", "-v", 1, STEPS=20)), ["from 15", "result 20"])
+
+    def test_another_script_of_the_same_name_is_refused(self) -> None:
+        self.write(COUNT, "wave/main.py")
+        self.lines(self.start("main.py", 1))
+        self.assert_fails(self.start("wave/main.py", 1), "by another program")
+
+    def test_so_is_other_code_that_is_given_with_c(self) -> None:
+        self.lines(self.start("-c", HEAD + COUNT, 1))
+        self.assert_fails(self.start("-c", HEAD + COUNT.replace("+=", "-="), 1), "by another program")
+        self.assertEqual(self.lines(self.start("-c", HEAD + COUNT, 1)), ["from 10", "result 12"])
+
+    def test_the_working_directory_counts_only_if_an_argument_names_a_file_in_it(self) -> None:
+        for project in "north", "south":
+            self.write("", f"{project}/input")
+        script = self.folder / "main.py"
+        self.lines(self.start(script, "--model=input", 1, within="north", DIRECTORY="../saved"))
+        self.assert_fails(self.start(script, "--model=input", 1, within="south", DIRECTORY="../saved"), "another working directory")
+        self.lines(self.start(script, 1, within="north", DIRECTORY="../plain"))
+        self.assertEqual(self.lines(self.start(script, 1, within="south", DIRECTORY="../plain")), ["from 10", "result 12"])
+
+
+class OtherSurveys(Test):
+    def options(self) -> str:
+        return f"--tasks 1 --ranks-per-task 2 --checkpoint-dir {self.folder}/disk"
+
+    def test_other_arguments_are_refused_before_any_task_is_done(self) -> None:
+        self.write(COUNT)
+        first = self.start("main.py", 2, options=self.options(), DIRECTORY="", HOLD=5)
+        first.await_matches("holding", 1)
+        first.close()
+        self.assert_fails(self.start("main.py", 3, options=self.options(), DIRECTORY=""), "records the tasks of another command")
+        self.assertRegex(" ".join(self.lines(self.start("main.py", 2, options=self.options(), DIRECTORY=""))), "from 5 .*result 24")
+
+    def test_a_mistyped_command_that_has_left_nothing_does_not_hold_the_directory(self) -> None:
+        self.write(COUNT)
+        self.assert_fails(self.start("main.py", "two", options=self.options(), DIRECTORY=""), "ValueError")
+        self.lines(self.start("main.py", 2, options=self.options(), DIRECTORY=""))
+
+    def test_another_program_that_is_typed_alike_is_refused(self) -> None:
+        for project in "north", "south":
+            (self.folder / project).mkdir()
+            (self.folder / project / "migrate").write_text("#!/bin/sh\n")
+            (self.folder / project / "migrate").chmod(0o700)
+        self.lines(self.start("fast", program="./migrate", options=self.options(), within="north"))
+        self.assert_fails(self.start("fast", program="./migrate", options=self.options(), within="south"), "north/migrate.*south/migrate")
+        self.lines(self.start("fast", program="./migrate", options=self.options(), within="south", HALYARD_SAME_WORK="on"))
+
+
+class InnerLoops(Test):
+    def assert_takes_nothing_of_the_first(self, options: str, inner: str) -> None:
+        self.write(NESTED)
+        self.assertEqual(self.lines(self.start(options=options, INNER=inner, GAIN=1))[-1], "result 20")
+        status, lines, errors = self.outcome(self.start(options=options, INNER=inner, GAIN=1000))
+        self.assertNotIn("from 8", lines)
+        self.assertTrue(lines[-1] == "result 20000" if status == 0 else "Mismatch" in errors, (lines, errors))
+
+    def test_those_of_a_loop_with_another_description_are_not_restored_from_local_disks(self) -> None:
+        self.assert_takes_nothing_of_the_first("--checkpoint-dir disk", "")
+
+    def test_nor_from_a_shared_directory(self) -> None:
+        self.assert_takes_nothing_of_the_first("", "saved")
+
+
+if __name__ == "__main__":
+    unittest.main()

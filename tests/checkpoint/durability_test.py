@@ -1,0 +1,98 @@
+"""A save counts only once it is where the user asked for it."""
+import contextlib
+import re
+import signal
+import subprocess
+import unittest
+from pathlib import Path
+
+from harness import enter_private_namespaces
+from scripts import COUNT, Test
+
+# The write of step 5 fails, and a rank dies before any call has reported that.
+DIES_AFTER_A_FAILED_WRITE = """
+halyard.init(resilient=True)
+checkpoint = halyard.Checkpoint({"u": np.ones(9999)}, directory=os.environ["DIRECTORY"], interval_steps=5)
+def work(first):
+    say("from", first)
+    hold("go")
+    for step in range(first, 6):
+        checkpoint.step(step)
+    if first == 0:
+        while checkpoint.info.saves == 0:
+            time.sleep(0.01)
+        hold("die")
+        die_once()
+    checkpoint.wait()
+checkpoint.run(work)
+halyard.finalize()
+"""
+
+
+def fill(disk: Path) -> None:
+    with contextlib.suppress(OSError), open(disk / "filler", "wb", buffering=0) as filler:
+        while True:
+            filler.write(bytes(4096))
+
+
+class FailedWrites(Test):
+    def setUp(self) -> None:
+        super().setUp()
+        self.disk = self.mount("-t", "tmpfs", "-o", "size=4m,mode=700", "none", on="disk")
+
+    def assert_is_written_after_a_restart(self, directory: str, options: str) -> None:
+        self.write(DIES_AFTER_A_FAILED_WRITE)
+        job = self.start(options=f"--restarts 1 {options}", DIRECTORY=directory)
+        job.await_matches("holding go", 1)
+        fill(self.disk)
+        (self.folder / "go").touch()
+        job.await_matches("holding die", 1)
+        (self.disk / "filler").unlink()
+        (self.folder / "die").touch()
+        self.assertIn("from 5", self.lines(job))
+        self.assertEqual(self.outcome(self.start(options=options, DIRECTORY=directory))[1][0], "from 5")
+
+    def test_a_restart_writes_what_the_shared_directory_lacks(self) -> None:
+        self.assert_is_written_after_a_restart("disk/saved", "")
+
+    def test_a_restart_writes_what_the_local_disk_lacks(self) -> None:
+        self.assert_is_written_after_a_restart("", "--checkpoint-dir disk/local")
+
+    def test_a_last_save_that_is_not_on_the_local_disk_fails_the_job(self) -> None:
+        self.write(COUNT)
+        job = self.start("main.py", 1, options="--checkpoint-dir disk/local --event-log events", DIRECTORY="", HOLD=5, CELLS=9999)
+        job.await_matches("holding", 1)
+        fill(self.disk)
+        (self.folder / "go").touch()
+        self.assert_fails(job, "step 10 could not be written to --checkpoint-dir")
+        self.assertEqual(re.findall(r" saved 0 (\d+)", (self.folder / "events").read_text()), ["5"])
+
+    def test_a_job_that_ends_on_a_notice_says_that_its_last_write_failed(self) -> None:
+        self.write("""
+            halyard.init(resilient=True)
+            checkpoint = halyard.Checkpoint({"u": np.ones(9999)}, directory="disk/saved", interval_steps=10**9)
+            loop(checkpoint, lambda step: (halyard.world.barrier(), time.sleep(0.01)), 10**9)""")
+        job = self.start(options="--restarts 1 --event-log events")
+        job.await_matches("from 0", 1)
+        fill(self.disk)
+        job.launchers[0].process.send_signal(signal.SIGTERM)
+        self.assertRegex(self.outcome(job)[2], "only in memory.*No space")
+        self.assertNotIn(" saved 0 ", (self.folder / "events").read_text())
+
+
+class BindMount(Test):
+    def test_nothing_is_saved_under_one_that_has_been_unmounted(self) -> None:
+        (self.folder / "real").mkdir()
+        shared = self.mount("--bind", self.folder / "real", on="shared")
+        self.write(COUNT)
+        job = self.start("main.py", 1, DIRECTORY="shared/saved", HOLD=5)
+        job.await_matches("holding", 1)
+        subprocess.run(["umount", "--lazy", shared], check=True)
+        (self.folder / "go").touch()
+        self.assert_fails(job, "has been unmounted")
+        self.assertEqual(list(shared.iterdir()), [])
+
+
+if __name__ == "__main__":
+    enter_private_namespaces()
+    unittest.main()
