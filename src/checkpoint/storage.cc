@@ -136,7 +136,7 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
 
 // Returns false if any member has an error. The store names one checkpoint to all, but may be able to rebuild only some
 // members' parts.
-bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders) {
+bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_again) {
   const std::optional<Error> error = error_of([&] { loaded = find_in_memory(waits_for_holders); });
   struct {
     Unanimous count;
@@ -159,6 +159,11 @@ bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders) {
     return !words.has_error && agree_on_memory(loaded, waits_for_holders);
   }
   count_ = std::max(count_, words.count.greatest);
+  // The store has gone back to the checkpoint before, when some members already had their parts of the latest.
+  if (!words.count.holds() && !words.is_missing && !words.has_error && !asks_again) {
+    restored_file_ = {};
+    return agree_on_memory(loaded, waits_for_holders, true);
+  }
   if (words.exists && (words.is_missing || !words.count.holds()))
     loaded = {.origin = HALYARD_ORIGIN_LOST,
               .loss = fmt::format("the checkpoint of step {} has been lost: {}", words.step,

@@ -69,8 +69,8 @@ class Storage {
 
  private:
   void find(Loaded& loaded);
-  bool agree_on_memory(Loaded& loaded, bool waits_for_holders);
   Loaded find_in_memory(bool waits_for_holders, Rank other_rank = -1, int bad_reads = 0);
+  bool agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_again = false);
   void recut_from_store(Loaded& loaded);
   void open_directory(bool was_used);
   void prefer_directory(Loaded& loaded);

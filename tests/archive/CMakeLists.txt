@@ -11,8 +11,9 @@ set_tests_properties(archive.OddFileSystems PROPERTIES LABELS unsanitized)
 halyard_python_tests(archive.local local_disks_test.py OtherMachines MachinesLeftBehind StepsThatCountDown LateSpares SmallDisks
                      SmallerHeap BackupOnASpare OtherKindOnAnotherHost Commands OlderFormat EveryLauncherSignalled
                      EveryLauncherSignalledOnSmallDisks GroupsWithoutRestarts UnreadableFiles)
+halyard_python_tests(archive.later later_jobs_test.py Format3 Backups Strangers FullDisks)
 
-foreach(program plain grid mixed)
+foreach(program plain grid mixed nested)
   add_executable(archive_${program} old/${program}.c)
   target_link_libraries(archive_${program} PRIVATE halyard)
 endforeach()

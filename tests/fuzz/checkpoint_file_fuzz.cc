@@ -44,11 +44,11 @@ bool parse_store_file(ByteView bytes) {
   return trailer.has_value();
 }
 
-Bytes store_file(size_t shard_bytes, ByteView trailer) {
+Bytes store_file(size_t shard_bytes, ByteView trailer, const char* magic = "HALYSTR4") {
   Bytes values = encoding::encode(uint64_t{trailer.size()});
   std::ranges::copy(trailer, std::back_inserter(values));
   Bytes file(shard_bytes);
-  std::ranges::copy(sealed("HALYSTR3", values, 8), std::back_inserter(file));
+  std::ranges::copy(sealed(magic, values, 8), std::back_inserter(file));
   encoding::put(file, uint64_t{file.size() - shard_bytes});
   return file;
 }
@@ -71,6 +71,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const size_t shard_bytes = script.take();
   parse_store_file(store_file(shard_bytes, encoding::encode(plausible_trailer(script))));
   const ByteView input = script.bytes(size);
+  parse_store_file(store_file(shard_bytes, input, "HALYSTR3"));
   parse_manifest(input);
   parse_manifest(sealed("HALYMAN3", input, 1));
   parse_part(input);

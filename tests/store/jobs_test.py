@@ -124,11 +124,13 @@ class SharedDirectory(Test):
             self.assertEqual([launcher.err for launcher in job.launchers.values()], [""] * hosts)
             self.assertEqual(len(list(self.folder.iterdir())), hosts)
 
-    def test_a_job_with_other_arguments_is_told_whose_state_it_takes(self) -> None:
-        for saves, is_told in (4, False), (6, True), (6, False):
-            job = self.job(1, "--checkpoint-dir", self.folder, mib=1, saves=saves)
-            job.await_exit(120)
-            self.assertEqual("a job with other arguments" in str(job), is_told, job)
+    def test_a_job_with_other_arguments_is_refused_or_told_whose_state_it_takes(self) -> None:
+        for saves, is_same, succeeds, is_told in ((4, "off", True, False), (6, "off", False, True), (6, "on", True, True),
+                                                  (6, "off", True, False)):
+            job = self.enterContext(Job(1, 1, environment={"HALYARD_SAME_WORK": is_same}))
+            job.launch_all("run", "--checkpoint-dir", self.folder, program=[test_program("store_large_state"), 1, saves, 1])
+            job.await_exit(120, success=succeeds)
+            self.assertEqual("with other arguments" in str(job), is_told, job)
 
     def test_a_second_submission_is_refused_and_the_first_goes_on(self) -> None:
         first = self.job(2, "--checkpoint-dir", self.folder, mib=1, saves=10**6)

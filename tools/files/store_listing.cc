@@ -1,10 +1,10 @@
 #include <fmt/core.h>
 
 #include <map>
+#include <set>
 
 #include "archive/durable_files.h"
 #include "archive/inventory.h"
-#include "base/digest.h"
 #include "files/report.h"
 #include "launcher/store/store_file.h"
 
@@ -16,25 +16,24 @@ namespace store = launcher::store;
 struct Share {
   store::Checkpoint checkpoint;
   std::map<Rank, std::filesystem::path> parts;
-  size_t shards = 0;
-  bool has_receipt = false;
+  std::set<std::pair<Rank, store::Shard>> files;
+  std::optional<launcher::record::Receipt> receipt;  // the latest
+
+  // A receipt of format 3 lists no files, but an only holder has every part.
+  size_t files_missing() const {
+    if (!receipt || receipt->role == launcher::record::Receipt::Role::kNone) return 0;
+    if (receipt->held.empty()) return receipt->holders == 1 ? checkpoint.members - parts.size() : files.empty();
+    size_t missing = 0;
+    for (const auto& [ranks, shard] : receipt->held)
+      for (Rank rank = ranks.first; rank < ranks.end(); ++rank) missing += !files.contains({rank, shard});
+    return missing;
+  }
 };
 
 struct StoreFiles {
   std::map<store::CheckpointId, Share, std::greater<>> shares;
   std::vector<std::string> faults;
 };
-
-bool has_its_digests(const Fd& file, const store::Trailer& trailer) {
-  Bytes block;
-  for (size_t index = 0; index < trailer.digests.size(); ++index) {
-    const size_t offset = index * store::kBlockBytes;
-    const size_t bytes = trailer.label.bytes();
-    block.resize(std::min(store::kBlockBytes, bytes - std::min(bytes, offset)));
-    if (!archive::read_at(file, offset, block) || digest(block) != trailer.digests[index]) return false;
-  }
-  return true;
-}
 
 void add_store_file(const std::filesystem::path& path, Depth depth, StoreFiles& found) try {
   const Fd file = archive::open_if_there(path);
@@ -45,12 +44,13 @@ void add_store_file(const std::filesystem::path& path, Depth depth, StoreFiles& 
   const store::Label& label = trailer->label;
   Share& share = found.shares[label.checkpoint.id];
   share.checkpoint = label.checkpoint;
-  if (trailer->receipt)
-    share.has_receipt = true;
-  else if (label.shard == store::kWhole)
-    share.parts.emplace(label.rank, path);
-  else
-    ++share.shards;
+  if (const auto& receipt = trailer->receipt) {
+    if (!share.receipt || std::tie(receipt->run, receipt->layout) > std::tie(share.receipt->run, share.receipt->layout))
+      share.receipt = receipt;
+    return;
+  }
+  share.files.emplace(label.rank, label.shard);
+  if (label.shard == store::kWhole) share.parts.emplace(label.rank, path);
 } catch (const std::system_error& error) {
   found.faults.push_back(fmt::format("{} cannot be read: {}", path.c_str(), error.what()));
 }
@@ -63,6 +63,18 @@ void add_store_folder(const std::filesystem::path& folder, bool is_top, Depth de
     else if (!is_top && name.find("-step-") != std::string::npos && !name.ends_with(store::kUnfinishedEnding))
       add_store_file(folder / name, depth, found);
   }
+}
+
+// A running job writes a receipt after its files, and removes it before them. So a second look tells a file that is
+// missing from one that came or went during the first.
+void add_missing_files(const std::filesystem::path& directory, StoreFiles& found) {
+  if (std::ranges::all_of(found.shares, [](const auto& each) { return each.second.files_missing() == 0; })) return;
+  StoreFiles again;
+  add_store_folder(directory, true, Depth::kLabels, again);
+  for (const auto& [id, share] : found.shares)
+    if (const size_t missing = std::min(share.files_missing(), again.shares[id].files_missing()))
+      found.faults.push_back(fmt::format("step {} of task {}, object {:016x}, lacks {} of this disk's files",
+                                         share.checkpoint.step, id.world, id.object, missing));
 }
 
 std::optional<archive::Layout> read_stored_part(const std::filesystem::path& path, Bytes* state) {
@@ -86,7 +98,7 @@ std::vector<SavedParts> saved_in_stores(const std::filesystem::path& directory) 
     const auto read = [parts = share.parts](size_t member, Bytes* state) {
       return member < parts.size() ? read_stored_part(std::next(parts.begin(), member)->second, state) : std::nullopt;
     };
-    if (share.has_receipt || share.parts.size() == share.checkpoint.members)
+    if (share.receipt || share.parts.size() == share.checkpoint.members)
       all.push_back(
           {fmt::format("{}-{:016x}", id.world, id.object), share.checkpoint.step, share.checkpoint.members, read});
   }
@@ -97,11 +109,12 @@ void report_stores(const std::filesystem::path& directory, Depth depth, Tally& t
   StoreFiles found;
   add_store_folder(directory, true, depth, found);
   if (found.shares.empty() && found.faults.empty()) return;
+  add_missing_files(directory, found);
   fmt::print("the launchers' stores\n");
   for (const auto& [id, share] : found.shares)
     fmt::print("  step {}: {}; task {}, object {:016x}; {} of {} parts, and {} shards\n", share.checkpoint.step,
-               share.has_receipt ? "saved" : "no receipt here", id.world, id.object, share.parts.size(),
-               share.checkpoint.members, share.shards);
+               share.receipt ? "saved" : "no receipt here", id.world, id.object, share.parts.size(),
+               share.checkpoint.members, share.files.size() - share.parts.size());
   for (const std::string& fault : found.faults) fmt::print("  {}\n", fault);
   tally.sound += found.shares.size();
   tally.unusable += found.faults.size();

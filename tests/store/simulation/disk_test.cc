@@ -10,12 +10,6 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using Found = StoreAnswer::Found;
 
-Disks empty_disks(size_t count) {
-  Disks disks(count);
-  std::ranges::generate(disks, std::make_shared<FakeDisk>);
-  return disks;
-}
-
 // A job on six hosts has saved three steps.
 class Resumption : public testing::Test {
  protected:

@@ -29,14 +29,17 @@ Bytes Group::state_of(Rank rank, uint64_t at_step) const {
 }
 
 void Group::begin(Job& job, Kind kind, Duration spread) {
-  incarnation_ = job.world().incarnation;
+  incarnation_ = job.world(task).incarnation;
   request_ = {.kind = kind,
               .members = static_cast<uint32_t>(ranks_.size()),
               .hosts_lost = hosts_lost,
               .redundancy = redundancy,
               .object = object_,
               .count = kind == Kind::kSave ? ++count_ : 0,
-              .step = step};
+              .step = step,
+              .outer_object = outer_object,
+              .outer_step = outer_step};
+  has_agreed_ = false;
   outcomes_.clear();
   calls_.resize(ranks_.size());
   for (Call& call : calls_) call = {job.now() + job.chance.up_to(spread)};
@@ -47,16 +50,28 @@ bool Group::advance(Job& job) {
     Call& call = calls_[request_.member];
     const Rank rank = ranks_[request_.member];
     if (!call.ticket && job.now() >= call.due) {
-      call.ticket = job.ask(incarnation_, rank, request_, kind() == Kind::kSave ? state_of(rank, step) : Bytes());
+      call.ticket = job.ask(incarnation_, rank, request_, kind() == Kind::kSave ? state_of(rank, step) : Bytes(), task);
       call.due = job.now() + 100ms;
     }
     if (call.ticket && *call.ticket && !std::exchange(call.judged, true)) judge(job, rank, **call.ticket);
   }
-  return std::ranges::all_of(calls_, &Call::judged);
+  if (!std::ranges::all_of(calls_, &Call::judged)) return false;
+  if (kind() == Kind::kRestore && accepts && !std::exchange(has_agreed_, true)) accept(job);
+  return true;
+}
+
+void Group::accept(Job& job) {
+  const Reply reply = worst_reply();
+  if (reply.status != HALYARD_OK || (reply.found == Found::kLost && !starts_again_if_lost)) return;
+  StoreRequest request = request_;
+  request.kind = Kind::kAccept;
+  request.accepted = reply.found == Found::kPart ? StoreRequest::Accepted::kStored : StoreRequest::Accepted::kAfresh;
+  if (reply.found == Found::kLost) step = 0;
+  for (const Rank rank : ranks_) job.ask(incarnation_, rank, request, {}, task);
 }
 
 Reply Group::call(Job& job, Kind kind) {
-  EXPECT_TRUE(job.run_until([&] { return !job.world().closed; }));
+  EXPECT_TRUE(job.run_until([&] { return job.runs(task); }));
   begin(job, kind);
   if (job.run_until([&] { return advance(job); })) return worst_reply();
   ADD_FAILURE() << "a call hangs";
@@ -71,9 +86,10 @@ Reply Group::worst_reply() const {
 void Group::judge(const Job& job, Rank rank, const Reply& reply) {
   was_destroyed_ |= kind() == Kind::kForget;
   if (kind() == Kind::kForget || kind() == Kind::kBegin || reply.status == HALYARD_PEER_FAILED) return;
-  if (const auto& saved = job.record().catalog.object(0, object_).saved) {
+  if (const auto& saved = job.record().catalog.object(task, object_).saved) {
     const record::Stamp& stamp = saved->checkpoint.id.stamp;
-    EXPECT_FALSE(stamp.run == job.record().catalog.shelf(0).run && failed_.contains({stamp.incarnation, stamp.count}))
+    EXPECT_FALSE(stamp.run == job.record().catalog.shelf(task).run &&
+                 failed_.contains({stamp.incarnation, stamp.count}))
         << "a save that had failed was committed";
   }
   if (kind() == Kind::kSave) {
@@ -96,7 +112,7 @@ void Group::judge(const Job& job, Rank rank, const Reply& reply) {
 }
 
 size_t Group::bytes_held_in_memory(const Job& job) const {
-  const auto& saved = job.record().catalog.object(0, object_).saved;
+  const auto& saved = job.record().catalog.object(task, object_).saved;
   if (!saved || saved->on_disk) return 0;
   size_t bytes = 0;
   for (const Rank rank : ranks_)

@@ -30,6 +30,7 @@ class Group {
   Reply worst_reply() const;
   Bytes state_of(Rank rank, uint64_t at_step) const;
   bool is_on_disk() const { return step_on_disk_ > 0; }
+  uint64_t step_on_disk() const { return step_on_disk_; }
   // By all the holders of the latest checkpoint together, unless it is on their disks.
   size_t bytes_held_in_memory(const Job& job) const;
   // What was only in memory may now be gone.
@@ -40,12 +41,18 @@ class Group {
   uint64_t model = 0;       // states differ by this, as those of different commands do
   uint64_t percent_changing = 50;
   size_t most_extra_bytes = 0;  // if not zero, a part's size changes from step to step
+  record::WorldId task = 0;
+  record::ObjectId outer_object = 0;
+  uint64_t outer_step = 0;
+  bool accepts = true;  // what it restores
+  bool starts_again_if_lost = false;
   uint16_t hosts_lost = 0;
   uint16_t redundancy = 0;
   bool may_go_back = false;  // with a warning
 
  private:
   void judge(const Job& job, Rank rank, const Reply& reply);
+  void accept(Job& job);
 
   struct Call {
     Time due;
@@ -62,6 +69,7 @@ class Group {
   uint64_t count_ = 0;
   uint64_t step_on_disk_ = 0;
   bool was_destroyed_ = false;
+  bool has_agreed_ = false;      // on the outcome of the present call
   std::set<uint64_t> outcomes_;  // of the present call, of which there must be only one
   std::set<std::pair<Incarnation, uint64_t>> failed_;
 };

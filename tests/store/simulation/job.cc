@@ -1,15 +1,37 @@
 #include "store/simulation/job.h"
 
+#include <gtest/gtest.h>
+
+#include "base/digest.h"
+#include "base/text.h"
+
 namespace halyard::launcher::store {
 
 using record::Cause;
 using record::WorldReport;
 
+void for_each_seed(const std::function<void(uint64_t)>& trial) {
+  const char* chosen = getenv("STORE_SEEDS");
+  const std::vector<std::string_view> words = split(chosen ? chosen : "1,100", ',');
+  const uint64_t first = parse_integer(words.at(0), 0, UINT32_MAX);
+  for (uint64_t seed = first; seed < first + parse_integer(words.at(1), 1, UINT32_MAX); ++seed) {
+    trial(seed);
+    ASSERT_FALSE(testing::Test::HasFailure()) << "STORE_SEEDS=" << seed << ",1";
+  }
+}
+
+Disks empty_disks(size_t count) {
+  Disks disks(count);
+  std::ranges::generate(disks, std::make_shared<FakeDisk>);
+  return disks;
+}
+
 Job::Job(uint64_t seed, const Shape& shape) : chance{seed}, shape_(shape) {
   std::vector<Applicant> founders;
   for (HostIndex index = 0; index < shape.hosts; ++index)
     founders.push_back({{add_host(shape.disks.empty() ? nullptr : shape.disks[index]).token}, index, UINT32_MAX});
-  record_ = std::make_shared<record::Record>(record::found_job(split_mix(chance.state), shape.ranks, founders));
+  record_ = std::make_shared<record::Record>(record::found_job(split_mix(chance.state), shape.ranks, founders,
+                                                               {.count = shape.tasks, .ranks = shape.tasks > 0}));
   for (HostIndex index = 0; index < shape.hosts; ++index)
     hosts[index].node = std::make_unique<record::Node>(founders[index], record::Timing(), *record_, now_);
   for (Host& host : hosts) run_launcher(host);
@@ -20,6 +42,7 @@ Host& Job::add_host(std::shared_ptr<FakeDisk> disk) {
   host.token = split_mix(chance.state);
   host.disk = std::move(disk);
   if (host.disk) host.disk->command = shape_.command, host.disk->writes_left = UINT64_MAX;
+  if (host.disk) host.disk->tenant = host.token;
   host.store =
       std::make_unique<Store>(Config{.self = host.token, .window = shape_.window}, host.memory, host.disk.get());
   host.report.most_guests = shape_.ranks;
@@ -42,13 +65,27 @@ void Job::fail_rank(Rank rank) {
     report.failure = Cause{.kind = Cause::Kind::kExit, .rank = rank};
 }
 
-Ticket Job::ask(Incarnation incarnation, Rank rank, StoreRequest request, Bytes part) {
+void Job::end_task(record::WorldId task, bool succeeds) {
+  const auto has_ended = [&] {
+    for (Host& host : hosts) {
+      for (WorldReport& report : host.report.worlds) {
+        if (report.world == task && succeeds) report.phase = WorldReport::Phase::kFinished;
+        if (report.world == task && !succeeds) report.failure = Cause{.kind = Cause::Kind::kAbort, .rank = 0};
+      }
+    }
+    return record_->tasks.done.contains(task) || record_->tasks.failed.contains(task);
+  };
+  EXPECT_TRUE(run_until(has_ended));
+}
+
+Ticket Job::ask(Incarnation incarnation, Rank rank, StoreRequest request, Bytes part, record::WorldId world) {
   for (Host& host : hosts) {
-    if (!host.is_on() || host.seen == 0) continue;
-    const record::World& known = host.node->record()->worlds.at(0);
-    if (!known.is_open(incarnation) || known.share_of(rank).host != host.token) continue;
+    if (!host.is_on() || host.seen == 0 || !host.node->record()->worlds.contains(world)) continue;
+    const record::World& known = host.node->record()->worlds.at(world);
+    if (!known.is_open(incarnation) || known.waits() || known.share_of(rank).host != host.token) continue;
     request.bytes = part.size();
-    host.store->serve({++requests_, 0, incarnation, rank, request, host.memory.holding(std::move(part))}, now_);
+    request.command = {.program = 1, .arguments = digest(std::as_bytes(std::span(shape_.command)))};
+    host.store->serve({++requests_, world, incarnation, rank, request, host.memory.holding(std::move(part))}, now_);
     host.wake_at = now_;
     return host.tickets[requests_] = std::make_shared<std::optional<Reply>>();
   }
@@ -100,13 +137,17 @@ void Job::follow_record(Host& host) {
     record_ = std::make_shared<record::Record>(*known);
   }
   host.store->set_record(known->version == record_->version ? record_ : std::make_shared<record::Record>(*known), now_);
-  const record::World& world = known->worlds.at(0);
-  auto& reports = host.report.worlds;
-  if (!world.uses(host.token))
-    reports.clear();
-  else if (reports.empty() || reports[0].incarnation != world.incarnation)
-    reports = {{.incarnation = world.incarnation, .phase = WorldReport::Phase::kMet}};
-  for (WorldReport& report : reports) report.move = world.move;
+  std::vector<WorldReport> reports;
+  for (const auto& [id, world] : known->worlds) {
+    if (!world.uses(host.token)) continue;
+    const WorldReport* before = host.report.of(id);
+    reports.push_back(
+        before && before->incarnation == world.incarnation
+            ? *before
+            : WorldReport{.world = id, .incarnation = world.incarnation, .phase = WorldReport::Phase::kMet});
+    reports.back().move = world.move;
+  }
+  host.report.worlds = std::move(reports);
 }
 
 void Job::run_launcher(Host& host) {

@@ -23,12 +23,17 @@ struct Chance {
   }
 };
 
+// It stops at the first failure. STORE_SEEDS=FIRST,COUNT chooses other seeds.
+void for_each_seed(const std::function<void(uint64_t)>& trial);
+
 struct Reply : StoreAnswer {
   Bytes part;
 };
 // It stays empty until the store answers.
 using Ticket = std::shared_ptr<std::optional<Reply>>;
 using Disks = std::vector<std::shared_ptr<FakeDisk>>;
+
+Disks empty_disks(size_t count);
 
 struct Host {
   Token token = kNoToken;
@@ -58,6 +63,7 @@ class Job {
     Disks disks;  // none, or one for each host
     std::string command = "solver";
     size_t window = 4 * kMiB;
+    uint32_t tasks = 0;  // of one rank each
   };
 
   Job(uint64_t seed, const Shape& shape);
@@ -66,9 +72,11 @@ class Job {
   void drain(const Host& host);
   // One rank exits badly.
   void fail_rank(Rank rank);
+  // Waits for it to begin, and to be recorded as done or given up.
+  void end_task(record::WorldId task, bool succeeds);
 
   // Null unless the rank's host is on, and knows that the incarnation is open.
-  Ticket ask(Incarnation incarnation, Rank rank, StoreRequest request, Bytes part = {});
+  Ticket ask(Incarnation incarnation, Rank rank, StoreRequest request, Bytes part = {}, record::WorldId world = 0);
   // Returns whether it came to that in time.
   bool run_until(const std::function<bool()>& condition, Duration most = 120s);
   void run_for(Duration time) {
@@ -78,7 +86,10 @@ class Job {
   Time now() const { return now_; }
   // The newest version that any host has.
   const record::Record& record() const { return *record_; }
-  const record::World& world() const { return record_->worlds.at(0); }
+  const record::World& world(record::WorldId id = 0) const { return record_->worlds.at(id); }
+  bool runs(record::WorldId id) const {
+    return record_->worlds.contains(id) && !world(id).closed && !world(id).waits();
+  }
   Host& host(Token token) { return *std::ranges::find(hosts, token, &Host::token); }
   Host& host_of(Rank rank) { return host(world().share_of(rank).host); }
   // Every member is on, stays, and has the newest record, in which the ranks run and nothing is left to repair.

@@ -8,6 +8,7 @@ void Judge::note_version(const record::Record& before, const record::Record& aft
   owed_.clear();
   for (const auto& [id, object] : after.catalog.shelf(0).objects) {
     if (!object.saved || object.saved->layout == record::kNoSerial) continue;
+    if (after.ending && object.claim == record::Claim::kCopying) continue;  // no rank has accepted it
     const record::Saved& saved = *object.saved;
     check_commit(before, after, saved);
     for (const RankRange& ranks : saved.ranks)
@@ -24,7 +25,8 @@ void Judge::check_commit(const record::Record& before, const record::Record& aft
   EXPECT_EQ(first->second, contents) << "a checkpoint has changed";
 
   const record::StoredObject& earlier = before.catalog.object(0, id.object);
-  if (earlier.saved && earlier.saved->layout != record::kNoSerial) {
+  const bool goes_back = earlier.before && earlier.before->checkpoint.id == id && !saved.remark.empty();
+  if (earlier.saved && earlier.saved->layout != record::kNoSerial && !goes_back) {
     EXPECT_TRUE(earlier.saved->checkpoint.id <= id) << "an older checkpoint has replaced a newer one";
     EXPECT_TRUE(saved.on_disk || after.version > before.version + 1 ||
                 after.catalog.object(0, id.object).on_disk == earlier.on_disk)

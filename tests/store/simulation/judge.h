@@ -8,7 +8,8 @@ namespace halyard::launcher::store {
 
 class Judge {
  public:
-  // A checkpoint never changes, is committed only in an open incarnation, and gives way only to a newer one.
+  // A checkpoint never changes, is committed only in an open incarnation, and gives way only to a newer one, or
+  // with a warning to the one before.
   void note_version(const record::Record& before, const record::Record& after);
   // From its commit until it is superseded, each holder has its shard, and on its disk if that was reported.
   void check_holder(Token host, const Store& store) const;

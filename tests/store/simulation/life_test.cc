@@ -2,7 +2,6 @@
 // STORE_SEEDS=FIRST,COUNT chooses other lives.
 #include <gmock/gmock.h>
 
-#include "base/text.h"
 #include "halyard/checkpoint.h"
 #include "store/simulation/group.h"
 
@@ -226,13 +225,7 @@ class Life {
 };
 
 void live_lives(bool has_disks) {
-  const char* chosen = getenv("STORE_SEEDS");
-  const std::vector<std::string_view> words = split(chosen ? chosen : "1,100", ',');
-  const uint64_t first = parse_integer(words.at(0), 0, UINT32_MAX);
-  for (uint64_t seed = first; seed < first + parse_integer(words.at(1), 1, UINT32_MAX); ++seed) {
-    Life(seed, has_disks).live();
-    ASSERT_FALSE(testing::Test::HasFailure()) << "STORE_SEEDS=" << seed << ",1";
-  }
+  for_each_seed([&](uint64_t seed) { Life(seed, has_disks).live(); });
 }
 
 TEST(Life, NoSavedStepIsLostFromMemory) { live_lives(false); }

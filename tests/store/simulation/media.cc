@@ -50,8 +50,10 @@ class FakeDisk::OpenFile final : public Space {
         name_(encoding::encode(file_->receipt.has_value())),
         is_sealed_(is_sealed) {
     encoding::put(name_, file_->label.id());
+    encoding::put(name_, file_->named_after);
   }
 
+  Token named_after() const { return file_->named_after; }
   bool on_disk() const override { return true; }
   ByteView read(uint64_t offset, size_t bytes, Bytes&) const override {
     if (is_sealed_ && disk_.is_unreadable) throw std::runtime_error("Input/output error");
@@ -66,12 +68,13 @@ class FakeDisk::OpenFile final : public Space {
     copy_bytes(bytes, ByteSpan(file_->bytes).subspan(offset));
   }
   void seal(const Label&, const std::vector<uint64_t>& digests) override {
-    if (disk_.is_full) throw std::runtime_error("has a full disk");
+    if (disk_.is_full || disk_.used() + file_->bytes.size() > disk_.room) throw std::runtime_error("has a full disk");
     if (disk_.is_unreadable && !file_->receipt) throw Unreadable("Input/output error");
     if (!disk_.spend_write()) return;
     if (disk_.spoils_data && !file_->bytes.empty()) file_->bytes.front() ^= std::byte{1};
     file_->digests = digests;
     disk_.files[name_] = file_;
+    disk_.tenants.insert(disk_.tenant);
     disk_.sync();
     is_sealed_ = true;
   }
@@ -91,22 +94,33 @@ bool FakeDisk::spend_write() { return has_power() && --writes_left > 0; }
 
 Disk::Contents FakeDisk::open(JobId, HostIndex) {
   files.merge(std::exchange(unsynced_removals_, {}));
-  Contents contents{.least_run = calendar};
+  Contents contents{.least_run = calendar, .tenants = tenants};
   for (const auto& [name, file] : files)
     contents.found.push_back({file->label, file->command == command, file->digests, file->receipt,
                               std::make_unique<OpenFile>(*this, file, true)});
   return contents;
 }
 
+void FakeDisk::note_tenancy() {
+  if (!tenants.contains(tenant) && spend_write()) tenants.insert(tenant);
+}
+
+size_t FakeDisk::used() const {
+  size_t bytes = 0;
+  for (const auto& [name, file] : files) bytes += file->bytes.size();
+  return bytes;
+}
+
 std::unique_ptr<Space> FakeDisk::allocate(const Label& label) {
-  if (is_full) throw std::runtime_error("has a full disk");
+  if (is_full || used() + label.bytes() > room) throw std::runtime_error("has a full disk");
   auto file = std::make_shared<File>(File{.label = label, .command = command, .bytes = Bytes(label.bytes())});
   return std::make_unique<OpenFile>(*this, std::move(file), false);
 }
 
 std::unique_ptr<Space> FakeDisk::write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
-                                               const Space*) {
+                                               const Space* replaced) {
   auto file = std::make_shared<File>(File{.label = {checkpoint}, .command = command, .receipt = receipt});
+  file->named_after = replaced ? static_cast<const OpenFile*>(replaced)->named_after() : tenant;
   auto open = std::make_unique<OpenFile>(*this, std::move(file), false);
   open->seal({}, {});
   return open;

@@ -26,18 +26,24 @@ class FakeDisk final : public Disk {
     std::vector<uint64_t> digests;
     std::optional<record::Receipt> receipt;
     Bytes bytes;
+    Token named_after = kNoToken;  // of a receipt
   };
 
   Contents open(JobId job, HostIndex index) override;
   std::unique_ptr<Space> allocate(const Label& label) override;
+  void note_tenancy() override;
   std::unique_ptr<Space> write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
                                        const Space* replaced) override;
 
   void sync() { unsynced_removals_.clear(); }
+  size_t used() const;
   bool has_power() const { return writes_left > 0; }
 
   std::map<Bytes, std::shared_ptr<File>> files;
+  std::set<Token> tenants;
+  Token tenant = kNoToken;
   std::string command;
+  size_t room = SIZE_MAX;  // for parts and shards
   uint64_t calendar = record::kRunsPerSecond;
   uint64_t writes_left = UINT64_MAX;  // before the power fails
   bool is_full = false;

@@ -27,7 +27,7 @@ void Meter::follow(const Record& record) {
 void Meter::follow_catalog(const record::Shelf& shelf) {
   std::erase_if(stamps_, [&](const auto& each) { return !shelf.objects.contains(each.first); });
   for (const auto& [id, object] : shelf.objects) {
-    if (!object.saved) continue;
+    if (!object.is_accepted()) continue;
     const record::Checkpoint& latest = object.saved->checkpoint;
     if (std::exchange(stamps_[id], latest.id.stamp) != latest.id.stamp) save_ = {latest.step, now()};
   }

@@ -32,10 +32,82 @@ void drop_unused_layouts(Catalog& catalog, WorldId changed) {
 }
 
 // Beyond the names that are kept, an incarnation repeats work until it has destroyed as many objects as any before.
-bool was_forgotten(const Shelf& shelf, const CheckpointId& id) {
+bool was_forgotten(const Shelf& shelf, const Checkpoint& checkpoint) {
+  const CheckpointId& id = checkpoint.id;
   if (shelf.find_forgotten(id.object)) return true;
-  if (shelf.forgotten.size() < kMostForgotten) return false;
+  if (shelf.forgotten.size() < kMostForgotten || (checkpoint.outer == 0 && !shelf.has_unnamed_outer)) return false;
   return shelf.forgetting != id.stamp.incarnation || shelf.forgotten_lately < shelf.forgotten_before;
+}
+
+// The objects that were made in its body go with it.
+void forget(Shelf& shelf, ObjectId id, Incarnation incarnation) {
+  const auto object = shelf.objects.extract(id);
+  if (!object || !object.mapped().saved) return;
+  const Checkpoint& last = object.mapped().saved->checkpoint;
+  if (std::exchange(shelf.forgetting, incarnation) != incarnation)
+    shelf.forgotten_before = std::max(shelf.forgotten_before, std::exchange(shelf.forgotten_lately, 0));
+  ++shelf.forgotten_lately;
+  auto entry = std::ranges::find(shelf.forgotten, id, &Forgotten::object);
+  if (entry == shelf.forgotten.end()) {
+    if (shelf.forgotten.size() == kMostForgotten) {
+      shelf.has_unnamed_outer |= shelf.forgotten[kMostForgotten / 2].outer == 0;
+      shelf.forgotten.erase(shelf.forgotten.begin() + kMostForgotten / 2);
+    }
+    entry = shelf.forgotten.emplace(shelf.forgotten.end());
+  }
+  *entry = {id, last.id.stamp, last.step, last.outer};
+
+  const auto is_inside = [&](const auto& each) {
+    return each.second.is_destroyed && each.second.saved && each.second.saved->checkpoint.outer == id;
+  };
+  for (auto inner = shelf.objects.end();
+       (inner = std::ranges::find_if(shelf.objects, is_inside)) != shelf.objects.end();)
+    forget(shelf, inner->first, incarnation);
+}
+
+// An object may outlive the body in which it was made, but not its incarnation.
+void forget_what_is_left_behind(Shelf& shelf, Incarnation incarnation) {
+  std::vector<ObjectId> left;
+  for (const auto& [id, object] : shelf.objects) {
+    if (!object.saved || !is_left_behind(shelf, object.saved->checkpoint, !object.on_disk.empty())) continue;
+    if (object.is_destroyed || object.saved->checkpoint.id.stamp < Stamp{shelf.run, incarnation}) left.push_back(id);
+  }
+  for (const ObjectId id : left) forget(shelf, id, incarnation);
+}
+
+// Makes `saved` the object's latest, in the place of another checkpoint or of none.
+void go_on_to(StoredObject& object, const Saved& saved) {
+  const bool is_new_work = object.saved && object.saved->checkpoint.lineage != saved.checkpoint.lineage;
+  if (is_new_work) {
+    if (object.claim == Claim::kAccepted) object.passed_over = std::max(object.passed_over, object.reached);
+    std::ranges::move(std::exchange(object.on_disk, {}), std::back_inserter(object.spared));
+    object.reached = {};
+  } else if (object.saved && std::ranges::count(object.on_disk, object.saved->checkpoint.id.stamp) > 0) {
+    object.before = object.saved;
+  }
+  object.claim = Claim::kAccepted;
+  object.asker.reset();
+  object.is_of_other_command = object.is_destroyed = false;
+}
+
+// The disks have room for two checkpoints beside the one that is being saved. One that was passed over is among them.
+void note_files(StoredObject& object, const Saved& saved) {
+  if (saved.on_disk && std::ranges::count(object.on_disk, saved.checkpoint.id.stamp) == 0) {
+    object.on_disk.insert(object.on_disk.begin(), saved.checkpoint.id.stamp);
+    object.reached = saved.checkpoint.progress();
+    const bool has_caught_up = object.passed_over < object.reached;
+    if (has_caught_up) object.spared.clear();
+    object.on_disk.resize(std::min<size_t>(object.on_disk.size(), has_caught_up ? 2 : 1));
+  }
+  if (object.before && std::ranges::count(object.on_disk, object.before->checkpoint.id.stamp) == 0)
+    object.before.reset();
+}
+
+// A task that has no place among the hosts is given one in the ring.
+std::vector<Seat> seats_in(const Record& record, WorldId world, const Ring& ring) {
+  const auto found = record.worlds.find(world);
+  if (found != record.worlds.end()) return seats_for(found->second, ring);
+  return {{0, static_cast<uint32_t>(world % ring.size())}};
 }
 
 struct CatalogEditor {
@@ -46,13 +118,28 @@ struct CatalogEditor {
   void operator()(const CatalogChange::Surveyed& /*change*/) const { catalog.surveyed = true; }
 
   void operator()(const CatalogChange::Resume& change) const {
-    const ObjectId id = change.saved.checkpoint.id.object;
-    if (catalog.may_resume(world, id)) {
-      StoredObject& object = catalog.shelves[world].objects[id];
-      object.saved = change.saved;
-      object.on_disk = change.on_disk;
-      object.is_of_other_command = change.is_of_other_command;
-    }
+    if (catalog.may_resume(world, change.object)) catalog.shelves[world].objects[change.object] = change.choice;
+  }
+
+  StoredObject* object_whose_latest_is(const CheckpointId& id) const {
+    const std::optional<Saved>& saved = catalog.object(world, id.object).saved;
+    return saved && saved->checkpoint.id == id ? &catalog.shelves[world].objects[id.object] : nullptr;
+  }
+
+  void operator()(const CatalogChange::Accept& change) const {
+    if (StoredObject* object = object_whose_latest_is(change.id)) object->claim = Claim::kAccepted;
+  }
+
+  void operator()(const CatalogChange::GoBack& change) const {
+    StoredObject* object = object_whose_latest_is(change.from);
+    if (!object || !object->before) return;
+    const Checkpoint latest = object->saved.value().checkpoint;
+    if (std::erase(object->on_disk, latest.id.stamp) > 0) object->spared.push_back(latest.id.stamp);
+    object->passed_over = std::max(object->passed_over, latest.progress());
+    Saved& saved = object->saved.emplace(*std::exchange(object->before, std::nullopt));
+    object->reached = saved.checkpoint.progress();
+    saved.remark = fmt::format("files of step {} are damaged or missing, so the job goes back to step {}", latest.step,
+                               saved.checkpoint.step);
   }
 
   void operator()(const CatalogChange::BeginRun& change) const {
@@ -63,8 +150,9 @@ struct CatalogEditor {
     const Ring ring = ring_for(record, catalog.latest_ring());
     if (!needs_layout(record, world, ring)) return;
     if (ring != catalog.latest_ring()) catalog.rings[++catalog.last_serial] = ring;
-    catalog.shelves[world].layouts[++catalog.last_serial] = {
-        catalog.rings.rbegin()->first, seats_for(record.worlds.at(world), ring), record.worlds.at(world).ranks};
+    catalog.shelves[world].layouts[++catalog.last_serial] = {catalog.rings.rbegin()->first,
+                                                             seats_in(record, world, ring),
+                                                             record.has_tasks() ? record.tasks.ranks : record.ranks};
   }
 
   void operator()(const CatalogChange::Commit& change) const {
@@ -78,17 +166,23 @@ struct CatalogEditor {
 
     Shelf& shelf = catalog.shelves[world];
     StoredObject& object = shelf.objects[id.object];
+    if (!is_repair) go_on_to(object, change.saved);
     Saved& saved = object.saved.emplace(change.saved);
     if (before && saved.ranks.empty()) saved.ranks = before->ranks;
-    if (is_repair && !before->remark.empty() && id.stamp.run != shelf.run) saved.remark = before->remark;
-    if (saved.on_disk && std::ranges::count(object.on_disk, id.stamp) == 0) {
-      object.on_disk.insert(object.on_disk.begin(), id.stamp);
-      if (object.on_disk.size() > 2) object.on_disk.pop_back();
-    }
-    object.is_of_other_command &= is_repair;
-    if (!before) object.runs_again = was_forgotten(shelf, id);
+    const bool has_gone_back = saved.checkpoint.progress() < object.passed_over;
+    if (is_repair && !before->remark.empty() && (id.stamp.run != shelf.run || has_gone_back))
+      saved.remark = before->remark;
+    note_files(object, saved);
+    if (is_repair) return;
+
+    // An object that has outlived a restart is beyond all that were destroyed before it, unless it is one of them.
+    if (!before)
+      object.runs_again = was_forgotten(shelf, saved.checkpoint);
+    else if (before->checkpoint.id.stamp.incarnation != id.stamp.incarnation)
+      object.runs_again = shelf.find_forgotten(id.object) != nullptr;
     const bool repeats_step = change.is_first_step || (before && before->checkpoint.step == saved.checkpoint.step);
     if (!repeats_step && !object.runs_again) record.note_progress(world);
+    forget_what_is_left_behind(shelf, static_cast<Incarnation>(id.stamp.incarnation));
   }
 
   void operator()(const CatalogChange::Fail& change) const {
@@ -101,23 +195,14 @@ struct CatalogEditor {
 
   void operator()(const CatalogChange::Forget& change) const {
     if (!is_running(record, world, change.incarnation)) return;
-    const std::optional<Saved> saved = catalog.object(world, change.object).saved;
     Shelf& shelf = catalog.shelves[world];
-    shelf.objects.erase(change.object);
-    if (!saved) return;
-    if (std::exchange(shelf.forgetting, change.incarnation) != change.incarnation)
-      shelf.forgotten_before = std::max(shelf.forgotten_before, std::exchange(shelf.forgotten_lately, 0));
-    ++shelf.forgotten_lately;
-    auto entry = std::ranges::find(shelf.forgotten, change.object, &Forgotten::object);
-    if (entry == shelf.forgotten.end()) {
-      if (shelf.forgotten.size() == kMostForgotten) shelf.forgotten.erase(shelf.forgotten.begin() + kMostForgotten / 2);
-      entry = shelf.forgotten.emplace(shelf.forgotten.end());
-    }
-    *entry = {change.object, saved->checkpoint.id.stamp, saved->checkpoint.step};
+    if (catalog.object(world, change.object).on_disk.empty()) return forget(shelf, change.object, change.incarnation);
+    shelf.objects[change.object].is_destroyed = true;
+    forget_what_is_left_behind(shelf, change.incarnation);
   }
 
   void operator()(const CatalogChange::DropShelf& /*change*/) const {
-    if (!record.worlds.contains(world)) catalog.shelves.erase(world);
+    if (!needs_shelf(record, world)) catalog.shelves.erase(world);
   }
 };
 
@@ -139,8 +224,9 @@ const Ring& Catalog::latest_ring() const {
 }
 
 bool Catalog::may_resume(WorldId world, ObjectId id) const {
-  const std::optional<Saved>& saved = object(world, id).saved;
-  return shelf(world).run == 0 || (saved && saved->layout == kNoSerial);
+  if (!shelf(world).objects.contains(id)) return shelf(world).run == 0;
+  const StoredObject& known = object(world, id);
+  return known.awaits_asker() || (known.claim != Claim::kAccepted && known.saved && known.saved->layout == kNoSerial);
 }
 
 std::vector<Holder> Catalog::holders(const Checkpoint& checkpoint, Serial layout, Rank rank) const {
@@ -161,7 +247,7 @@ bool store_needs(const Record& record, Token host) {
   if (!record.catalog.surveyed) return true;
   for (const auto& [world, shelf] : record.catalog.shelves) {
     for (const auto& [id, object] : shelf.objects) {
-      if (!object.saved || object.saved->is_missing()) continue;
+      if (!object.saved || object.saved->is_missing() || object.claim == Claim::kNone) continue;
       const Saved& saved = *object.saved;
       if (saved.layout == kNoSerial) return true;
       // While writes fail, the last checkpoint that would outlive the job may need this host's files.
@@ -177,19 +263,42 @@ bool store_needs(const Record& record, Token host) {
   return false;
 }
 
-bool awaits_acceptance(const Record& record, const Saved& saved) {
-  const auto world = record.worlds.find(saved.checkpoint.id.world);
-  return world != record.worlds.end() && world->second.ranks != saved.checkpoint.world_ranks &&
-         record.catalog.shelf(world->first).run == 0 && !saved.sources.empty() && record.departures.empty() &&
-         std::ranges::all_of(record.members, [](const auto& each) { return each.second.stays(); });
-}
-
 bool needs_repair(const Record& record, const Saved& saved) {
-  if (awaits_acceptance(record, saved)) return false;
   const CheckpointId& id = saved.checkpoint.id;
+  if (record.catalog.object(id.world, id.object).claim == Claim::kNone) return false;
   if (saved.layout != record.catalog.shelf(id.world).current_layout()) return true;
   const bool is_only_in_memory = saved.layout != kNoSerial && !saved.on_disk;
   return is_only_in_memory && !record.catalog.object(id.world, id.object).on_disk.empty() && record.has_drain();
+}
+
+bool is_left_behind(const Shelf& shelf, const Checkpoint& inner, bool is_on_disk) {
+  const std::optional<Saved>& saved = entry_or_empty(shelf.objects, inner.outer).saved;
+  if (inner.outer == 0 || !saved || (is_on_disk && !saved->on_disk)) return false;
+  const Checkpoint& outer = saved->checkpoint;
+  const auto sign = [&](uint64_t from) { return static_cast<int64_t>(outer.step - from) <=> 0; };
+  return outer.id.stamp.run == shelf.run && outer.step != inner.outer_step &&
+         sign(inner.outer_step) == sign(outer.parent_step) &&
+         (inner.id.stamp.run == shelf.run || !difference(inner.command.identity(), outer.command.identity()));
+}
+
+bool is_unfinished_task(const Record& record, WorldId world) {
+  return record.has_tasks() && !record.tasks.done.contains(world);
+}
+
+bool needs_shelf(const Record& record, WorldId world) {
+  const auto is_kept = [](const auto& each) { return each.second.is_kept_on_disk(); };
+  return record.worlds.contains(world) ||
+         (is_unfinished_task(record, world) && std::ranges::any_of(record.catalog.shelf(world).objects, is_kept));
+}
+
+std::vector<RankRange> as_rank_ranges(std::vector<Rank> ranks) {
+  std::ranges::sort(ranks);
+  std::vector<RankRange> ranges;
+  for (const Rank rank : ranks) {
+    if (ranges.empty() || ranges.back().end() != rank) ranges.push_back({.first = rank});
+    ++ranges.back().count;
+  }
+  return ranges;
 }
 
 bool is_running(const Record& record, WorldId world, uint64_t incarnation) {
@@ -208,12 +317,11 @@ bool may_commit(const Record& record, const CheckpointId& id) {
 }
 
 bool needs_layout(const Record& record, WorldId world, const Ring& ring) {
-  const auto found = record.worlds.find(world);
-  if (found == record.worlds.end() || record.members.empty()) return false;
+  if (!needs_shelf(record, world) || record.members.empty()) return false;
   const Shelf& shelf = record.catalog.shelf(world);
   if (shelf.layouts.empty()) return true;
   const StoreLayout& layout = shelf.layouts.rbegin()->second;
-  return record.catalog.rings.at(layout.ring) != ring || layout.seats != seats_for(found->second, ring);
+  return record.catalog.rings.at(layout.ring) != ring || layout.seats != seats_in(record, world, ring);
 }
 
 int hosts_lost_survived(const Record& record, const Saved& saved) {

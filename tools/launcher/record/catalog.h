@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "launcher/record/catalog_layout.h"
+#include "launcher/record/catalog_label.h"
 
 namespace halyard::launcher::record {
 
@@ -16,41 +16,12 @@ struct Survey;
 
 // How long a new job waits for spares that may bring the disks that it misses.
 constexpr Duration kLateDiskTimeout = 10s;
-// One that has found nothing waits only for spares that were started before it, which call at least this often.
+// Every new job waits for spares that were started before it, which call at least this often.
 constexpr Duration kEarlySpareTimeout = 2500ms;
 // How many of a world's destroyed objects are known by name.
 constexpr size_t kMostForgotten = 256;
 // The last digits of a run come from the job's id, since two jobs may see neither's files, and the same time.
 constexpr uint64_t kRunsPerSecond = 1'000'000;
-
-using ObjectId = uint64_t;
-
-// Orders the checkpoints of one object.
-struct Stamp {
-  uint64_t run = 0;
-  uint64_t incarnation = 0;
-  uint64_t count = 0;
-  auto operator<=>(const Stamp&) const = default;
-};
-
-struct CheckpointId {
-  WorldId world = 0;
-  ObjectId object = 0;
-  Stamp stamp;
-  HALYARD_FIELDS(world, object, stamp)
-  auto operator<=>(const CheckpointId&) const = default;
-};
-
-// What all the parts of a checkpoint have in common.
-struct Checkpoint {
-  CheckpointId id;
-  uint64_t step = 0;
-  uint32_t members = 0;
-  Rank world_ranks = 0;
-  Redundancy redundancy;
-  JobId lineage = 0;  // the job that began from the initial state, of those that have resumed from each other
-  HALYARD_FIELDS(id, step, members, world_ranks, redundancy, lineage)
-};
 
 // An object's latest checkpoint.
 struct Saved {
@@ -73,13 +44,48 @@ struct FailedSave {
   HALYARD_FIELDS(stamp, reason)
 };
 
+// What a job may do with a checkpoint's files. Each allows all that the one before does.
+enum class Claim : uint8_t {
+  kNone,      // it has only seen them
+  kCopying,   // its ranks have asked for it, so it is spread over this job's holders; the files that were found stay
+  kKeeping,   // the same command saved it, and hosts are going, so it is moved and given new receipts
+  kAccepted,  // it is this job's work, whose files go as they are overtaken
+};
+
+// The ranks that have asked for an earlier job's checkpoint. StoreRequest explains each field.
+struct Asker {
+  CommandIdentity command;
+  uint32_t members = 0;
+  bool takes_sample = false;
+  bool is_same_work = false;
+  HALYARD_FIELDS(command, members, takes_sample, is_same_work)
+};
+
 struct StoredObject {
   std::optional<Saved> saved;
+  std::optional<Saved> before;       // one on the disks, to which the job can go back
   std::optional<FailedSave> failed;  // nothing up to this one can be committed any more
   std::vector<Stamp> on_disk;        // the two newest whose files are whole, the newer first
+  Progress reached;                  // by the first of those
+  Progress passed_over;              // the furthest committed one that the job has had to do without
+  std::vector<Stamp> spared;         // this job's own that it has done without; they stay until that is overtaken
   bool runs_again = false;           // an earlier incarnation had destroyed it
-  bool is_of_other_command = false;  // `saved` is an earlier job's, which had other arguments
-  HALYARD_FIELDS(saved, failed, on_disk, runs_again, is_of_other_command)
+  bool is_destroyed = false;         // but its files are for a later job
+
+  // The rest is about what earlier jobs have left.
+  Claim claim = Claim::kAccepted;
+  std::optional<Asker> asker;        // no rank is answered until the choice has been made for this
+  std::string refusal;               // all that was found is another command's
+  Progress furthest;                 // of all that was known when the choice was made
+  std::vector<Stamp> leftovers;      // those that their own job would have removed, if it had lived
+  bool is_of_other_command = false;  // `saved` had other arguments
+  bool is_unreadable = false;        // files that may be whole could not be read
+  HALYARD_FIELDS(saved, before, failed, on_disk, reached, passed_over, spared, runs_again, is_destroyed, claim, asker,
+                 refusal, furthest, leftovers, is_of_other_command, is_unreadable)
+
+  bool is_accepted() const { return saved && claim == Claim::kAccepted; }
+  bool awaits_asker() const { return claim != Claim::kAccepted && !asker; }
+  bool is_kept_on_disk() const { return claim >= Claim::kKeeping && !on_disk.empty(); }
 };
 
 // The last checkpoint of an object that has been destroyed.
@@ -87,6 +93,7 @@ struct Forgotten {
   ObjectId object = 0;
   Stamp stamp;
   uint64_t step = 0;
+  ObjectId outer = 0;
 };
 
 // The checkpoints of one world.
@@ -99,7 +106,9 @@ struct Shelf {
   Incarnation forgetting = 0;        // the latest incarnation to have destroyed any
   uint64_t forgotten_lately = 0;     // how many that one has
   uint64_t forgotten_before = 0;     // the most that an earlier one had
-  HALYARD_FIELDS(run, refusal, layouts, objects, forgotten, forgetting, forgotten_lately, forgotten_before)
+  bool has_unnamed_outer = false;    // `forgotten` has had no room for an object that was in no loop
+  HALYARD_FIELDS(run, refusal, layouts, objects, forgotten, forgetting, forgotten_lately, forgotten_before,
+                 has_unnamed_outer)
 
   const Forgotten* find_forgotten(ObjectId object) const;
   Serial current_layout() const { return layouts.empty() ? kNoSerial : layouts.rbegin()->first; }
@@ -139,33 +148,17 @@ struct SpreadParts {
 
 constexpr const char* kDifferentSteps = "its members have saved different steps";
 
-// What a host writes beside its files once their checkpoint is committed.
-struct Receipt {
-  // A voter holds it in the place of a host index. A host that has handed its shards on has no role.
-  enum class Role : uint8_t { kNone, kSpare, kVoter };
-
-  uint64_t run = 0;  // with `layout`, it orders the receipts of one checkpoint
-  Serial layout = kNoSerial;
-  uint32_t holders = 0;
-  uint32_t voters = 0;
-  uint32_t disks_lost = 0;  // how many of the holders a later job can do without, whichever they are
-  Role role = Role::kNone;
-  HALYARD_FIELDS(run, layout, holders, voters, disks_lost, role)
-};
-
-struct HeldShards {
-  RankRange ranks;
-  Shard shard;
-  HALYARD_FIELDS(ranks, shard)
-};
-
 // What a store has found on its disk of an earlier job's checkpoint.
 struct Finding {
+  // Of a file with a flaw only the id and the step are known, from its name.
+  enum class Flaw : uint8_t { kNone, kDamaged, kUnreadable };
+
   Checkpoint checkpoint;
-  bool same_command = false;
+  bool same_command = false;  // its launcher was given the same program and arguments as this one
   std::optional<Receipt> receipt;
   std::vector<HeldShards> held;
-  HALYARD_FIELDS(checkpoint, same_command, receipt, held)
+  Flaw flaw = Flaw::kNone;
+  HALYARD_FIELDS(checkpoint, same_command, receipt, held, flaw)
 };
 
 // What one host's store repeats to the leader.
@@ -175,8 +168,18 @@ struct StoreReport {
   uint64_t least_run = 0;      // above every run on its disk
   std::vector<WorldId> asked;  // those whose ranks wait for Shelf::run
   std::vector<Finding> findings;
-  std::vector<Checkpoint> unreadable;  // of these it knows only the id and the step, from a file's name
+  std::vector<Token> tenants;  // the earlier launchers that have held checkpoints on its disk
   std::vector<SpreadParts> spread;
+  std::vector<CheckpointId> accepted;  // earlier jobs', from which its ranks go on
+  std::vector<CheckpointId> given_up;  // a rank's part cannot be had, so it wants the checkpoint before
+
+  struct Wish {
+    WorldId world = 0;
+    ObjectId object = 0;
+    Asker asker;
+    HALYARD_FIELDS(world, object, asker)
+  };
+  std::vector<Wish> wishes;
 
   struct Destroyed {
     WorldId world = 0;
@@ -186,7 +189,8 @@ struct StoreReport {
     uint32_t here = 0;  // how many of them have destroyed it on this host
   };
   std::vector<Destroyed> destroyed;
-  HALYARD_FIELDS(searching, search_error, least_run, asked, findings, unreadable, spread, destroyed)
+  HALYARD_FIELDS(searching, search_error, least_run, asked, findings, tenants, spread, accepted, given_up, wishes,
+                 destroyed)
 };
 
 struct CatalogChange {
@@ -195,10 +199,17 @@ struct CatalogChange {
   };
   // Takes up an earlier job's checkpoint.
   struct Resume {
-    Saved saved;
-    std::vector<Stamp> on_disk;
-    bool is_of_other_command = false;
-    HALYARD_FIELDS(saved, on_disk, is_of_other_command)
+    ObjectId object = 0;
+    StoredObject choice;
+    HALYARD_FIELDS(object, choice)
+  };
+  struct Accept {
+    CheckpointId id;
+    HALYARD_FIELDS(id)
+  };
+  struct GoBack {
+    CheckpointId from;
+    HALYARD_FIELDS(from)
   };
   struct BeginRun {
     uint64_t run = 0;
@@ -225,13 +236,13 @@ struct CatalogChange {
     Incarnation incarnation = 0;
     HALYARD_FIELDS(object, incarnation)
   };
-  // The world is no longer in the record.
+  // The world is no longer in the record, and has nothing that a later start could want.
   struct DropShelf {
     HALYARD_FIELDS()
   };
 
   WorldId world = 0;
-  std::variant<Surveyed, Resume, BeginRun, NewLayout, Commit, Fail, Forget, DropShelf> what;
+  std::variant<Surveyed, Resume, Accept, GoBack, BeginRun, NewLayout, Commit, Fail, Forget, DropShelf> what;
   HALYARD_FIELDS(world, what)
 };
 
@@ -241,15 +252,22 @@ void apply(Record& record, const CatalogChange& change);
 std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& survey);
 // Whether a live checkpoint still counts on that host, so that it may not leave.
 bool store_needs(const Record& record, Token host);
-// A job of another size may be refused the checkpoint, so the files stay where they are until its ranks have looked.
-bool awaits_acceptance(const Record& record, const Saved& saved);
+// Why the job is to end: disks have come late with work that it would otherwise do again.
+std::optional<Cause> ending_for_late_work(const Record& record, const Survey& survey);
 // Whether the stores are to spread it again: over other holders, or onto their disks for a drain that waits for that.
 bool needs_repair(const Record& record, const Saved& saved);
+
+// Whether the loop in whose body that checkpoint's object was made has been saved beyond it, so no restore can want it.
+bool is_left_behind(const Shelf& shelf, const Checkpoint& inner, bool is_on_disk);
+// A survey answers for the files of a task that waits or has failed, though the record has no such world.
+bool is_unfinished_task(const Record& record, WorldId world);
+bool needs_shelf(const Record& record, WorldId world);
+std::vector<RankRange> as_rank_ranges(std::vector<Rank> ranks);
 
 bool is_running(const Record& record, WorldId world, uint64_t incarnation);
 // Whether a save that has not been committed still may be.
 bool may_commit(const Record& record, const CheckpointId& id);
-// Whether the world has ranks and holders, but not the layout for them. `ring` is what `ring_for` gives.
+// Whether the world has a shelf and holders, but not the layout for them. `ring` is what `ring_for` gives.
 bool needs_layout(const Record& record, WorldId world, const Ring& ring);
 // How many hosts' loss both the checkpoint and the keepers' majority survive.
 int hosts_lost_survived(const Record& record, const Saved& saved);

@@ -22,37 +22,20 @@ bool disks_are_known(const Record& record, const StoreReports& reports, bool has
   return reports.size() == record.members.size() || (has_waited && 2 * reports.size() > record.members.size());
 }
 
-bool has_found_every_disk(const Shelf& shelf) {
-  const auto lacks_nothing = [](const auto& each) { return each.second.saved && each.second.saved->remark.empty(); };
-  return !shelf.objects.empty() && std::ranges::all_of(shelf.objects, lacks_nothing);
-}
-
+// A survey that has begun does without a disk that cannot be searched, since it can only be a newcomer's.
 void plan_runs(const Record& record, const StoreReports& reports, Duration waited, CatalogChanges& changes) {
   CatalogChange::BeginRun begin{.run = 1};
   std::set<WorldId> asked;
   for (const auto& [member, store] : reports) {
     begin.run = std::max(begin.run, store->least_run);
-    if (begin.refusal.empty() && member->index != kNoHost) begin.refusal = store->search_error;
+    if (begin.refusal.empty() && member->index != kNoHost && !record.has_tasks()) begin.refusal = store->search_error;
     asked.insert(store->asked.begin(), store->asked.end());
   }
   const bool has_disks = begin.run > 1;
-  const bool awaits_spares = has_disks && (record.hosts > 1 || record.restarts > 0) && waited < kEarlySpareTimeout;
+  if (has_disks && (record.hosts > 1 || record.restarts > 0) && waited < kEarlySpareTimeout) return;
   begin.run = round_up(begin.run, kRunsPerSecond) + record.job % kRunsPerSecond;
-  for (const WorldId world : asked) {
-    const Shelf& shelf = record.catalog.shelf(world);
-    if (record.worlds.contains(world) && shelf.run == 0 && (!awaits_spares || has_found_every_disk(shelf)))
-      changes.push_back({world, begin});
-  }
-}
-
-std::vector<RankRange> as_rank_ranges(std::vector<Rank> ranks) {
-  std::ranges::sort(ranks);
-  std::vector<RankRange> ranges;
-  for (const Rank rank : ranks) {
-    if (ranges.empty() || ranges.back().end() != rank) ranges.push_back({.first = rank});
-    ++ranges.back().count;
-  }
-  return ranges;
+  for (const WorldId world : asked)
+    if (record.worlds.contains(world) && record.catalog.shelf(world).run == 0) changes.push_back({world, begin});
 }
 
 // Under one layout each part is reported by one host: a save's by its rank's, and a repair's by its owner.
@@ -103,12 +86,32 @@ void plan_commit(const Record& record, const SpreadParts& sum, CatalogChanges& c
   changes.push_back({id.world, CatalogChange::Commit{std::move(saved), sum.is_first_step}});
 }
 
+void plan_what_ranks_have_chosen(const Record& record, const StoreReports& reports, CatalogChanges& changes) {
+  std::set<CheckpointId> accepted;
+  std::set<CheckpointId> given_up;
+  for (const auto& [member, store] : reports) {
+    accepted.insert(store->accepted.begin(), store->accepted.end());
+    given_up.insert(store->given_up.begin(), store->given_up.end());
+  }
+  const auto object_of = [&](const CheckpointId& id) {
+    const StoredObject& object = record.catalog.object(id.world, id.object);
+    return object.saved && object.saved->checkpoint.id == id ? &object : nullptr;
+  };
+  for (const CheckpointId& id : accepted)
+    if (const StoredObject* object = object_of(id); object && !object->is_accepted())
+      changes.push_back({id.world, CatalogChange::Accept{id}});
+  for (const CheckpointId& id : given_up)
+    if (const StoredObject* object = object_of(id); object && object->before)
+      changes.push_back({id.world, CatalogChange::GoBack{id}});
+}
+
 void plan_forgetting(const Record& record, const StoreReports& reports, CatalogChanges& changes) {
   std::map<std::pair<WorldId, ObjectId>, uint32_t> sums;
   for (const auto& [member, store] : reports) {
     for (const StoreReport::Destroyed& each : store->destroyed) {
       if (!is_running(record, each.world, each.incarnation)) continue;
       if (!record.catalog.shelf(each.world).objects.contains(each.object)) continue;
+      if (record.catalog.object(each.world, each.object).is_destroyed) continue;
       if ((sums[{each.world, each.object}] += each.here) == each.members)
         changes.push_back({each.world, CatalogChange::Forget{each.object, each.incarnation}});
     }
@@ -122,8 +125,9 @@ std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& surv
   const StoreReports reports = reports_of_members(record, survey);
   const Duration waited = survey.now - survey.leading_since;
   const bool has_waited = waited >= kLateDiskTimeout / 2;
-  if (disks_are_known(record, reports, has_waited)) {
-    changes = plan_resumptions(record, reports, has_waited);
+  const bool knows_disks = disks_are_known(record, reports, has_waited);
+  if (knows_disks || record.catalog.surveyed) changes = plan_resumptions(record, reports, knows_disks, has_waited);
+  if (knows_disks) {
     if (!record.catalog.surveyed) changes.push_back({0, CatalogChange::Surveyed{}});
     plan_runs(record, reports, waited, changes);
   }
@@ -132,17 +136,30 @@ std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& surv
   const Ring ring = ring_for(record, record.catalog.latest_ring());
   std::set<WorldId> laid_out;
   for (const auto& [world, shelf] : record.catalog.shelves) {
-    if (!record.worlds.contains(world))
+    if (!needs_shelf(record, world))
       changes.push_back({world, CatalogChange::DropShelf{}});
     else if (needs_layout(record, world, ring))
       changes.push_back({world, CatalogChange::NewLayout{}});
     else
       laid_out.insert(world);
   }
+  plan_what_ranks_have_chosen(record, reports, changes);
   for (const auto& [id, sum] : sum_spread_parts(record, reports))
     if (laid_out.contains(id.world)) plan_commit(record, sum, changes);
   plan_forgetting(record, reports, changes);
   return changes;
+}
+
+// A survey is not ended for the sake of one task, whose files stay.
+std::optional<Cause> ending_for_late_work(const Record& record, const Survey& survey) {
+  const auto has_findings = [](const auto& each) { return !each.second.report.store.findings.empty(); };
+  if (record.has_tasks() || std::ranges::none_of(survey.hosts, has_findings)) return std::nullopt;
+  const std::optional<uint64_t> step = find_late_work(record, reports_of_members(record, survey));
+  if (!step) return std::nullopt;
+  return Cause{.kind = Cause::Kind::kAbort,
+               .text = fmt::format("machines that joined late have step {} of this work, which the job has yet to "
+                                   "reach; start it again with those machines first, or empty their --checkpoint-dir",
+                                   *step)};
 }
 
 }  // namespace halyard::launcher::record

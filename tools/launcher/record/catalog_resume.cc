@@ -1,183 +1,194 @@
 #include "launcher/record/catalog_resume.h"
 
-#include <set>
-
 namespace halyard::launcher::record {
 namespace {
 
-struct Sighting {
-  const Member* member;
-  const Finding* finding;
-};
-using Sightings = std::vector<Sighting>;                     // of one checkpoint
-using Lineage = std::map<Stamp, Sightings, std::greater<>>;  // the newest first
+using ObjectKey = std::pair<WorldId, ObjectId>;
 
-// Several jobs may have begun the same object afresh. One that another command has left on spares alone is foreign.
-const Lineage* choose_lineage(const std::map<JobId, Lineage>& lineages) {
-  const Lineage* best = nullptr;
-  std::tuple<bool, size_t, Stamp> best_merit;
-  for (const auto& [job, lineage] : lineages) {
-    bool same_command = false;
-    bool was_saved = false;
-    std::set<Token> hosts;
-    for (const auto& [stamp, sightings] : lineage) {
-      for (const auto& [member, finding] : sightings) {
-        same_command |= finding->same_command;
-        was_saved |= finding->receipt.has_value();
-        if (member->index != kNoHost) hosts.insert(member->token());
-      }
+// All that the stores say of one object.
+struct Evidence {
+  std::map<uint64_t, Sightings> lineages;
+  Sightings unreadable;
+  std::optional<Asker> asker;
+};
+
+std::map<ObjectKey, Evidence> gather_evidence(const Record& record, const StoreReports& reports, auto is_wanted) {
+  std::map<ObjectKey, Evidence> objects;
+  const Rank own_ranks = record.has_tasks() ? record.tasks.ranks : record.ranks;
+  for (const StoreOf& report : reports) {
+    for (const Finding& finding : report.store->findings) {
+      const Checkpoint& found = finding.checkpoint;
+      if (!is_wanted(found.id)) continue;
+      const ObjectKey key(found.id.world, found.id.object);
+      // A smaller group's ranks mean nothing in another size of job.
+      if (finding.flaw != Finding::Flaw::kNone)
+        objects[key].unreadable.push_back({report, &finding});
+      else if (std::cmp_equal(found.members, found.world_ranks) || found.world_ranks == own_ranks)
+        objects[key].lineages[found.lineage].push_back({report, &finding});
     }
-    if (!same_command && hosts.empty()) continue;
-    const std::tuple merit(same_command, was_saved ? hosts.size() + 1 : 0, lineage.begin()->first);
-    if (!best || merit > best_merit) best = &lineage, best_merit = merit;
   }
+  return objects;
+}
+
+bool was_launched_alike(const Sightings& lineage) {
+  return std::ranges::any_of(lineage, [](const Sighting& each) { return each.finding->same_command; });
+}
+
+// Why those ranks may not have that checkpoint. Format 3 knows only whether the launcher was given the same words.
+std::optional<std::string> objection_to(const Checkpoint& saved, bool same_command, const std::optional<Asker>& asker) {
+  if (!asker || asker->is_same_work) return std::nullopt;
+  if (saved.command.is_known() || same_command || asker->command.is_described)
+    return difference(saved.command.identity(), asker->command);
+  return "was saved by a job with another command or other arguments. Give this work a directory of its own. If it is "
+         "the same work, run it once with HALYARD_SAME_WORK=on";
+}
+
+// Several jobs may have begun the same object afresh. What another command has left on spares alone is foreign.
+StoredObject choose_lineage(const Evidence& evidence, bool has_waited) {
+  StoredObject best;
+  std::tuple<bool, bool, Progress> best_merit;
+  std::array<Progress, 2> furthest{};  // of other commands, and of this one
+  std::string refusal;
+  for (const auto& [name, lineage] : evidence.lineages) {
+    StoredObject object = choose_checkpoint(lineage, evidence.unreadable, has_waited);
+    if (!object.saved) continue;
+    const Checkpoint& chosen = object.saved->checkpoint;
+    const bool same_command =
+        was_launched_alike(lineage) || (evidence.asker && evidence.asker->command == chosen.command.identity());
+    const auto is_on_host = [](const Sighting& each) { return each.member->index != kNoHost; };
+    if (!same_command && std::ranges::none_of(lineage, is_on_host)) continue;
+    if (const auto objection = objection_to(chosen, same_command, evidence.asker)) {
+      refusal = fmt::format("the checkpoint of step {} in --checkpoint-dir {}", chosen.step, *objection);
+      continue;
+    }
+    furthest.at(same_command) = std::max(furthest.at(same_command), chosen.progress());
+    const std::tuple merit(same_command, has_waited && !object.saved->is_missing(), chosen.progress());
+    object.is_of_other_command = !same_command;
+    if (!best.saved || merit > best_merit) best = std::move(object), best_merit = merit;
+  }
+  if (!best.saved) best.refusal = refusal;
+  best.furthest = std::max(best.passed_over, furthest.at(!best.is_of_other_command));
   return best;
 }
 
-// Which of the disks that held a committed checkpoint are here.
-struct Attendance {
-  Receipt latest;
-  uint32_t holders = 0;
-  uint32_t voters = 0;
-
-  // The job cannot have gone on after losing half of its hosts at once.
-  bool is_quorum() const { return 2 * voters >= latest.voters || holders + latest.disks_lost >= latest.holders; }
-  bool is_full() const { return holders >= latest.holders; }
-};
-
-std::optional<Attendance> attendance_of(const Sightings& sightings) {
-  Attendance attendance;
-  for (const auto& [member, finding] : sightings) {
-    // A host with files and no receipt was stopped before it heard of the commit.
-    const Receipt receipt = finding->receipt.value_or(Receipt{.role = Receipt::Role::kVoter});
-    if (std::tie(receipt.run, receipt.layout) > std::tie(attendance.latest.run, attendance.latest.layout))
-      attendance.latest = receipt;
-    attendance.holders += receipt.role != Receipt::Role::kNone;
-    attendance.voters += receipt.role == Receipt::Role::kVoter;
-  }
-  return attendance.latest.layout == kNoSerial ? std::nullopt : std::optional(attendance);
-}
-
-// Empty unless every part can be had.
-std::map<Rank, std::vector<Token>> sources_of(const Sightings& sightings) {
-  std::map<Rank, std::vector<Token>> sources;
-  const size_t members = sightings[0].finding->checkpoint.members;
-  for (const auto& [member, finding] : sightings)
-    for (const auto& [ranks, shard] : finding->held)
-      for (Rank rank = ranks.first; shard == kWhole && rank < ranks.end(); ++rank)
-        sources[rank].push_back(member->token());
-  if (sources.size() == members) return sources;
-
-  std::map<std::pair<Rank, size_t>, std::map<Shard, Token>> by_code;
-  for (const auto& [member, finding] : sightings)
-    for (const auto& [ranks, shard] : finding->held)
-      for (Rank rank = ranks.first; rank < ranks.end(); ++rank)
-        if (!sources.contains(rank)) by_code[{rank, shard.data}][shard] = member->token();
-  for (const auto& [code, shards] : by_code)
-    if (shards.size() >= code.second)
-      for (const auto& [shard, host] : shards) sources[code.first].push_back(host);
-  if (sources.size() != members) sources.clear();
-  return sources;
-}
-
-// The newest checkpoint that is whole. It needs no receipt, since every member has given its part.
-std::optional<CatalogChange::Resume> newest_whole(const Lineage& lineage) {
-  for (auto each = lineage.begin(); each != lineage.end(); ++each) {
-    Saved saved{.checkpoint = each->second[0].finding->checkpoint, .sources = sources_of(each->second)};
-    if (saved.sources.empty()) continue;
-    for (const auto& [rank, hosts] : saved.sources) saved.ranks.push_back({rank, 1});
-    const auto has_same_command = [](const Sighting& sighting) { return sighting.finding->same_command; };
-    CatalogChange::Resume resume{std::move(saved), {each->first}, std::ranges::none_of(each->second, has_same_command)};
-    const auto was_saved = [](const auto& older) { return attendance_of(older.second).has_value(); };
-    if (const auto before = std::find_if(std::next(each), lineage.end(), was_saved); before != lineage.end())
-      resume.on_disk.push_back(before->first);
-    return resume;
-  }
-  return std::nullopt;
-}
-
-std::optional<CatalogChange::Resume> choose_checkpoint(const Lineage& lineage, bool has_waited) {
-  std::optional<CatalogChange::Resume> whole = newest_whole(lineage);
-  for (const auto& [stamp, sightings] : lineage) {
-    const std::optional<Attendance> disks = attendance_of(sightings);
-    if (!disks) continue;
-    const Checkpoint& latest = sightings[0].finding->checkpoint;
-    const std::string lack = disks->is_full() ? fmt::format("files of step {} are damaged or missing", latest.step)
-                                              : fmt::format("only {} of the {} disks that held step {} are in this job",
-                                                            disks->holders, disks->latest.holders, latest.step);
-    const bool goes_back = whole && whole->saved.checkpoint.id.stamp < stamp;
-    if (!whole || !disks->is_quorum() || (goes_back && !disks->is_full() && !has_waited)) {
-      const char* cure = disks->is_full() ? "put them back" : "add the other machines, as hosts or spares";
-      const std::string remark = fmt::format("{}; {}, or empty --checkpoint-dir to start afresh", lack, cure);
-      return CatalogChange::Resume{{.checkpoint = latest, .remark = remark}, {stamp}};
-    }
-    if (goes_back)
-      whole->saved.remark = fmt::format("{}, so the job goes back to step {}", lack, whole->saved.checkpoint.step);
-    else if (!disks->is_full())
-      whole->saved.remark = lack + ", and a later checkpoint may be on the others";
-    break;
-  }
-  return whole;
-}
-
 // Files that cannot be read are no proof that nothing later was saved.
-void allow_for_unreadable(const Checkpoint& unreadable, std::optional<CatalogChange::Resume>& choice) {
-  const std::string lack = fmt::format("files of step {} cannot be read", unreadable.step);
-  if (!choice)
-    choice = {
-        {.checkpoint = unreadable, .remark = lack + "; put them right, or empty --checkpoint-dir to start afresh"}};
-  else if (choice->saved.checkpoint.id < unreadable.id && choice->saved.remark.empty())
-    choice->saved.remark = fmt::format("{}, so the job goes back to step {}", lack, choice->saved.checkpoint.step);
+void allow_for_unreadable(const Sightings& unreadable, StoredObject& choice) {
+  if (unreadable.empty() || !choice.refusal.empty()) return;
+  const auto id_of = [](const Sighting& each) { return each.finding->checkpoint.id; };
+  const Checkpoint& newest = std::ranges::max(unreadable, {}, id_of).finding->checkpoint;
+  const std::string lack = fmt::format("files of step {} cannot be read", newest.step);
+  choice.is_unreadable = std::ranges::any_of(
+      unreadable, [](const Sighting& each) { return each.finding->flaw == Finding::Flaw::kUnreadable; });
+  const std::string cure = lack + "; put them right, or empty --checkpoint-dir to start afresh";
+  if (!choice.saved)
+    choice.saved = {.checkpoint = newest, .remark = cure};
+  else if (choice.saved->is_missing() && choice.is_unreadable)
+    choice.saved->remark = cure;
+  else if (choice.saved->checkpoint.id < newest.id && choice.saved->remark.empty())
+    choice.saved->remark = fmt::format("{}, so the job goes back to step {}", lack, choice.saved->checkpoint.step);
+}
+
+// A host that is lost takes its findings with it, but not the knowledge that the checkpoint was saved.
+void allow_for_earlier_choice(const StoredObject& earlier, const Evidence& evidence, StoredObject& choice) {
+  if (!earlier.saved || objection_to(earlier.saved->checkpoint, !earlier.is_of_other_command, evidence.asker)) return;
+  const Checkpoint& known = earlier.saved->checkpoint;
+  const bool is_further =
+      choice.saved && !choice.saved->is_missing() && !choice.is_of_other_command && known.progress() < choice.reached;
+  if (earlier.saved->layout != kNoSerial && !is_further) {
+    choice = earlier;  // it has been spread, so what the disks held at first no longer matters
+  } else if (!choice.saved) {
+    choice = {.saved = Saved{.checkpoint = known}, .is_of_other_command = earlier.is_of_other_command};
+    choice.saved->remark = fmt::format(
+        "the machines that held step {} are no longer in this job; add them, or empty --checkpoint-dir to start afresh",
+        known.step);
+    choice.furthest = earlier.furthest;
+  } else if (choice.is_of_other_command == earlier.is_of_other_command) {
+    choice.furthest = std::max(choice.furthest, earlier.furthest);
+  }
+}
+
+// Some of the disks may go while the job runs on.
+bool hosts_change(const Record& record) {
+  const auto stays = [](const auto& each) { return each.second.stays(); };
+  return std::ranges::any_of(record.members, stays) &&
+         !(record.departures.empty() && std::ranges::all_of(record.members, stays));
+}
+
+Claim claim_on(const StoredObject& choice, bool must_hand_on) {
+  if (!choice.saved) return Claim::kNone;
+  if (must_hand_on && !choice.is_of_other_command) return Claim::kKeeping;
+  const bool is_asked_for = choice.asker && (!choice.asker->takes_sample || choice.saved->is_missing() ||
+                                             choice.asker->members == choice.saved->checkpoint.members);
+  return is_asked_for ? Claim::kCopying : Claim::kNone;
+}
+
+StoredObject choose(const StoredObject& earlier, const Evidence& evidence, bool must_hand_on, bool has_waited) {
+  StoredObject choice = choose_lineage(evidence, has_waited);
+  allow_for_unreadable(evidence.unreadable, choice);
+  allow_for_earlier_choice(earlier, evidence, choice);
+  choice.asker = evidence.asker;
+  choice.failed = earlier.failed;
+  if (choice.saved && choice.saved->layout != kNoSerial) return choice;
+  choice.claim = claim_on(choice, must_hand_on);
+  if (!choice.saved) return choice;
+
+  Saved& saved = *choice.saved;
+  if (saved.remark.empty() && choice.reached.distance < choice.furthest.distance)
+    saved.remark = fmt::format("step {} cannot be read from the disks in this job, so the job goes back to step {}",
+                               choice.furthest.step, saved.checkpoint.step);
+  // Every launcher has a copy of the record, and the disks may have hundreds of objects for which no rank will ask.
+  if (choice.claim == Claim::kNone && !saved.is_missing()) saved.sources = {{saved.ranks[0].first, {}}};
+  if (choice.claim == Claim::kNone) choice.before.reset(), choice.leftovers.clear();
+  return choice;
 }
 
 }  // namespace
 
-std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreReports& reports, bool has_waited) {
-  std::map<std::pair<WorldId, ObjectId>, std::map<JobId, Lineage>> objects;
-  std::map<std::pair<WorldId, ObjectId>, Checkpoint> unreadable;  // the newest
-  const auto may_resume = [&](const CheckpointId& id) {
-    const uint64_t run = record.catalog.shelf(id.world).run;
-    return record.worlds.contains(id.world) && record.catalog.may_resume(id.world, id.object) &&
-           (run == 0 || id.stamp.run < run);
-  };
-  for (const auto& [member, store] : reports) {
-    for (const Checkpoint& each : store->unreadable) {
-      if (!may_resume(each.id)) continue;
-      const std::pair key(each.id.world, each.id.object);
-      objects.try_emplace(key);
-      if (unreadable[key].id < each.id) unreadable[key] = each;
-    }
-    for (const Finding& finding : store->findings) {
-      const CheckpointId& id = finding.checkpoint.id;
-      const Rank ranks = finding.checkpoint.world_ranks;  // a smaller group's ranks mean nothing in another size of job
-      if (may_resume(id) &&
-          (std::cmp_equal(finding.checkpoint.members, ranks) || record.worlds.at(id.world).ranks == ranks))
-        objects[{id.world, id.object}][finding.checkpoint.lineage][id.stamp].push_back({member, &finding});
-    }
-  }
+std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreReports& reports, bool knows_disks,
+                                            bool has_waited) {
+  const Catalog& catalog = record.catalog;
+  const bool must_hand_on = hosts_change(record);
+  std::map<ObjectKey, Evidence> objects = gather_evidence(record, reports, [&](const CheckpointId& id) {
+    const uint64_t run = catalog.shelf(id.world).run;
+    return (record.worlds.contains(id.world) || (must_hand_on && is_unfinished_task(record, id.world))) &&
+           catalog.may_resume(id.world, id.object) && (run == 0 || id.stamp.run < run);
+  });
+  for (const auto& [member, store] : reports)
+    for (const auto& [world, object, asker] : store->wishes)
+      if (knows_disks && catalog.may_resume(world, object))
+        if (auto& known = objects[{world, object}].asker; !known || known->takes_sample) known = asker;
+
   std::vector<CatalogChange> changes;
-  for (const auto& [key, lineages] : objects) {
-    const Lineage* lineage = choose_lineage(lineages);
-    std::optional<CatalogChange::Resume> choice = lineage ? choose_checkpoint(*lineage, has_waited) : std::nullopt;
-    const std::optional<Saved>& before = record.catalog.object(key.first, key.second).saved;
-    if (unreadable.contains(key) && (choice || !before)) allow_for_unreadable(unreadable.at(key), choice);
-    if (!choice) continue;
-    if (before && before->layout != kNoSerial) {
-      // It has been spread, so that what the disks held at first matters only if it is newer.
-      const Checkpoint& chosen = choice->saved.checkpoint;
-      if (choice->saved.is_missing()) continue;
-      if (chosen.lineage != before->checkpoint.lineage || chosen.id <= before->checkpoint.id) continue;
-    }
-    // A host that is lost takes its findings with it, but not the knowledge that the checkpoint was saved.
-    if (before && choice->saved.checkpoint.id < before->checkpoint.id && choice->saved.remark.empty())
-      choice->saved.remark = fmt::format("step {} can no longer be read, so the job goes back to step {}",
-                                         before->checkpoint.step, choice->saved.checkpoint.step);
-    else if (before && !before->is_missing() && choice->saved.checkpoint.id == before->checkpoint.id)
-      choice->saved.remark = before->remark;
-    if (!before || encoding::encode(*before) != encoding::encode(choice->saved))
-      changes.push_back({key.first, std::move(*choice)});
+  for (auto& [key, evidence] : objects) {
+    const auto [world, object] = key;
+    const StoredObject& earlier = catalog.object(world, object);
+    if (!knows_disks && (!must_hand_on || earlier.asker || earlier.is_kept_on_disk())) continue;
+    if (earlier.asker && (!evidence.asker || !earlier.asker->takes_sample)) evidence.asker = earlier.asker;
+    StoredObject choice = choose(earlier, evidence, must_hand_on, has_waited);
+    if (!record.worlds.contains(world) && !choice.is_kept_on_disk()) continue;
+    if (encoding::encode(earlier) != encoding::encode(choice))
+      changes.push_back({world, CatalogChange::Resume{object, std::move(choice)}});
   }
   return changes;
+}
+
+std::optional<uint64_t> find_late_work(const Record& record, const StoreReports& reports) {
+  const Catalog& catalog = record.catalog;
+  const auto has_gone_on_without = [&](const CheckpointId& id) {
+    return id.stamp.run != catalog.shelf(id.world).run && catalog.object(id.world, id.object).is_accepted();
+  };
+  for (const auto& [key, evidence] : gather_evidence(record, reports, has_gone_on_without)) {
+    const StoredObject& object = catalog.object(key.first, key.second);
+    const Checkpoint& own = object.saved.value().checkpoint;
+    for (const auto& [name, lineage] : evidence.lineages) {
+      if (name != own.lineage && !was_launched_alike(lineage)) continue;
+      const std::optional<Saved> late = choose_checkpoint(lineage, evidence.unreadable, true).saved;
+      if (late && !late->is_missing() && !difference(late->checkpoint.command.identity(), own.command.identity()) &&
+          late->checkpoint.distance > std::max(own.distance, object.furthest.distance))
+        return late->checkpoint.step;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace halyard::launcher::record

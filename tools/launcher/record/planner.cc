@@ -30,6 +30,7 @@ Entry Planner::next_step(const Situation& situation) {
   if (const auto ending = only_world ? only_world->ending() : tasks_.ending(situation)) return {End{*ending}};
   for (const auto& [host, seen] : situation.survey.hosts)
     if (seen.report.ending && situation.record.member(host)) return {End{*seen.report.ending}};
+  if (const auto ending = ending_for_late_work(situation.record, situation.survey)) return {End{*ending}};
 
   for (const auto rule : {plan_members, plan_pool, plan_drains, plan_departures})
     if (Entry entry = rule(situation); !entry.empty()) return entry;

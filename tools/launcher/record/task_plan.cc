@@ -14,7 +14,7 @@ bool runs_any_task(const Record& record) {
 // A spare that was started before the job may bring the only disk that knows which tasks are done.
 bool awaits_spares(const Situation& situation) {
   const auto has_disk = [](const auto& each) { return each.second.report.store.least_run > 0; };
-  return situation.record.hosts > 1 && situation.record.tasks.next == 0 &&
+  return (situation.record.hosts > 1 || situation.record.restarts > 0) && situation.record.worlds.empty() &&
          situation.since(situation.survey.leading_since) < kEarlySpareTimeout &&
          std::ranges::any_of(situation.survey.hosts, has_disk);
 }

@@ -30,6 +30,15 @@ const record::Saved* Context::saved(const CheckpointId& id) const {
   return latest && latest->checkpoint.id == id ? &*latest : nullptr;
 }
 
+bool Context::is_news(const Checkpoint& found) const {
+  const auto& [world, id, stamp] = found.id;
+  if (record->has_tasks() ? record->tasks.done.contains(world) : world != 0) return false;
+  if (stamp.run == catalog().shelf(world).run) return false;
+  if (catalog().may_resume(world, id)) return true;
+  const record::StoredObject& object = catalog().object(world, id);
+  return object.saved && found.distance > std::max(object.saved->checkpoint.distance, object.furthest.distance);
+}
+
 std::string Context::name_of(Token host) const {
   const record::Member* member = record->member(host);
   if (!member) return "a host that has left the job";

@@ -42,6 +42,8 @@ struct Context {
   const record::Catalog& catalog() const { return record->catalog; }
   // The checkpoint's entry in the catalog, if it is its object's latest.
   const record::Saved* saved(const CheckpointId& id) const;
+  // Whether the leader is to hear of files that were found: it may yet choose them, or has gone on from less.
+  bool is_news(const Checkpoint& found) const;
   // Such as "host 3".
   std::string name_of(Token host) const;
 

@@ -21,6 +21,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLockName = "lock";
+// An empty file, with the time and a launcher's token in its name. Only the latest are kept.
+constexpr std::string_view kTenancyPrefix = "tenant-";
+constexpr size_t kMostTenancies = 16;
 // How long a job waits for the locks of one that may just have been killed.
 constexpr Duration kLockTimeout = 2s;
 // In a shared directory a folder is left so long for the host that has the index of its last owner, and so its ranks.
@@ -39,12 +42,27 @@ std::string stem_of(const Checkpoint& checkpoint) {
   return fmt::format("{}-{:016x}-{}", world, object, id.text());
 }
 
-void note_unreadable(std::string_view name, Disk::Contents& contents) {
+void note_unreadable(std::string_view name, record::Finding::Flaw flaw, Disk::Contents& contents) {
   const std::string_view stem = name.substr(0, name.find('.'));
   const auto id = archive::CheckpointId::parse(stem.substr(stem.find('-', stem.find('-') + 1) + 1));
   if (!id) return;
   const auto world = static_cast<record::WorldId>(archive::number_in(stem, 0));
-  contents.unreadable[{world, archive::number_in(stem, 1, 16), {id->run, id->incarnation, id->count}}] = id->step;
+  const CheckpointId named{world, archive::number_in(stem, 1, 16), {id->run, id->incarnation, id->count}};
+  record::Finding& finding = contents.unreadable[named];
+  finding = {.checkpoint = {named, id->step}, .flaw = std::max(flaw, finding.flaw)};
+}
+
+bool lacks_room(const std::system_error& error) {
+  return error.code().value() == ENOSPC || error.code().value() == EDQUOT;
+}
+
+// Nothing unless every byte of the file is right.
+std::optional<Trailer> verified(const Folder& folder, const fs::path& name) try {
+  const Fd file = folder.open(name, O_RDONLY);
+  const std::optional<Trailer> trailer = read_trailer(file);
+  return trailer && has_its_digests(file, *trailer) ? trailer : std::nullopt;
+} catch (const std::system_error&) {
+  return std::nullopt;
 }
 
 bool is_locked(const fs::path& folder) {
@@ -76,7 +94,7 @@ Directory::Directory(const fs::path& path, Token self, uint64_t command)
     make_locked_folder(fmt::format("probe-{:016x}", self));
   } catch (const std::system_error& error) {
     // A spare with a full disk can still hold shards in memory.
-    if (error.code().value() != ENOSPC && error.code().value() != EDQUOT) {
+    if (!lacks_room(error)) {
       remove_folder_if_empty();
       fail(HALYARD_NO_RESOURCES,
            "cannot use {} as --checkpoint-dir: {}; give a directory in which files can be written, locked and renamed",
@@ -91,7 +109,8 @@ Directory::~Directory() { remove_folder_if_empty(); }
 // It gets its name once it is locked, so that nobody takes it over.
 void Directory::make_locked_folder(const std::string& name) {
   folder_name_ = name + std::string(kUnfinishedEnding);
-  own_ = std::make_unique<StoreFolder>(StoreFolder{Folder::make_own(path_ / folder_name_), path_, command_});
+  own_ =
+      std::make_unique<StoreFolder>(StoreFolder{Folder::make_own(path_ / folder_name_), path_, command_, self_.token});
   lock_ = own_->folder.open(kLockName, O_RDWR | O_CREAT);
   require_success(flock(lock_.get(), LOCK_EX | LOCK_NB));
   const Folder top = Folder::reach(path_);
@@ -100,11 +119,41 @@ void Directory::make_locked_folder(const std::string& name) {
   top.sync();
 }
 
+// A full disk has no room for a new folder. Returns false if another launcher has taken that one.
+bool Directory::adopt_folder(const std::string& old_name, const std::string& name) try {
+  Folder folder = Folder::reach_own(path_ / old_name);
+  Fd lock = folder.open(kLockName, O_RDWR | O_CREAT);
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) return false;
+  const Folder top = Folder::reach(path_);
+  require_success(renameat(top.get(), old_name.c_str(), top.get(), name.c_str()));
+  own_ = std::make_unique<StoreFolder>(StoreFolder{std::move(folder), path_, command_, self_.token});
+  lock_ = std::move(lock);
+  folder_name_ = name;
+  return true;
+} catch (const std::system_error& error) {
+  if (!shows_absence(error)) throw;
+  return false;
+}
+
+// The disk may have had no room for it so far.
+StoreFolder& Directory::own_folder() try {
+  if (!own_) make_locked_folder(self_.name());
+  return *own_;
+} catch (const std::system_error& error) {
+  remove_folder_if_empty();
+  throw std::system_error(error.code(), "cannot write to " + path_.string());
+}
+
 void Directory::remove_folder_if_empty() try {
   const std::unique_ptr<StoreFolder> own = std::move(own_);
   lock_ = {};
   if (!own) return;
-  archive::remove_file(own->folder, kLockName);
+  const std::vector<std::string> names = own->folder.names();
+  const auto is_empty_file = [](const std::string& name) {
+    return name == kLockName || name.starts_with(kTenancyPrefix);
+  };
+  if (!std::ranges::all_of(names, is_empty_file)) return;
+  for (const std::string& name : names) archive::remove_file(own->folder, name);
   unlinkat(Folder::reach(path_).get(), folder_name_.c_str(), AT_REMOVEDIR);
 } catch (const std::system_error&) {
   return;  // the next job removes it
@@ -135,7 +184,7 @@ std::vector<Directory::Tenant> Directory::ended_tenants() const {
 }
 
 // Of the hosts that try to move one folder, exactly one succeeds.
-void Directory::take_over_folders() {
+void Directory::take_over_folders(Contents& contents) {
   const Folder top = Folder::reach(path_);
   std::vector<Tenant> ended = ended_tenants();
   const Time deadline = now() + (ended.size() > 1 ? kFirstRefusal : 0s);
@@ -143,6 +192,10 @@ void Directory::take_over_folders() {
     const std::string name = tenant.name();
     if ((tenant.index != self_.index || self_.index == kNoHost) && now() < deadline)
       return !archive::has_name(top, name);
+    if (!own_) {
+      if (adopt_folder(name, self_.name())) contents.tenants.insert(tenant.token);
+      return true;
+    }
     if (renameat(top.get(), name.c_str(), own_->folder.get(), name.c_str()) != 0 && errno != ENOENT)
       require_success(-1);
     return true;
@@ -154,56 +207,100 @@ void Directory::take_over_folders() {
 // A launcher that was killed while it did this has left folders inside its own.
 void Directory::gather(const fs::path& inner, Contents& contents) {
   for (const std::string& name : list_privately(path_ / folder_name_ / inner)) {
-    if (Tenant::parse(name)) {
+    if (const std::optional<Tenant> tenant = Tenant::parse(name)) {
+      contents.tenants.insert(tenant->token);
       gather(inner / name, contents);
       own_->folder.sync();
       unlinkat(own_->folder.get(), (inner / name).c_str(), AT_REMOVEDIR);
     } else if (name != kLockName && !name.ends_with(kUnfinishedEnding)) {
-      read_file(inner / name, contents);
-    } else if (!inner.empty()) {
+      const int folder = own_->folder.get();
+      if (!inner.empty() && (!archive::has_name(own_->folder, name) || settle_duplicate(inner / name)))
+        require_success(renameat(folder, (inner / name).c_str(), folder, name.c_str()));
+    } else if (!inner.empty() || name != kLockName) {
       archive::remove_file(own_->folder, inner / name);
     }
   }
 }
 
-// Two folders may have had the same file, and one that cannot be read must not take the other's place.
+// Two folders have had the same file. One gives way only to a copy that has been verified, and a receipt only to a
+// later one. Returns whether this one is to replace the other. If neither is whole, both stay.
+bool Directory::settle_duplicate(const fs::path& name) {
+  const std::optional<Trailer> own = verified(own_->folder, name.filename());
+  const std::optional<Trailer> other = own && !own->receipt ? std::nullopt : verified(own_->folder, name);
+  const auto age = [](const Trailer& each) {
+    return each.receipt ? std::pair(each.receipt->run, each.receipt->layout) : std::pair<uint64_t, uint64_t>();
+  };
+  if (other && (!own || age(*other) > age(*own))) return true;
+  if (own) archive::remove_file(own_->folder, name);
+  return false;
+}
+
 void Directory::read_file(const fs::path& name, Contents& contents) {
-  const Folder& folder = own_->folder;
   std::optional<Trailer> trailer;
-  std::string flaw = "it is damaged";
+  std::string error_text;
   try {
-    trailer = read_trailer(folder.open(name, O_RDONLY));
+    trailer = read_trailer(own_->folder.open(name, O_RDONLY));
   } catch (const std::system_error& error) {
-    flaw = error.what();
+    error_text = error.what();
   }
-  if (!trailer && archive::has_name(folder, name.filename())) return archive::remove_file(folder, name);
-  require_success(renameat(folder.get(), name.c_str(), folder.get(), name.filename().c_str()));
   if (!trailer) {
-    note_unreadable(name.filename().string(), contents);
+    using enum record::Finding::Flaw;
+    note_unreadable(name.native(), error_text.empty() ? kDamaged : kUnreadable, contents);
     return contents.warnings.push_back(fmt::format("cannot read {}: {}; it stays until you remove it",
-                                                   (path_ / folder_name_ / name.filename()).string(), flaw));
+                                                   (path_ / folder_name_ / name).string(),
+                                                   error_text.empty() ? "it is damaged" : error_text));
   }
+  contents.tenants.insert(trailer->writer);
   contents.found.push_back({trailer->label, trailer->command == command_, std::move(trailer->digests), trailer->receipt,
-                            std::make_unique<StoreFile>(*own_, name.filename())});
+                            std::make_unique<StoreFile>(*own_, name)});
+}
+
+void Directory::read_folder(Contents& contents) {
+  std::vector<std::string> names = own_->folder.own_names();
+  std::ranges::sort(names, std::greater());
+  size_t tenancies = 0;
+  for (const std::string& name : names) {
+    if (name.starts_with(kTenancyPrefix)) {
+      contents.tenants.insert(archive::number_in(name, 2, 16));
+      if (++tenancies > kMostTenancies) archive::remove_file(own_->folder, name);
+    } else if (name != kLockName && !name.ends_with(kUnfinishedEnding) && !Tenant::parse(name)) {
+      read_file(name, contents);
+    }
+  }
 }
 
 Disk::Contents Directory::open(JobId job, HostIndex index) try {
   self_.job = job;
   self_.index = index;
-  make_locked_folder(self_.name());
-  take_over_folders();
+  try {
+    own_folder();
+  } catch (const std::system_error& error) {
+    if (!lacks_room(error)) throw;
+  }
   Contents contents{.least_run = static_cast<uint64_t>(unix_now()) * record::kRunsPerSecond};
+  if (own_ || fs::exists(path_)) take_over_folders(contents);
+  if (!own_) return contents;
   gather({}, contents);
+  read_folder(contents);
   return contents;
 } catch (const std::system_error& error) {
   fail(HALYARD_NO_RESOURCES, "cannot search {} for checkpoints: {}", path_.string(), error.what());
 }
 
+void Directory::note_tenancy() try {
+  if (std::exchange(has_noted_tenancy_, true)) return;
+  archive::make_empty_file(
+      own_->folder, fmt::format("{}{:016x}-{:016x}", kTenancyPrefix, static_cast<uint64_t>(unix_now()), self_.token));
+  own_->folder.sync();
+} catch (const std::system_error&) {
+  return;  // the folder's name tells the next launcher
+}
+
 std::unique_ptr<Space> Directory::allocate(const Label& label) {
   const auto [data, index] = label.shard;
   auto file = std::make_unique<StoreFile>(
-      *own_, fmt::format("{}.rank-{}.{}", stem_of(label.checkpoint), label.rank,
-                         label.shard == kWhole ? "part" : fmt::format("{}-{}.shard", data, index)));
+      own_folder(), fmt::format("{}.rank-{}.{}", stem_of(label.checkpoint), label.rank,
+                                label.shard == kWhole ? "part" : fmt::format("{}-{}.shard", data, index)));
   file->create(label.bytes());
   return file;
 }
@@ -211,10 +308,10 @@ std::unique_ptr<Space> Directory::allocate(const Label& label) {
 std::unique_ptr<Space> Directory::write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
                                                 const Space* replaced) {
   auto file = std::make_unique<StoreFile>(
-      *own_, replaced ? static_cast<const StoreFile*>(replaced)->name()
-                      : fmt::format("{}.{:016x}.receipt", stem_of(checkpoint), self_.token));
+      own_folder(), replaced ? static_cast<const StoreFile*>(replaced)->name()
+                             : fmt::format("{}.{:016x}.receipt", stem_of(checkpoint), self_.token));
   file->create(0);
-  file->finish({{checkpoint}, command_, receipt});
+  file->finish({{checkpoint}, command_, receipt, {}, self_.token});
   return file;
 }
 

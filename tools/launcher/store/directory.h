@@ -16,6 +16,7 @@ class Directory final : public Disk {
   // Throws if another job is using the directory.
   Contents open(JobId job, HostIndex index) override;
   std::unique_ptr<Space> allocate(const Label& label) override;
+  void note_tenancy() override;
   std::unique_ptr<Space> write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
                                        const Space* replaced) override;
 
@@ -32,11 +33,15 @@ class Directory final : public Disk {
   };
 
   void make_locked_folder(const std::string& name);
+  bool adopt_folder(const std::string& old_name, const std::string& name);
+  StoreFolder& own_folder();
   void remove_folder_if_empty();
   std::vector<Tenant> ended_tenants() const;
-  void take_over_folders();
+  void take_over_folders(Contents& contents);
   void gather(const std::filesystem::path& inner, Contents& contents);
   void read_file(const std::filesystem::path& name, Contents& contents);
+  bool settle_duplicate(const std::filesystem::path& name);
+  void read_folder(Contents& contents);
 
   std::filesystem::path path_;
   Tenant self_;
@@ -44,6 +49,7 @@ class Directory final : public Disk {
   std::string folder_name_;
   std::unique_ptr<StoreFolder> own_;
   Fd lock_;
+  bool has_noted_tenancy_ = false;
 };
 
 }  // namespace halyard::launcher::store

@@ -1,5 +1,7 @@
 #include "launcher/store/holdings.h"
 
+#include "launcher/store/retention.h"
+
 namespace halyard::launcher::store {
 namespace {
 
@@ -14,11 +16,16 @@ void Holdings::open_disk() try {
   Disk::Contents contents = disk_->open(context_.record->job, self ? self->index : kNoHost);
   least_run_ = contents.least_run;
   unreadable_ = std::move(contents.unreadable);
-  for (const auto& [id, step] : unreadable_) least_run_ = std::max(least_run_, id.stamp.run + 1);
+  tenants_ = std::move(contents.tenants);
+  serial_at_opening_ = context_.catalog().last_serial;
+  for (const auto& [id, finding] : unreadable_) least_run_ = std::max(least_run_, id.stamp.run + 1);
   for (const std::string& warning : contents.warnings) context_.warn(warning);
   for (Disk::Found& found : contents.found) {
     least_run_ = std::max(least_run_, found.label.checkpoint.id.stamp.run + 1);
+    const Checkpoint& checkpoint = found.label.checkpoint;
+    found.same_command &= !checkpoint.command.is_known() || checkpoint.is_task == context_.record->has_tasks();
     if (found.receipt) {
+      least_run_ = std::max(least_run_, found.receipt->run + 1);
       receipts_.inherit(found.label.checkpoint, found.same_command, *found.receipt, std::move(found.file));
     } else {
       auto blob = std::make_shared<Blob>(found.label, std::move(found.file), std::move(found.digests));
@@ -33,14 +40,20 @@ void Holdings::open_disk() try {
 void Holdings::review() {
   if (disk_ && !std::exchange(opened_, true)) open_disk();
   if (disk_ && open_error_.empty()) receipts_.write_new(*disk_, least_run_);
+  receipts_.drop_old();  // first, so that no receipt promises a file that has gone
+  for (auto& [id, held] : held_) {
+    const CheckpointId& checkpoint = id.part.checkpoint;
+    const record::Saved* saved = held.is_unconfirmed ? context_.saved(checkpoint) : nullptr;
+    if (saved && saved->on_disk && saved->layout == context_.catalog().shelf(checkpoint.world).current_layout())
+      held.is_unconfirmed = !context_.catalog().object(checkpoint.world, checkpoint.object).is_kept_on_disk();
+  }
   const auto remove_if_unwanted = [&](const auto& each) {
-    if (is_wanted(*each.second.blob)) return false;
+    if (is_wanted(each.second)) return false;
     each.second.blob->space().remove();
     return true;
   };
   std::erase_if(held_, remove_if_unwanted);
   std::erase_if(aside_, remove_if_unwanted);
-  receipts_.drop_old();
 }
 
 Time Holdings::poll() {
@@ -60,20 +73,60 @@ Time Holdings::poll() {
   return retried_at_ = context_.now;
 }
 
-bool Holdings::is_wanted(const Blob& blob) const {
-  const Label& label = blob.label();
+bool Holdings::is_wanted(const Held& held) const {
+  const Checkpoint& checkpoint = held.blob->label().checkpoint;
+  if (const record::Saved* saved = context_.saved(checkpoint.id)) return is_wanted_of_latest(held, *saved);
+  if (!held.blob->space().on_disk() || !held.blob->is_complete()) return may_commit(*context_.record, checkpoint.id);
+  return !is_obsolete(*context_.record, checkpoint, {held.same_command, receipts_.has_any_of_lineage(checkpoint)});
+}
+
+bool Holdings::is_wanted_of_latest(const Held& held, const record::Saved& saved) const {
+  const Label& label = held.blob->label();
   const CheckpointId& id = label.checkpoint.id;
-  const bool is_file = blob.space().on_disk() && blob.is_complete();
-  if (const record::Saved* saved = context_.saved(id)) {
-    // Until a repair has ended, any shard may be the one that saves a part.
-    if (saved->layout == record::kNoSerial || saved->layout != context_.catalog().shelf(id.world).current_layout())
-      return true;
-    const record::Member* self = context_.record->member(context_.config.self);
-    if (is_file && !(saved->on_disk && self && self->stays())) return true;
-    return std::ranges::count(context_.catalog().holders(saved->checkpoint, saved->layout, label.rank),
-                              record::Holder{context_.config.self, label.shard}) > 0;
+  // A job that has only copied the checkpoint leaves the disks as it found them.
+  if (context_.catalog().object(id.world, id.object).claim < record::Claim::kKeeping)
+    return held.inherited || !context_.record->ending;
+  // Until a repair has ended, any shard may be the one that saves a part.
+  if (saved.layout == record::kNoSerial || saved.layout != context_.catalog().shelf(id.world).current_layout())
+    return true;
+  // A layout from before this launcher's time may count on its predecessor's files.
+  if (held.inherited && saved.layout <= serial_at_opening_) return true;
+  const record::Member* self = context_.record->member(context_.config.self);
+  if (held.blob->space().on_disk() && held.blob->is_complete() && !(saved.on_disk && self && self->stays()))
+    return true;
+  return std::ranges::count(context_.catalog().holders(saved.checkpoint, saved.layout, label.rank),
+                            record::Holder{context_.config.self, label.shard}) > 0;
+}
+
+// The disk has room for three checkpoints. Files of one that other hosts have only in memory are promised to nobody,
+// and would leave none for the next save, so they move to memory.
+void Holdings::make_room_for(const CheckpointId& id) {
+  const record::StoredObject& object = context_.catalog().object(id.world, id.object);
+  if (!object.saved || object.saved->checkpoint.id == id || needs_repair(*context_.record, *object.saved)) return;
+  const CheckpointId& latest = object.saved->checkpoint.id;
+  const bool is_promised = std::ranges::count(object.on_disk, latest.stamp) > 0;
+  for (auto& [shard, held] : held_) {
+    const CheckpointId& its = shard.part.checkpoint;
+    if (its.world != id.world || its.object != id.object || !held.blob->space().on_disk() || !held.blob->is_complete())
+      continue;
+    if (its == latest ? object.saved->on_disk || (is_promised && !held.is_unconfirmed) : !held.is_unconfirmed) continue;
+    try {
+      auto copy = std::make_shared<Blob>(held.blob->label(), memory_.allocate(held.blob->label()));
+      for (Bytes buffer; !copy->is_complete();) {
+        const uint64_t count = std::min(kChunkBlocks, held.blob->blocks() - copy->blocks());
+        copy->append(held.blob->read(copy->blocks(), count, buffer), count, memory_);
+      }
+      copy->set_disk_error("has no room on its disk");
+      std::exchange(held.blob, std::move(copy))->space().remove();
+    } catch (const std::runtime_error&) {
+      continue;  // the file stays
+    }
   }
-  return may_commit(*context_.record, id) || (is_file && receipts_.keeps_files_of(label.checkpoint));
+}
+
+Holdings::Held Holdings::newly_held(std::shared_ptr<Blob> blob) const {
+  const record::Saved* saved = context_.saved(blob->label().checkpoint.id);
+  return {.blob = std::move(blob), .is_unconfirmed = saved && needs_repair(*context_.record, *saved)};
 }
 
 void Holdings::add_to(record::StoreReport& report) const {
@@ -81,21 +134,19 @@ void Holdings::add_to(record::StoreReport& report) const {
   report.least_run = least_run_;
   if (!open_error_.empty()) report.search_error = context_.name_of(context_.config.self) + " " + open_error_;
   report.findings = receipts_.findings();
-  for (const auto& [id, step] : unreadable_)
-    if (context_.catalog().may_resume(id.world, id.object)) report.unreadable.push_back({id, step});
+  std::map<CheckpointId, size_t> places;
+  for (size_t place = 0; place < report.findings.size(); ++place)
+    places.emplace(report.findings[place].checkpoint.id, place);
   for (const auto& [id, held] : held_) {
-    const auto [checkpoint, rank] = id.part;
-    if (!held.inherited || !context_.catalog().may_resume(checkpoint.world, checkpoint.object)) continue;
-    auto finding = std::ranges::find(report.findings, checkpoint, [](const auto& each) { return each.checkpoint.id; });
-    if (finding == report.findings.end())
-      finding = report.findings.insert(finding, {held.blob->label().checkpoint, held.same_command});
-    const auto run = std::ranges::find(finding->held, std::pair(id.shard, rank),
-                                       [](const auto& each) { return std::pair(each.shard, each.ranks.end()); });
-    if (run == finding->held.end())
-      finding->held.push_back({{rank, 1}, id.shard});
-    else
-      ++run->ranks.count;
+    const Checkpoint& checkpoint = held.blob->label().checkpoint;
+    if (!held.inherited || !context_.is_news(checkpoint)) continue;
+    const auto [place, is_new] = places.emplace(checkpoint.id, report.findings.size());
+    if (is_new) report.findings.push_back({checkpoint, held.same_command});
+    add_shard(report.findings[place->second].held, id.part.rank, id.shard);
   }
+  for (const auto& [id, finding] : unreadable_)
+    if (context_.is_news(finding.checkpoint)) report.findings.push_back(finding);
+  if (!report.findings.empty()) report.tenants.assign(tenants_.begin(), tenants_.end());
 }
 
 std::shared_ptr<Blob> Holdings::find(const ShardId& id) const {
@@ -138,9 +189,11 @@ void Holdings::set_aside(const ShardId& id, const std::runtime_error& error) {
 std::shared_ptr<Blob> Holdings::allocate(const Label& label) {
   std::string disk_error = open_error_;
   if (disk_ && label.checkpoint.id == distrusted_) disk_error = kCannotReadBack;
+  if (has_lacked_room_) make_room_for(label.checkpoint.id);
   try {
     if (disk_ && disk_error.empty()) return std::make_shared<Blob>(label, disk_->allocate(label));
   } catch (const std::runtime_error& error) {
+    if (!std::exchange(has_lacked_room_, true)) return allocate(label);
     disk_error = error.what();
   }
   auto blob = std::make_shared<Blob>(label, memory_.allocate(label));
@@ -150,6 +203,7 @@ std::shared_ptr<Blob> Holdings::allocate(const Label& label) {
 
 bool Holdings::append(std::shared_ptr<Blob>& blob, ByteView bytes, uint64_t count) try {
   blob->append(bytes, count, memory_);
+  has_lacked_room_ |= !blob->disk_error().empty();
   if (!has_failed_a_read_ || !blob->is_complete() || !blob->space().on_disk()) return true;
   aside_[blob->label().id()] = {blob};  // any earlier one has lost its name to this
   blob->space().drop_cache();
@@ -169,7 +223,7 @@ void Holdings::keep(std::shared_ptr<Blob> blob) {
   const std::shared_ptr<Blob> before = find(id);
   if (before && before->space().on_disk()) return;
   if (before && !blob->space().on_disk()) blob->set_disk_error(before->disk_error());
-  held_[id] = {std::move(blob)};
+  held_[id] = newly_held(std::move(blob));
 }
 
 void Holdings::try_disk_again(const Blob& blob) try {
@@ -191,7 +245,8 @@ void Holdings::handle(Token from, const Piece& piece) {
 
   Acknowledgement answer{.id = id, .layout = piece.layout, .round = piece.round};
   try {
-    if (!held_.contains(id)) held_.emplace(id, Held{allocate(piece.label)});
+    if (!held_.contains(id)) held_.emplace(id, newly_held(allocate(piece.label)));
+    if (held_.at(id).inherited) disk_->note_tenancy();
     std::shared_ptr<Blob>& blob = held_.at(id).blob;
     if (blob->label().checksum != piece.label.checksum) fail(HALYARD_MISMATCH, "it had another part of that name");
     answer.gap = take(piece, blob);

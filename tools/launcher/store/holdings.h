@@ -43,12 +43,16 @@ class Holdings {
   struct Held {
     std::shared_ptr<Blob> blob;
     bool inherited = false;  // from an earlier launcher
-    bool same_command = false;
+    bool same_command = true;
     bool verified = true;
+    bool is_unconfirmed = false;  // a repair has made it, and has not been committed on the disks
   };
 
   void open_disk();
-  bool is_wanted(const Blob& blob) const;
+  Held newly_held(std::shared_ptr<Blob> blob) const;
+  bool is_wanted(const Held& held) const;
+  bool is_wanted_of_latest(const Held& held, const record::Saved& saved) const;
+  void make_room_for(const CheckpointId& id);
   void try_disk_again(const Blob& blob);
   Acknowledgement::Gap take(const Piece& piece, std::shared_ptr<Blob>& blob);
   std::optional<ByteView> read_blocks(const ShardId& id, uint64_t first, uint64_t count, Bytes& buffer);
@@ -60,7 +64,10 @@ class Holdings {
   bool opened_ = false;
   uint64_t least_run_ = 0;
   std::string open_error_;
-  std::map<CheckpointId, uint64_t> unreadable_;
+  std::map<CheckpointId, record::Finding> unreadable_;
+  std::set<Token> tenants_;
+  record::Serial serial_at_opening_ = record::kNoSerial;
+  bool has_lacked_room_ = false;
   // The disk has not given back what was written of this one, so the rest of it is kept in memory.
   CheckpointId distrusted_;
   bool has_failed_a_read_ = false;  // so each new file is read back whole, and not only its label

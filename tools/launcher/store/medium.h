@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <stdexcept>
 
 #include "base/handles.h"
@@ -91,13 +92,16 @@ class Disk {
   struct Contents {
     uint64_t least_run = 0;  // above that of any job that has begun earlier, as far as the calendar can tell
     std::vector<Found> found;
-    std::map<CheckpointId, uint64_t> unreadable;  // with their steps
+    std::map<CheckpointId, record::Finding> unreadable;
+    std::set<Token> tenants;  // the earlier launchers that have held checkpoints here
     std::vector<std::string> warnings;
   };
 
   // It is called once, before the others.
   virtual Contents open(JobId job, HostIndex index) = 0;
   virtual std::unique_ptr<Space> allocate(const Label& label) = 0;
+  // Makes this launcher one of the next one's `tenants`, though it has written no file. It does not throw.
+  virtual void note_tenancy() = 0;
   // It takes the place of the receipt `replaced`, if any, so that no crash leaves both. The result can only be removed.
   virtual std::unique_ptr<Space> write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
                                                const Space* replaced) = 0;

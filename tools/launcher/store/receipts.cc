@@ -2,20 +2,46 @@
 
 #include <set>
 
+#include "launcher/store/retention.h"
+
 namespace halyard::launcher::store {
 
 using record::Receipt;
 
+namespace {
+
+record::Witness witness_for(const record::Record& record, Token host) {
+  record::Witness witness{.host = host, .votes = record.is_keeper(host)};
+  if (const record::Member* member = record.member(host)) {
+    witness.index = member->index;
+    if (const AddressList& addresses = member->applicant.contact.addresses; addresses.size() > 0)
+      witness.address = addresses[0];
+  }
+  return witness;
+}
+
+}  // namespace
+
+void add_shard(std::vector<record::HeldShards>& held, Rank rank, Shard shard) {
+  const auto run = std::ranges::find(held, std::pair(shard, rank),
+                                     [](const auto& each) { return std::pair(each.shard, each.ranks.end()); });
+  if (run == held.end())
+    held.push_back({{rank, 1}, shard});
+  else
+    ++run->ranks.count;
+}
+
 void Receipts::inherit(const Checkpoint& checkpoint, bool same_command, const Receipt& receipt,
                        std::unique_ptr<Space> file) {
-  filed_.emplace(std::pair(checkpoint.id.world, checkpoint.id.object),
-                 Filed{checkpoint, receipt, std::move(file), true, same_command});
+  Filed filed{checkpoint, receipt, std::move(file), true, same_command};
+  filed.receipt.held.clear();  // the leader is told what is really there
+  filed_.emplace(std::pair(checkpoint.id.world, checkpoint.id.object), std::move(filed));
 }
 
 std::vector<record::Finding> Receipts::findings() const {
   std::vector<record::Finding> found;
   for (const auto& [object, filed] : filed_)
-    if (filed.inherited && context_.catalog().may_resume(object.first, object.second))
+    if (filed.inherited && context_.is_news(filed.checkpoint))
       found.push_back({filed.checkpoint, filed.same_command, filed.receipt});
   return found;
 }
@@ -24,21 +50,26 @@ Receipt Receipts::receipt_for(const record::Saved& saved) const {
   const record::WorldId world = saved.checkpoint.id.world;
   const record::StoreLayout& layout = context_.catalog().shelf(world).layouts.at(saved.layout);
   const record::Ring& ring = context_.catalog().ring_of(world, saved.layout);
-  const size_t hosts = ring.size() - std::ranges::count(ring, kNoToken);
   std::set<Token> holders;
-  for (const RankRange& ranks : saved.ranks)
-    for (Rank rank = ranks.first; rank < ranks.end() && holders.size() < hosts; ++rank)
-      for (const record::Holder& holder : holders_of(ring, layout, saved.checkpoint.redundancy, rank))
-        holders.insert(holder.host);
-
   Receipt receipt{.layout = saved.layout,
-                  .holders = static_cast<uint32_t>(holders.size()),
+                  .voters = static_cast<uint32_t>(context_.record->keepers.size()),
                   .disks_lost = static_cast<uint32_t>(disk_losses_survived(ring, saved.checkpoint.redundancy))};
-  for (size_t place = 0; place < ring.size(); ++place) {
-    if (!holders.contains(ring[place])) continue;
-    const bool votes = place < context_.record->hosts;
-    receipt.voters += votes;
-    if (ring[place] == context_.config.self) receipt.role = votes ? Receipt::Role::kVoter : Receipt::Role::kSpare;
+  for (const RankRange& ranks : saved.ranks) {
+    for (Rank rank = ranks.first; rank < ranks.end(); ++rank) {
+      for (const record::Holder& holder : holders_of(ring, layout, saved.checkpoint.redundancy, rank)) {
+        holders.insert(holder.host);
+        if (holder.host == context_.config.self) add_shard(receipt.held, rank, holder.shard);
+      }
+    }
+  }
+  receipt.holders = static_cast<uint32_t>(holders.size());
+  for (const bool votes : {true, false}) {
+    for (const Token host : ring) {
+      if (!holders.contains(host) || context_.record->is_keeper(host) != votes) continue;
+      if (host == context_.config.self) receipt.role = votes ? Receipt::Role::kVoter : Receipt::Role::kSpare;
+      if (receipt.witnesses.size() < Receipt::kMostWitnesses)
+        receipt.witnesses.push_back(witness_for(*context_.record, host));
+    }
   }
   return receipt;
 }
@@ -46,55 +77,63 @@ Receipt Receipts::receipt_for(const record::Saved& saved) const {
 void Receipts::write_new(Disk& disk, uint64_t least_run) {
   for (const auto& [world, shelf] : context_.catalog().shelves)
     for (const auto& [id, object] : shelf.objects)
-      if (object.saved && object.saved->on_disk) write(disk, *object.saved, shelf.run == 0 ? least_run : shelf.run);
+      if (object.saved && object.saved->on_disk &&
+          (object.claim >= record::Claim::kKeeping || !context_.record->ending))
+        write(disk, *object.saved, shelf.run == 0 ? least_run : shelf.run, object.claim < record::Claim::kKeeping);
 }
 
 // A host that once held the object notes that it went on elsewhere, so that no job takes this disk for the latest.
-void Receipts::write(Disk& disk, const record::Saved& saved, uint64_t run) try {
+void Receipts::write(Disk& disk, const record::Saved& saved, uint64_t run, bool is_of_copy) try {
   const CheckpointId& id = saved.checkpoint.id;
   const auto [first, last] = filed_.equal_range({id.world, id.object});
   const auto is_current = [&](const auto& each) {
-    return !each.second.inherited && each.second.checkpoint.id == id && each.second.receipt.layout == saved.layout;
+    const Filed& filed = each.second;
+    return (!filed.inherited || filed.receipt.run == run) && filed.receipt.is_of_copy == is_of_copy &&
+           filed.checkpoint.id == id && filed.receipt.layout == saved.layout;
   };
   if (std::any_of(first, last, is_current)) return;
-  Receipt receipt = receipt_for(saved);
+  // Working out the holders takes long in a large job, and they change only with the layout.
+  const auto alike = std::find_if(first, last, [&](const auto& each) {
+    const Filed& filed = each.second;
+    return !filed.inherited && filed.receipt.layout == saved.layout && filed.checkpoint.id.stamp.run == id.stamp.run &&
+           filed.checkpoint.id.stamp.incarnation == id.stamp.incarnation && filed.keepers == context_.record->keepers;
+  });
+  Receipt receipt = alike == last ? receipt_for(saved) : alike->second.receipt;
+  receipt.passed_over = context_.catalog().object(id.world, id.object).passed_over;
   receipt.run = run;
-  if (receipt.role == Receipt::Role::kNone && first == last) return;
+  receipt.is_of_copy = is_of_copy;
+  if (receipt.role == Receipt::Role::kNone && (first == last || is_of_copy)) return;
 
   // A store that has taken over several folders has several receipts, and is now one holder.
-  auto own = filed_.end();
-  for (auto each = first; each != last; ++each) {
-    if (each->second.checkpoint.id != id) continue;
-    if (own != filed_.end()) own->second.file->remove(), filed_.erase(own);
-    own = each;
+  std::vector<decltype(filed_)::iterator> replaced;
+  for (auto each = first; each != last; ++each)
+    if (each->second.checkpoint.id == id && (!is_of_copy || each->second.is_of_own_copy())) replaced.push_back(each);
+  std::stable_partition(replaced.begin(), replaced.end(),
+                        [](const auto& each) { return !each->second.receipt.is_of_copy; });
+  Filed filed{
+      saved.checkpoint, receipt,
+      disk.write_receipt(saved.checkpoint, receipt, replaced.empty() ? nullptr : replaced[0]->second.file.get())};
+  filed.keepers = context_.record->keepers;
+  for (size_t each = 0; each < replaced.size(); ++each) {
+    if (each > 0) replaced[each]->second.file->remove();
+    filed_.erase(replaced[each]);
   }
-  Filed filed{saved.checkpoint, receipt,
-              disk.write_receipt(saved.checkpoint, receipt, own == filed_.end() ? nullptr : own->second.file.get())};
-  if (own != filed_.end()) filed_.erase(own);
   filed_.emplace(std::pair(id.world, id.object), std::move(filed));
 } catch (const std::runtime_error& error) {
   context_.warn(fmt::format("this host {}", error.what()));
 }
 
-bool Receipts::keeps_files_of(const Checkpoint& checkpoint) const {
-  const CheckpointId& id = checkpoint.id;
-  if (context_.record->tasks.done.contains(id.world)) return false;
-  const uint64_t run = context_.catalog().shelf(id.world).run;
-  const record::StoredObject& object = context_.catalog().object(id.world, id.object);
-  if (context_.saved(id) || std::ranges::count(object.on_disk, id.stamp) > 0) return true;
-  if (id.stamp.run == run) return false;
-  if (context_.catalog().may_resume(id.world, id.object) || id.stamp.run > run) return true;
-  if (!object.saved || object.saved->checkpoint.lineage != checkpoint.lineage || object.on_disk.empty()) return true;
-  // What an earlier job committed stays until this one has saved something newer on the disks.
-  const auto [first, last] = filed_.equal_range({id.world, id.object});
-  return object.on_disk.front().run != run &&
-         std::any_of(first, last, [&](const auto& each) { return each.second.checkpoint.id == id; });
+bool Receipts::has_any_of_lineage(const Checkpoint& checkpoint) const {
+  const auto [first, last] = filed_.equal_range({checkpoint.id.world, checkpoint.id.object});
+  return std::any_of(first, last,
+                     [&](const auto& each) { return each.second.checkpoint.lineage == checkpoint.lineage; });
 }
 
 void Receipts::drop_old() {
   for (auto& [object, filed] : filed_) warn_if_passed_over(filed);
   for (auto each = filed_.begin(); each != filed_.end();) {
-    const bool stays = keeps_files_of(each->second.checkpoint);
+    const bool stays = !(context_.record->ending && each->second.is_of_own_copy()) &&
+                       !is_obsolete(*context_.record, each->second.checkpoint, {each->second.same_command});
     if (!stays) each->second.file->remove();
     each = stays ? std::next(each) : filed_.erase(each);
   }
@@ -103,14 +142,18 @@ void Receipts::drop_old() {
 void Receipts::warn_if_passed_over(Filed& filed) {
   const Checkpoint& own = filed.checkpoint;
   if (!filed.inherited || context_.catalog().may_resume(own.id.world, own.id.object)) return;
-  if (std::exchange(filed.judged, true)) return;
-  const std::optional<record::Saved>& saved = context_.catalog().object(own.id.world, own.id.object).saved;
+  if (std::exchange(filed.judged, true) || own.id.stamp.run == context_.catalog().shelf(own.id.world).run ||
+      is_obsolete(*context_.record, own, {filed.same_command}))
+    return;
+  const record::StoredObject& object = context_.catalog().object(own.id.world, own.id.object);
+  const std::optional<record::Saved>& saved = object.saved;
+  if (!object.refusal.empty()) return;
   if (!saved || saved->checkpoint.lineage != own.lineage) {
     context_.warn(
         fmt::format("this host's --checkpoint-dir holds step {} of another job, from which this one has not resumed; "
                     "its files stay",
                     own.step));
-  } else if (own.id.stamp.count > saved->checkpoint.id.stamp.count && saved->remark.empty()) {
+  } else if (own.distance > saved->checkpoint.distance && saved->remark.empty()) {
     context_.warn(
         fmt::format("this host's --checkpoint-dir knows of step {}, but the job has resumed from an earlier one; start "
                     "this machine together with the others",

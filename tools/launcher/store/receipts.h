@@ -1,10 +1,13 @@
-// Which checkpoints a store's disk keeps, and its notes that they were committed. Without those a later job could not
+// A store's notes that checkpoints were committed, and on which disks. Without those a later job could not
 // tell a checkpoint that it misses from one whose writing was cut short.
 #pragma once
 
 #include "launcher/store/context.h"
 
 namespace halyard::launcher::store {
+
+// The ranks must come in order.
+void add_shard(std::vector<record::HeldShards>& held, Rank rank, Shard shard);
 
 class Receipts {
  public:
@@ -19,9 +22,7 @@ class Receipts {
   void write_new(Disk& disk, uint64_t least_run);
   void drop_old();
 
-  // An object has the files of at most three checkpoints: the two newest, and one that is being saved. Those of other
-  // lineages are not this job's to remove.
-  bool keeps_files_of(const Checkpoint& checkpoint) const;
+  bool has_any_of_lineage(const Checkpoint& checkpoint) const;
 
  private:
   struct Filed {
@@ -29,12 +30,15 @@ class Receipts {
     record::Receipt receipt;
     std::unique_ptr<Space> file;
     bool inherited = false;
-    bool same_command = false;
-    bool judged = false;  // whether the job has passed it over
+    bool same_command = true;
+    bool judged = false;         // whether the job has passed it over
+    std::vector<Token> keepers;  // when it was written
+
+    bool is_of_own_copy() const { return receipt.is_of_copy && !inherited; }
   };
 
   record::Receipt receipt_for(const record::Saved& saved) const;
-  void write(Disk& disk, const record::Saved& saved, uint64_t run);
+  void write(Disk& disk, const record::Saved& saved, uint64_t run, bool is_of_copy);
   void warn_if_passed_over(Filed& filed);
 
   Context& context_;

@@ -1,5 +1,6 @@
 #include "launcher/store/store.h"
 
+#include "base/digest.h"
 #include "halyard/checkpoint.h"
 #include "launcher/core/wording.h"
 
@@ -22,6 +23,10 @@ StoreAnswer answer_about(const Checkpoint& checkpoint, Found found, std::string_
   answer.step = checkpoint.step;
   answer.members = checkpoint.members;
   return answer;
+}
+
+std::array<record::ObjectId, 3> names_of(const StoreRequest& asked) {
+  return {asked.object, asked.former_objects[0], asked.former_objects[1]};
 }
 
 bool is_valid(Shard shard) { return shard.data >= 1 && shard.data <= record::kMostDataShards; }
@@ -87,9 +92,40 @@ void Store::serve(Request request, Time now) {
     use.first_step = asked.step;
   else if (asked.kind == StoreRequest::Kind::kPace)
     paces_[{request.world, asked.object}] = asked.pace;
+  else if (asked.kind == StoreRequest::Kind::kAccept)
+    note_acceptance(request, use);
   else if (asked.kind == StoreRequest::Kind::kForget)
     use.destroyed_by.insert(request.rank);
   answers_.push_back({request.id});
+}
+
+// What has gone on from a former name has a higher count. A job of another size may have begun afresh beside it.
+const record::Saved* Store::latest_for(const Request& request) const {
+  const record::Saved* latest = nullptr;
+  for (const record::ObjectId id : names_of(request.asked)) {
+    const auto& saved = context_.catalog().object(request.world, id).saved;
+    if (saved && (!latest || latest->checkpoint.id.stamp.count < saved->checkpoint.id.stamp.count)) latest = &*saved;
+  }
+  return latest;
+}
+
+// Whether the leader has yet to hear of these ranks, or that they are content with their sample.
+bool Store::awaits_choice(const Request& request, record::ObjectId id) const {
+  const record::StoredObject& object = context_.catalog().object(request.world, id);
+  return request.asked.kind == StoreRequest::Kind::kRestore &&
+         (object.awaits_asker() ||
+          (object.saved && object.claim == record::Claim::kNone && !request.asked.takes_sample));
+}
+
+void Store::note_acceptance(const Request& request, Use& use) const {
+  use.starts_afresh = request.asked.accepted == StoreRequest::Accepted::kAfresh;
+  if (const record::Saved* latest = latest_for(request); latest && !use.starts_afresh)
+    use.accepted = latest->checkpoint.id;
+}
+
+bool Store::awaits_acceptance(const Use& use) const {
+  return use.accepted && context_.saved(*use.accepted) &&
+         !context_.catalog().object(use.accepted->world, use.accepted->object).is_accepted();
 }
 
 Time Store::poll(Time now) {
@@ -110,16 +146,17 @@ Time Store::poll(Time now) {
   return context_.to_self.empty() ? next : now;
 }
 
-// Destroying an object lets go only of checkpoints in memory. Those on the disks are for a later job.
+// Destroying an object lets go only of checkpoints in memory. Those on the disks are for a later job, until any loop
+// around it has been saved further on.
 void Store::drop_ended_uses() {
   std::erase_if(uses_, [&](const auto& each) {
     const auto [world, incarnation, id] = each.first;
     if (!is_running(*context_.record, world, incarnation)) return true;
-    if (each.second.destroyed_by.empty()) return false;
+    if (each.second.destroyed_by.empty() || awaits_acceptance(each.second)) return false;
     const record::StoredObject& object = context_.catalog().object(world, id);
     const auto key_of_waiting = [](const Waiting& waiting) { return key_of(waiting.request); };
-    return !object.on_disk.empty() ||
-           !(object.saved || object.failed || std::ranges::count(waiting_, each.first, key_of_waiting) > 0);
+    if (!object.on_disk.empty()) return object.is_destroyed || !object.saved || object.saved->checkpoint.outer == 0;
+    return !(object.saved || object.failed || std::ranges::count(waiting_, each.first, key_of_waiting) > 0);
   });
 }
 
@@ -128,6 +165,10 @@ std::optional<Answer> Store::try_to_answer(Waiting& waiting) {
   const bool is_save = request.asked.kind == StoreRequest::Kind::kSave;
   const record::Shelf& shelf = context_.catalog().shelf(request.world);
   if (!shelf.refusal.empty()) return Answer{.answer = refusal(HALYARD_NO_RESOURCES, shelf.refusal)};
+  for (const record::ObjectId id : names_of(request.asked))
+    if (const std::string& why = context_.catalog().object(request.world, id).refusal;
+        !why.empty() && (id == request.asked.object || !latest_for(request)))
+      return Answer{.answer = refusal(HALYARD_MISMATCH, why)};
   if (is_save && shelf.run != 0)
     if (const std::optional<StoreAnswer> answer = advance_save(waiting)) return Answer{.answer = *answer};
   // Without restarts, a group that has lost nobody may still begin a new loop.
@@ -137,19 +178,37 @@ std::optional<Answer> Store::try_to_answer(Waiting& waiting) {
     return Answer{.answer = refusal(HALYARD_PEER_FAILED, "the ranks' incarnation has been closed")};
   if (is_save) return std::nullopt;
 
-  // What has gone on from the former one has a higher count. A job of another size may have begun afresh beside it.
-  const record::Saved* latest = nullptr;
-  for (const uint64_t id : {request.asked.object, request.asked.former_objects[0], request.asked.former_objects[1]}) {
-    const auto& saved = context_.catalog().object(request.world, id).saved;
-    if (saved && (!latest || latest->checkpoint.id.stamp.count < saved->checkpoint.id.stamp.count)) latest = &*saved;
-  }
-  if (shelf.run == 0) return latest ? sample(request.asked, *latest) : std::nullopt;
-  if (latest) return advance_restore(waiting, *latest);
+  const auto is_open = [&](record::ObjectId id) { return awaits_choice(request, id); };
+  if (shelf.run == 0 || std::ranges::any_of(names_of(request.asked), is_open)) return std::nullopt;
+  const record::Saved* latest = latest_for(request);
+  if (latest && context_.catalog().object(request.world, latest->checkpoint.id.object).claim == record::Claim::kNone)
+    return sample(*latest);
+  return latest ? advance_restore(waiting, *latest) : answer_with_nothing(request);
+}
+
+Answer Store::answer_with_nothing(const Request& request) {
+  const record::Shelf& shelf = context_.catalog().shelf(request.world);
   if (const record::Forgotten* last = shelf.find_forgotten(request.asked.object))
     return Answer{.answer = {.found = Found::kForgotten, .count = last->stamp.count, .step = last->step}};
   const auto is_earlier_jobs = [&](const auto& each) {
     return each.second.saved && each.second.saved->checkpoint.id.stamp.run != shelf.run;
   };
+  // An unrelated program may start afresh on used disks. One that differs in nothing but its name may have been
+  // renamed.
+  for (const auto& each : shelf.objects) {
+    if (!is_earlier_jobs(each)) continue;
+    const Checkpoint& other = each.second.saved.value().checkpoint;
+    const CommandIdentity& own = request.asked.command;
+    if (other.name == request.asked.name && other.command.arguments == own.arguments &&
+        other.command.program != own.program)
+      return Answer{
+          .answer = refusal(
+              HALYARD_MISMATCH,
+              fmt::format(
+                  "the checkpoint of step {} in --checkpoint-dir was saved by another program with the same arguments: "
+                  "by '{}'. If this is that program, give it its former name; if not, give it a directory of its own",
+                  other.step, other.command.text))};
+  }
   if (request.asked.member == 0 && request.incarnation == 0 && !has_restored_ &&
       std::ranges::any_of(shelf.objects, is_earlier_jobs))
     context_.warn(
@@ -159,14 +218,48 @@ std::optional<Answer> Store::try_to_answer(Waiting& waiting) {
 }
 
 // It is any part that is already here, since fetching one would write to the disk.
-std::optional<Answer> Store::sample(const StoreRequest& asked, const record::Saved& saved) {
-  if (!asked.takes_sample || asked.members == saved.checkpoint.members || !awaits_acceptance(*context_.record, saved))
-    return std::nullopt;
+Answer Store::sample(const record::Saved& saved) {
   Answer answer{.answer = answer_about(saved.checkpoint, Found::kSample, "")};
-  for (const auto& [rank, hosts] : saved.sources)
-    if (!answer.part) answer.part = holdings_.find_verified({{saved.checkpoint.id, rank}});
+  for (Rank rank = 0; rank < saved.checkpoint.world_ranks && !answer.part; ++rank)
+    answer.part = holdings_.find_verified({{saved.checkpoint.id, rank}});
   if (answer.part) answer.answer.bytes = answer.part->label().part_bytes;
   return answer;
+}
+
+// Every member's store gives the same.
+Checkpoint Store::label_for(const Request& request, const CheckpointId& id) const {
+  const StoreRequest& asked = request.asked;
+  const record::Record& record = *context_.record;
+  // Shards that nothing could ever restore would only make a group wait for the hosts of other groups.
+  const bool needs_no_shards = !record.outlives_failures() && !holdings_.has_disk() &&
+                               std::cmp_less(asked.members, record.worlds.at(request.world).ranks);
+  const uint16_t losses = std::min<uint16_t>(asked.hosts_lost, record::kMostHostsLost);
+  Checkpoint checkpoint{.id = id,
+                        .step = asked.step,
+                        .members = asked.members,
+                        .world_ranks = record.worlds.at(request.world).ranks,
+                        .redundancy = {needs_no_shards ? record::Redundancy::kNone : losses,
+                                       asked.redundancy == HALYARD_REDUNDANCY_COPIES},
+                        .lineage = mix(record.job, request.incarnation),
+                        .outer = asked.outer_object,
+                        .outer_step = asked.outer_step,
+                        .name = asked.name,
+                        .command = record::SavedCommand::of(asked.command),
+                        .is_task = record.has_tasks()};
+
+  const std::optional<record::Saved>& own = record.catalog.object(id.world, id.object).saved;
+  const bool has_saved = own && own->checkpoint.id.stamp >= record::Stamp{id.stamp.run, id.stamp.incarnation};
+  const auto use = uses_.find(key_of(request));
+  const bool starts_afresh = use != uses_.end() && use->second.starts_afresh;
+  if (const record::Saved* parent = has_saved ? &*own : starts_afresh ? nullptr : latest_for(request)) {
+    checkpoint.lineage = parent->checkpoint.lineage;
+    checkpoint.distance = parent->checkpoint.distance;
+    checkpoint.parent = parent->checkpoint.id.stamp;
+    checkpoint.parent_step = parent->checkpoint.step;
+  }
+  checkpoint.distance +=
+      std::min(record::steps_between(checkpoint.parent_step, asked.step), UINT64_MAX - checkpoint.distance);
+  return checkpoint;
 }
 
 // Only the record decides a save, so that every member hears the same.
@@ -183,26 +276,18 @@ std::optional<StoreAnswer> Store::advance_save(Waiting& waiting) {
     const bool has_failed = object.failed && stamp <= object.failed->stamp;
     return refusal(HALYARD_NO_RESOURCES, has_failed ? object.failed->reason : "the object has a save that is as new");
   }
+  // The acceptance frees the room that the save needs.
+  const auto use = uses_.find(key_of(request));
+  if (use != uses_.end() && awaits_acceptance(use->second)) return std::nullopt;
   if (std::exchange(waiting.has_begun, true)) return std::nullopt;
 
-  // Shards that nothing could ever restore would only make a group wait for the hosts of other groups.
-  const bool needs_no_shards = !record.outlives_failures() && !holdings_.has_disk() &&
-                               std::cmp_less(asked.members, record.worlds.at(request.world).ranks);
-  const uint16_t losses = std::min<uint16_t>(asked.hosts_lost, record::kMostHostsLost);
-  const Checkpoint checkpoint{.id = id,
-                              .step = asked.step,
-                              .members = asked.members,
-                              .world_ranks = record.worlds.at(request.world).ranks,
-                              .redundancy = {needs_no_shards ? record::Redundancy::kNone : losses,
-                                             asked.redundancy == HALYARD_REDUNDANCY_COPIES},
-                              .lineage = object.saved ? object.saved->checkpoint.lineage : record.job};
+  const Checkpoint checkpoint = label_for(request, id);
   if (!request.part) {
     mover_.fail_save(checkpoint, request.rank,
                      fmt::format("{} cannot take rank {}'s part: {}", context_.name_of(context_.config.self),
                                  request.rank, request.error));
     return std::nullopt;
   }
-  const auto use = uses_.find(key_of(request));
   mover_.save(Blob::of_part({checkpoint, request.rank, kWhole, asked.bytes}, std::move(request.part)),
               use != uses_.end() && use->second.first_step == asked.step);
   return std::nullopt;
@@ -229,13 +314,15 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
     }
     const bool may_come_back = std::ranges::any_of(context_.record->departures, &record::Departure::lost);
     const Duration most = std::min(may_come_back ? Duration::max() : record::kLateDiskTimeout, context_.config.timeout);
-    if (has_waited(std::max(waiting.since, members_changed_at_), most)) return lost(saved.remark);
-    return std::nullopt;
+    if (!has_waited(std::max(waiting.since, members_changed_at_), most)) return std::nullopt;
+    if (object.is_unreadable && !has_other_copy) return Answer{.answer = refusal(HALYARD_NO_RESOURCES, saved.remark)};
+    return lost(saved.remark);
   }
   // Until another object has been laid out anew, it has two sets of files, and this one's saves may find no room.
   const auto is_being_laid_out = [](const auto& each) {
     const std::optional<record::Saved>& its = each.second.saved;
-    return its && its->layout == record::kNoSerial && !its->is_missing() && !each.second.failed;
+    return its && its->layout == record::kNoSerial && !its->is_missing() && !each.second.failed &&
+           each.second.claim != record::Claim::kNone;
   };
   if (std::ranges::any_of(context_.catalog().shelf(request.world).objects, is_being_laid_out) &&
       !has_waited(waiting.since, std::min(kPatienceWithOtherObjects, context_.config.timeout / 4)))
@@ -254,8 +341,16 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
   }
   const Fetch& fetch = mover_.fetch(part);
   if (!fetch.error().empty()) return Answer{.answer = refusal(HALYARD_NO_RESOURCES, fetch.error())};
-  if (has_waited(std::max(waiting.since, fetch.progress_at()), context_.config.timeout))
+  if (!has_waited(std::max(waiting.since, fetch.progress_at()), context_.config.timeout)) return std::nullopt;
+  // Holders that have gone would have taken the checkpoint before with them too.
+  const record::Ring& ring = context_.catalog().ring_of(request.world, saved.layout);
+  const auto has_gone = [&](const record::Holder& each) { return !context_.record->member(each.host); };
+  const bool lacks_holders =
+      std::ranges::count_if(context_.catalog().holders(saved.checkpoint, saved.layout, part.rank), has_gone) >
+      losses_survived(ring, saved.checkpoint.redundancy);
+  if (!object.before || has_other_copy || request.asked.other_rank >= 0 || (saved.on_disk && lacks_holders))
     return lost(name_missing_holders(saved, part.rank));
+  waiting.given_up = part.checkpoint;
   return std::nullopt;
 }
 
@@ -285,12 +380,23 @@ std::string Store::name_missing_holders(const record::Saved& saved, Rank rank) c
 record::StoreReport Store::report() const {
   record::StoreReport report{.spread = mover_.report()};
   holdings_.add_to(report);
-  for (const auto& [request, since, has_begun] : waiting_)
-    if ((context_.catalog().surveyed || !request.asked.takes_sample) &&
-        context_.catalog().shelf(request.world).run == 0 && std::ranges::count(report.asked, request.world) == 0)
-      report.asked.push_back(request.world);
+  std::set<std::pair<record::WorldId, record::ObjectId>> wished;
+  for (const Waiting& waiting : waiting_) {
+    const record::WorldId world = waiting.request.world;
+    const StoreRequest& asked = waiting.request.asked;
+    if (waiting.given_up && context_.saved(*waiting.given_up)) report.given_up.push_back(*waiting.given_up);
+    if (context_.catalog().shelf(world).run == 0) {
+      if (std::ranges::count(report.asked, world) == 0) report.asked.push_back(world);
+      continue;
+    }
+    for (const record::ObjectId id : names_of(asked))
+      if (awaits_choice(waiting.request, id) && wished.emplace(world, id).second)
+        report.wishes.push_back(
+            {world, id, {asked.command, asked.members, asked.takes_sample != 0, asked.is_same_work != 0}});
+  }
   for (const auto& [key, use] : uses_) {
     const auto [world, incarnation, object] = key;
+    if (use.accepted && awaits_acceptance(use)) report.accepted.push_back(*use.accepted);
     if (const auto here = static_cast<uint32_t>(use.destroyed_by.size()))
       report.destroyed.push_back({world, incarnation, object, use.members, here});
   }

@@ -52,10 +52,13 @@ class Store {
     Request request;
     Time since;
     bool has_begun = false;
+    std::optional<CheckpointId> given_up;  // by a restore, which waits for the one before
   };
   // What this host's ranks have said of an object.
   struct Use {
     std::optional<uint64_t> first_step;
+    bool starts_afresh = false;
+    std::optional<CheckpointId> accepted;
     uint32_t members = 0;
     std::set<Rank> destroyed_by;
   };
@@ -64,8 +67,14 @@ class Store {
   static UseKey key_of(const Request& request) { return {request.world, request.incarnation, request.asked.object}; }
   void receive(Token from, Body& body);
   void drop_ended_uses();
+  const record::Saved* latest_for(const Request& request) const;
+  bool awaits_choice(const Request& request, record::ObjectId id) const;
+  bool awaits_acceptance(const Use& use) const;
+  void note_acceptance(const Request& request, Use& use) const;
+  Checkpoint label_for(const Request& request, const CheckpointId& id) const;
   std::optional<Answer> try_to_answer(Waiting& waiting);
-  std::optional<Answer> sample(const StoreRequest& asked, const record::Saved& saved);
+  Answer answer_with_nothing(const Request& request);
+  Answer sample(const record::Saved& saved);
   std::optional<StoreAnswer> advance_save(Waiting& waiting);
   std::optional<Answer> advance_restore(Waiting& waiting, const record::Saved& saved);
   StoreAnswer describe(const Request& request, const record::Saved& saved);

@@ -5,13 +5,24 @@
 
 #include "archive/durable_files.h"
 #include "archive/sealed_block.h"
+#include "base/digest.h"
+#include "launcher/store/format_3.h"
 
 namespace halyard::launcher::store {
 namespace {
 
-constexpr archive::Magic kTrailerMagic{'H', 'A', 'L', 'Y', 'S', 'T', 'R', '3'};
+constexpr archive::Magic kTrailerMagic{'H', 'A', 'L', 'Y', 'S', 'T', 'R', '4'};
+constexpr archive::Magic kFormat3Magic{'H', 'A', 'L', 'Y', 'S', 'T', 'R', '3'};
 // So much of a file may wait in memory for its disk. The last sync is thus short, and the holder never long silent.
 constexpr off_t kMostUnwrittenBytes = 8 * kMiB;
+
+Trailer decode_trailer(ByteView encoded) {
+  Trailer trailer;
+  if (encoded.empty()) encoding::fail_malformed();
+  std::apply([&](auto&... fields) { ((encoded.empty() ? void() : encoding::take(encoded, fields)), ...); },
+             trailer.fields());
+  return trailer;
+}
 
 }  // namespace
 
@@ -19,21 +30,34 @@ std::optional<Trailer> read_trailer(const Fd& file) try {
   uint64_t length = 0;
   const size_t size = archive::size_of(file);
   if (size < sizeof length || !archive::read_at(file, size - sizeof length, writable_bytes_of(length)) ||
-      length > std::min(size - sizeof length, size / kKiB + kKiB))
+      length > std::min(size - sizeof length, size / kKiB + kMiB))
     return std::nullopt;
   Bytes block(length);
   const size_t start = size - sizeof length - length;
   if (!archive::read_at(file, start, block)) return std::nullopt;
   std::optional<archive::ValueReader> values = archive::unseal(kTrailerMagic, block);
+  const bool is_older = !values;
+  if (is_older) values = archive::unseal(kFormat3Magic, block);
   if (!values) return std::nullopt;
   const std::string encoded = values->get_text();
-  auto trailer = encoding::decode<Trailer>(std::as_bytes(std::span(encoded)));
+  Trailer trailer = (is_older ? decode_format_3 : decode_trailer)(std::as_bytes(std::span(encoded)));
   const Label& label = trailer.label;
   if (!trailer.receipt && (label.shard.data == 0 || start != label.bytes() || trailer.digests.size() != label.blocks()))
     return std::nullopt;
   return trailer;
 } catch (const Error&) {
   return std::nullopt;
+}
+
+bool has_its_digests(const Fd& file, const Trailer& trailer) {
+  Bytes block;
+  for (size_t index = 0; index < trailer.digests.size(); ++index) {
+    const size_t offset = index * kBlockBytes;
+    const size_t bytes = trailer.label.bytes();
+    block.resize(std::min(kBlockBytes, bytes - std::min(bytes, offset)));
+    if (!archive::read_at(file, offset, block) || digest(block) != trailer.digests[index]) return false;
+  }
+  return true;
 }
 
 StoreFile::~StoreFile() {

@@ -15,22 +15,28 @@ constexpr std::string_view kFolderPrefix = "store-";
 // A file has this ending until it is whole and synced.
 constexpr std::string_view kUnfinishedEnding = ".new";
 
+// A new field goes at the end. A reader gives those that a file lacks their defaults, and ignores those it does not
+// know.
 struct Trailer {
   Label label;
   uint64_t command = 0;  // a digest of the job's program and arguments
   std::optional<record::Receipt> receipt;
   std::vector<uint64_t> digests;
-  HALYARD_FIELDS(label, command, receipt, digests)
+  Token writer = kNoToken;
+  HALYARD_FIELDS(label, command, receipt, digests, writer)
 };
 
 // Nothing if it is damaged.
 std::optional<Trailer> read_trailer(const Fd& file);
+// Reads all of the file's part or shard.
+bool has_its_digests(const Fd& file, const Trailer& trailer);
 
 // Where a launcher's files go, and what it writes in each.
 struct StoreFolder {
   Folder folder;
   std::string directory;  // for messages
   uint64_t command = 0;
+  Token writer = kNoToken;
 };
 
 // It holds a descriptor only while it is being written, since a large job's host has hundreds of files.
@@ -49,7 +55,7 @@ class StoreFile final : public Space {
   ByteView read(uint64_t offset, size_t bytes, Bytes& buffer) const override;
   void write(uint64_t offset, ByteView bytes) override;
   void seal(const Label& label, const std::vector<uint64_t>& digests) override {
-    finish({label, place_.command, std::nullopt, digests});
+    finish({label, place_.command, std::nullopt, digests, place_.writer});
   }
   void remove() override;
   void drop_cache() const override;

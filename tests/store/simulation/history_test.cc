@@ -1,0 +1,321 @@
+// Several jobs, of several commands, use one set of disks in turn.
+#include <gmock/gmock.h>
+
+#include "store/simulation/group.h"
+
+namespace halyard::launcher::store {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using Found = StoreAnswer::Found;
+
+class History : public testing::Test {
+ protected:
+  Disks on(std::initializer_list<int> machines) const {
+    Disks chosen;
+    for (const int machine : machines) chosen.push_back(disks.at(machine));
+    return chosen;
+  }
+
+  // The job before is killed, once its removals have lasted.
+  Job& start(const Disks& hosts, const Disks& spares = {}, const char* command = "solver", uint32_t tasks = 0) {
+    for (const auto& disk : disks) disk->sync();
+    group.note_end_of_job();
+    job = std::make_unique<Job>(++jobs, Job::Shape{.hosts = static_cast<HostIndex>(hosts.size()),
+                                                   .ranks = 6,
+                                                   .disks = hosts,
+                                                   .command = command,
+                                                   .tasks = tasks});
+    for (const auto& disk : spares) job->add_spare(disk);
+    return *job;
+  }
+
+  void save(Group& saver, std::initializer_list<uint64_t> steps) {
+    for (const uint64_t step : steps) {
+      saver.step = step;
+      EXPECT_TRUE(saver.call(*job, Group::Kind::kSave).on_disk) << "step " << step;
+    }
+    job->run_for(100ms);
+  }
+
+  void run(const Disks& hosts, const Disks& spares, std::initializer_list<uint64_t> steps) {
+    group.restore(start(hosts, spares));
+    save(group, steps);
+  }
+
+  void lose(int host) {
+    job->hosts[host].crash();
+    ASSERT_TRUE(job->run_until([&] { return job->is_settled(); }));
+    job->run_for(2s);
+    group.restore(*job);
+  }
+
+  size_t files_of(uint64_t step) const {
+    size_t count = 0;
+    for (const auto& disk : disks)
+      for (const auto& [name, file] : disk->files) count += !file->receipt && file->label.checkpoint.step == step;
+    return count;
+  }
+
+  // A second call mends them.
+  void damage(uint64_t step, Rank rank) {
+    for (const auto& disk : disks)
+      for (const auto& [name, file] : disk->files)
+        if (!file->receipt && file->label.checkpoint.step == step && file->label.rank == rank)
+          file->bytes.back() ^= std::byte{1};
+  }
+
+  auto all_files() const {
+    std::vector<decltype(FakeDisk::files)> all;
+    for (const auto& disk : disks) all.push_back(disk->files);
+    return all;
+  }
+
+  // Each disk has two checkpoints by now.
+  void leave_room_for(double checkpoints) {
+    const auto most = static_cast<double>(std::ranges::max(six, {}, &FakeDisk::used)->used());
+    for (const auto& disk : six) disk->room = static_cast<size_t>(most / 2 * checkpoints);
+  }
+
+  Disks disks = empty_disks(12);
+  Disks six = on({0, 1, 2, 3, 4, 5});
+  Group group = Group::of_all(6);
+  uint64_t jobs = 0;
+  std::unique_ptr<Job> job;
+};
+
+TEST_F(History, ASurveyLeavesAnOrdinaryJobsFiles) {
+  run(six, {}, {30});
+  const auto before = all_files();
+  for (const char* command : {"true", "solver"}) {
+    start(six, {}, command, 2).end_task(0, true);
+    job->run_for(1s);
+    EXPECT_TRUE(all_files() == before) << command;
+  }
+}
+
+TEST_F(History, AnotherProgramMovesNothingEvenIfItLosesAHost) {
+  run(on({0, 1, 2}), {}, {30});
+  const size_t before = files_of(30);
+  Group other = Group::of_all(6, 100, 2);
+  other.restore(start(on({3, 4, 5, 0, 1, 2}), on({6}), "other"));
+  save(other, {1});
+  job->hosts[0].crash();
+  job->run_for(20s);
+  EXPECT_EQ(files_of(30), before);
+  EXPECT_EQ(group.restore(start(on({0, 1, 2}))).found, Found::kPart);
+}
+
+TEST_F(History, AJobThatRefusesTheCheckpointLeavesTheDisksAsItFoundThem) {
+  run(on({0, 1, 2}), {}, {20, 30});
+  const auto before = all_files();
+  group.accepts = false;
+  EXPECT_EQ(group.restore(start(on({3, 4, 5, 0, 1, 2}))).found, Found::kPart);
+  job->hosts[0].report.ending = record::Cause{.kind = record::Cause::Kind::kAbort};
+  job->run_for(5s);
+  EXPECT_TRUE(all_files() == before);
+}
+
+TEST_F(History, OtherArgumentsAreRefusedEvenAfterAJobThatNeverAsked) {
+  run(six, {}, {30});
+  const auto before = all_files();
+  start(six, {}, "solver 2").run_for(20s);
+  const Reply reply = Group::of_all(6).restore(start(six, {}, "solver 2"));
+  EXPECT_EQ(reply.status, HALYARD_MISMATCH);
+  EXPECT_THAT(reply.reason.data(), HasSubstr("other arguments"));
+  EXPECT_TRUE(all_files() == before);
+}
+
+TEST_F(History, AJobWaitsForItsSparesWhateverItsHostsHave) {
+  run(on({0, 1}), {}, {500});
+  for (const auto& [hosts, command] : {std::pair(on({2, 3}), "solver 2"), std::pair(on({4, 5, 6}), "solver")}) {
+    Group other = Group::of_all(6);
+    other.restore(start(hosts, {}, command));
+    save(other, {10});
+    group.accepts = false;
+    group.begin(start(hosts), Group::Kind::kRestore);
+    job->run_until([&] { return group.advance(*job); }, 1500ms);
+    job->add_spare(disks[0]), job->add_spare(disks[1]);
+    ASSERT_TRUE(job->run_until([&] { return group.advance(*job); }));
+    EXPECT_EQ(group.worst_reply().step, 500U);
+  }
+}
+
+TEST_F(History, LaterWorkThatComesLateStopsTheJob) {
+  run(on({0, 1}), {}, {500});
+  Group fresh = Group::of_all(6);
+  fresh.restore(start(on({2, 3})));
+  save(fresh, {10});
+  job->add_spare(disks[0]), job->add_spare(disks[1]);
+  ASSERT_TRUE(job->run_until([&] { return job->record().ending.has_value(); }));
+  EXPECT_THAT(job->record().ending.value().text, HasSubstr("step 500"));
+  EXPECT_EQ(group.restore(start(on({2, 3}), on({0, 1}))).step, 500U);
+}
+
+TEST_F(History, AmongBranchesTheFurthestWins) {
+  run(on({0, 1}), {}, {20});
+  run(on({1}), {}, {500});
+  Group branch = Group::of_all(6);
+  disks[0]->calendar *= 100;
+  EXPECT_EQ(branch.restore(start(on({0}))).step, 20U);
+  save(branch, {30, 40});
+  EXPECT_EQ(group.restore(start(on({0, 1}))).step, 500U);
+}
+
+TEST_F(History, OneOfTwoHostsIsTooFewIfASpareVotedToo) {
+  run(on({0, 1}), on({2}), {20});
+  lose(0);
+  save(group, {500});
+  const Reply reply = group.restore(start(on({0, 3})));
+  EXPECT_EQ(reply.found, Found::kLost);
+  EXPECT_THAT(reply.reason.data(), HasSubstr("they were host 1, a spare"));
+}
+
+TEST_F(History, HostsThatCrashedInTurnBetweenTwoSavesAreNoQuorum) {
+  run(on({0, 1, 2}), on({3, 4, 5}), {20});
+  for (const int host : {0, 1, 2}) lose(host);
+  save(group, {500});
+  EXPECT_EQ(group.restore(start(on({0, 1, 2}))).found, Found::kLost);
+}
+
+TEST_F(History, LaunchersThatStartAgainAtOnceKeepTheirFiles) {
+  run(six, {}, {30});
+  const size_t before = files_of(30);
+  for (const int host : {4, 5}) job->hosts[host].crash(), job->add_spare(disks[host]);
+  job->run_for(1s);
+  ASSERT_EQ(job->record().members.size(), 8U);
+  EXPECT_EQ(files_of(30), before);
+}
+
+TEST_F(History, AFreshStartIsNewWork) {
+  run(six, {}, {100});
+  Group fresh = Group::of_all(6);
+  fresh.starts_again_if_lost = true;
+  EXPECT_EQ(fresh.restore(start(on({0, 6, 7, 8, 9, 10}))).found, Found::kLost);
+  save(fresh, {10, 20});
+  EXPECT_EQ(fresh.restore(start(on({0, 6, 7, 8, 9, 10}))).step, 20U);
+  EXPECT_EQ(files_of(100), 36U);
+  EXPECT_EQ(group.restore(start(six)).found, Found::kPart);
+}
+
+TEST_F(History, WhatWasPassedOverStaysUntilItIsOvertakenAndNeedsNoMoreRoom) {
+  run(six, {}, {250, 840});
+  leave_room_for(3.2);
+  damage(840, 1);
+  group.may_go_back = true;
+  run(six, {}, {300, 400, 505});
+  run(six, {}, {600});
+  EXPECT_EQ(files_of(840), 36U);
+  save(group, {850});
+  EXPECT_EQ(files_of(840), 0U);
+}
+
+TEST_F(History, ARestartGoesBackToTheCheckpointBefore) {
+  run(on({0}), {}, {90, 100});
+  damage(100, 2);
+  job->hosts[0].has_files_again_at = kNever;
+  job->fail_rank(1);
+  ASSERT_TRUE(job->run_until([&] { return job->world().incarnation == 1 && job->is_settled(); }));
+  const Ticket ticket = job->ask(1, 2, {.kind = Group::Kind::kRestore, .members = 6, .object = 1});
+  ASSERT_TRUE(job->run_until([&] { return ticket->has_value(); }));
+  EXPECT_TRUE(ticket->value().part == group.state_of(2, 90));
+  group.may_go_back = true;
+  EXPECT_EQ(group.restore(*job).step, 90U);
+  EXPECT_THAT(job->warnings, Contains(HasSubstr("goes back to step 90")));
+  save(group, {95});
+  EXPECT_EQ(files_of(100), 6U);
+  save(group, {105});
+  EXPECT_EQ(files_of(100), 0U);
+}
+
+TEST_F(History, DrainsHandOnTheFilesOfTasksThatWaitOrHaveFailed) {
+  std::vector<Group> tasks(9, Group(1, {0}, kBlockBytes));
+  start(six, {}, "solver", 10);
+  for (record::WorldId id = 0; id < tasks.size(); ++id) {
+    tasks[id].task = id;
+    tasks[id].restore(*job);
+    save(tasks[id], {50});
+    job->end_task(id, false);
+  }
+  tasks[0].restore(start(six, {}, "solver", 10));
+  job->end_task(0, false);
+  for (int host = 0; host < 6; ++host) {
+    job->add_spare(disks[6 + host]);
+    job->run_for(2s);
+    job->drain(job->hosts[host]);
+    ASSERT_TRUE(job->run_until([&] { return !job->hosts[host].is_on(); }));
+  }
+  start(on({6, 7, 8, 9, 10, 11}), {}, "solver", 10);
+  for (Group& task : tasks) {
+    EXPECT_EQ(task.restore(*job).found, Found::kPart) << "task " << task.task;
+    job->end_task(task.task, true);
+  }
+  job->run_for(1s);
+  EXPECT_EQ(disks[6]->files.size(), 0U);
+}
+
+TEST_F(History, SavesReachTheDisksAgainOnceOneHasRoom) {
+  run(six, {}, {20, 30});
+  leave_room_for(3.2);
+  disks[3]->is_full = true;
+  EXPECT_FALSE(group.save(*job).on_disk);
+  job->run_for(100ms);
+  disks[3]->is_full = false;
+  save(group, {50, 60, 70});
+}
+
+TEST_F(History, ASaveThatWasCutShortLeavesRoomToResume) {
+  run(six, {}, {20, 30});
+  leave_room_for(3.2);
+  group.step = 40;
+  for (const int host : {2, 3, 4, 5}) job->hosts[host].store_is_deaf = true;
+  job->hosts[5].crash();
+  group.begin(*job, Group::Kind::kSave);
+  job->run_until([&] { return group.advance(*job); }, 200ms);
+  ASSERT_GT(files_of(40), 0U);
+  EXPECT_TRUE(group.restore(start(on({3, 5, 0, 4, 1, 2}))).on_disk);
+  save(group, {50, 60, 70});
+}
+
+TEST_F(History, InnerLoopsGoOnceTheOuterIsSavedBeyondThem) {
+  const auto inner_at = [](uint64_t step) {
+    Group inner = Group::of_all(6, kBlockBytes, 100 + step);
+    inner.outer_object = 1;
+    inner.outer_step = step;
+    return inner;
+  };
+  run(six, {}, {});
+  for (uint64_t step = 1; step <= 4; ++step) {
+    if (step < 4) save(group, {step});
+    Group inner = inner_at(step);
+    inner.restore(*job);
+    save(inner, {1000 + step});
+    inner.call(*job, Group::Kind::kForget);
+  }
+  EXPECT_EQ(files_of(1001) + files_of(1002), 0U);
+  run(six, {}, {});
+  EXPECT_EQ(inner_at(3).restore(*job).step, 1003U);
+  save(group, {5});
+  EXPECT_EQ(files_of(1003) + files_of(1004), 0U);
+  EXPECT_EQ(job->record().catalog.shelf(0).objects.size(), 1U);
+}
+
+TEST_F(History, ANewLoopMakesProgressAfterManyInnerOnesAndARestart) {
+  run(on({0}), {}, {});
+  for (uint64_t step = 1; step <= record::kMostForgotten + 10; ++step) {
+    Group inner = Group::of_all(6, 10, 100 + step);
+    inner.outer_object = 1;
+    disks[0]->is_full = true;
+    inner.save(*job);
+    inner.call(*job, Group::Kind::kForget);
+  }
+  job->fail_rank(0);
+  ASSERT_TRUE(job->run_until([&] { return job->world().incarnation == 1 && job->is_settled(); }));
+  ASSERT_EQ(job->world().restarts_in_a_row, 1U);
+  Group::of_all(6, 10, 2).save(*job);
+  EXPECT_EQ(job->world().restarts_in_a_row, 0U);
+}
+
+}  // namespace
+}  // namespace halyard::launcher::store

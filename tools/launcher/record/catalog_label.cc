@@ -1,0 +1,16 @@
+#include "launcher/record/catalog_label.h"
+
+namespace halyard::launcher::record {
+
+SavedCommand SavedCommand::of(const CommandIdentity& identity) {
+  const auto& [program, arguments, folder, needs_folder, is_described, text] = identity;
+  return {program, arguments, folder, needs_folder != 0, is_described != 0, {text.begin(), std::ranges::find(text, 0)}};
+}
+
+CommandIdentity SavedCommand::identity() const {
+  CommandIdentity identity{program, arguments, folder, needs_folder, is_described};
+  text.copy(identity.text.data(), identity.text.size() - 1);
+  return identity;
+}
+
+}  // namespace halyard::launcher::record

@@ -1,0 +1,25 @@
+#include "launcher/store/retention.h"
+
+namespace halyard::launcher::store {
+
+bool is_obsolete(const record::Record& record, const record::Checkpoint& checkpoint, Origin origin) {
+  const record::CheckpointId& id = checkpoint.id;
+  if (checkpoint.is_task && origin.same_command && record.tasks.done.contains(id.world)) return true;
+
+  const record::Shelf& shelf = record.catalog.shelf(id.world);
+  const record::StoredObject& object = record.catalog.object(id.world, id.object);
+  const auto is_among = [&](const auto& stamps) { return std::ranges::count(stamps, id.stamp) > 0; };
+  if ((object.saved && object.saved->checkpoint.id == id) || is_among(object.on_disk)) return false;
+  // The record lists all that this job has saved and still wants.
+  if (id.stamp.run == shelf.run) return !is_among(object.spared) && !may_commit(record, id);
+  if (!object.saved) return is_left_behind(shelf, checkpoint, true);
+
+  // A job that was killed in its first save has left a lineage that nothing can go on from.
+  const record::Checkpoint& latest = object.saved->checkpoint;
+  const bool is_same_work = checkpoint.lineage == latest.lineage ||
+                            (origin.same_command && !origin.has_receipts && checkpoint.parent == record::Stamp() &&
+                             checkpoint.command == latest.command);
+  return is_among(object.leftovers) || (object.is_accepted() && is_same_work && checkpoint.progress() < object.reached);
+}
+
+}  // namespace halyard::launcher::store
