@@ -18,6 +18,7 @@ describe the old one, which commit d20d084 has.
 | [removed-tests](removed-tests.md) | Which tests went, and are their ports as strict? |
 | [mesh](mesh.md) | Why do launchers talk to each other directly? |
 | [the-store](the-store.md) | How do the hosts keep, repair and find the checkpoints? |
+| [who-owns-a-file](who-owns-a-file.md) | Which files on a local disk may a job move or remove? |
 | [rehearsal](rehearsal.md) | How are the mistakes found that only a restart shows? |
 | [checkpoint-loop](checkpoint-loop.md) | What is left to a rank, when the hosts keep the checkpoints? |
 | [tasks](tasks.md) | How do thousands of shots share one pool, and what does that cost? |

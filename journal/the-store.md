@@ -86,7 +86,7 @@ A file that failed was also forgotten: it was never read again, nor removed. It 
 launcher starts is still not tried again in that job.
 
 One limit stays. If every host of a small job is lost in turn, and a new job has only the machines that were lost, their disks can look like those of a job that
-was killed earlier. It resumes from them if they are within what was promised, and warns if any disk of that checkpoint is missing.
+was killed earlier. It resumes from them if they are within what was promised, and warns if any disk of that checkpoint is missing. That limit went when [receipts came to name the disks](who-owns-a-file.md).
 
 ## What the simulation found
 

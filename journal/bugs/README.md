@@ -18,7 +18,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Two hosts that lose TCP together cost a healthy rank, again and again](two-hosts-lose-tcp-together.md)
 - [A restart could not get past a cut between two hosts](restart-across-a-cut.md)
 - [A cut that only MPI's traffic crosses is not noticed](cut-that-only-mpi-crosses.md)
-- [A job that is refused a checkpoint moves its files](refused-job-moves-files.md)
 
 ## Closed as limits
 
@@ -69,6 +68,12 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A drain that crosses the end of `halyard_finalize` fails the job](drain-as-the-job-finalizes.md)
 - [A drain took away an earlier job's files that a rank had yet to ask for](drain-takes-an-earlier-jobs-files.md)
 - [A job that has only machines which had crashed resumes from an old step](files-on-absent-machines.md)
+- [A job that is refused a checkpoint moves its files](refused-job-moves-files.md)
+- [A job deleted, moved or restored files that were not its own](files-of-other-work.md)
+- [A job resumed from an old step, and deleted the latest](furthest-work-passed-over.md)
+- [Local disks with the documented room filled, and a full one stopped a job](disks-that-stayed-full.md)
+- [A backup of a local disk was overwritten, or passed though it lacked files](backups-of-local-disks.md)
+- [A job gave up though each incarnation had saved](new-loop-counts-as-repeated.md)
 - [Files that other groups had left filled a local disk of the documented size](files-of-other-groups.md)
 - [A move of a group that had finished its loop failed the job](finished-group-moved.md)
 - [In C and Fortran, symmetric levels were restored into other places at different members](followed-symmetric-levels.md)

@@ -29,3 +29,4 @@ There is no warning if the last old host crashed during that restore, before it 
 The launchers have one more message, and two have changed. Other cases are [found or refused](files-on-other-machines.md), and a shared directory has none.
 
 **Removed** by the hosts' store, whose record lists every checkpoint and its holders. The old machines alone now get an error, but for [one limit](../the-store.md#disks). `test_it_is_told_if_they_never_come` in `archive.local.LateSpares` is the test.
+That limit went when [receipts came to name the disks](furthest-work-passed-over.md).

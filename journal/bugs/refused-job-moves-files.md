@@ -10,10 +10,6 @@ A job of the same size takes the path that it took before.
 
 **Test.** `test_a_job_of_another_size_moves_no_file`, in `fields.Refusals`. Its first form gave the odd entry to the last member alone. That failed with the fix too, since every sample was member 0's part, and is the second case below.
 
-**Still open.** No data is lost in these cases, but the files are spread before the refusal:
-
-- The job has the same number of ranks, on other hosts.
-- The obstacle is in a part that was nobody's sample, or shows only when two parts are compared.
-
-To close those, a whole restore would have to be served from the old placement, with the fetched parts in memory, and without the spreading that now finds damaged files before any rank is answered.
+**The rest.** With the same number of ranks, or an obstacle in nobody's sample, the files were still moved. They are now [only copied](../who-owns-a-file.md) until the ranks have accepted them, and a job that ends before that removes its copies.
+`History.AJobThatRefusesTheCheckpointLeavesTheDisksAsItFoundThem` is the test.
 Each job also renames a disk's folder, which is how it locks it.

@@ -27,7 +27,7 @@ struct StoreRequest {
     kSave = 1,
     // Asks for this member's part of the object's latest checkpoint. Until one of them saves, every member of an
     // incarnation is told of the same checkpoint. One that is no newer than `count` is kLost unless its holders answer
-    // promptly.
+    // promptly. If the store has to go back to the checkpoint before, those that had their answers must ask again.
     kRestore,
     // This member has destroyed the object. Once all have, its checkpoint goes. It is answered at once.
     kForget,

@@ -26,11 +26,11 @@ class Bug(NamedTuple):
 RECORD = "tools/launcher/record"
 BUGS = {
     "a resumption skips the newest checkpoint": Bug(
-        f"{RECORD}/catalog_resume.cc", "std::map<Stamp, Sightings, std::greater<>>;",
-        "std::map<Stamp, Sightings, decltype([](const Stamp& a, const Stamp& b) { return ON ? a < b : b < a; })>;",
+        f"{RECORD}/catalog_lineage.cc", "return candidates;", "if (ON) std::ranges::reverse(candidates);\nreturn candidates;",
         "lives --trials 6 --kinds resume", "Saved"),
     "too few disks mean that nothing was saved": Bug(
-        f"{RECORD}/catalog_resume.cc", "if (!choice) continue;", "if (!choice || (ON && choice->saved.is_missing())) continue;",
+        f"{RECORD}/catalog_resume.cc", "if (!object.saved) continue;",
+        "if (!object.saved || (ON && object.saved->is_missing())) continue;",
         "amnesia --trials 4 --kinds beyond_the_level", "Saved"),
     "a checkpoint claims one host too many": Bug(
         "tools/launcher/store/store.cc", "answer.hosts_lost = ", "answer.hosts_lost = ON + ",

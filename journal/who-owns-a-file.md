@@ -1,0 +1,57 @@
+# Which files on a local disk may a job move or remove?
+
+## The problem
+
+Model testers of 3db911ab wrote 23 scripts in which a checkpoint under `--checkpoint-dir` was deleted, moved or passed over, several with no fault at all. They had one design in common.
+A job took up every object that it found. A store inferred what to delete from world numbers, runs and absence. And receipts counted disks without naming them.
+
+## The design
+
+**A job's claim on what it finds rises in steps** (`record::Claim`).
+
+| Claim | From when | What it allows |
+|---|---|---|
+| None | The files have been found | Nothing. The record notes them, so that a lost host does not take the knowledge away. |
+| Copying | Ranks have asked, and their command fits | Copies on this job's holders, with receipts of their own. They are removed if the job ends at this step. |
+| Keeping | The same command saved them, and a host is going | Moving them. This covers a long set-up, and tasks that wait or have failed. |
+| Accepted | Every member has agreed to go on from them | Removing what has been overtaken |
+
+**One rule removes files** (`store/retention.cc`), and only for a reason that the record states: the survey's own task is done, the same work is on the disks further on, a save was never
+committed, or the loop around an inner object has been saved beyond it.
+
+**Checkpoints are ordered by distance,** the steps from the initial state, which each takes over from its parent. A fresh start is another lineage.
+
+**A receipt names the holders.** A job goes on if no more are absent than the code was promised to survive, or if the absent ones are no majority of the keepers.
+
+## Options, and wrong guesses
+
+| Option | Why not |
+|---|---|
+| Ordering by run | That was the bug: a job that has gone back saves later checkpoints that hold less. |
+| Ordering by step, or by count | Steps may count down. Counts depend on the interval, which the library chooses. |
+| A lasting id for each disk | A copied disk would have it twice, and the record would need each id before a commit. A launcher's token is already in the ring, so it stays on the disk instead: in each file, and in an empty one if it only vouches for files that it found. |
+| Naming every holder | Each host repeats its receipts to the leader, which would get the square of the hosts. A receipt names 48, the keepers first. Beyond those they are counted. |
+| No receipts until the ranks have accepted | Tried. Seed 69 of the simulator's lives was refused within the level that its restore had reported, since the receipts still named the older ring. So a copy has receipts beside the older ones. |
+| Serving a restore from the old placement, with no copy | Not tried. The spreading is also what finds damaged files before any rank is answered. |
+| Always moving a half-written checkpoint to memory at the next save | A later job can often restore it. So only a disk that has lacked room does that. Doing so during a repair broke the record's word in seed 46. |
+| The command as the ranks send it, 272 bytes in each label | Resuming on the same six machines sent 28,740 bytes of labels, where a test allows 16,384. The text now has its own length. |
+| Not waiting for spares once every disk has been found | The disks that are found may be those of a stray fresh start. So every new job waits 2.5 s. |
+| Refusing every unrelated program on used disks | A cluster's scratch disks serve many. It starts afresh, unless it has the same arguments and object name too, and so may be a renamed one. |
+| Stopping for any trace of further work on a late spare | One old disk would end a healthy job for work that nobody can restore. It stops only for work that it could have resumed. |
+
+## What is left
+
+- Exactly half of the keepers are a quorum, since a job of two hosts must resume from one disk. So two branches can arise. Neither removes the other until it is further on.
+- Before any rank has asked, a drain hands on only the files of the very same command line, though a description would let the arguments change.
+- A task's further step on a late spare only draws a warning.
+- An inner object's files stay if they are of format 3, or if the loop directly around it never saves.
+
+## Format 4
+
+The files are [as in format 3](the-store.md#the-files-of---checkpoint-dir), with the mark `HALYSTR4`. The block's text is `store::Trailer` in the launchers' encoding, and `record/catalog_label.h` has its parts.
+A new field goes at the end of the trailer, and needs no new format. A folder also has up to 17 empty files `tenant-TIME-TOKEN`.
+
+## Tests
+
+`History` in `store_simulation` has a case for most scripts. `Cluster` gives random jobs random machines, and after each demands that a job with every disk restores the furthest step that was ever on them.
+`archive.later` runs real jobs, also on files that 3db911ab wrote.
