@@ -21,8 +21,9 @@ namespace halyard::launcher::relay {
 namespace {
 
 constexpr size_t kReadBytes = 256 * kKiB;
-constexpr size_t kMostSplices = 512;          // which hold 256 MiB at the very most
-constexpr size_t kDescriptorsPerSplice = 16;  // of the limit; each uses two
+constexpr size_t kLeastReadBytes = 4 * kKiB;
+constexpr size_t kHeldBytes = 256 * kMiB;    // by all splices; each may hold one read for each direction
+constexpr size_t kDescriptorsPerSplice = 4;  // of the limit; each uses two
 constexpr int kDatagramsPerTurn = 64;
 constexpr int kRepeatsOfACall = 2;
 constexpr Duration kLastingCut = 10s;  // a splice that is still in use at this age is worth a remark
@@ -58,16 +59,16 @@ class Relay::Worker final : private Poller::Handler {
   void take_call(Fd caller, const Hello& hello) {
     const auto lock = take_turn();
     const auto found = jobs_.find(hello.job);
-    if (found == jobs_.end() || !has_room()) return;
+    if (found == jobs_.end()) return;
     Job& job = found->second;
-    if (!job.has(hello.from.rank) || !job.has(hello.to.rank)) return;
+    if (!job.has(hello.from.rank) || !job.has(hello.to.rank) || !make_room()) return;
     Fd callee = connect_peer(job.endpoints[hello.to.rank], random_word());
     if (!callee) return;
     set_option(callee, IPPROTO_TCP, TCP_SYNCNT, kRepeatsOfACall);
     tune_new_socket(caller);
     job.calls.push_back({{hello.from.rank, hello.to.rank},
                          now(),
-                         std::make_unique<Splice>(poller_, scratch_, std::move(caller), std::move(callee))});
+                         std::make_unique<Splice>(poller_, read_room_, std::move(caller), std::move(callee))});
   }
 
   std::vector<Ranks> ranks_served_since(JobId job, Time since) {
@@ -136,10 +137,15 @@ class Relay::Worker final : private Poller::Handler {
     }
   }
 
-  bool has_room() const {
+  bool make_room() {
     size_t splices = 0;
     for (const auto& [id, job] : jobs_) splices += job.calls.size();
-    return splices < std::min(kMostSplices, descriptor_limit() / kDescriptorsPerSplice);
+    read_room_ = ByteSpan(scratch_).first(std::clamp(kHeldBytes / 2 / (splices + 1), kLeastReadBytes, kReadBytes));
+    if (splices < descriptor_limit() / kDescriptorsPerSplice) return true;
+    if (!std::exchange(has_been_full_, true))
+      owner_.on_remark_(
+          fmt::format("this host relays {} connections, and has no descriptors for more; raise ulimit -Hn", splices));
+    return false;
   }
 
   void review(Job& job) const {
@@ -165,9 +171,11 @@ class Relay::Worker final : private Poller::Handler {
   bool is_stopping_ = false;  // only the thread uses it
 
   std::mutex gate_;
-  std::mutex mutex_;  // guards the next four
+  std::mutex mutex_;  // guards the next six
   Poller poller_;
   Bytes scratch_ = Bytes(kReadBytes);
+  ByteSpan read_room_;
+  bool has_been_full_ = false;
   Fd datagrams_;
   std::map<JobId, Job> jobs_;
 

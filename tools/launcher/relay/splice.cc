@@ -4,7 +4,7 @@
 
 namespace halyard::launcher::relay {
 
-Splice::Splice(Poller& poller, ByteSpan scratch, Fd one, Fd other)
+Splice::Splice(Poller& poller, const ByteSpan& scratch, Fd one, Fd other)
     : poller_(poller), scratch_(scratch), ends_{{{.socket = std::move(one)}, {.socket = std::move(other)}}} {
   try {
     watch(ends_[0], ends_[1]);

@@ -8,8 +8,8 @@ namespace halyard::launcher::relay {
 
 class Splice final : private Poller::Handler {
  public:
-  // Either socket may still be connecting. `scratch` may be shared with other splices.
-  Splice(Poller& poller, ByteSpan scratch, Fd one, Fd other);
+  // Either socket may still be connecting. `scratch` may be shared with other splices, and its owner may resize it.
+  Splice(Poller& poller, const ByteSpan& scratch, Fd one, Fd other);
   Splice(const Splice&) = delete;
   ~Splice() { close(); }
 
@@ -32,7 +32,7 @@ class Splice final : private Poller::Handler {
   void close();
 
   Poller& poller_;
-  ByteSpan scratch_;
+  const ByteSpan& scratch_;
   std::array<End, 2> ends_;
   Time used_at_ = now();
 };
