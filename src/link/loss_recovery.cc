@@ -142,7 +142,8 @@ void LossRecovery::on_timeout(PathId path, const PathStats& stats, Time now, Sen
     if (each == path || probe_all) send_probe(each);
 
   // Bytes in flight to a busy peer are acknowledged by its kernel within the longest acknowledgement delay.
-  const bool cannot_deliver = stats.retransmitting || (stats.in_flight && now - state.first_timeout > kMaxAckDelay);
+  const bool cannot_deliver =
+      stats.retransmitting || ((stats.in_flight || stats.stranded) && now - state.first_timeout > kMaxAckDelay);
   const bool may_be_slow = now - state.first_timeout < transport_.patience(now);
   needs_new_path_ |=
       probe_all && state.timeouts >= kTimeoutsToOpenPath && cannot_deliver && all_paths_silent_ && !may_be_slow;

@@ -172,6 +172,7 @@ PathStats Path::stats() const {
   return {.delivered = pending_.empty() && info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0,
           .in_flight = info.tcpi_unacked != 0,
           .retransmitting = info.tcpi_lost != 0,
+          .stranded = info.stranded(),
           .bytes_acked = info.tcpi_bytes_acked,
           .packets = info.tcpi_data_segs_out,
           .retransmissions = info.tcpi_total_retrans,

@@ -30,6 +30,8 @@ struct TcpInfo : tcp_info {
   // The connection's packets wait in a long queue, and some of them are dropped. Random loss shows only the drops, and
   // a machine that stalls or reads slowly shows only the delay.
   bool overflowing() const { return has_long_queue() && (tcpi_sacked != 0 || dropped_here()); }
+  // Bytes wait, and either this machine drops them, or the peer's does not answer the probes of its closed window.
+  bool stranded() const { return dropped_here() || (tcpi_notsent_bytes != 0 && tcpi_probes != 0); }
 
  private:
   bool dropped_here() const { return tcpi_unacked == 0 && tcpi_notsent_bytes != 0 && tcpi_snd_wnd >= tcpi_snd_mss; }

@@ -1,7 +1,7 @@
 # A small share of campaign.py. These hold real processes to the 3 s, so each claims more cores than its load needs.
 find_package(Python3 3.10 REQUIRED COMPONENTS Interpreter)
 
-foreach(program first_contact new_partners ping_pong shots sides)
+foreach(program first_contact new_partners ping_pong shots sides stream)
   add_executable(faults_${program} ${program}.c)
   target_link_libraries(faults_${program} PRIVATE halyard)
 endforeach()
@@ -54,6 +54,10 @@ halyard_fault_test(apart_after_a_destroyed_group apart --one 2 --other 5 --varia
 halyard_fault_test(apart_after_a_destroyed_halo apart --one 2 --other 5 --variant earlier-halo)
 halyard_fault_test(apart_beside_a_halo_on_the_world apart --one 0 --other 7 --variant world-halo)
 halyard_fault_test(relay_round_cuts round-cuts)
+halyard_fault_test(cut_at_the_sender cut-at-the-sender)
+halyard_fault_test(flows_lost_at_a_closed_window flows-lost-at-a-closed-window)
+halyard_fault_test(relay_for_many_pairs many-pairs-through-a-relay)
+set_tests_properties(faults.flows_lost_at_a_closed_window faults.relay_for_many_pairs PROPERTIES LABELS unsanitized)
 halyard_fault_test(relay_in_trouble relays-in-trouble)
 halyard_fault_test(relay_cut_too relays-cut-too)
 halyard_fault_test(relay_kept_warm relays-kept-warm)

@@ -1,0 +1,68 @@
+"""Data is held up with nothing in flight, or more of it needs a relay than one used to take."""
+
+import signal
+import time
+
+from check_job import NetworkJob
+from harness import Network, expect, send_signal, until
+from scenarios.common import START_SECONDS, scenario
+from scenarios.new_partners import both_ways
+from scenarios.relays import PAST_A_VERDICT
+
+
+def _start_stream(setting, network: Network, ranks: int, size: int, pause: float) -> NetworkJob:
+    job = NetworkJob(setting, network, 3, ranks)
+    job.launch_all("run", program=[setting.halyard.parents[1] / "tests/bin/faults_stream", size, round(pause * 1e6)])
+    job.await_matches("going", 3, START_SECONDS)
+    return job
+
+
+def _await_rounds(job: NetworkJob, more: int) -> None:
+    rounds = job.output().count("going") + more
+    until(lambda: job.output().count("going") >= rounds or "told " in job.output(), lambda: f"the job to go on:{job}", 20, interval=0.01)
+    expect("told " not in job.output(), f"the fault cost a rank:{job}")
+
+
+@scenario()
+def cut_at_the_sender(setting) -> dict:
+    """Between two rounds, two hosts begin to drop their own packets for each other. Nobody may fail."""
+    network = Network(3)
+    for machine in network:
+        machine.add_firewall()
+    with _start_stream(setting, network, 3, 65536, 0.5) as job:
+        _await_rounds(job, 1)
+        time.sleep(0.1)  # for the last acknowledgements
+        for host in 0, 1:
+            network[host].filter(outgoing=f"ip daddr {network[1 - host].address} drop")
+        time.sleep(PAST_A_VERDICT)
+        _await_rounds(job, 2)
+    return {}
+
+
+@scenario()
+def flows_lost_at_a_closed_window(setting, times: int = 3) -> dict:
+    """A receiver pauses until its sockets are full, and its open connections are lost meanwhile. Nobody may fail, or hang."""
+    network = Network(3)
+    with _start_stream(setting, network, 3, 64 << 20, 0) as job:
+        receiver = job.pid_of(1)
+        for _ in range(times):
+            ends = [line.split()[3:5] for line in network[1].output("ss", "-tnpH", "dst", network[0].address).splitlines()
+                    if f"pid={receiver}," in line]
+            ports = [[end.split(":")[1] for end in pair] for pair in ends]
+            send_signal([receiver], signal.SIGSTOP)
+            time.sleep(0.5)
+            network.drop(*(f"tcp sport {one} tcp dport {other}" for pair in ports for one, other in (pair, pair[::-1])))
+            send_signal([receiver], signal.SIGCONT)
+            _await_rounds(job, 3)
+    return {}
+
+
+@scenario()
+def many_pairs_through_a_relay(setting, each: int = 24) -> dict:
+    """All the ranks of one host put to all those of another, and the two are cut. Nobody may fail."""
+    network = Network(3)
+    with _start_stream(setting, network, 3 * each, 8, 0.2) as job:
+        network.drop(*both_ways(network, pair=(0, 1)))
+        time.sleep(PAST_A_VERDICT)
+        _await_rounds(job, 2)
+    return {}

@@ -1,0 +1,32 @@
+/* usage: stream BYTES PAUSE-MICROSECONDS
+ * Each rank of the first third puts to every rank of the second, again and again, and nothing comes back. The last
+ * third only waits. Rank 0 says "going" when all have made a round, but at most ten times a second. */
+#include <halyard.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
+
+static void must(halyard_status status) {
+  if (status != HALYARD_OK) printf("told %s\n", halyard_last_error()->message), exit(1);
+}
+
+int main(int count, char** arguments) {
+  int rank, ranks;
+  void* memory;
+  const size_t bytes = (size_t)atol(arguments[count - 2]);
+  must(halyard_init(NULL));
+  must(halyard_rank(&rank));
+  must(halyard_size(&ranks));
+  must(halyard_alloc(bytes, 0, &memory));
+  for (long said_at = 0;;) {
+    usleep(atoi(arguments[count - 1]));
+    for (int target = ranks / 3; rank < ranks / 3 && target < 2 * ranks / 3; ++target)
+      must(halyard_put(NULL, memory, memory, bytes, target));
+    must(halyard_barrier(HALYARD_WORLD));
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    const long tenths = now.tv_sec * 10 + now.tv_nsec / 100000000;
+    if (rank == 0 && tenths != said_at) puts("going"), fflush(stdout), said_at = tenths;
+  }
+}
