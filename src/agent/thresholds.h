@@ -105,6 +105,9 @@ constexpr Duration kMonitoringRenewal = 1s;
 constexpr Duration kPathAwaitedFor = 5 * kLongestAttachRetry;
 // A spare path is closed after this long unused, and a suspect one after this long without an answer.
 constexpr Duration kPathIdleTimeout = 2s;
+
+// How often a sleeping call looks whether its incarnation has been closed, once some rank has been lost.
+constexpr Duration kLookForClosing = 100ms;
 // More bytes than probes and acknowledgements come to between two reviews, and fewer than a full packet holds.
 constexpr uint64_t kLeastBulkBytes = 1000;
 // Once TCP has delivered so many of an overdue fragment, a path may pause for this many of TCP's round trips before

@@ -171,8 +171,12 @@ class Waiter::Wait {
     wait_recorder_.show();
     if (const std::optional<Duration> limit = entry.sleep_limit(waited()))
       deadline = std::min(deadline, now() + *limit);
+    // The launchers close an incarnation some time after a loss, and that wakes nobody.
+    const bool may_be_closed = generation_ != 0 && waiter_.view_.has_lost([](Rank) { return true; });
+    if (may_be_closed) deadline = std::min(deadline, now() + thresholds::kLookForClosing);
     looked_ |= leading();
     leading() ? leader_->sleep(deadline) : entry.sleep_on_futex(deadline);
+    if (may_be_closed) generation_ = UINT64_MAX;
     return false;
   }
 

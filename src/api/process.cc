@@ -175,7 +175,8 @@ void Process::leave() {
     checkpoints_.moves.while_finalizing(agent_, [&] { finalize_barrier(groups_); });
   } catch (...) {
     // Local peers may still be running, and the shared variables outlive the library, so their direct writes must stop.
-    agent_.fencing().revoke_all();
+    // Another thread's call would keep the heartbeats going, and those peers would then wait for a verdict in vain.
+    is_another_thread_inside_a_call() ? agent_.resign() : agent_.fencing().revoke_all();
     throw;
   }
   if (error) std::rethrow_exception(error);

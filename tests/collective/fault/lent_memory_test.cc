@@ -31,6 +31,31 @@ TEST(LentMemory, AGatherGivesTheRightCellsOrAnError) {
   halyard_finalize();
 }
 
+// Rank 1's memory is closed to its peers, but its second thread keeps the library alive.
+TEST(LentMemory, APutToARankWhoseFinalizeHasFailedIsAnswered) {
+  join();
+  auto* word = allocate<uint64_t>();
+  lose(3, HALYARD_WORLD);
+  if (my_rank() == 1) {
+    std::thread([word] {
+      const int rank = 0;
+      const halyard_wait_options options{.size = sizeof options, .ranks = &rank, .rank_count = 1};
+      halyard_wait(word, HALYARD_NE, 0, &options, nullptr);
+    }).detach();
+    std::this_thread::sleep_for(1s);
+    EXPECT_STATUS(halyard_finalize(), HALYARD_PEER_FAILED);
+    std::this_thread::sleep_for(8s);
+    return;
+  }
+  const uint64_t zero = 0;
+  for (halyard_status status = HALYARD_OK; status == HALYARD_OK; std::this_thread::sleep_for(10ms)) {
+    const auto began = std::chrono::steady_clock::now();
+    status = halyard_put(nullptr, word, &zero, sizeof zero, 1);
+    EXPECT_LT(std::chrono::steady_clock::now() - began, 6s);
+  }
+  halyard_finalize();
+}
+
 struct Strips {
   static constexpr size_t kValues = 4096;
 
