@@ -12,7 +12,7 @@ A job took up every object that it found. A store inferred what to delete from w
 | Claim | From when | What it allows |
 |---|---|---|
 | None | The files have been found | Nothing. The record notes them, so that a lost host does not take the knowledge away. |
-| Copying | Ranks have asked, and their command fits | Copies on this job's holders, with receipts of their own. They are removed if the job ends at this step. |
+| Copying | Ranks have asked, and their command fits. Or a host goes before any has, and the work has a description. | Copies on this job's holders, with receipts of their own. They are removed if the job ends at this step. |
 | Keeping | The same command saved them, and a host is going | Moving them. This covers a long set-up, and tasks that wait or have failed. |
 | Accepted | Every member has agreed to go on from them | Removing what has been overtaken |
 
@@ -42,7 +42,7 @@ committed, or the loop around an inner object has been saved beyond it.
 ## What is left
 
 - Exactly half of the keepers are a quorum, since a job of two hosts must resume from one disk. So two branches can arise. Neither removes the other until it is further on.
-- Before any rank has asked, a drain hands on only the files of the very same command line, though a description would let the arguments change.
+- If the command line has changed, a drain does not hand on the files of a later loop for which the ranks have yet to ask.
 - A task's further step on a late spare only draws a warning.
 - An inner object's files stay if they are of format 3, or if the loop directly around it never saves.
 

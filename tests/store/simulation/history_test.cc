@@ -26,7 +26,8 @@ class History : public testing::Test {
                                                    .ranks = 6,
                                                    .disks = hosts,
                                                    .command = command,
-                                                   .tasks = tasks});
+                                                   .tasks = tasks,
+                                                   .is_described = is_described});
     for (const auto& disk : spares) job->add_spare(disk);
     return *job;
   }
@@ -81,6 +82,7 @@ class History : public testing::Test {
   Disks disks = empty_disks(12);
   Disks six = on({0, 1, 2, 3, 4, 5});
   Group group = Group::of_all(6);
+  bool is_described = false;
   uint64_t jobs = 0;
   std::unique_ptr<Job> job;
 };
@@ -253,6 +255,17 @@ TEST_F(History, DrainsHandOnTheFilesOfTasksThatWaitOrHaveFailed) {
   }
   job->run_for(1s);
   EXPECT_EQ(disks[6]->files.size(), 0U);
+}
+
+TEST_F(History, DrainsInTheSetUpHandOnDescribedWorkWhoseArgumentsHaveChanged) {
+  is_described = true;
+  run(six, {}, {30});
+  start(six, on({6, 7, 8, 9}), "solver --longer").run_for(2s);
+  for (int host = 0; host < 4; ++host) {
+    job->drain(job->hosts[host]);
+    ASSERT_TRUE(job->run_until([&] { return !job->hosts[host].is_on(); }));
+  }
+  EXPECT_EQ(group.restore(*job).found, Found::kPart);
 }
 
 TEST_F(History, SavesReachTheDisksAgainOnceOneHasRoom) {

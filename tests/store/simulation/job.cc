@@ -84,7 +84,9 @@ Ticket Job::ask(Incarnation incarnation, Rank rank, StoreRequest request, Bytes 
     const record::World& known = host.node->record()->worlds.at(world);
     if (!known.is_open(incarnation) || known.waits() || known.share_of(rank).host != host.token) continue;
     request.bytes = part.size();
-    request.command = {.program = 1, .arguments = digest(std::as_bytes(std::span(shape_.command)))};
+    request.command = {.program = 1,
+                       .arguments = digest(std::as_bytes(std::span(shape_.command))),
+                       .is_described = shape_.is_described};
     host.store->serve({++requests_, world, incarnation, rank, request, host.memory.holding(std::move(part))}, now_);
     host.wake_at = now_;
     return host.tickets[requests_] = std::make_shared<std::optional<Reply>>();

@@ -64,6 +64,7 @@ class Job {
     std::string command = "solver";
     size_t window = 4 * kMiB;
     uint32_t tasks = 0;  // of one rank each
+    bool is_described = false;
   };
 
   Job(uint64_t seed, const Shape& shape);

@@ -114,22 +114,30 @@ bool hosts_change(const Record& record) {
          !(record.departures.empty() && std::ranges::all_of(record.members, stays));
 }
 
-Claim claim_on(const StoredObject& choice, bool must_hand_on) {
+struct Circumstances {
+  bool must_hand_on;
+  bool is_in_set_up;  // no rank has asked for any object
+  bool has_waited;
+};
+
+Claim claim_on(const StoredObject& choice, Circumstances job) {
   if (!choice.saved) return Claim::kNone;
-  if (must_hand_on && !choice.is_of_other_command) return Claim::kKeeping;
+  if (job.must_hand_on && !choice.is_of_other_command) return Claim::kKeeping;
+  // Only the ranks can tell whether described work is theirs, and a host that leaves cannot wait for them.
+  if (job.must_hand_on && job.is_in_set_up && choice.saved->checkpoint.command.is_described) return Claim::kCopying;
   const bool is_asked_for = choice.asker && (!choice.asker->takes_sample || choice.saved->is_missing() ||
                                              choice.asker->members == choice.saved->checkpoint.members);
   return is_asked_for ? Claim::kCopying : Claim::kNone;
 }
 
-StoredObject choose(const StoredObject& earlier, const Evidence& evidence, bool must_hand_on, bool has_waited) {
-  StoredObject choice = choose_lineage(evidence, has_waited);
+StoredObject choose(const StoredObject& earlier, const Evidence& evidence, Circumstances job) {
+  StoredObject choice = choose_lineage(evidence, job.has_waited);
   allow_for_unreadable(evidence.unreadable, choice);
   allow_for_earlier_choice(earlier, evidence, choice);
   choice.asker = evidence.asker;
   choice.failed = earlier.failed;
   if (choice.saved && choice.saved->layout != kNoSerial) return choice;
-  choice.claim = claim_on(choice, must_hand_on);
+  choice.claim = claim_on(choice, job);
   if (!choice.saved) return choice;
 
   Saved& saved = *choice.saved;
@@ -164,7 +172,7 @@ std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreRep
     const StoredObject& earlier = catalog.object(world, object);
     if (!knows_disks && (!must_hand_on || earlier.asker || earlier.is_kept_on_disk())) continue;
     if (earlier.asker && (!evidence.asker || !earlier.asker->takes_sample)) evidence.asker = earlier.asker;
-    StoredObject choice = choose(earlier, evidence, must_hand_on, has_waited);
+    StoredObject choice = choose(earlier, evidence, {must_hand_on, catalog.shelf(world).run == 0, has_waited});
     if (!record.worlds.contains(world) && !choice.is_kept_on_disk()) continue;
     if (encoding::encode(earlier) != encoding::encode(choice))
       changes.push_back({world, CatalogChange::Resume{object, std::move(choice)}});
