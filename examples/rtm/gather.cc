@@ -116,19 +116,21 @@ std::pair<Point, Point> ends_of(const SegyFile& file, int trace, const Survey& s
 TraceFiles::TraceFiles(const std::vector<std::string>& paths)
     : paths_(paths), shots_in_first_(find_shots(open_traces(paths[0]))) {}
 
-double TraceFiles::duration() const {
+double TraceFiles::duration(int shots) const {
   double longest = 0;
   const SegyFile first = open_traces(paths_[0]);
-  for (const std::vector<int>& shot : shots_in_first_)
-    for (const int trace : shot) longest = std::max(longest, end_of(first, trace));
+  for (int shot = 0; shot < shots && shot < std::ssize(shots_in_first_); ++shot)
+    for (const int trace : shots_in_first_[shot]) longest = std::max(longest, end_of(first, trace));
   if (longest <= 0) first.refuse("its traces end before the shot is fired (byte 109)");
   // A task cannot afford to read every header of the other files. `read` checks the rest.
-  for (size_t index = 1; index < paths_.size(); ++index) {
-    const SegyFile file = open_traces(paths_[index]);
-    int trace = 0;
-    while (trace < file.traces() && !is_live(file, trace)) ++trace;
-    if (trace < file.traces()) longest = std::max(longest, end_of(file, trace));
-  }
+  for (int index = 1; index < shots && index < std::ssize(paths_); ++index) try {
+      const SegyFile file = open_traces(paths_[index]);
+      int trace = 0;
+      while (trace < file.traces() && !is_live(file, trace)) ++trace;
+      if (trace < file.traces()) longest = std::max(longest, end_of(file, trace));
+    } catch (const std::runtime_error&) {
+      continue;  // a bad file fails only its own shot
+    }
   return longest;
 }
 

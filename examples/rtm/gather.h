@@ -19,8 +19,8 @@ class TraceFiles {
   explicit TraceFiles(const std::vector<std::string>& paths);
 
   int shots() const { return static_cast<int>(std::max(paths_.size(), shots_in_first_.size())); }
-  // The time of the last sample of the shot that ends last, in seconds.
-  double duration() const;
+  // The time of the last sample of any of the first so many shots, in seconds.
+  double duration(int shots) const;
   // Resamples the traces to the survey's steps.
   Gather read(const Survey& survey, const Options& options, int shot) const;
 

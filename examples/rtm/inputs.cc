@@ -31,11 +31,9 @@ uint64_t digest_with_traces(const Survey& survey, const Options& options) {
   }
   std::set<std::filesystem::path> paths;
   for (const std::string& name : options.traces_files) {
-    const std::filesystem::path path =
-        std::filesystem::absolute(name).lexically_normal();  // a link may be one host's own
-    if (!paths.insert(std::filesystem::canonical(name)).second) fail("--traces names {} twice", name);
-    text += fmt::format(" {} {} {}", path.string(), std::filesystem::file_size(name),
-                        std::filesystem::last_write_time(name).time_since_epoch().count());
+    const std::filesystem::path path = std::filesystem::canonical(name);
+    if (!paths.insert(path).second) fail("--traces names {} twice", name);
+    text += fmt::format(" {} {} {}", path.string(), file_size(path), last_write_time(path).time_since_epoch().count());
   }
   return XXH3_64bits(text.data(), text.size());
 }
@@ -61,7 +59,8 @@ void Inputs::read() {
   survey_.is_2d = survey_.model.size[1] == 1;
   survey_.frequency = options_.frequency;
   survey_.time_step = choose_time_step(survey_, options_.milliseconds / 1e3);
-  const double seconds = survey_.peak_time() + (files_ ? files_->duration() : time_to_listen(survey_.model));
+  const double seconds =
+      survey_.peak_time() + (files_ ? files_->duration(survey_.shots) : time_to_listen(survey_.model));
   const double steps = options_.steps > 0 ? options_.steps : std::round(seconds / survey_.time_step) + 1;
   if (steps > kMostSteps) fail("a shot would take {:g} steps; check --dt and --frequency, or give --steps", steps);
   survey_.steps = static_cast<int>(steps);

@@ -39,7 +39,7 @@ void ShotFiles::claim_for(uint64_t command) const {
   const std::string prefix = fmt::format(".command-{:016x}-", command), count = fmt::format("{}{}", prefix, shots_);
   const std::filesystem::path own = top / fmt::format("{}.{}", count, directory_.filename().string());
   const bool is_new = !exists(own);
-  if (is_new) write_output(kMaker, own, "", true, true);
+  if (is_new && !std::ofstream(own)) fail("cannot write {}; give another --shot-dir", own.string());
   for (const std::filesystem::path& mark : std::filesystem::directory_iterator(top)) {
     if (mark == own || !mark.stem().string().starts_with(prefix) || !mark.has_extension()) continue;
     const ShotFiles other(top / mark.extension().string().substr(1), shots_, cells_);
@@ -47,7 +47,8 @@ void ShotFiles::claim_for(uint64_t command) const {
     if (is_new) remove(own);
     fail(
         "{} has shots of this same command, but of other input files or another number of tasks, and they cannot be "
-        "stacked with this one; give every host the same files, or remove it and run all the tasks again",
+        "stacked with this one; give every host the same files with no link of its own, or remove it and run all the "
+        "tasks again",
         other.directory_.string());
   }
 }

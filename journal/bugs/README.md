@@ -8,6 +8,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
 - [A group on a host that loses the majority is killed with no error](cut-off-group-is-not-told.md)
+- [Bugs of relays, rejoining and the tools that have had no attempt](open-in-the-core-and-the-tools.md)
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A library that gets no processor time is waited for](starved-library.md)
 - [A cut of large packets behind a full link is answered late](large-packets-behind-a-full-link.md)
@@ -71,6 +72,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A job that is refused a checkpoint moves its files](refused-job-moves-files.md)
 - [A job deleted, moved or restored files that were not its own](files-of-other-work.md)
 - [A job resumed from an old step, and deleted the latest](furthest-work-passed-over.md)
+- [The Slurm script requeued a whole array](requeue-of-an-array.md)
+- [Two calls waited for news that never came](calls-that-nothing-wakes.md)
+- [A put hung, or a cut was not relayed, while its bytes were unsent](data-that-cannot-leave.md)
 - [Local disks with the documented room filled, and a full one stopped a job](disks-that-stayed-full.md)
 - [A backup of a local disk was overwritten, or passed though it lacked files](backups-of-local-disks.md)
 - [A job gave up though each incarnation had saved](new-loop-counts-as-repeated.md)

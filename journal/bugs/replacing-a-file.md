@@ -5,6 +5,7 @@
 **Cause.** The library and the examples each had a routine. The library's did not sync the folder. Neither kept the mode, and nothing removed a killed writer's file.
 
 **Fix.** Both use `NewFile` in `src/base`. It copies the owner, group, access list and mode. An unfinished file is locked, and is named after its target, so the next writer removes those that nobody holds.
+A model tester of this fix saw a living writer's file removed where locks are not shared. So another machine's file goes only once it has lain idle for ten minutes, and keeps its room until then.
 
 **Rejected.** One fixed temporary name: where locks are not seen between machines, a stale writer would rename its successor's half-written file into place.
 

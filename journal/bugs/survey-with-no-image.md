@@ -4,8 +4,10 @@
 
 **Cause.** The shots' folder is named by a digest of the inputs. Tasks that came to different digests, by a symbolic link, a file's date or the number of tasks, filled different folders, and none saw all the shots.
 
-**Fix.** A path's links are no longer resolved. For the other causes, each task marks which folder its command uses, and is refused if the same command has another that is unfinished or of another size.
+**Fix.** Each task marks which folder its command uses, and is refused if the same command has another that is unfinished or of another size.
 The error of `--stack-only` now asks for `--shots`.
+
+**Tried and undone.** Not resolving links let the hosts agree. But a model tester then pointed a link at other traces of the same sizes and dates, and got the old image.
 
 **Not covered.** A `--shot-dir` that the hosts do not share still gives no image.
 

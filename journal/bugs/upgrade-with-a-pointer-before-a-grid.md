@@ -8,6 +8,9 @@ It also took its notes to mean that nothing more could be wanted, and never remo
 **Fix.** The upgrade looks for the table at each place that some choice of pointers would give, and knows it by its form. That is a guess, so the part records the place, and a restore checks it against the program's own pointers.
 A part that 3db911ab upgraded counts as cut at the listed place, so a corrupted one is now refused. `--again`, or `--levels`, repeats an upgrade. An unfinished one's files are removed first.
 
+A model tester of this fix found a program with no pointer whose array of -1 passed for the table. So zeros at the listed place are believed at first, and only `--again` looks further.
+A few states fit neither reading. They are refused, and need version 0.1 to resume and save once.
+
 **Rejected.** Leaving the table in the part, for the restore to drop: every path of a restore would then need a second layout.
 
 **Not covered.** A job that has already resumed from a corrupted part has saved wrong states of its own, and nothing shows that.

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <linux/limits.h>
 #include <sys/file.h>
+#include <sys/utsname.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -16,11 +17,20 @@ namespace {
 
 constexpr const char* kAccessList = "system.posix_acl_access";
 
-// A writer holds a lock on its unfinished file, so one that can be locked has been abandoned.
-void remove_abandoned_files(const std::filesystem::path& folder, const std::string& prefix) {
+constexpr std::chrono::minutes kSurelyIdle{10};
+
+std::string digest_in_hex(std::string_view text) {
+  return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
+}
+
+// A writer holds a lock on its unfinished file. Another machine's lock may not show, so its file must also lie idle.
+void remove_abandoned_files(const std::filesystem::path& folder, const std::string& prefix,
+                            const std::string& machine) {
   std::error_code unlisted;
   for (const auto& entry : std::filesystem::directory_iterator(folder, unlisted)) {
     if (!entry.path().filename().native().starts_with(prefix)) continue;
+    const bool is_own = entry.path().filename().native().starts_with(prefix + machine);
+    if (!is_own && entry.last_write_time(unlisted) > std::chrono::file_clock::now() - kSurelyIdle) continue;
     const int file = open(entry.path().c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
     if (file < 0) continue;
     if (flock(file, LOCK_EX | LOCK_NB) == 0) unlink(entry.path().c_str());
@@ -38,12 +48,14 @@ NewFile::NewFile(const std::filesystem::path& path, size_t bytes) : NewFile(path
   if (path.empty()) fail_to_write(ENOENT);
   for (target_ = absolute(path); is_symlink(target_);) target_ = target_.parent_path() / read_symlink(target_);
 
-  const std::string name = target_.filename();
-  const std::string prefix = fmt::format(".halyard-{:016x}-", XXH3_64bits(name.data(), name.size()));
-  remove_abandoned_files(target_.parent_path(), prefix);
+  utsname system{};
+  uname(&system);
+  const std::string prefix = fmt::format(".halyard-{}-", digest_in_hex(target_.filename().native()));
+  const std::string machine = digest_in_hex(system.nodename);
+  remove_abandoned_files(target_.parent_path(), prefix, machine);
   do {  // another writer may take it for abandoned before it is locked
     if (file_ >= 0) close(file_);
-    unfinished_ = target_.parent_path() / fmt::format("{}{:08x}.new", prefix, std::random_device()());
+    unfinished_ = target_.parent_path() / fmt::format("{}{}-{:08x}.new", prefix, machine, std::random_device()());
     file_ = open(unfinished_.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, replaces ? 0600 : 0666);
     if (file_ < 0) fail_to_write(errno);
   } while (flock(file_, LOCK_EX) == 0 && !exists(unfinished_));

@@ -46,6 +46,21 @@ TEST_F(NewFileTest, RemovesWhatAKilledWriterLeftButNotALivingOnesFile) {
   EXPECT_EQ(fs::file_size(path), 2);
 }
 
+TEST_F(NewFileTest, LeavesAnotherMachinesFileUntilItHasLainIdle) {
+  std::string other;
+  {
+    const NewFile own(path, 1);
+    other = names().at(0);
+  }
+  other[other.rfind('-') - 1] = 'z';
+  std::ofstream(other) << "half";
+  NewFile(path, 1).commit();
+  ASSERT_TRUE(fs::exists(other));
+  fs::last_write_time(other, fs::last_write_time(other) - std::chrono::hours(1));
+  NewFile(path, 1).commit();
+  EXPECT_EQ(names(), std::vector{path});
+}
+
 TEST_F(NewFileTest, OpensItsFolderToSyncItOnceItHasItsName) {
   NewFile file(path, 1);
   const Fd watcher(inotify_init1(IN_NONBLOCK));

@@ -1,4 +1,5 @@
 """usage: late_sum.py NAME...      Sums a count over the last steps, and keeps only the named arrays."""
+import os
 import sys
 
 import halyard
@@ -16,7 +17,7 @@ def work(first: int) -> None:
         arrays["u"] += 1
         if step >= 8:
             arrays["total"] += arrays["u"]
-    print("total", arrays["total"][0], flush=True)
+    print("total", arrays["total"][0] > 40 if "IN_WORDS" in os.environ else arrays["total"][0], flush=True)
 
 
 checkpoint.run(work)

@@ -69,6 +69,14 @@ class InPython(InC):
         self.expect_a_pass(self.command[0], str(ROOT / "examples/python/wave2d.py"), "--steps", "60")
 
 
+class OtherWords(Test):
+    """An expected failure. Its control is InPython's test of the same program."""
+
+    def test_a_result_that_is_printed_again_in_other_words_is_found(self) -> None:
+        self.environment["IN_WORDS"] = "1"
+        self.expect(1, "no longer prints", os.environ["PYTHON"], str(Path(__file__).with_name("late_sum.py")), "u")
+
+
 class Seismic(Test):
     def test_the_example_passes(self) -> None:
         command = program("halyard-seismic"), "--size", "32x16x16", "--steps", "12"

@@ -60,13 +60,19 @@ class SplitSurveys(WithSurvey):
             self.assertEqual(job.finish(), 0, job)
             return job.count("checksum")
 
-    def test_a_path_that_is_a_link_for_one_task_names_the_same_survey(self) -> None:
+    def test_a_path_that_is_a_link_for_one_task_is_refused(self) -> None:
         data, export = self.folder / "data", self.folder / "export"
         data.mkdir()
         work = *self.model(), "--traces", self.traces("data/traces.sgy"), "--shot-dir", self.folder
         self.assertEqual(self.task(0, *work), 0)
         data.symlink_to(data.rename(export))
-        self.assertEqual(self.task(1, *work), 1)
+        self.assert_refused("cannot be stacked", *work, HALYARD_TASK="1")
+
+    def test_a_bad_file_fails_only_its_own_task(self) -> None:
+        work = *self.model(), "--shot-dir", self.folder, "--traces", self.traces("a.sgy", [200]), self.traces("b.sgy", [400])
+        os.truncate(work[-1], 4000)
+        self.task(0, *work)
+        self.assert_refused("whole number of traces", *work, HALYARD_TASK="1")
 
     def test_a_task_that_could_never_be_stacked_with_the_others_is_refused(self) -> None:
         work = *self.model(), "--traces", self.traces(), "--shot-dir", self.folder

@@ -62,12 +62,12 @@ std::optional<size_t> steps_in_table(ByteView bytes, uint64_t most_offset) {
 }
 
 // Pointers were packed last, so a table lies before its listed place by the size of those that are listed before it.
-// The file does not say which they are.
-size_t find_shift(ByteView state, size_t listed_at, size_t bytes, const std::set<size_t>& shifts) {
+// The file does not say which they are. Zeros at the listed place may be an empty table or a pointer's data.
+size_t find_shift(ByteView state, size_t listed_at, size_t bytes, const std::set<size_t>& shifts, bool doubts_zeros) {
   std::optional<size_t> of_zeros;
   for (const size_t shift : shifts) {
     const auto steps = steps_in_table(state.subspan(listed_at - shift, bytes), shift == 0 ? state.size() : 0);
-    if (steps > 0U) return shift;
+    if (steps > 0U || (steps && shift == 0 && !doubts_zeros)) return shift;
     if (steps && !of_zeros) of_zeros = shift;
   }
   return of_zeros.value_or(0);
@@ -75,14 +75,14 @@ size_t find_shift(ByteView state, size_t listed_at, size_t bytes, const std::set
 
 // Returns the rest of the state, to which the pieces then refer. In each table's place comes an entry that says where
 // it was taken from, which a restore checks against the program's own pointers.
-Bytes cut_out_tables(std::vector<Piece>& pieces, ByteView state) {
+Bytes cut_out_tables(std::vector<Piece>& pieces, ByteView state, bool doubts_zeros) {
   constexpr size_t kMostShifts = 100'000;
   Bytes rest(state.begin(), state.end());
   std::set<size_t> shifts{0};
   for (size_t listed_at = 0; Piece & piece : pieces) {
     const size_t bytes = piece.bytes.size();
     if (piece.name == kTableEntry) {
-      const size_t shift = find_shift(state, listed_at, bytes, shifts);
+      const size_t shift = find_shift(state, listed_at, bytes, shifts, doubts_zeros);
       const auto first = rest.begin() + static_cast<ptrdiff_t>(listed_at - shift - (state.size() - rest.size()));
       rest.erase(first, first + static_cast<ptrdiff_t>(bytes));
       piece = {archive::name_of_cut(shift), {}};
@@ -160,10 +160,10 @@ std::string_view without_blocks(std::string_view layout) {
   return layout.substr(0, layout.find(fmt::format(", {}", kBlockEntry)));
 }
 
-Bytes part_from(const OldState& state, std::span<const LevelsRule> rules) {
+Bytes part_from(const OldState& state, std::span<const LevelsRule> rules, bool is_repeat) {
   std::vector<Piece> pieces = pieces_of(state);
   Bytes without_tables;
-  if (state.format == 1) without_tables = cut_out_tables(pieces, state.bytes);
+  if (state.format == 1) without_tables = cut_out_tables(pieces, state.bytes, is_repeat);
   // These were the library's and the Python package's own, which they no longer keep.
   std::erase_if(pieces, [](const Piece& piece) {
     return piece.name == kTableEntry || piece.name == "the entries' and fields' places";

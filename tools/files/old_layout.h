@@ -18,6 +18,7 @@ struct OldState {
 };
 
 // Returns a whole part. It throws if the layout is not one of those bytes.
-Bytes part_from(const OldState& state, std::span<const LevelsRule> rules);
+// Some states of format 1 can be read in two ways. A restore refuses the wrong one, so a repeat takes the other.
+Bytes part_from(const OldState& state, std::span<const LevelsRule> rules, bool is_repeat = false);
 
 }  // namespace halyard::files

@@ -98,6 +98,7 @@ class ObjectUpgrade {
   const uint64_t holder_ = mix(std::random_device()());
   Claim claim_;
   GatedFolder manifests_{folder_};
+  bool is_repeat_ = false;
 };
 
 void ObjectUpgrade::run(const std::vector<Candidate>& candidates, const std::vector<OldFile>& files) {
@@ -105,9 +106,9 @@ void ObjectUpgrade::run(const std::vector<Candidate>& candidates, const std::vec
   require_no_later_work();
   const uint64_t run = highest_run(folder_) + 1;
   manifests_.enter({run, 0, holder_});
-  const bool is_repeat =
+  is_repeat_ =
       std::ranges::any_of(files, [&](const OldFile& file) { return file.is_upgraded_in(folder_.parent_path()); });
-  if (!is_repeat) remove_unfinished(candidates, run);
+  if (!is_repeat_) remove_unfinished(candidates, run);
   int converted = 0;
   std::vector<std::pair<CheckpointId, int>> lost;  // each with a member whose state is missing
   for (size_t index = 0; index < candidates.size() && converted < kKept; ++index) {
@@ -115,7 +116,7 @@ void ObjectUpgrade::run(const std::vector<Candidate>& candidates, const std::vec
     const std::optional<int> lacking = convert(candidates[index], id);
     if (!lacking) ++converted;
     if (lacking && converted == 0 && candidates[index].is_finished()) lost.emplace_back(id, *lacking);
-    if (is_repeat && !lost.empty()) break;  // an earlier step would hide what the first upgrade may have made
+    if (is_repeat_ && !lost.empty()) break;  // an earlier step would hide what the first upgrade may have made
   }
   for (const auto& [id, member] : lost) {
     const std::string text = fmt::format(
@@ -166,7 +167,7 @@ std::optional<int> ObjectUpgrade::convert(const Candidate& candidate, const Chec
       const std::optional<OldState> state = old.state_of(member);
       if (!state) return remove_parts(id, member), member;
       if (!old.has_file_of(member)) rebuilt = member;
-      const Bytes part = part_from(*state, rules_);
+      const Bytes part = part_from(*state, rules_, is_repeat_);
       write_new_file(Folder::make_own(member_folder(folder_, member)), file_name(id, kPartSuffix), {part});
       manifest.parts.push_back(PartSummary::of(part));
     } catch (const std::exception&) {
