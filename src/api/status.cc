@@ -1,5 +1,9 @@
+#include <pthread.h>
+
 #include <array>
+#include <cstdlib>
 #include <new>
+#include <span>
 
 #include "api/boundary.h"
 #include "api/process.h"
@@ -9,15 +13,28 @@ namespace {
 
 struct LastError {
   halyard_error error{HALYARD_OK, HALYARD_CAUSE_NONE, kNoRank, 0, "no error"};
-  std::array<char, 1280> text{};
+  std::array<char, 512> text{};  // with much more storage for each thread, Python could not load the library
 };
 
 thread_local LastError last;
 
+// A key owns it, since exit destroys a thread_local object before the exit handlers run. Without memory for it, the
+// message is cut short.
+std::span<char> room_for_a_long_message() {
+  constexpr size_t kBytes = 2048;
+  static pthread_key_t key;
+  static const bool has_key = pthread_key_create(&key, std::free) == 0;
+  if (!has_key) return last.text;
+  if (!pthread_getspecific(key)) pthread_setspecific(key, std::calloc(kBytes, 1));
+  char* const room = static_cast<char*>(pthread_getspecific(key));
+  return room ? std::span(room, kBytes) : std::span<char>(last.text);
+}
+
 halyard_status record(halyard_status status, std::string_view message, const Verdict& verdict = {}) {
-  last.text[message.copy(last.text.data(), last.text.size() - 1)] = '\0';
+  const std::span<char> text = message.size() < last.text.size() ? last.text : room_for_a_long_message();
+  text[message.copy(text.data(), text.size() - 1)] = '\0';
   const Rank rank = verdict.process.rank;
-  last.error = {status, verdict.cause, rank, rank == kNoRank ? 0 : world_incarnation.load(), last.text.data()};
+  last.error = {status, verdict.cause, rank, rank == kNoRank ? 0 : world_incarnation.load(), text.data()};
   return status;
 }
 
