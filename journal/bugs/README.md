@@ -8,6 +8,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
 - [A group on a host that loses the majority is killed with no error](cut-off-group-is-not-told.md)
+- [Fixes that are written, but have not been through the whole suite](fixes-that-await-testing.md)
 - [Bugs of relays, rejoining and the tools that have had no attempt](open-in-the-core-and-the-tools.md)
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A library that gets no processor time is waited for](starved-library.md)
