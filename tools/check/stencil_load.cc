@@ -115,6 +115,7 @@ void StencilLoad::make_checkpoint() {
   const halyard_checkpoint_options options{
       .size = sizeof options,
       .directory = workload_.checkpoint_directory.empty() ? nullptr : workload_.checkpoint_directory.c_str(),
+      .description = "the check's stencil",  // a worker's arguments differ from job to job
       .interval_steps = workload_.checkpoint_every,
       .start_again_if_lost = 1};
   recorder_.call(ApiCall::set_up, [&] { return halyard_checkpoint_create(group_, &options, &checkpoint_); });
