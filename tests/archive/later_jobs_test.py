@@ -125,7 +125,9 @@ class FullDisks(Test):
         disk = self.mount("a")
         self.leave_unfinished(["a/saved"])
         self.fill(disk)
-        self.assert_resumes(self.run_job(["a/saved"]))
+        said = self.run_job(["a/saved"], success=False)
+        self.assert_resumes(said)
+        self.assertIn("could not be written to --checkpoint-dir", said)
 
     def test_it_fails_no_task(self) -> None:
         ((disk := self.mount("a")) / "saved").mkdir()
