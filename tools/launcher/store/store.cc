@@ -319,10 +319,14 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
     return lost(saved.remark);
   }
   // Until another object has been laid out anew, it has two sets of files, and this one's saves may find no room.
-  const auto is_being_laid_out = [](const auto& each) {
+  // Another group of the same job may be just about to ask for its own.
+  const auto is_of_another_group = [&](const Checkpoint& other) {
+    return other.id.stamp.run == part.checkpoint.stamp.run && std::cmp_less(other.members, other.world_ranks);
+  };
+  const auto is_being_laid_out = [&](const auto& each) {
     const std::optional<record::Saved>& its = each.second.saved;
     return its && its->layout == record::kNoSerial && !its->is_missing() && !each.second.failed &&
-           each.second.claim != record::Claim::kNone;
+           (each.second.claim != record::Claim::kNone || is_of_another_group(its->checkpoint));
   };
   if (std::ranges::any_of(context_.catalog().shelf(request.world).objects, is_being_laid_out) &&
       !has_waited(waiting.since, std::min(kPatienceWithOtherObjects, context_.config.timeout / 4)))
