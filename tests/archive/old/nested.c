@@ -31,6 +31,7 @@ static uint64_t run_loop(int is_inner, uint64_t sum, int stops) {
     }
   }
   must(status);
+  if (!is_inner) printf("task %s: rank %d has %" PRIx64 "\n", task, rank, sum);
   must(halyard_checkpoint_destroy(checkpoint));
   return sum;
 }
@@ -40,7 +41,6 @@ int main(void) {
   task = number ? number : "none";
   must(halyard_init_resilient(NULL));
   must(halyard_rank(&rank));
-  const uint64_t sum = run_loop(0, rank, getenv("STOP") && strcmp(task, "0") != 0);
-  printf("task %s: rank %d has %" PRIx64 "\n", task, rank, sum);
+  run_loop(0, rank, getenv("STOP") && strcmp(task, "0") != 0);
   must(halyard_finalize());
 }
