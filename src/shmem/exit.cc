@@ -14,6 +14,7 @@ namespace halyard::shmem {
 namespace {
 
 constexpr uint64_t kGlobalExitCalled = uint64_t{1} << 32;
+constexpr int kCallerShift = 33;  // of the caller's rank in a notice
 
 std::atomic_flag exiting_globally;
 thread_local bool is_the_exiting_thread = false;
@@ -41,8 +42,12 @@ bool exit_barrier(const Pe& pe) {
 void leave_job(int status) {
   const Pe& pe = this_pe();
   leaving_thread = gettid();
-  std::fflush(stdout);
-  if (pe.initializations == 0 || (status == 0 && (pe.finalizes_implicitly || exit_barrier(pe)))) halyard_finalize();
+  halyard_private_flush_streams();  // the process may be killed while it waits for the others
+  if (pe.initializations != 0 && (status != 0 || !(pe.finalizes_implicitly || exit_barrier(pe)))) return;
+  // The launcher reports a peer's failure. Nobody else knows of any other error, such as that of a last save.
+  const halyard_status outcome = halyard_finalize();
+  if (status == 0 && outcome != HALYARD_OK && outcome != HALYARD_PEER_FAILED && outcome != HALYARD_NOT_STARTED)
+    fatal("PE %d: %s: %s", pe.rank, halyard_status_name(outcome), halyard_last_error()->message);
 }
 
 // An exit handler that was registered before this one, or the destructor of a global object, may yet make calls. So a
@@ -60,6 +65,8 @@ void on_program_exit(int status, void*) {
   if (status_to_leave_with && !is_forked_child() && !is_exiting_globally()) leave_job(*status_to_leave_with);
 }
 
+bool has_patient_launcher() { return std::getenv("HALYARD_LAUNCHER_FD") != nullptr; }
+
 // Only one thread may call exit.
 void become_the_exiting_thread() {
   while (exiting_globally.test_and_set()) pause();
@@ -70,13 +77,20 @@ void become_the_exiting_thread() {
 void notify_everyone(int status) {
   const Pe& pe = this_pe();
   if (pe.initializations == 0) return;
-  for (int rank = 0; rank < pe.size; ++rank) {
-    set_word(&pe.anchor->global_exit, kGlobalExitCalled | static_cast<uint32_t>(status), rank);
-  }
+  const uint64_t notice =
+      static_cast<uint64_t>(pe.rank) << kCallerShift | kGlobalExitCalled | static_cast<uint32_t>(status);
+  for (int rank = 0; rank < pe.size; ++rank) set_word(&pe.anchor->global_exit, notice, rank);
   halyard_quiet(HALYARD_DEFAULT_CONTEXT);
-  // Breaking the world fails the other PEs' calls at once. This PE's exit would too, but only after its exit handlers,
-  // and the launcher might kill the others before those had ended.
-  halyard_private_break_world();
+}
+
+// It polls, since a wait would end as soon as any PE had gone.
+void wait_for_flushes() {
+  const Pe& pe = this_pe();
+  if (pe.initializations == 0) return;
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::nanoseconds(kWaitForFlushesNs);
+  while (__atomic_load_n(&pe.anchor->flushed_pes, __ATOMIC_RELAXED) < static_cast<uint64_t>(pe.size) &&
+         std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
 }  // namespace
@@ -90,6 +104,12 @@ void stand_aside_at_exit() {
 bool is_forked_child() { return this_pe().process != 0 && this_pe().process != getpid(); }
 
 bool is_exiting_globally() { return exiting_globally.test(); }
+
+void confirm_flush(uint64_t notice) {
+  if (has_patient_launcher()) return;
+  halyard_put_signal(HALYARD_DEFAULT_CONTEXT, nullptr, nullptr, 0, &this_pe().anchor->flushed_pes, 1,
+                     HALYARD_SIGNAL_ADD, static_cast<int>(notice >> kCallerShift));
+}
 
 bool follow_global_exit() {
   if (is_the_exiting_thread) return true;
@@ -107,10 +127,20 @@ using namespace halyard::shmem;
 SHMEMI_CALL(void, shmem_global_exit, (int status)) {
   const bool from_exit_handler = is_the_exiting_thread;
   if (!from_exit_handler) become_the_exiting_thread();
-  std::fflush(nullptr);
+  halyard_private_flush_streams();
   if (from_exit_handler) _exit(status);
-  // The launcher ends the PEs that make no call. It is told first, so that nothing which follows can hold the job up.
-  halyard_abort(status);
-  notify_everyone(status);
+  // The launcher ends the PEs that make no call. Halyard's gives them a second, and is told first, so that nothing
+  // which follows can hold the job up. Any other kills them at once.
+  if (has_patient_launcher()) {
+    halyard_abort(status);
+    notify_everyone(status);
+  } else {
+    notify_everyone(status);
+    wait_for_flushes();
+    halyard_abort(status);
+  }
+  // Breaking the world fails the other PEs' calls at once. This PE's exit would too, but only after its exit handlers,
+  // and the launcher might kill the others before those had ended.
+  if (this_pe().initializations != 0) halyard_private_break_world();
   std::exit(status);
 }

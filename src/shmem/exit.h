@@ -1,6 +1,8 @@
 // How a PE's process ends.
 #pragma once
 
+#include <cstdint>
+
 namespace halyard::shmem {
 
 // A program may initialize again after its last shmem_finalize, but a launcher may let a process join only once. So the
@@ -16,5 +18,7 @@ bool is_forked_child();
 // is exiting for that reason already, and has called from one of the program's exit handlers.
 bool follow_global_exit();
 bool is_exiting_globally();
+// Tells the PE that has sent this notice of a global exit that this one's streams are flushed, if it waits for that.
+void confirm_flush(uint64_t notice);
 
 }  // namespace halyard::shmem

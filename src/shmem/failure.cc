@@ -38,8 +38,7 @@ void fatal(const char* format, ...) {
   } else {
     dprintf(STDERR_FILENO, "halyard: %s\n", text.data());
   }
-  // Flushing every stream would wait for a thread that is blocked reading standard input.
-  std::fflush(stdout);
+  halyard_private_flush_streams();
   if (variable("DEBUG")) std::abort();
   // This skips the program's exit handlers, which may make collective calls while its other threads are still running.
   _exit(EXIT_FAILURE);

@@ -14,6 +14,7 @@
 
 #include "shmem/exit.h"
 #include "shmem/failure.h"
+#include "shmem/private_calls.h"
 #include "shmem/thresholds.h"
 
 namespace halyard::shmem {
@@ -68,7 +69,8 @@ void Flusher::run(uint64_t* notice) {
   while (!stopped_.wait_for(lock, std::chrono::nanoseconds(kLookForGlobalExitNs), [&] { return is_stopped_; })) {
     const uint64_t value = read_notice(notice);
     if (value == 0) continue;
-    std::fflush(nullptr);
+    halyard_private_flush_streams();
+    if (outlived_ns == 0) confirm_flush(value);
     outlived_ns += kLookForGlobalExitNs;
     if (outlived_ns >= kOutliveGlobalExitNs && !is_exiting_globally()) _exit(static_cast<int>(value));
   }

@@ -77,6 +77,7 @@ Image read_headers(const dl_phdr_info& object) {
   }
 
   Image image;
+  image.relocated = protected_part;
   image.forks_unusually = executable_forks_unusually(Imports(object));
   for (const auto& header : headers) {
     if (header.p_type != PT_LOAD) continue;

@@ -22,10 +22,11 @@ struct Range {
 struct Image {
   Range whole;
   Range variables;  // what is still writable once the program runs
+  Range relocated;  // the constants into which the loader may have written addresses
   int writable_segments = 0;
   bool forks_unusually = false;  // it may make a child without fork's handlers, or on a stack among its variables
 
-  // Every PE has the same constants, so they need not be registered: reading a peer's is reading one's own.
+  // Every PE has the same constants but for addresses, so they need not be registered.
   bool is_constant(const void* memory, size_t bytes) const {
     return whole.contains(memory, bytes) && !variables.contains(memory, 1);
   }

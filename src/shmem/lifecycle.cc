@@ -86,6 +86,7 @@ bool start(Pe& pe) {
   void* anchor = nullptr;
   if (!register_variables(pe, image) || !report(halyard_alloc(sizeof(Anchor), 0, &anchor))) return false;
   pe.anchor = static_cast<Anchor*>(anchor);
+  pe.anchor->image_address = image.whole.begin;
   // If a PE has failed, the next call that needs the world says so.
   if (const halyard_status status = agree_on_shared_team(pe); status != HALYARD_PEER_FAILED && !report(status))
     return false;

@@ -18,8 +18,10 @@ namespace halyard::shmem {
 // The library's own block of the symmetric heap. Heap offsets count from its address.
 struct Anchor {
   uint64_t exit_barrier[32];  // a word for each round of the barrier in exit.cc
-  uint64_t global_exit;       // once a PE has called shmem_global_exit: bit 32, and the status below it
+  uint64_t global_exit;       // once a PE has called shmem_global_exit: its rank, bit 32, and the status
   uint64_t seal;              // Flusher::start writes it, just after that word
+  uint64_t flushed_pes;       // how many have answered this PE's shmem_global_exit
+  uint64_t image_address;     // where this PE's executable is loaded
 };
 
 struct Pe {

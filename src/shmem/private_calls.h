@@ -9,5 +9,7 @@ HALYARD_BEGIN
 HALYARD_API halyard_status halyard_private_break_world();
 // If the launchers are about to start every rank again, exits quietly, as halyard_checkpoint_loop does.
 HALYARD_API halyard_status halyard_private_exit_if_restarting();
+// As fflush(NULL), but it does not wait for a thread that is reading.
+HALYARD_API void halyard_private_flush_streams();
 
 HALYARD_END

@@ -1,6 +1,7 @@
 // Puts, gets and signals. On the default context each is one call into Halyard, and one branch on its status.
 #include <cstring>
 
+#include "shmem/constants.h"
 #include "shmem/context.h"
 #include "shmem/pe.h"
 
@@ -14,7 +15,7 @@ static_assert(SHMEM_SIGNAL_SET == HALYARD_SIGNAL_SET && SHMEM_SIGNAL_ADD == HALY
   if (bytes == 0) return;
   const Pe& pe = this_pe();
   if (pe.image.is_constant(source, bytes) && rank >= 0 && rank < pe.size) {
-    std::memcpy(dest, source, bytes);
+    get_constant(dest, source, bytes, rank);
   } else {
     handle_error();
   }

@@ -25,6 +25,8 @@ constexpr uint64_t kAddressBytesPerPe = uint64_t{32} << 30;
 constexpr uint64_t kExitBarrierTimeoutNs = 1'000'000'000;
 // How often a PE looks whether another has called shmem_global_exit. The launcher gives it a second.
 constexpr uint64_t kLookForGlobalExitNs = 100'000'000;
+// How long that caller waits for every PE to have flushed, under a launcher that would kill them at once.
+constexpr uint64_t kWaitForFlushesNs = 2'000'000'000;
 // A PE that the launcher has not ended so long after that ends itself. After MPI_Finalize, MPICH's hears no abort.
 constexpr uint64_t kOutliveGlobalExitNs = 3'000'000'000;
 // Another thread may change a word by a plain store, which wakes nobody. So a sleeping wait looks again this often.

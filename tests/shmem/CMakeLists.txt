@@ -33,6 +33,11 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND NOT HALYARD_SANITIZE)
   halyard_job_test(shmem.InstructionFork RANKS 2 ENV HALYARD_SHARE_VARIABLES=off COMMAND $<TARGET_FILE:shmem_instruction_fork>)
 endif()
 halyard_python_tests(shmem endings_test.py Exits Locks Handles Forks)
+shmem_program(last_words programs/last_words.c)
+target_link_libraries(shmem_last_words PRIVATE halyard)
+target_link_options(shmem_last_words PRIVATE -pie)
+halyard_python_tests(shmem last_words_test.py GlobalExit LastCalls Constants)
+set_tests_properties(shmem.GlobalExit shmem.LastCalls shmem.Constants PROPERTIES LABELS unsanitized)
 set_tests_properties(shmem.Forks PROPERTIES LABELS unsanitized) # a sanitizer must be started before the library
 
 # Static variables must be symmetric whether or not the executable is position-independent.
