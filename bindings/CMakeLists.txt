@@ -16,6 +16,11 @@ target_include_directories(halyard_fortran INTERFACE $<BUILD_INTERFACE:${modules
 set(fortran_abi 2)
 set_target_properties(halyard_fortran PROPERTIES OUTPUT_NAME halyard-fortran EXPORT_NAME fortran
                       Fortran_MODULE_DIRECTORY ${modules} VERSION ${fortran_abi}.${PROJECT_VERSION} SOVERSION ${fortran_abi})
+# The module must flush the program's own units, so it takes the runtime from the program, which may have a static copy.
+if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
+  list(REMOVE_ITEM CMAKE_Fortran_IMPLICIT_LINK_LIBRARIES gfortran)
+  set_target_properties(halyard_fortran PROPERTIES LINKER_LANGUAGE C)
+endif()
 
 # An array's descriptor is the Fortran compiler's own, so its header is too, whichever compiler builds the C.
 find_path(fortran_binding_folder ISO_Fortran_binding.h HINTS ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES}

@@ -34,5 +34,8 @@ HALYARD_API halyard_status halyard_private_checkpoint_create(halyard_group group
                                                              const halyard_checkpoint_options* options,
                                                              const char* const* command, size_t count,
                                                              halyard_checkpoint* checkpoint);
+/* Each save first calls the flushers, on the program's thread, with the files that the process has open for writing. */
+HALYARD_API void halyard_private_add_flusher(void (*flusher)(const int* descriptors, size_t count));
+HALYARD_API void halyard_private_remove_flusher(void (*flusher)(const int* descriptors, size_t count));
 
 HALYARD_END

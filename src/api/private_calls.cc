@@ -1,7 +1,9 @@
-// The calls of shmem/private_calls.h.
+// The calls of shmem/private_calls.h, and the flushers of api/binding_calls.h.
+#include "api/binding_calls.h"
 #include "api/boundary.h"
 #include "api/process.h"
 #include "checkpoint/loop.h"
+#include "checkpoint/output.h"
 
 using namespace halyard;
 
@@ -14,5 +16,10 @@ HALYARD_API halyard_status halyard_private_break_world() {
 HALYARD_API halyard_status halyard_private_exit_if_restarting() {
   return guarded([] { checkpoint::exit_if_restarting(process().agent()); });
 }
+
+HALYARD_API void halyard_private_flush_streams() { checkpoint::flush_c_streams(); }
+
+void halyard_private_add_flusher(checkpoint::FileFlusher* flusher) { checkpoint::add_file_flusher(flusher); }
+void halyard_private_remove_flusher(checkpoint::FileFlusher* flusher) { checkpoint::remove_file_flusher(flusher); }
 
 HALYARD_END

@@ -6,6 +6,7 @@
 #include "base/threads.h"
 #include "checkpoint/agreement.h"
 #include "checkpoint/identity_vote.h"
+#include "checkpoint/output.h"
 #include "collective/operations.h"
 
 namespace halyard::checkpoint {
@@ -241,6 +242,7 @@ void Checkpoint::start_save(uint64_t step, Reason reason) {
   finish_save();
   if (reason != Reason::kLook) {
     pacer_->on_save_began();
+    flush_output();
     step_in_hand_ = step;
   }
   outcome_ = {.step = step, .reason = reason};

@@ -2,9 +2,8 @@
 
 #include <dlfcn.h>
 
-#include <cstdio>
-
 #include "base/threads.h"
+#include "checkpoint/output.h"
 #include "checkpoint/session.h"
 #include "checkpoint/thresholds.h"
 
@@ -18,14 +17,13 @@ void flush_fortran_units() {
 
 }  // namespace
 
-// A flush waits for any thread that holds a stream, as one does that is reading its input, so each has a thread and a
-// deadline.
+// A flush may wait for a full pipe, and Fortran's for a thread that is reading, so each has a thread and a deadline.
 void flush_streams_and_end(FunctionRef<void()> end) {
   const Time deadline = now() + kFlushTimeout;
   std::array<Event, 2> flushed;
   std::array<std::jthread, 2> threads;
   error_of([&] {
-    threads[0] = start_thread("halyard-flush", [&] { std::fflush(stdout), std::fflush(nullptr), flushed[0].set(); });
+    threads[0] = start_thread("halyard-flush", [&] { flush_c_streams(), flushed[0].set(); });
     threads[1] = start_thread("halyard-flush", [&] { flush_fortran_units(), flushed[1].set(); });
   });
   for (Event& event : flushed) event.wait_for(deadline - now());

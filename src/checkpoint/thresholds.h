@@ -34,6 +34,8 @@ constexpr Duration kPromptCheckPeriod = 10ms;
 constexpr Duration kStoreReceiptTimeout = 1s;
 // How long a process that is to start again waits for its streams. Its launcher kills it after 1.5 s.
 constexpr Duration kFlushTimeout = 1s;
+// How often a flush tries again for a stream to which another thread is writing.
+constexpr Duration kHeldStreamCheckPeriod = 100us;
 
 // A member that has waited so long for the others at a snapshot says so, and they have heard it after the second time.
 constexpr Duration kLongSnapshotWait = 50ms;

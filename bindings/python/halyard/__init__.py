@@ -11,7 +11,7 @@ except ImportError as _error:
     raise ImportError(f"halyard needs NumPy and cffi, and {_sys.executable} has no {_error.name}. Install it with pip, "
                       "or use Debian's /usr/bin/python3 with python3-numpy and python3-cffi.") from _error
 
-from . import _exit  # noqa: F401, it registers the exit handler
+from . import _exit, _output  # noqa: F401, they register the exit handler and the flusher
 from ._checkpoint import Checkpoint, CheckpointInfo
 from ._errors import (BadSetting, Cause, Error, HeapFull, InvalidArgument, LaunchFailed, Mismatch, NoCheckpoint,
                       NoResources, NotStarted, PeerFailed, TimedOut)

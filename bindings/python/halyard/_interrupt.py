@@ -35,6 +35,7 @@ _lock = threading.RLock()  # held from reading the pipe until its owner has what
 _owner = -1  # the descriptor from which the call that is under way has borrowed
 _is_in_waiting_call = _has_resigned = False
 _calls = 0  # how many such calls have begun
+_raised: list[BaseException] = []  # inside a callback of the call that is under way
 
 
 def start() -> None:
@@ -50,6 +51,13 @@ def start() -> None:
         setattr(lib, f"halyard_{name}", functools.partial(_call_interruptibly, getattr(lib, f"halyard_{name}")))
     os.register_at_fork(after_in_child=_after_fork)
     threading.Thread(target=_watch, name="halyard-interrupt", daemon=True).start()
+
+
+def raise_after_call(_type: object, error: BaseException, _traceback: object) -> None:
+    """For a callback's ``onerror``. A signal's handler may run inside a callback, and its exception must not be lost."""
+    if threading.get_ident() != _main_thread:
+        raise error
+    _raised.append(error)
 
 
 def _after_fork() -> None:
@@ -76,6 +84,8 @@ def _call_interruptibly(function: Callable[..., int], *arguments: Any) -> int:
         if earlier != _write_end and earlier != -1:
             signal.set_wakeup_fd(earlier)
             _pass_on_signals(is_last=True)
+    if _raised:
+        raise _raised.pop()
     if _has_resigned:  # and the handler, which has run by now, has not raised
         raise KeyboardInterrupt
     return status

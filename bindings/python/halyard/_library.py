@@ -26,6 +26,7 @@ ffi.cdef("halyard_status halyard_private_halo_outbox(halyard_halo, size_t, void*
          "halyard_status halyard_private_halo_inbox(halyard_halo, size_t, const void**);")
 ffi.cdef("halyard_status halyard_private_grid_move(halyard_grid, int, int, void*, const char*, const void*, size_t, int);")
 ffi.cdef("halyard_status halyard_private_checkpoint_create(halyard_group, void*, char**, size_t, halyard_checkpoint*);")
+ffi.cdef("void halyard_private_add_flusher(void*); void halyard_private_remove_flusher(void*);")
 private: Any = _opened
 lib.halyard_checkpoint_create_for = private.halyard_private_checkpoint_create
 lib.halyard_grid_move = private.halyard_private_grid_move

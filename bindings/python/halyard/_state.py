@@ -63,8 +63,12 @@ class State:
         self._end_later_bindings()
 
     def finish_restore(self) -> None:
-        for _, array, mask in self._masks:
-            _set_mask(array, mask)
+        for _, array, mask in self._masks:  # in place, since the program's views share it
+            if _ma.getmask(array) is _ma.nomask or array.mask.flags.writeable:
+                _set_mask(array, mask)
+        for _, array, mask in self._masks:  # entries that began with one mask may have parted since
+            if not np.array_equal(array.mask, mask):
+                _set_mask(_ma.MaskedArray.unshare_mask(array), mask)
         self._end_later_bindings()
 
     def _find_mistake(self) -> str | None:
@@ -119,8 +123,8 @@ def _saveable(name: str, entry: object) -> Array:
 
 
 def _set_mask(array: Any, mask: Array) -> None:
-    """The old mask may be shared with another array, and a hard one cannot be cleared by assignment."""
+    """Writes into the mask that the array has, if any. A hard one cannot be cleared by assignment."""
     is_hard = array.hardmask
-    array.unshare_mask().soften_mask().mask = mask
+    array.soften_mask().mask = mask
     if is_hard:
         array.harden_mask()

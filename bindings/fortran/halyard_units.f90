@@ -1,0 +1,22 @@
+! Flushing the program's units, which the library asks for at each save: see units.c.
+module halyard_units
+  use, intrinsic :: iso_c_binding
+  use, intrinsic :: iso_fortran_env, only: output_unit
+  implicit none
+
+contains
+
+  ! Fortran has no list of its units, and those from NEWUNIT have any number, so each is found by its file.
+  subroutine flush_units(descriptors, count) bind(c, name='halyard_fortran_flush_units')
+    integer(c_size_t), value :: count
+    integer(c_int), intent(in) :: descriptors(count)
+    character(40) :: path
+    integer :: i, unit, status
+    do i = 1, size(descriptors)
+      write (path, '(a, i0)') '/proc/thread-self/fd/', descriptors(i)
+      inquire (file=path, number=unit, iostat=status)
+      if (status == 0 .and. unit /= -1) flush (unit, iostat=status)
+    end do
+    flush (output_unit, iostat=status)  ! which may share its file with the error unit
+  end subroutine
+end module
