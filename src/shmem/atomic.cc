@@ -2,6 +2,7 @@
 #include <bit>
 #include <type_traits>
 
+#include "shmem/constants.h"
 #include "shmem/context.h"
 #include "shmem/pe.h"
 
@@ -60,14 +61,18 @@ void generic_atomic_fetch_inc_nbi(shmem_ctx_t ctx, T* fetched, T* word, int pe) 
 
 template <typename T>
 T generic_atomic_fetch(shmem_ctx_t ctx, const T* word, int pe) {
-  if (this_pe().image.is_constant(word, sizeof(T))) return *word;
+  if (this_pe().image.is_constant(word, sizeof(T))) {
+    T value;
+    get_constant(&value, word, sizeof value, route(ctx, pe).rank);
+    return value;
+  }
   return fetch<T, HALYARD_ATOMIC_READ>(ctx, const_cast<T*>(word), 0, pe);
 }
 
 template <typename T>
 void generic_atomic_fetch_nbi(shmem_ctx_t ctx, T* fetched, const T* word, int pe) {
   if (this_pe().image.is_constant(word, sizeof(T))) {
-    *fetched = *word;
+    get_constant(fetched, word, sizeof(T), route(ctx, pe).rank);
   } else {
     fetch_nbi<T, HALYARD_ATOMIC_READ>(ctx, fetched, const_cast<T*>(word), 0, pe);
   }
