@@ -325,6 +325,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A destroyed team or context was a dangling pointer](shmem-destroyed-handles.md)
 - [OpenSHMEM calls in exit handlers](shmem-exit-handlers.md)
 - [shmem_global_exit lost buffered files](shmem-global-exit.md)
+- [OpenSHMEM jobs lost files and errors at their end, and misread constants](shmem-last-words.md)
+- [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
+- [A checkpoint cut a masked array off from its views](mask-cut-from-its-views.md)
 - [Two hangs in OpenSHMEM's locks](shmem-locks.md)
 - [SHOMS did not end on TCP](shoms-on-tcp.md)
 - [A fenced writer could strand a sleeper](sleeper-stranded-by-a-fenced-writer.md)

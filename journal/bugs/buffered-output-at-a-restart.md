@@ -1,0 +1,14 @@
+# A restart lost output from before the checkpoint
+
+**Found by** a model tester of 3db911ab, whose part was fortran: `restart-loses-newunit-output` and `restart-loses-output-with-static-libgfortran`.
+
+**How it showed.** After one kill, a file had zeros for samples from before the checkpoint, and the status was 0.
+
+**Cause.** Only survivors flushed, at their exit. GNU Fortran's flush of all units skips those from `newunit=`, and it was the shared runtime's, not the program's.
+
+**Fix.** Each save first flushes the C streams, the Fortran units and Python's files. Units are found by their files' descriptors. The module takes its runtime from the program.
+
+**Tests.** `fortran.Output` and `python.BufferedFiles`.
+
+**Cost.** In Fortran and Python a save lists the open descriptors, and Python searches its objects when those have changed. Neither has been timed. A program with `-static-libgfortran` must be linked again.
+A C++ stream with a buffer of its own is still not flushed.
