@@ -16,10 +16,17 @@ target_include_directories(halyard_fortran INTERFACE $<BUILD_INTERFACE:${modules
 set(fortran_abi 2)
 set_target_properties(halyard_fortran PROPERTIES OUTPUT_NAME halyard-fortran EXPORT_NAME fortran
                       Fortran_MODULE_DIRECTORY ${modules} VERSION ${fortran_abi}.${PROJECT_VERSION} SOVERSION ${fortran_abi})
-# The module must flush the program's own units, so it takes the runtime from the program, which may have a static copy.
+# The module must flush the program's own units, and the program may have a static copy of the runtime. That copy serves only
+# references without a version. So the module is linked with an empty library that bears the shared runtime's name.
 if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
+  file(CONFIGURE OUTPUT runtime_name.c CONTENT "typedef int nothing;\n")
+  add_library(runtime_name SHARED ${CMAKE_CURRENT_BINARY_DIR}/runtime_name.c)
+  set_target_properties(runtime_name PROPERTIES NO_SONAME ON LINK_OPTIONS -Wl,-soname,libgfortran.so.5
+                        LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   list(REMOVE_ITEM CMAKE_Fortran_IMPLICIT_LINK_LIBRARIES gfortran)
   set_target_properties(halyard_fortran PROPERTIES LINKER_LANGUAGE C)
+  target_link_options(halyard_fortran PRIVATE -Wl,--push-state,--no-as-needed,$<TARGET_FILE:runtime_name>,--pop-state)
+  add_dependencies(halyard_fortran runtime_name)
 endif()
 
 # An array's descriptor is the Fortran compiler's own, so its header is too, whichever compiler builds the C.

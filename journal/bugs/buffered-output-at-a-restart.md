@@ -10,5 +10,5 @@
 
 **Tests.** `fortran.Output` and `python.BufferedFiles`.
 
-**Cost.** In Fortran and Python a save lists the open descriptors, and Python searches its objects when those have changed. Neither has been timed. A program with `-static-libgfortran` must be linked again.
+**Cost.** In Fortran and Python a save lists the open descriptors, and Python searches its objects when those have changed. Neither has been timed. A program with `-static-libgfortran` gains the fix when it is linked again.
 A C++ stream with a buffer of its own is still not flushed.

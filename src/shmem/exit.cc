@@ -47,7 +47,7 @@ void leave_job(int status) {
   // The launcher reports a peer's failure. Nobody else knows of any other error, such as that of a last save.
   const halyard_status outcome = halyard_finalize();
   if (status == 0 && outcome != HALYARD_OK && outcome != HALYARD_PEER_FAILED && outcome != HALYARD_NOT_STARTED)
-    fatal("PE %d: %s: %s", pe.rank, halyard_status_name(outcome), halyard_last_error()->message);
+    fatal("%s: %s", halyard_status_name(outcome), halyard_last_error()->message);
 }
 
 // An exit handler that was registered before this one, or the destructor of a global object, may yet make calls. So a
