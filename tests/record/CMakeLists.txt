@@ -1,3 +1,5 @@
+add_subdirectory(unit)
+
 add_executable(record_sim main.cc judge.cc pool.cc ranks.cc survey.cc trial.cc)
 target_link_libraries(record_sim PRIVATE halyard_launcher_record)
 

@@ -60,7 +60,7 @@ int Launcher::run() {
     const Time next = node_ ? keep_record() : kNever;
     if (tether_) tether_->update();
     if (output_.error() == EPIPE) shutdown_.on_reader_left(own_record());
-    if (std::optional<Cause> outcome = shutdown_.outcome(is_member_ ? node_.get() : nullptr, input_copies_.is_serving(),
+    if (std::optional<Cause> outcome = shutdown_.outcome(is_member_ ? node_ : nullptr, input_copies_.is_serving(),
                                                          store_.is_writing() || (clerk_ && clerk_->is_writing())))
       return finish(std::move(*outcome));
     children_.tree().forget();
@@ -72,13 +72,14 @@ void Launcher::on_met(const mesh::Meeting& meeting) {
   station_.set_route(meeting.route);
   noted_ = 0;
   if (meeting.founders.empty()) {
-    node_ = std::make_unique<record::Node>(meeting.self, timing_, meeting.members, now());
+    node_ = &nodes_.come_late(meeting.job, meeting.self, timing_, meeting.members, now());
     if (!host_.options.spare) latecomer_.emplace(host_);
     return;
   }
   const record::Tasks tasks{.count = host_.options.tasks, .ranks = host_.options.ranks_per_task};
-  node_ = std::make_unique<record::Node>(
-      meeting.self, timing_, record::found_job(meeting.job, host_.options.ranks, meeting.founders, tasks), now());
+  node_ = &nodes_.found(meeting.self, timing_,
+                        record::found_job(meeting.job, host_.options.ranks, meeting.founders, tasks), now());
+  if (!node_->record()) return;
   latecomer_.reset();
   if (host_.options.host_index == 0 && !clerk_) input_.claim(node_->record()->restarts > 0);
   note_version(*node_->record());

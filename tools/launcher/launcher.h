@@ -19,6 +19,7 @@
 #include "launcher/metrics/server.h"
 #include "launcher/narrator.h"
 #include "launcher/process/signals.h"
+#include "launcher/record/nodes.h"
 #include "launcher/shutdown.h"
 #include "launcher/slow_hosts/service.h"
 #include "launcher/station.h"
@@ -79,7 +80,8 @@ class Launcher final : mesh::Rendezvous::Listener {
   std::unique_ptr<TaskClerk> clerk_;  // with tasks
   Shutdown shutdown_{host_, mesh_, worlds_};
   mesh::Rendezvous rendezvous_;
-  std::unique_ptr<record::Node> node_;
+  record::Nodes nodes_;
+  record::Node* node_ = nullptr;
   record::Version noted_ = 0;
   bool has_failed_to_meet_ = false;
   bool is_member_ = false;  // or has been

@@ -191,7 +191,8 @@ void Keeper::review(Time now) {
       if (keeper != self_) send_(keeper, log_.news_since(log_.version() - 1));
     if (std::ranges::any_of(keepers(), [&](Token keeper) { return !followers_.contains(keeper); })) next_round_ = now;
     std::erase_if(followers_, [&](const auto& each) { return !log_.record().is_keeper(each.first); });
-    if (!log_.record().is_keeper(self_)) stop_leading();
+    // The promises of keepers that were ahead count from now on, and so must what they have accepted.
+    log_.record().is_keeper(self_) ? review(now) : stop_leading();
   } else if (!proposal_ && latest_other && majority_of(&Follower::stamp) != kLongAgo) {
     finishes_other_proposal_ = true;
     propose(*latest_other->accepted, now);

@@ -21,6 +21,7 @@ class Node {
   Node(const Applicant& self, const Timing& timing, std::vector<Token> members, Time now);
   Node(const Node&) = delete;
 
+  void set_first_contacts(std::vector<Token> members) { first_contacts_ = std::move(members); }
   // `acted_on` is the version of the record that the report takes into account. An unchanged report costs no message.
   void set_report(const HostReport& report, Version acted_on);
   // Throws if the message is malformed.

@@ -1,0 +1,2 @@
+halyard_unit_tests(record_rules)
+target_link_libraries(record_rules_test PRIVATE halyard_launcher_record)
