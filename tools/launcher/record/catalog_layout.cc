@@ -56,7 +56,12 @@ size_t owners_place(const Ring& ring, const StoreLayout& layout, Rank rank) {
 }  // namespace
 
 Ring ring_for(const Record& record, const Ring& before) {
-  const auto stays = [](const Member& member) { return member.stays() && !member.silent; };
+  // Where no restart can follow, one host's notice ends the job, and the others' disks are no better than its own.
+  const auto stays = [&](const Member& member) {
+    const bool ends_job =
+        member.leaving == Member::Leaving::kNotice && member.index != kNoHost && !record.outlives_failures();
+    return (member.stays() || ends_job) && !member.silent;
+  };
   const bool any_stays = std::ranges::any_of(record.members, [&](const auto& each) { return stays(each.second); });
   Ring ring(record.hosts, kNoToken);
   std::set<Token> spares;

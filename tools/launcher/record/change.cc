@@ -21,7 +21,10 @@ void carry_out(Record& record, const SetMember& change) {
 
 void carry_out(Record& record, const Departure& departure) {
   record.members.erase(departure.host);
-  add_to_latest(record.departures, departure);
+  // However many go together, each has some versions in which to read of it.
+  while (record.departures.size() >= kAnswersKept && record.departures.front().version + kEntriesKept < record.version)
+    record.departures.erase(record.departures.begin());
+  record.departures.push_back(departure);
   if (departure.lost) return;
   for (auto& [id, world] : record.worlds)
     std::erase_if(world.stragglers, [&](const Straggler& each) { return each.host == departure.host; });

@@ -22,16 +22,56 @@ bool has_room(const Situation& situation) {
   return situation.record.has_tasks() ? fits_a_task(situation.record) : lay_out(situation).has_value();
 }
 
-bool is_placed(const Record& record, Token host) {
-  return std::ranges::any_of(record.worlds, [&](const auto& each) { return each.second.uses(host); });
-}
-
-bool may_leave(const Situation& situation, Token host) {
+// For anything but its vote.
+bool is_needed(const Situation& situation, Token host) {
   const Record& record = situation.record;
   for (const auto& [id, world] : record.worlds)
     if (std::ranges::count(world.stragglers, host, &Straggler::host) > 0 && !has_cleared(situation, host, id))
-      return false;
-  return !record.is_keeper(host) && !store_needs(record, host);
+      return true;
+  return record.is_placed(host) || store_needs(record, host);
+}
+
+// No world misses such a host, so it stays a member.
+bool has_gone_after_finishing(const Situation& situation, Token host) {
+  const auto awaits_it = [&](const auto& each) {
+    return each.second.uses(host) && !situation.has_finished(host, each.first);
+  };
+  return situation.silence_of(host) > situation.periods.unwatched_silence && situation.record.is_placed(host) &&
+         std::ranges::none_of(situation.record.worlds, awaits_it);
+}
+
+// Newcomers are taken in the order of their tokens, which is random.
+std::vector<Token> best_keepers(const Situation& situation) {
+  const Record& record = situation.record;
+  std::vector<Token> keepers;
+  const auto fill_up_to = [&](size_t count, const auto& suits) {
+    const auto fits = [&](const Member* member) {
+      return keepers.size() < count && member && suits(*member) &&
+             !has_gone_after_finishing(situation, member->token());
+    };
+    for (const Token keeper : record.keepers)
+      if (fits(record.member(keeper))) keepers.push_back(keeper);
+    for (const auto& [host, member] : record.members)
+      if (member.stays() && fits(&member) && !record.is_keeper(host) && situation.hears(host)) keepers.push_back(host);
+  };
+  fill_up_to(kMostKeepers, [](const Member& each) { return each.stays() && each.index != kNoHost; });
+  const size_t with_index = keepers.size();
+  const size_t full = std::min(std::max<size_t>(with_index, record.hosts) | 1, kMostKeepers);
+  fill_up_to(full, [](const Member& each) { return each.stays() && each.index == kNoHost; });
+  const size_t staying = keepers.size();
+  if (staying == 0) return {};
+  const auto leaves_slowly = [&](Member::Leaving why) {
+    return [&situation, why](const Member& each) {
+      const Observation* seen = situation.survey.of(each.token());
+      return each.leaving == why && situation.silence_of(each.token()) < situation.periods.silence &&
+             !(seen && seen->report.cannot_wait) && is_needed(situation, each.token());
+    };
+  };
+  fill_up_to(full, leaves_slowly(Member::Leaving::kDrain));
+  // Machines with notice may all go at any moment, so the rest must be a majority.
+  fill_up_to(std::min(full, 2 * staying - 1), leaves_slowly(Member::Leaving::kNotice));
+  if (keepers.size() % 2 == 0 && keepers.size() > with_index) keepers.pop_back();
+  return keepers;
 }
 
 }  // namespace
@@ -92,22 +132,9 @@ Entry plan_drains(const Situation& situation) {
   return entry;
 }
 
-// Newcomers are taken in the order of their tokens, which is random.
 Entry plan_keepers(const Situation& situation, WantedKeepers& wanted) {
   const Record& record = situation.record;
-  std::vector<Token> keepers;
-  const auto fill_up_to = [&](size_t count, bool with_spares) {
-    const auto fits = [&](const Member* member) {
-      return keepers.size() < count && member && member->stays() && (member->index == kNoHost) == with_spares;
-    };
-    for (const Token keeper : record.keepers)
-      if (fits(record.member(keeper))) keepers.push_back(keeper);
-    for (const auto& [host, member] : record.members)
-      if (fits(&member) && !record.is_keeper(host) && situation.hears(host)) keepers.push_back(host);
-  };
-  fill_up_to(kMostKeepers, false);
-  fill_up_to(keepers.size() | 1, true);
-
+  const std::vector<Token> keepers = best_keepers(situation);
   // One more vote beside an even number needs no larger majority, and so can only help.
   if (record.keepers.size() % 2 == 0 && keepers.size() == record.keepers.size() + 1 &&
       std::ranges::equal(record.keepers, std::span(keepers).first(record.keepers.size())))
@@ -127,9 +154,11 @@ Entry plan_departures(const Situation& situation) {
   Entry entry;
   for (const auto& [host, member] : record.members) {
     const bool lost = situation.silence_of(host) > situation.periods.spare_silence;
-    if ((member.stays() && !lost) || is_placed(record, host)) continue;
-    const bool leaves = !member.stays() && may_leave(situation, host);
-    if (lost || leaves) entry.push_back(Departure{host, member.index, !leaves, record.version + 1});
+    if ((member.stays() && !lost) || record.is_placed(host)) continue;
+    const bool leaves = !member.stays() && !record.is_keeper(host) && !is_needed(situation, host);
+    // One that has yet to find this leader would not be told, and may know no launcher that stays.
+    if (lost || (leaves && situation.hears(host)))
+      entry.push_back(Departure{host, member.index, !leaves, record.version + 1});
   }
   return entry;
 }

@@ -16,7 +16,8 @@ struct WantedKeepers {
   Time since{};
   Version in_version = 0;
 };
-// The keepers are hosts that have an index and stay, and one spare if that makes their number odd.
+// The keepers are the hosts that have an index and stay. Spares make up for any others, and for an even number. With no
+// spare to take it, a leaver keeps its vote while the job needs it anyway.
 Entry plan_keepers(const Situation& situation, WantedKeepers& wanted);
 // Lets go of the leavers that nothing needs any more, and of silent spares.
 Entry plan_departures(const Situation& situation);

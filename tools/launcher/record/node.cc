@@ -231,8 +231,10 @@ void Node::summon_the_unheard(Time now) {
   for (const auto& [host, member] : log_.record().members)
     if (const Observation* seen = survey_.of(host); host != token() && (!seen || seen->heard_at < overdue))
       send(host, Answer{token()});
+  // A lost host's last report may say that its ranks had finished.
   std::erase_if(survey_.hosts, [&](const auto& each) {
-    return now - each.second.heard_at > periods().long_silence && !log_.record().member(each.first);
+    return now - each.second.heard_at > periods().long_silence && !log_.record().member(each.first) &&
+           !log_.record().is_placed(each.first);
   });
 }
 

@@ -37,6 +37,10 @@ const Departure* Record::departure_of(Token token) const {
   return found == departures.end() ? nullptr : &*found;
 }
 
+bool Record::is_placed(Token host) const {
+  return std::ranges::any_of(worlds, [&](const auto& each) { return each.second.uses(host); });
+}
+
 bool Record::has_drain() const {
   return std::ranges::any_of(members, [](const auto& each) { return each.second.leaving == Member::Leaving::kDrain; });
 }

@@ -113,6 +113,7 @@ struct Record {
   const Member* member(Token token) const;
   const Departure* departure_of(Token token) const;
   bool is_keeper(Token token) const { return std::ranges::count(keepers, token) > 0; }
+  bool is_placed(Token host) const;
   bool has_drain() const;
   // A world has saved work that no earlier incarnation had.
   void note_progress(WorldId world);

@@ -38,6 +38,11 @@ struct Situation {
     return report && report->incarnation == record.worlds.at(world).incarnation ? report : nullptr;
   }
 
+  bool has_finished(Token host, WorldId world) const {
+    const WorldReport* report = report_of(host, world);
+    return report && report->phase == WorldReport::Phase::kFinished;
+  }
+
   const std::string* objection() const {
     for (const auto& [host, seen] : survey.hosts)
       if (!seen.report.objection.empty() && record.member(host)) return &seen.report.objection;
