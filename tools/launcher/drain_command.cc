@@ -78,31 +78,47 @@ std::vector<Mailbox> find_launchers(pid_t wanted_pid) {
 }
 
 // A launcher that is stopped or cut off may not know who holds the index now. Returns the pipes that took the request.
-std::vector<Fd> ask_launchers(const std::vector<Mailbox>& mailboxes, HostIndex host) {
+std::vector<Fd> ask_launchers(const std::vector<Mailbox>& mailboxes, HostIndex host, uint64_t request) {
   const auto latest =
       std::ranges::max_element(mailboxes, {}, [](const Mailbox& each) { return each.header().version.load(); });
-  const launcher::MailboxRequest asked{{random_word(), latest->header().slot(host).holder}, host};
-  if (asked.request.host == launcher::kNoToken)
+  const launcher::record::DrainRequest asked{request, latest->header().holder(host)};
+  if (asked.host == launcher::kNoToken)
     fail(HALYARD_LAUNCH_FAILED, "cannot drain host {}: no machine holds that index now", host);
   signal(SIGPIPE, SIG_IGN);
   std::vector<Fd> pipes;
   for (const Mailbox& mailbox : mailboxes) {
     Fd pipe = open_pipe_for_writing(descriptor_path(mailbox.pid, mailbox.header().pipe), mailbox.owner);
-    mailbox.header().slot(host).state = DrainState::kAsked;
     if (pipe && write(pipe.get(), &asked, sizeof asked) == sizeof asked) pipes.push_back(std::move(pipe));
   }
   return pipes;
 }
 
+// The launchers differ only in how much of the record they have, so the one that is furthest on is believed.
+std::pair<DrainState, std::string> furthest_answer(const std::vector<Mailbox>& mailboxes, uint64_t request) {
+  std::pair<DrainState, std::string> furthest{DrainState::kAsked, ""};
+  for (const Mailbox& mailbox : mailboxes) {
+    for (const MailboxHeader::Answer& answer : mailbox.header().answers(mailbox.hosts)) {
+      if (answer.request == 0) break;
+      if (answer.request != request) continue;
+      const DrainState state = answer.state;
+      const auto text = answer.refusal;
+      if (answer.request == request && state > furthest.first)
+        furthest = {state,
+                    {text.begin(), std::ranges::find_if(text, [](char each) { return each < ' ' || each > '~'; })}};
+    }
+  }
+  return furthest;
+}
+
 }  // namespace
 
-// The launchers differ only in how much of the record they have, so the one that is furthest on is believed.
 void drain(const DrainOptions& options) {
   const HostIndex host = options.host;
   const std::vector<Mailbox> mailboxes = find_launchers(options.pid);
   if (const HostIndex hosts = mailboxes.front().hosts; host >= hosts)
     fail(HALYARD_INVALID_ARGUMENT, "the job's hosts are numbered from 0 to {}", hosts - 1);
-  const std::vector<Fd> pipes = ask_launchers(mailboxes, host);
+  const uint64_t request = random_word() | 1;
+  const std::vector<Fd> pipes = ask_launchers(mailboxes, host, request);
   std::vector<pollfd> exits;  // a pipe reports an error once its launcher has gone
   std::ranges::transform(pipes, std::back_inserter(exits), [](const Fd& pipe) { return pollfd{.fd = pipe.get()}; });
 
@@ -110,16 +126,9 @@ void drain(const DrainOptions& options) {
   for (bool accepted = false, is_explained = false;;) {
     poll(exits.data(), exits.size(), kPollMilliseconds);
     std::erase_if(exits, [](const pollfd& each) { return each.revents != 0; });
-    const auto state_in = [&](const Mailbox& each) { return each.header().slot(host).state.load(); };
-    const Mailbox& furthest = *std::ranges::max_element(mailboxes, {}, state_in);
-    const DrainState state = state_in(furthest);
+    const auto [state, refusal] = furthest_answer(mailboxes, request);
     if (state == DrainState::kDrained) return fmt::print("host {} is drained\n", host);
-    if (state == DrainState::kRefused) {
-      const auto& text = furthest.header().slot(host).refusal;
-      const std::string refusal(text.begin(),
-                                std::ranges::find_if(text, [](char each) { return each < ' ' || each > '~'; }));
-      fail(HALYARD_LAUNCH_FAILED, "cannot drain host {}: {}", host, refusal);
-    }
+    if (state == DrainState::kRefused) fail(HALYARD_LAUNCH_FAILED, "cannot drain host {}: {}", host, refusal);
     if (state != DrainState::kAsked && !std::exchange(accepted, true))
       fmt::print("host {} will move its ranks at the next checkpoint\n", host);
     const bool is_slow = now() - asked_at > kDrainAnswerTimeout;

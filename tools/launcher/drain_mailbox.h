@@ -15,17 +15,13 @@ namespace halyard::launcher {
 // In the order in which they follow each other.
 enum class DrainState : uint32_t { kAsked, kAccepted, kHandingOver, kRefused, kDrained };
 
-struct MailboxRequest {
-  record::DrainRequest request;
-  uint64_t index = 0;
-};
-
-// The start of the file. A slot for each index follows it.
+// The start of the file. The holder of each index follows it, and then the answers.
 struct MailboxHeader {
-  static constexpr const char* kFileName = "halyard-mailbox-2";
-  struct Slot {
-    std::atomic<Token> holder;
-    std::atomic<DrainState> state;  // of the latest request
+  static constexpr const char* kFileName = "halyard-mailbox-3";
+  // Each command has its own, since an index changes hands while its former holder is still needed.
+  struct Answer {
+    std::atomic<uint64_t> request;  // DrainRequest::id; the place is used again, so read this after the rest
+    std::atomic<DrainState> state;
     std::array<char, 244> refusal;  // it is written before the state
   };
 
@@ -35,8 +31,14 @@ struct MailboxHeader {
   HostIndex hosts;
   int32_t pipe;  // the launcher's descriptor for the end that is written to
 
-  Slot& slot(HostIndex host) { return reinterpret_cast<Slot*>(this + 1)[host]; }
-  static constexpr size_t size_for(HostIndex hosts) { return sizeof(MailboxHeader) + hosts * sizeof(Slot); }
+  std::atomic<Token>& holder(HostIndex host) { return reinterpret_cast<std::atomic<Token>*>(this + 1)[host]; }
+  std::span<Answer> answers(HostIndex indices) {
+    return {reinterpret_cast<Answer*>(&holder(indices)), answers_for(indices)};
+  }
+  static constexpr size_t answers_for(HostIndex indices) { return size_t{indices} + 1024; }
+  static constexpr size_t size_for(HostIndex indices) {
+    return sizeof(MailboxHeader) + indices * sizeof(Token) + answers_for(indices) * sizeof(Answer);
+  }
 };
 
 class DrainMailbox {
@@ -48,15 +50,16 @@ class DrainMailbox {
 
  private:
   MailboxHeader& header() { return *reinterpret_cast<MailboxHeader*>(mapping_.data()); }
-  DrainState look_up(const Record& record, const MailboxRequest& asked);
+  void take(const record::DrainRequest& request);
 
   Fd file_;
   Mapping mapping_;
   Pipe pipe_{O_NONBLOCK};
   HostIndex indices_;
-  size_t shown_ = 0;  // the slots that have ever been filled in
+  size_t shown_ = 0;  // the holders that have ever been filled in
   FdWatch watch_;
-  std::map<HostIndex, MailboxRequest> requests_;
+  size_t places_used_ = 0;
+  std::map<size_t, record::DrainRequest> requests_;  // those that are open, by the place of the answer
 };
 
 }  // namespace halyard::launcher
