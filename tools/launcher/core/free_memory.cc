@@ -18,11 +18,14 @@ std::optional<uint64_t> read_number(const std::string& path, std::string_view ke
 }
 
 // What is left under the limit of a control group, counting the page cache that could be dropped as free.
-uint64_t room_in(const std::string& folder, const char* limit_file, const char* usage_file, const char* cache_key) {
+uint64_t room_in(const std::string& folder, const char* limit_file, const char* usage_file, const std::string& prefix) {
   const std::optional<uint64_t> limit = read_number(folder + limit_file);
   if (!limit) return UINT64_MAX;
   const uint64_t usage = read_number(folder + usage_file).value_or(0);
-  const uint64_t needed = usage - std::min(usage, read_number(folder + "/memory.stat", cache_key).value_or(0));
+  uint64_t cache = 0;
+  for (const char* key : {"active_file", "inactive_file"})
+    cache += read_number(folder + "/memory.stat", prefix + key).value_or(0);
+  const uint64_t needed = usage - std::min(usage, cache);
   return *limit - std::min(*limit, needed);
 }
 
@@ -36,10 +39,9 @@ uint64_t free_memory() {
     const bool version_2 = line.starts_with("0::");
     if (!version_2 && line.find(":memory:") == std::string::npos) continue;
     for (std::string path = line.substr(line.find(':', line.find(':') + 1) + 1);; path.resize(path.rfind('/'))) {
-      free =
-          std::min(free, version_2 ? room_in("/sys/fs/cgroup" + path, "/memory.max", "/memory.current", "inactive_file")
-                                   : room_in("/sys/fs/cgroup/memory" + path, "/memory.limit_in_bytes",
-                                             "/memory.usage_in_bytes", "total_inactive_file"));
+      free = std::min(free, version_2 ? room_in("/sys/fs/cgroup" + path, "/memory.max", "/memory.current", "")
+                                      : room_in("/sys/fs/cgroup/memory" + path, "/memory.limit_in_bytes",
+                                                "/memory.usage_in_bytes", "total_"));
       if (path.find('/') == std::string::npos) break;
     }
   }
