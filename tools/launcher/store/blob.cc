@@ -1,11 +1,15 @@
 #include "launcher/store/blob.h"
 
+#include <atomic>
+
 #include "base/digest.h"
 
 namespace halyard::launcher::store {
 namespace {
 
 constexpr uint64_t kBlocksPerRead = 64;
+
+std::atomic<uint64_t> operations_done;
 
 uint64_t digest_of_block(ByteView bytes, uint64_t block) {
   const ByteView rest = bytes.subspan(block * kBlockBytes);
@@ -17,6 +21,8 @@ uint64_t checksum_of(const std::vector<uint64_t>& digests) { return digest(std::
 [[noreturn]] void fail_checksum() { fail(HALYARD_NO_CHECKPOINT, "a checksum is wrong"); }
 
 }  // namespace
+
+uint64_t blob_operations() { return operations_done; }
 
 std::shared_ptr<Blob> Blob::of_part(const Label& label, std::unique_ptr<Space> space) {
   auto blob = std::make_shared<Blob>(label, std::move(space));
@@ -37,7 +43,9 @@ void Blob::append(ByteView bytes, uint64_t count, Memory& memory) {
   add_digests(bytes, count);
   check_if_complete();
   try {
-    space_->write(first * kBlockBytes, bytes);
+    constexpr size_t kMostInWrite = kBlocksPerRead * kBlockBytes;
+    for (size_t done = 0; done < bytes.size(); done += kMostInWrite, ++operations_done)
+      space_->write(first * kBlockBytes + done, bytes.subspan(done, std::min(kMostInWrite, bytes.size() - done)));
     if (is_complete()) space_->seal(label_, digests_);
   } catch (const Unreadable&) {
     throw;
@@ -71,7 +79,9 @@ void Blob::move_to(Memory& memory, uint64_t count) {
 }
 
 ByteView Blob::read_unchecked(uint64_t first, uint64_t count, Bytes& buffer) const {
-  return space_->read(label_.bytes(first), label_.bytes(first + count) - label_.bytes(first), buffer);
+  const ByteView bytes = space_->read(label_.bytes(first), label_.bytes(first + count) - label_.bytes(first), buffer);
+  ++operations_done;
+  return bytes;
 }
 
 ByteView Blob::read(uint64_t first, uint64_t count, Bytes& buffer) const try {

@@ -5,6 +5,9 @@
 
 namespace halyard::launcher::store {
 
+// How many reads and writes of blobs have succeeded in this process. Any thread may ask.
+uint64_t blob_operations();
+
 class Blob {
  public:
   // `digests` are those of the blocks that `space` already has.

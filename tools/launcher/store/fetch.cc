@@ -3,6 +3,13 @@
 #include <set>
 
 namespace halyard::launcher::store {
+namespace {
+
+int count_sources(const auto& sources, int data) {
+  return static_cast<int>(std::ranges::count(sources, data, [](const auto& each) -> int { return each.first.data; }));
+}
+
+}  // namespace
 
 void Fetch::search(const record::Saved& saved) {
   constexpr size_t kMostHostsAsked = 128;
@@ -14,15 +21,20 @@ void Fetch::search(const record::Saved& saved) {
     if (layout != record::kNoSerial)
       for (const record::Holder& holder : catalog.holders(saved.checkpoint, layout, part_.rank))
         hosts.insert(holder.host);
+  const bool is_overdue = context_.now - began_at_ >= kFirstRetry;
   // A newcomer may be a holder's machine that has started again, with its disk.
-  if (saved.layout != record::kNoSerial && context_.now - progress_at_ >= kFirstRetry) {
+  if (saved.layout != record::kNoSerial && is_overdue) {
     const record::Ring& ring = catalog.ring_of(part_.checkpoint.world, saved.layout);
     const std::set<Token> known(ring.begin(), ring.end());
     for (const auto& [host, member] : context_.record->members)
       if (hosts.size() < kMostHostsAsked && !known.contains(host)) hosts.insert(host);
   }
-  for (const Token host : hosts)
-    if (context_.record->member(host)) context_.send(host, Search{part_});
+  for (const Token host : hosts) {
+    if (!context_.record->member(host)) continue;
+    context_.send(host, Search{part_});
+    if (is_overdue && !has_sources_for(data_) && !searched_.contains(host)) searched_[host] = links_.ask(host, {});
+  }
+  searched_at_ = context_.now;
 }
 
 void Fetch::handle(Token from, const Offer& offer) {
@@ -30,15 +42,17 @@ void Fetch::handle(Token from, const Offer& offer) {
     label_ = offer.label;
     label_.shard = kWhole;
   }
-  if (offer.label.checksum == label_.checksum) sources_.emplace(offer.label.shard, from);
+  if (offer.label.checksum != label_.checksum) return;
+  Source& source = sources_.try_emplace(offer.label.shard, Source{from}).first->second;
+  if (source.host == from) source.offered_at = context_.now;
 }
 
-void Fetch::handle(Token /*from*/, Blocks& blocks) {
+void Fetch::handle(Token from, Blocks& blocks) {
   const Shard shard = blocks.id.shard;
   if (!blocks.bytes) return forget_source(shard);
   const auto batch = batches_.find(blocks.first);
   if (shard.data != data_ || batch == batches_.end()) return;
-  batch->second[shard] = std::move(blocks.bytes);
+  batch->second[shard] = {from, blocks.number, std::move(blocks.bytes)};
   progress_at_ = context_.now;
   search_at_ = context_.now + patience_;
   try {
@@ -56,10 +70,10 @@ void Fetch::handle(Token /*from*/, Blocks& blocks) {
 void Fetch::decode_batches() {
   for (; !batches_.empty(); batches_.erase(batches_.begin())) {
     auto& [stripe, batch] = *batches_.begin();
-    if (std::ranges::count_if(batch, [](const auto& each) { return each.second.has_value(); }) < data_) return;
+    if (std::ranges::count_if(batch, [](const auto& each) { return each.second.bytes.has_value(); }) < data_) return;
     std::vector<ShardBlocks> shards;
-    for (auto& [shard, bytes] : batch)
-      if (bytes && std::ssize(shards) < data_) shards.push_back({shard, std::move(*bytes)});
+    for (auto& [shard, asked] : batch)
+      if (asked.bytes && std::ssize(shards) < data_) shards.push_back({shard, std::move(*asked.bytes)});
     const uint64_t first = stripe * data_;
     const uint64_t end = std::min(first + stripes_in_batch() * data_, label_.blocks());
     const Bytes bytes = decode_stripes(std::move(shards), label_.bytes(end) - label_.bytes(first));
@@ -75,20 +89,44 @@ void Fetch::decode_batches() {
 void Fetch::forget_source(Shard shard) {
   sources_.erase(shard);
   for (auto& [stripe, batch] : batches_)
-    if (const auto asked = batch.find(shard); asked != batch.end() && !asked->second) batch.erase(asked);
+    if (const auto asked = batch.find(shard); asked != batch.end() && !asked->second.bytes) batch.erase(asked);
 }
 
+// A source that offers the part again is only slow, unless it has sent nothing for long. None is given up while the
+// others would not do, since its answers may be on their way.
 void Fetch::forget_silent_sources() {
-  std::set<Shard> silent;
-  for (const auto& [stripe, batch] : batches_)
-    for (const auto& [shard, bytes] : batch)
-      if (!bytes) silent.insert(shard);
-  for (const Shard shard : silent) forget_source(shard);
+  std::map<Shard, Source> others = sources_;
+  std::erase_if(others, [&](const auto& each) {
+    const auto& [host, offered_at] = each.second;
+    return std::max(offered_at, links_.progress_at(host)) < searched_at_ ||
+           links_.unanswered_for(host) > context_.config.timeout / 4;
+  });
+  const auto suffices = [&](const auto& each) { return count_sources(others, each.first.data) >= each.first.data; };
+  if (std::ranges::none_of(others, suffices)) return;
+  for (const auto& [shard, source] : std::map(sources_))
+    if (!others.contains(shard)) forget_source(shard);
+}
+
+void Fetch::forget_lost_questions() {
+  for (auto& [stripe, batch] : batches_)
+    std::erase_if(batch, [&](const auto& each) {
+      return !each.second.bytes && !links_.is_pending(each.second.host, each.second.number);
+    });
+}
+
+// Other hosts' progress does not count, or a part that is lost would be awaited for as long as any is busy.
+void Fetch::note_progress_of_hosts() {
+  const auto note = [&](Token host) { progress_at_ = std::max(progress_at_, links_.progress_at(host)); };
+  for (const auto& [host, number] : searched_)
+    if (links_.is_pending(host, number)) note(host);
+  if (!has_sources_for(data_)) return;
+  for (const auto& [shard, source] : sources_)
+    if (shard.data == data_) note(source.host);
 }
 
 void Fetch::review() {
-  for (const auto& [shard, host] : std::map(sources_))
-    if (!context_.record->member(host)) forget_source(shard);
+  for (const auto& [shard, source] : std::map(sources_))
+    if (!context_.record->member(source.host)) forget_source(shard);
   if (!has_sources_for(data_)) search_at_ = std::min(search_at_, context_.now + kFirstRetry);
 }
 
@@ -108,13 +146,13 @@ Time Fetch::poll() {
     data_ = data;
     batches_.clear();
   }
+  forget_lost_questions();
   if (has_sources_for(data_)) ask_for_blocks();
+  note_progress_of_hosts();
   return search_at_;
 }
 
-bool Fetch::has_sources_for(int data) const {
-  return std::ranges::count(sources_, data, [](const auto& each) -> int { return each.first.data; }) >= data;
-}
+bool Fetch::has_sources_for(int data) const { return count_sources(sources_, data) >= data; }
 
 uint64_t Fetch::stripes_in_batch() const {
   return std::clamp<uint64_t>(context_.config.window / (2 * kBlockBytes * data_), 1, kMostBlocksInMessage);
@@ -124,12 +162,21 @@ void Fetch::ask_for_blocks() {
   const uint64_t each = stripes_in_batch();
   const uint64_t first = (blob_ ? blob_->blocks() : 0) / data_ / each * each;
   const uint64_t ahead = std::max<uint64_t>(context_.config.window / (kBlockBytes * data_), 1);
-  for (uint64_t stripe = first; stripe < std::min(first + ahead, stripes_of(label_.part_bytes, data_));
-       stripe += each) {
+  const uint64_t stripes = stripes_of(label_.part_bytes, data_);
+  // A source that was given up comes back with its next offer, and must not take the place of one that delivers.
+  std::multimap<bool, std::pair<Shard, Token>> by_lateness;
+  for (const auto& [shard, source] : sources_)
+    if (shard.data == data_)
+      by_lateness.emplace(links_.unanswered_for(source.host) > kLongestRetry, std::pair(shard, source.host));
+  by_lateness.erase(std::next(by_lateness.begin(), data_), by_lateness.end());
+  for (uint64_t stripe = first; stripe < std::min(first + ahead, stripes); stripe += each) {
     Batch& batch = batches_[stripe];
-    for (const auto& [shard, host] : sources_)
-      if (shard.data == data_ && std::ssize(batch) < data_ && batch.try_emplace(shard).second)
-        context_.send(host, ReadBlocks{{part_, shard}, stripe, static_cast<uint32_t>(each)});
+    const auto count = static_cast<uint32_t>(std::min(each, stripes - stripe));
+    for (const auto& [is_late, source] : by_lateness) {
+      const auto [shard, host] = source;
+      if (std::ssize(batch) < data_ && !batch.contains(shard) && links_.has_room_for_read(host))
+        batch[shard] = {host, links_.ask(host, {{part_, shard}, stripe, count})};
+    }
   }
 }
 

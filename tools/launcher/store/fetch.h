@@ -3,13 +3,19 @@
 #pragma once
 
 #include "launcher/store/holdings.h"
+#include "launcher/store/links.h"
 
 namespace halyard::launcher::store {
 
 class Fetch {
  public:
-  Fetch(Context& context, Holdings& holdings, const PartId& part)
-      : context_(context), holdings_(holdings), part_(part), progress_at_(context.now) {}
+  Fetch(Context& context, Holdings& holdings, Links& links, const PartId& part)
+      : context_(context),
+        holdings_(holdings),
+        links_(links),
+        part_(part),
+        began_at_(context.now),
+        progress_at_(context.now) {}
 
   void handle(Token from, const Offer& offer);
   // With the last blocks, the part is given to the holdings.
@@ -19,17 +25,29 @@ class Fetch {
   // Returns when it should next be called.
   Time poll();
 
+  // When something last moved for which this part is waiting.
   Time progress_at() const { return progress_at_; }
   // Why the latest attempt failed here, as for a lack of memory. It is tried again.
   const std::string& error() const { return error_; }
 
  private:
-  // The blocks of some stripes, by shard. A shard that has been asked for has an empty entry.
-  using Batch = std::map<Shard, std::optional<Bytes>>;
+  struct Source {
+    Token host = kNoToken;
+    Time offered_at{};  // most recently
+  };
+  struct Asked {
+    Token host = kNoToken;
+    uint64_t number = 0;
+    std::optional<Bytes> bytes;
+  };
+  // The blocks of some stripes, by shard.
+  using Batch = std::map<Shard, Asked>;
 
   void search(const record::Saved& saved);
   void forget_source(Shard shard);
   void forget_silent_sources();
+  void forget_lost_questions();
+  void note_progress_of_hosts();
   bool has_sources_for(int data) const;
   uint64_t stripes_in_batch() const;
   void ask_for_blocks();
@@ -37,13 +55,17 @@ class Fetch {
 
   Context& context_;
   Holdings& holdings_;
+  Links& links_;
   PartId part_;
   Label label_;
-  std::map<Shard, Token> sources_;
-  int data_ = 1;                       // the code that is being read
-  std::map<uint64_t, Batch> batches_;  // by their first stripe
+  std::map<Shard, Source> sources_;
+  std::map<Token, uint64_t> searched_;  // a question to each, whose answer shows that it has read a search
+  int data_ = 1;                        // the code that is being read
+  std::map<uint64_t, Batch> batches_;   // by their first stripe
   std::shared_ptr<Blob> blob_;
+  Time began_at_;
   Time progress_at_;
+  Time searched_at_ = kLongAgo;
   Time search_at_ = kLongAgo;
   Duration patience_ = kFirstRetry;
   std::string error_;

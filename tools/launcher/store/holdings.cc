@@ -288,7 +288,7 @@ void Holdings::handle(Token from, const Search& search) {
 }
 
 void Holdings::handle(Token from, const ReadBlocks& read) {
-  Blocks answer{read.id, read.first};
+  Blocks answer{.id = read.id, .first = read.first, .number = read.number};
   Bytes buffer;
   if (const std::optional<ByteView> bytes = read_blocks(read.id, read.first, read.count, buffer))
     answer.bytes.emplace(bytes->begin(), bytes->end());

@@ -47,20 +47,28 @@ struct Offer {
   HALYARD_FIELDS(label)
 };
 
+// With a count of zero, it only asks for an answer behind those that are on their way.
 struct ReadBlocks {
   ShardId id;
   uint64_t first = 0;
   uint32_t count = 0;
-  HALYARD_FIELDS(id, first, count)
+  uint64_t number = 0;  // it rises with each question of one store
+  HALYARD_FIELDS(id, first, count, number)
 };
 
 struct Blocks {
   ShardId id;
   uint64_t first = 0;
   std::optional<Bytes> bytes;  // nothing if the shard has gone, or is damaged
-  HALYARD_FIELDS(id, first, bytes)
+  uint64_t number = 0;         // the question's
+  HALYARD_FIELDS(id, first, bytes, number)
 };
 
-using Body = std::variant<Piece, Acknowledgement, Search, Offer, ReadBlocks, Blocks>;
+// From the launcher of a store that cannot answer yet, because it is busy with a disk that makes progress.
+struct Working {
+  HALYARD_FIELDS()
+};
+
+using Body = std::variant<Piece, Acknowledgement, Search, Offer, ReadBlocks, Blocks, Working>;
 
 }  // namespace halyard::launcher::store

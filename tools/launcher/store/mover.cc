@@ -21,7 +21,7 @@ void Mover::fail_save(const Checkpoint& checkpoint, Rank rank, std::string reaso
 
 const Fetch& Mover::fetch(const PartId& part) {
   wanted_.insert(part);
-  return fetches_.try_emplace(part, context_, holdings_, part).first->second;
+  return fetches_.try_emplace(part, context_, holdings_, links_, part).first->second;
 }
 
 void Mover::review() {
@@ -41,6 +41,31 @@ void Mover::review() {
     for (const auto& [id, object] : shelf.objects)
       if (object.saved && !context_.record->ending) take_on_repair(*object.saved, shelf.current_layout());
   for (auto& [part, fetch] : fetches_) fetch.review();
+  handing_over_.clear();
+  for (const auto& [world, shelf] : catalog.shelves)
+    for (const auto& [id, object] : shelf.objects)
+      if (object.saved) note_hand_over(*object.saved);
+}
+
+// A notice may leave the time to move only one state, and then it must be the one that is saved.
+void Mover::note_hand_over(const record::Saved& saved) {
+  const record::WorldId world = saved.checkpoint.id.world;
+  const record::Serial layout = context_.catalog().shelf(world).current_layout();
+  if (saved.layout == record::kNoSerial || saved.layout == layout) return;
+  const record::Ring& before = context_.catalog().ring_of(world, saved.layout);
+  std::set<Token> leavers;
+  int gone = 0;
+  for (const Token host : before) {
+    const record::Member* member = context_.record->member(host);
+    gone += host != kNoToken && !member;
+    if (member && member->leaving == record::Member::Leaving::kNotice &&
+        std::ranges::count(context_.catalog().ring_of(world, layout), host) == 0)
+      leavers.insert(host);
+  }
+  if (leavers.empty() || gone > losses_survived(before, saved.checkpoint.redundancy)) return;
+  handing_over_.insert(world);
+  if (leavers.contains(context_.config.self))
+    for (const auto& [other, shelf] : context_.catalog().shelves) handing_over_.insert(other);
 }
 
 void Mover::take_on_repair(const record::Saved& saved, record::Serial layout) {
@@ -65,6 +90,8 @@ void Mover::handle(Token from, const Offer& offer) {
 }
 
 void Mover::handle(Token from, Blocks& blocks) {
+  links_.note_answer(from, blocks.number);
+  if (blocks.bytes) links_.note_progress(from);
   if (const auto found = fetches_.find(blocks.id.part); found != fetches_.end()) found->second.handle(from, blocks);
 }
 
@@ -75,7 +102,7 @@ Time Mover::poll() {
   std::erase_if(fetches_, [&](const auto& each) { return !wanted_.contains(each.first); });
   wanted_.clear();
   for (auto& [part, fetch] : fetches_) next = std::min(next, fetch.poll());
-  return next;
+  return std::min(next, links_.poll());
 }
 
 // A host's parts have the same holders, so they can share messages. Nothing is committed before the last comes anyway.
@@ -91,10 +118,11 @@ Time Mover::advance_save(const PartId& part, Duty& duty) {
   if (duty.layout == record::kNoSerial || !duty.new_part) return kNever;
   if (!duty.has_begun && awaits_other_parts(duty.checkpoint)) return kNever;
   if (!duty.spread) {
+    if (handing_over_.contains(part.checkpoint.world)) return kNever;
     const auto& before = context_.catalog().object(part.checkpoint.world, part.checkpoint.object).saved;
     const std::shared_ptr<Blob> base = before ? holdings_.find({{before->checkpoint.id, part.rank}}) : nullptr;
     const bool is_new = !std::exchange(duty.has_begun, true);
-    duty.spread = std::make_unique<Spread>(context_, duty.new_part, duty.layout, is_new, base.get());
+    duty.spread = std::make_unique<Spread>(context_, links_, duty.new_part, duty.layout, is_new, base.get());
   }
   const Time next = duty.spread->poll();
   duty.error = duty.spread->error();
@@ -113,7 +141,10 @@ bool Mover::must_stay_on_disk(const CheckpointId& id) const {
 Time Mover::advance_repair(const PartId& part, Duty& duty) {
   if (context_.now < duty.retry_at) return duty.retry_at;
   if (!duty.spread) {
-    std::shared_ptr<Blob> whole = holdings_.find_verified({part});
+    // A file is checked as it is sent. Reading all of it first as well would hold up the ranks' restore.
+    std::shared_ptr<Blob> whole = holdings_.find({part});
+    const bool is_in_doubt = context_.saved(part.checkpoint)->layout == record::kNoSerial || duty.retry_at != kLongAgo;
+    if (whole && (is_in_doubt || !whole->space().on_disk())) whole = holdings_.find_verified({part});
     if (!whole) {
       const Fetch& fetching = fetch(part);
       duty.error = fetching.error();
@@ -121,7 +152,7 @@ Time Mover::advance_repair(const PartId& part, Duty& duty) {
         duty.error = fmt::format("too few of the hosts that hold rank {}'s part answer", part.rank);
       return kNever;
     }
-    duty.spread = std::make_unique<Spread>(context_, std::move(whole), duty.layout, false, nullptr);
+    duty.spread = std::make_unique<Spread>(context_, links_, std::move(whole), duty.layout, false, nullptr);
   }
   const Time next = duty.spread->poll();
   duty.error = duty.spread->error();

@@ -11,7 +11,7 @@ namespace halyard::launcher::store {
 
 class Mover {
  public:
-  Mover(Context& context, Holdings& holdings) : context_(context), holdings_(holdings) {}
+  Mover(Context& context, Holdings& holdings) : context_(context), holdings_(holdings), links_(context) {}
 
   // Spreads a new part, for as long as its checkpoint may be committed.
   void save(std::shared_ptr<Blob> part, bool is_first_step);
@@ -25,6 +25,7 @@ class Mover {
   void handle(Token from, const Acknowledgement& acknowledgement);
   void handle(Token from, const Offer& offer);
   void handle(Token from, Blocks& blocks);
+  void handle(Token from, const Working& /*working*/) { links_.note_progress(from); }
   // Returns when it should next be called.
   Time poll();
 
@@ -45,6 +46,7 @@ class Mover {
   };
 
   void take_on_repair(const record::Saved& saved, record::Serial layout);
+  void note_hand_over(const record::Saved& saved);
   bool awaits_other_parts(const Checkpoint& checkpoint) const;
   Time advance_save(const PartId& part, Duty& duty);
   bool must_stay_on_disk(const CheckpointId& id) const;
@@ -52,6 +54,8 @@ class Mover {
 
   Context& context_;
   Holdings& holdings_;
+  Links links_;
+  std::set<record::WorldId> handing_over_;  // their new saves wait
   std::map<PartId, Duty> duties_;
   std::map<PartId, Fetch> fetches_;
   std::set<PartId> wanted_;

@@ -11,6 +11,7 @@
 #include "bootstrap/control.h"
 #include "launcher/store/directory.h"
 #include "launcher/store/host_memory.h"
+#include "launcher/store/own_clock.h"
 #include "launcher/store/store.h"
 
 namespace halyard::launcher::store {
@@ -22,6 +23,8 @@ constexpr size_t kMostBytesInTurn = 1 * kMiB;
 constexpr int kFreedBytesKept = 32 * kMiB;
 // A launcher does not wait longer for a thread that a disk holds up.
 constexpr Duration kTimeToStop = 1s;
+// One delay of the store's own uses up only one part in so many of a deadline.
+constexpr int kStepsInTimeout = 8;
 
 }  // namespace
 
@@ -46,6 +49,7 @@ struct Mailboxes {
   std::vector<std::string> warnings;
   std::optional<record::StoreReport> report;
   record::Version acted_on = 0;
+  Time busy_since = kNever;  // when the thread last took its inputs, unless it waits for more
   bool stopping = false;
   bool stopped = false;
 };
@@ -58,7 +62,8 @@ class StoreThread {
                        ? nullptr
                        : std::make_unique<Directory>(options.directory, options.self,
                                                      digest(std::as_bytes(std::span(options.command))))),
-        store_({options.self, options.timing.startup_timeout, options.window}, memory_, directory_.get()) {}
+        store_({options.self, options.timing.startup_timeout, options.window}, memory_, directory_.get()),
+        clock_(now(), options.timing.startup_timeout / kStepsInTimeout) {}
 
   Mailboxes& mail() { return mail_; }
 
@@ -68,19 +73,23 @@ class StoreThread {
     for (Time next = kNever; wait_for_inputs(next);) {
       try {
         for (; !inputs_.empty(); inputs_.pop_front()) std::visit([&](auto& input) { take(input); }, inputs_.front());
-        next = store_.poll(now());
+        next = store_.poll(own_time());
         hand_out();
       } catch (const std::bad_alloc&) {
         std::this_thread::sleep_for(kFirstRetry);
-        next = now();
+        next = own_time();
       }
     }
   }
 
  private:
+  Time own_time() { return clock_.read(now()); }
+
   bool wait_for_inputs(Time limit) {
     std::unique_lock lock(mail_.mutex);
-    mail_.changed.wait_until(lock, limit, [&] { return mail_.stopping || !mail_.inputs.empty(); });
+    mail_.busy_since = kNever;
+    mail_.changed.wait_until(lock, clock_.wait_until(limit), [&] { return mail_.stopping || !mail_.inputs.empty(); });
+    mail_.busy_since = now();
     if (inputs_.empty()) inputs_.swap(mail_.inputs);
     mail_.stopped = mail_.stopping;
     if (mail_.stopped) mail_.changed.notify_all();
@@ -88,12 +97,12 @@ class StoreThread {
   }
 
   void take(const std::shared_ptr<const record::Record>& record) {
-    store_.set_record(record, now());
+    store_.set_record(record, own_time());
     version_ = record->version;
   }
 
   void take(PeerMessage& message) try {
-    for (Body& body : message.bodies) store_.handle(message.from, std::move(body), now());
+    for (Body& body : message.bodies) store_.handle(message.from, std::move(body), own_time());
   } catch (const std::exception&) {
     return;  // it counts as lost
   }
@@ -109,7 +118,7 @@ class StoreThread {
     if (request.asked.kind == StoreRequest::Kind::kSave) map_part_of(request, std::move(file));
     request.id = ++requests_;
     sockets_.emplace(request.id, std::move(call.socket));
-    store_.serve(std::move(request), now());
+    store_.serve(std::move(request), own_time());
   } catch (const Error& error) {
     send_packet(call.socket, bytes_of(refusal(error.status(), error.what())));
   }
@@ -153,6 +162,7 @@ class StoreThread {
   HostMemory memory_;
   std::unique_ptr<Directory> directory_;
   Store store_;
+  OwnClock clock_;
   std::deque<StoreInput> inputs_;
   record::Version version_ = 0;
   Bytes reported_;
@@ -174,6 +184,7 @@ class Service::Worker {
     for (const Channel channel : {Channel::kStore, Channel::kShards})
       transport.subscribe(channel, [this](Token from, ByteView message) {
         post(PeerMessage{from, unbundle(message)});
+        excuse_delay(from);
       });
   }
   Worker(const Worker&) = delete;
@@ -206,6 +217,16 @@ class Service::Worker {
   bool is_writing() const { return has_disk_ && acted_on_ != version_; }
 
  private:
+  // Whoever waits for a store keeps asking, and so keeps hearing this for as long as the disk gets on.
+  void excuse_delay(Token to) {
+    std::unique_lock lock(mail_.mutex);
+    const bool is_late = mail_.busy_since < now() - kFirstRetry;
+    lock.unlock();
+    if (!is_late) return excused_.clear();
+    if (const uint64_t done = blob_operations(); std::exchange(excused_[to], done) != done)
+      transport_.send(to, Channel::kStore, encoding::encode(Body(Working{})));
+  }
+
   void collect() {
     std::unique_lock lock(mail_.mutex);
     std::vector<Outgoing> messages;
@@ -231,6 +252,7 @@ class Service::Worker {
   record::Version version_ = 0;
   record::Version acted_on_ = 0;
   std::shared_ptr<const record::Record> unposted_;
+  std::map<Token, uint64_t> excused_;  // `blob_operations`, when each was last sent Working
   std::shared_ptr<StoreThread> store_;
   Mailboxes& mail_;
   FdWatch watch_;

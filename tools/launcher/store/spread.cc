@@ -2,8 +2,9 @@
 
 namespace halyard::launcher::store {
 
-Spread::Spread(Context& context, std::shared_ptr<const Blob> part, record::Serial layout, bool is_new, const Blob* base)
-    : context_(context), part_(std::move(part)), layout_(layout) {
+Spread::Spread(Context& context, Links& links, std::shared_ptr<const Blob> part, record::Serial layout, bool is_new,
+               const Blob* base)
+    : context_(context), links_(links), part_(std::move(part)), layout_(layout) {
   if (base) {
     base_ = base->label().checkpoint.id.stamp;
     base_digests_ = base->digests();
@@ -17,6 +18,11 @@ Spread::Spread(Context& context, std::shared_ptr<const Blob> part, record::Seria
                           .progress_at = context.now,
                           .ask_at = context.now + (may_send ? kFirstRetry : 0s)});
   }
+}
+
+Spread::~Spread() {
+  for (const Transfer& transfer : transfers_)
+    for (const auto& [end, cost] : transfer.in_flight) links_.remove_piece(transfer.holder.host, cost);
 }
 
 bool Spread::is_done() const {
@@ -36,6 +42,7 @@ void Spread::handle(Token from, const Acknowledgement& acknowledgement) {
     transfer.acknowledged = acknowledgement.blocks;
     transfer.sent = std::max(transfer.sent, transfer.acknowledged);
     transfer.may_send = true;
+    links_.note_progress(from);
     transfer.progress_at = context_.now;
     transfer.ask_at = context_.now + kFirstRetry;
   }
@@ -48,6 +55,7 @@ void Spread::handle(Token from, const Acknowledgement& acknowledgement) {
   for (auto& pieces = transfer.in_flight; !pieces.empty(); pieces.pop_front()) {
     if (!goes_back && pieces.front().first > transfer.acknowledged) break;
     in_flight_ -= pieces.front().second;
+    links_.remove_piece(from, pieces.front().second);
   }
   if (transfer.acknowledged < transfer.blocks || acknowledgement.on_disk) return;
   on_disk_ = false;
@@ -68,13 +76,19 @@ Time Spread::poll() {
   Time next = kNever;
   for (Transfer& transfer : transfers_) {
     if (transfer.acknowledged == transfer.blocks) continue;
-    if (const Duration silence = context_.now - transfer.progress_at; silence >= context_.config.timeout) {
+    const Duration silence = context_.now - std::max(transfer.progress_at, links_.progress_at(transfer.holder.host));
+    if (transfer.may_send && transfer.in_flight.empty()) {
+      // It waits for its turn, and the transfers that are ahead of it have deadlines.
+      transfer.progress_at = context_.now;
+      transfer.ask_at = context_.now + kFirstRetry;
+    } else if (silence >= context_.config.timeout) {
       error_ = fmt::format("{} has not taken its share within HALYARD_STARTUP_TIMEOUT; check its network and disk",
                            context_.name_of(transfer.holder.host));
     } else if (context_.now >= transfer.ask_at) {
       // Only the holder's word sends data again, so a slow link or disk gets no second copy.
       context_.send(transfer.holder.host, empty_piece(transfer));
-      transfer.ask_at = context_.now + std::clamp<Duration>(silence / 2, kFirstRetry, kLongestRetry);
+      transfer.ask_at =
+          context_.now + std::clamp<Duration>((context_.now - transfer.progress_at) / 2, kFirstRetry, kLongestRetry);
     }
     next = std::min(next, transfer.ask_at);
   }
@@ -84,7 +98,8 @@ Time Spread::poll() {
 void Spread::fill_window() {
   for (size_t idle = 0; idle < transfers_.size() && in_flight_ < context_.config.window;) {
     Transfer& transfer = transfers_[turn_++ % transfers_.size()];
-    const bool sends = transfer.may_send && transfer.sent < transfer.blocks;
+    const bool sends =
+        transfer.may_send && transfer.sent < transfer.blocks && links_.has_room_for_piece(transfer.holder.host);
     if (sends) send_piece(transfer);
     idle = sends ? 0 : idle + 1;
   }
@@ -126,6 +141,7 @@ void Spread::send_piece(Transfer& transfer) {
   transfer.in_flight.emplace_back(end, cost);
   transfer.sent = end;
   in_flight_ += cost;
+  links_.add_piece(transfer.holder.host, cost);
 }
 
 }  // namespace halyard::launcher::store

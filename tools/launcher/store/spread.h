@@ -2,7 +2,7 @@
 #pragma once
 
 #include "launcher/store/blob.h"
-#include "launcher/store/context.h"
+#include "launcher/store/links.h"
 
 namespace halyard::launcher::store {
 
@@ -10,7 +10,10 @@ class Spread {
  public:
   // Unless the part `is_new`, each holder is first asked what it has. Blocks that are as in `base`, which is the rank's
   // part of an earlier checkpoint or null, are not sent to holders that have that.
-  Spread(Context& context, std::shared_ptr<const Blob> part, record::Serial layout, bool is_new, const Blob* base);
+  Spread(Context& context, Links& links, std::shared_ptr<const Blob> part, record::Serial layout, bool is_new,
+         const Blob* base);
+  Spread(const Spread&) = delete;
+  ~Spread();
 
   void handle(Token from, const Acknowledgement& acknowledgement);
   // Returns when it should next be called.
@@ -45,6 +48,7 @@ class Spread {
   void fill_window();
 
   Context& context_;
+  Links& links_;
   std::shared_ptr<const Blob> part_;
   record::Serial layout_;
   record::Stamp base_;

@@ -1,0 +1,12 @@
+add_library(sick_slow_disk MODULE slow_disk.c)
+add_executable(sick_state state.c)
+target_link_libraries(sick_state PRIVATE halyard)
+
+# These are skipped without root.
+function(sick_host_tests file)
+  halyard_python_tests(sick ${file} ${ARGN})
+  list(TRANSFORM ARGN PREPEND sick. OUTPUT_VARIABLE tests)
+  set_tests_properties(${tests} PROPERTIES SKIP_RETURN_CODE 77 LABELS unsanitized)
+endfunction()
+
+sick_host_tests(slow_test.py SlowLink SlowDisks Suspension HandOver SecondDrain)

@@ -1,0 +1,93 @@
+"""States that take longer than HALYARD_STARTUP_TIMEOUT, or than half a notice, to cross a link or to leave a disk."""
+import signal
+import time
+import unittest
+
+from harness import enter_private_namespaces, until
+from patient import SickTest
+
+
+class SlowLink(SickTest):
+    def test_a_restore_sends_little_more_than_the_state_however_long_it_takes(self) -> None:
+        self.start(3, 24, 1024, spares=1, timeout=8)
+        self.network[3].throttle("16mbit")
+        self.power_off(2)
+        self.assert_restores(1)
+        # The spare is to hold a copy of every part.
+        self.assertLess(self.network[3].queue_statistics()["bytes"], 1.25 * 24 * 2**20)
+        time.sleep(12)
+        self.assertLess(self.network[3].queue_statistics()["bytes"], 1.25 * 24 * 2**20)
+        self.finish()
+
+
+class SlowDisks(SickTest):
+    def test_holders_that_are_busy_reading_are_waited_for(self) -> None:
+        self.start(3, 3, 64 * 1024, spares=1, disks=True, timeout=8)
+        for machine in 0, 1:
+            self.set_pace(machine, 200)
+        self.power_off(2)
+        self.job.launchers[3].wait_for("in place of host 2")
+        time.sleep(11)
+        for machine in 0, 1:
+            self.set_pace(machine, 0)
+        self.assert_restores(1)
+        self.finish()
+
+
+class Suspension(SickTest):
+    def test_a_save_outlasts_a_suspension_of_any_length(self) -> None:
+        launcher = self.start(1, 1, 32 * 1024, disks=True, timeout=6).launchers[0]
+        self.set_pace(0, 100)
+        self.begin_save(2)
+        time.sleep(1)
+        launcher.process.send_signal(signal.SIGTSTP)
+        time.sleep(8)
+        launcher.process.send_signal(signal.SIGCONT)
+        self.save(2)
+        self.finish()
+        self.assertNotRegex(self.job.output(), "failed|restarting")
+
+
+class HandOver(SickTest):
+    def test_a_new_save_sends_nothing_until_a_host_with_notice_has_handed_over_the_old_one(self) -> None:
+        job = self.start(3, 3, 8 * 1024, spares=1, disks=True)
+
+        def bytes_on_disks() -> int:
+            return sum(each.stat().st_size for each in self.folder.glob("disk-[01]/**/*"))
+        before = bytes_on_disks()
+        (stall := self.folder / "disk-3.stall").touch()
+        job.launchers[2].process.send_signal(signal.SIGTERM)
+        job.launchers[2].wait_for("draining host 2")
+        time.sleep(2)
+        self.begin_save(2)
+        time.sleep(3)
+        self.assertLess(bytes_on_disks(), before + 2**20)
+        stall.unlink()
+        self.assertEqual(job.launchers.pop(2).wait(), 128 + signal.SIGTERM)
+        job.launchers[3].wait_for("(restored|saved) 2")
+        self.assertEqual(self.said().count("restored 0"), 3, job)
+        self.finish()
+
+
+class SecondDrain(SickTest):
+    def test_a_drain_does_not_take_the_answer_to_a_later_one(self) -> None:
+        job = self.start(3, 3, 64, spares=1, disks=True, options=["--max-guests", 0])
+        (stall := self.folder / "disk-3.stall").touch()
+        first = self.begin_drain(2)
+        job.launchers[2].wait_for("draining host 2")
+        job.kill(2)
+        job.launchers[3].wait_for("in place of host 2")
+        second = self.begin_drain(2)
+        self.assertEqual(second.wait(), 1, second)
+        time.sleep(1)
+        self.assertFalse(first.exited, first)
+        stall.unlink()
+        self.assertEqual(first.wait(), 0, first)
+        until(lambda: job.launchers[2].exited, job.__str__)
+        self.assert_restores(1)
+        self.finish()
+
+
+if __name__ == "__main__":
+    enter_private_namespaces()
+    unittest.main()
