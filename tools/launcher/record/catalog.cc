@@ -245,9 +245,11 @@ bool store_needs(const Record& record, Token host) {
   if (member && member->leaving == Member::Leaving::kNotice && std::ranges::none_of(record.members, stays))
     return false;
   if (!record.catalog.surveyed) return true;
+  // With that host's files, this one's may make a missing checkpoint whole again.
+  const bool may_come_back = std::ranges::any_of(record.departures, &Departure::lost);
   for (const auto& [world, shelf] : record.catalog.shelves) {
     for (const auto& [id, object] : shelf.objects) {
-      if (!object.saved || object.saved->is_missing() || object.claim == Claim::kNone) continue;
+      if (!object.saved || (object.saved->is_missing() && !may_come_back) || object.claim == Claim::kNone) continue;
       const Saved& saved = *object.saved;
       if (saved.layout == kNoSerial) return true;
       // While writes fail, the last checkpoint that would outlive the job may need this host's files.
