@@ -10,9 +10,12 @@ class Links {
  public:
   explicit Links(Context& context) : context_(context) {}
 
-  // Data has moved between this host and that one, or that one's disk is at work.
+  // Data has come from that host, or its disk is at work.
   void note_progress(Token host) { links_[host].progress_at = context_.now; }
   Time progress_at(Token host) { return links_[host].progress_at; }
+  // It has taken data, or its disk is at work. A way may work in only one direction.
+  void note_taken(Token host) { links_[host].taken_at = context_.now; }
+  Time taken_at(Token host) { return links_[host].taken_at; }
 
   bool has_room_for_piece(Token host);
   void add_piece(Token host, size_t bytes) { links_[host].piece_bytes += bytes; }
@@ -33,6 +36,7 @@ class Links {
  private:
   struct Link {
     Time progress_at = kLongAgo;
+    Time taken_at = kLongAgo;
     size_t piece_bytes = 0;
     std::map<uint64_t, size_t> questions;  // the bytes that each asks for
     size_t read_bytes = 0;                 // their sum

@@ -25,7 +25,11 @@ class Mover {
   void handle(Token from, const Acknowledgement& acknowledgement);
   void handle(Token from, const Offer& offer);
   void handle(Token from, Blocks& blocks);
-  void handle(Token from, const Working& /*working*/) { links_.note_progress(from); }
+  void handle(Token from, const Working& /*working*/) { links_.note_progress(from), links_.note_taken(from); }
+  // The answers of its sender may be queued behind it.
+  void note_piece(Token from, const Piece& piece) {
+    if (piece.changed > 0) links_.note_progress(from);
+  }
   // Returns when it should next be called.
   Time poll();
 

@@ -42,7 +42,7 @@ void Spread::handle(Token from, const Acknowledgement& acknowledgement) {
     transfer.acknowledged = acknowledgement.blocks;
     transfer.sent = std::max(transfer.sent, transfer.acknowledged);
     transfer.may_send = true;
-    links_.note_progress(from);
+    links_.note_taken(from);
     transfer.progress_at = context_.now;
     transfer.ask_at = context_.now + kFirstRetry;
   }
@@ -76,7 +76,7 @@ Time Spread::poll() {
   Time next = kNever;
   for (Transfer& transfer : transfers_) {
     if (transfer.acknowledged == transfer.blocks) continue;
-    const Duration silence = context_.now - std::max(transfer.progress_at, links_.progress_at(transfer.holder.host));
+    const Duration silence = context_.now - std::max(transfer.progress_at, links_.taken_at(transfer.holder.host));
     if (transfer.may_send && transfer.in_flight.empty()) {
       // It waits for its turn, and the transfers that are ahead of it have deadlines.
       transfer.progress_at = context_.now;

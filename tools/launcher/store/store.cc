@@ -65,6 +65,7 @@ void Store::set_record(std::shared_ptr<const record::Record> record, Time now) {
 void Store::handle(Token from, Body body, Time now) {
   context_.now = now;
   if (!is_well_formed(body)) encoding::fail_malformed();
+  if (const auto* piece = std::get_if<Piece>(&body)) mover_.note_piece(from, *piece);
   receive(from, body);
 }
 
