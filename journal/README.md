@@ -17,6 +17,7 @@ describe the old one, which commit d20d084 has.
 | [deleting-recovery-in-place](deleting-recovery-in-place.md) | What went from the library? |
 | [removed-tests](removed-tests.md) | Which tests went, and are their ports as strict? |
 | [mesh](mesh.md) | Why do launchers talk to each other directly? |
+| [slow-is-not-lost](slow-is-not-lost.md) | How does a store tell a slow link or disk from a lost one? |
 | [the-store](the-store.md) | How do the hosts keep, repair and find the checkpoints? |
 | [who-owns-a-file](who-owns-a-file.md) | Which files on a local disk may a job move or remove? |
 | [rehearsal](rehearsal.md) | How are the mistakes found that only a restart shows? |

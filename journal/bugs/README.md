@@ -133,6 +133,15 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A short cut of a drained machine lost its group, and the drain succeeded](drained-machine-out-of-reach.md)
 - [`halyard drain` succeeded for a host that was lost before it had handed over](drain-of-a-lost-host.md)
 - [While one member's disk was full, drains took away the files of a group on several hosts](drains-beside-a-full-disk.md)
+- [Departures evicted each other, and cached files counted as used memory](small-counts-in-the-launcher.md)
+- [A drain during a cut let a needed disk go](leaver-beside-a-cut.md)
+- [Two gaps in Paxos](gaps-in-paxos.md)
+- [A job that was ended host by host put its last save on two disks](last-save-on-two-disks.md)
+- [A drain command took a later one's answer](drain-takes-anothers-answer.md)
+- [The save for a notice cost the checkpoint before it](new-save-beside-a-hand-over.md)
+- [Votes were dropped, or left with hosts that had gone](votes-were-dropped.md)
+- [A slow disk or a suspension used up a store's deadlines](busy-store-counts-as-lost.md)
+- [A restore flooded a slow link, and gave a whole checkpoint up](slow-link-loses-a-checkpoint.md)
 - [A move just after a whole group had crashed left its only files behind](move-after-a-crash.md)
 - [A notice just after `halyard_finalize` failed the job](notice-after-finalize.md)
 - [An admission with no address crashed its readers](admission-with-no-address.md)

@@ -1,0 +1,13 @@
+# A slow disk or a suspension used up a store's deadlines
+
+**Found by** a model tester of 3db911ab, whose part was the store.
+
+**How it showed.** `busy-holders-are-taken-for-lost`: a whole checkpoint was called lost. `slow-disk-fails-the-resumption`: no job could resume. `ctrl-z-in-a-save-ends-the-job`: the save failed after `fg`.
+
+**Cause.** A store that was reading its disk answered nobody, and its own deadlines ran on while it read or was suspended.
+
+**Fix.** The launcher answers for a busy store as long as its disk gets on. A store's clock leaves out its own delays. A repair checks a file as it sends it, and no longer reads it all first. See [the decision](../slow-is-not-lost.md).
+
+**Test.** `sick.SlowDisks`, `sick.Suspension`.
+
+**Cost.** A repair that sends nothing of a part does not notice damage to the owner's file. A restore still does.
