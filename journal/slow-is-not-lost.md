@@ -11,7 +11,8 @@
 | Number the questions to a host | Chosen. A host answers in order, so an answer shows that every earlier one has come or is lost. A question for no blocks serves as a probe. |
 
 One account for each pair of hosts bounds what is in flight, and tells every part that waits there when anything has moved.
-The first try counted only answers as progress. But they queue behind the same host's pieces, so a fetch turned to another source: 30 MiB crossed the link for 24.
+The first try turned to another source as soon as one missed a search, or sent nothing for a quarter of the timeout: 30 MiB crossed the link for 24.
+Counting that host's pieces as progress too was a wrong guess at the cause, and changed nothing there. A source now has 4 s if it has stopped offering, and otherwise half the timeout.
 
 ## A store that is busy
 

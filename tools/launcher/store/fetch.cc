@@ -98,8 +98,8 @@ void Fetch::forget_silent_sources() {
   std::map<Shard, Source> others = sources_;
   std::erase_if(others, [&](const auto& each) {
     const auto& [host, offered_at] = each.second;
-    return std::max(offered_at, links_.progress_at(host)) < searched_at_ ||
-           links_.unanswered_for(host) > context_.config.timeout / 4;
+    const Duration silence = links_.unanswered_for(host);
+    return (offered_at < searched_at_ && silence > 2 * kLongestRetry) || silence > context_.config.timeout / 2;
   });
   const auto suffices = [&](const auto& each) { return count_sources(others, each.first.data) >= each.first.data; };
   if (std::ranges::none_of(others, suffices)) return;
