@@ -15,9 +15,8 @@ class Nodes {
   }
 
   // If it has come late to the same job before, it stays a latecomer, and is sent the record.
-  Node& found(const Applicant& self, const Timing& timing, Record first, Time now) {
-    const JobId job = first.job;
-    return nodes_.try_emplace(job, self, timing, std::move(first), now).first->second;
+  Node& found(const Applicant& self, const Timing& timing, const Record& first, Time now) {
+    return nodes_.try_emplace(first.job, self, timing, first, now).first->second;
   }
 
  private:
