@@ -19,8 +19,10 @@ void drop_unused_layouts(Catalog& catalog, WorldId changed) {
   if (const auto found = catalog.shelves.find(changed); found != catalog.shelves.end()) {
     Shelf& shelf = found->second;
     std::set<Serial> used{shelf.current_layout()};
-    for (const auto& [id, object] : shelf.objects)
+    for (const auto& [id, object] : shelf.objects) {
       if (object.saved) used.insert(object.saved->layout);
+      if (object.before) used.insert(object.before->layout);
+    }
     std::erase_if(shelf.layouts, [&](const auto& each) { return !used.contains(each.first); });
   }
   std::erase_if(catalog.rings, [&](const auto& ring) {
