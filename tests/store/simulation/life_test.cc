@@ -198,6 +198,8 @@ class Life {
     std::ranges::fill(next_call_, kNever);
     run(10s);
     ASSERT_TRUE(job_->is_settled() && !testing::Test::HasFailure());
+    for (const auto& [id, object] : job_->record().catalog.shelf(0).objects)
+      ASSERT_FALSE(object.saved && object.saved->is_missing());
     size_t memory = 0;
     for (const Host* host : members(true)) {
       memory += host->memory.used;

@@ -5,6 +5,14 @@ namespace halyard::launcher::store {
 // The mesh drops what it cannot queue, so the pieces and the answers for one host must fit in its queue together.
 size_t Links::most_in_flight() const { return std::min<size_t>(2 * context_.config.window, 64 * kMiB); }
 
+void Links::note_blocks(Token host) {
+  note_progress(host);
+  Link& link = links_[host];
+  if (link.told_at > context_.now - kFirstRetry) return;
+  link.told_at = context_.now;
+  context_.send(host, Working{});
+}
+
 bool Links::has_room_for_piece(Token host) { return links_[host].piece_bytes < most_in_flight(); }
 
 bool Links::has_room_for_read(Token host) { return links_[host].read_bytes < most_in_flight(); }

@@ -12,6 +12,8 @@ class Links {
 
   // Data has come from that host, or its disk is at work.
   void note_progress(Token host) { links_[host].progress_at = context_.now; }
+  // Its pieces may be queued behind these blocks, so it is told now and then that they are arriving.
+  void note_blocks(Token host);
   Time progress_at(Token host) { return links_[host].progress_at; }
   // It has taken data, or its disk is at work. A way may work in only one direction.
   void note_taken(Token host) { links_[host].taken_at = context_.now; }
@@ -37,6 +39,7 @@ class Links {
   struct Link {
     Time progress_at = kLongAgo;
     Time taken_at = kLongAgo;
+    Time told_at = kLongAgo;
     size_t piece_bytes = 0;
     std::map<uint64_t, size_t> questions;  // the bytes that each asks for
     size_t read_bytes = 0;                 // their sum

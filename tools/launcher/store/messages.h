@@ -64,7 +64,8 @@ struct Blocks {
   HALYARD_FIELDS(id, first, bytes, number)
 };
 
-// From the launcher of a store that cannot answer yet, because it is busy with a disk that makes progress.
+// From the launcher of a store that cannot answer yet, because it is busy with a disk that makes progress. Also from a
+// store that is still receiving blocks, behind which pieces may be queued.
 struct Working {
   HALYARD_FIELDS()
 };

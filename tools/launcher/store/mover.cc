@@ -91,7 +91,7 @@ void Mover::handle(Token from, const Offer& offer) {
 
 void Mover::handle(Token from, Blocks& blocks) {
   links_.note_answer(from, blocks.number);
-  if (blocks.bytes) links_.note_progress(from);
+  if (blocks.bytes) links_.note_blocks(from);
   if (const auto found = fetches_.find(blocks.id.part); found != fetches_.end()) found->second.handle(from, blocks);
 }
 
