@@ -167,8 +167,12 @@ class Life {
     for (Host& host : job_->hosts)
       if (host.is_on()) living.push_back(&host), host.disk->writes_left = 1 + chance_.below(30);
     run(chance_.up_to(3ms));
-    for (const auto& [id, object] : job_->record().catalog.shelf(0).objects)
+    for (const auto& [id, object] : job_->record().catalog.shelf(0).objects) {
       if (object.saved && !object.saved->on_disk) losses = -1;
+      // It may have been committed only now, with a level of its own.
+      if (object.saved && object.saved->on_disk)
+        losses = std::min(losses, hosts_lost_survived(job_->record(), *object.saved));
+    }
     chance_.shuffle(living);
     const record::Ring& ring = job_->record().catalog.latest_ring();
     std::ranges::stable_partition(living, [&](Host* host) { return std::ranges::count(ring, host->token) > 0; });
