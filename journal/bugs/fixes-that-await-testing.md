@@ -5,5 +5,4 @@
 | Patch | Bugs |
 |---|---|
 | `unlanded-restores.patch` | Blocks that swap on other hosts, unrelated grids, padding, swapped time levels, unnamed writes to tracked arrays |
-| `unlanded-saves-and-votes.patch` | Slow links and disks, crashes during drains, a second drain, two gaps in Paxos |
 | `unlanded-input-and-output.patch` | Rank 0's input, output under `--hostfile`, firewalls that reject |
