@@ -12,7 +12,7 @@ Only the last was built.
 | Call the compiled function for a few steps at a time | It still repeats the hoisted work, and `time_m` means something else when time runs backward |
 | **Put one callback at the top of the loop** | Chosen. It counts the steps, and answers "go", "skip" or "stop". A resumed run skips to its step, so Devito's own loop rotates the time levels. |
 
-What lies outside the loop runs again on restored data, so an operator that writes a Function there is refused. So is one with state of its own. The first test of `opt="buffering"` was not refused:
+What lies outside the loop [runs again](bugs/devito-wrong-resumptions.md), so an operator that writes a Function there is refused. So is one with state of its own. The first test of `opt="buffering"` was not refused:
 its buffer's dimension does not say that it is time, and only its root does.
 
 ## Naming a run

@@ -41,6 +41,18 @@ class Operators(Case):
     def test_each_resumes_from_its_own_checkpoint(self) -> None:
         self.assertRegex(self.output(4, "operators.py", restarts=4), "".join(f"case {case} from step [123]0\n" for case in range(4)))
 
+    def test_what_precedes_the_loop_sees_the_inputs_and_not_the_checkpoint(self) -> None:
+        for case in "normalized", "elastic":
+            with self.subTest(case):
+                self.assertRegex(self.output(2, "preludes.py", case, restarts=1), "right from step [123]0")
+
+    def test_a_run_is_known_by_each_number_and_by_no_padding(self) -> None:
+        for dt, padding, step in (0.25, 1, 0), (0.5, 1, 0), (0.25, 2, 10):
+            self.assertIn(f"from step {step}", self.output(2, "names.py", self.settings["TMPDIR"], dt, padding))
+
+    def test_a_rank_may_be_killed_while_it_compiles(self) -> None:
+        self.assertIn("right from step 0", self.output(2, "preludes.py", "normalized", "compiling", restarts=1))
+
     def test_mistakes_are_refused(self) -> None:
         self.output(2, "mistakes.py")
 

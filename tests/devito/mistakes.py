@@ -3,10 +3,10 @@ import unittest
 from typing import Any
 
 import numpy as np
-from devito import Eq, Function, Grid, Inc, Operator, TimeFunction, configuration, switchconfig
+from devito import Eq, Function, Grid, Inc, Operator, TimeFunction, configuration, norm, switchconfig
 from devito.exceptions import InvalidArgument
 from devito.mpi import MPI
-from devito.types import Symbol
+from devito.types import Array, Symbol
 
 import halyard.devito
 from watching import watch_steps
@@ -30,6 +30,16 @@ class Mistakes(unittest.TestCase):
         self.assert_refused(Operator([Eq(self.f, self.f + 1), self.step]), "writes f outside")
         self.assert_refused(Operator([Eq(total, 0), self.step, Inc(total, self.u)]), "carries total")
         self.assert_refused(Operator(Eq(kept.forward, kept + 1), opt="buffering"), "carries keptb")
+
+    def test_an_array_that_the_loop_updates_is_refused(self) -> None:
+        memory = Array(name="memory", dimensions=self.grid.dimensions, dtype=np.float32)
+        self.assert_refused(Operator([Eq(memory, 0), Eq(self.u.forward, self.u + 1 + memory), Eq(memory, memory + self.u.forward)]),
+                            "carries memory")
+
+    def test_a_norm_over_time_runs_as_ever(self) -> None:
+        kept = TimeFunction(name="kept", grid=self.grid, save=4)
+        kept.data[:] = 1
+        self.assertEqual(norm(kept), 16)
 
     def test_one_without_a_time_loop_runs_as_ever(self) -> None:
         Operator(Eq(self.f, 2)).apply()

@@ -2,8 +2,11 @@
 from __future__ import annotations
 
 import ctypes
+import fcntl
+import functools
 import hashlib
 import itertools
+import shutil
 from typing import Any, Callable, Iterable, Iterator
 
 import cgen
@@ -48,8 +51,7 @@ class Kernel:
             raise ValueError(f"the operator {operator.name} {reason}")
         self.source = _changed_source(operator)
         name = hashlib.sha1((operator._soname + self.source).encode()).hexdigest()
-        operator._compiler.jit_compile(name, self.source)
-        library = operator._compiler.load(name)
+        library = _compiled(operator._compiler, name, self.source)
         self._function = library[operator.name]
         self._function.argtypes = [parameter._C_ctype for parameter in operator.parameters]
         self._link = ffi.cast("struct halyard_link*", ctypes.addressof(ctypes.c_int.in_dll(library, "halyard")))
@@ -57,12 +59,15 @@ class Kernel:
                             ("wait", "halo_wait")):
             setattr(self._link, field, ffi.cast("void*", getattr(private, f"halyard_{call}")))
 
-    def run(self, values: Iterable[Any], first_step: int, before_step: Callable[[int], None]) -> int:
-        """Steps are counted from 0, whichever way time runs, and those before the first are passed over."""
-        steps, failures = itertools.count(), []
+    def run(self, values: Iterable[Any], restore: Callable[[], int], before_step: Callable[[int], None]) -> int:
+        """Steps are counted from 0, whichever way time runs, and those before the one that `restore` returns are passed over.
+
+        It is called as the time loop begins, so that what precedes the loop sees the run's inputs, as it did at first.
+        """
+        steps, failures, first_step = itertools.count(), [], functools.cache(restore)
 
         def decide() -> int:
-            if (step := next(steps)) < first_step:
+            if (step := next(steps)) < first_step():
                 return SKIP
             before_step(step)
             return GO
@@ -76,12 +81,24 @@ class Kernel:
         return int(result)
 
 
+def _compiled(compiler: Any, name: str, source: str) -> Any:
+    """The lock that Devito takes outlives a process that is killed. This one does not, so under it Devito's is known to be stale."""
+    with open(compiler.get_jit_dir() / f"{name}.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        cache = compiler.get_codepy_dir() / name[:7]
+        if (cache / "lock").exists():
+            (compiler.get_jit_dir() / f"{name}{compiler.so_ext}").unlink(missing_ok=True)  # it may be half written
+            shutil.rmtree(cache)
+        compiler.jit_compile(name, source)
+        return compiler.load(name)
+
+
 def loops_over_time(operator: Any) -> list[Any]:
     return [loop for loop in FindNodes(Iteration).visit(operator.body) if loop.dim.is_Time]
 
 
 def _why_not_resumable(operator: Any) -> str | None:
-    """What is outside the loop is run again after a restore, and what Devito has made for itself is not saved."""
+    """What is outside the loop is run again after a restart, and what Devito has made for itself is not saved."""
     loop, *others = loops_over_time(operator)
     if isinstance(operator._platform, Device):
         return "runs on a device, whose memory a checkpoint cannot hold; build it for the CPU"
@@ -89,12 +106,14 @@ def _why_not_resumable(operator: Any) -> str | None:
         return f"has {len(others) + 1} loops over time; give each an operator of its own"
     if loop.pragmas or any(loop in FindNodes(Iteration).visit(each.nodes) for each in FindNodes(Iteration).visit(operator.body)):
         return "does not take its time steps one after another; apply it outside halyard.devito.checkpointed"
-    for written in _written(operator, Transformer({loop: None}).visit(operator.body)):
+    outside = list(_written(operator, Transformer({loop: None}).visit(operator.body)))
+    for written in outside:
         if written.is_DiscreteFunction:
             return f"writes {written.name} outside its time loop; give that equation an operator of its own"
     inside = FindNodes(Expression).visit(loop)
     scalars = {each.write for each in inside if each.write.is_Symbol} - {each.write for each in inside if each.init}
-    arrays = [each for each in _written(operator, loop) if each.is_Array and any(axis.root.is_Time for axis in each.dimensions)]
+    arrays = [each for each in _written(operator, loop) if each.is_Array and (
+        each in outside or each in operator.parameters or each.initvalue is not None or any(axis.root.is_Time for axis in each.dimensions))]
     if carried := [*scalars, *arrays]:
         return (f"carries {carried[0].name} from step to step, which is no Function and cannot be saved; build it without "
                 "buffering, and sum into a Function")

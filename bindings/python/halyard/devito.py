@@ -10,6 +10,7 @@ import ctypes
 import hashlib
 import inspect
 import math
+import traceback
 import weakref
 from typing import Any, Iterator
 
@@ -27,6 +28,7 @@ from . import _job
 from ._arrays import Array
 from ._checkpoint import Checkpoint
 from ._devito_kernel import Kernel, loops_over_time
+from ._errors import Error, check
 from ._group import world
 from ._halo import Edge, Halo
 from ._library import ffi
@@ -52,7 +54,7 @@ def checkpointed(**options: Any) -> Iterator[None]:
     earlier = devito.Operator.apply
 
     def apply(operator: Any, **overrides: Any) -> Any:
-        if operator in _kernels or loops_over_time(operator):
+        if operator in _kernels or (loops_over_time(operator) and not _is_inside_a_builtin()):
             return _apply(operator, overrides, options)
         return earlier(operator, **overrides)
 
@@ -61,6 +63,11 @@ def checkpointed(**options: Any) -> Iterator[None]:
         yield
     finally:
         devito.Operator.apply = earlier
+
+
+def _is_inside_a_builtin() -> bool:
+    """Such as `norm`, whose operator loops over the time axis of a Function that it only reads."""
+    return any(frame.f_globals.get("__name__", "").startswith("devito.builtins.") for frame, _ in traceback.walk_stack(inspect.currentframe()))
 
 
 def _apply(operator: Any, overrides: dict[str, Any], options: dict[str, Any]) -> Any:
@@ -79,7 +86,7 @@ def _apply(operator: Any, overrides: dict[str, Any], options: dict[str, Any]) ->
             halo, values[exchange.name] = _halo_for(exchange, values[exchange.name], ranks)
             halos.append(halo)
     with operator._profiler.timer_on("apply", comm=arguments.comm):
-        result = checkpoint.run(lambda first_step: kernel.run(values.values(), first_step, checkpoint.step))
+        result = _run(kernel, values, checkpoint)
     operator._postprocess_errors(result, comm=arguments.comm)
     operator._postprocess_arguments(arguments, **overrides)
     for halo in halos:
@@ -89,6 +96,28 @@ def _apply(operator: Any, overrides: dict[str, Any], options: dict[str, Any]) ->
         return operator._emit_apply_profiling(arguments)
 
 
+def _run(kernel: Kernel, values: dict[str, Any], checkpoint: Checkpoint) -> int:
+    """As Checkpoint.run, but the kernel says when the loop begins."""
+    status, first = ffi.new("halyard_status*"), ffi.new("uint64_t*")
+
+    def restore() -> int:
+        checkpoint._prepare_restore()
+        checkpoint._loop(status, first)
+        check(status[0])
+        return int(first[0])
+
+    try:
+        result = kernel.run(values.values(), restore, checkpoint.step)
+    except Error as error:
+        if checkpoint._is_in_work:
+            checkpoint._loop(ffi.new("halyard_status*", error.status), first)
+        raise
+    if checkpoint._is_in_work:
+        checkpoint._loop(status, first)
+        check(status[0])
+    return result
+
+
 def _name_of_run(operator: Any, kernel: Kernel, arrays: dict[str, Array], values: dict[str, Any]) -> str:
     """A run is known by all that it starts from, so a program that restarts may skip some, or change their order."""
     digest = hashlib.sha256(kernel.source.encode())
@@ -96,12 +125,28 @@ def _name_of_run(operator: Any, kernel: Kernel, arrays: dict[str, Array], values
     for each in operator.parameters:
         if each.name in arrays:
             digest.update(repr(arrays[each.name].shape).encode())
-            digest.update(arrays[each.name].data)
-        elif np.isscalar(values[each.name]) and not each.is_PerfKnob and each.name not in knobs:
-            digest.update(repr(values[each.name]).encode())
+            for part in _given_cells(each, values[each.name]._obj, arrays[each.name]):
+                digest.update(part.data)
+        elif (each.is_Symbol or np.isscalar(values[each.name])) and not each.is_PerfKnob and each.name not in knobs:
+            value = values[each.name]  # which Devito also takes as an array of one element
+            digest.update(repr(value if np.isscalar(value) else np.asarray(value).tolist()).encode())
     inputs = hashlib.sha256(world.allgather(np.frombuffer(digest.digest(), np.uint8)).data).hexdigest()[:24]
     _runs[inputs] += 1
     return f"{inputs}-{_runs[inputs]}"
+
+
+def _given_cells(function: Any, layout: Any, array: Array) -> Iterator[Array]:
+    """In contiguous pieces. Devito leaves the padding, and the halos between ranks, as it found the memory."""
+    if array.size == 0:
+        return iter([])
+
+    def given(axis: int) -> slice:
+        left, right = layout.hsize[2 * axis:2 * axis + 2]
+        outer = function._size_outhalo[axis] if left or right else (0, 0)
+        start = layout.hofs[2 * axis]
+        return slice(start + max(left - outer[0], 0), start + layout.npsize[axis] - max(right - outer[1], 0))
+
+    return map(np.ascontiguousarray, np.atleast_2d(array[tuple(map(given, range(array.ndim)))]))
 
 
 def _array_of(function: Any, value: Any) -> Array:

@@ -1,0 +1,21 @@
+"""usage: names.py FOLDER DT PADDING
+
+Prints the step from which a run goes on. Its `dt` is an array with no axes, and its padding holds that number.
+"""
+import sys
+
+import numpy as np
+from devito import Eq, Grid, Operator, TimeFunction, configuration
+
+import halyard.devito
+from watching import watch_steps
+
+configuration["log-level"] = "WARNING"
+folder, dt, padding = sys.argv[1:]
+u = TimeFunction(name="u", grid=Grid((9, 9)), padding=((0, 0), (0, 0), (0, 3)))
+u.data_with_halo[:] = 0
+np.asarray(u._data_allocated)[..., -3:] = float(padding)
+steps = watch_steps(0, None)
+with halyard.devito.checkpointed(interval_steps=10, directory=f"{folder}/saved", description="one program"):
+    Operator(Eq(u.forward, u + u.grid.stepping_dim.spacing)).apply(time_M=15, dt=np.array(float(dt)))
+print(f"from step {steps[0]}")
