@@ -295,6 +295,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Another user's link led a job to the checkpoints of its user's other run](planted-link-to-a-directory.md)
 - [A pointer's holder that was not killed could still store after the error](pointer-holder-that-is-not-killed.md)
 - [Stores through a pointer landed after the error](pointer-stores-after-the-error.md)
+- [A Python error on or beside a thread, or beside mpi4py, was lost or hung the job](python-errors-beside-threads-and-mpi.md)
+- [Five small faults of the Python package](python-five-small-faults.md)
+- [Devito resumed another run's state, or resumed with other bits](devito-wrong-resumptions.md)
 - [Ctrl-C did not end a blocked call under asyncio](python-ctrl-c-under-asyncio.md)
 - [Python members read each other's bytes as other values](python-reinterpreted-values.md)
 - [A Python restore gave back a plain array for a subclass](python-restore-drops-the-class.md)

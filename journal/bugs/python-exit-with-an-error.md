@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Removed by** [finalizing in a C exit handler](#how-a-python-rank-learns-its-exit-status), which is given the real status. `python.RareEndings` has the endings that were misread. Beside mpi4py the status comes too late, which is a limit. Up to that section, this page describes the patching of `SystemExit` that this replaced.
+**Removed by** [finalizing in a C exit handler](#how-a-python-rank-learns-its-exit-status), which is given the real status. `python.RareEndings` has the endings that were misread. Beside mpi4py or a thread the status comes too late, so [there it is watched again](python-errors-beside-threads-and-mpi.md). Up to that section, this page describes the patching of `SystemExit` that this replaced.
 
 **How it showed.** The ranks of a ring waited for each other's signals, and one called `sys.exit("bad input")`. Nobody got an error, and the job never ended. So it was with `raise SystemExit(1)` and the built-in `exit`.
 

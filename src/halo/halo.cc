@@ -44,9 +44,10 @@ const std::byte* Halo::inbox(size_t index, Use use) {
   return edge.buffers.received_section(strip.empty() ? edge.buffers.incoming(0) : strip, 0).data();
 }
 
-void Halo::on_finalize() {
-  announce_departure();
-  if (!group_.agent().settings().keep_memory) return;
+void Halo::on_finalize() { announce_departure(); }
+
+Halo::~Halo() {
+  if (!keeps_boxes_) return;
   for (Edge& edge : edges_) edge.program.keep_mapped_forever();
 }
 

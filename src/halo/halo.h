@@ -32,6 +32,7 @@ class Halo final : public Attachment {
 
   // It needs no communication.
   Halo(Group& group, std::vector<HaloEdge> edges, Compare compare);
+  ~Halo() override;
   void on_finalize() override;
   void require_no_member_ahead() const override;
   Steps steps() const override { return {sequence_, step_ + is_started(), neighbours_, is_behind()}; }
@@ -143,6 +144,7 @@ class Halo final : public Attachment {
   Phase phase_ = Phase::kIdle;
   bool has_inboxes_ = false;  // they hold the latest exchange's strips
   Rank broken_by_ = kNoRank;
+  bool keeps_boxes_ = group_.agent().settings().keep_memory;  // if the job ends before the program destroys the object
 };
 
 }  // namespace halyard

@@ -39,6 +39,7 @@ void Halo::destroy(Halo& halo) {
   const std::unique_ptr<Attachment> owned = std::move(*place);
   attachments.living.erase(place);
   lock.unlock();
+  halo.keeps_boxes_ = false;
   group.groups().drop_partners(halo.neighbours_);
 
   try {

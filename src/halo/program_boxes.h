@@ -42,9 +42,10 @@ class ProgramBoxes {
   ByteSpan place_to_expand() const { return inbox_.span(); }
   void on_received(ByteSpan strip) { received_ = inbox_is_kept_ ? copy_unless_there(strip, inbox_.span()) : strip; }
 
+  // Those that the program has been given.
   void keep_mapped_forever() {
-    outbox_.keep_mapped_forever();
-    inbox_.keep_mapped_forever();
+    if (outbox_is_kept_) outbox_.keep_mapped_forever();
+    if (inbox_is_kept_) inbox_.keep_mapped_forever();
   }
 
  private:

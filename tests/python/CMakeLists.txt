@@ -25,6 +25,10 @@ endfunction()
 python_program_tests(state_test.py Restores WithOpenShmem GridsLeftOpen RandomPrograms Mistakes StoredFiles)
 python_program_tests(state_test.py WaitsBesideASave WaitForSeveralWords UntimedWaitBesideASave WaitsBesideARankThatHasEnded)
 python_program_tests(restored_test.py BufferedFiles Masks)
+python_program_tests(failing_test.py FailingThreads ExitBesideAThread ExitOfMain FailingBesideMpi LateCalls Values)
+# Python 3.12 and later are free of it.
+halyard_known_bug(python.ExitLookedUpEarly SOMETIMES SHOWS "wait was not ended" ENV PYTHON=${HALYARD_PYTHON}
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/failing_test.py ExitLookedUpEarly)
 python_program_tests(twins_test.py Twins)
 python_program_tests(levels_test.py LevelsByTheStep LikeFields SymmetricLevelsInTheState ReboundEntries ExchangedArrays)
 python_program_tests(programs_test.py Endings Exits CodeOfAClass EarlierExceptions RareEndings)

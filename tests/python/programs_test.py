@@ -729,18 +729,39 @@ class Starting(WithFolder):
             halyard.finalize()
             """), "1\n")
 
-    def test_so_do_two_waits_that_name_no_rank_after_an_exit_with_an_error(self):
+    def test_so_do_two_waits_that_name_no_rank(self):
         self.assertEqual(self.under_mpi("""
             from mpi4py import MPI
             halyard.init(MPI.COMM_WORLD)
             word, rest = halyard.signals(), MPI.COMM_WORLD.Split(halyard.rank() == 1)
             if halyard.rank() == 1:
-                sys.exit(3)
+                sys.exit()
             try:
                 halyard.wait(word, "==", 1)
             except halyard.Mismatch as error:
                 if told := rest.gather(error.rank):
                     print(told)
+            """).splitlines()[0], "[1, 1, 1]")
+
+    def test_an_exit_with_an_error_is_a_failure_to_such_waits(self):
+        """Rank 1 lingers, or mpirun would end the others before they had printed."""
+        self.assertEqual(self.under_mpi("""
+            from mpi4py import MPI
+            halyard.init(MPI.COMM_WORLD)
+            word, rest = halyard.signals(), MPI.COMM_WORLD.Split(halyard.rank() == 1)
+            class Lingering:
+                def __del__(self, barrier=MPI.COMM_WORLD.Barrier):
+                    barrier()
+            if halyard.rank() == 1:
+                lingering = Lingering()
+                sys.exit(3)
+            try:
+                halyard.wait(word, "==", 1)
+            except halyard.PeerFailed as error:
+                if told := rest.gather(error.rank):
+                    print(told)
+                MPI.COMM_WORLD.Barrier()
+                time.sleep(100)
             """, status=3).splitlines()[0], "[1, 1, 1]")
 
     def test_from_mpi4py_communicators(self):

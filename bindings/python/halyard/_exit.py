@@ -1,7 +1,8 @@
-"""Leaving the job when the program ends without having finalized."""
+"""Leaving the job when the program ends without having finalized, or one of its threads fails."""
 from __future__ import annotations
 
 import atexit
+import contextlib
 import ctypes
 import functools
 import importlib
@@ -9,44 +10,64 @@ import os
 import signal
 import sys
 import threading
-from typing import Callable
+from typing import Any, Callable, Iterator
 
-from . import _job
-from ._errors import Error
-from ._library import at_exit, lib
+from . import _interrupt, _job, _status
+from ._errors import Error, NotStarted, PeerFailed
+from ._library import at_exit, ffi, lib
 
 
 def _has_failed() -> bool:
-    """Whether the program is known to have failed. If it is not, its exit status decides.
+    """Whether the rank's work is known to be unfinished. If it is not, its exit status decides."""
+    return _job.failing or _status.has_uncaught_exception()
 
-    Python keeps the latest exception that it has printed. That ended the program if no caller was left to go on.
-    """
-    if _job.failing:
-        return True
-    traceback = getattr(sys, "last_traceback", None)
-    is_at_a_prompt = hasattr(sys, "ps1") and (
-        sys.flags.inspect or os.environ.get("PYTHONINSPECT") or sys.argv[:1] in ([], [""], ["-"]))
-    return traceback is not None and traceback.tb_frame.f_back is None and not is_at_a_prompt
+
+@contextlib.contextmanager
+def _not_for_long_after_an_error() -> Iterator[None]:
+    """For a wait that the other ranks may never end, since they are waiting for this one."""
+    if _job.is_joined() and (_status.known() or _job.has_lost_a_thread):
+        at_exit.halyard_python_begin_grace()
+    try:
+        yield
+    finally:
+        at_exit.halyard_python_cancel_grace()
 
 
 def _resign_before_joining_threads(join_threads: Callable[[], None]) -> None:
     """Python joins the program's threads before any exit handler runs, and one may be waiting for another rank."""
     if _job.is_joined() and _has_failed():
         lib.halyard_resign()
-    join_threads()
+    with _not_for_long_after_an_error():
+        join_threads()
+
+
+def _note_death_of_thread(report: Callable[[Any], object], death: Any) -> None:
+    """Python's status ignores a thread's exception, though the work that the thread had is unfinished."""
+    try:
+        report(death)
+    finally:
+        error, takes_part = death.exc_value, death.thread in _interrupt.calling_threads
+        if isinstance(error, SystemExit) and not (takes_part and error.code) or isinstance(error, NotStarted):
+            pass  # it was meant to end, or the job has ended under it
+        elif takes_part or (_job.is_joined() and not death.thread.daemon):
+            _job.has_lost_a_thread = True
+            if takes_part and _job.is_joined() and not isinstance(error, PeerFailed):
+                lib.halyard_resign()  # the others wait for its next call
 
 
 def _leave() -> None:
-    if not _job.is_joined():
-        return
-    if _has_failed():
-        lib.halyard_resign()  # so that no write lands in an array that the interpreter is about to free
-    elif _mpi_will_wait():
-        _finalize_before_mpi()
-    else:
-        in_use = _job.open_grids, _job.open_checkpoints, _job._keep_alive, _job.open_contexts
-        ctypes.pythonapi.Py_IncRef(ctypes.py_object(in_use))  # their arrays must outlive the interpreter
-        at_exit.halyard_python_finalize_at_exit(_finalize, lib.halyard_resign, lib.halyard_last_error)
+    if _job.is_joined():
+        if _has_failed():
+            lib.halyard_resign()  # so that no write lands in an array that the interpreter is about to free
+            _leave_mpi_unfinished(_status.known() or int(_job.has_lost_a_thread))
+        elif _mpi_will_wait():
+            _finalize_before_mpi()
+        else:
+            in_use = _job.open_grids, _job.open_checkpoints, _job._keep_alive, _job.open_contexts
+            ctypes.pythonapi.Py_IncRef(ctypes.py_object(in_use))  # their arrays must outlive the interpreter
+            at_exit.halyard_python_finalize_at_exit()
+    if _job.has_lost_a_thread and os.getpid() == _pid:
+        at_exit.halyard_python_fail_at_exit()
 
 
 def _mpi_will_wait() -> bool:
@@ -54,23 +75,35 @@ def _mpi_will_wait() -> bool:
     return bool(mpi and mpi.Is_initialized() and not mpi.Is_finalized() and mpi.COMM_WORLD.size > 1)
 
 
+def _leave_mpi_unfinished(status: int) -> None:
+    """Exits once Python has tidied up, but before mpi4py's MPI_Finalize, which would wait for ranks that wait for this one."""
+    if status and _mpi_will_wait():
+        ctypes.pythonapi.Py_AtExit(ctypes.c_void_p(int(ffi.cast("uintptr_t", at_exit.halyard_python_exit_with(status)))))
+
+
 def _finalize_before_mpi() -> None:
-    """mpi4py's MPI_Finalize comes before the status is known, and waits for ranks that may be waiting for this call."""
+    """mpi4py's MPI_Finalize comes before C's handlers, and waits for ranks that may be waiting for this call."""
     try:
-        _job.finalize()
+        with _not_for_long_after_an_error():
+            _job.finalize()
     except Error as error:  # an exception here would leave the exit status at 0
         with _job.despite_a_lost_stream():
             print(f"halyard.finalize: {error}", file=sys.stderr, flush=True)
         at_exit.halyard_python_fail_at_exit()
-        importlib.import_module("mpi4py.run").set_abort_status(1)
+        if isinstance(error, PeerFailed):
+            _leave_mpi_unfinished(_status.known() or 1)
+        else:
+            importlib.import_module("mpi4py.run").set_abort_status(_status.known() or 1)
     except KeyboardInterrupt:
         with _job.despite_a_lost_stream():
             print("KeyboardInterrupt", file=sys.stderr, flush=True)
         os._exit(128 + signal.SIGINT)
 
 
-_finalize = lib.halyard_finalize  # the C function, which `init` wraps for Ctrl-C
+_pid = os.getpid()
+at_exit.halyard_python_use_library(lib.halyard_finalize, lib.halyard_resign, lib.halyard_last_error)  # before `init` wraps them
 atexit.register(_leave)
+threading.excepthook = functools.partial(_note_death_of_thread, threading.excepthook)
 # No public hook comes early enough, since a program may replace sys.excepthook.
 if hasattr(threading, "_shutdown"):
     setattr(threading, "_shutdown", functools.partial(_resign_before_joining_threads, threading._shutdown))

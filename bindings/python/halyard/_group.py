@@ -173,6 +173,9 @@ def _value(mine: Any) -> tuple[Array, Any]:
     if type(mine) is not np.ndarray and isinstance(mine, np.ma.MaskedArray) and np.any(mine.recordmask):
         raise TypeError("the value has masked elements, which would be sent without their mask; use its filled()")
     array = np.asarray(mine, None, "C")
+    if array.ndim and not isinstance(mine, np.ndarray) and array.dtype.kind == "f" and array.size and all(
+            isinstance(each, (int, np.integer)) for each in np.array(mine, object).flat):
+        raise OverflowError("NumPy would round these integers to floats; give an array of the dtype that you mean")
     return array, contiguous(array, "the value")
 
 

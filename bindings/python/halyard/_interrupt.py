@@ -18,6 +18,7 @@ import sys
 import threading
 import time
 import traceback
+import weakref
 from types import FrameType
 from typing import Any, Callable
 
@@ -28,6 +29,7 @@ _WAITING_CALLS = """sync barrier private_broadcast private_allgather private_all
     free register quiet quiet_ranks halo_create_typed halo_destroy halo_wait grid_commit grid_destroy grid_wait grid_exchange
     grid_move checkpoint_loop checkpoint_step checkpoint_save checkpoint_wait checkpoint_restore init rejoin finalize""".split()
 
+calling_threads: weakref.WeakSet[threading.Thread] = weakref.WeakSet()  # the other threads that have made such a call
 _read_end = _write_end = -1
 _unread = select.poll()  # the main thread's way to ask whether the pipe holds anything
 _main_thread = 0  # or 0 in a forked child, which has no watcher
@@ -40,12 +42,12 @@ _raised: list[BaseException] = []  # inside a callback of the call that is under
 
 def start() -> None:
     global _read_end, _write_end, _main_thread
-    if _read_end != -1 or threading.current_thread() is not threading.main_thread():
+    if _read_end != -1:
         return
     _read_end, _write_end = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     _unread.register(_read_end, select.POLLIN)
-    _main_thread = threading.get_ident()
-    if (earlier := signal.set_wakeup_fd(_write_end, warn_on_full_buffer=False)) != -1:
+    _main_thread = threading.main_thread().ident or 0
+    if threading.get_ident() == _main_thread and (earlier := signal.set_wakeup_fd(_write_end, warn_on_full_buffer=False)) != -1:
         signal.set_wakeup_fd(earlier)
     for name in _WAITING_CALLS:
         setattr(lib, f"halyard_{name}", functools.partial(_call_interruptibly, getattr(lib, f"halyard_{name}")))
@@ -69,6 +71,7 @@ def _after_fork() -> None:
 def _call_interruptibly(function: Callable[..., int], *arguments: Any) -> int:
     global _owner, _is_in_waiting_call, _has_resigned, _calls
     if threading.get_ident() != _main_thread:
+        calling_threads.add(threading.current_thread())
         return function(*arguments)
     with _lock:
         if _unread.poll(0):  # their handlers have run before the call begins, so these signals are not meant for it

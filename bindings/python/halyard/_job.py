@@ -15,6 +15,7 @@ PYTHON = 1  # as compares_types
 
 _joined_pid: int | None = None  # a forked child inherits it, and must not finalize
 failing = False  # the program is known to be exiting with an error
+has_lost_a_thread = False  # to an exception, in this incarnation
 open_grids: list[Any] = []  # the library holds pointers to their arrays until they are closed, or their job ends
 foreign_ranks: set[int] = set()  # those in another language
 _keep_alive: list[Any] = []  # what the library may use until it has finalized
@@ -79,10 +80,11 @@ def rejoin() -> None:
     Call it after :class:`PeerFailed`, even from :func:`init`. The program's own arrays stay. Make its groups, grids,
     checkpoints, contexts and symmetric arrays again. It raises :class:`LaunchFailed` if no incarnation follows.
     """
-    global _joined_pid
+    global _joined_pid, has_lost_a_thread
     flush_streams()
     try:
         check(lib.halyard_rejoin())
+        has_lost_a_thread = False  # its work is done again
     finally:
         if lib.halyard_rank(ffi.new("int*")) == lib.HALYARD_NOT_STARTED:
             _joined_pid = None
@@ -120,7 +122,7 @@ def abort(exit_status: int = 1) -> None:
     global failing
     check(lib.halyard_abort(exit_status))
     failing = True  # if no launcher has heard, the others must see a failure before MPI waits for them at exit
-    raise SystemExit(exit_status)
+    raise SystemExit(exit_status if exit_status % 256 else int(exit_status != 0))  # only the low byte is seen
 
 
 def rank() -> int:

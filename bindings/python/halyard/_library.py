@@ -30,7 +30,9 @@ ffi.cdef("void halyard_private_add_flusher(void*); void halyard_private_remove_f
 private: Any = _opened
 lib.halyard_checkpoint_create_for = private.halyard_private_checkpoint_create
 lib.halyard_grid_move = private.halyard_private_grid_move
-ffi.cdef("void halyard_python_finalize_at_exit(void*, void*, void*); void halyard_python_fail_at_exit(void);")
+ffi.cdef("void halyard_python_use_library(void*, void*, void*); void* halyard_python_exit_with(int);"
+         "void halyard_python_finalize_at_exit(void); void halyard_python_fail_at_exit(void);"
+         "void halyard_python_begin_grace(void); void halyard_python_cancel_grace(void);")
 at_exit: Any = ffi.dlopen(str(_FOLDER / "at-exit.so"), os.RTLD_NODELETE)
 
 # ffi.from_buffer without its Python wrapper, which would cost as much again.

@@ -1,0 +1,188 @@
+"""Programs that fail, start or finish off the usual path: on a thread, beside MPI, or in a destructor."""
+import os
+import subprocess
+import unittest
+
+from programs_test import PACKAGE, PYTHON, script, start
+
+
+class FailingThreads(unittest.TestCase):
+    def test_an_exception_that_ends_a_threads_loop_restarts_the_job(self):
+        program = script("""
+            import threading
+            halyard.init(resilient=True)
+            total = np.zeros(1, int)
+            checkpoint = halyard.Checkpoint({"total": total}, interval_steps=10)
+            def work(first):
+                for step in range(first, 50):
+                    checkpoint.step(step)
+                    if (halyard.rank(), halyard.incarnation(), step) == (1, 0, 35):
+                        raise OSError
+                    total[0] += halyard.world.allreduce(1)
+                print(total[0])
+            threading.Thread(target=checkpoint.run, args=[work]).start()""")
+        with start(2, program, restarts=1) as job:
+            self.assertEqual((job.finish(), job.lines), (0, ["100"] * 2), job)
+
+    def status_after(self, work, daemon=False, ending="pass"):
+        with start(2, script(f"""
+            import threading
+            halyard.init()
+            thread = threading.Thread(target=exec, args=[{work!r}, globals()], daemon={daemon})
+            thread.start()
+            thread.join()
+            {ending}""")) as job:
+            return job.finish()
+
+    def test_a_solvers_exception_fails_the_job(self):
+        for work, daemon, ending in (("raise OSError", False, "pass"), ("raise OSError", False, "halyard.finalize()"),
+                                     ("halyard.world.barrier(); raise OSError", True, "pass"),
+                                     ("halyard.world.barrier(); sys.exit('bad input')", False, "pass"),
+                                     ("halyard.finalize(); raise OSError", False, "pass")):
+            with self.subTest(work=work, ending=ending):
+                self.assertEqual(self.status_after(work, daemon, ending), 1)
+
+    def test_a_good_exit_and_a_daemon_that_takes_no_part_fail_nothing(self):
+        self.assertEqual(self.status_after("halyard.world.barrier(); sys.exit()"), 0)
+        self.assertEqual(self.status_after("raise OSError", daemon=True), 0)
+
+
+class ExitBesideAThread(unittest.TestCase):
+    def start(self, ending, others="halyard.world.barrier()"):
+        return start(2, script(f"""
+            import threading
+            halyard.init()
+            word = halyard.signals()
+            if halyard.rank() == 1:
+                threading.Thread(target=lambda: print("got", halyard.wait(word, "==", 1))).start()
+                exec({ending!r})
+            try:
+                {others}
+            except halyard.PeerFailed:
+                print("told")
+                time.sleep(100)  # until the launcher ends it"""), HALYARD_GRACE="1s")
+
+    def test_one_with_an_error_ends_the_job_with_its_status(self):
+        for ending, status in ("sys.exit('bad input')", 1), ("raise SystemExit(3)", 3):
+            with self.subTest(ending), self.start(ending) as job:
+                self.assertEqual(job.finish(), status, job)
+
+    def test_a_good_one_waits_for_the_thread(self):
+        with self.start("try: sys.exit(3)\nexcept SystemExit as caught: sys.exit(caught.code - 3)",
+                        "time.sleep(3); halyard.signal(word, 1, 1)") as job:
+            self.assertEqual((job.finish(), job.lines), (0, ["got 1"]), job)
+
+
+class ExitOfMain(unittest.TestCase):
+    ENDING = "raise SystemExit(main())"
+
+    def test_ends_the_wait_of_a_thread_that_main_has_started(self):
+        with start(1, script(f"""
+            import threading
+            def main():
+                halyard.init()
+                threading.Thread(target=halyard.wait, args=(halyard.signals(), "==", 1), kwargs=dict(timeout=15)).start()
+                return 3
+            {self.ENDING}""")) as job:
+            self.assertEqual(job.finish(), 3, job)
+            self.assertIn("PeerFailed", "".join(job.errors), "the thread's wait was not ended")
+
+
+class ExitLookedUpEarly(ExitOfMain):
+    ENDING = "sys.exit(main())"
+
+
+class FailingBesideMpi(unittest.TestCase):
+    def setUp(self):
+        if subprocess.run([PYTHON, "-c", "import mpi4py"], capture_output=True).returncode:
+            self.skipTest(f"{PYTHON} has no mpi4py")
+
+    def start(self, ending, failing="(halyard.rank(), halyard.incarnation()) == (1, 0)"):
+        return start(2, script(f"""
+            from mpi4py import MPI
+            def main():
+                halyard.init(resilient=True)
+                if {failing}:
+                    {ending}
+                print(MPI.COMM_WORLD.allreduce(1))
+            sys.exit(main())"""), restarts=1, OMPI_MCA_mpi_yield_when_idle="1", OMPI_MCA_btl="self,vader")
+
+    def test_an_error_restarts_ranks_that_wait_inside_mpi(self):
+        for ending in "raise OSError", "return 3", "raise SystemExit('bad input')":
+            with self.subTest(ending), self.start(ending) as job:
+                self.assertEqual((job.finish(), job.lines), (0, ["2"] * 2), job)
+
+    def test_ranks_that_all_exit_with_an_error_keep_their_status(self):
+        with self.start("print('ran'); return 3", "True") as job:
+            self.assertEqual((job.finish(), job.lines), (3, ["ran"] * 2), job)
+
+
+class LateCalls(unittest.TestCase):
+    def test_a_destructor_may_finalize(self):
+        program = script("""
+            class Solver:
+                def __del__(self):
+                    halyard.finalize()
+                    print("finalized")
+            halyard.init()
+            solver = Solver()""")
+        with start(2, program) as job:
+            self.assertEqual((job.finish(), job.lines, job.errors), (0, ["finalized"] * 2, []), job)
+
+    def test_ctrl_c_ends_a_barrier_after_another_thread_has_joined(self):
+        program = script("""
+            import concurrent.futures, signal, threading
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            concurrent.futures.ThreadPoolExecutor().submit(halyard.init).result()
+            word = halyard.signals()
+            try:
+                if halyard.rank() == 1:
+                    halyard.wait(word, "==", 1, timeout=60)
+                threading.Timer(0.5, os.kill, (os.getpid(), signal.SIGINT)).start()
+                halyard.world.barrier()
+            except (KeyboardInterrupt, halyard.PeerFailed) as error:
+                print(type(error).__name__)""")
+        with start(2, program) as job:
+            job.finish()
+            self.assertEqual(sorted(job.lines), ["KeyboardInterrupt", "PeerFailed"], job)
+
+
+class Values(unittest.TestCase):
+    def test_an_abort_never_looks_like_success(self):
+        self.assertEqual(subprocess.run(script("halyard.init(); halyard.abort(256)"), env=os.environ | PACKAGE).returncode, 1)
+
+    def test_an_old_halos_strips_are_not_the_new_ones_after_rejoining(self):
+        program = script("""
+            halyard.init(will_rejoin=True)
+            def exchange(value):
+                halo = halyard.Halo([halyard.Edge(1 - halyard.rank(), 1 << 14)])
+                sent = halo.outbox(0)
+                sent[:] = value
+                halo.start()
+                halo.wait()
+                return sent, halo.inbox(0)
+            old = ()
+            if halyard.incarnation() == 0:
+                word = halyard.signals()
+                old = exchange(1)
+                try:
+                    if halyard.rank() == 0:
+                        halyard.signal(word, 1, 1)
+                    halyard.wait(word, "==", 1)
+                    os._exit(3)
+                except halyard.PeerFailed:
+                    halyard.rejoin()
+            exchange(2)
+            for strip in old:
+                print(set(strip.tolist()))""")
+        with start(2, program, restarts=1) as job:
+            self.assertEqual((job.finish(), job.lines), (0, ["{1.0}"] * 2), job)
+
+    def test_a_list_of_integers_is_never_summed_as_floats(self):
+        with start(1, script("halyard.init(); halyard.world.allreduce([2 ** 63, 1])")) as job:
+            self.assertEqual(job.finish(), 1, job)
+            self.assertIn("OverflowError", str(job))
+
+
+if __name__ == "__main__":
+    unittest.main()
