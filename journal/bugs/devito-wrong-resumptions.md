@@ -8,7 +8,7 @@
 | `devito-resumed-elastic-shot-has-other-traces`, and the first case of `devito-accepts-operators-that-it-resumes-wrongly` | What precedes the time loop, such as a sum or a hoisted exchange, ran on the restored state. | The state is restored from inside the kernel, as the loop begins. |
 | The second case | An `Array` with no time axis carried state, and was not saved. | One that the loop writes is refused if it has a value before the loop. |
 | `devito-restart-hangs-on-the-compilers-lock` | The compiler's lock is a file, which outlives a killed rank. | The kernel is compiled under a `flock`. Its holder knows that such a file is stale. |
-| None: a restart began at step 0 | Devito does not initialise padding, which was part of the name. The fix's own test showed the same of the halos between ranks. | Both are left out. |
+| None: a restart began at step 0 | Devito does not initialise padding, or the halos between ranks, which were part of the name. | Both are left out. |
 | None: `norm` raised inside `checkpointed` | Its operator loops over time, and sums into a symbol. | Devito's own functions run without checkpoints. |
 
 **Tests.** `devito.Operators`. It, `devito.Examples` and `devito.LostHost` pass with Devito 4.8.23, an unaltered codepy of 2023, and MPICH 5.0.2.
