@@ -122,6 +122,7 @@ describe the old one, which commit d20d084 has.
 | [checkpoint-directory](checkpoint-directory.md) | How do files survive a power loss, local disks and a process that wakes? |
 | [files](files.md) | Whose is a checkpoint file, who may remove it, and how is it found on another machine? |
 | [fields](fields.md) | How does a job resume on other ranks, and how is a whole field moved? |
+| [command-identity](command-identity.md) | When is saved work this command's own? |
 | [shared-directory](shared-directory.md) | How is a checkpoint committed on a file system that may lack rename, locks or sharing? |
 | [seismic-checkpoints](seismic-checkpoints.md) | How did the example survive before the library had checkpoints? |
 

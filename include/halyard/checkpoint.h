@@ -40,14 +40,15 @@ typedef struct halyard_checkpoint_options {
   /* If not NULL, each checkpoint is also written here, and a new job resumes from the newest whole one. All members
    * must share it; for the hosts' own disks use halyard run --checkpoint-dir. It is made if it is missing. */
   const char* directory;
-  /* An object is known by its program, task, members, name and description, and by the step of each loop in whose body
-   * it was made. A second object that is known alike is refused at its first restore, even if the first has been
-   * destroyed. In one directory the names must differ too. The default is made from the first member's rank. */
+  /* An object is known by its program, task, members, name and description, and by each loop in whose body
+   * it was made, with its step. A second object that is known alike is refused at its first restore, even if the first
+   * has been destroyed. In one directory the names must differ too. The default has the first member's rank. */
   const char* name;
   /* Whatever must be equal for a checkpoint to be valid, such as "model 9f3c, 64x64x64 cells". Members that differ in
-   * it, and files that differ in it, are refused with HALYARD_MISMATCH. */
+   * it, and files that differ in it, are refused with HALYARD_MISMATCH. If neither the object nor a loop around it has
+   * one, the program's arguments must be equal instead. */
   const char* description;
-  /* Files that another program wrote are refused too. The default is the name of the executable. */
+  /* Files that another program wrote are refused too. By default a program is known by its executable's path. */
   const char* program;
   /* Save whenever the step is a multiple of this. With 0 the library chooses, from what a checkpoint costs and how
    * often failures come. */
@@ -70,8 +71,9 @@ HALYARD_API halyard_status halyard_checkpoint_create(halyard_group group, const 
                                                      halyard_checkpoint* checkpoint);
 /* Destroys the object, after waiting for any checkpoint that is being saved. The files in the directory stay. The hosts
  * forget the checkpoint, so after a restart its work runs again; they keep it if a rank has failed, or the loop has not
- * finished. If a save has failed, and no call has reported one, the object is destroyed and that error is returned.
- * halyard_finalize does the same for the objects that are left, but the hosts keep their checkpoints to the end. */
+ * finished. If a save has failed, and no call has reported one, the object is destroyed and that error is returned. So
+ * it is if the last save of an object outside any loop or task has not reached --checkpoint-dir. halyard_finalize does
+ * the same for the objects that are left, but the hosts keep their checkpoints to the end. */
 HALYARD_API halyard_status halyard_checkpoint_destroy(halyard_checkpoint checkpoint);
 
 /* Adds any local memory to the state. Names and sizes may differ between members, but a member restores only what was
@@ -111,17 +113,17 @@ HALYARD_API halyard_status halyard_checkpoint_track(halyard_checkpoint checkpoin
 /* Says that these bytes of a tracked array have been written. Call it after each write, and before the next
  * halyard_checkpoint_step or halyard_checkpoint_save. The initial state and a restored one need no call.
  *
- * A change that is not named may be missing after a restore. Each save samples a thousandth of the rest, and
- * fails with HALYARD_INVALID_ARGUMENT if that differs, which breaks the group. It can overlook a small change. */
+ * Each save compares the rest with its earlier copy. If it finds a change that was not named, it fails with
+ * HALYARD_INVALID_ARGUMENT, which breaks the group. */
 HALYARD_API halyard_status halyard_checkpoint_changed(halyard_checkpoint checkpoint, const void* memory, size_t bytes);
 
 /* The condition of a loop whose body is the program's work. Collective. Returns 1 if the body is to run from `*step`,
  * and has then set `*status` to HALYARD_OK. The body leaves in `*status` the first error that it meets.
  *
  * The first call resumes from a checkpoint if there is one. Otherwise it gives step 0, and takes the memory as it
- * stands for the initial state. Any loop but the process's first saves that state before it goes on. The second call
- * returns 0 when every member's body has succeeded, with HALYARD_OK in `*status`, or when the work cannot go on, with
- * the reason in `*status`.
+ * stands for the initial state. Any loop but the process's first saves that state before it goes on, and with
+ * will_rejoin the first does too. The second call returns 0 when every member's body has succeeded, with HALYARD_OK in
+ * `*status`, or when the work cannot go on, with the reason in `*status`.
  *
  * Under halyard run --restarts it does not return once a rank has failed. It flushes the C and Fortran streams, and
  * ends the process with status 75 and no exit handlers. Every rank then starts again from the top. */

@@ -20,6 +20,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Two hosts that lose TCP together cost a healthy rank, again and again](two-hosts-lose-tcp-together.md)
 - [A restart could not get past a cut between two hosts](restart-across-a-cut.md)
 - [A cut that only MPI's traffic crosses is not noticed](cut-that-only-mpi-crosses.md)
+- [Two mistakes with time levels are not reported in Python](mistakes-that-a-restore-cannot-see.md)
 
 ## Closed as limits
 
@@ -293,6 +294,17 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Running out of memory gave wrong bytes, hangs and aborts](out-of-memory.md)
 - [A job resumed from another user's file](planted-checkpoint.md)
 - [Another user's link led a job to the checkpoints of its user's other run](planted-link-to-a-directory.md)
+- [A job resumed another command's state](another-commands-state.md)
+- [An inner loop restored the state of another loop's](inner-loop-of-another-loop.md)
+- [Ranks restored each other's blocks, or refused their own](blocks-dealt-by-other-hosts.md)
+- [Padding was dropped by a resumption on other ranks](padding-dropped-by-a-recut.md)
+- [A process that rejoined before the first save computed on a later state](rejoin-before-the-first-save.md)
+- [A restore copied a part from the disk unchecked](part-read-unchecked.md)
+- [A save counted though it had not reached its disk](saved-but-not-on-the-disk.md)
+- [A shared directory misjudged its mounts, and made a name look absent](mounts-and-cached-names.md)
+- [A move to a spare with another build began at step 0](first-member-with-another-build.md)
+- [A write to a tracked array that was not named was missing from a save](unnamed-write-to-a-tracked-array.md)
+- [A restart put swapped time levels into each other's roles in silence](swapped-levels-at-a-restart.md)
 - [A pointer's holder that was not killed could still store after the error](pointer-holder-that-is-not-killed.md)
 - [Stores through a pointer landed after the error](pointer-stores-after-the-error.md)
 - [A Python error on or beside a thread, or beside mpi4py, was lost or hung the job](python-errors-beside-threads-and-mpi.md)

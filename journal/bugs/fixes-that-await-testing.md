@@ -4,5 +4,4 @@
 
 | Patch | Bugs |
 |---|---|
-| `unlanded-restores.patch` | Blocks that swap on other hosts, unrelated grids, padding, swapped time levels, unnamed writes to tracked arrays |
 | `unlanded-input-and-output.patch` | Rank 0's input, output under `--hostfile`, firewalls that reject |

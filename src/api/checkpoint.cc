@@ -192,6 +192,10 @@ int halyard_checkpoint_loop(halyard_checkpoint checkpoint, halyard_status* statu
   return from.has_value();
 }
 
+halyard_status halyard_private_checkpoint_leave_body(halyard_checkpoint checkpoint) {
+  return guarded([&] { process().checkpoints().identities.leave_body(object(checkpoint).checkpoint.present_step()); });
+}
+
 halyard_status halyard_checkpoint_step(halyard_checkpoint checkpoint, uint64_t step) {
   return guarded([&] { object(checkpoint).checkpoint.step(step); });
 }

@@ -7,6 +7,7 @@
 #include "api/boundary.h"
 #include "api/checks.h"
 #include "api/process.h"
+#include "checkpoint/checkpoint.h"
 #include "halo/whole_field.h"
 
 using namespace halyard;
@@ -80,7 +81,8 @@ halyard_status halyard_grid_create(halyard_group handle, const halyard_grid_opti
     checked_choice(options.order, HALYARD_ORDER_FORTRAN, "an order of arrays");
     checked_choice(options.placement, HALYARD_PLACE_FIRST_FASTEST, "a placement");
     NewHandle reserved;
-    const auto made = std::make_shared<Grid>(group, options);
+    const std::vector<HostIndex> hosts = process().checkpoints().placement.hosts_for_grid(group, options);
+    const auto made = std::make_shared<Grid>(group, options, hosts);
 
     Process::Grids& grids = process().grids();
     const std::lock_guard lock(grids.mutex);

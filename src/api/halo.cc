@@ -6,6 +6,7 @@
 #include "api/boundary.h"
 #include "api/checks.h"
 #include "api/process.h"
+#include "checkpoint/checkpoint.h"
 #include "halo/placement.h"
 #include "halyard/halo.h"
 
@@ -160,7 +161,8 @@ halyard_status halyard_grid_propose(halyard_group handle, int shape[3], int* mem
     required(shape, "shape");
     required(members, "members");
     const Shape whole = complete_shape({shape[0], shape[1], shape[2]}, group.members().size());
-    std::ranges::copy(place_on_grid(whole, group.members().hosts(group.agent())), members);
+    checkpoint::Placement& placement = process().checkpoints().placement;
+    std::ranges::copy(place_on_grid(whole, placement.hosts_for_proposal(group, whole)), members);
     std::ranges::copy(whole, shape);
   });
 }

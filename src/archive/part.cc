@@ -39,6 +39,22 @@ std::optional<std::string> first_difference(std::span<const Entry> found, std::s
   return fmt::format("holds {}, and this member keeps {}", describe(held, found), describe(kept, wanted));
 }
 
+bool is_block_fact(const Entry& entry) { return entry.bytes == 0 && entry.name.starts_with(kBlockFact); }
+
+// Unmarked memory may be any grid's. But a grid that only one of the two processes has made, such as that of a shot
+// which a restart skips, contradicts nothing.
+std::optional<std::string> difference_as_packed(const Layout& found, const Layout& wanted) {
+  std::vector<Entry> held = found.entries(), kept = wanted.entries();
+  const std::vector<std::string> then = found.blocks(), present = wanted.blocks();
+  const bool is_all_marked = !found.has_unmarked_bytes() && !wanted.has_unmarked_bytes();
+  if (is_all_marked || std::ranges::includes(then, present) || std::ranges::includes(present, then))
+    std::erase_if(held, is_block_fact), std::erase_if(kept, is_block_fact);
+  std::optional<std::string> words = first_difference(held, kept);
+  for (std::vector<Entry>* entries : {&held, &kept}) std::ranges::stable_sort(*entries, {}, &Entry::name);
+  if (!first_difference(held, kept)) words.reset();  // they were only added in another order
+  return words;
+}
+
 void put_marks(BlockWriter& writer, const std::vector<Section>& marks) {
   writer.put(uint64_t{marks.size()});
   for (const Section& mark : marks) {
@@ -106,7 +122,8 @@ bool Section::is_sound() const {
   return kind == Kind::kCells && (boxes.empty() ? bytes == 0 : bytes > 0 && std::fmod(bytes, row_bytes) == 0);
 }
 
-Layout::Layout(std::vector<Entry> entries, Order order) : entries_(std::move(entries)), order_(order) {
+Layout::Layout(std::vector<Entry> entries, Order order, std::vector<HostIndex> homes)
+    : entries_(std::move(entries)), order_(order), homes_(std::move(homes)) {
   BlockWriter writer;
   writer.put(order_);
   writer.put(static_cast<uint32_t>(entries_.size()));
@@ -119,6 +136,8 @@ Layout::Layout(std::vector<Entry> entries, Order order) : entries_(std::move(ent
     if (!entry.marks.empty()) put_marks(writer, entry.marks);
     state_bytes_ += entry.bytes;
   }
+  if (!homes_.empty()) writer.put(static_cast<uint32_t>(homes_.size()));
+  for (const HostIndex home : homes_) writer.put(home);
   preamble_ = std::move(writer).seal(kPartMagic, kPreambleUnit);
 }
 
@@ -139,9 +158,26 @@ std::optional<Layout> Layout::parse(ByteView part) {
     if (reader->has_overrun() || __builtin_add_overflow(state_bytes, entry.bytes, &state_bytes)) return std::nullopt;
     entries.push_back(std::move(entry));
   }
-  Layout layout(std::move(entries), order);
+  std::vector<HostIndex> homes;
+  for (auto left = reader->get<uint32_t>(); left > 0; --left) {
+    homes.push_back(reader->get<HostIndex>());
+    if (reader->has_overrun()) return std::nullopt;
+  }
+  Layout layout(std::move(entries), order, std::move(homes));
   if (order > Order::kAsAdded || layout.preamble_.size() != preamble_bytes(part)) return std::nullopt;
   return layout;
+}
+
+bool Layout::has_unmarked_bytes() const {
+  return std::ranges::any_of(entries_,
+                             [](const Entry& each) { return each.bytes > 0 && !each.field && each.marks.empty(); });
+}
+
+std::vector<std::string> Layout::blocks() const {
+  std::vector<std::string> names;
+  for (const Entry& entry : entries_)
+    if (is_block_fact(entry)) names.push_back(entry.name);
+  return names;
 }
 
 uint64_t Layout::digest() const { return halyard::digest(preamble_); }
@@ -151,7 +187,7 @@ std::string name_of_cut(uint64_t pointer_bytes) {
 }
 
 std::optional<std::string> difference(const Layout& found, const Layout& wanted) {
-  if (found.order() == Layout::Order::kAsPacked) return first_difference(found.entries(), wanted.entries());
+  if (found.order() == Layout::Order::kAsPacked) return difference_as_packed(found, wanted);
   std::vector<Entry> held = found.entries();
   std::vector<Entry> kept = wanted.entries();
   for (std::vector<Entry>* entries : {&held, &kept})

@@ -3,8 +3,7 @@
 //
 //   | preamble: the layout, under a checksum, padded to a page | the state: each entry's bytes in turn, with no gaps |
 //
-// The preamble is the same at every save, so it is written into a memory file once. journal/shared-directory.md has
-// the format.
+// journal/shared-directory.md has the format.
 #pragma once
 
 #include <array>
@@ -15,6 +14,7 @@
 
 #include "base/box_copy.h"
 #include "base/bytes.h"
+#include "base/ids.h"
 
 namespace halyard::archive {
 
@@ -60,7 +60,9 @@ struct Section {
   bool is_sound() const;
 };
 
-// An entry of no bytes only states a fact that must still hold at a restore, such as which block the member has.
+// An entry of no bytes whose name begins so says which block the member has in one of its grids.
+constexpr std::string_view kBlockFact = "a grid's block of ";
+
 struct Entry {
   std::string name;
   uint64_t bytes = 0;
@@ -75,13 +77,16 @@ struct Entry {
   }
 };
 
+// For each section of a layout in turn, the one value that its gaps held, or nothing if it had none. See recut.h.
+using GapValues = std::vector<Bytes>;
+
 class Layout {
  public:
   // Format 1 listed the entries as they were added, but packed those that follow pointers last, and did not say which
   // those were. Nor had it entries for blocks.
   enum class Order : uint32_t { kAsPacked, kAsAdded };
 
-  explicit Layout(std::vector<Entry> entries = {}, Order order = Order::kAsPacked);
+  explicit Layout(std::vector<Entry> entries = {}, Order order = Order::kAsPacked, std::vector<HostIndex> homes = {});
 
   // How many of a part's first bytes are enough for `preamble_bytes`, which says how many are enough for `parse`. Both
   // return nothing if the bytes are damaged, too few, or no part.
@@ -91,6 +96,13 @@ class Layout {
 
   const std::vector<Entry>& entries() const { return entries_; }
   Order order() const { return order_; }
+  // By rank, the hosts by which blocks were dealt to the ranks. Format 4 has added them after the entries. What a
+  // preamble lacks there is read as zeros, and what is empty is not written.
+  const std::vector<HostIndex>& homes() const { return homes_; }
+  // Whether it has bytes of which only the program knows to which block they belong.
+  bool has_unmarked_bytes() const;
+  // The names of the entries that begin with kBlockFact, which are in order.
+  std::vector<std::string> blocks() const;
   // A part begins with these bytes, and its state follows them at once.
   ByteView preamble() const { return preamble_; }
   size_t state_bytes() const { return state_bytes_; }
@@ -100,6 +112,7 @@ class Layout {
  private:
   std::vector<Entry> entries_;
   Order order_;
+  std::vector<HostIndex> homes_;
   Bytes preamble_;
   size_t state_bytes_ = 0;
 };
@@ -109,7 +122,8 @@ class Layout {
 std::string name_of_cut(uint64_t pointer_bytes);
 inline bool is_name_of_field(std::string_view name) { return name.find(" of the block at ") != std::string_view::npos; }
 
-// Nothing if a state that was saved as `found` can be restored as `wanted`. Otherwise it completes "the checkpoint
+// Nothing if a state that was saved as `found` can be restored as `wanted`, whose entries may be in another order.
+// Otherwise it completes "the checkpoint
 // ...", as in "holds u (512 bytes), and this member keeps u (1024 bytes)".
 std::optional<std::string> difference(const Layout& found, const Layout& wanted);
 

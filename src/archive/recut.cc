@@ -140,8 +140,8 @@ struct PartFacts {
 };
 
 // Gaps that are not all one value may be state, which the members of another cut would not get. A lone cell shows
-// nothing by being like itself, and must be zero.
-void require_plain_gaps(const Piece& piece, const Section& section, ByteView saved) {
+// nothing by being like itself, and must be zero. Returns the value, if there are any.
+ByteView value_of_gaps(const Piece& piece, const Section& section, ByteView saved) {
   const auto cell_bytes = static_cast<size_t>(section.shape.cell_bytes());
   ByteView first;
   size_t cells = 0, like_first = 0;
@@ -150,14 +150,49 @@ void require_plain_gaps(const Piece& piece, const Section& section, ByteView sav
     for (size_t at = offset; at < offset + bytes; at += cell_bytes, ++cells)
       like_first += std::memcmp(first.data(), &saved[at], cell_bytes) == 0;
   });
-  if (like_first == cells && (cells != 1 || std::ranges::max(first) == std::byte{0})) return;
+  if (like_first == cells && (cells != 1 || std::ranges::max(first) == std::byte{0})) return first;
   refuse_checkpoint(fmt::format("cannot be cut anew, since {} holds values {}", quoted(piece.name),
                                 section.kind == Kind::kField
                                     ? "beyond its ghost cells; make them ghost cells, or leave them out of its extent"
                                     : "for cells outside the member's block; mark cells by their global indices"));
 }
 
-PartFacts facts_of(const Layout& layout, ByteView saved) {
+void merge_gap_value(const Piece& piece, ByteView value, Bytes& known) {
+  if (known.empty()) known.assign(value.begin(), value.end());
+  if (!value.empty() && !std::ranges::equal(value, known))
+    refuse_checkpoint(
+        fmt::format("cannot be cut anew, since the padding of {} differs between its members", quoted(piece.name)));
+}
+
+// Collective. Each member knows `gaps` from the parts that it has looked at, and then from all.
+void share_gap_values(Rounds& rounds, const std::vector<Piece>& pieces, GapValues& gaps) {
+  const auto encoded = [&] {
+    Bytes bytes;
+    for (const Bytes& value : gaps) {
+      const uint64_t size = value.size();
+      for (const ByteView each : {bytes_of(size), ByteView(value)}) std::ranges::copy(each, std::back_inserter(bytes));
+    }
+    return bytes;
+  };
+  const auto merge = [&](ByteView bytes) {
+    ValueReader reader(bytes);
+    for (size_t index = 0; index < pieces.size(); ++index) {
+      const std::string value = reader.get_text();
+      merge_gap_value(pieces[index], std::as_bytes(std::span(value)), gaps[index]);
+    }
+  };
+  const auto longest = [](const std::vector<size_t>& sizes) { return Bytes(std::ranges::max(sizes)); };
+  const size_t room = rounds.run<size_t>([&] { return encoded().size(); }, longest).size();
+  Bytes all(rounds.member() == 0 ? room * rounds.members() : 0);
+  const auto merge_all = [&] {
+    for (size_t at = 0; at < all.size(); at += room) merge(ByteView(all).subspan(at, room));
+    return encoded();
+  };
+  const auto tell = [&](ByteSpan own) { copy_bytes(encoded(), own); };
+  merge(rounds.run_on_bytes(room, tell, all, merge_all));
+}
+
+PartFacts facts_of(const Layout& layout, ByteView saved, GapValues& gaps) {
   const std::vector<Piece> pieces = pieces_in(layout);
   PartFacts facts{.reach = reach_of(pieces, false)};
   for (size_t index = 0; const Piece& piece : pieces) {
@@ -165,7 +200,8 @@ PartFacts facts_of(const Layout& layout, ByteView saved) {
     const Kind kind = piece.section ? piece.section->kind : Kind::kAlike;
     uint64_t& sum = facts.alike[index++ % PartFacts::kDigests];
     sum = mix(sum, digest(std::as_bytes(std::span(piece.name))), kind == Kind::kAlike ? digest(bytes) : 0);
-    if (piece.section && kind != Kind::kAlike) require_plain_gaps(piece, *piece.section, bytes);
+    if (piece.section && kind != Kind::kAlike)
+      merge_gap_value(piece, value_of_gaps(piece, *piece.section, bytes), gaps.at(index - 1));
   }
   return facts;
 }
@@ -182,7 +218,7 @@ void require_alike(const PartFacts& first, const PartFacts& other, size_t member
 
 // Collective. Every part is read by one member. Returns those that this member needs, unless any is damaged.
 std::optional<std::vector<size_t>> find_needed_parts(Rounds& rounds, size_t parts, const std::vector<Piece>& pieces,
-                                                     ReadPart read) {
+                                                     ReadPart read, GapValues& gaps) {
   const CellBox own = reach_of(pieces, true);
   std::vector<size_t> needed;
   PartFacts first;
@@ -191,7 +227,8 @@ std::optional<std::vector<size_t>> find_needed_parts(Rounds& rounds, size_t part
     const auto look = [&] {
       PartFacts facts{.is_damaged = 1};
       if (rounds.member() < count)
-        read(start + rounds.member(), [&](const Layout& found, ByteView saved) { facts = facts_of(found, saved); });
+        read(start + rounds.member(),
+             [&](const Layout& found, ByteView saved) { facts = facts_of(found, saved, gaps); });
       return facts;
     };
     const auto compare = [&](const std::vector<PartFacts>& all) {
@@ -264,10 +301,12 @@ void refuse_checkpoint(std::string_view words) {
        words);
 }
 
-bool recut(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, ReadPart read) {
+bool recut(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, ReadPart read, GapValues& gaps) {
   const std::vector<Piece> pieces = pieces_in(layout);
-  const std::optional<std::vector<size_t>> needed = find_needed_parts(rounds, parts, pieces, read);
+  gaps.assign(pieces.size(), {});
+  const std::optional<std::vector<size_t>> needed = find_needed_parts(rounds, parts, pieces, read, gaps);
   if (!needed) return false;
+  share_gap_values(rounds, pieces, gaps);
   const auto take = [&, &members = *needed]() -> uint8_t {
     std::vector<int64_t> counts;
     for (const size_t member : members)
@@ -283,6 +322,17 @@ bool recut(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, R
     return Bytes(std::ranges::min(are_whole) == 0);
   };
   return rounds.run<uint8_t>(take, count_damaged).empty();
+}
+
+void fill_gaps(const Layout& layout, const GapValues& gaps, ByteSpan state) {
+  for (size_t index = 0; const Piece& piece : pieces_in(layout)) {
+    const Bytes& value = gaps.at(index++);
+    if (value.empty() || !piece.section) continue;
+    for_each_gap(*piece.section, [&](size_t offset, size_t bytes) {
+      for (size_t at = offset; at < offset + bytes; at += value.size())
+        copy_bytes(value, state.subspan(piece.offset + at));
+    });
+  }
 }
 
 void for_each_gap(const Section& section, FunctionRef<void(size_t, size_t)> visit) {

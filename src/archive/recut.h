@@ -34,8 +34,10 @@ std::vector<Piece> pieces_in(const Layout& layout);
 // Gives a part's layout and state to `use`, once it has found no obstacle. Returns false if the part is damaged.
 using UsePart = FunctionRef<void(const Layout&, ByteView state)>;
 using ReadPart = FunctionRef<bool(size_t member, UsePart use)>;
-// Collective. Fills all of `state` but its gaps, and returns whether every part was whole.
-bool recut(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, ReadPart read);
+// Collective. Fills all of `state` but its gaps, finds their values, and returns whether every part was whole.
+bool recut(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, ReadPart read, GapValues& gaps);
+// Gives those values to the gaps that have one.
+void fill_gaps(const Layout& layout, const GapValues& gaps, ByteSpan state);
 
 // The *gaps* are the bytes of no cell: an array's padding, and the values of marked cells outside the block.
 void for_each_gap(const Section& section, FunctionRef<void(size_t offset, size_t bytes)> visit);

@@ -33,10 +33,11 @@ class Rounds {
     return run_on_bytes(
         0, [&](ByteSpan) { work(); }, {}, decide);
   }
-
- private:
+  // For results whose size is known only at run time. Member 0 gets them all in `results`.
   Bytes run_on_bytes(size_t result_bytes, FunctionRef<void(ByteSpan)> work, ByteSpan results,
                      FunctionRef<Bytes()> decide);
+
+ private:
   [[noreturn]] void throw_everywhere(int root, const std::optional<Error>& own);
 
   Team& team_;

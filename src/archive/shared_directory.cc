@@ -58,6 +58,8 @@ class SharedDirectory::Protocol {
   std::optional<CheckpointId> latest() const { return latest_; }
   std::optional<CheckpointId> restore(ByteSpan state);
   bool has_recut() const { return has_recut_; }
+  const GapValues& gaps() const { return gaps_; }
+  const Layout& restored_layout() const { return restored_layout_; }
   void save(uint64_t count, uint64_t step, ByteView part);
   void release() {
     if (claim_) claim_->release();
@@ -119,6 +121,8 @@ class SharedDirectory::Protocol {
   GatedFolder manifests_{object_folder(options_.directory, options_.name)};  // only member 0 enters it
   GatedFolder parts_{member_folder(object(), options_.member)};
   bool may_have_former_parts_ = true;
+  GapValues gaps_;
+  Layout restored_layout_;
 
   // These are the same at every member.
   bool is_open_ = false;  // not if the latest opening has failed
@@ -217,7 +221,10 @@ std::optional<Manifest> SharedDirectory::Protocol::next_manifest(size_t& index) 
       const CheckpointId& id = committed_[index++];
       const std::filesystem::path file = object() / file_name(id, kManifestSuffix);
       if (const std::optional<Manifest> manifest = reading(file, [&] { return read_manifest(object(), id); })) {
-        refuse_if_differs(file, difference(manifest->owner, options_.owner, options_.may_resize));
+        Owner owner = manifest->owner;
+        if (manifest->job == options_.job && options_.incarnation > 0)
+          owner.program = options_.owner.program;  // a spare may have another build
+        refuse_if_differs(file, difference(owner, options_.owner, options_.may_resize));
         if (manifest->outer != 0 && manifest->outer != options_.outer)
           refuse_if_differs(file, "was saved inside a loop that has another name or description");
         if (manifest->job != options_.job && !options_.is_same_work)
@@ -253,6 +260,7 @@ bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan st
     if (manifest.parts.size() != options_.owner.ranks.size()) return kCutOtherwise;
     const std::optional<PartFile> part = open_part(manifest, options_.member, false);
     if (part && difference(part->layout(), options_.layout)) return kCutOtherwise;
+    if (part) restored_layout_ = part->layout();
     return part && read(*part, options_.member, state) ? kRestored : kDamaged;
   };
   const auto worst = [](const std::vector<Outcome>& all) { return decision_of(std::ranges::min(all)); };
@@ -261,11 +269,14 @@ bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan st
   if (!has_recut_) return outcome == kRestored;
 
   Bytes saved;
-  return recut(rounds_, manifest.parts.size(), options_.layout, state, [&](size_t member, UsePart use) {
-    const std::optional<PartFile> part = open_part(manifest, member, true);
-    if (part) saved.resize(part->layout().state_bytes());
-    return part && read(*part, member, saved) && (use(part->layout(), saved), true);
-  });
+  return recut(
+      rounds_, manifest.parts.size(), options_.layout, state,
+      [&](size_t member, UsePart use) {
+        const std::optional<PartFile> part = open_part(manifest, member, true);
+        if (part) saved.resize(part->layout().state_bytes());
+        return part && read(*part, member, saved) && (use(part->layout(), saved), true);
+      },
+      gaps_);
 }
 
 void SharedDirectory::Protocol::go_on_from(const std::optional<Manifest>& manifest) {
@@ -415,6 +426,8 @@ SharedDirectory::~SharedDirectory() = default;
 std::optional<CheckpointId> SharedDirectory::latest() const { return protocol_->latest(); }
 std::optional<CheckpointId> SharedDirectory::restore(ByteSpan state) { return protocol_->restore(state); }
 bool SharedDirectory::has_recut() const { return protocol_->has_recut(); }
+const GapValues& SharedDirectory::gaps() const { return protocol_->gaps(); }
+const Layout& SharedDirectory::restored_layout() const { return protocol_->restored_layout(); }
 void SharedDirectory::save(uint64_t count, uint64_t step, ByteView part) { protocol_->save(count, step, part); }
 void SharedDirectory::release() { protocol_->release(); }
 

@@ -66,6 +66,9 @@ class SharedDirectory {
   std::optional<CheckpointId> restore(ByteSpan state);
   // Whether that state has been cut anew, and so has gaps. See recut.h.
   bool has_recut() const;
+  const GapValues& gaps() const;
+  // Otherwise, the layout with which it was saved.
+  const Layout& restored_layout() const;
 
   // Writes this member's whole part, commits the checkpoint, and removes all but it and the one before. `count` must
   // grow from call to call. It throws HALYARD_NO_RESOURCES if any member cannot write. The older checkpoints are then

@@ -19,6 +19,14 @@ struct SavePace {
   uint64_t save = 0;  // from its start until it is saved
 };
 
+// Which kept arrays a rank's grids exchanged in the step after a save. See checkpoint/level_watch.h.
+struct ExchangeNote {
+  uint64_t step = 0;
+  std::array<uint64_t, 8> arrays{};  // a set of bits for each field; further fields and arrays share them
+};
+// The latest save's comes first. That save may yet fail.
+using ExchangeNotes = std::array<ExchangeNote, 2>;
+
 struct StoreRequest {
   enum class Kind : uint32_t {
     // Carries the part, in a file that cannot shrink. It is answered when the checkpoint is saved, which takes the
@@ -38,6 +46,8 @@ struct StoreRequest {
     // Every member has agreed to go on as `accepted` says, from `count` and `step`. Each sends it after a restore that
     // was not refused, and before its first save. It is answered at once.
     kAccept,
+    // The store remembers `exchanges`, for this rank in later incarnations. It is answered at once.
+    kExchanges,
   };
   enum class Accepted : uint32_t {
     kAfresh,     // from the initial state, whatever the store has
@@ -59,6 +69,7 @@ struct StoreRequest {
   std::array<uint64_t, 2> former_objects{};
   int64_t other_rank = -1;    // a restore of that rank's part, in place of its own
   uint64_t takes_sample = 0;  // a restore may be answered with kSample
+  ExchangeNotes exchanges{};
   Accepted accepted{};
 
   // The rest is the same in every request about an object, from every member.
@@ -82,13 +93,14 @@ struct StoreAnswer {
   Found found{};
   uint64_t count = 0;
   uint64_t step = 0;
-  uint64_t bytes = 0;      // of the part, from the start of the file
-  int32_t hosts_lost = 0;  // how many hosts' loss a saved checkpoint survives for certain
-  uint32_t on_disk = 0;    // it outlives the job, in --checkpoint-dir
-  uint64_t has_disk = 0;   // this host has that option
-  uint64_t members = 0;    // of the job that saved it; a rank that it did not have gets another's part
-  SavePace pace{};         // of a restore
-  uint64_t checksum = 0;   // of the part: the digest of its blocks' digests
+  uint64_t bytes = 0;         // of the part, from the start of the file
+  int32_t hosts_lost = 0;     // how many hosts' loss a saved checkpoint survives for certain
+  uint32_t on_disk = 0;       // it outlives the job, in --checkpoint-dir
+  uint64_t has_disk = 0;      // this host has that option
+  uint64_t members = 0;       // of the job that saved it; a rank that it did not have gets another's part
+  SavePace pace{};            // of a restore
+  ExchangeNotes exchanges{};  // likewise
+  uint64_t checksum = 0;      // of the part: the digest of its blocks' digests
   uint64_t block_bytes = 0;
   std::array<char, 960> reason{};  // ends in a zero
 };

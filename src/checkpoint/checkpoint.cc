@@ -72,7 +72,7 @@ uint64_t Checkpoint::restore(Use use) {
   const bool is_lost = loaded.origin == HALYARD_ORIGIN_LOST;
   const bool starts = !loaded.state && use == Use::kInLoop && (!is_lost || options_.start_again_if_lost);
   Agreement agreement(group(), loaded.error);
-  agreement.maximum_of_each({});  // a restore that is refused changes no member's memory
+  follow_placement(agreement, loaded);  // a restore that is refused changes no member's memory
   agreement.attempt([&] {
     starts ? vouch_for_initial_state(is_lost) : take_state(loaded);
     storage_->prepare_spare();
@@ -81,6 +81,7 @@ uint64_t Checkpoint::restore(Use use) {
   agreement.maximum_of_each({});
 
   if (loaded.state || starts) storage_->accept(loaded);
+  levels_.on_restored(storage_->earlier_exchanges());
   info_.origin = loaded.origin;
   step_in_hand_ = present_step_ = loaded.state ? loaded.step : 0;
   restored_step_ = loaded.state || starts ? step_in_hand_ : std::nullopt;
@@ -97,11 +98,31 @@ uint64_t Checkpoint::restore(Use use) {
   return present_step_;
 }
 
+// Collective.
+void Checkpoint::follow_placement(Agreement& agreement, const Storage::Loaded& loaded) {
+  const archive::Layout& own = storage_->layout();
+  const archive::Layout& found = loaded.state && loaded.layout && loaded.recut.empty() ? *loaded.layout : own;
+  struct {
+    uint64_t has_other_homes, has_unmarked_bytes;
+  } words{!found.homes().empty() && found.homes() != own.homes(), found.has_unmarked_bytes()};
+  agreement.maximum(words);
+  if (!words.has_other_homes || !words.has_unmarked_bytes) return;
+  agreement.attempt([&] {
+    registry_.placement.follow(group(), found.homes());
+    storage_->set_homes(registry_.placement.homes(session_.agent()));
+  });
+  agreement.maximum_of_each({});
+}
+
 // What held the state is freed before the spare snapshot is made.
 void Checkpoint::take_state(Storage::Loaded& loaded) {
   if (!loaded.state) return;
-  if (!loaded.recut.empty()) memory_.fill_gaps(loaded.recut);
-  memory_.copy_from(*loaded.state, [&] { session_.check(); });
+  if (!loaded.recut.empty()) memory_.fill_gaps(loaded.recut, storage_->layout(), loaded.gaps);
+  const auto check = [&] { session_.check(); };
+  if (loaded.recut.empty() && loaded.layout && loaded.layout->order() == archive::Layout::Order::kAsPacked)
+    memory_.copy_from(*loaded.state, *loaded.layout, check);
+  else
+    memory_.copy_from(*loaded.state, check);
   loaded.state = loaded.recut = ByteSpan();
   loaded.part = {};
   loaded.buffer = Bytes();
@@ -144,7 +165,8 @@ bool Checkpoint::begin(Use use) {
     // The blocks count as a part of the layout, since memory that is added by its address may be a grid's.
     std::vector<archive::Entry> entries = memory_.entries();
     for (const std::string& block : describe_blocks_()) entries.push_back({.name = block});
-    const archive::Layout layout(std::move(entries));
+    const archive::Layout layout(std::move(entries), archive::Layout::Order::kAsPacked,
+                                 registry_.placement.homes(agent));
     storage = std::make_unique<Storage>(messenger_, options_, layout);
     barrier_ = std::make_unique<SnapshotBarrier>(registry_.barriers, messenger_, mix(members, layout.digest()), [this] {
       const uint64_t interval = options_.interval_steps;
@@ -204,6 +226,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
     const uint64_t move = std::max(order ? order->move : 0, seat_->count_call(is_step));
     is_due |= order || move != 0 || (rehearsal_ && rehearsal_->stops_at({step}));
     if (rehearsal_ && !is_symmetric_) rehearsal_->look(), rehearsal_->note({step});
+    if (!rehearsal_) levels_.on_call(step, is_due);  // a rehearsal says more about the same mistake
     if (move != 0)
       save_for_move(step, move);
     else if (is_due)
@@ -344,6 +367,7 @@ halyard_checkpoint_info Checkpoint::info() {
 void Checkpoint::finish() {
   static constexpr archive::Moment kEnd{.is_end = true};
   in_session([&] {
+    levels_.end_step();
     pacer_->end_calls();
     group().agree({CollectiveCall::kCheckpointLoopEnd});
     finish_save();

@@ -2,18 +2,23 @@
 #pragma once
 
 #include "checkpoint/kept_memory.h"
+#include "checkpoint/level_watch.h"
 #include "checkpoint/moves.h"
 #include "checkpoint/pacer.h"
+#include "checkpoint/placement.h"
 #include "checkpoint/rehearsal.h"
 #include "checkpoint/snapshot_barrier.h"
 #include "checkpoint/storage.h"
 
 namespace halyard::checkpoint {
 
+class Agreement;
+
 // What the checkpoint objects of one process share, in one incarnation.
 struct Registry {
   Identities identities;
   Moves moves;
+  Placement placement;
   SnapshotBarriers barriers;
 };
 
@@ -69,6 +74,7 @@ class Checkpoint {
 
   bool is_open() const { return seat_ && pacer_; }
   bool begin(Use use);
+  void follow_placement(Agreement& agreement, const Storage::Loaded& loaded);
   void take_state(Storage::Loaded& loaded);
   void vouch_for_initial_state(bool is_lost);
   void open(Use use);
@@ -90,6 +96,7 @@ class Checkpoint {
   std::vector<std::function<void(const KeptMemory&)>> checks_;
   Session session_;
   Messenger messenger_{session_, Topic::kSave};
+  LevelWatch levels_{session_, memory_};
   halyard_checkpoint_info info_{};
 
   std::atomic<uint64_t> present_step_ = 0;

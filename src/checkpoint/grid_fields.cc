@@ -86,8 +86,8 @@ void mark_cells(Checkpoint& checkpoint, std::string_view name, const Grid& grid,
 
 std::string describe_block(const Grid& grid) {
   const halyard_block block = grid.block_of(grid.group().members().self());
-  return fmt::format("a grid's block of {}x{}x{} cells at {},{},{}", block.cells[0], block.cells[1], block.cells[2],
-                     block.first[0], block.first[1], block.first[2]);
+  return fmt::format("{}{}x{}x{} cells at {},{},{}", archive::kBlockFact, block.cells[0], block.cells[1],
+                     block.cells[2], block.first[0], block.first[1], block.first[2]);
 }
 
 }  // namespace halyard::checkpoint

@@ -5,9 +5,11 @@
 namespace halyard::checkpoint {
 
 IdentityVote::IdentityVote(const Session& session, const Options& options)
-    : outer_object_(options.place.outer_object), is_same_work_(session.agent().settings().same_work) {
+    : outer_object_(options.place.outer_object),
+      programs_(digest(std::as_bytes(std::span(options.program)))),
+      is_same_work_(session.agent().settings().same_work) {
   if (session.group().members().self() != 0) return;
-  program_ = digest(std::as_bytes(std::span(options.program)));
+  program_ = programs_.greatest;
   outer_names_ = options.place.names;
   outer_descriptions_ = options.place.descriptions;
   command_ = std::bit_cast<CommandWords>(options.command);
@@ -21,8 +23,16 @@ StoredIdentity IdentityVote::result(const Session& session, const Options& optio
   const uint64_t by_itself = mix(options.identity(members), program_);
   const bool is_inner = outer_names_ != 0;
   const bool has_one_outer = is_inner && outer_object_.holds();
-  return {.object = is_inner ? mix(by_itself, outer_names_, outer_descriptions_) : by_itself,
-          .former_objects = {is_inner ? by_itself : 0, mix(options.identity(listed), program_)},
+  // The first member may have moved to a host with another build, so that its checkpoint has another member's program.
+  const uint64_t other_program = programs_.greatest == program_ ? programs_.least() : programs_.greatest;
+  const uint64_t as_others = mix(options.identity(members), other_program);
+  const auto in_loops = [&](uint64_t object) {
+    return is_inner ? mix(object, outer_names_, outer_descriptions_) : object;
+  };
+  const bool may_have_moved = world_incarnation > 0 && !programs_.holds();
+  return {.object = in_loops(by_itself),
+          .former_objects = {is_inner ? by_itself : 0,
+                             may_have_moved ? in_loops(as_others) : mix(options.identity(listed), program_)},
           .is_same_work = is_same_work_ != 0,
           .outer_object = has_one_outer ? options.place.outer_object : 0,
           .outer_step = has_one_outer ? options.place.outer_step : 0,

@@ -15,6 +15,7 @@ class IdentityVote {
   using CommandWords = std::array<uint64_t, sizeof(CommandIdentity) / sizeof(uint64_t)>;
 
   Unanimous outer_object_;
+  Unanimous programs_;
   uint64_t is_same_work_;
   // The members may run different programs, or be in different loops. Only the first gives these.
   uint64_t program_ = 0;

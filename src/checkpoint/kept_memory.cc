@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <utility>
 
 #include "archive/recut.h"
@@ -85,7 +86,8 @@ void KeptMemory::require_whole_marks() const {
            kept.entry.name, left);
 }
 
-void KeptMemory::fill_gaps(ByteSpan state) const {
+void KeptMemory::fill_gaps(ByteSpan state, const archive::Layout& layout, const archive::GapValues& saved) const {
+  const ByteSpan whole = state;
   for (const Kept& kept : kept_) {
     for (size_t start = 0; const archive::Section& section : kept.entry.described()) {
       archive::for_each_gap(section, [&](size_t offset, size_t bytes) {
@@ -100,6 +102,16 @@ void KeptMemory::fill_gaps(ByteSpan state) const {
     }
     state = state.subspan(kept.entry.bytes);
   }
+  archive::fill_gaps(layout, saved, whole);
+}
+
+std::vector<ByteView> KeptMemory::fixed_arrays() const {
+  std::vector<ByteView> arrays;
+  for (const Kept& kept : kept_) {
+    if (kept.pointer) return {};
+    if (!kept.spans.empty()) arrays.emplace_back(kept.spans[0]);
+  }
+  return arrays;
 }
 
 void KeptMemory::track(std::string_view name) {
@@ -175,7 +187,7 @@ std::optional<size_t> KeptMemory::compress_to(ByteSpan state, Generation& its_ge
 void KeptMemory::copy_entries(Entries which, ByteSpan state, Generation& its_generation, FunctionRef<void()> check) {
   for_each_slice(which, check, [&](ByteSpan slice, size_t at, const Kept& kept) {
     if (kept.tracked)
-      kept.tracked->update(slice, state.subspan(at), its_generation, generation_);
+      kept.tracked->update(slice, state.subspan(at), its_generation);
     else
       copy_out(&state[at], slice);
   });
@@ -210,6 +222,37 @@ void KeptMemory::copy_from(ByteView state, FunctionRef<void()> check) {
     if (kept.pointer) followed.emplace_back(span, offset);
     offset += span.size();
   });
+}
+
+void KeptMemory::copy_from(ByteView state, const archive::Layout& saved, FunctionRef<void()> check) {
+  std::multimap<std::string, uint32_t> unplaced;
+  for (uint32_t index = 0; const Kept& kept : kept_) unplaced.emplace(kept.entry.name, index++);
+  std::vector<uint32_t> there(kept_.size()), back;
+  for (const archive::Entry& entry : saved.entries()) {
+    if (!unplaced.contains(entry.name)) continue;  // it only names a block
+    back.push_back(unplaced.extract(unplaced.lower_bound(entry.name)).mapped());
+    there[back.back()] = back.size() - 1;
+  }
+  HALYARD_ASSERT(unplaced.empty());
+  move_entries(there);
+  try {
+    copy_from(state, check);
+  } catch (const std::exception&) {
+    move_entries(back);
+    throw;
+  }
+  move_entries(back);
+}
+
+void KeptMemory::move_entries(std::span<uint32_t> places) {
+  for (uint32_t& index : coded_) index = places[index];
+  for (uint32_t index = 0; index < places.size(); ++index) {
+    while (places[index] != index) {
+      const uint32_t place = places[index];
+      std::swap(kept_[index], kept_[place]);
+      std::swap(places[index], places[place]);
+    }
+  }
 }
 
 std::vector<uint64_t> KeptMemory::digests() {

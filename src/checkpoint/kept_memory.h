@@ -42,8 +42,12 @@ class KeptMemory {
   std::optional<size_t> compress_to(ByteSpan state, Generation& its_generation, FunctionRef<void()> check);
   // Takes either kind. Throws if two pointers lead to one array, which cannot hold what was saved for both.
   void copy_from(ByteView state, FunctionRef<void()> check);
-  // Gives a state that has been cut anew what the memory now has in its gaps.
-  void fill_gaps(ByteSpan state) const;
+  // The same for a state whose entries lie as in `saved`. Those of one name are taken in turn.
+  void copy_from(ByteView state, const archive::Layout& saved, FunctionRef<void()> check);
+  // Gives a state that has been cut anew the `saved` values of its gaps, or else what the memory now has in them.
+  void fill_gaps(ByteSpan state, const archive::Layout& layout, const archive::GapValues& saved) const;
+  // Where each entry begins, or none if any follows a pointer.
+  std::vector<ByteView> fixed_arrays() const;
   // One for each entry. An array that a pointer has been seen to lead to is compared by that role alone, since a
   // restart may rightly give it another. Its own digest is then 0.
   std::vector<uint64_t> digests();
@@ -62,6 +66,8 @@ class KeptMemory {
 
   enum class Entries : uint8_t { kAll, kUncompressed };
 
+  // Moves each entry to its place. That sorts `places`.
+  void move_entries(std::span<uint32_t> places);
   Kept& named(std::string_view name, const char* verb);
   size_t bytes_of_entries(Entries which) const;
   void copy_entries(Entries which, ByteSpan state, Generation& its_generation, FunctionRef<void()> check);

@@ -10,11 +10,10 @@
 namespace halyard::checkpoint {
 
 Snapshot::Snapshot(const archive::Layout& layout, std::atomic<int>& unready, Fd used)
-    : file_(used ? std::move(used) : make_memory_file("halyard-checkpoint", layout.part_bytes())),
+    : layout_(layout),
+      file_(used ? std::move(used) : make_memory_file("halyard-checkpoint", layout.part_bytes())),
       mapping_(file_, Mapping::Access::kReadWrite),
       state_(mapping_.data() + layout.preamble().size(), layout.state_bytes()) {
-  if (!std::ranges::equal(layout.preamble(), part().first(layout.preamble().size())))
-    std::ranges::copy(layout.preamble(), mapping_.data());
   madvise(mapping_.data(), mapping_.size(), MADV_DONTDUMP);
   if (mapping_.size() <= kPrefaultSliceBytes) {
     prefault();
@@ -25,6 +24,7 @@ Snapshot::Snapshot(const archive::Layout& layout, std::atomic<int>& unready, Fd 
 }
 
 bool Snapshot::copy(KeptMemory& memory, bool may_compress, FunctionRef<void()> check) {
+  std::ranges::copy(layout_.preamble(), mapping_.data());
   const bool was_compressed = used_ < state_.size();
   if (may_compress != was_compressed) generation_ = 0;
   const std::optional<size_t> used = may_compress ? memory.compress_to(state_, generation_, check) : std::nullopt;

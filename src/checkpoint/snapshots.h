@@ -29,6 +29,7 @@ class Snapshot {
  private:
   void prefault() const;
 
+  const archive::Layout& layout_;
   Fd file_;
   Mapping mapping_;
   ByteSpan state_;

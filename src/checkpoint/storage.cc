@@ -96,6 +96,7 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
                 .loss = answer.reason.data(),
                 .is_sample = answer.found == Found::kSample};
   earlier_pace_ = answer.pace;
+  earlier_exchanges_ = answer.exchanges;
   if (other_rank < 0) has_disk_ = answer.has_disk != 0;
   expects_two_snapshots_ = answer.found == Found::kNothing && answer.has_disk == 0;
   compresses_ = answer.has_disk == 0 && options_.directory.empty() && session_.launch().hosts > 1 &&
@@ -189,7 +190,7 @@ void Storage::recut_from_store(Loaded& loaded) {
     const Loaded part = find_in_memory(true, session_.is_whole_job() ? place : members.rank_of(place));
     return part.state && part.count == loaded.count && (use(part.layout.value(), *part.state), true);
   };
-  if (archive::recut(rounds, loaded.members, layout_, loaded.recut, read)) return;
+  if (archive::recut(rounds, loaded.members, layout_, loaded.recut, read, loaded.gaps)) return;
   loaded = {.origin = HALYARD_ORIGIN_LOST,
             .count = loaded.count,
             .loss = fmt::format("the checkpoint of step {} has been lost: a part cannot be rebuilt", loaded.step)};
@@ -212,6 +213,8 @@ void Storage::prefer_directory(Loaded& loaded) {
               .step = read->step,
               .is_from_files = true};
     if (directory_->has_recut()) loaded.recut = state;
+    loaded.gaps = directory_->gaps();
+    loaded.layout = directory_->restored_layout();
   } else if (loaded.state) {
     session_.warn(fmt::format("the latest checkpoint in {} is damaged; going back to step {}, which the hosts have",
                               options_.directory.c_str(), loaded.step));

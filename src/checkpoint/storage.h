@@ -23,11 +23,12 @@ class Storage {
     std::string loss;                       // with HALYARD_ORIGIN_LOST, what is missing
     std::optional<Error> error;             // not every member need have it
     StoredPart part;                        // may hold `state`
-    std::optional<archive::Layout> layout;  // of a part from the store
+    std::optional<archive::Layout> layout;  // as it was saved
     size_t members = 0;                     // of the group that saved it
     bool needs_recut = false;               // `state` is of another cut
     bool is_sample = false;                 // as in StoreAnswer
     ByteSpan recut;                         // `state` again, if it has been cut anew and so has gaps
+    archive::GapValues gaps;                // for those
     Bytes buffer;                           // may hold that
   };
   // The same at every member.
@@ -46,6 +47,12 @@ class Storage {
   Storage(Messenger& messenger, const Options& options, archive::Layout layout)
       : messenger_(messenger), session_(messenger.session()), options_(options), layout_(std::move(layout)) {}
 
+  const archive::Layout& layout() const { return layout_; }
+  // As many as before.
+  void set_homes(std::vector<HostIndex> homes) {
+    layout_ = archive::Layout(layout_.entries(), layout_.order(), std::move(homes));
+  }
+
   Snapshots& snapshots() { return snapshots_; }
   // Makes the spare snapshot ahead of its use. If that fails, the use tries again, and reports the error.
   void prepare_spare();
@@ -59,8 +66,9 @@ class Storage {
   // Saves the spare snapshot. An initial state is given back by `load` as HALYARD_ORIGIN_START.
   Saved save(uint64_t step, bool is_initial);
 
-  // The store carries it over a restart.
+  // The store carries these over a restart.
   SavePace earlier_pace() const { return earlier_pace_; }
+  const ExchangeNotes& earlier_exchanges() const { return earlier_exchanges_; }
   void note_pace(SavePace pace) const;
   // Lets the store drop the object's checkpoint.
   void forget() const { notify({.kind = StoreRequest::Kind::kForget}); }
@@ -79,7 +87,7 @@ class Storage {
   Messenger& messenger_;
   Session& session_;
   const Options& options_;
-  const archive::Layout layout_;
+  archive::Layout layout_;
   Snapshots snapshots_{layout_};
   MessengerTeam team_{messenger_};
   std::unique_ptr<archive::SharedDirectory> directory_;
@@ -91,6 +99,7 @@ class Storage {
   bool takes_sample_ = true;
   bool has_accepted_ = false;
   SavePace earlier_pace_;
+  ExchangeNotes earlier_exchanges_{};
   uint64_t count_ = 0;  // the highest that any checkpoint of the object is known to have had
   struct {
     uint64_t count = 0;

@@ -13,9 +13,8 @@ constexpr size_t kUncachedCopyBytes = 16 * kMiB;
 // A memory file's pages are made so many at a time. The program's own calls of mmap wait for one slice.
 constexpr size_t kPrefaultSliceBytes = 2 * kMiB;
 constexpr Duration kPagesCheckPeriod = 1ms;
-// Changes are tracked in blocks of this size, and a copy compares a sample of each block that is said to be unchanged.
+// Changes are tracked in blocks of this size, and a copy compares each block that is said to be unchanged.
 constexpr size_t kTrackedBlockBytes = 64 * kKiB;
-constexpr size_t kSampleBytes = 64;
 
 // A field is compressed if it has so many planes, of so many bytes. With such strips the history stays in the cache.
 constexpr size_t kFewestCodedPlanes = 16;

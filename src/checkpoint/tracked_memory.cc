@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/digest.h"
 #include "base/error.h"
 #include "checkpoint/thresholds.h"
 
@@ -21,7 +20,7 @@ void TrackedMemory::note_change(ByteView range, Generation generation) {
     changed_in_[block] = generation;
 }
 
-void TrackedMemory::update(ByteView slice, ByteSpan copy, Generation of_copy, Generation present) const {
+void TrackedMemory::update(ByteView slice, ByteSpan copy, Generation of_copy) const {
   const size_t offset = slice.data() - memory_.data();
   size_t done = 0;  // adjacent changes are copied together, since only a long copy bypasses the cache
   for (size_t at = 0, end = 0; at < slice.size(); at = end) {
@@ -31,13 +30,11 @@ void TrackedMemory::update(ByteView slice, ByteSpan copy, Generation of_copy, Ge
     std::memcpy(&copy[done], &slice[done], at - done);
     done = end;
 
-    const size_t sample_bytes = std::min(kSampleBytes, end - at);
-    const size_t sample = at + mix(block, present) % ((end - at) / sample_bytes) * sample_bytes;
-    if (std::memcmp(&copy[sample], &slice[sample], sample_bytes) != 0)
+    if (std::memcmp(&copy[at], &slice[at], end - at) != 0)
       fail(HALYARD_INVALID_ARGUMENT,
            "'{}' is tracked, and has changed near byte {} with no call of halyard_checkpoint_changed; make that call "
            "for every write to it",
-           name_, offset + sample);
+           name_, offset + (std::ranges::mismatch(slice.subspan(at), copy.subspan(at)).in1 - slice.begin()));
   }
   std::memcpy(copy.data() + done, slice.data() + done, slice.size() - done);
 }

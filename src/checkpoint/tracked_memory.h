@@ -17,8 +17,8 @@ class TrackedMemory {
 
   // `range` may lie anywhere.
   void note_change(ByteView range, Generation generation);
-  // Brings a `copy` of a slice of this memory up to date. The rest is sampled, and it throws if that has changed too.
-  void update(ByteView slice, ByteSpan copy, Generation of_copy, Generation present) const;
+  // Brings a `copy` of a slice of this memory up to date. The rest is compared, and it throws if that has changed too.
+  void update(ByteView slice, ByteSpan copy, Generation of_copy) const;
 
  private:
   std::string name_;

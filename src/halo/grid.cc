@@ -24,9 +24,9 @@ std::vector<HaloEdge> edges_of(const ExchangePlan& plan, std::span<const Field> 
 
 }  // namespace
 
-Grid::Grid(Group& group, const halyard_grid_options& options)
+Grid::Grid(Group& group, const halyard_grid_options& options, std::span<const HostIndex> hosts)
     : group_(group),
-      decomposition_(options, group.members().hosts(group.agent())),
+      decomposition_(options, hosts),
       block_(decomposition_.block_at(decomposition_.place_of(group.members().self()))) {}
 
 size_t Grid::add_field(const halyard_field& description) {

@@ -13,7 +13,8 @@ class Grid {
   using FieldList = std::optional<std::span<const int>>;
 
   // These two need no communication.
-  Grid(Group& group, const halyard_grid_options& options);
+  // Blocks are dealt to the members as if they were on those `hosts`.
+  Grid(Group& group, const halyard_grid_options& options, std::span<const HostIndex> hosts);
   size_t add_field(const halyard_field& description);
 
   // These two are collective. After `close`, which may throw, the object can only be destroyed.

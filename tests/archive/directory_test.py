@@ -109,11 +109,11 @@ class OneDirectory(Test):
         self.assertEqual(len(set(incarnations)), len(incarnations), "a second loop was not refused")
         self.assertEqual(self.job(2, case="shots", named=1, **SHORT).finish().restores(0), [(0, "start")] * 2)
 
-    def test_arrays_that_are_packed_in_another_order_are_refused(self):
+    def test_arrays_that_are_packed_in_another_order_do_not_get_each_others_bytes(self):
         self.job(2, case="arrays", **SHORT).finish()
-        self.assert_fails(self.job(2, case="arrays", by_pointer=1, **SHORT), "holds u .* and this member keeps traces")
+        self.assertEqual(self.job(2, case="arrays", by_pointer=1, **SHORT).finish().restores(0), [(30, "directory")])
 
-    def test_so_are_other_blocks_of_a_grid_that_was_not_added_as_one(self):
+    def test_other_blocks_of_a_grid_that_was_not_added_as_one_are_refused(self):
         grid = SHORT | {"case": "arrays", "by_pointer": 1, "grid": 1, "directory": self.folder / "shared"}
         self.job(16, **grid).finish()
         self.assert_fails(self.job(16, hosts("abcd"), **grid), "holds a grid's block")

@@ -18,12 +18,17 @@ inline void recut_alone(const std::vector<SavedPart>& parts, const Layout& layou
   } team;
   const std::array<Rank, 1> ranks{};
   Rounds rounds(team, ranks, 0);
-  HALYARD_ASSERT(recut(rounds, parts.size(), layout, state, [&](size_t member, UsePart use) {
-    if (const auto words = obstacle_to_recut({parts[member].layout, parts.size()}, {layout, 1}))
-      refuse_checkpoint(*words);
-    use(parts[member].layout, parts[member].state);
-    return true;
-  }));
+  GapValues gaps;
+  HALYARD_ASSERT(recut(
+      rounds, parts.size(), layout, state,
+      [&](size_t member, UsePart use) {
+        if (const auto words = obstacle_to_recut({parts[member].layout, parts.size()}, {layout, 1}))
+          refuse_checkpoint(*words);
+        use(parts[member].layout, parts[member].state);
+        return true;
+      },
+      gaps));
+  fill_gaps(layout, gaps, state);
 }
 
 }  // namespace halyard::archive

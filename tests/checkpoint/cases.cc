@@ -159,6 +159,8 @@ void arrays() {
                              : halyard_checkpoint_add(loop.handle, "u", pointer, bytes));
   must(halyard_checkpoint_add(loop.handle, "traces", traces.data(), bytes));
   loop.run();
+  if (u != std::vector<double>(u.size(), rank) || traces != std::vector<double>(u.size(), -1))
+    std::printf("%d WRONG arrays\n", rank);
 }
 
 // The loop of a child of the world.

@@ -1,13 +1,14 @@
 """A save counts only once it is where the user asked for it."""
 import contextlib
 import re
+import shutil
 import signal
 import subprocess
 import unittest
 from pathlib import Path
 
 from harness import enter_private_namespaces
-from scripts import COUNT, Test
+from scripts import COUNT, PYTHON, Test
 
 # The write of step 5 fails, and a rank dies before any call has reported that.
 DIES_AFTER_A_FAILED_WRITE = """
@@ -91,6 +92,33 @@ class BindMount(Test):
         (self.folder / "go").touch()
         self.assert_fails(job, "has been unmounted")
         self.assertEqual(list(shared.iterdir()), [])
+
+
+class TwoMounts(Test):
+    def test_a_claim_that_was_locked_through_another_mount_is_watched(self) -> None:
+        """Each overlay keeps its own locks, and both write to one folder."""
+        for name in "empty", "store", "work-one", "work-two":
+            (self.folder / name).mkdir()
+        for name in "one", "two":
+            layers = f"lowerdir={self.folder}/empty,upperdir={self.folder}/store,workdir={self.folder}/work-{name},index=off"
+            try:
+                self.mount("-t", "overlay", "-o", layers, "none", on=name)
+            except subprocess.CalledProcessError:
+                self.skipTest("no overlay can be mounted here")
+        self.write(COUNT)
+        first = self.start("main.py", 1, DIRECTORY="one/saved", HOLD=5)
+        first.await_matches("holding", 1)
+        self.assert_fails(self.start("main.py", 1, DIRECTORY="two/saved"), "another job or group is using")
+        (self.folder / "go").touch()
+        self.assertEqual(self.lines(first)[-1], "result 12")
+
+
+class AbsentNames(Test):
+    @unittest.skipUnless(shutil.which("strace"), "it needs strace")
+    def test_no_folder_of_a_member_that_never_was_is_looked_for(self) -> None:
+        self.write(COUNT)
+        self.lines(self.start("-f", "-e", "trace=file", "-o", "calls", PYTHON, "main.py", 1, program="strace", ranks=1))
+        self.assertEqual(set(re.findall(r"members/(\d+)", (self.folder / "calls").read_text())), {"0"})
 
 
 if __name__ == "__main__":

@@ -27,7 +27,7 @@ program swapping
   call halyard_grid_create(HALYARD_WORLD, cells, grid, periodic=[.true., .false.])
   call halyard_grid_block(grid, block)
   nx = int(block%cells(1)); ny = int(block%cells(2))
-  allocate (a(-1:nx + 4, 0:ny + 1), b(-1:nx + 4, 0:ny + 1), source=-7.0_8 - rank)
+  allocate (a(-1:nx + 4, 0:ny + 1), b(-1:nx + 4, 0:ny + 1), source=-7.0_8)
   now => a; next => b
   now(0:nx + 1, :) = 0; next(0:nx + 1, :) = 0
   call halyard_grid_add_field(grid, a, ghost=1, name='u', lower_bounds=lbound(a))
@@ -77,7 +77,7 @@ program swapping
       call halyard_grid_exchange(grid)
       if (listens) trace(step + 1) = now(at(1), at(2))
     end do
-    if (any(abs([a(-1, :), b(nx + 2:, :)] + 7 + rank) > 0)) error stop 'the padding'
+    if (any(abs([a(-1, :), b(nx + 2:, :)] + 7) > 0)) error stop 'the padding'
     heard = sum(trace)
     call halyard_allreduce(HALYARD_WORLD, heard, HALYARD_SUM)
     call halyard_grid_gather(grid, 1, whole, ranks - 1)

@@ -18,7 +18,7 @@ inspect::TaskProgress count_tasks(const Record& record) {
 TaskClerk::TaskClerk(const Host& host, const std::vector<std::string>& command) : host_(host) {
   board().secret_digest = digest(std::as_bytes(std::span(host.settings.secret)));
   if (host.options.checkpoint_dir.empty()) return;
-  const std::string program = std::filesystem::weakly_canonical(command.at(0));
+  const std::string program = std::filesystem::weakly_canonical(host.processes.spawner.program());
   const store::TaskLedger::Survey survey{host.options.ranks_per_task, command,
                                          CommandIdentity::of(program, std::span(command).subspan(1)),
                                          host.settings.same_work};

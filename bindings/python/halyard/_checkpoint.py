@@ -131,8 +131,8 @@ class Checkpoint:
     def changed(self, view: Array) -> None:
         """Says that this view of a tracked entry, such as ``snapshots[k]``, has been written.
 
-        Call it after each write, and before the next :meth:`step` or :meth:`save`. A change that is not named may be
-        missing after a restore. A save that notices one raises an error, but it can overlook a small one.
+        Call it after each write, and before the next :meth:`step` or :meth:`save`. A save that finds a change
+        which was not named raises an error.
         """
         view = checked(view, "what has changed", writable=False)
         if view.size:
@@ -172,6 +172,8 @@ class Checkpoint:
                 if leaving.code:  # the work is unfinished, so the rank must not finalize
                     _job.failing = True
                 raise
+            finally:  # the program may catch an exception of its own, and make further objects outside this loop
+                lib.halyard_checkpoint_leave_body(self._handle)
         if failure and failure.status == status[0]:
             raise failure
         check(status[0])

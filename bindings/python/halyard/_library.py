@@ -25,10 +25,12 @@ lib: Any = SimpleNamespace(**{name: getattr(_opened, name) for name in dir(_open
 ffi.cdef("halyard_status halyard_private_halo_outbox(halyard_halo, size_t, void**);"  # see src/api/binding_calls.h
          "halyard_status halyard_private_halo_inbox(halyard_halo, size_t, const void**);")
 ffi.cdef("halyard_status halyard_private_grid_move(halyard_grid, int, int, void*, const char*, const void*, size_t, int);")
-ffi.cdef("halyard_status halyard_private_checkpoint_create(halyard_group, void*, char**, size_t, halyard_checkpoint*);")
 ffi.cdef("void halyard_private_add_flusher(void*); void halyard_private_remove_flusher(void*);")
+ffi.cdef("halyard_status halyard_private_checkpoint_create(halyard_group, void*, char**, size_t, halyard_checkpoint*);"
+         "halyard_status halyard_private_checkpoint_leave_body(halyard_checkpoint);")
 private: Any = _opened
 lib.halyard_checkpoint_create_for = private.halyard_private_checkpoint_create
+lib.halyard_checkpoint_leave_body = private.halyard_private_checkpoint_leave_body
 lib.halyard_grid_move = private.halyard_private_grid_move
 ffi.cdef("void halyard_python_use_library(void*, void*, void*); void* halyard_python_exit_with(int);"
          "void halyard_python_finalize_at_exit(void); void halyard_python_fail_at_exit(void);"

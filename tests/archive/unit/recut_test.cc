@@ -52,6 +52,13 @@ TEST(Recut, PaddingThatMayBeStateIsRefused) {
               HasSubstr("'u' holds values beyond its ghost cells"));
 }
 
+TEST(Recut, PaddingOfOneValueIsRestoredUnlessTheMembersDifferInIt) {
+  const SavedPart low = field_part(0, "<012345?xx", 2);
+  EXPECT_EQ(recut_text({low, field_part(6, "?6789>")}, field_part(8, ".......", 3)), "789>xxx");
+  EXPECT_THAT(recut_text({low, field_part(6, "?6789>yy", 2)}, field_part(8, "....")),
+              HasSubstr("padding of 'u' differs"));
+}
+
 TEST(Recut, SoAreALoneCellOfPaddingAndValuesOfCellsOutsideTheBlock) {
   EXPECT_THAT(recut_text({field_part(0, "<0123456789>x", 1)}, field_part(8, "....")),
               HasSubstr("beyond its ghost cells"));

@@ -57,6 +57,13 @@ void Store::set_record(std::shared_ptr<const record::Record> record, Time now) {
   context_.now = now;
   std::erase_if(
       paces_, [&](const auto& each) { return !context_.catalog().object(each.first.first, each.first.second).saved; });
+  // A note comes before its save is committed, so it stays for as long as the object is in use.
+  std::erase_if(exchanges_, [&](const auto& each) {
+    const auto [world, object] = each.first;
+    const auto running = context_.record->worlds.find(world);
+    return running == context_.record->worlds.end() || !(context_.catalog().object(world, object).saved ||
+                                                         uses_.contains({world, running->second.incarnation, object}));
+  });
   mover_.review();
   holdings_.review();
   for (auto& [from, body] : std::exchange(early_, {})) receive(from, body);
@@ -95,6 +102,8 @@ void Store::serve(Request request, Time now) {
     paces_[{request.world, asked.object}] = asked.pace;
   else if (asked.kind == StoreRequest::Kind::kAccept)
     note_acceptance(request, use);
+  else if (asked.kind == StoreRequest::Kind::kExchanges)
+    exchanges_[{request.world, asked.object}][request.rank] = asked.exchanges;
   else if (asked.kind == StoreRequest::Kind::kForget)
     use.destroyed_by.insert(request.rank);
   answers_.push_back({request.id});
@@ -341,6 +350,7 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
     has_restored_ = true;
     Answer answer{.answer = describe(request, saved), .part = std::move(whole)};
     answer.answer.pace = paces_[{request.world, request.asked.object}];
+    answer.answer.exchanges = exchanges_[{request.world, request.asked.object}][request.rank];
     answer.answer.bytes = answer.part->label().part_bytes;
     return answer;
   }

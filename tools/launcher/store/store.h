@@ -89,6 +89,7 @@ class Store {
   bool has_restored_ = false;
   std::map<UseKey, Use> uses_;
   std::map<std::pair<record::WorldId, record::ObjectId>, SavePace> paces_;
+  std::map<std::pair<record::WorldId, record::ObjectId>, std::map<Rank, ExchangeNotes>> exchanges_;
   std::vector<Answer> answers_;
 };
 

@@ -1,0 +1,17 @@
+# A job resumed another command's state
+
+**Found by** model testers of 3db911ab, whose parts were `resume`, `tasks` and the clients. The scripts are `like-named-scripts-share-a-checkpoint`, `profiled-scripts-share-a-checkpoint`,
+`renamed-parent-gives-another-runs-state`, `second-job-gets-in-while-the-first-restarts`, `other-arguments-resume-before-the-first-done-task` and `another-program-of-the-same-name-runs-no-task`.
+
+**How it showed.** A job with other arguments, or another script of the same name, went on from what was in a shared directory, and gave a wrong result with status 0. A survey did so too, or ran nothing.
+
+**Cause.** A manifest knew a program by its last name, and nothing of its arguments. A survey's list of done tasks had only the typed words, and did not exist until a task was done.
+
+**Fix.** Both record [the command](../command-identity.md), and refuse another. The list is written when the survey starts. It binds once a task is done or the directory holds a checkpoint.
+
+**Tests.** `checkpoint.OtherCommands` and `.OtherSurveys`. `checkpoint.Format3` resumes files that 3db911ab wrote.
+
+**Cost.** A program that resumes with other arguments needs a `description`. A manifest grows by 288 bytes.
+
+**What is left.** Two runs that differ only in their environment or in an input file's contents still need a `description`.
+Nobody holds a job's claim between its incarnations, so a second job can still get in then: if it is the same command, or nothing has been saved yet. One of the two may then fail.

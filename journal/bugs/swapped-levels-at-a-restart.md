@@ -1,0 +1,15 @@
+# A restart put swapped time levels into each other's roles in silence
+
+**Found by** a model tester of 3db911ab, whose part was `regressions`. The scripts are `swapped-pointers-give-a-wrong-result` and `python-swapped-variables-give-a-wrong-result`.
+
+**How it showed.** A program that swaps its own variables gave a wrong result after one kill, with status 0.
+
+**Cause.** [The check of 0.1](swapped-levels.md) had been deleted.
+
+**Fix.** Under `--restarts`, each rank notes which kept arrays each field exchanges in the step after a save, and tells its host's store. If a restart repeats that step, and a field exchanges only other kept arrays, the next call fails.
+
+**Test.** `checkpoint.SwappedLevels`.
+
+**Cost.** In that one step each exchange takes a lock. Each save then sends one more message to the store.
+
+**What is left.** It sees nothing in a new job, with no grid, if any entry follows a pointer, if the steps go back, or if no rank had completed the step after the save. A rehearsal finds those.

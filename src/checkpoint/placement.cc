@@ -1,0 +1,87 @@
+#include "checkpoint/placement.h"
+
+#include <algorithm>
+
+#include "archive/recut.h"
+#include "base/digest.h"
+#include "halo/placement.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+uint64_t digest_of_numbers(const auto& numbers) { return digest(std::as_bytes(std::span(numbers))); }
+
+std::vector<HostIndex> hosts_among(std::span<const HostIndex> homes, std::span<const Rank> ranks) {
+  std::vector<HostIndex> hosts(ranks.size());
+  std::ranges::transform(ranks, hosts.begin(), [&](Rank rank) { return homes[rank]; });
+  return hosts;
+}
+
+}  // namespace
+
+bool Placement::Dealt::is_same_on(std::span<const HostIndex> homes) const {
+  const std::vector<HostIndex> others = hosts_among(homes, ranks);
+  return others == hosts || deal(others) == deal(hosts);
+}
+
+std::vector<HostIndex> Placement::homes(const Agent& agent) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<HostIndex> homes = followed_;
+  for (auto rank = static_cast<Rank>(homes.size()); rank < agent.size(); ++rank) homes.push_back(agent.home_of(rank));
+  return homes;
+}
+
+std::vector<HostIndex> Placement::hosts_for_grid(const Group& group, const halyard_grid_options& options) {
+  if (options.placement != HALYARD_PLACE_BY_HOST) return group.members().hosts(group.agent());
+  const Decomposition checked(options, std::vector<HostIndex>(group.members().size()));
+  std::array<std::vector<int64_t>, 3> lengths;  // the program's own need not outlast its call
+  uint64_t question = mix(options.dimensions, options.order, options.min_block_cells);
+  for (int axis = 0; axis < checked.dimensions(); ++axis) {
+    if (const int64_t* given = options.block_cells[axis]) lengths.at(axis).assign(given, given + options.blocks[axis]);
+    question = mix(question, options.cells[axis], options.periodic[axis], options.blocks[axis],
+                   digest_of_numbers(lengths.at(axis)));
+  }
+  return hosts_for(group, question, [options, lengths](std::span<const HostIndex> hosts) {
+    halyard_grid_options kept = options;
+    for (int axis = 0; axis < kept.dimensions; ++axis)
+      if (kept.block_cells[axis]) kept.block_cells[axis] = lengths.at(axis).data();
+    const Decomposition cut(kept, hosts);
+    return mix(digest_of_numbers(cut.shape()), digest_of_numbers(cut.members()));
+  });
+}
+
+std::vector<HostIndex> Placement::hosts_for_proposal(const Group& group, Shape shape) {
+  return hosts_for(group, digest_of_numbers(shape), [shape](std::span<const HostIndex> hosts) {
+    return digest_of_numbers(place_on_grid(shape, hosts));
+  });
+}
+
+std::vector<HostIndex> Placement::hosts_for(const Group& group, uint64_t question, Deal deal) {
+  const Members& members = group.members();
+  Dealt dealt;
+  dealt.ranks.assign(members.ranks().begin(), members.ranks().end());
+  dealt.hosts = members.hosts(group.agent());
+  dealt.deal = std::move(deal);
+  const std::lock_guard lock(mutex_);
+  if (std::ranges::all_of(dealt.ranks, [&](Rank rank) { return std::ranges::binary_search(followers_, rank); }))
+    dealt.hosts = hosts_among(followed_, dealt.ranks);
+  else if (!followed_.empty() && !dealt.is_same_on(followed_))
+    archive::refuse_checkpoint(
+        "of a smaller group was saved on other hosts, where this group's blocks went to other ranks");
+  return dealt_.insert_or_assign(mix(question, members.digest()), std::move(dealt)).first->second.hosts;
+}
+
+void Placement::follow(const Group& group, std::vector<HostIndex> homes) {
+  homes.resize(group.agent().size());
+  std::vector<Rank> followers(group.members().ranks().begin(), group.members().ranks().end());
+  std::ranges::sort(followers);
+  const std::lock_guard lock(mutex_);
+  if (!std::ranges::all_of(dealt_, [&](const auto& each) { return each.second.is_same_on(homes); }))
+    archive::refuse_checkpoint(
+        "was saved on other hosts, where a grid or halyard_grid_propose gave the ranks other blocks, and it has memory "
+        "that is neither a grid's field nor marked; put as many ranks on each host as then");
+  followed_ = std::move(homes);
+  followers_ = std::move(followers);
+}
+
+}  // namespace halyard::checkpoint

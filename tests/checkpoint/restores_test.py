@@ -1,0 +1,179 @@
+"""A restore gives each rank the state that it had, in the roles that it had, or an error."""
+import unittest
+
+from scripts import COUNT, Test
+
+# Each shot makes its own grid, and adds to the rank's block of an image.
+LATER_GRID = """
+halyard.init(resilient=True)
+image = np.zeros((4, 4, 4))
+def shot(number):
+    grid = halyard.Grid((8, 8, 8), blocks=2, periodic=True)
+    i, j, k = np.ogrid[grid.block.slices]
+    image[...] += 64 * i + 8 * j + k
+    assert (image == (64 * i + 8 * j + k) * (number + 1)).all(), "another rank's block"
+    grid.close()
+loop(halyard.Checkpoint({"image": image}, directory="saved", interval_steps=1), shot)
+halyard.finalize()
+"""
+
+PROPOSAL = """
+from halyard._library import ffi, lib
+halyard.init(resilient=True)
+assert lib.halyard_grid_propose(halyard.world._handle, ffi.new("int[3]"), ffi.new("int[8]")) == 0
+loop(halyard.Checkpoint({"block": np.zeros(8)}, directory="saved", interval_steps=5), lambda step: None)
+halyard.finalize()
+"""
+
+# The restart skips the first shot, and so never makes its grid. The ghost cells hold what no exchange would give them.
+SHOTS = """
+halyard.init(resilient=True)
+grids = []
+def shot(number):
+    grids.append(grid := halyard.Grid(10 + 2 * number))
+    u = grid.zeros(ghost=1)
+    if os.environ["FIELD"]:
+        grids.append(grid.add_field(u, ghost=1))
+    def advance(step):
+        u[...] += 1 + halyard.rank()
+        if (number, step) == (1, 5):
+            die_once()
+    loop(halyard.Checkpoint({"u": u}, name="shot", interval_steps=5), advance)
+    assert (u == STEPS * (1 + halyard.rank())).all(), u
+loop(halyard.Checkpoint({"total": np.zeros(1)}, interval_steps=1), shot, 2)
+halyard.finalize()
+"""
+
+LEVELS = """
+halyard.init(resilient=True)
+grid = halyard.Grid(10, periodic=True)
+levels = [grid.zeros(ghost=1), grid.zeros(ghost=1)]
+field = grid.add_field(levels[0], ghost=1)
+grid.commit()
+def advance(step):
+    if step == int(os.environ["DIE"]):
+        die_once()
+    field.bind(levels[0 if os.environ["SWAP"] else step % 2])
+    grid.exchange()
+    if os.environ["SWAP"]:
+        levels.reverse()
+loop(halyard.Checkpoint({"a": levels[0], "b": levels[1]}, interval_steps=5), advance, 20)
+halyard.finalize()
+"""
+
+# The state is made once in each process.
+REJOINS = """
+halyard.init(resilient=True, will_rejoin=True)
+u = np.zeros(1, int)
+def advance(step):
+    halyard.world.barrier()
+    u[...] += 1
+    if step == 3:
+        die_once()
+while True:
+    try:
+        loop(halyard.Checkpoint({"u": u}, interval_steps=100), advance)
+        break
+    except halyard.PeerFailed:
+        halyard.rejoin()
+say("result", u[0])
+halyard.finalize()
+"""
+
+
+class OtherHosts(Test):
+    def test_a_grid_that_is_made_after_the_restore_gives_each_rank_its_old_block(self) -> None:
+        self.write(LATER_GRID)
+        for hosts, first, steps in (4, 0, 3), (3, 2, 5), (3, 4, 7):
+            self.assertEqual(self.lines(self.start(ranks=8, hosts=hosts, STEPS=steps)), [f"from {first}"])
+
+    def test_a_place_that_was_proposed_before_the_restore_is_refused(self) -> None:
+        self.write(PROPOSAL)
+        self.lines(self.start(ranks=8, hosts=4))
+        self.assert_fails(self.start(ranks=8, hosts=3), "Mismatch.*saved on other hosts")
+        self.assertEqual(self.lines(self.start(ranks=8, hosts=4)), ["from 10"])
+
+    def test_one_that_the_old_hosts_would_have_proposed_too_is_not(self) -> None:
+        self.write(PROPOSAL)
+        self.lines(self.start(hosts=2))
+        self.assertEqual(self.lines(self.start()), ["from 10"])
+
+
+class OtherGrids(Test):
+    def test_one_that_a_restart_does_not_make_again_refuses_nothing(self) -> None:
+        self.write(SHOTS)
+        self.assertEqual(self.lines(self.start(options="--restarts 1", FIELD=""))[-1], "from 5")
+
+    def test_nor_does_it_have_a_field_cut_anew(self) -> None:
+        self.write(SHOTS)
+        self.assertEqual(self.lines(self.start(options="--restarts 1", FIELD="yes"))[-1], "from 5")
+
+
+class SwappedLevels(Test):
+    def test_a_restart_that_puts_them_into_each_others_roles_fails(self) -> None:
+        self.write(LEVELS)
+        self.assert_fails(self.start(options="--restarts 2", SWAP="yes", DIE=8), "step 5 has exchanged other arrays")
+
+    def test_those_that_are_chosen_by_the_step_or_happen_to_be_right_go_on(self) -> None:
+        self.write(LEVELS)
+        self.assertEqual(self.lines(self.start(options="--restarts 1", SWAP="", DIE=8)), ["from 0", "from 5"])
+        self.assertEqual(self.lines(self.start(options="--restarts 1", SWAP="yes", DIE=13)), ["from 0", "from 10"])
+
+
+class RejoinedStart(Test):
+    def test_a_failure_before_the_first_save_gives_back_the_initial_state(self) -> None:
+        self.write(REJOINS)
+        self.assertEqual(self.lines(self.start(options="--restarts 1"))[-1], "result 12")
+
+
+class OwnRestarts(Test):
+    def test_a_first_member_that_runs_another_build_goes_on_from_the_checkpoint(self) -> None:
+        for name in "build-0.py", "build-1.py":
+            self.write(COUNT.replace('hold("go")', 'open("moved", "w").close(), die_once()'), name)
+        choice = '[ $HALYARD_RANK = 0 -a -e moved ] && exec $PYTHON build-1.py 1; exec $PYTHON build-0.py 1'
+        for directory in "", "saved":
+            (self.folder / "moved").unlink(missing_ok=True)
+            job = self.start("-c", choice, program="sh", options="--restarts 1", DIRECTORY=directory, HOLD=5)
+            self.assertEqual(self.lines(job), ["from 0", "from 5", "result 12"])
+
+    def test_entries_that_are_added_in_another_order_get_their_own_bytes(self) -> None:
+        self.write("""
+            halyard.init(resilient=True)
+            state = {name: np.zeros(1, int) for name in ("abc", "bca")[halyard.incarnation()]}
+            def advance(step):
+                for name, array in state.items():
+                    array += 1 + "abc".index(name)
+                if step == 5:
+                    die_once()
+            loop(halyard.Checkpoint(state, directory="saved", interval_steps=5), advance)
+            say(*(state[name][0] for name in "abc"))""")
+        self.assertEqual(self.lines(self.start(options="--restarts 1")), ["from 0", "from 5", "12 24 36"])
+        self.assertEqual(self.lines(self.start()), ["from 10", "12 24 36"])
+
+    def test_a_loop_that_an_exception_has_left_hides_no_later_checkpoint(self) -> None:
+        self.write("""
+            halyard.init(resilient=True)
+            def shot(number):
+                def advance(step):
+                    if step == 5:
+                        die_once() if number else {}["bad shot"]
+                try:
+                    loop(halyard.Checkpoint({"u": np.zeros(1)}, name="shot", interval_steps=5), advance)
+                except KeyError:
+                    pass
+            loop(halyard.Checkpoint({"total": np.zeros(1)}, interval_steps=1), shot, 2)
+            halyard.finalize()""")
+        self.assertEqual(self.lines(self.start(options="--restarts 1"))[-1], "from 5")
+
+    def test_one_byte_of_a_tracked_array_that_changes_unnamed_fails_the_save(self) -> None:
+        self.write("""
+            halyard.init(resilient=True)
+            u = np.zeros(1 << 22, np.uint8)
+            checkpoint = halyard.Checkpoint({"u": u}, interval_steps=1)
+            checkpoint.track("u")
+            loop(checkpoint, lambda step: u.put(1234567, step >= 9))""")
+        self.assert_fails(self.start(), "has changed near byte 1234567")
+
+
+if __name__ == "__main__":
+    unittest.main()
