@@ -374,7 +374,7 @@ class Input(InputTest):
         self.expect(launchers, 1, "rank 0 needs the job's standard input")
 
     def test_one_that_does_not_read_it_runs_on(self):
-        launchers = self.move_with_a_pipe_that_has_not_ended("true")
+        launchers = self.move_with_a_pipe_that_has_not_ended("true", must_be_forced=True)
         launchers[0].wait_for("is stepping")
         self.stop_file.touch()
         self.expect(launchers, 0)

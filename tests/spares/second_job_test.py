@@ -74,12 +74,19 @@ class Notes(MovedJob):
         time.sleep(17)
         self.stand_by_once_the_cut_heals()
 
-    def test_hold_no_job_back_once_the_spares_machines_answer_that_theirs_has_gone(self):
-        self.job.signal(signal.SIGKILL, 3, 4, 5)
-        self.start_again("is stepping")
-        self.finishes(self.returned)
+    def test_and_behind_a_firewall_that_rejects_calls(self):
+        for machine in 3, 4, 5:
+            network[machine].add_firewall()
+            network[machine].filter(network.between(network[:3], None) + " reject", network.between(None, network[:3]) + " drop")
+            self.addCleanup(network[machine].filter)
+        self.start_again(HOLDS_BACK)
+        time.sleep(3)
+        self.cut()
+        for machine in 3, 4, 5:
+            network[machine].filter()
+        self.stand_by_once_the_cut_heals()
 
-    def test_nor_for_longer_than_the_rejoin_timeout(self):
+    def test_hold_no_job_back_for_longer_than_the_rejoin_timeout(self):
         self.cut()
         self.job.signal(signal.SIGKILL, 3, 4, 5)
         self.start_again("is stepping", REJOIN_TIMEOUT="3s")

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "launcher/process/thresholds.h"
+#include "launcher/record/input_holders.h"
 
 namespace halyard::launcher {
 
@@ -13,54 +14,47 @@ InputCopies::InputCopies(const Host& host, Transport& transport) : host_(host), 
 }
 
 bool InputCopies::update(const Record& record) {
-  if (record.restarts == 0 || record.has_tasks() || record.hosts == 1 || record.ending) return true;
-  if (input_.sealed() && input_.is_claimed()) offer(record);
-  if (input_.sealed() || input_.is_claimed()) return true;
-
-  const record::World& world = record.worlds.at(0);
-  const Token reader = world.share_of(0).host;
-  if (reader != host_.token) {
-    const size_t place = std::ranges::find(record.keepers, host_.token) - record.keepers.begin();
-    if (place == record.keepers.size()) return true;
-    largest_ = place <= 2 ? kMostInputSealed : kMostInputCopied / place;
-    unanswered_ = {reader};
-  } else if (std::exchange(needed_in_, world.incarnation) != world.incarnation) {
-    largest_ = kMostInputSealed;
-    unanswered_.clear();
-    for (const auto& [token, member] : record.members)
-      if (token != reader && (record.is_keeper(token) || !member.stays() || member.applicant.asked_index == 0))
-        unanswered_.insert(token);
-    give_up_at_ = now() + kInputTimeout;
-    next_question_ = {};
-  }
-  if (reader == host_.token && now() >= give_up_at_) unanswered_.clear();
-  if (now() >= next_question_) {
+  if (record.has_tasks()) return true;
+  input_.join(record.input, record.input_host == host_.token, record.restarts > 0);
+  is_copied_ = record.restarts > 0 && record.hosts > 1 && record.input != InputKind::kEmpty;
+  if (!is_copied_ || record.ending) return true;
+  input_.seal_if_ended();
+  if (sources_.empty() && !awaits_first_copies_) moved_at_ = now();
+  if (std::exchange(followed_, record.version) != record.version) follow(record);
+  if (input_.sealed()) sources_.clear();
+  if (!sources_.empty() && now() >= next_question_) {
     next_question_ = now() + kInputQuestionInterval;
     has_source_ = false;
-    for (const Token token : unanswered_) send(token, Question{received_, largest_});
+    for (const Token token : sources_) send(token, Question{received_});
   }
-  return unanswered_.empty();
+  // The other ranks may be waiting in halyard_init meanwhile.
+  return (sources_.empty() && !awaits_first_copies_) || now() - moved_at_ > host_.settings.startup_timeout / 2;
 }
 
-// It only saves the keepers the wait for their next question.
-void InputCopies::offer(const Record& record) {
-  if (std::exchange(has_offered_, true)) return;
-  for (const Token keeper : record.keepers)
-    if (keeper != host_.token) send(keeper, Offer{});
+// The first start waits too, so that no checkpoint is saved whose input would go with one host.
+void InputCopies::follow(const Record& record) {
+  const record::World& world = record.worlds.at(0);
+  const record::Member* self = record.member(host_.token);
+  awaits_first_copies_ = world.incarnation == 0 && self && input_.is_claimed() && input_.sealed() &&
+                         (!self->has_input || is_input_spreading(record));
+  sources_.clear();
+  for (const auto& [token, member] : record.members)
+    if (member.has_input && !input_.sealed()) sources_.push_back(token);
+  if (!sources_.empty() && !world.runs_on(0, host_.token) &&
+      std::ranges::count(wanted_input_holders(record), host_.token) == 0)
+    sources_.clear();
 }
 
 void InputCopies::receive(Token from, const Question& question) {
-  input_.seal_if_ended();
   const Fd* file = input_.sealed();
   struct stat facts {};
   if (file) fstat(file->get(), &facts);
   const uint64_t size = facts.st_size;
-  if (!file || size > question.largest || question.offset > size) return send(from, Nothing{});
+  if (!file || question.offset > size) return;
   Piece piece{size, question.offset, Bytes(std::min({size - question.offset, question.length, kLongestInputPiece}))};
   if (!piece.bytes.empty() &&
       pread(file->get(), piece.bytes.data(), piece.bytes.size(), static_cast<off_t>(piece.offset)) < 0)
     fail_errno("read the input");
-  if (piece.offset + piece.bytes.size() < size) serving_until_ = now() + kInputQuestionInterval;
   send(from, std::move(piece));
 }
 
@@ -74,10 +68,10 @@ void InputCopies::receive(Token from, const Piece& piece) {
   received_ += piece.bytes.size();
   if (received_ == piece.size) return input_.adopt(std::move(copy_));
   if (std::exchange(has_source_, true) && piece.bytes.empty()) return;
-  if (!piece.bytes.empty()) give_up_at_ = now() + kInputTimeout;
+  if (!piece.bytes.empty()) moved_at_ = now();
   const Time asked_at = std::exchange(next_question_, now() + kInputQuestionInterval) - kInputQuestionInterval;
   const size_t length = now() - asked_at < kQuickInputPiece ? 2 * piece.bytes.size() : piece.bytes.size() / 2;
-  send(from, Question{received_, largest_, std::max(length, kFirstInputPiece)});
+  send(from, Question{received_, std::max(length, kFirstInputPiece)});
 }
 
 }  // namespace halyard::launcher

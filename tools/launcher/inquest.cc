@@ -235,12 +235,17 @@ void Inquest::on_pmix_lost(Rank rank, std::string_view reason) {
 }
 
 void Inquest::on_input_unavailable() {
-  const Cause fault = blame(Cause::Kind::kFatal, 0,
-                            {"needs the job's standard input, which cannot be read again here; give a file as the "
-                             "input, or have the program open one"});
+  const Cause fault =
+      blame(Cause::Kind::kFatal, 0,
+            {"needs the job's standard input, which cannot be read again here; give a file of up to 1 GiB as the "
+             "input, or have the program open one"});
   witnesses_[0].fault = fault;
   if (RankProcess* process = ranks_.find(0)) process->kill();
   find(fault);
+}
+
+void Inquest::on_output_lost() {
+  find({.kind = Cause::Kind::kFatal, .host = host_.token, .text = host_.output.loss()});
 }
 
 void Inquest::on_abort(Rank rank, int exit_status) {

@@ -22,6 +22,7 @@ class Inquest {
   void on_start_failed(Rank rank, std::string_view reason);
   void on_pmix_lost(Rank rank, std::string_view reason);
   void on_input_unavailable();
+  void on_output_lost();
   void on_abort(Rank rank, int exit_status);
   void on_mpi_abort(Rank rank, int exit_status);
   void on_reused_identity(const RankProcess& process);

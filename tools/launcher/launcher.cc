@@ -46,8 +46,10 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
             store_,
             relay_},
       clerk_(options.tasks > 0 ? std::make_unique<TaskClerk>(host_, command) : nullptr),
-      rendezvous_(loop_, settings, mesh_, {options.rendezvous, options.ranks, options.hosts, options.work},
-                  {{token_}, options.spare ? kNoHost : options.host_index, options.restarts, options.command}, *this) {
+      rendezvous_(
+          loop_, settings, mesh_, {options.rendezvous, options.ranks, options.hosts, options.work},
+          {{token_}, options.spare ? kNoHost : options.host_index, options.restarts, options.command, input_.kind()},
+          *this) {
   mesh_.subscribe(Channel::kRecord, [this](Token from, ByteView message) {
     if (node_) node_->handle(from, message, now());
   });
@@ -60,7 +62,7 @@ int Launcher::run() {
     const Time next = node_ ? keep_record() : kNever;
     if (tether_) tether_->update();
     if (output_.error() == EPIPE) shutdown_.on_reader_left(own_record());
-    if (std::optional<Cause> outcome = shutdown_.outcome(is_member_ ? node_ : nullptr, input_copies_.is_serving(),
+    if (std::optional<Cause> outcome = shutdown_.outcome(is_member_ ? node_ : nullptr,
                                                          store_.is_writing() || (clerk_ && clerk_->is_writing())))
       return finish(std::move(*outcome));
     children_.tree().forget();
@@ -81,7 +83,6 @@ void Launcher::on_met(const mesh::Meeting& meeting) {
                         record::found_job(meeting.job, host_.options.ranks, meeting.founders, tasks), now());
   if (!node_->record()) return;
   latecomer_.reset();
-  if (host_.options.host_index == 0 && !clerk_) input_.claim(node_->record()->restarts > 0);
   note_version(*node_->record());
   // An empty first report would say that this host's disk holds nothing.
   node_->set_report(
@@ -165,18 +166,20 @@ record::HostReport Launcher::follow_record() {
     report.done_earlier = clerk_->done_earlier(*record);
   }
   shutdown_.add_to(report);
+  report.has_input = input_copies_.has_copy();
   report.is_slow = slow_hosts_.is_slow();
   report.drains = drains_.update(*record);
   report.store = store_.report();
   report.flaw = output_.loss();  // after the worlds, which finish only once their output is written
   if (record->restarts > 0 && input_.is_bound_here() && record->worlds.at(0).runs_on(0, token_))
-    report.objection = "rank 0 has read a standard input that could not be given to it again";
+    report.objection = "rank 0 has a standard input that could not be given to it again";
   return report;
 }
 
 int Launcher::finish(Cause outcome) {
   if (!node_ && !has_failed_to_meet_) rendezvous_.announce_failure(outcome.exit_status, outcome.text);
   loop_.run_once(now());  // for the store's last warnings
+  if (const Record* record = own_record()) shutdown_.say_farewell(*record);
   mesh_.flush(kTimeForLastOutput);
   rendezvous_.leave();
   if (outcome.exit_status == 0 && latecomer_) outcome = latecomer_->disclaimer().value_or(outcome);

@@ -33,7 +33,8 @@ Duration time_while(bool holds, Time& since) {
 // The record has no version after its ending, so a Ctrl-C that comes later goes straight to the other launchers.
 Shutdown::Shutdown(const Host& host, mesh::Mesh& mesh, Worlds& worlds)
     : host_(host), mesh_(mesh), worlds_(worlds), index_(host.options.spare ? kNoHost : host.options.host_index) {
-  mesh.subscribe(Channel::kEnding, [this](Token /*from*/, ByteView message) {
+  mesh.subscribe(Channel::kEnding, [this](Token from, ByteView message) {
+    if (message.empty()) farewells_.insert(from);
     if (!message.empty() && stop_) interrupt_ranks();
   });
 }
@@ -170,7 +171,7 @@ void Shutdown::limit_time_out_of_touch(const record::Node& node) {
   std::vector<HostIndex> lost;
   size_t gone = 0;
   for (const Token keeper : record.keepers) {
-    if (!mesh_.is_gone(keeper)) continue;
+    if (!farewells_.contains(keeper) && !mesh_.is_gone(keeper)) continue;
     ++gone;
     if (const record::Member* member = record.member(keeper); member && member->index != kNoHost)
       lost.push_back(member->index);
@@ -209,6 +210,11 @@ bool Shutdown::must_answer_init(const record::Node& node) {
   return unrenewed > kUnrenewedInInit;
 }
 
+void Shutdown::say_farewell(const Record& record) {
+  if (record.ending || !record.is_keeper(host_.token)) return;
+  for (const auto& [token, member] : record.members) mesh_.send(token, Channel::kEnding, {});
+}
+
 Time Shutdown::exit_deadline() const {
   if (signalled_at_ == kNever) return kNever;
   return std::min(stop_ ? stop_->kill_time : kNever, leaving_ ? leaving_->exit_by : kNever);
@@ -223,7 +229,7 @@ void Shutdown::add_to(record::HostReport& report) const {
   report.cannot_wait = now() >= leaving_->save_by;
 }
 
-std::optional<Cause> Shutdown::outcome(const record::Node* node, bool serves_input, bool is_writing) {
+std::optional<Cause> Shutdown::outcome(const record::Node* node, bool is_writing) {
   if (!node) return stop_ ? std::optional(stop_->cause) : std::nullopt;
   const Record& record = *node->record();
   const record::Departure* departure = record.departure_of(host_.token);
@@ -233,7 +239,7 @@ std::optional<Cause> Shutdown::outcome(const record::Node* node, bool serves_inp
   const bool must_go = leaving_ ? now() >= leaving_->exit_by : waited > kLeastWaitForEnding && now() >= exit_deadline();
 
   if (has_left || record.ending) {
-    const bool is_needed = !node->may_exit(now()) || is_writing || (has_left && serves_input);
+    const bool is_needed = !node->may_exit(now()) || is_writing;
     if (is_needed && !must_go && waited < host_.settings.startup_timeout) return std::nullopt;
     if (!has_left) return record.ending;
     return leaving_ ? leaving_->cause

@@ -27,7 +27,9 @@ class Shutdown {
   void add_to(record::HostReport& report) const;
   bool is_cut_off() const;
   // The status and the last line, once it is time to exit. `node` is as `record` above.
-  std::optional<Cause> outcome(const record::Node* node, bool serves_input, bool is_writing);
+  std::optional<Cause> outcome(const record::Node* node, bool is_writing);
+  // A keeper that exits without an ending says so, since the others may then have nothing to wait for.
+  void say_farewell(const Record& record);
   // When a launcher that has been signalled is to be gone; kNever for any other.
   Time exit_deadline() const;
 
@@ -56,6 +58,7 @@ class Shutdown {
   std::optional<Leaving> leaving_;
   std::optional<Circumstances::Stop> stop_;
   Time signalled_at_ = kNever;
+  std::set<Token> farewells_;
   bool was_cut_off_ = false;
   Time unleased_since_ = kNever;  // as this launcher has seen it, since it may itself have been stopped
   Time keepers_gone_since_ = kNever;

@@ -50,7 +50,8 @@ WorldPart::WorldPart(const Host& host, record::WorldId id)
 WorldPart::Run::Run(WorldPart& part, Start its_start)
     : start(std::move(its_start)),
       admission(part.host_, start, part.ranks_, part.began_, std::move(part.baseline_)),
-      inquest(part.host_, start, part.ranks_, admission, part.duties_) {}
+      inquest(part.host_, start, part.ranks_, admission, part.duties_),
+      start_of_output(part.host_.output.bytes_queued()) {}
 
 void WorldPart::update(const Record& record, const Circumstances& circumstances) {
   const record::World& world = world_in(record, id_);
@@ -150,9 +151,13 @@ void WorldPart::advance(const record::World& world) {
   if (const std::optional<Rank> absent = run_->admission.awaited_in_vain()) run_->inquest.on_awaited_in_vain(*absent);
   if (is_watched()) run_->watched_at = now();
   if (run_->ended_well < run_->start.ranks.size()) return;
-  if (!run_->end_of_output) run_->end_of_output = host_.output.bytes_queued();
-  if (host_.output.bytes_written() < run_->end_of_output) return output_check_.set(1ms, [] {});
-  if (host_.output.error() != EPIPE) duties_.note_phase(WorldReport::Phase::kFinished);
+  if (!run_->end_of_output) run_->end_of_output = host_.output.mark();
+  if (!host_.output.has_delivered(*run_->end_of_output)) return output_check_.set(1ms, [] {});
+  if (host_.output.error() == EPIPE) return;
+  // A task that is done never runs again, in any later job.
+  if (host_.options.tasks > 0 && host_.output.has_lost_since(run_->start_of_output))
+    return run_->inquest.on_output_lost();
+  duties_.note_phase(WorldReport::Phase::kFinished);
 }
 
 // A rank that has not been let in has no error to see.

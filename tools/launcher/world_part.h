@@ -55,7 +55,8 @@ class WorldPart final : LocalRanks::Listener {
     Admission admission;
     Inquest inquest;
     size_t ended_well = 0;
-    std::optional<uint64_t> end_of_output;  // Output::bytes_queued, once all have
+    uint64_t start_of_output;
+    std::optional<Output::Mark> end_of_output;  // once all have
     std::map<uint64_t, uint32_t> job_of_object;
     std::set<Rank> aborting;     // and waiting for an answer
     Time watched_at = kLongAgo;  // most recently

@@ -24,13 +24,17 @@ struct Contact {
   HALYARD_FIELDS(token, addresses, port)
 };
 
+// Of a launcher's standard input. A program can tell a file from a stream without reading it.
+enum class InputKind : uint8_t { kStream, kFile, kEmpty };
+
 // What a launcher says of itself when it asks to be part of a job. It never changes.
 struct Applicant {
   Contact contact;
   HostIndex asked_index = kNoHost;  // its --host-index
   uint32_t restarts = 0;            // its --restarts
   uint64_t command = 0;             // with --mixed, a digest of its own program and arguments
-  HALYARD_FIELDS(contact, asked_index, restarts, command)
+  InputKind input = InputKind::kStream;
+  HALYARD_FIELDS(contact, asked_index, restarts, command, input)
 };
 
 }  // namespace halyard::launcher

@@ -1,6 +1,7 @@
 #include "launcher/hostfile/front.h"
 
 #include <poll.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <bit>
@@ -27,6 +28,17 @@ constexpr Duration kSilenceAtEnd = kAfterHangUp + 1s;
 constexpr Duration kFreshMetrics = 2s;
 constexpr Duration kInputCheck = 20ms;  // it is polled, since epoll takes no file
 
+constexpr size_t kFilePiece = 512 * kKiB;
+
+// Zero unless the standard input is a file that host 0 would seal.
+uint64_t size_of_kept_input(const JobOptions& options) {
+  struct stat facts {};
+  if (options.restarts == 0 || options.tasks > 0 || fstat(STDIN_FILENO, &facts) != 0 || !S_ISREG(facts.st_mode))
+    return 0;
+  const uint64_t size = std::max<off_t>(facts.st_size - lseek(STDIN_FILENO, 0, SEEK_CUR), 0);
+  return size <= kMostInputSealed ? size : 0;
+}
+
 // The ssh to one machine.
 struct Call {
   enum class Stage : uint8_t { kCalling, kReady, kCommissioned, kMember };
@@ -43,6 +55,8 @@ struct Call {
   Stage stage = Stage::kCalling;
   Duration silence{};
   Duration since_bulletin{};
+  uint64_t greeting_bytes = 0;  // of the standard output, from a login script
+  uint64_t output_bytes = 0;    // with those, as of the latest receipt
   Running running;
   std::optional<Finished> finished;
   std::string why_dropped;
@@ -59,7 +73,10 @@ class Front {
                                                 fmt::format("call {} machines", plan_.machines.size()));
     for (const Machine& machine : plan_.machines) dial(machine, limit);
     ticker_.set(kTick, [this] { tick(); });
-    while (std::ranges::any_of(calls_, &Call::is_live)) loop_.run_once();
+    while (std::ranges::any_of(calls_, &Call::is_live)) {
+      loop_.run_once();
+      for (const Rank number : std::exchange(printers_, {})) send_receipt(number);
+    }
     return conclude();
   }
 
@@ -129,14 +146,45 @@ class Front {
       if (founders.size() < plan_.options.hosts) return;
       plan_.choose_rendezvous(founders);
       has_founders_ = true;
-      input_check_.set(0s, [this] { pass_input(); });
+      input_check_.set(0s, [this] { file_left_ > 0 ? pass_file() : pass_input(); });
     }
-    for (Call& call : calls_) {
-      if (call.stage != kReady) continue;
-      call.orders.send(framed(plan_.commission(call.index)));
+    // The others would give up on host 0 while a long file is on its way there.
+    for (Rank number = 0; number < std::ssize(calls_); ++number) {
+      Call& call = calls_[number];
+      if (call.stage != kReady || (file_left_ > 0 && call.index != 0)) continue;
+      call.greeting_bytes = call.output_bytes = output_.bytes_from({number, Stream::kOut, call.pid});
+      call.orders.send(framed(plan_.commission(call.index)) + framed(InputFile{file_left_}));
       call.stage = kCommissioned;
       call.silence = 0s;
     }
+  }
+
+  // No rank counts as finished until its launcher has this for all that the rank has printed.
+  void send_receipt(Rank number) {
+    Call& call = calls_[number];
+    const uint64_t bytes = output_.bytes_from({number, Stream::kOut, call.pid});
+    if (!takes_orders(call) || bytes <= call.output_bytes) return;
+    call.output_bytes = bytes;
+    call.silence = 0s;
+    call.orders.send(framed<Order>(OutputReceipt{bytes - call.greeting_bytes}));
+  }
+
+  bool takes_orders(const Call& call) const { return call.is_live() && call.stage >= kCommissioned && file_left_ == 0; }
+
+  void pass_file() {
+    Call& first = *std::ranges::find(calls_, HostIndex{0}, &Call::index);
+    if (!first.is_live() || is_ending()) return;
+    if (first.orders.is_empty()) {
+      std::string piece(std::min<uint64_t>(file_left_, kFilePiece), 0);
+      const ssize_t count = read(STDIN_FILENO, piece.data(), piece.size());
+      if (count <= 0)
+        return give_up({.text = "cannot read the standard input: " +
+                                (count < 0 ? std::generic_category().message(errno) : "it has become shorter")});
+      first.orders.send(std::string_view(piece).substr(0, count));
+      first.silence = 0s;
+      file_left_ -= count;
+    }
+    file_left_ > 0 ? input_check_.set(1ms, [this] { pass_file(); }) : commission();
   }
 
   void pass_input() {
@@ -161,7 +209,7 @@ class Front {
   void send_to_all(const Order& order) {
     const std::string frame = framed(order);
     for (Call& call : calls_)
-      if (call.is_live() && call.stage >= kCommissioned) call.orders.send(frame);
+      if (takes_orders(call)) call.orders.send(frame);
   }
 
   void on_signal(int signal) {
@@ -215,6 +263,8 @@ class Front {
   void tick() {
     ticker_.set(kTick, [this] { tick(); });
     send_to_all(Heartbeat{});
+    for (Rank number = 0; number < std::ssize(calls_); ++number)
+      send_receipt(number);  // for lines that have no end yet
     if (output_.error() == EPIPE) give_up({.exit_status = 128 + SIGPIPE, .text = "nothing reads the output"});
     if (interruption_) since_interruption_ += kTick;
     // While a slow reader holds the output up, no machine can be heard.
@@ -285,6 +335,7 @@ class Front {
   Loop loop_;
   // To the Output, each call is a rank.
   const LaunchHooks hooks_{.on_line = [this](Rank number, Stream stream, std::string_view line) {
+    if (stream == Stream::kOut) printers_.insert(number);
     return on_line(calls_.at(number), stream, line);
   }};
   Output output_{loop_, hooks_, JobOptions()};
@@ -294,7 +345,9 @@ class Front {
   Timer ticker_{loop_};
   Timer input_check_{loop_};
   uint64_t input_sent_ = 0;
+  uint64_t file_left_ = size_of_kept_input(plan_.options);
   std::set<std::string> said_;
+  std::set<Rank> printers_;  // the calls that have brought lines in this pass of the loop
 
   bool has_founders_ = false;  // and they have their commissions
   bool has_begun_ = false;     // some launcher is a member

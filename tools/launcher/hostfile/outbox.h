@@ -27,6 +27,7 @@ class Outbox {
     flush();
   }
   uint64_t taken() const { return taken_; }
+  bool is_empty() const { return waiting_.empty(); }
 
  private:
   void flush() {

@@ -100,10 +100,14 @@ std::vector<std::string> Plan::call(const Machine& machine) const {
 void Plan::choose_rendezvous(std::span<const Machine* const> founders) {
   if (!options.rendezvous.empty()) return;
   const bool is_all_here = std::ranges::all_of(founders, &Machine::is_loopback);
+  // A range with no more than the ranks and their launcher need has no room for it.
+  PortRange ports = settings.ports;
+  if (ports.first != 0 && ports.last - ports.first < options.block_of(0).count + 2)
+    ports.first = ports.last = ports.last == UINT16_MAX ? ports.first - 1 : ports.last + 1;
   std::vector<std::string> entries;
   for (const Machine* machine : founders)
     if (entries.size() < mesh::kChosenHubs && (is_all_here || !machine->is_loopback()))
-      entries.push_back(mesh::HubAddress{machine->name, mesh::choose_hub_port(settings.ports, random_word())}.text());
+      entries.push_back(mesh::HubAddress{machine->name, mesh::choose_hub_port(ports, random_word())}.text());
   options.rendezvous = fmt::format("{}", fmt::join(entries, ","));
 }
 

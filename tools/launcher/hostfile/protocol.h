@@ -18,12 +18,17 @@ constexpr size_t kInputWindow = 2 * kMiB;
 // A launcher whose front has gone is dead after this long, whatever it is doing.
 constexpr std::chrono::seconds kAfterHangUp{4};
 
-// The first order. The rest are of the type Order.
+// The first order. The second is an InputFile, and the rest are of the type Order.
 struct Commission {
   std::string directory;
   std::map<std::string, std::string> variables;
   std::vector<std::string> arguments;
   HALYARD_FIELDS(directory, variables, arguments)
+};
+
+// If rank 0's input is a file that is to be kept for restarts, its bytes follow this at once, and no InputPiece.
+struct InputFile {
+  uint64_t size = 0;
 };
 
 struct Heartbeat {
@@ -36,7 +41,11 @@ struct InputPiece {
   std::string bytes;  // none at the end
   HALYARD_FIELDS(bytes)
 };
-using Order = std::variant<Heartbeat, PassedSignal, InputPiece>;
+// So much of the launcher's standard output has reached the front.
+struct OutputReceipt {
+  uint64_t bytes = 0;
+};
+using Order = std::variant<Heartbeat, PassedSignal, InputPiece, OutputReceipt>;
 
 template <typename Message>
 std::string framed(const Message& message) {

@@ -24,8 +24,27 @@ Bytes read_exactly(size_t count) {
   return bytes;
 }
 
+template <typename Message>
+Message read_framed() {
+  const auto length = encoding::decode<encoding::Length>(read_exactly(sizeof(encoding::Length)));
+  return encoding::decode<Message>(read_exactly(length));
+}
+
+Fd receive_file(uint64_t size) {
+  Fd file = make_memory_file("halyard-input", size);
+  while (size > 0) {
+    const Bytes piece = read_exactly(std::min<uint64_t>(size, kMiB));
+    if (write(file.get(), piece.data(), piece.size()) != std::ssize(piece)) fail_errno("copy the standard input");
+    size -= piece.size();
+  }
+  fcntl(file.get(), F_ADD_SEALS, F_SEAL_WRITE);
+  lseek(file.get(), 0, SEEK_SET);
+  return file;
+}
+
 Fd replace_standard_input() {
   Pipe pipe;
+  if (const uint64_t size = read_framed<InputFile>().size; size > 0) pipe.read = receive_file(size);
   if (dup2(pipe.read.get(), STDIN_FILENO) < 0) fail_errno("replace the standard input");
   return std::move(pipe.write);
 }
@@ -34,8 +53,7 @@ Fd replace_standard_input() {
 
 void await_orders() {
   fmt::print(stderr, "{}\n", line_of(Ready{HALYARD_VERSION}));
-  const auto length = encoding::decode<encoding::Length>(read_exactly(sizeof(encoding::Length)));
-  auto commission = encoding::decode<Commission>(read_exactly(length));
+  auto commission = read_framed<Commission>();
   const std::string self = std::filesystem::read_symlink("/proc/self/exe");
   if (chdir(commission.directory.c_str()) != 0) fail_errno("enter the working directory " + commission.directory);
   for (const auto& [name, value] : commission.variables) setenv(name.c_str(), value.c_str(), 1);
@@ -51,6 +69,7 @@ Tether::Tether(Loop& loop, Output& output, const Settings& settings)
       orders_(Fd::checked(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "keep the standard input")),
       input_(loop, replace_standard_input()),
       silence_(loop) {
+  output_.confirm_results(0);
   watch_.emplace(loop, orders_.get(), [this] { read_orders(); });
   await_heartbeat();
 }
@@ -96,6 +115,7 @@ void Tether::read_orders() {
 
 void Tether::obey(const Order& order) {
   if (const auto* passed = std::get_if<PassedSignal>(&order)) raise(passed->number);
+  if (const auto* receipt = std::get_if<OutputReceipt>(&order)) output_.confirm_results(receipt->bytes);
   if (const auto* piece = std::get_if<InputPiece>(&order))
     piece->bytes.empty() ? input_.close() : input_.send(piece->bytes);
 }

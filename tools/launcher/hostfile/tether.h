@@ -13,7 +13,8 @@ namespace halyard::launcher::hostfile {
 
 class Tether {
  public:
-  // Takes the standard input for the orders, and leaves in its place a pipe, which it feeds with the front's.
+  // Takes the standard input for the orders, and leaves in its place a copy of the front's file, or a pipe that it
+  // feeds.
   Tether(Loop& loop, Output& output, const Settings& settings);
 
   // `metrics` is null until this launcher is a member.

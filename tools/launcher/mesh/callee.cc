@@ -1,5 +1,7 @@
 #include "launcher/mesh/callee.h"
 
+#include "path/interfaces.h"
+
 #include <bit>
 
 #include "base/digest.h"
@@ -61,6 +63,12 @@ CalleeCheck::CalleeCheck(std::span<const HubAddress> listed, const HubAddress& s
 bool CalleeCheck::operator()(const Hello& hello, const SocketAddress& local_end) const {
   return hello.purpose == Purpose::kRendezvous && !is_of_other_version(hello) &&
          (hello.to == name_of_address(local_end) || std::ranges::count(other_entries_, hello.job) == 0);
+}
+
+bool is_on_loopback(const Contact& contact) {
+  for (size_t index = 0; index < contact.addresses.size(); ++index)
+    if (!is_loopback(contact.addresses[index])) return false;
+  return true;
 }
 
 }  // namespace halyard::launcher::mesh

@@ -8,6 +8,9 @@
 
 namespace halyard::launcher::mesh {
 
+// No network lies between, so a refused call does show that the launcher has gone.
+bool is_on_loopback(const Contact& contact);
+
 // Messages in one lane never wait behind those in the other.
 enum class Lane : uint8_t { kControl, kBulk };
 

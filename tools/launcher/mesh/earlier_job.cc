@@ -19,7 +19,7 @@ EarlierJob::EarlierJob(Loop& loop, const Secret& secret, const Membership& noted
 
 void EarlierJob::call_all() {
   for (Keeper& keeper : keepers_) {
-    if (keeper.has_gone) continue;
+    if (keeper.has_gone || !is_on_loopback(keeper.contact)) continue;
     const Contact& contact = keeper.contact;
     const SocketAddress address(contact.addresses[rounds_ % contact.addresses.size()], contact.port);
     keeper.call = Connection::dial(loop_, address, secret_, MeshCall{.job = job_, .to = contact.token}.hello());

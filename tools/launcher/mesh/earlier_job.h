@@ -1,5 +1,5 @@
-// Finds out whether the job of an inherited note (job_note.h) may still be running, by calling its keepers. A machine
-// that refuses the call has no such launcher any more. One that is silent may be switched off, or behind a cut. If that
+// Finds out whether the job of an inherited note (job_note.h) may still be running, by calling its keepers. Only on
+// loopback does a refusal show that one has ended. Elsewhere it may be a firewall's, and silence may be a cut. If that
 // job can reach this machine it calls the rendezvous, and this launcher joins it there.
 #pragma once
 

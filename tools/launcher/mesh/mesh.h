@@ -27,7 +27,7 @@ class Mesh final : public Transport {
   // Launchers through which to send while a direct way is stuck. Their contacts must have been learnt.
   void set_relays(std::vector<Token> relays);
 
-  // At each of its addresses, the latest call was refused or taken by another process, and it has not been heard since.
+  // It is on loopback, the latest calls were refused or taken by another process, and it has not been heard since.
   // A peer that is only silent has not gone. Calls are made only while there is something to send.
   bool is_gone(Token peer) const;
 

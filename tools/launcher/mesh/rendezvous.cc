@@ -293,7 +293,7 @@ class Rendezvous::State final : HubClient::Owner {
   // A new launcher knows only the address that it is given, so once the listed hubs are gone the user needs another.
   void serve_backup_hub() try {
     if (!join_.membership || join_.membership->cut_off) return;
-    BoundSocket bound = bind_socket(SOCK_STREAM, route_, {});
+    BoundSocket bound = bind_socket(SOCK_STREAM, route_, settings_.ports);
     const HubAddress address{address_text(route_), bound.port};
     clients_.emplace_back(context_, address, owner(), std::move(bound.socket));
     listener_.on_remark("nothing serves the rendezvous; a new spare can join with --rendezvous " + address.text());

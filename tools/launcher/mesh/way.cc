@@ -64,7 +64,8 @@ void Way::doubt() {
 }
 
 // The first round tries only one address, and a launcher that is flooded by strangers may hang up on a call.
-bool Way::is_gone() const { return refused_rounds_ >= 3; }
+// Beyond loopback a firewall refuses just as a machine does.
+bool Way::is_gone() const { return refused_rounds_ >= 3 && is_on_loopback(peer_); }
 
 bool Way::is_flushed() const {
   if (stuck_ || !reviewer_.pending()) return true;

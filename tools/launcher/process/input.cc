@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/mount.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 
@@ -19,7 +20,15 @@ namespace {
 struct stat facts_of_input() {
   struct stat facts {};
   fstat(STDIN_FILENO, &facts);
+  if (uint64_t size = 0; S_ISBLK(facts.st_mode) && ioctl(STDIN_FILENO, BLKGETSIZE64, &size) == 0)
+    facts.st_size = static_cast<off_t>(size);
   return facts;
+}
+
+// The files of /proc are longer than they say.
+bool input_ends_at(off_t offset) {
+  char more = 0;
+  return pread(STDIN_FILENO, &more, 1, offset) <= 0;
 }
 
 bool is_null_device(const struct stat& facts) {
@@ -33,19 +42,29 @@ uint64_t mark_of(const struct stat& facts) { return mix(facts.st_size, facts.st_
 
 Input::Input(Loop& loop, const JobOptions& options) : loop_(loop) {
   const struct stat facts = facts_of_input();
-  if (S_ISREG(facts.st_mode)) file_offset_ = lseek(STDIN_FILENO, 0, SEEK_CUR);
-  file_mark_ = mark_of(facts);
+  const off_t offset = S_ISREG(facts.st_mode) || S_ISBLK(facts.st_mode) ? lseek(STDIN_FILENO, 0, SEEK_CUR) : -1;
+  if (offset >= 0 && offset < facts.st_size) {
+    kind_ = InputKind::kFile;
+    file_offset_ = offset;
+    file_mark_ = mark_of(facts);
+  } else if (is_null_device(facts) || (offset >= 0 && input_ends_at(offset))) {
+    kind_ = InputKind::kEmpty;
+  }
   if (options.restarts > 0 && options.host_index == 0 && !options.spare) seal_file();
 }
 
 Input::~Input() {
   consume_what_was_taken();
-  if (is_claimed_ && sealed_ && file_offset_ && was_given_)
-    lseek(STDIN_FILENO, *file_offset_ + lseek(sealed_.get(), 0, SEEK_CUR), SEEK_SET);
+  if (is_claimed_ && file_offset_ && opened_)
+    lseek(STDIN_FILENO, (sealed_ ? *file_offset_ : 0) + lseek(opened_.get(), 0, SEEK_CUR), SEEK_SET);
 }
 
-void Input::claim(bool can_restart) {
-  is_claimed_ = true;
+void Input::join(InputKind kind, bool is_own, bool can_restart) {
+  if (std::exchange(jobs_kind_, kind)) return;
+  is_claimed_ = is_own;
+  if (!is_own) sealed_ = {};
+  if (can_restart && kind == InputKind::kEmpty) adopt(make_memory_file("halyard-input", 0));
+  if (!is_own) return;
   const mode_t mode = facts_of_input().st_mode;
   is_relayed_ = is_terminal_ || (can_restart && (S_ISFIFO(mode) || S_ISSOCK(mode)));
   if (can_restart && !sealed_) seal_file();
@@ -53,16 +72,23 @@ void Input::claim(bool can_restart) {
 
 // A file that cannot be copied whole stays unsealed.
 void Input::seal_file() {
+  if (!file_offset_) return;
   const struct stat facts = facts_of_input();
-  if (!file_offset_ && !is_null_device(facts)) return;
-  off_t offset = file_offset_.value_or(0);
+  off_t offset = *file_offset_;
   const size_t size = std::max<off_t>(facts.st_size - offset, 0);
   if (size > std::min<size_t>(kMostInputSealed, ResourceLimits::of_this_process().file_bytes)) return;
+  constexpr int kAllSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE;
+  if (const int seals = fcntl(STDIN_FILENO, F_GET_SEALS); offset == 0 && seals > 0 && (seals & kAllSeals) == kAllSeals)
+    return seal(Fd(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0)));
   Fd copy = make_memory_file("halyard-input", size);
   while (offset < facts.st_size)
     if (sendfile(copy.get(), STDIN_FILENO, &offset, facts.st_size - offset) <= 0) return;
-  // Those of /proc are longer than they say.
-  if (char more = 0; pread(STDIN_FILENO, &more, 1, offset) <= 0) seal(std::move(copy));
+  if (input_ends_at(offset)) seal(std::move(copy));
+}
+
+bool Input::is_bound_here() const {
+  if (!is_claimed_ || sealed_) return false;
+  return !is_relayed_ || has_been_read() || (!is_terminal_ && !relayed_.empty());
 }
 
 void Input::seal(Fd copy) {
@@ -104,14 +130,20 @@ int Input::open_for_rank_0(Loop::Handler on_unavailable) {
   const bool is_first = !std::exchange(was_given_, true);
   if (!is_first) seal_if_ended();
   if (is_relayed_ && !was_read_) return open_relay();
-  if (sealed()) {
-    lseek(sealed_.get(), 0, SEEK_SET);
-    return sealed_.get();
-  }
-  const bool has_changed = file_offset_ && !is_first && mark_of(facts_of_input()) != file_mark_;
-  if (!is_claimed_ || is_relayed_ || has_changed) return set_trap(pipe_.emplace());
-  if (file_offset_) lseek(STDIN_FILENO, *file_offset_, SEEK_SET);
-  return STDIN_FILENO;
+  if (sealed()) return open_anew(sealed_.get(), 0);
+  if (is_claimed_ && !is_relayed_ && is_first) return STDIN_FILENO;
+  if (jobs_kind_ != InputKind::kFile) return set_trap(pipe_.emplace());
+  // Nothing shows whether a disk has changed.
+  const struct stat facts = facts_of_input();
+  const bool is_same = is_claimed_ && S_ISREG(facts.st_mode) && mark_of(facts) == file_mark_;
+  return is_same && file_offset_ ? open_anew(STDIN_FILENO, *file_offset_) : -1;
+}
+
+int Input::open_anew(int file, off_t offset) {
+  opened_ = Fd::checked(open(fmt::format("/proc/self/fd/{}", file).c_str(), O_RDONLY | O_CLOEXEC),
+                        "open the standard input again");
+  lseek(opened_.get(), offset, SEEK_SET);
+  return opened_.get();
 }
 
 int Input::open_relay() {

@@ -7,6 +7,7 @@
 // The launcher's input loses only the bytes that the rank has read, since a script's next command may want the rest.
 #pragma once
 
+#include "launcher/core/contact.h"
 #include "launcher/core/job_options.h"
 #include "launcher/core/loop.h"
 #include "launcher/core/pipes.h"
@@ -18,11 +19,12 @@ class Input {
   Input(Loop& loop, const JobOptions& options);
   ~Input();
 
-  // This launcher founds the job as host 0, so its input is the job's.
-  void claim(bool can_restart);
+  InputKind kind() const { return kind_; }
+  // The job's input is of that kind, and is this launcher's if `is_own`. Only the first call counts.
+  void join(InputKind kind, bool is_own, bool can_restart);
   bool is_claimed() const { return is_claimed_; }
   // The descriptor for a process of rank 0 that is about to start. It stays the launcher's. `on_unavailable` is called
-  // if the rank begins to read an input that cannot be had here.
+  // if the rank begins to read a stream that cannot be had here. For such a file it returns -1.
   int open_for_rank_0(Loop::Handler on_unavailable);
 
   // Null unless this launcher has the job's whole input.
@@ -30,13 +32,14 @@ class Input {
   void seal_if_ended();
   // A memory file with the job's input, from another launcher.
   void adopt(Fd copy);
-  // Rank 0 may have read some of an input that is not sealed. Nothing shows whether it has mapped a file.
-  bool is_bound_here() const { return is_claimed_ && !sealed_ && (file_offset_ || has_been_read()); }
+  // The input is not sealed, and is more than a pipe or terminal on which nothing has come.
+  bool is_bound_here() const;
 
  private:
   void seal_file();
   void seal(Fd copy);
   bool has_been_read() const;
+  int open_anew(int file, off_t offset);
   int open_relay();
   int set_trap(const Pipe& pipe);
   void feed();
@@ -48,12 +51,15 @@ class Input {
   Loop& loop_;
   Loop::Handler on_unavailable_;
   const bool is_terminal_ = isatty(STDIN_FILENO);
-  std::optional<off_t> file_offset_;  // where the input stood at the launch, if it is a file
+  std::optional<off_t> file_offset_;  // where the input stood at the launch, if it is a file or a disk
   uint64_t file_mark_ = 0;            // of its size and time of modification then
+  InputKind kind_ = InputKind::kStream;
+  std::optional<InputKind> jobs_kind_;
   bool is_claimed_ = false;
   bool is_adopted_ = false;
   bool is_relayed_ = false;
   Fd sealed_;
+  Fd opened_;  // anew for each process, so that no earlier one can move its offset
 
   Bytes relayed_;
   size_t fed_ = 0;          // how much of it is in the pipe

@@ -43,9 +43,9 @@ void LocalRanks::start_some() {
   if (batch.empty()) return;
   if (!queue_.empty()) starter_.set(0s, [this] { start_some(); });
   try {
-    const int input = !task_ && std::ranges::count(batch, 0) > 0
-                          ? parts_.input.open_for_rank_0([this] { listener_.on_input_unavailable(); })
-                          : -1;
+    const bool has_reader = !task_ && std::ranges::count(batch, 0) > 0;
+    const int input = has_reader ? parts_.input.open_for_rank_0([this] { listener_.on_input_unavailable(); }) : -1;
+    if (has_reader && input < 0) return listener_.on_input_unavailable();
     for (Spawned& spawned : parts_.spawner.spawn(batch, input, task_, pmix())) adopt(spawned);
   } catch (const Error& error) {
     for (const Rank rank : batch)

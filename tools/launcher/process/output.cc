@@ -1,5 +1,6 @@
 #include "launcher/process/output.h"
 
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -54,6 +55,14 @@ std::string Output::loss() {
   return error == 0 || error == EPIPE ? "" : "some output was lost: " + std::generic_category().message(error);
 }
 
+uint64_t Output::bytes_from(Key key) const {
+  const auto source = sources_.find(key);
+  if (source == sources_.end()) return 0;
+  int unread = 0;
+  ioctl(source->second.pipe.get(), FIONREAD, &unread);
+  return source->second.bytes_read + unread;
+}
+
 bool Output::full() { return writer_.backlog() > kMostQueued; }
 
 void Output::pump() {
@@ -69,6 +78,7 @@ size_t Output::read(Key key) {
   const ssize_t count = ::read(source.pipe.get(), buffer, sizeof buffer);
   if (count == 0 || (count < 0 && errno != EAGAIN)) finish(key);  // a terminal ends with an error
   if (count <= 0) return 0;
+  source.bytes_read += count;
 
   const std::string_view fresh(buffer, count);
   const size_t whole = fresh.rfind('\n') + 1;  // zero if there is no newline
@@ -105,6 +115,7 @@ std::string Output::tag_of(const Author& author) const {
 void Output::write(const Author& author, Stream stream, std::string_view text) {
   const auto queue = [&](std::string_view piece) {
     bytes_queued_ += piece.size();
+    if (stream == Stream::kOut) results_queued_ += piece.size();
     if (!piece.empty()) writer_.write(stream, piece);
   };
   const auto open = mid_line_.extract(stream);

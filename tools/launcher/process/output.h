@@ -39,6 +39,17 @@ class Output {
   // Other tasks may print without a pause, so one waits only for the bytes that were queued before its end.
   uint64_t bytes_queued() const { return bytes_queued_; }
   uint64_t bytes_written() { return bytes_queued_ - writer_.backlog(); }
+  // All that has been queued so far.
+  struct Mark {
+    uint64_t queued = 0;
+    uint64_t results = 0;  // those for the standard output
+  };
+  Mark mark() const { return {bytes_queued_, results_queued_}; }
+  bool has_delivered(const Mark& mark) { return bytes_written() >= mark.queued && results_confirmed_ >= mark.results; }
+  // Once this has been called, writing is not enough: the reader says how much of the standard output it has got.
+  void confirm_results(uint64_t bytes) { results_confirmed_ = bytes; }
+  // How much has come from a source, whole lines or not. It is zero once that has ended.
+  uint64_t bytes_from(Key key) const;
   // Of the latest write that failed. It is EPIPE when there is nobody to take the output, as after `| head`.
   int error() { return writer_.error(); }
   // Any other error in words, or else nothing.
@@ -58,6 +69,7 @@ class Output {
     Fd pipe;
     std::optional<FdWatch> watch;
     std::string unfinished;
+    uint64_t bytes_read = 0;
   };
 
   bool full();
@@ -76,6 +88,8 @@ class Output {
   FdWatch watch_;
   Timer pause_;
   uint64_t bytes_queued_ = 0;
+  uint64_t results_queued_ = 0;
+  uint64_t results_confirmed_ = UINT64_MAX;
   std::map<Key, Source> sources_;
   std::set<pid_t> lone_ranks_;
   std::map<Stream, Author> mid_line_;  // whose line each stream has been left in the middle of

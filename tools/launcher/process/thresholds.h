@@ -97,7 +97,7 @@ constexpr Duration kProgressInterval = 10s;
 
 // Rank 0's input.
 
-// So much of a pipe is kept. Beyond two other hosts, an input is copied only while the copies come to no more.
+// So much of a pipe is kept.
 constexpr size_t kMostInputCopied = 64 * kMiB;
 // A larger file would take the ranks' memory. It is read again in place, if it has not changed.
 constexpr size_t kMostInputSealed = 1024 * kMiB;
@@ -105,8 +105,7 @@ constexpr size_t kMostInputSealed = 1024 * kMiB;
 constexpr size_t kFirstInputPiece = 256 * kKiB;
 constexpr size_t kLongestInputPiece = 4 * kMiB;
 constexpr Duration kQuickInputPiece = 100ms;
-// Between questions for an input that has not come, and how long rank 0 waits for launchers that do not answer.
+// Between questions for an input that has not come.
 constexpr Duration kInputQuestionInterval = 1s;
-constexpr Duration kInputTimeout = 5s;
 
 }  // namespace halyard::launcher

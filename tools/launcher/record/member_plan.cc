@@ -1,5 +1,6 @@
 #include "launcher/record/member_plan.h"
 
+#include "launcher/record/input_holders.h"
 #include "launcher/record/layout.h"
 #include "launcher/record/room.h"
 
@@ -28,7 +29,7 @@ bool is_needed(const Situation& situation, Token host) {
   for (const auto& [id, world] : record.worlds)
     if (std::ranges::count(world.stragglers, host, &Straggler::host) > 0 && !has_cleared(situation, host, id))
       return true;
-  return record.is_placed(host) || store_needs(record, host);
+  return record.is_placed(host) || store_needs(record, host) || input_needs(record, host);
 }
 
 // No world misses such a host, so it stays a member.
@@ -95,11 +96,12 @@ Entry plan_members(const Situation& situation) {
       continue;
     Member member = known ? *known : Member{.applicant = seen.applicant};
     if (seen.report.notice) member.leaving = Member::Leaving::kNotice;
+    member.has_input = seen.report.has_input;
     member.proven |= member.index != kNoHost && std::ranges::any_of(seen.report.worlds, &WorldReport::watched);
     member.shunned |= seen.report.is_slow && member.index != kNoHost && record.restarts > 0 && entry.empty() &&
                       situation.has_free_spare();
     if (!known || member.leaving != known->leaving || member.proven != known->proven ||
-        member.shunned != known->shunned)
+        member.has_input != known->has_input || member.shunned != known->shunned)
       entry.push_back(SetMember{member});
   }
   return entry;

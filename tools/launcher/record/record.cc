@@ -62,6 +62,8 @@ Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, con
     record.members[founder.contact.token] = {.applicant = founder, .index = index, .proven = true};
     world.placement.push_back({founder.contact.token, index, block_of(index, ranks, record.hosts)});
   }
+  record.input_host = founders.front().contact.token;
+  record.input = founders.front().input;
   record.tasks = tasks;
   if (record.has_tasks()) record.worlds.clear();
   // Evenly spread, since adjacent hosts tend to fail together.

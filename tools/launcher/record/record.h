@@ -19,11 +19,12 @@ struct Member {
   Applicant applicant;
   HostIndex index = kNoHost;  // a spare has none
   Leaving leaving = Leaving::kNo;
-  bool shunned = false;  // it is slow, or incarnations keep failing there, so it gets ranks only if no other host can
-  bool proven = false;   // it founded the job, or its ranks have come through halyard_init
-  uint32_t blames = 0;   // the cuts and failed starts in a row that it has had a part in, or the failed tasks
-  bool silent = false;   // with tasks: it is given no shards, while its own tasks may only be behind a full link
-  HALYARD_FIELDS(applicant, index, leaving, shunned, proven, blames, silent)
+  bool shunned = false;    // it is slow, or incarnations keep failing there, so it gets ranks only if no other host can
+  bool proven = false;     // it founded the job, or its ranks have come through halyard_init
+  uint32_t blames = 0;     // the cuts and failed starts in a row that it has had a part in, or the failed tasks
+  bool silent = false;     // with tasks: it is given no shards, while its own tasks may only be behind a full link
+  bool has_input = false;  // a whole copy of rank 0's
+  HALYARD_FIELDS(applicant, index, has_input, leaving, shunned, proven, blames, silent)
 
   Token token() const { return applicant.contact.token; }
   bool stays() const { return leaving == Leaving::kNo; }
@@ -95,6 +96,8 @@ struct Record {
   HostIndex hosts = 0;
   uint32_t restarts = 0;           // the most that any founder allows
   std::vector<uint64_t> commands;  // for each index, its founder's Applicant::command
+  Token input_host = kNoToken;     // host 0's founder, whose standard input is rank 0's
+  InputKind input = InputKind::kStream;
   std::map<Token, Member> members;
   std::vector<Token> keepers;  // a majority of these decides the next version
   std::map<WorldId, World> worlds;
@@ -104,8 +107,8 @@ struct Record {
   Catalog catalog;
   std::string flaw;             // the first HostReport::flaw, which outlives its host
   std::optional<Cause> ending;  // with the status of every launcher; no version follows it
-  HALYARD_FIELDS(job, version, ranks, hosts, restarts, commands, members, keepers, worlds, departures, refusals, tasks,
-                 catalog, flaw, ending)
+  HALYARD_FIELDS(job, version, ranks, hosts, restarts, commands, input_host, input, members, keepers, worlds,
+                 departures, refusals, tasks, catalog, flaw, ending)
 
   bool has_tasks() const { return tasks.count > 0; }
   // The job goes on after a failure, by a restart or with its other tasks.

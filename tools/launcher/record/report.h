@@ -69,10 +69,11 @@ struct HostReport {
   std::optional<Cause> ending;  // the whole job is to end, as after Ctrl-C
   std::string flaw;             // why the job cannot succeed, though it may as well finish
   std::string objection;        // why a restart would fail, so that none is to be made by choice
+  bool has_input = false;       // as in Member
   TaskSet done_earlier;         // what its disk knows of tasks that the record has yet to begin
   StoreReport store;
-  HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, drains, ending, flaw, objection, done_earlier,
-                 store)
+  HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, drains, ending, flaw, objection, has_input,
+                 done_earlier, store)
 
   const WorldReport* of(WorldId world) const {
     const auto found = std::ranges::find(worlds, world, &WorldReport::world);
