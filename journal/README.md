@@ -134,6 +134,7 @@ describe the old one, which commit d20d084 has.
 | [launcher-waits](launcher-waits.md) | Where does the launcher wait, and what ends each wait? |
 | [spares](spares.md) | How do the launchers agree on which spare takes a lost host's index? |
 | [exits-and-restarts](exits-and-restarts.md) | Which exits are failures, and which use a restart? |
+| [what-a-rank-has-started](what-a-rank-has-started.md) | How does a kill reach a program in another process group? |
 | [abort](abort.md) | How does an abort stay ahead of its caller's exit? |
 | [ipv6](ipv6.md) | How do IPv6 addresses fit into an endpoint, and why does a job use one version? |
 | [proving-the-secret](proving-the-secret.md) | Why is a connection proven, and not encrypted? |

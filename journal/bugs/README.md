@@ -7,6 +7,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
+- [Wrapped ranks outlive a launcher that is killed with its guard](killed-guard.md)
+- [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [A group on a host that loses the majority is killed with no error](cut-off-group-is-not-told.md)
 - [Fixes that are written, but have not been through the whole suite](fixes-that-await-testing.md)
 - [Bugs of relays, rejoining and the tools that have had no attempt](open-in-the-core-and-the-tools.md)
@@ -372,6 +374,16 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Two wrong reports about drains](tools-on-drains.md)
 - [A restore renamed a torn copy over the file that it had read](torn-copy-replaces-a-file.md)
 - [Every rank ran twice](two-jobs-in-place-of-one.md)
+- [A wrapper hid a failure after finalize](failure-after-finalize-in-a-wrapper.md)
+- [A program in another process group outlived its rank](ranks-in-other-process-groups.md)
+- [In a new namespace each rank was a job of one](jobs-of-one-in-a-namespace.md)
+- [Ranks ran beside the next incarnation](ranks-outlive-the-lease.md)
+- [A rank that was stopped after finalize held the job](stopped-after-finalize.md)
+- [Aborts that ran on, ended too much, or were lost](aborts-that-were-misjudged.md)
+- [Rank 0 got another input, or none, after a restart](another-input-after-a-restart.md)
+- [Status 0, though output was missing](output-that-was-not-delivered.md)
+- [A firewall's refusal was taken for an exit](refused-calls.md)
+- [The rendezvous took a rank's port](rendezvous-takes-a-ranks-port.md)
 - [A takeover during start-up gave the launchers two tables, and the job hung](two-tables-at-the-start.md)
 - [A host that did not list its files was taken to have none](unanswered-listing.md)
 - [A relay could make a hub buffer 256 MiB](unproved-length.md)

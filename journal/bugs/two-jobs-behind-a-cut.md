@@ -2,7 +2,7 @@
 
 **Found by:** not recorded.
 
-**A stated limit.** A machine rejoins with `--spare`, which never founds a job. Machines that are all given `--host-index` still do if they have lost their disks, the cut outlasts `HALYARD_REJOIN_TIMEOUT`, or the spares that they knew seem to have ended. No design can do more.
+**A stated limit.** A machine rejoins with `--spare`, which never founds a job. Machines that are all given `--host-index` still do if they have lost their disks, or the cut outlasts `HALYARD_REJOIN_TIMEOUT`. No design can do more.
 
 **How it showed.** It is what was left of [two jobs in place of one](two-jobs-in-place-of-one.md). A job had moved to spares, and a launcher was started for every index, with the same command, secret and rendezvous,
 on machines that could not reach those spares. They began a job of their own.
@@ -10,10 +10,10 @@ on machines that could not reach those spares. They began a job of their own.
 **Cause.** A new launcher knew nothing of the one before it, so the silence of the spares looked like a first start.
 
 **Fix.** While spares have most of the votes, each launcher with an index of its own keeps a note of their hubs on its disk. The note follows the placement, so a host that crashes has one too. A new launcher that finds it
-calls those hubs, and its `Join` keeps the rendezvous from beginning a job. It lets go when half of the votes are on machines that refuse the call, and so have no such launcher. If the cut heals first, the
+calls those hubs, and its `Join` keeps the rendezvous from beginning a job. It lets go after that timeout, since [a refused call proves nothing](refused-calls.md). If the cut heals first, the
 running job calls the rendezvous, and they all become its spares. The other hosts' start-up timeout does not run meanwhile. A job that stays on its first hosts writes nothing.
 
-It had been argued that notes would stop every requeue after the spares have gone. But a machine that is up says so at once, a launcher that sees the job end removes its note, and the wait has a limit.
+It had been argued that notes would stop every requeue after the spares have gone. But a launcher that sees the job end removes its note, and the wait has a limit.
 
 If a second job does begin, the first calls its hub when the cut heals, which ends it with status 1. That used to wait for most of the first job's *hosts*, which a job that had shrunk onto a few could never show.
 It now counts their ranks. A checkpoint directory's lock keeps the two apart until then.
@@ -24,8 +24,6 @@ It now counts their ranks. A checkpoint directory's lock keeps the two apart unt
 |---|---|
 | It is a first start | Their disks are new, or lost the note to a power cut or a cleaning of `/var/tmp`, or their working directory is another |
 | The spares have been switched off for good, and the job is being resumed | The cut is longer than they wait. A longer `HALYARD_REJOIN_TIMEOUT` covers a longer cut. |
-| The noted spares' launchers have ended with the job | Those have been replaced in their turn, after the last of the first hosts had gone |
-| The same | The cut is a firewall that rejects calls, just as a machine with no launcher does |
 
 **Test.** `spares.Notes`, `spares.NotesOfCrashedHosts` and `JobNotes.*`. `spares.Healing` and `HubTest.OrIfOneCallsThatHasMostOfThatJobsRanksAsGuests` show the ending. `spares.Rejoining` has the same fault with `--spare`.
 

@@ -21,7 +21,7 @@ started under `halyard run`, with no `mpirun` between. That was tested with vers
 - *A launcher that sets nothing that Halyard knows.* `./program & ./program & wait` is such a launcher, and it is also how two jobs of one are rightly run side by side. The processes, their
   environments and their ancestors are the same, so whatever refuses the first refuses the second.
 - *Another launcher, with a wrapper that clears the environment.* `mpirun -n 2 env -i ./program` is likewise the way to run a farm of independent tasks, since with the environment they would be one job.
-- *A wrapper that also becomes another user, other than root, or enters another namespace of process ids.* The process has no secret, no descriptor, and no right to the launcher or no sight of it.
+- *A wrapper that also becomes another user, other than root, or enters another namespace of process ids and [replaces both output streams](jobs-of-one-in-a-namespace.md).* The process has no secret, no descriptor, and no right to the launcher or no sight of it.
   To the launcher it is a stranger, whose word must not fail a job.
 
 A program can check `halyard_size`.
