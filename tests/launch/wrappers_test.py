@@ -108,6 +108,21 @@ class StoppedLauncher(EndingsTest):
         self.stop_host_0("late")
 
 
+class StoppedRank(EndingsTest):
+    def is_replaced(self, before: str, after: str, **settings: str) -> None:
+        ask = 'ask() { echo "cmd=$1" >&$PMI_FD && read -r <&$PMI_FD; }'
+        script = f"{ask}; {before}; {MEMBER}; mkdir {self.stop_file} && kill -STOP $$; {after}"
+        job = self.run_job(1, "bash", "-c", script, options=RESTARTS, **settings)
+        self.assertEqual(job.wait(60), 0, job)
+        self.assertRegex(job.err, "rank 0 was paused for too long.*; restarting")
+
+    def test_after_finalize_it_has_the_start_up_timeout(self) -> None:
+        self.is_replaced("true", "true", STARTUP_TIMEOUT="5s")
+
+    def test_but_not_where_mpi_may_be_waiting_for_it(self) -> None:
+        self.is_replaced('ask "init pmi_version=1"', "ask finalize", STARTUP_TIMEOUT="1000s")
+
+
 class Aborts(EndingsTest):
     def test_one_that_follows_a_failure_does_not_end_the_job(self) -> None:
         program = inside('"$@"; status=$?; sleep 0.4; exit $status', FINISHER, "abort", self.stop_file)

@@ -61,6 +61,8 @@ int Launcher::run() {
   for (;;) {
     const Time next = node_ ? keep_record() : kNever;
     if (tether_) tether_->update();
+    if (output_.events().take_first_loss())
+      output_.say("warning: the event log has lost some lines, which could not be written");
     if (output_.error() == EPIPE) shutdown_.on_reader_left(own_record());
     if (std::optional<Cause> outcome = shutdown_.outcome(is_member_ ? node_ : nullptr,
                                                          store_.is_writing() || (clerk_ && clerk_->is_writing())))

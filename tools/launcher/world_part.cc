@@ -256,7 +256,10 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
   switch (report.kind) {
     case Report::Kind::kStarting:
     case Report::Kind::kFinalized:
-      if (run_->start.can_restart) process.time_stops_until_joined(longest_stop(process, host_.settings));
+      // Without MPI, one that has finalized holds up only the job's end.
+      process.excuse_stops_after_finalize(ranks_.use_mpi() ? 0s : host_.settings.startup_timeout);
+      if (run_->start.can_restart)
+        process.time_stops_until_joined(process.longest_stop(host_.settings.failure_timeout));
       return;
     case Report::Kind::kEndpoint:
       return on_endpoint(process, attachment);

@@ -245,6 +245,9 @@ class Front {
     const std::string reason = call.finished               ? call.finished->text
                                : !call.why_dropped.empty() ? call.why_dropped
                                                            : "the command that calls it " + describe_exit(wait_status);
+    // An abort with status 0 waits for no receipt.
+    if (call.stage == kMember && !call.finished && outcome_ && outcome_->exit_status == 0 && !outcome_->text.empty())
+      outcome_ = {.text = fmt::format("{}, but some output of {} may be missing", outcome_->text, name)};
     if (call.stage == kMember && !call.finished && !has_hung_up_)
       return output_.say(fmt::format("lost {}, and any output that was on its way: {}", name, reason));
     if (is_ending()) return;

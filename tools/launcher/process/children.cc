@@ -38,7 +38,7 @@ void Children::reap() {
     if (child == unreaped_.end() || is_frozen) continue;
     RankProcess& process = *child->second;
     if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
-      process.time_stop(WIFSTOPPED(status) ? longest_stop(process, settings_) : 0s);
+      process.time_stop(WIFSTOPPED(status) ? process.longest_stop(settings_.failure_timeout) : 0s);
     } else {
       unreaped_.erase(child);
       if (lone_ranks_.take(pid)) process.note_started_alone();

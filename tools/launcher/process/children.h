@@ -11,12 +11,6 @@
 
 namespace halyard::launcher {
 
-// For which a rank may stay stopped, or zero for no limit. One that has finalized holds up only the job's end.
-inline Duration longest_stop(const RankProcess& process, const Settings& settings) {
-  return settings.failure_timeout +
-         (process.member_has_finalized() && settings.failure_timeout != 0s ? settings.startup_timeout : 0s);
-}
-
 class Children {
  public:
   // It forks, so it is to be made before there is any thread.

@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <tuple>
-
 #include "base/time.h"
 #include "launcher/core/descriptors.h"
 
@@ -39,7 +37,10 @@ EventLog::~EventLog() {
 
 void EventLog::append(std::string_view event) {
   const std::lock_guard lock(mutex_);
-  if (unwritten_.size() == kMostUnwrittenLines) unwritten_.pop_front();
+  if (unwritten_.size() == kMostUnwrittenLines) {
+    unwritten_.pop_front();
+    has_lost_ = true;
+  }
   unwritten_.push_back(fmt::format("{:.3f} {}\n", unix_now(), event));
   changed_.notify_one();
 }
@@ -53,7 +54,7 @@ void EventLog::write_lines() {
     const std::string line = std::move(unwritten_.front());
     unwritten_.pop_front();
     lock.unlock();
-    std::ignore = write(file_.get(), line.data(), line.size());
+    if (write(file_.get(), line.data(), line.size()) != std::ssize(line)) has_lost_ = true;
     lock.lock();
   }
 }

@@ -5,6 +5,7 @@
 
 #include <fmt/core.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -26,6 +27,9 @@ class EventLog {
     if (file_) append(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
+  // True once, after the first line that was lost.
+  bool take_first_loss() { return has_lost_ && !std::exchange(has_told_of_loss_, true); }
+
  private:
   void append(std::string_view event);
   void write_lines();
@@ -35,6 +39,8 @@ class EventLog {
   std::condition_variable changed_;
   std::deque<std::string> unwritten_;
   bool closing_ = false;
+  std::atomic<bool> has_lost_ = false;
+  bool has_told_of_loss_ = false;
   std::jthread writer_;
 };
 

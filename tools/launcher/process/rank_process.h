@@ -80,6 +80,11 @@ class RankProcess {
   void expect_sigterm() { expects_sigterm_ = true; }
   // The child has been stopped, and may stay so for `limit`. With zero there is no limit, or it has been continued.
   void time_stop(Duration limit);
+  // Once its member has finalized, it may stay stopped for so much longer.
+  void excuse_stops_after_finalize(Duration more) { stop_excused_ = more; }
+  Duration longest_stop(Duration usual) const {
+    return usual != 0s && member_has_finalized() ? usual + stop_excused_ : usual;
+  }
   // The kernel tells only a wrapper of its member's stops, so they are polled for, until a failure detector takes over.
   void time_stops_until_joined(Duration limit);
   bool is_stopped() const;
@@ -148,6 +153,7 @@ class RankProcess {
   Timer stop_poller_{loop_};
   Timer wrapper_deadline_{loop_};
   Time deadline_ = kNever;
+  Duration stop_excused_{};
   bool killed_ = false;
   bool expects_sigterm_ = false;
   bool was_asked_to_end_ = false;

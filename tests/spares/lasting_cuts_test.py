@@ -1,0 +1,44 @@
+"""What launchers make of cuts that their ranks' detector does not settle."""
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from cluster import Cluster
+from harness import Network, enter_private_namespaces, test_program, until
+
+
+class Cuts(unittest.TestCase):
+    def stepping(self, **settings: str) -> Cluster:
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        job = self.enterContext(Cluster(network, folder, hosts=3, ranks=3, GRACE="0", **settings))
+        job.program = [test_program("launch_member"), "steps", job.stop_file]
+        job.start_all().await_matches("is stepping", 3)
+        return job
+
+
+class RejectingCut(Cuts):
+    def test_it_is_waited_out_as_one_that_drops_packets_is(self) -> None:
+        job = self.stepping()
+        for machine in network:
+            machine.add_firewall()
+            machine.filter("tcp flags & rst == 0 reject with tcp reset", "ip protocol udp drop")
+        time.sleep(10)
+        for machine in network:
+            machine.filter()
+        job.stop_file.touch()
+        job.await_exit(120)
+
+
+class CutWithNoFailureTimeout(Cuts):
+    def test_the_rank_that_is_cut_off_ends_with_its_hosts_lease(self) -> None:
+        job = self.stepping(FAILURE_TIMEOUT="off", REJOIN_TIMEOUT="4s")
+        network.isolate(network[2:])
+        until(lambda: not job.launchers[2].pids_of(2) or "incarnation 1" in job.output(), "the rank's end, or a restart")
+        self.assertEqual(job.launchers[2].pids_of(2), [], job)
+
+
+if __name__ == "__main__":
+    enter_private_namespaces()
+    network = Network(3)
+    unittest.main()
