@@ -383,6 +383,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Rank 0 got another input, or none, after a restart](another-input-after-a-restart.md)
 - [Status 0, though output was missing](output-that-was-not-delivered.md)
 - [A firewall's refusal was taken for an exit](refused-calls.md)
+- [A returning spare never asked the rendezvous](returning-spare.md)
 - [The rendezvous took a rank's port](rendezvous-takes-a-ranks-port.md)
 - [A takeover during start-up gave the launchers two tables, and the job hung](two-tables-at-the-start.md)
 - [A host that did not list its files was taken to have none](unanswered-listing.md)

@@ -9,7 +9,7 @@ namespace_tests(spares spares_test.py Seismic Takeover YieldingToSpare Returning
                 SlowHostsBehindARelay SlowHostsSwitchedOff MixedCommands)
 set_tests_properties(spares.Seismic PROPERTIES LABELS unsanitized)  # the solver is too slow there
 
-namespace_tests(spares lasting_cuts_test.py RejectingCut CutWithNoFailureTimeout)
+namespace_tests(spares lasting_cuts_test.py RejectingCut CutWithNoFailureTimeout ReturningSpare)
 namespace_tests(spares second_job_test.py Notes NotesOfCrashedHosts Healing Rejoining)
 
 namespace_tests(moves moves_test.py GuestsGoHome SlowGroups Notices NoticesOfTheLastHosts NoticeAfterFinalize UnfitSpares

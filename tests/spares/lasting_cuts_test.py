@@ -33,12 +33,27 @@ class RejectingCut(Cuts):
 class CutWithNoFailureTimeout(Cuts):
     def test_the_rank_that_is_cut_off_ends_with_its_hosts_lease(self) -> None:
         job = self.stepping(FAILURE_TIMEOUT="off", REJOIN_TIMEOUT="4s")
-        network.isolate(network[2:])
+        network.isolate(network[2:3])
         until(lambda: not job.launchers[2].pids_of(2) or "incarnation 1" in job.output(), "the rank's end, or a restart")
         self.assertEqual(job.launchers[2].pids_of(2), [], job)
 
 
+class ReturningSpare(Cuts):
+    def test_it_finds_the_job_though_every_launcher_that_it_knew_has_gone(self) -> None:
+        job = self.stepping()
+        job.start_spare(3).wait_for("waits as a spare")
+        network.isolate(network[3:])
+        job.launchers[3].wait_for("is cut off")
+        for machine in 2, 1, 0:
+            job.launchers[machine].process.terminate()
+            job.launchers[machine].wait()
+            job.start_spare(machine).wait_for("is stepping")
+        network.heal()
+        job.launchers[1].process.terminate()
+        until(lambda: "is stepping" in job.launchers[3].out, lambda: f"the spare to take a rank: {job}", 60)
+
+
 if __name__ == "__main__":
     enter_private_namespaces()
-    network = Network(3)
+    network = Network(4)
     unittest.main()

@@ -154,6 +154,9 @@ record::HostReport Launcher::follow_record() {
   if (const auto reason = latecomer_ ? latecomer_->reason_to_leave() : std::nullopt) shutdown_.leave(*reason);
   shutdown_.follow(*node_);
   rendezvous_.set_cut_off(shutdown_.is_cut_off());
+  if (const Token shown = shutdown_.is_cut_off() ? rendezvous_.member_to_try() : kNoToken;
+      shown != kNoToken && !record->member(shown))
+    node_->handle(shown, encoding::encode(record::Envelope{0, record::Redirect{shown}}), now());
   const Circumstances circumstances{node_->lease_end(), now() < node_->lease_end(),
                                     now() - record::kWatchedBeyondLease >= node_->lease_end(),
                                     input_copies_.update(*record), shutdown_.stop()};

@@ -261,7 +261,8 @@ std::vector<Delivery> Hub::poll() {
            (!each.join.membership && each.running != news);
   });
   send_where(running, [&](Caller& each) {
-    return !each.join.membership && !is_founder(each) && std::exchange(each.running, news) != news;
+    const bool is_looking = each.join.membership ? each.join.membership->cut_off : !is_founder(each);
+    return is_looking && std::exchange(each.running, news) != news;
   });
   send_where(roster_, [&](Caller& each) {
     return each.wants_index() && is_founder(each) && std::exchange(each.roster, founded_) != founded_;

@@ -61,19 +61,32 @@ class Rendezvous::State final : HubClient::Owner {
     };
     membership.has_moved = 2 * std::ranges::count_if(keepers, is_successor) > std::ssize(keepers);
     if (note_ && !membership.cut_off) note_->follow(membership);
+    call_hubs(membership);
+  }
 
+  void call_hubs(const Membership& membership) {
     using enum HubClient::Effort;
     const ptrdiff_t place =
         std::ranges::find(membership.keepers, token(), &Contact::token) - membership.keepers.begin();
-    const bool is_keeper = place < std::ssize(keepers);
+    const bool is_keeper = place < std::ssize(membership.keepers);
     is_eager_ = is_keeper && place < kEagerKeepers;
     tell_hubs();
     for (HubClient& client : clients_)
-      client.set_effort(is_eager_ ? kEager : (is_keeper || client.serves() ? kSteady : kNone));
+      client.set_effort(is_eager_ ? kEager : (is_keeper || membership.cut_off || client.serves() ? kSteady : kNone));
   }
 
   void set_cut_off(bool cut_off) {
-    if (join_.membership && std::exchange(join_.membership->cut_off, cut_off) != cut_off) tell_hubs();
+    if (!is_over_ && join_.membership && std::exchange(join_.membership->cut_off, cut_off) != cut_off)
+      call_hubs(*join_.membership);
+  }
+
+  Token member_to_try() {
+    const Running* shown = running();
+    if (!shown || shown->job != job_ || shown->members.empty() || now() < next_try_) return kNoToken;
+    next_try_ = now() + kMeetingGap;
+    const Contact& member = shown->members[tries_++ % shown->members.size()];
+    mesh_.learn(member);
+    return member.token;
   }
 
   void announce_failure(int exit_status, const std::string& text) {
@@ -316,6 +329,8 @@ class Rendezvous::State final : HubClient::Owner {
   JobId job_ = 0;  // the latest that it has met
   std::set<Token> founders_;
   std::vector<Token> members_shown_;
+  size_t tries_ = 0;
+  Time next_try_{};
   bool is_eager_ = false;
   bool is_superseded_ = false;
   bool is_over_ = false;
@@ -337,6 +352,8 @@ Rendezvous::~Rendezvous() = default;
 void Rendezvous::follow(std::span<const Applicant> keepers) { state_->follow(keepers); }
 
 void Rendezvous::set_cut_off(bool cut_off) { state_->set_cut_off(cut_off); }
+
+Token Rendezvous::member_to_try() { return state_->member_to_try(); }
 
 void Rendezvous::announce_failure(int exit_status, const std::string& text) {
   state_->announce_failure(exit_status, text);

@@ -58,6 +58,8 @@ class Rendezvous {
   // It has been out of touch with a majority for some seconds. It may be all that is left of its job, so it sends no
   // newcomer there, and keeps no new job from being founded.
   void set_cut_off(bool cut_off);
+  // Meanwhile all the members that it knew may have been replaced. Now and then this gives one that a hub has shown.
+  Token member_to_try();
   // Before `on_met`: makes the launchers that are waiting with this one fail too. A spare fails nobody.
   void announce_failure(int exit_status, const std::string& text);
   // The record has an ending. Frees the ports for the next job at once, and stops calling. Nothing is heard after it.
