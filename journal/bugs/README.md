@@ -10,7 +10,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Wrapped ranks outlive a launcher that is killed with its guard](killed-guard.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [A group on a host that loses the majority is killed with no error](cut-off-group-is-not-told.md)
-- [Fixes that are written, but have not been through the whole suite](fixes-that-await-testing.md)
 - [Bugs of relays, rejoining and the tools that have had no attempt](open-in-the-core-and-the-tools.md)
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A library that gets no processor time is waited for](starved-library.md)
