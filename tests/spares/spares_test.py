@@ -380,12 +380,14 @@ class LongCuts(ClusterTest):
         self.assertCountEqual(self.takers_of(1) + self.takers_of(2) + self.takers_of(4), [0, 3, idle])
         job.finish()
 
-    def test_a_host_that_is_cut_off_exits_once_it_finds_the_job_gone_or_has_waited_too_long(self):
+    def test_a_host_that_is_cut_off_exits_at_its_rejoin_timeout_whether_its_calls_are_refused_or_lost(self):
         job = self.cluster(running=False, STARTUP_TIMEOUT="8s", GRACE="0")
         job.environment["HALYARD_REJOIN_TIMEOUT"] = "15s"
         job.start_host(4)
+        job.environment["HALYARD_REJOIN_TIMEOUT"] = "25s"
+        job.start_host(3)
         del job.environment["HALYARD_REJOIN_TIMEOUT"]
-        for machine in range(4):
+        for machine in range(3):
             job.start_host(machine)
         for machine in 5, 6:
             job.start_spare(machine)
@@ -398,6 +400,8 @@ class LongCuts(ClusterTest):
         job.finish()
         network[3].plug(True)
         self.assertEqual([returning.wait(), impatient.wait()], [1, 1], job)
+        self.assertIn("for 25s (HALYARD_REJOIN_TIMEOUT)", returning.out)
+        self.assertIn("for 15s (HALYARD_REJOIN_TIMEOUT)", impatient.out)
 
 
 class Guests(ClusterTest):

@@ -64,8 +64,8 @@ int Launcher::run() {
     if (output_.events().take_first_loss())
       output_.say("warning: the event log has lost some lines, which could not be written");
     if (output_.error() == EPIPE) shutdown_.on_reader_left(own_record());
-    if (std::optional<Cause> outcome = shutdown_.outcome(is_member_ ? node_ : nullptr,
-                                                         store_.is_writing() || (clerk_ && clerk_->is_writing())))
+    if (std::optional<Cause> outcome =
+            shutdown_.outcome(is_member_ ? node_ : nullptr, store_.is_writing() || (clerk_ && clerk_->is_writing())))
       return finish(std::move(*outcome));
     children_.tree().forget();
     loop_.run_once(std::min(next, now() + kDeadlineCheck));
