@@ -401,3 +401,4 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A job resumed from an old step, though both of its machines had a note](note-beside-an-unmarked-file.md)
 - [A launcher that was built with ThreadSanitizer stopped hearing signals, and never exited](deaf-launcher-under-thread-sanitizer.md)
 - [A host that came back just as the job ended missed the end, and failed a minute later](late-spare-misses-the-end.md)
+- [Local files were moved, removed or left unrepaired before any rank had accepted them](files-before-acceptance.md)

@@ -23,14 +23,16 @@ std::string digest_in_hex(std::string_view text) {
   return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
 }
 
-// A writer holds a lock on its unfinished file. Another machine's lock may not show, so its file must also lie idle.
-void remove_abandoned_files(const std::filesystem::path& folder, const std::string& prefix,
-                            const std::string& machine) {
+// A writer holds a lock on its unfinished file. Another machine's lock may not show, so its file must also lie idle, or
+// be in the way.
+void remove_abandoned_files(const std::filesystem::path& folder, const std::string& prefix, const std::string& machine,
+                            bool lacks_room) {
   std::error_code unlisted;
   for (const auto& entry : std::filesystem::directory_iterator(folder, unlisted)) {
     if (!entry.path().filename().native().starts_with(prefix)) continue;
     const bool is_own = entry.path().filename().native().starts_with(prefix + machine);
-    if (!is_own && entry.last_write_time(unlisted) > std::chrono::file_clock::now() - kSurelyIdle) continue;
+    if (!is_own && !lacks_room && entry.last_write_time(unlisted) > std::chrono::file_clock::now() - kSurelyIdle)
+      continue;
     const int file = open(entry.path().c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
     if (file < 0) continue;
     if (flock(file, LOCK_EX | LOCK_NB) == 0) unlink(entry.path().c_str());
@@ -52,7 +54,7 @@ NewFile::NewFile(const std::filesystem::path& path, size_t bytes) : NewFile(path
   uname(&system);
   const std::string prefix = fmt::format(".halyard-{}-", digest_in_hex(target_.filename().native()));
   const std::string machine = digest_in_hex(system.nodename);
-  remove_abandoned_files(target_.parent_path(), prefix, machine);
+  remove_abandoned_files(target_.parent_path(), prefix, machine, false);
   do {  // another writer may take it for abandoned before it is locked
     if (file_ >= 0) close(file_);
     unfinished_ = target_.parent_path() / fmt::format("{}{}-{:08x}.new", prefix, machine, std::random_device()());
@@ -61,7 +63,13 @@ NewFile::NewFile(const std::filesystem::path& path, size_t bytes) : NewFile(path
   } while (flock(file_, LOCK_EX) == 0 && !exists(unfinished_));
 
   if (replaces) take_permissions(old);
-  if (const int reason = bytes == 0 ? 0 : posix_fallocate(file_, 0, static_cast<off_t>(bytes))) fail_to_write(reason);
+  const auto take_room = [&] { return bytes == 0 ? 0 : posix_fallocate(file_, 0, static_cast<off_t>(bytes)); };
+  int reason = take_room();
+  if (reason == ENOSPC || reason == EDQUOT) {
+    remove_abandoned_files(target_.parent_path(), prefix, machine, true);
+    reason = take_room();
+  }
+  if (reason != 0) fail_to_write(reason);
 }
 
 NewFile::~NewFile() {

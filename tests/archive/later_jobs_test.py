@@ -87,8 +87,20 @@ class Backups(Test):
         result = halyard("checkpoint", "verify", self.folder / "b")
         self.assertEqual((result.returncode, "lacks 1 of this disk's files" in result.stdout), (1, True), result)
 
+    def test_and_one_that_was_cut_short_before_any_receipt(self) -> None:
+        self.leave_unfinished("a")
+        for path in set(self.folder.glob("a/*/*-step-*")) - set(self.folder.glob("a/*/*.rank-0.part")):
+            path.unlink()
+        self.assertEqual(halyard("checkpoint", "verify", self.folder / "a").returncode, 1)
+
 
 class Strangers(Test):
+    def test_a_scripts_second_program_is_not_taken_for_its_first_under_a_new_name(self) -> None:
+        shutil.copy(self.folder / "nested", self.folder / "second")
+        (self.folder / "both").write_text("nested && second\n")
+        self.run_job("a", command=f"sh {self.folder}/both", success=False, STOP="1")
+        self.assertEqual(self.run_job("a", command=f"sh {self.folder}/both").count(result_of(0)), 2)
+
     def test_a_renamed_program_is_refused_and_an_unrelated_one_starts_afresh(self) -> None:
         self.leave_unfinished("a")
         shutil.copy(self.folder / "nested", self.folder / "renamed")

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/inotify.h>
+#include <sys/mount.h>
 
 #include <fstream>
 
@@ -59,6 +60,17 @@ TEST_F(NewFileTest, LeavesAnotherMachinesFileUntilItHasLainIdle) {
   fs::last_write_time(other, fs::last_write_time(other) - std::chrono::hours(1));
   NewFile(path, 1).commit();
   EXPECT_EQ(names(), std::vector{path});
+}
+
+TEST_F(NewFileTest, RemovesAnotherMachinesFileThatIsInTheWay) {
+  if (mount("none", folder.c_str(), "tmpfs", 0, "size=1m") != 0) GTEST_SKIP() << "it needs a small file system";
+  constexpr size_t kBytes = 600'000;
+  std::string other = (NewFile(path, 1), names().at(0));
+  other[other.rfind('-') - 1] = 'z';
+  std::ofstream(other) << std::string(kBytes, 'x');
+  EXPECT_NO_THROW(NewFile(path, kBytes).commit());
+  EXPECT_EQ(names(), std::vector{path});
+  umount2(folder.c_str(), MNT_DETACH);
 }
 
 TEST_F(NewFileTest, OpensItsFolderToSyncItOnceItHasItsName) {

@@ -19,6 +19,7 @@ struct Share {
   std::set<std::pair<Rank, store::Shard>> files;
   std::optional<launcher::record::Receipt> receipt;  // the latest
 
+  bool was_saved() const { return receipt || parts.size() == checkpoint.members; }
   // A receipt of format 3 lists no files, but an only holder has every part.
   size_t files_missing() const {
     if (!receipt || receipt->role == launcher::record::Receipt::Role::kNone) return 0;
@@ -93,12 +94,19 @@ std::optional<archive::Layout> read_stored_part(const std::filesystem::path& pat
 std::vector<SavedParts> saved_in_stores(const std::filesystem::path& directory) {
   StoreFiles found;
   add_store_folder(directory, true, Depth::kLabels, found);
-  std::vector<SavedParts> all;
+  std::multimap<launcher::record::Progress, Share, std::greater<>> furthest_first;
   for (const auto& [id, share] : found.shares) {
+    launcher::record::Progress progress = share.checkpoint.progress();
+    if (!share.checkpoint.command.is_known()) progress.distance = 0;  // format 3's steps may have counted down
+    furthest_first.emplace(progress, share);
+  }
+  std::vector<SavedParts> all;
+  for (const auto& [progress, share] : furthest_first) {
+    const store::CheckpointId& id = share.checkpoint.id;
     const auto read = [parts = share.parts](size_t member, Bytes* state) {
       return member < parts.size() ? read_stored_part(std::next(parts.begin(), member)->second, state) : std::nullopt;
     };
-    if (share.receipt || share.parts.size() == share.checkpoint.members)
+    if (share.was_saved())
       all.push_back(
           {fmt::format("{}-{:016x}", id.world, id.object), share.checkpoint.step, share.checkpoint.members, read});
   }
@@ -116,7 +124,7 @@ void report_stores(const std::filesystem::path& directory, Depth depth, Tally& t
                share.receipt ? "saved" : "no receipt here", id.world, id.object, share.parts.size(),
                share.checkpoint.members, share.files.size() - share.parts.size());
   for (const std::string& fault : found.faults) fmt::print("  {}\n", fault);
-  tally.sound += found.shares.size();
+  tally.sound += std::ranges::count_if(found.shares, [](const auto& each) { return each.second.was_saved(); });
   tally.unusable += found.faults.size();
 }
 

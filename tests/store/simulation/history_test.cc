@@ -268,6 +268,84 @@ TEST_F(History, DrainsInTheSetUpHandOnDescribedWorkWhoseArgumentsHaveChanged) {
   EXPECT_EQ(group.restore(*job).found, Found::kPart);
 }
 
+TEST_F(History, WhatDrainsHaveHandedOnOutlastsAJobThatEndsInItsSetUp) {
+  run(six, {}, {30});
+  start(six, on({6, 7, 8, 9}), "env solver").run_for(2s);
+  for (int host = 0; host < 4; ++host) {
+    job->drain(job->hosts[host]);
+    ASSERT_TRUE(job->run_until([&] { return !job->hosts[host].is_on(); }));
+  }
+  job->hosts[4].report.ending = record::Cause{.kind = record::Cause::Kind::kAbort};
+  job->run_for(5s);
+  EXPECT_EQ(group.restore(start(on({4, 5, 6, 7, 8, 9}))).found, Found::kPart);
+}
+
+TEST_F(History, OtherWorkOfTheSameCommandMovesNothingAndKeepsNoCopy) {
+  run(on({0, 1, 2}), {}, {30});
+  const size_t before = files_of(30);
+  start(on({3, 4, 5, 6, 7, 8}), on({0, 1, 2, 9})).run_for(3s);
+  job->hosts[0].crash();
+  job->run_for(30s);
+  Group other = Group::of_all(6, 100, 2);
+  other.restore(*job);
+  save(other, {1});
+  job->run_for(1s);
+  EXPECT_EQ(files_of(30), before);
+  EXPECT_EQ(group.restore(start(on({0, 1, 2}))).found, Found::kPart);
+}
+
+TEST_F(History, AJobThatWasKilledAfterCopyingLeavesRoomToResume) {
+  run(six, {}, {20, 30});
+  leave_room_for(3.2);
+  group.accepts = false;
+  group.restore(start(on({3, 5, 0, 4, 1, 2})));
+  group.accepts = true;
+  group.restore(start(on({1, 0, 4, 5, 2, 3})));
+  save(group, {50, 60, 70});
+}
+
+TEST_F(History, AnOlderBackupIsUsedIfBothLaterCheckpointsProveDamaged) {
+  run(on({0}), {}, {20});
+  const auto backup = disks[0]->files;
+  run(on({0}), {}, {90, 100});
+  disks[0]->files.insert(backup.begin(), backup.end());
+  damage(90, 1), damage(100, 1);
+  group.accepts = false;
+  start(on({0})).run_for(1s);
+  const Ticket ticket = job->ask(0, 1, {.kind = Group::Kind::kRestore, .members = 6, .object = 1});
+  ASSERT_TRUE(job->run_until([&] { return ticket->has_value(); }));
+  EXPECT_TRUE(ticket->value().part == group.state_of(1, 20));
+}
+
+TEST_F(History, ATaskThatWaitsIsRepairedIfDisksAreMissingFromTheStart) {
+  std::vector<Group> tasks(9, Group(1, {0}, kBlockBytes));
+  start(six, {}, "solver", 10);
+  for (record::WorldId id = 0; id < tasks.size(); ++id) {
+    tasks[id].task = id;
+    tasks[id].restore(*job);
+    save(tasks[id], {50 + id});
+    job->end_task(id, false);
+  }
+  const size_t whole = files_of(58);
+  disks[0]->files.clear(), disks[1]->files.clear();
+  start(on({6, 7, 2, 3, 4, 5}), {}, "solver", 10).run_for(20s);
+  EXPECT_GE(files_of(58), whole);
+}
+
+TEST_F(History, AnInnerLoopStaysIfTheOuterHasTurnedBackSinceItsSave) {
+  run(six, {}, {5, 10});
+  Group inner = Group::of_all(6, kBlockBytes, 109);
+  inner.outer_object = 1;
+  inner.outer_step = 9;
+  inner.restore(*job);
+  save(inner, {500});
+  inner.call(*job, Group::Kind::kForget);
+  job->run_for(1s);
+  EXPECT_GT(files_of(500), 0U);
+  save(group, {8});
+  EXPECT_EQ(files_of(500), 0U);
+}
+
 TEST_F(History, SavesReachTheDisksAgainOnceOneHasRoom) {
   run(six, {}, {20, 30});
   leave_room_for(3.2);

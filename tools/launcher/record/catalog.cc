@@ -177,6 +177,8 @@ struct CatalogEditor {
     note_files(object, saved);
     if (is_repair) return;
 
+    if (const auto& outer = catalog.object(world, saved.checkpoint.outer).saved)
+      object.outer_at_save = outer->checkpoint.id.stamp;
     // An object that has outlived a restart is beyond all that were destroyed before it, unless it is one of them.
     if (!before)
       object.runs_again = was_forgotten(shelf, saved.checkpoint);
@@ -279,6 +281,8 @@ bool is_left_behind(const Shelf& shelf, const Checkpoint& inner, bool is_on_disk
   const std::optional<Saved>& saved = entry_or_empty(shelf.objects, inner.outer).saved;
   if (inner.outer == 0 || !saved || (is_on_disk && !saved->on_disk)) return false;
   const Checkpoint& outer = saved->checkpoint;
+  if (entry_or_empty(shelf.objects, inner.id.object).outer_at_save == outer.id.stamp)
+    return false;  // it may have turned
   const auto sign = [&](uint64_t from) { return static_cast<int64_t>(outer.step - from) <=> 0; };
   return outer.id.stamp.run == shelf.run && outer.step != inner.outer_step &&
          sign(inner.outer_step) == sign(outer.parent_step) &&

@@ -48,7 +48,7 @@ struct FailedSave {
 enum class Claim : uint8_t {
   kNone,      // it has only seen them
   kCopying,   // its ranks have asked for it, so it is spread over this job's holders; the files that were found stay
-  kKeeping,   // the same command saved it, and hosts are going, so it is moved and given new receipts
+  kKeeping,   // it may be this job's work, and disks have gone or are going, so the copies outlast the job
   kAccepted,  // it is this job's work, whose files go as they are overtaken
 };
 
@@ -71,17 +71,18 @@ struct StoredObject {
   std::vector<Stamp> spared;         // this job's own that it has done without; they stay until that is overtaken
   bool runs_again = false;           // an earlier incarnation had destroyed it
   bool is_destroyed = false;         // but its files are for a later job
+  Stamp outer_at_save;               // the latest of the loop around it, when `saved` was committed
 
   // The rest is about what earlier jobs have left.
   Claim claim = Claim::kAccepted;
   std::optional<Asker> asker;        // no rank is answered until the choice has been made for this
   std::string refusal;               // all that was found is another command's
   Progress furthest;                 // of all that was known when the choice was made
-  std::vector<Stamp> leftovers;      // those that their own job would have removed, if it had lived
+  std::vector<Stamp> leftovers;      // saves that their own job never finished
   bool is_of_other_command = false;  // `saved` had other arguments
   bool is_unreadable = false;        // files that may be whole could not be read
-  HALYARD_FIELDS(saved, before, failed, on_disk, reached, passed_over, spared, runs_again, is_destroyed, claim, asker,
-                 refusal, furthest, leftovers, is_of_other_command, is_unreadable)
+  HALYARD_FIELDS(saved, before, failed, on_disk, reached, passed_over, spared, runs_again, is_destroyed, outer_at_save,
+                 claim, asker, refusal, furthest, leftovers, is_of_other_command, is_unreadable)
 
   bool is_accepted() const { return saved && claim == Claim::kAccepted; }
   bool awaits_asker() const { return claim != Claim::kAccepted && !asker; }

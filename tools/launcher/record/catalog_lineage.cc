@@ -150,7 +150,7 @@ StoredObject resume_from(const std::vector<Candidate>& candidates, const Candida
     if (&each > &whole && each.disks && object.on_disk.size() == 1) {
       object.on_disk.push_back(stamp);
       if (!each.sources.empty()) object.before = as_saved(each);
-    } else if (object.before || (has_quorum && !each.disks && each.sources.empty() && !each.has_unreadable_files)) {
+    } else if (has_quorum && !each.disks && each.sources.empty() && !each.has_unreadable_files) {
       object.leftovers.push_back(stamp);
     }
   }

@@ -56,7 +56,8 @@ StoredObject choose_lineage(const Evidence& evidence, bool has_waited) {
     const bool same_command =
         was_launched_alike(lineage) || (evidence.asker && evidence.asker->command == chosen.command.identity());
     const auto is_on_host = [](const Sighting& each) { return each.member->index != kNoHost; };
-    if (!same_command && std::ranges::none_of(lineage, is_on_host)) continue;
+    const bool is_vouched_for = chosen.command.is_described || (evidence.asker && evidence.asker->is_same_work);
+    if (!same_command && !is_vouched_for && std::ranges::none_of(lineage, is_on_host)) continue;
     if (const auto objection = objection_to(chosen, same_command, evidence.asker)) {
       refusal = fmt::format("the checkpoint of step {} in --checkpoint-dir {}", chosen.step, *objection);
       continue;
@@ -115,16 +116,46 @@ bool hosts_change(const Record& record) {
 }
 
 struct Circumstances {
+  const Record& record;
   bool must_hand_on;
-  bool is_in_set_up;  // no rank has asked for any object
   bool has_waited;
 };
 
+bool has_resumed(const Shelf& shelf) {
+  return std::ranges::any_of(
+      shelf.objects, [](const auto& each) { return each.second.is_accepted() && each.second.furthest != Progress(); });
+}
+
+// Whether the ranks have resumed nothing, and have saved other work in that checkpoint's place.
+bool is_replaced(const Checkpoint& found, const Record& record) {
+  const Shelf& shelf = record.catalog.shelf(found.id.world);
+  return !has_resumed(shelf) && std::ranges::any_of(shelf.objects, [&](const auto& each) {
+    const std::optional<Saved>& own = each.second.saved;
+    return own && each.second.is_accepted() &&
+           (own->checkpoint.name == found.name ||
+            (found.command.is_known() && own->checkpoint.command.program != found.command.program));
+  });
+}
+
+// Only the ranks can tell whose work a checkpoint is, and a host that leaves cannot wait for them.
+bool may_be_own_work(const StoredObject& choice, const Checkpoint& found, const Record& record) {
+  if (choice.asker) return true;
+  if ((found.command.is_known() && found.is_task != record.has_tasks()) || is_replaced(found, record)) return false;
+  const Shelf& shelf = record.catalog.shelf(found.id.world);
+  // A copy of format 3 would pass for this command's.
+  return !choice.is_of_other_command || (found.command.is_known() && (shelf.run == 0 || has_resumed(shelf)));
+}
+
+bool must_keep(const StoredObject& choice, const Saved& saved, Circumstances job) {
+  // A task that waits cannot ask for its repair.
+  const bool needs_repair = job.has_waited && !job.record.worlds.contains(saved.checkpoint.id.world) &&
+                            !saved.is_missing() && !saved.remark.empty();
+  return (job.must_hand_on || needs_repair) && may_be_own_work(choice, saved.checkpoint, job.record);
+}
+
 Claim claim_on(const StoredObject& choice, Circumstances job) {
   if (!choice.saved) return Claim::kNone;
-  if (job.must_hand_on && !choice.is_of_other_command) return Claim::kKeeping;
-  // Only the ranks can tell whether described work is theirs, and a host that leaves cannot wait for them.
-  if (job.must_hand_on && job.is_in_set_up && choice.saved->checkpoint.command.is_described) return Claim::kCopying;
+  if (must_keep(choice, *choice.saved, job)) return Claim::kKeeping;
   const bool is_asked_for = choice.asker && (!choice.asker->takes_sample || choice.saved->is_missing() ||
                                              choice.asker->members == choice.saved->checkpoint.members);
   return is_asked_for ? Claim::kCopying : Claim::kNone;
@@ -133,12 +164,14 @@ Claim claim_on(const StoredObject& choice, Circumstances job) {
 StoredObject choose(const StoredObject& earlier, const Evidence& evidence, Circumstances job) {
   StoredObject choice = choose_lineage(evidence, job.has_waited);
   allow_for_unreadable(evidence.unreadable, choice);
-  allow_for_earlier_choice(earlier, evidence, choice);
+  if (earlier.claim != Claim::kKeeping || evidence.asker || !earlier.saved ||
+      !is_replaced(earlier.saved->checkpoint, job.record))
+    allow_for_earlier_choice(earlier, evidence, choice);
   choice.asker = evidence.asker;
   choice.failed = earlier.failed;
-  if (choice.saved && choice.saved->layout != kNoSerial) return choice;
-  choice.claim = claim_on(choice, job);
-  if (!choice.saved) return choice;
+  const bool is_laid_out = choice.saved && choice.saved->layout != kNoSerial;
+  choice.claim = std::max(is_laid_out ? choice.claim : Claim::kNone, claim_on(choice, job));
+  if (!choice.saved || is_laid_out) return choice;
 
   Saved& saved = *choice.saved;
   if (saved.remark.empty() && choice.reached.distance < choice.furthest.distance)
@@ -158,7 +191,7 @@ std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreRep
   const bool must_hand_on = hosts_change(record);
   std::map<ObjectKey, Evidence> objects = gather_evidence(record, reports, [&](const CheckpointId& id) {
     const uint64_t run = catalog.shelf(id.world).run;
-    return (record.worlds.contains(id.world) || (must_hand_on && is_unfinished_task(record, id.world))) &&
+    return (record.worlds.contains(id.world) || is_unfinished_task(record, id.world)) &&
            catalog.may_resume(id.world, id.object) && (run == 0 || id.stamp.run < run);
   });
   for (const auto& [member, store] : reports)
@@ -172,7 +205,7 @@ std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreRep
     const StoredObject& earlier = catalog.object(world, object);
     if (!knows_disks && (!must_hand_on || earlier.asker || earlier.is_kept_on_disk())) continue;
     if (earlier.asker && (!evidence.asker || !earlier.asker->takes_sample)) evidence.asker = earlier.asker;
-    StoredObject choice = choose(earlier, evidence, {must_hand_on, catalog.shelf(world).run == 0, has_waited});
+    StoredObject choice = choose(earlier, evidence, {record, must_hand_on, has_waited});
     if (!record.worlds.contains(world) && !choice.is_kept_on_disk()) continue;
     if (encoding::encode(earlier) != encoding::encode(choice))
       changes.push_back({world, CatalogChange::Resume{object, std::move(choice)}});

@@ -83,9 +83,8 @@ bool Holdings::is_wanted(const Held& held) const {
 bool Holdings::is_wanted_of_latest(const Held& held, const record::Saved& saved) const {
   const Label& label = held.blob->label();
   const CheckpointId& id = label.checkpoint.id;
-  // A job that has only copied the checkpoint leaves the disks as it found them.
-  if (context_.catalog().object(id.world, id.object).claim < record::Claim::kKeeping)
-    return held.inherited || !context_.record->ending;
+  if (held.inherited && !context_.catalog().object(id.world, id.object).is_accepted()) return true;
+  if (!wants_copies(*context_.record, id)) return false;
   // Until a repair has ended, any shard may be the one that saves a part.
   if (saved.layout == record::kNoSerial || saved.layout != context_.catalog().shelf(id.world).current_layout())
     return true;
@@ -98,11 +97,22 @@ bool Holdings::is_wanted_of_latest(const Held& held, const record::Saved& saved)
                             record::Holder{context_.config.self, label.shard}) > 0;
 }
 
+// An earlier job may have left a checkpoint in two layouts. So once a later one is on the disks, it makes way.
+void Holdings::remove_inherited(const CheckpointId& overtaken) {
+  if (overtaken.stamp.run == context_.catalog().shelf(overtaken.world).run) return;
+  receipts_.remove(overtaken);
+  std::erase_if(held_, [&](const auto& each) {
+    if (each.first.part.checkpoint == overtaken) each.second.blob->space().remove();
+    return each.first.part.checkpoint == overtaken;
+  });
+}
+
 // The disk has room for three checkpoints. Files of one that other hosts have only in memory are promised to nobody,
 // and would leave none for the next save, so they move to memory.
 void Holdings::make_room_for(const CheckpointId& id) {
   const record::StoredObject& object = context_.catalog().object(id.world, id.object);
   if (!object.saved || object.saved->checkpoint.id == id || needs_repair(*context_.record, *object.saved)) return;
+  if (object.is_accepted() && object.on_disk.size() > 1) remove_inherited({id.world, id.object, object.on_disk[1]});
   const CheckpointId& latest = object.saved->checkpoint.id;
   const bool is_promised = std::ranges::count(object.on_disk, latest.stamp) > 0;
   for (auto& [shard, held] : held_) {

@@ -77,9 +77,8 @@ Receipt Receipts::receipt_for(const record::Saved& saved) const {
 void Receipts::write_new(Disk& disk, uint64_t least_run) {
   for (const auto& [world, shelf] : context_.catalog().shelves)
     for (const auto& [id, object] : shelf.objects)
-      if (object.saved && object.saved->on_disk &&
-          (object.claim >= record::Claim::kKeeping || !context_.record->ending))
-        write(disk, *object.saved, shelf.run == 0 ? least_run : shelf.run, object.claim < record::Claim::kKeeping);
+      if (object.saved && object.saved->on_disk && wants_copies(*context_.record, object.saved->checkpoint.id))
+        write(disk, *object.saved, shelf.run == 0 ? least_run : shelf.run, !object.is_accepted());
 }
 
 // A host that once held the object notes that it went on elsewhere, so that no job takes this disk for the latest.
@@ -132,11 +131,18 @@ bool Receipts::has_any_of_lineage(const Checkpoint& checkpoint) const {
 void Receipts::drop_old() {
   for (auto& [object, filed] : filed_) warn_if_passed_over(filed);
   for (auto each = filed_.begin(); each != filed_.end();) {
-    const bool stays = !(context_.record->ending && each->second.is_of_own_copy()) &&
+    const bool stays = (!each->second.is_of_own_copy() || wants_copies(*context_.record, each->second.checkpoint.id)) &&
                        !is_obsolete(*context_.record, each->second.checkpoint, {each->second.same_command});
     if (!stays) each->second.file->remove();
     each = stays ? std::next(each) : filed_.erase(each);
   }
+}
+
+void Receipts::remove(const CheckpointId& id) {
+  std::erase_if(filed_, [&](const auto& each) {
+    if (each.second.checkpoint.id == id) each.second.file->remove();
+    return each.second.checkpoint.id == id;
+  });
 }
 
 void Receipts::warn_if_passed_over(Filed& filed) {

@@ -21,6 +21,7 @@ class Receipts {
   // These follow each new version of the record.
   void write_new(Disk& disk, uint64_t least_run);
   void drop_old();
+  void remove(const CheckpointId& id);
 
   bool has_any_of_lineage(const Checkpoint& checkpoint) const;
 

@@ -22,4 +22,9 @@ bool is_obsolete(const record::Record& record, const record::Checkpoint& checkpo
   return is_among(object.leftovers) || (object.is_accepted() && is_same_work && checkpoint.progress() < object.reached);
 }
 
+bool wants_copies(const record::Record& record, const record::CheckpointId& id) {
+  const record::StoredObject& object = record.catalog.object(id.world, id.object);
+  return !object.saved || object.claim >= (record.ending ? record::Claim::kKeeping : record::Claim::kCopying);
+}
+
 }  // namespace halyard::launcher::store

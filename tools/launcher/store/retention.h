@@ -13,5 +13,8 @@ struct Origin {
 };
 
 bool is_obsolete(const record::Record& record, const record::Checkpoint& checkpoint, Origin origin);
+// Whether the copies stay that this job has made of an earlier job's checkpoint. One that never accepts it, and has had
+// nothing to hand on, leaves the disks as it found them.
+bool wants_copies(const record::Record& record, const record::CheckpointId& id);
 
 }  // namespace halyard::launcher::store

@@ -206,7 +206,7 @@ Answer Store::answer_with_nothing(const Request& request) {
   // An unrelated program may start afresh on used disks. One that differs in nothing but its name may have been
   // renamed.
   for (const auto& each : shelf.objects) {
-    if (!is_earlier_jobs(each)) continue;
+    if (!is_earlier_jobs(each) || each.second.is_accepted()) continue;
     const Checkpoint& other = each.second.saved.value().checkpoint;
     const CommandIdentity& own = request.asked.command;
     if (other.name == request.asked.name && other.command.arguments == own.arguments &&
@@ -331,7 +331,8 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
   // Until another object has been laid out anew, it has two sets of files, and this one's saves may find no room.
   // Another group of the same job may be just about to ask for its own.
   const auto is_of_another_group = [&](const Checkpoint& other) {
-    return other.id.stamp.run == part.checkpoint.stamp.run && std::cmp_less(other.members, other.world_ranks);
+    return !has_restored_ && other.id.stamp.run == part.checkpoint.stamp.run &&
+           std::cmp_less(other.members, other.world_ranks);
   };
   const auto is_being_laid_out = [&](const auto& each) {
     const std::optional<record::Saved>& its = each.second.saved;
