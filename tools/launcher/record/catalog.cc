@@ -120,7 +120,12 @@ struct CatalogEditor {
   void operator()(const CatalogChange::Surveyed& /*change*/) const { catalog.surveyed = true; }
 
   void operator()(const CatalogChange::Resume& change) const {
-    if (catalog.may_resume(world, change.object)) catalog.shelves[world].objects[change.object] = change.choice;
+    if (!catalog.may_resume(world, change.object)) return;
+    Shelf& shelf = catalog.shelves[world];
+    const Claim before = std::exchange(shelf.objects[change.object], change.choice).claim;
+    // The copies go, so nothing that their holders have acknowledged may count any more.
+    if (before == Claim::kKeeping && change.choice.claim == Claim::kNone && !shelf.layouts.empty())
+      shelf.layouts.emplace(++catalog.last_serial, shelf.layouts.rbegin()->second);
   }
 
   StoredObject* object_whose_latest_is(const CheckpointId& id) const {

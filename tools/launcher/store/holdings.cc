@@ -84,7 +84,9 @@ bool Holdings::is_wanted_of_latest(const Held& held, const record::Saved& saved)
   const Label& label = held.blob->label();
   const CheckpointId& id = label.checkpoint.id;
   if (held.inherited && !context_.catalog().object(id.world, id.object).is_accepted()) return true;
-  if (!wants_copies(*context_.record, id)) return false;
+  // A piece may come ahead of the claim that it was sent for.
+  if (!wants_copies(*context_.record, id))
+    return !context_.record->ending && held.layout == context_.catalog().shelf(id.world).current_layout();
   // Until a repair has ended, any shard may be the one that saves a part.
   if (saved.layout == record::kNoSerial || saved.layout != context_.catalog().shelf(id.world).current_layout())
     return true;
@@ -257,6 +259,7 @@ void Holdings::handle(Token from, const Piece& piece) {
   try {
     if (!held_.contains(id)) held_.emplace(id, newly_held(allocate(piece.label)));
     if (held_.at(id).inherited) disk_->note_tenancy();
+    held_.at(id).layout = piece.layout;
     std::shared_ptr<Blob>& blob = held_.at(id).blob;
     if (blob->label().checksum != piece.label.checksum) fail(HALYARD_MISMATCH, "it had another part of that name");
     answer.gap = take(piece, blob);

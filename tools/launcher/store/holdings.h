@@ -45,7 +45,8 @@ class Holdings {
     bool inherited = false;  // from an earlier launcher
     bool same_command = true;
     bool verified = true;
-    bool is_unconfirmed = false;  // a repair has made it, and has not been committed on the disks
+    bool is_unconfirmed = false;                // a repair has made it, and has not been committed on the disks
+    record::Serial layout = record::kNoSerial;  // under which it was last taken
   };
 
   void open_disk();
