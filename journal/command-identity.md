@@ -4,20 +4,19 @@ A job with no `description` resumed whatever a program of the same last name had
 
 ## The choice
 
-A command is its program's resolved path, and its arguments. `src/base/command.h` compares two, for a shared directory, local disks and a survey alike. A `description` takes the place of the arguments.
+A command is its program's resolved path, its arguments and its working directory. `src/base/command.h` compares two, for a shared directory, local disks and a survey alike. A `description` takes the place of the last two, and with one a file of the same contents is the same program.
 `HALYARD_SAME_WORK=on` overrules a refusal. A job's own restart compares no commands, since a spare may find the program elsewhere.
 
 | Option | Why it was not taken |
 |---|---|
-| A digest of the executable | A rebuilt program must resume |
+| Only a digest of the executable | A rebuilt program must resume |
 | The words as typed | `./migrate` is another program in another folder, and `python3 -u ./main.py` is the same as `python3 main.py` |
-| Always the working directory | A batch job may get a new scratch folder each time, and name all its files in full |
+| The working directory only if an argument is a relative path that exists | It was built first, for batch jobs that get a new scratch folder each time. But a program may read `input.dat` unasked, or add a suffix to its argument. |
+| Any program of the same last name, if the descriptions are equal | `wave/main.py` and `heat/main.py` may both describe their work by the model's name |
 | Resolving each argument that names a file | An output file exists the second time and not the first, so the same command would differ from itself |
 | The contents of the files that the arguments name | They may be huge, and outputs change |
 | Every member's command | Arguments may hold the rank, and the number of ranks may change |
 | Starting afresh beside the other command's files | It hides a typing mistake until the work has been repeated |
-
-So the working directory is recorded, and counts only if either command has an argument that is a relative path which exists. In one folder that can never refuse the same command.
 
 An interpreter's own options and path are no part of a Python program's command. Its arguments come from `/proc`, since a program may take words out of `sys.argv`.
 

@@ -46,7 +46,7 @@ typedef struct halyard_checkpoint_options {
   const char* name;
   /* Whatever must be equal for a checkpoint to be valid, such as "model 9f3c, 64x64x64 cells". Members that differ in
    * it, and files that differ in it, are refused with HALYARD_MISMATCH. If neither the object nor a loop around it has
-   * one, the program's arguments must be equal instead. */
+   * one, the program's arguments and working directory must be equal instead. */
   const char* description;
   /* Files that another program wrote are refused too. By default a program is known by its executable's path. */
   const char* program;

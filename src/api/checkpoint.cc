@@ -54,6 +54,16 @@ CommandIdentity command_of(const char* program, std::span<const char* const> scr
   return CommandIdentity::of(script[0], std::vector<std::string>(script.begin() + 1, script.end()));
 }
 
+uint64_t contents_of(const char* program, std::span<const char* const> script) {
+  if (!script.empty()) {
+    static const uint64_t of_script = digest_of_program(script[0]);
+    return of_script;
+  }
+  if (program) return 0;
+  static const uint64_t of_executable = digest_of_program("/proc/self/exe");
+  return of_executable;
+}
+
 Options checked_options(const halyard_checkpoint_options* pointer, const Group& group,
                         std::span<const char* const> script) {
   if (pointer && pointer->size < sizeof *pointer)
@@ -82,6 +92,7 @@ Options checked_options(const halyard_checkpoint_options* pointer, const Group& 
       .hosts_lost = static_cast<uint16_t>(given.hosts_lost),
       .start_again_if_lost = given.start_again_if_lost != 0,
       .is_named = given.name != nullptr};
+  if (group.members().self() == 0) options.command.contents = contents_of(given.program, script);
   options.command.is_described = !options.description.empty() || options.place.descriptions != 0;
   if (const std::string& scratch = group.agent().settings().rehearsal; given.directory && !scratch.empty())
     options.directory =

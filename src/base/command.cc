@@ -8,7 +8,6 @@
 #include <fstream>
 
 #include "base/digest.h"
-#include "base/text.h"
 
 namespace halyard {
 namespace {
@@ -45,18 +44,6 @@ uint64_t digest_of_words(std::span<const std::string> words) {
   return all;
 }
 
-// As in "model.segy", "--model=model.segy" or a shell's "./migrate fast".
-bool names_file_in(const std::filesystem::path& folder, const std::string& argument) {
-  const auto is_there = [&](const std::filesystem::path& path) {
-    std::error_code ignored;
-    return !path.empty() && path.is_relative() && exists(folder / path, ignored);
-  };
-  const auto names_one = [&](std::string_view word) {
-    return is_there(word) || is_there(word.substr(word.find('=') + 1));
-  };
-  return names_one(argument) || std::ranges::any_of(split(argument, ' '), names_one);
-}
-
 std::string_view text_of_command(const CommandIdentity& command) {
   return {command.text.data(), strnlen(command.text.data(), command.text.size())};
 }
@@ -65,14 +52,12 @@ std::string_view text_of_command(const CommandIdentity& command) {
 
 CommandIdentity CommandIdentity::of(const std::string& program, std::span<const std::string> arguments) {
   const std::string folder = invocation().folder;
-  const auto is_in_folder = [&](const std::string& argument) { return names_file_in(folder, argument); };
   CommandIdentity command{.program = digest_of_words({&program, 1}),
                           .arguments = digest_of_words(arguments),
-                          .folder = digest_of_words({&folder, 1}),
-                          .needs_folder = std::ranges::any_of(arguments, is_in_folder)};
+                          .folder = digest_of_words({&folder, 1})};
   std::string text = program;
   for (const std::string& argument : arguments) text += " " + argument;
-  if (command.needs_folder) text += fmt::format(" (in {})", folder);
+  text += fmt::format(" (in {})", folder);
   std::ranges::replace_if(
       text, [](unsigned char each) { return each < ' '; }, ' ');
   const size_t most = command.text.size() - 1;
@@ -89,15 +74,27 @@ std::optional<std::string> difference(const CommandIdentity& saved, const Comman
         "it once with HALYARD_SAME_WORK=on{}",
         how, text_of_command(saved), text_of_command(own), further_cure);
   };
+  // With no description a copy is another program, since it may read whatever lies beside it.
+  if (saved.is_described && own.is_described && (saved.program == own.program || saved.has_contents_of(own)))
+    return std::nullopt;
   if (saved.program != own.program) return refusal("by another program", "");
-  if (saved.is_described && own.is_described) return std::nullopt;
   if (saved.arguments != own.arguments) return refusal("with other arguments", kCureOfDescribing);
-  if (saved.folder != own.folder && (saved.needs_folder || own.needs_folder))
-    return refusal("in another working directory, where its arguments name other files", kCureOfDescribing);
+  if (saved.folder != own.folder)
+    return refusal("in another working directory, where it may have read other files", kCureOfDescribing);
   return std::nullopt;
 }
 
 std::string own_executable() { return invocation().executable; }
 std::vector<std::string> own_arguments() { return invocation().arguments; }
+
+uint64_t digest_of_program(const char* path) {
+  if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) return 0;
+  std::ifstream file(path, std::ios::binary);
+  std::vector<char> piece(64 * kKiB);
+  uint64_t all = 0;
+  while (file.read(piece.data(), std::ssize(piece)).gcount() > 0)
+    all = mix(all, digest(std::as_bytes(std::span(piece).first(file.gcount()))));
+  return file.eof() ? all : 0;
+}
 
 }  // namespace halyard

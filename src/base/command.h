@@ -1,5 +1,6 @@
-// The command that does a piece of work: its program, as found, and its arguments. What one command has saved is not
-// given to another, whether that is a checkpoint in a shared directory, one on local disks, or a survey's done tasks.
+// The command that does a piece of work: its program, as found, its arguments and its working directory. What one
+// command has saved is not given to another, whether that is a checkpoint in a shared directory, one on local disks, or
+// a survey's done tasks.
 #pragma once
 
 #include <array>
@@ -16,25 +17,33 @@ struct CommandIdentity {
   // `program` is a resolved path, or the name that the program gives itself. The arguments leave out argv[0].
   static CommandIdentity of(const std::string& program, std::span<const std::string> arguments);
 
-  uint64_t program = 0;  // a digest, as the next two are
+  uint64_t program = 0;  // a digest, as the next three are
   uint64_t arguments = 0;
   uint64_t folder = 0;           // the working directory
-  uint32_t needs_folder = 0;     // an argument is a relative path that exists, and so means something else elsewhere
-  uint32_t is_described = 0;     // the program says what its work depends on, so the arguments may change
+  uint64_t contents = 0;         // of the program's file, or 0; a copy of the program is known by it
+  uint64_t is_described = 0;     // the program says what its work depends on, so the rest may change
   std::array<char, 240> text{};  // for messages; it may be shortened, and ends in a zero
 
   bool is_known() const { return program != 0; }
-  bool operator==(const CommandIdentity&) const = default;
+  bool has_contents_of(const CommandIdentity& other) const { return contents != 0 && contents == other.contents; }
+  // It stays the same command if its program is rebuilt.
+  bool operator==(const CommandIdentity& other) const {
+    return program == other.program && arguments == other.arguments && folder == other.folder &&
+           is_described == other.is_described;
+  }
 };
 
 // Nothing if `own` may go on from what `saved` has saved, as it may if either is unknown. Otherwise a text that
 // completes "the checkpoint ...". It names both commands and the cures, in under 800 characters.
 std::optional<std::string> difference(const CommandIdentity& saved, const CommandIdentity& own);
-// How that text ends if only the arguments differ. It is no cure for a survey, whose launcher sees no description.
-constexpr std::string_view kCureOfDescribing = "; a checkpoint object that has a description may change its arguments";
+// How that text ends if only the arguments or the working directory differ. It is no cure for a survey, whose launcher
+// sees no description.
+constexpr std::string_view kCureOfDescribing = "; a checkpoint object that has a description may change that";
 
 // This process's executable, with every link resolved, and its arguments as they were when the library was loaded.
 std::string own_executable();
 std::vector<std::string> own_arguments();
+// For `contents`. It is 0 unless that is a regular file which can be read.
+uint64_t digest_of_program(const char* path);
 
 }  // namespace halyard

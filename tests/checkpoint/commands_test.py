@@ -1,5 +1,6 @@
 """Saved work goes only to the command, and to the loop, that saved it."""
 import unittest
+from typing import Any
 
 from scripts import COUNT, HEAD, Test
 
@@ -53,14 +54,34 @@ class OtherCommands(Test):
         self.assert_fails(self.start("-c", HEAD + COUNT.replace("+=", "-="), 1), "by another program")
         self.assertEqual(self.lines(self.start("-c", HEAD + COUNT, 1)), ["from 10", "result 12"])
 
-    def test_the_working_directory_counts_only_if_an_argument_names_a_file_in_it(self) -> None:
+    def test_another_working_directory_is_refused_whether_or_not_an_argument_names_a_file_in_it(self) -> None:
         for project in "north", "south":
             self.write("", f"{project}/input")
-        script = self.folder / "main.py"
-        self.lines(self.start(script, "--model=input", 1, within="north", DIRECTORY="../saved"))
-        self.assert_fails(self.start(script, "--model=input", 1, within="south", DIRECTORY="../saved"), "another working directory")
-        self.lines(self.start(script, 1, within="north", DIRECTORY="../plain"))
-        self.assertEqual(self.lines(self.start(script, 1, within="south", DIRECTORY="../plain")), ["from 10", "result 12"])
+        for word, place in ("--model=input", {"DIRECTORY": "../named"}), *(("-v", place) for place in self.places()):
+            self.lines(self.start("../main.py", word, 1, within="north", **place))
+            self.assert_fails(self.start("../main.py", word, 1, within="south", **place), "another working directory")
+
+    def test_a_copy_that_is_staged_elsewhere_resumes_only_with_a_description(self) -> None:
+        self.write(COUNT, "stage/main.py")
+        self.write(COUNT.replace("+=", "-="), "other/main.py")
+        for place in self.places():
+            self.lines(self.start("main.py", 1, DESCRIPTION="gain 1", **place))
+            self.assert_fails(self.start("main.py", 1, within="other", DESCRIPTION="gain 1", **place), "by another program")
+            self.assertEqual(self.lines(self.start("main.py", 1, within="stage", DESCRIPTION="gain 1", **place)), ["from 10", "result 12"])
+        self.lines(self.start("main.py", 1, DIRECTORY="plain"))
+        self.assert_fails(self.start("stage/main.py", 1, DIRECTORY="plain"), "by another program")
+
+    def test_on_local_disks_an_unrelated_program_with_the_same_arguments_starts_and_a_renamed_one_is_refused(self) -> None:
+        self.write(COUNT, "renamed.py")
+        self.write(COUNT.replace("+=", "-="), "unrelated.py")
+        disk = self.places()[1]
+        self.lines(self.start("main.py", 1, **disk))
+        self.assert_fails(self.start("renamed.py", 1, **disk), "give it its former name")
+        self.assertEqual(self.lines(self.start("unrelated.py", 1, **disk)), ["from 0", "result -12"])
+        self.assertEqual(self.lines(self.start("main.py", 1, **disk)), ["from 10", "result 12"])
+
+    def places(self) -> list[dict[str, Any]]:
+        return [{"DIRECTORY": self.folder / "saved"}, {"DIRECTORY": "", "options": f"--checkpoint-dir {self.folder}/disk"}]
 
 
 class OtherSurveys(Test):

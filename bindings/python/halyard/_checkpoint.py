@@ -54,7 +54,7 @@ class Checkpoint:
         directory: Each checkpoint is also written here, and a new job resumes from the newest whole one.
         name: Tells apart the objects that share a group or a directory.
         description: Whatever must be equal for a checkpoint to be valid, such as the model and its size.
-            Without one, only the same script with the same arguments resumes.
+            Without one, only the same script with the same arguments and working directory resumes.
         interval_steps: Save whenever the step is a multiple of this. With 0 the library chooses.
         seconds_between_failures: Its first guess for that choice. 0 means 600.
         hosts_lost: How many hosts may be lost at once. With 0 the library chooses.

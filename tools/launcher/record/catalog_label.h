@@ -44,10 +44,10 @@ struct SavedCommand {
   uint64_t program = 0;
   uint64_t arguments = 0;
   uint64_t folder = 0;
-  bool needs_folder = false;
+  uint64_t contents = 0;
   bool is_described = false;
   std::string text;
-  HALYARD_FIELDS(program, arguments, folder, needs_folder, is_described, text)
+  HALYARD_FIELDS(program, arguments, folder, contents, is_described, text)
 
   CommandIdentity identity() const;
   bool is_known() const { return program != 0; }

@@ -210,7 +210,7 @@ Answer Store::answer_with_nothing(const Request& request) {
     const Checkpoint& other = each.second.saved.value().checkpoint;
     const CommandIdentity& own = request.asked.command;
     if (other.name == request.asked.name && other.command.arguments == own.arguments &&
-        other.command.program != own.program)
+        other.command.program != own.program && own.has_contents_of(other.command.identity()))
       return Answer{
           .answer = refusal(
               HALYARD_MISMATCH,
