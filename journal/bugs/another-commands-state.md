@@ -14,4 +14,3 @@
 **Cost.** A program that resumes with other arguments needs a `description`. A manifest grows by 296 bytes.
 
 **What is left.** Two runs that differ only in their environment or in an input file's contents still need a `description`.
-Nobody holds a job's claim between its incarnations, so a second job can still get in then: if it is the same command, or nothing has been saved yet. One of the two may then fail.

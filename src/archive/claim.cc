@@ -21,6 +21,21 @@ constexpr std::string_view kClaim = "claim";
 // The processes of one holder share a lock on a byte of its own, so that a paused one does not shut out its successor.
 off_t byte_of(const Ticket& claim) { return static_cast<off_t>(1 + (claim.holder >> 2)); }
 
+bool lock_byte(const Fd& file, off_t byte) {
+  struct flock range {
+    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1
+  };
+  return fcntl(file.get(), F_OFD_SETLK, &range) == 0;
+}
+
+// A length of 0 means all the rest.
+bool is_locked(const Fd& file, off_t start, off_t length) {
+  struct flock range {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = length
+  };
+  return fcntl(file.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
+}
+
 // Two mounts of one store on one machine may each keep their own locks, and then have different devices.
 uint64_t keeper_of_locks(const Fd& lock) {
   struct stat status {};
@@ -51,10 +66,7 @@ Claim::Claim(const std::filesystem::path& object, uint64_t holder, Incarnation i
   const auto first = std::ranges::find(claims, holder, &Ticket::holder);
   first_number_ = first == claims.end() ? ticket_.number : first->number;
 
-  struct flock range {
-    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = byte_of(ticket_), .l_len = 1
-  };
-  if (fcntl(lock_.get(), F_OFD_SETLK, &range) == 0) ticket_.kernel = keeper_of_locks(lock_);
+  if (lock_byte(lock_, byte_of(ticket_))) ticket_.kernel = keeper_of_locks(lock_);
   file_ = make_empty_file(folder_, name());
   try {
     toucher_->thread = start_thread("halyard-claim", [this, ended = toucher_->living.get_future().share()] {
@@ -77,25 +89,31 @@ void Claim::require_right_of_way() {
   for (const Ticket& claim : claims) {
     if (claim.is_later_incarnation_of(ticket_)) throw_superseded();
     const bool came_later = follows_an_incarnation() && claim.number > first_number_ && !rivals.contains(claim.holder);
-    if (claim.holder != ticket_.holder && !came_later) rivals[claim.holder] = claim;
+    if (claim.holder == ticket_.holder || came_later) continue;
+    if (has_lasting_lock(claim)) throw InUse();
+    rivals[claim.holder] = claim;
   }
   const off_t own = byte_of(ticket_);
-  if (!follows_an_incarnation() && (is_locked(0, own) || is_locked(own + 1, 0))) throw InUse();
+  if (!follows_an_incarnation() && (is_locked(lock_, 0, own) || is_locked(lock_, own + 1, 0))) throw InUse();
   std::vector<Ticket> doubtful;
   for (const auto& [holder, claim] : rivals) {
-    if (is_locked(byte_of(claim), 1)) throw InUse();
+    if (is_locked(lock_, byte_of(claim), 1)) throw InUse();
     const bool would_see_its_lock = claim.kernel != 0 && claim.kernel == ticket_.kernel;
     if (!would_see_its_lock) doubtful.push_back(claim);
   }
   if (is_touched(doubtful)) throw InUse();
 }
 
-// A length of 0 means all the rest.
-bool Claim::is_locked(off_t start, off_t length) const {
-  struct flock range {
-    .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = length
-  };
-  return fcntl(lock_.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
+Fd Claim::lasting_lock() const {
+  Fd file = folder_.open(name(), O_RDONLY);
+  lock_byte(file, 0);
+  return file;
+}
+
+bool Claim::has_lasting_lock(const Ticket& claim) const {
+  bool has = false;
+  if_possible([&] { has = is_locked(folder_.open(claim.name(kClaim), O_RDONLY), 0, 1); });
+  return has;
 }
 
 bool Claim::is_touched(std::span<const Ticket> claims) const {

@@ -6,8 +6,9 @@
 //  - It touches the claim twice a second, since a file system may have no locks, or locks that other machines do not
 //  see.
 //
-// A job's own earlier incarnations never keep it out. Between two of them nobody holds its claim, and a second
-// submission may get in. But the file stays, and gives the job's next incarnation the right of way over later jobs.
+// A job's own earlier incarnations never keep it out. Between two of them its launcher keeps a lock on the claim
+// itself. If that host is lost, or the lock is not seen, a second submission may get in. But the file stays, and gives
+// the job's next incarnation the right of way over later jobs.
 #pragma once
 
 #include <future>
@@ -28,6 +29,8 @@ class Claim {
 
   // No other claim has ever had it, so a machine that sees it shares the folder.
   std::string name() const;
+  // The claim counts as living for as long as the result is open anywhere, unless it is removed.
+  Fd lasting_lock() const;
   bool follows_an_incarnation() const { return first_number_ != ticket_.number; }
 
   // The first removes this claim, and the second those of the job's earlier incarnations too. Neither throws.
@@ -36,7 +39,7 @@ class Claim {
 
  private:
   void require_right_of_way();
-  bool is_locked(off_t start, off_t length) const;
+  bool has_lasting_lock(const Ticket& claim) const;
   bool is_touched(std::span<const Ticket> claims) const;
   void remove_old_claims() const;
 

@@ -7,9 +7,8 @@
 #include "base/digest.h"
 
 namespace halyard::archive {
-namespace {
 
-// The mount on which the folder is, or would be made. A bind mount may have the same device as what lies under it.
+// A bind mount may have the same device as what lies under it.
 uint64_t nearest_mount(std::filesystem::path folder) {
   struct statx status {};
   while (statx(AT_FDCWD, folder.c_str(), 0, STATX_MNT_ID, &status) != 0) {
@@ -18,8 +17,6 @@ uint64_t nearest_mount(std::filesystem::path folder) {
   }
   return mix(status.stx_dev_major, status.stx_dev_minor, status.stx_mnt_id);
 }
-
-}  // namespace
 
 void throw_superseded() {
   throw std::system_error(EBUSY, std::generic_category(), "a later incarnation or another job has taken it over");

@@ -18,6 +18,9 @@ constexpr std::string_view kGate = "writer";  // a Ticket's kind; its number is 
 // Throws the std::system_error of a process whose place a later one has taken.
 [[noreturn]] void throw_superseded();
 
+// Names the mount on which the folder is, or would be made.
+uint64_t nearest_mount(std::filesystem::path folder);
+
 class GatedFolder {
  public:
   explicit GatedFolder(std::filesystem::path path) : path_(std::move(path)) {}

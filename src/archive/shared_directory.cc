@@ -56,6 +56,7 @@ class SharedDirectory::Protocol {
 
   void open();
   std::optional<CheckpointId> latest() const { return latest_; }
+  bool is_latest_of_this_job() const { return is_latest_of_this_job_; }
   std::optional<CheckpointId> restore(ByteSpan state);
   bool has_recut() const { return has_recut_; }
   const GapValues& gaps() const { return gaps_; }
@@ -94,6 +95,7 @@ class SharedDirectory::Protocol {
   const std::filesystem::path& object() const { return manifests_.path(); }
   Ticket writer() const { return {run_, options_.incarnation, holder_}; }
 
+  void make_again_if_removed() const;
   void look_around() const;
   Start claim();
   IdWords enter(const Start& start);
@@ -128,6 +130,7 @@ class SharedDirectory::Protocol {
   bool is_open_ = false;  // not if the latest opening has failed
   bool has_made_room_ = false;
   bool has_recut_ = false;
+  bool is_latest_of_this_job_ = false;
   uint64_t run_ = 0;
   size_t member_folders_ = 0;  // that earlier jobs have left
   uint64_t first_run_ = 0;     // as in Manifest; the checkpoints of earlier runs are other work, and stay
@@ -141,6 +144,7 @@ class SharedDirectory::Protocol {
 
 void SharedDirectory::Protocol::open() try {
   is_open_ = false;
+  if (options_.was_used && run_ == 0) rounds_.run([] {}, using_it([&] { return make_again_if_removed(), Bytes(); }));
   const Bytes start = rounds_.run(using_it([&] { look_around(); }), using_it([&] { return decision_of(claim()); }));
   const Bytes found = rounds_.run<IdWords>(
       using_it([&] { return enter(ValueReader(start).get<Start>()); }),
@@ -154,10 +158,17 @@ void SharedDirectory::Protocol::open() try {
     rounds_.run([&, &whole = *manifest] { open_part(whole, options_.member % whole.parts.size(), false); },
                 [] { return Bytes(); });
   go_on_from(manifest);
+  is_latest_of_this_job_ = manifest && manifest->job == options_.job;
   is_open_ = true;
+  if (claim_ && options_.on_claimed)
+    if_possible([&, &own = *claim_] { options_.on_claimed(own.lasting_lock(), nearest_mount(object())); });
 } catch (const AgreedError&) {
   if (claim_) claim_->withdraw();
   throw;
+}
+
+void SharedDirectory::Protocol::make_again_if_removed() const {
+  if (options_.last_mount != 0 && nearest_mount(object()) == options_.last_mount) Folder::make_own(object());
 }
 
 // A folder that the job has used is no new name, so one that is missing is not waited for. A job that goes on without
@@ -338,6 +349,7 @@ void SharedDirectory::Protocol::save(uint64_t count, uint64_t step, ByteView par
     remove_parts_of_former_members(id());
   });
   latest_ = previous_ = id();
+  is_latest_of_this_job_ = true;
 }
 
 // The folders of a larger group's other members are dealt to this one's. It needs no gate, since no job will restore a
@@ -425,6 +437,7 @@ SharedDirectory::~SharedDirectory() = default;
 
 std::optional<CheckpointId> SharedDirectory::latest() const { return protocol_->latest(); }
 std::optional<CheckpointId> SharedDirectory::restore(ByteSpan state) { return protocol_->restore(state); }
+bool SharedDirectory::is_latest_of_this_job() const { return protocol_->is_latest_of_this_job(); }
 bool SharedDirectory::has_recut() const { return protocol_->has_recut(); }
 const GapValues& SharedDirectory::gaps() const { return protocol_->gaps(); }
 const Layout& SharedDirectory::restored_layout() const { return protocol_->restored_layout(); }

@@ -6,10 +6,12 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "archive/manifest.h"
 #include "archive/part.h"
+#include "base/handles.h"
 
 namespace halyard::archive {
 
@@ -44,10 +46,14 @@ class SharedDirectory {
     // An earlier incarnation has saved this object. Its folder is then not made, since the path may now lead to a bare
     // mount point, or to a spare's own disk.
     bool was_used = false;
+    // But it is if member 0 had it on this mount, and the path still leads there: it has then been removed.
+    uint64_t last_mount = 0;
     bool may_resize = false;  // the name means the same work to a group of another size
     CommandIdentity command{};
     bool is_same_work = false;  // as that of any command whose files it finds
     uint64_t outer = 0;         // as in Manifest
+    // Member 0 calls it for each claim that it has made. For as long as `lock` is open anywhere, other jobs stay out.
+    std::function<void(const Fd& lock, uint64_t mount)> on_claimed{};
   };
 
   // Claims the name, fences earlier incarnations and jobs, and finds what they have saved. It throws HALYARD_MISMATCH
@@ -58,6 +64,7 @@ class SharedDirectory {
 
   // The latest checkpoint that was committed, whether or not its files are still whole.
   std::optional<CheckpointId> latest() const;
+  bool is_latest_of_this_job() const;
 
   // Reads this member's state, of Layout::state_bytes, from the latest checkpoint that is whole at every member. Member
   // 0 warns if that is not the latest. It returns nothing only if none was ever committed. It throws

@@ -48,6 +48,11 @@ struct StoreRequest {
     kAccept,
     // The store remembers `exchanges`, for this rank in later incarnations. It is answered at once.
     kExchanges,
+    // Carries a socket in which lies a lock on the object's claim on its directory. The launcher keeps that until the
+    // world ends, or the next such request, which may carry none. `count` names the directory's mount.
+    kClaim,
+    // It is answered at once, with the `count` of this rank's latest kClaim on this host, or 0.
+    kLastMount,
   };
   enum class Accepted : uint32_t {
     kAfresh,     // from the initial state, whatever the store has

@@ -39,11 +39,13 @@ Storage::Loaded Storage::load() {
 void Storage::accept(const Loaded& loaded) {
   using enum StoreRequest::Accepted;
   has_accepted_ = true;
-  if (!loaded.state) return notify({.kind = StoreRequest::Kind::kAccept, .accepted = kAfresh});
-  notify({.kind = StoreRequest::Kind::kAccept,
-          .count = loaded.count,
-          .step = loaded.step,
-          .accepted = loaded.is_from_files ? kElsewhere : kStored});
+  if (!loaded.state)
+    notify({.kind = StoreRequest::Kind::kAccept, .accepted = kAfresh});
+  else
+    notify({.kind = StoreRequest::Kind::kAccept,
+            .count = loaded.count,
+            .step = loaded.step,
+            .accepted = loaded.is_from_files ? kElsewhere : kStored});
 }
 
 // What this throws, every member has, unless the session has broken.
@@ -61,8 +63,10 @@ void Storage::find(Loaded& loaded) {
   const bool needs_holders = has_directory && loaded.origin == HALYARD_ORIGIN_LOST && its_count < loaded.count;
   if (needs_holders && !agree_on_memory(loaded, true)) return;
 
-  if (in_directory && (!loaded.state || its_count > loaded.count)) prefer_directory(loaded);
-  if (has_directory) loaded.is_unwritten = its_count < loaded.count;
+  // What hosts with no disk have is this job's own. Another job may have got into the directory since it was saved.
+  const bool has_intruder = in_directory && loaded.state && !has_disk_ && !directory_->is_latest_of_this_job();
+  if (in_directory && !has_intruder && (!loaded.state || its_count > loaded.count)) prefer_directory(loaded);
+  if (has_directory) loaded.is_unwritten = its_count < loaded.count || has_intruder;
   loaded.is_unwritten &= loaded.state && !is_initial_state(loaded);
   if (loaded.is_forgotten && loaded.origin == HALYARD_ORIGIN_START)
     session_.warn(fmt::format(
@@ -71,10 +75,22 @@ void Storage::find(Loaded& loaded) {
         options_.full_name()));
 }
 
+bool Storage::leaves_claim_with_launcher() const {
+  return session_.launch().restarts && session_.group().members().self() == 0;
+}
+
 void Storage::open_directory(bool was_used) {
   if (directory_ || options_.directory.empty()) return;
-  directory_ =
-      std::make_unique<archive::SharedDirectory>(options_for_files(session_, options_, layout_, was_used), team_);
+  archive::SharedDirectory::Options files = options_for_files(session_, options_, layout_, was_used);
+  if (leaves_claim_with_launcher()) {
+    if (was_used) files.last_mount = notify({.kind = StoreRequest::Kind::kLastMount}).count;
+    files.on_claimed = [this](const Fd& lock, uint64_t mount) {
+      Fd other_end;
+      const Fd envelope = socket_with(bytes_of(mount), &lock, other_end);
+      notify({.kind = StoreRequest::Kind::kClaim, .count = mount}, &envelope);
+    };
+  }
+  directory_ = std::make_unique<archive::SharedDirectory>(std::move(files), team_);
   if (const auto latest = directory_->latest()) count_ = std::max(count_, latest->count);
 }
 
@@ -289,12 +305,16 @@ void Storage::note_pace(SavePace pace) const {
 }
 
 void Storage::release_directory() {
-  if (directory_) directory_->release();
+  if (!directory_) return;
+  if (leaves_claim_with_launcher()) notify({.kind = StoreRequest::Kind::kClaim});
+  directory_->release();
 }
 
-void Storage::notify(const StoreRequest& request) const {
+StoreAnswer Storage::notify(const StoreRequest& request, const Fd* attachment) const {
+  StoreAnswer answer;
   if (session_.launch().has_store())
-    error_of([&] { StoreCall(session_, request).await(now() + kStoreReceiptTimeout); });
+    error_of([&] { answer = StoreCall(session_, request, attachment).await(now() + kStoreReceiptTimeout); });
+  return answer;
 }
 
 }  // namespace halyard::checkpoint

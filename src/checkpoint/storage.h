@@ -82,7 +82,9 @@ class Storage {
   void recut_from_store(Loaded& loaded);
   void open_directory(bool was_used);
   void prefer_directory(Loaded& loaded);
-  void notify(const StoreRequest& request) const;
+  bool leaves_claim_with_launcher() const;
+  // The answer is all zeros if none comes.
+  StoreAnswer notify(const StoreRequest& request, const Fd* attachment = nullptr) const;
 
   Messenger& messenger_;
   Session& session_;

@@ -8,6 +8,15 @@
 
 namespace halyard::checkpoint {
 
+Fd socket_with(ByteView packet, const Fd* attachment, Fd& other_end) {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) fail_errno("make a pair of sockets");
+  other_end = Fd(ends[0]);
+  Fd socket(ends[1]);
+  if (!send_packet(other_end, packet, attachment)) fail_errno("reach this host's store of checkpoints");
+  return socket;
+}
+
 StoreCall::StoreCall(const Session& session, StoreRequest request, const Fd* part) : session_(session) {
   request.member = session.group().members().self();
   request.members = session.group().members().size();
@@ -19,11 +28,7 @@ StoreCall::StoreCall(const Session& session, StoreRequest request, const Fd* par
   request.outer_step = stored.outer_step;
   request.name = stored.name;
   request.command = stored.command;
-  std::array<int, 2> ends{};
-  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) fail_errno("make a pair of sockets");
-  socket_ = Fd(ends[0]);
-  const Fd theirs(ends[1]);
-  if (!send_packet(socket_, bytes_of(request), part)) fail_errno("reach this host's store of checkpoints");
+  const Fd theirs = socket_with(bytes_of(request), part, socket_);
   session.agent().bootstrap().report({.kind = Report::Kind::kStoreRequest}, theirs);
 }
 

@@ -6,6 +6,9 @@
 
 namespace halyard::checkpoint {
 
+// A new socket in which that packet lies unread.
+Fd socket_with(ByteView packet, const Fd* attachment, Fd& other_end);
+
 class StoreCall {
  public:
   // Fills in which object and member the request is about, and sends it.

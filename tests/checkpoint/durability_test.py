@@ -7,7 +7,7 @@ import subprocess
 import unittest
 from pathlib import Path
 
-from harness import enter_private_namespaces
+from harness import Job, enter_private_namespaces
 from scripts import COUNT, PYTHON, Test
 
 # The write of step 5 fails, and a rank dies before any call has reported that.
@@ -111,6 +111,47 @@ class TwoMounts(Test):
         self.assert_fails(self.start("main.py", 1, DIRECTORY="two/saved"), "another job or group is using")
         (self.folder / "go").touch()
         self.assertEqual(self.lines(first)[-1], "result 12")
+
+
+class BetweenIncarnations(Test):
+    def restarting_job(self) -> Job:
+        """It has saved step 5, and its second incarnation is held in its set-up."""
+        self.write(COUNT.replace('hold("go")', "die_once()").replace("gain, u =", 'halyard.incarnation() and hold("go")\ngain, u ='))
+        job = self.start("main.py", 1, options="--restarts 1", HOLD=5, DESCRIPTION="any gain")
+        job.await_matches("holding", 1)
+        return job
+
+    def assert_goes_on(self, job: Job) -> None:
+        (self.folder / "go").touch()
+        self.assertEqual(self.lines(job)[-2:], ["from 5", "result 12"])
+        self.assertEqual(self.lines(self.start("main.py", 1, DESCRIPTION="any gain")), ["from 10", "result 12"])
+
+    def test_a_second_job_is_refused_and_changes_nothing(self) -> None:
+        first, before = self.restarting_job(), self.files()
+        self.assert_fails(self.start("main.py", 1000, DESCRIPTION="any gain"), "another job or group is using")
+        self.assertEqual(self.files(), before)
+        self.assert_goes_on(first)
+
+    def test_the_work_of_one_that_cannot_see_the_claim_is_not_taken_for_the_first_ones(self) -> None:
+        first = self.restarting_job()
+        for claim in self.folder.glob("saved/*/claim-*"):
+            claim.unlink()
+        self.lines(self.start("main.py", 1000, DESCRIPTION="any gain"))
+        self.assert_goes_on(first)
+
+    def test_a_directory_that_is_removed_is_made_again(self) -> None:
+        first = self.restarting_job()
+        shutil.rmtree(self.folder / "saved")
+        self.assert_goes_on(first)
+
+    def test_one_that_is_unmounted_is_not(self) -> None:
+        (self.folder / "real").mkdir()
+        saved = self.mount("--bind", self.folder / "real", on="saved")
+        first = self.restarting_job()
+        subprocess.run(["umount", "--lazy", saved], check=True)
+        (self.folder / "go").touch()
+        self.assert_fails(first, "has been unmounted")
+        self.assertEqual(list(saved.iterdir()), [])
 
 
 class AbsentNames(Test):

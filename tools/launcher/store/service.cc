@@ -12,6 +12,7 @@
 #include "launcher/store/directory.h"
 #include "launcher/store/host_memory.h"
 #include "launcher/store/own_clock.h"
+#include "launcher/store/kept_claims.h"
 #include "launcher/store/store.h"
 
 namespace halyard::launcher::store {
@@ -98,6 +99,8 @@ class StoreThread {
 
   void take(const std::shared_ptr<const record::Record>& record) {
     store_.set_record(record, own_time());
+    store_.set_record(record, now());
+    claims_.drop_ended(*record);
     version_ = record->version;
   }
 
@@ -115,6 +118,8 @@ class StoreThread {
     auto& [former, oldest] = request.asked.former_objects;
     for (uint64_t* object : {&request.asked.object, &former, &oldest, &request.asked.outer_object, &request.asked.name})
       if (call.series != 0 && *object != 0) *object = mix(*object, call.series);
+    if (const auto answer = claims_.serve(request.world, request.rank, request.asked, file))
+      return reply(call.socket, {.answer = *answer});
     if (request.asked.kind == StoreRequest::Kind::kSave) map_part_of(request, std::move(file));
     request.id = ++requests_;
     sockets_.emplace(request.id, std::move(call.socket));
@@ -163,6 +168,7 @@ class StoreThread {
   std::unique_ptr<Directory> directory_;
   Store store_;
   OwnClock clock_;
+  KeptClaims claims_;
   std::deque<StoreInput> inputs_;
   record::Version version_ = 0;
   Bytes reported_;
