@@ -8,6 +8,8 @@
 
 **Fix.** Under `--restarts`, each rank notes which kept arrays each field exchanges in the step after a save, and tells its host's store. If a restart repeats that step, and a field exchanges only other kept arrays, the next call fails.
 
+In Python, a field that was made inside `run`'s function escaped the rule that a binding ends at the next step. That was a lead from reading. Each field now counts from the first call that sees it.
+
 **Test.** `checkpoint.SwappedLevels`.
 
 **Cost.** In that one step each exchange takes a lock. Each save then sends one more message to the store.

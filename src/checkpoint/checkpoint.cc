@@ -306,6 +306,11 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   const Duration began = thread_processor_time();
   if (!outcome_.has_missed_barrier || !is_symmetric_)
     outcome_.saved = storage_->save(outcome_.step, outcome_.reason == Reason::kInitialState);
+  else if (vote.barrier.wasted != 0 && outcome_.reason == Reason::kUsual &&
+           vote.barrier.earlier_misses + 1 >= kMostMissedBarriers)
+    outcome_.saved.error =
+        Error(HALYARD_TIMED_OUT, fmt::format("{}; the {} tries before it failed likewise", describe_skip(outcome_.step),
+                                             vote.barrier.earlier_misses));
   else if (vote.barrier.wasted != 0)
     session_.warn(describe_skip(outcome_.step) + "; while that goes on, saves are tried ever more seldom");
   if (rehearsal_) rehearsal_->die_if_due({outcome_.step});

@@ -63,7 +63,8 @@ void SnapshotBarrier::around(bool may_rest, FunctionRef<void(bool)> copy) {
     copy(have_all_come);
     meeting_->copied.set();
     const bool is_met = have_all_come && await(meeting_->all_copied, patience);
-    meeting_->outcome = {!is_met, is_met || rests ? 0 : static_cast<uint64_t>((now() - began).count())};
+    meeting_->outcome = {!is_met, is_met || rests ? 0 : static_cast<uint64_t>((now() - began).count()),
+                         static_cast<uint64_t>(misses.in_a_row)};
   });
   // The other thread is let go only once it can no longer vote for a copy that has failed.
   if (error) capture_error([&] { messenger_.session().fail(*error); });

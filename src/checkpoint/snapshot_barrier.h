@@ -46,7 +46,8 @@ class SnapshotBarrier {
   // A member's account of one barrier. Members merge these by taking the maximum of each word.
   struct Outcome {
     uint64_t is_missed = 0;
-    uint64_t wasted = 0;  // in nanoseconds
+    uint64_t wasted = 0;          // in nanoseconds
+    uint64_t earlier_misses = 0;  // in a row
   };
 
   // `is_due_next` says whether the object's next call is known to save.

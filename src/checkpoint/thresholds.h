@@ -41,6 +41,8 @@ constexpr Duration kLongSnapshotWait = 50ms;
 constexpr Duration kTimeToHearOfSnapshot = 500ms;
 // A barrier that keeps being missed is not tried for this many times as long as the latest attempt has wasted.
 constexpr int kRestAfterMissedBarrier = 10;
+// Members that have waited in vain for each other at so many saves in a row presumably never will meet.
+constexpr uint64_t kMostMissedBarriers = 3;
 
 // How often the members agree on whether to save. A move waits this long at most to be noticed.
 constexpr Duration kPollPeriod = 250ms;

@@ -35,7 +35,7 @@ endfunction()
 checkpoint_script_tests(commands_test.py OtherCommands OtherSurveys InnerLoops)
 checkpoint_script_tests(durability_test.py FailedWrites BindMount TwoMounts BetweenIncarnations AbsentNames)
 checkpoint_script_tests(format_3_test.py Format3)
-checkpoint_script_tests(restores_test.py OtherHosts OtherGrids SwappedLevels RejoinedStart OwnRestarts)
+checkpoint_script_tests(restores_test.py OtherHosts OtherGrids SwappedLevels NeverMeeting RejoinedStart OwnRestarts)
 checkpoint_script_tests(open_bugs_test.py ControlsOfOpenBugs)
 foreach(bug LevelLeftOut NewArrayIsNotExchanged)
   halyard_known_bug(checkpoint.${bug} SHOWS "is not the right outcome"

@@ -119,6 +119,43 @@ class SwappedLevels(Test):
         self.assertEqual(self.lines(self.start(options="--restarts 1", SWAP="", DIE=8)), ["from 0", "from 5"])
         self.assertEqual(self.lines(self.start(options="--restarts 1", SWAP="yes", DIE=13)), ["from 0", "from 10"])
 
+    def test_a_binding_does_not_outlast_a_step_even_if_its_field_was_made_inside_the_loop(self) -> None:
+        self.write("""
+            halyard.init(resilient=True)
+            grid = halyard.Grid(10, periodic=True)
+            levels = [grid.zeros(ghost=1), grid.zeros(ghost=1)]
+            checkpoint = halyard.Checkpoint(dict(zip("ab", levels)), interval_steps=5)
+            def work(first):
+                field = grid.add_field(levels[0], ghost=1)
+                grid.commit()
+                for step in range(first, STEPS):
+                    checkpoint.step(step)
+                    grid.exchange()
+                    field.bind(levels[1 - step % 2])
+            checkpoint.run(work)""")
+        self.assert_fails(self.start(), "field.bind lasts only until the next step")
+
+
+class NeverMeeting(Test):
+    def test_members_that_keep_missing_each_other_at_a_save_get_an_error(self) -> None:
+        """Rank 1 comes to each step only once rank 0 has passed it."""
+        self.write("""
+            import contextlib, itertools
+            halyard.init(resilient=True)
+            never = halyard.signals()
+            checkpoint = halyard.Checkpoint({"u": halyard.zeros(1)}, interval_steps=1)
+            def work(first):
+                for step in itertools.count(first):
+                    while halyard.rank() == 1 and not os.path.exists(f"passed-{step}"):
+                        with contextlib.suppress(halyard.TimedOut):
+                            halyard.wait(never, "==", 1, timeout=0.1)
+                    try:
+                        checkpoint.step(step)
+                    finally:
+                        open(f"passed-{step}", "w").close()
+            checkpoint.run(work)""")
+        self.assert_fails(self.start(), "TimedOut.*the 2 tries before it failed likewise")
+
 
 class RejoinedStart(Test):
     def test_a_failure_before_the_first_save_gives_back_the_initial_state(self) -> None:

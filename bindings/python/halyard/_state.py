@@ -24,7 +24,7 @@ class State:
         # NumPy replaces an array's mask as it pleases, so the library is given a copy.
         self._masks = [(name, array, _ma.getmaskarray(array).copy("C"))
                        for name, array in self._arrays if isinstance(array, np.ma.MaskedArray)]
-        self._first_bindings: list[tuple[Field, int]] | None = None
+        self._first_bindings: dict[Field, int | None] = {}  # with None, a field has nothing to do with this state
         self._mistake: str | None = None
 
     def parts(self) -> Iterator[tuple[str, Array]]:
@@ -89,12 +89,15 @@ class State:
 
     def _end_later_bindings(self) -> None:
         """A program that restarts from here has only the bindings of its set-up, so it may rely on no other."""
-        if self._first_bindings is None:
-            self._first_bindings = [(field, address_of(field._array)) for field in open_fields()
-                                    if field._grid.group is self._group or self._holds(field)]
-        for field, address in self._first_bindings:
-            if field._is_bound and address_of(field._array) != address:
+        self._first_bindings = {field: self._first_binding(field) for field in open_fields()}
+        for field, address in self._first_bindings.items():
+            if field._is_bound and address is not None and address_of(field._array) != address:
                 field._is_bound = False
+
+    def _first_binding(self, field: Field) -> int | None:
+        if field in self._first_bindings:
+            return self._first_bindings[field]
+        return address_of(field._array) if field._grid.group is self._group or self._holds(field) else None
 
 
 def _is_dense(array: Array) -> bool:
