@@ -28,10 +28,31 @@ struct GfortranDescriptor {
   int8_t rank, type;
   int16_t attribute;
   size_t span;  // the size of the things that the strides count
+  struct {
+    ptrdiff_t stride, lower, upper;
+  } axes[];
 };
 
 bool is_part_of_each_element(const CFI_cdesc_t* array, const GfortranDescriptor* own) {
   return own && own->base && array->rank > 0 && own->span > array->elem_len;
+}
+
+bool is_gfortran_descriptor(const void* descriptor, const CFI_cdesc_t* array) {
+  const GfortranDescriptor* own = descriptor;
+  return own->element_bytes == array->elem_len && own->rank == array->rank;
+}
+
+size_t contiguous_bytes(const void* descriptor) {
+  const GfortranDescriptor* own = descriptor;
+  ptrdiff_t count = 1;
+  bool has_gaps = false;
+  for (int axis = 0; axis < own->rank; ++axis) {
+    const ptrdiff_t extent = own->axes[axis].upper - own->axes[axis].lower + 1;
+    if (extent <= 0) return 0;
+    has_gaps |= extent > 1 && own->axes[axis].stride != count;
+    count *= extent;
+  }
+  return has_gaps ? SIZE_MAX : (size_t)count * own->element_bytes;
 }
 
 static void* identity(void* address) { return address; }

@@ -34,6 +34,11 @@ int read_string(const CFI_cdesc_t* text, char** copy);
 typedef struct GfortranDescriptor GfortranDescriptor;
 bool is_part_of_each_element(const CFI_cdesc_t* array, const GfortranDescriptor* own);
 
+// Whether a variable's own descriptor, which stands for `array`, is in gfortran's form.
+bool is_gfortran_descriptor(const void* descriptor, const CFI_cdesc_t* array);
+// Of the array that such a descriptor stands for now, or SIZE_MAX if it has gaps.
+size_t contiguous_bytes(const void* descriptor);
+
 bool is_contiguous(const Layout* array);
 void pack(const Layout* array, char* packed);
 void unpack(const Layout* array, const char* packed);

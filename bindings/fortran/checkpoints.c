@@ -2,6 +2,7 @@
 #include <halyard.h>
 #include <stdlib.h>
 
+#include "api/binding_calls.h"
 #include "arrays.h"
 #include "errors.h"
 
@@ -16,7 +17,8 @@ static int add(halyard_checkpoint checkpoint, const char* name, const CFI_cdesc_
   if (!followed) return halyard_checkpoint_add(checkpoint, name, array.base, array.bytes);
   if (data->rank == 0 || *followed != array.base)
     return refuse(BAD_ARRAY, "'%s' cannot be followed; give a pointer to an array, or an allocatable array", name);
-  return halyard_checkpoint_add_pointer(checkpoint, name, followed, array.bytes);
+  return halyard_private_checkpoint_add_pointer(checkpoint, name, followed, array.bytes,
+                                                is_gfortran_descriptor(followed, data) ? contiguous_bytes : NULL);
 }
 
 void halyard_fortran_checkpoint_add(const halyard_checkpoint* checkpoint, const CFI_cdesc_t* name,

@@ -37,6 +37,10 @@ HALYARD_API halyard_status halyard_private_checkpoint_create(halyard_group group
 /* Each save first calls the flushers, on the program's thread, with the files that the process has open for writing. */
 HALYARD_API void halyard_private_add_flusher(void (*flusher)(const int* descriptors, size_t count));
 HALYARD_API void halyard_private_remove_flusher(void (*flusher)(const int* descriptors, size_t count));
+/* As halyard_checkpoint_add_pointer, where `measure` gives the bytes that lie side by side in the present array. */
+HALYARD_API halyard_status halyard_private_checkpoint_add_pointer(halyard_checkpoint checkpoint, const char* name,
+                                                                  const void* pointer, size_t bytes,
+                                                                  size_t (*measure)(const void* pointer));
 /* Says that the loop's body has been left, perhaps by an exception, so that later objects are not inside it. */
 HALYARD_API halyard_status halyard_private_checkpoint_leave_body(halyard_checkpoint checkpoint);
 

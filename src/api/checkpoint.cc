@@ -142,10 +142,17 @@ halyard_status halyard_checkpoint_add(halyard_checkpoint checkpoint, const char*
 
 halyard_status halyard_checkpoint_add_pointer(halyard_checkpoint checkpoint, const char* name, const void* pointer,
                                               size_t bytes) {
+  return halyard_private_checkpoint_add_pointer(checkpoint, name, pointer, bytes, nullptr);
+}
+
+halyard_status halyard_private_checkpoint_add_pointer(halyard_checkpoint checkpoint, const char* name,
+                                                      const void* pointer, size_t bytes,
+                                                      size_t (*measure)(const void*)) {
   return guarded([&] {
     object(checkpoint)
         .checkpoint.memory_to_add_to()
-        .add_pointer(&required(name, "name"), &required(static_cast<const std::byte*>(pointer), "pointer"), bytes);
+        .add_pointer(&required(name, "name"), &required(static_cast<const std::byte*>(pointer), "pointer"), bytes,
+                     measure);
   });
 }
 

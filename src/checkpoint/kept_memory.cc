@@ -31,10 +31,15 @@ void copy_out(std::byte* to, ByteView from) {
   if (head < from.size()) nontemporal_copy(to + head, from.subspan(head));
 }
 
-ByteSpan follow(const void* pointer, const archive::Entry& entry) {
+ByteSpan follow(const void* pointer, KeptMemory::Measure measure, const archive::Entry& entry) {
   std::byte* first = nullptr;
   std::memcpy(&first, pointer, sizeof first);
   if (entry.bytes > 0 && !first) fail(HALYARD_INVALID_ARGUMENT, "the pointer to '{}' is NULL", entry.name);
+  if (first && measure && measure(pointer) != entry.bytes)
+    fail(HALYARD_INVALID_ARGUMENT,
+         "'{}' is no longer a contiguous array of {} bytes, as it was when it was added; give it its greatest size "
+         "from the start",
+         entry.name, entry.bytes);
   return {first, entry.bytes};
 }
 
@@ -56,9 +61,9 @@ void KeptMemory::add(std::string_view name, std::vector<ByteSpan> spans, std::op
   kept_.insert(place, {.entry = std::move(entry), .spans = std::move(spans), .codec = codec});
 }
 
-void KeptMemory::add_pointer(std::string_view name, const void* pointer, size_t bytes) {
+void KeptMemory::add_pointer(std::string_view name, const void* pointer, size_t bytes, Measure measure) {
   const archive::Entry entry{.name = std::string(name), .bytes = bytes, .follows_pointer = true};
-  kept_.push_back({entry, {follow(pointer, entry)}, pointer});
+  kept_.push_back({entry, {follow(pointer, measure, entry)}, pointer, measure});
 }
 
 KeptMemory::Kept& KeptMemory::named(std::string_view name, const char* verb) {
@@ -93,7 +98,8 @@ void KeptMemory::fill_gaps(ByteSpan state, const archive::Layout& layout, const 
       archive::for_each_gap(section, [&](size_t offset, size_t bytes) {
         const size_t span_bytes = kept.spans[0].size();  // which all an entry's spans have
         for (size_t at = start + offset, end = at + bytes, count = 0; at < end; at += count) {
-          const ByteView span = kept.pointer ? follow(kept.pointer, kept.entry) : kept.spans[at / span_bytes];
+          const ByteView span =
+              kept.pointer ? follow(kept.pointer, kept.measure, kept.entry) : kept.spans[at / span_bytes];
           count = std::min(end - at, span_bytes - at % span_bytes);
           copy_bytes(span.subspan(at % span_bytes, count), state.subspan(at));
         }
@@ -260,7 +266,7 @@ std::vector<uint64_t> KeptMemory::digests() {
   for (Kept& kept : kept_) {
     uint64_t sum = 0;
     for (const ByteSpan span : kept.spans) {
-      sum = mix(sum, digest(kept.pointer ? follow(kept.pointer, kept.entry) : span));
+      sum = mix(sum, digest(kept.pointer ? follow(kept.pointer, kept.measure, kept.entry) : span));
       for (const Kept& role : kept_)
         kept.has_had_role |= !kept.pointer && role.pointer && overlap(span, follow(role.pointer, role.entry));
     }
@@ -272,7 +278,8 @@ std::vector<uint64_t> KeptMemory::digests() {
 void KeptMemory::for_each_span(Entries which, FunctionRef<void(ByteSpan, const Kept&)> visit) const {
   for (const Kept& kept : kept_)
     if (which == Entries::kAll || !kept.codec)
-      for (const ByteSpan span : kept.spans) visit(kept.pointer ? follow(kept.pointer, kept.entry) : span, kept);
+      for (const ByteSpan span : kept.spans)
+        visit(kept.pointer ? follow(kept.pointer, kept.measure, kept.entry) : span, kept);
 }
 
 void KeptMemory::for_each_slice(Entries which, FunctionRef<void()> check,

@@ -16,8 +16,10 @@ class KeptMemory {
   // size.
   void add(std::string_view name, std::vector<ByteSpan> spans, std::optional<archive::FieldShape> field = {},
            bool is_of_other_group = false);
-  // `pointer` is the address of a pointer variable, which is read at each copy.
-  void add_pointer(std::string_view name, const void* pointer, size_t bytes);
+  // `pointer` is the address of a pointer variable, which is read at each copy. So is the array's size, with a
+  // `measure`.
+  using Measure = size_t (*)(const void* pointer);
+  void add_pointer(std::string_view name, const void* pointer, size_t bytes, Measure measure = nullptr);
   // From now on that entry is copied only where a change has been noted.
   void track(std::string_view name);
   // Says what the entry's next bytes are. A section that is held alike takes all the rest.
@@ -57,6 +59,7 @@ class KeptMemory {
     archive::Entry entry;
     std::vector<ByteSpan> spans;
     const void* pointer = nullptr;  // if it is set, it says where the one span begins now
+    Measure measure = nullptr;
     std::optional<TrackedMemory> tracked{};
     bool has_had_role = false;
     std::optional<FieldCodec> codec{};
