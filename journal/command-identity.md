@@ -15,7 +15,7 @@ A command is its program's resolved path, its arguments and its working director
 | Any program of the same last name, if the descriptions are equal | `wave/main.py` and `heat/main.py` may both describe their work by the model's name |
 | Resolving each argument that names a file | An output file exists the second time and not the first, so the same command would differ from itself |
 | The contents of the files that the arguments name | They may be huge, and outputs change |
-| Every member's command | Arguments may hold the rank, and the number of ranks may change |
+| Only the first member's command | It was built first, since arguments may hold the rank, and the number of ranks may change. But another member's input may change alone. |
 | Starting afresh beside the other command's files | It hides a typing mistake until the work has been repeated |
 
 An interpreter's own options and path are no part of a Python program's command. Its arguments come from `/proc`, since a program may take words out of `sys.argv`.

@@ -233,12 +233,13 @@ std::optional<Manifest> SharedDirectory::Protocol::next_manifest(size_t& index) 
       const std::filesystem::path file = object() / file_name(id, kManifestSuffix);
       if (const std::optional<Manifest> manifest = reading(file, [&] { return read_manifest(object(), id); })) {
         Owner owner = manifest->owner;
-        if (manifest->job == options_.job && options_.incarnation > 0)
-          owner.program = options_.owner.program;  // a spare may have another build
+        // A spare may have another build. But in one incarnation, a job's script may run several commands in turn.
+        const bool is_own_restart = manifest->job == options_.job && id.incarnation < options_.incarnation;
+        if (is_own_restart) owner.program = options_.owner.program;
         refuse_if_differs(file, difference(owner, options_.owner, options_.may_resize));
         if (manifest->outer != 0 && manifest->outer != options_.outer)
           refuse_if_differs(file, "was saved inside a loop that has another name or description");
-        if (manifest->job != options_.job && !options_.is_same_work)
+        if (!is_own_restart && !options_.is_same_work)
           if (const auto words = difference(manifest->command, options_.command))
             fail(HALYARD_MISMATCH, "the checkpoint in {} {}", options_.directory.c_str(), *words);
         return manifest->encode();

@@ -1,11 +1,10 @@
 #include "checkpoint/checkpoint.h"
 
-#include <map>
-
 #include "base/digest.h"
 #include "base/threads.h"
 #include "checkpoint/agreement.h"
 #include "checkpoint/identity_vote.h"
+#include "checkpoint/initial_state.h"
 #include "checkpoint/output.h"
 #include "collective/operations.h"
 
@@ -57,7 +56,7 @@ KeptMemory& Checkpoint::memory_to_add_to() {
 uint64_t Checkpoint::restore(Use use) {
   session_.check();
   if (is_open()) in_session([&] { finish_save(); });
-  const bool saves_start = begin(use);
+  const Start start = begin(use);
   memory_.note_change_of_all();  // a restore writes to the state, and may read a file into the spare snapshot
   if (const std::optional<Error> error = error_of([&] {
         if (!rehearsal_ && !session_.agent().settings().rehearsal.empty())
@@ -73,10 +72,14 @@ uint64_t Checkpoint::restore(Use use) {
   const bool starts = !loaded.state && use == Use::kInLoop && (!is_lost || options_.start_again_if_lost);
   Agreement agreement(group(), loaded.error);
   follow_placement(agreement, loaded);  // a restore that is refused changes no member's memory
+  // A saved initial state may be of an earlier job's input.
+  const bool renews = start != Start::kFromTheTop && vouch_for_initial_state(agreement, starts, is_lost) &&
+                      start == Start::kBeforeARejoin && loaded.origin == HALYARD_ORIGIN_START;
+  const bool saves_start = renews || (starts && start != Start::kFromTheTop);
   agreement.attempt([&] {
-    starts ? vouch_for_initial_state(is_lost) : take_state(loaded);
+    if (loaded.state && !renews) take_state(loaded);
     storage_->prepare_spare();
-    if ((starts && saves_start) || loaded.is_unwritten) copy_time_ = copy_state();
+    if (saves_start || loaded.is_unwritten) copy_time_ = copy_state();
   });
   agreement.maximum_of_each({});
 
@@ -93,7 +96,8 @@ uint64_t Checkpoint::restore(Use use) {
 
   if (is_lost) session_.warn(loaded.loss + "; starting again from the initial state");
   if (loaded.is_unwritten) in_session([&] { start_save(loaded.step, Reason::kAgain); });
-  if (starts && saves_start) in_session([&] { start_save(0, Reason::kInitialState), finish_save(); });
+  if (saves_start) in_session([&] { start_save(0, Reason::kInitialState), finish_save(); });
+  initial_state::note_left(stored_object());
   session_.agent().bootstrap().report_milestone(Milestone::kRestored, present_step_);
   return present_step_;
 }
@@ -114,9 +118,29 @@ void Checkpoint::follow_placement(Agreement& agreement, const Storage::Loaded& l
   agreement.maximum_of_each({});
 }
 
+// Collective. Returns whether every member's memory is as its set-up has made it. Throws if the loop `starts` from
+// memory that is not the initial state. An inner loop's is made anew by the loop around it.
+bool Checkpoint::vouch_for_initial_state(Agreement& agreement, bool starts, bool is_lost) {
+  uint64_t was_left = 0;
+  agreement.attempt([&] {
+    const bool is_inner = options_.place.names != 0;
+    if (!session_.agent().settings().will_rejoin || (is_inner && !options_.start_again_if_lost)) return;
+    was_left = initial_state::was_left(stored_object());
+    if (!was_left)
+      initial_state::note(stored_object(), memory_);
+    else if (starts && (is_lost || !is_inner) && !initial_state::is_in(stored_object(), memory_))
+      fail(HALYARD_NO_CHECKPOINT,
+           "the checkpoint {}, and the memory no longer holds the initial state; to start again, set that "
+           "state anew after halyard_rejoin",
+           is_lost ? "has been lost" : "was destroyed or never saved");
+  });
+  agreement.maximum(was_left);
+  return !was_left;
+}
+
 // What held the state is freed before the spare snapshot is made.
 void Checkpoint::take_state(Storage::Loaded& loaded) {
-  if (!loaded.state) return;
+  initial_state::note_left(stored_object());
   if (!loaded.recut.empty()) memory_.fill_gaps(loaded.recut, storage_->layout(), loaded.gaps);
   const auto check = [&] { session_.check(); };
   if (loaded.recut.empty() && loaded.layout && loaded.layout->order() == archive::Layout::Order::kAsPacked)
@@ -128,31 +152,18 @@ void Checkpoint::take_state(Storage::Loaded& loaded) {
   loaded.buffer = Bytes();
 }
 
-// A process that has rejoined did not start from the top, so its memory may still be as some later step left it.
-void Checkpoint::vouch_for_initial_state(bool is_lost) {
-  if (!session_.agent().settings().will_rejoin || !options_.start_again_if_lost) return;
-  static std::mutex mutex;
-  static std::map<uint64_t, std::vector<uint64_t>> first_digests;  // by object; they outlive an incarnation
-  const std::vector<uint64_t> digests = memory_.digests();
-  const std::lock_guard lock(mutex);
-  if (first_digests.try_emplace(stored_object(), digests).first->second != digests && is_lost)
-    fail(HALYARD_NO_CHECKPOINT,
-         "the checkpoint has been lost, and the memory no longer holds the initial state; to start again, set that "
-         "state anew after halyard_rejoin");
-}
-
-// Collective. Returns whether this is a loop whose initial state a restart would not make again: some member has begun
-// another before, or will rejoin.
-bool Checkpoint::begin(Use use) {
+// Collective.
+Checkpoint::Start Checkpoint::begin(Use use) {
   Agent& agent = session_.agent();
   const uint64_t members = group().members().digest();
   agent.bootstrap().report({.kind = Report::Kind::kCheckpointing}, {});
   struct {
     Unanimous options;
     IdentityVote identity;
-    uint64_t saves_start, is_symmetric = 0;
+    uint64_t follows_a_loop, will_rejoin, is_symmetric = 0;
   } words{Unanimous(mix(options_.digest(), use)), IdentityVote(session_, options_),
-          use == Use::kInLoop && (registry_.identities.begin_loop() || agent.settings().will_rejoin)};
+          use == Use::kInLoop && registry_.identities.begin_loop(),
+          use == Use::kInLoop && agent.settings().will_rejoin};
   const uint64_t own_options = words.options.greatest;
 
   std::unique_ptr<Storage> storage;
@@ -177,10 +188,12 @@ bool Checkpoint::begin(Use use) {
   agreement.maximum(words);
   if (!words.options.holds())
     fail_different_options(agreement, agent.self().rank, own_options == words.options.greatest);
+  words.identity.combine_commands(agreement, session_, options_);
   if (storage) session_.set_stored(words.identity.result(session_, options_));
   if (storage) storage_ = std::move(storage);
   is_symmetric_ = words.is_symmetric != 0;
-  return words.saves_start != 0;
+  if (words.follows_a_loop) return Start::kAfterALoop;
+  return words.will_rejoin ? Start::kBeforeARejoin : Start::kFromTheTop;
 }
 
 void Checkpoint::open(Use use) {

@@ -64,6 +64,9 @@ class Checkpoint {
   // With kLook nothing is saved: the members meet only so that a rehearsal can read their symmetric memory. kAgain is
   // for a state that was restored from memory, and had not reached its disk.
   enum class Reason : uint8_t { kUsual, kInitialState, kMove, kLook, kAgain };
+  // A loop saves its initial state unless a restart would make it again: not if some member has begun another loop
+  // before, or will rejoin.
+  enum class Start : uint8_t { kFromTheTop, kAfterALoop, kBeforeARejoin };
   struct Outcome {
     uint64_t step = 0;
     Reason reason = Reason::kUsual;
@@ -73,10 +76,10 @@ class Checkpoint {
   };
 
   bool is_open() const { return seat_ && pacer_; }
-  bool begin(Use use);
+  Start begin(Use use);
   void follow_placement(Agreement& agreement, const Storage::Loaded& loaded);
   void take_state(Storage::Loaded& loaded);
-  void vouch_for_initial_state(bool is_lost);
+  bool vouch_for_initial_state(Agreement& agreement, bool starts, bool is_lost);
   void open(Use use);
   // Runs a call that needs an open object. An error that is this member's alone breaks the group.
   void in_session(FunctionRef<void()> body);

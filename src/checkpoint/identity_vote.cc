@@ -3,16 +3,34 @@
 #include <bit>
 
 namespace halyard::checkpoint {
+namespace {
+
+uint64_t digest_of_command(const CommandIdentity& command) { return mix(command.program, command.arguments); }
+
+}  // namespace
 
 IdentityVote::IdentityVote(const Session& session, const Options& options)
     : outer_object_(options.place.outer_object),
       programs_(digest(std::as_bytes(std::span(options.program)))),
+      commands_(digest_of_command(options.command)),
       is_same_work_(session.agent().settings().same_work) {
   if (session.group().members().self() != 0) return;
   program_ = programs_.greatest;
   outer_names_ = options.place.names;
   outer_descriptions_ = options.place.descriptions;
   command_ = std::bit_cast<CommandWords>(options.command);
+}
+
+void IdentityVote::combine_commands(Agreement& agreement, const Session& session, const Options& options) {
+  if (commands_.holds()) return;
+  std::vector<uint64_t> each(session.group().members().size());
+  each.at(session.group().members().self()) = digest_of_command(options.command);
+  agreement.maximum_of_each(each);
+  auto all = std::bit_cast<CommandIdentity>(command_);
+  all.arguments = digest(std::as_bytes(std::span(each)));
+  const std::string text = fmt::format("members with different commands, the first being {}", all.text.data());
+  text.copy(all.text.data(), all.text.size() - 1);
+  command_ = std::bit_cast<CommandWords>(all);
 }
 
 // The whole job's object is the same whatever the job's size. Files of format 3 knew nothing of the loops around an

@@ -1,7 +1,7 @@
 // How the members come to one StoredIdentity: each makes a vote, and they take the maximum of each of its words.
 #pragma once
 
-#include "checkpoint/session.h"
+#include "checkpoint/agreement.h"
 
 namespace halyard::checkpoint {
 
@@ -9,6 +9,8 @@ class IdentityVote {
  public:
   IdentityVote(const Session& session, const Options& options);
 
+  // Collective, after that maximum. Members that run different commands are known by them all.
+  void combine_commands(Agreement& agreement, const Session& session, const Options& options);
   StoredIdentity result(const Session& session, const Options& options) const;
 
  private:
@@ -16,6 +18,7 @@ class IdentityVote {
 
   Unanimous outer_object_;
   Unanimous programs_;
+  Unanimous commands_;
   uint64_t is_same_work_;
   // The members may run different programs, or be in different loops. Only the first gives these.
   uint64_t program_ = 0;

@@ -268,7 +268,8 @@ std::vector<uint64_t> KeptMemory::digests() {
     for (const ByteSpan span : kept.spans) {
       sum = mix(sum, digest(kept.pointer ? follow(kept.pointer, kept.measure, kept.entry) : span));
       for (const Kept& role : kept_)
-        kept.has_had_role |= !kept.pointer && role.pointer && overlap(span, follow(role.pointer, role.entry));
+        kept.has_had_role |=
+            !kept.pointer && role.pointer && overlap(span, follow(role.pointer, role.measure, role.entry));
     }
     digests.push_back(kept.has_had_role ? 0 : sum);
   }

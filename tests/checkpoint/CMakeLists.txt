@@ -32,7 +32,7 @@ function(checkpoint_script_tests file)
   set_tests_properties(${tests} PROPERTIES LABELS unsanitized SKIP_RETURN_CODE 77 ENVIRONMENT_MODIFICATION
                        "PYTHON=set:${HALYARD_PYTHON};PYTHONPATH=path_list_append:${PROJECT_BINARY_DIR}/python")
 endfunction()
-checkpoint_script_tests(commands_test.py OtherCommands OtherSurveys InnerLoops)
+checkpoint_script_tests(commands_test.py OtherCommands HiddenCommands OtherSurveys InnerLoops)
 checkpoint_script_tests(durability_test.py FailedWrites BindMount TwoMounts BetweenIncarnations AbsentNames)
 checkpoint_script_tests(format_3_test.py Format3)
 checkpoint_script_tests(restores_test.py OtherHosts OtherGrids SwappedLevels NeverMeeting RejoinedStart OwnRestarts)

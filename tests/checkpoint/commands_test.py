@@ -2,6 +2,7 @@
 import unittest
 from typing import Any
 
+from harness import Job
 from scripts import COUNT, HEAD, Test
 
 NESTED = """
@@ -27,7 +28,8 @@ class OtherCommands(Test):
     def test_other_arguments_are_refused_and_both_commands_are_named(self) -> None:
         self.lines(self.start("main.py", 1))
         before = self.files()
-        self.assert_fails(self.start("main.py", 1000), r"other arguments: by '\S+/main.py 1', and this is '\S+/main.py 1000'")
+        self.assert_fails(self.start("main.py", 1000),
+                          r"other arguments: by '\S+/main.py 1 \(in \S+\)', and this is '\S+/main.py 1000 \(in \S+\)'")
         self.assertEqual(self.files(), before)
 
     def test_the_same_command_resumes_however_it_is_typed_and_after_an_edit(self) -> None:
@@ -84,6 +86,41 @@ class OtherCommands(Test):
         return [{"DIRECTORY": self.folder / "saved"}, {"DIRECTORY": "", "options": f"--checkpoint-dir {self.folder}/disk"}]
 
 
+class HiddenCommands(Test):
+    def setUp(self) -> None:
+        super().setUp()
+        self.write(COUNT)
+
+    def shell(self, line: str) -> Job:
+        return self.start("-c", line, program="sh")
+
+    def test_other_arguments_later_in_the_same_script_are_refused(self) -> None:
+        self.assert_fails(self.shell("$PYTHON main.py 1 && $PYTHON main.py 100"), "with other arguments")
+
+    def test_so_are_those_of_a_member_that_is_not_the_first(self) -> None:
+        line = "exec $PYTHON main.py $((1 + {} * HALYARD_RANK))"
+        self.lines(self.shell(line.format(1)))
+        for gain in 0, 100:
+            self.assert_fails(self.shell(line.format(gain)), "with other arguments: by 'members with different commands")
+        self.assertEqual(self.lines(self.shell(line.format(1))), ["from 10", "result 12"])
+
+    def test_so_is_other_code_on_standard_input(self) -> None:
+        self.write(COUNT + "assert 'a' in {'a', 'b', 'c', 'd'}")
+        self.write(COUNT.replace("+=", "-="), "other.py")
+        self.lines(self.shell("cat main.py | $PYTHON - 1"))
+        self.assert_fails(self.shell("cat other.py | $PYTHON - 1"), "by another program")
+        self.assertEqual(self.lines(self.shell("$PYTHON - 1 < main.py")), ["from 10", "result 12"])
+
+    def test_so_is_another_package_of_the_same_name_that_imports_the_binding_early(self) -> None:
+        for project in "heat", "wave":
+            (self.folder / project).mkdir()
+            self.write("", f"{project}/solver/__init__.py")
+            self.write(COUNT, f"{project}/solver/__main__.py")
+        line = "PYTHONPATH={}:$PYTHONPATH exec $PYTHON -m solver 1"
+        self.lines(self.shell(line.format("heat")))
+        self.assert_fails(self.shell(line.format("wave")), "by another program.*heat/solver.*wave/solver")
+
+
 class OtherSurveys(Test):
     def options(self) -> str:
         return f"--tasks 1 --ranks-per-task 2 --checkpoint-dir {self.folder}/disk"
@@ -109,6 +146,15 @@ class OtherSurveys(Test):
         self.lines(self.start("fast", program="./migrate", options=self.options(), within="north"))
         self.assert_fails(self.start("fast", program="./migrate", options=self.options(), within="south"), "north/migrate.*south/migrate")
         self.lines(self.start("fast", program="./migrate", options=self.options(), within="south", HALYARD_SAME_WORK="on"))
+
+    def test_so_are_another_link_to_the_same_program_and_another_working_directory(self) -> None:
+        (self.folder / "south").mkdir()
+        for name in "forward", "adjoint":
+            (self.folder / name).symlink_to("/bin/true")
+        self.lines(self.start("fast", program="./forward", options=self.options()))
+        self.assert_fails(self.start("fast", program="./adjoint", options=self.options()), "forward -> .*adjoint -> ")
+        self.assert_fails(self.start("fast", program="../forward", options=self.options(), within="south"), "another working directory")
+        self.lines(self.start("fast", program="south/../forward", options=self.options()))
 
 
 class InnerLoops(Test):

@@ -162,6 +162,33 @@ class RejoinedStart(Test):
         self.write(REJOINS)
         self.assertEqual(self.lines(self.start(options="--restarts 1"))[-1], "result 12")
 
+    def test_one_after_the_object_was_destroyed_does_not_start_from_the_final_state(self) -> None:
+        self.write("""
+            halyard.init(resilient=True, will_rejoin=True)
+            u = np.zeros(1, int)
+            while True:
+                try:
+                    loop(checkpoint := halyard.Checkpoint({"u": u}, interval_steps=100), lambda step: np.add(u, 1, u))
+                    say("result", u[0])
+                    checkpoint.close()
+                    loop(halyard.Checkpoint({"v": np.zeros(1)}, name="next", interval_steps=1), lambda step: None)
+                    die_once()
+                    halyard.world.barrier()
+                    break
+                except halyard.PeerFailed:
+                    halyard.rejoin()""")
+        self.assert_fails(self.start(options="--restarts 1"), "destroyed or never saved, and the memory no longer holds")
+
+    def test_an_earlier_jobs_initial_state_does_not_replace_this_ones(self) -> None:
+        self.write("""
+            halyard.init(resilient=True, will_rejoin=True)
+            u = np.full(1, int(os.environ["INPUT"]))
+            loop(halyard.Checkpoint({"u": u}, directory=os.environ["DIRECTORY"], interval_steps=100), lambda step: None)
+            say("result", u[0])""")
+        for directory, options in ("saved", ""), ("", "--checkpoint-dir disk"):
+            for value in 1, 2:
+                self.assertEqual(self.lines(self.start(options=options, DIRECTORY=directory, INPUT=value))[-1], f"result {value}")
+
 
 class OwnRestarts(Test):
     def test_a_first_member_that_runs_another_build_goes_on_from_the_checkpoint(self) -> None:

@@ -15,10 +15,21 @@ inspect::TaskProgress count_tasks(const Record& record) {
   return counts;
 }
 
+namespace {
+
+// A program may go by the name or the place of the link that it was called by, as Python does in a virtual environment.
+std::string name_of_program(const std::filesystem::path& found) {
+  const std::filesystem::path called = weakly_canonical(absolute(found).parent_path()) / found.filename();
+  const std::filesystem::path file = weakly_canonical(called);
+  return called == file ? file.string() : fmt::format("{} -> {}", called.c_str(), file.c_str());
+}
+
+}  // namespace
+
 TaskClerk::TaskClerk(const Host& host, const std::vector<std::string>& command) : host_(host) {
   board().secret_digest = digest(std::as_bytes(std::span(host.settings.secret)));
   if (host.options.checkpoint_dir.empty()) return;
-  const std::string program = std::filesystem::weakly_canonical(host.processes.spawner.program());
+  const std::string program = name_of_program(host.processes.spawner.program());
   const store::TaskLedger::Survey survey{host.options.ranks_per_task, command,
                                          CommandIdentity::of(program, std::span(command).subspan(1)),
                                          host.settings.same_work};

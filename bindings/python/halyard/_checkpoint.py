@@ -2,10 +2,13 @@
 from __future__ import annotations
 
 import dataclasses
+import hashlib
+import marshal
 import math
 import os
 import re
 import sys
+import threading
 from types import SimpleNamespace
 from typing import Any, Callable, Literal, TypeVar
 
@@ -75,7 +78,7 @@ class Checkpoint:
         options = sized("halyard_checkpoint_options", **strings, interval_steps=interval_steps, hosts_lost=hosts_lost,
                         seconds_between_failures=seconds_between_failures, start_again_if_lost=start_again_if_lost,
                         redundancy=choose("redundancy", redundancy, _REDUNDANCIES))
-        words = [ffi.new("char[]", os.fsencode(word)) for word in _COMMAND]
+        words = [ffi.new("char[]", os.fsencode(word)) for word in _command()]
         self._handle = result_of("halyard_checkpoint", lib.halyard_checkpoint_create_for, group._handle, options, words, len(words))
         self._parts, self._is_in_work = list(self._state.parts()), False
         _job.open_checkpoints.add(self)
@@ -228,7 +231,22 @@ def _program() -> str:
 
 
 def _command() -> list[str]:
-    """The script as it was found, or the code that -c was given, and its arguments. The interpreter's own are left out."""
+    """The script as it was found, or else its code, and its arguments."""
+    return [_SCRIPT or _script() or _WORDS[0], *_WORDS[1:]]  # with -m, a package may import this before its script is found
+
+
+def _script() -> str | None:
+    if _WORDS[0] != "-":
+        path = getattr(sys.modules.get("__main__"), "__file__", None)
+        return os.path.realpath(path) if path else None
+    frame = sys._current_frames().get(threading.main_thread().ident or 0) or sys._getframe()
+    while frame.f_back:  # standard input has been read, and only the compiled code is left
+        frame = frame.f_back
+    return f"<stdin {hashlib.sha256(marshal.dumps(frame.f_code, 2)).hexdigest()[:16]}>"
+
+
+def _words() -> list[str]:
+    """The command line, without the interpreter and its own options."""
     with open("/proc/self/cmdline", "rb") as file:  # a program may have taken words out of sys.argv
         words = [os.fsdecode(word) for word in file.read().split(b"\0")[1:-1]]
     while words and words[0].startswith("-") and words[0] != "-":
@@ -239,8 +257,8 @@ def _command() -> list[str]:
             break
         if option:
             del words[:1]
-    script = getattr(sys.modules.get("__main__"), "__file__", None)
-    return [os.path.realpath(script), *words[1:]] if script else words or ["-"]
+    return words or ["-"]
 
 
-_COMMAND = _command()
+_WORDS = _words()
+_SCRIPT = _script()

@@ -1,17 +1,18 @@
 #include "launcher/store/kept_claims.h"
 
-#include "base/error.h"
+#include <memory>
+
 #include "base/threads.h"
 
 namespace halyard::launcher::store {
 namespace {
 
 // Giving up a lock may wait for the file system's server.
-void close_aside(Fd envelope) {
+void close_aside(Fd envelope) try {
   if (!envelope) return;
-  error_of([&] {
-    start_thread("halyard-unlock", [own = std::make_shared<Fd>(std::move(envelope))] { *own = {}; }).detach();
-  });
+  start_thread("halyard-unlock", [own = std::make_shared<Fd>(std::move(envelope))] { *own = {}; }).detach();
+} catch (const std::exception&) {
+  return;  // with no thread, it has been closed here
 }
 
 }  // namespace

@@ -11,8 +11,8 @@
 #include "bootstrap/control.h"
 #include "launcher/store/directory.h"
 #include "launcher/store/host_memory.h"
-#include "launcher/store/own_clock.h"
 #include "launcher/store/kept_claims.h"
+#include "launcher/store/own_clock.h"
 #include "launcher/store/store.h"
 
 namespace halyard::launcher::store {
@@ -99,7 +99,6 @@ class StoreThread {
 
   void take(const std::shared_ptr<const record::Record>& record) {
     store_.set_record(record, own_time());
-    store_.set_record(record, now());
     claims_.drop_ended(*record);
     version_ = record->version;
   }
