@@ -66,4 +66,4 @@ A time limit on the socket cured that, but a whole greeting of random bytes arou
 
 ## Later
 
-A checker found that [a stopped or killed server](bugs/pmix-server-stopped-or-killed.md) could hang or end the job, which is fixed. [A cut that only MPI crosses](bugs/cut-that-only-mpi-crosses.md) is open.
+A checker found that [a stopped or killed server](bugs/pmix-server-stopped-or-killed.md) could hang or end the job, which is fixed. [A cut that only MPI crosses](bugs/cut-that-only-mpi-crosses.md) is now found from the ranks' sockets.

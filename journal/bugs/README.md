@@ -20,7 +20,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A cut in stages can cost the healthy end, and with it the majority](healthy-end-is-evicted.md)
 - [Two hosts that lose TCP together cost a healthy rank, again and again](two-hosts-lose-tcp-together.md)
 - [A restart could not get past a cut between two hosts](restart-across-a-cut.md)
-- [A cut that only MPI's traffic crosses is not noticed](cut-that-only-mpi-crosses.md)
 - [Two mistakes with time levels are not reported in Python](mistakes-that-a-restore-cannot-see.md)
 
 ## Closed as limits
@@ -345,6 +344,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [One death during a write filled the disk for good](room-for-three.md)
 - [A SEG-Y model was taken for a regular grid though its headers said otherwise](segy-irregular-grid.md)
 - [A SEG-Y model with no sample interval took the spacing along x in silence](segy-without-an-interval.md)
+- [A cut that only MPI's traffic crossed was not noticed](cut-that-only-mpi-crosses.md)
 - [Halyard ended the PMI session that MPI had begun](pmi-session-of-mpi.md)
 - [The seismic example called valid files of SEG-Y's revision 2 broken](segy-revision-2.md)
 - [The seismic example ignored CDP numbers](seismic-cdp-order.md)

@@ -5,8 +5,8 @@ halyard_python_tests(pmi session_test.py Session)
 
 # Neither MPI runs clean under the sanitizers.
 if(NOT HALYARD_SANITIZE)
-  halyard_python_tests(pmi recovery_test.py Mpi4py Abort)
-  set_tests_properties(pmi.Mpi4py pmi.Abort PROPERTIES LABELS unsanitized SKIP_RETURN_CODE 77
+  halyard_python_tests(pmi recovery_test.py Mpi4py Cuts Abort)
+  set_tests_properties(pmi.Mpi4py pmi.Cuts pmi.Abort PROPERTIES LABELS unsanitized SKIP_RETURN_CODE 77
                        ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
   set(openmpi_test FortranOpenMpi)
   set(mpich_test FortranMpich)

@@ -2,7 +2,7 @@
 import os
 import re
 import signal
-import subprocess
+import socket
 import sys
 import tempfile
 import unittest
@@ -85,13 +85,49 @@ class Mpi4py(Recovery):
 
     def test_a_lasting_cut_between_partners_that_have_been_named(self) -> None:
         """A relay would get round it, but carries nothing of MPI's, which would wait for ever."""
-        ask = "import mpi4py; mpi4py.rc.initialize = False; from mpi4py import MPI; print(MPI.get_vendor())"
-        if "Open MPI" not in subprocess.check_output([self.PROGRAM[0], "-c", ask], text=True):
-            self.skipTest("MPICH's next start would wait at the cut, as docs/mpi.md says")
         job = self.start("connect")
         first, second = [job.machines[1]], [job.machines[2]]
         self.network.drop(Network.between(first, second), Network.between(second, first))
         self.assertIn(self.finish(job), range(10, 51), job)
+
+
+class Cuts(Case):
+    """Only MPI's traffic needs to cross them."""
+    PROGRAM = Mpi4py.PROGRAM
+
+    def cut(self, job: Job, match: str = "meta l4proto tcp") -> None:
+        first, second = [job.machines[1]], [job.machines[2]]
+        self.network.drop(f"{Network.between(first, second)} {match}", f"{Network.between(second, first)} {match}")
+
+    def assert_gets_past(self, job: Job) -> None:
+        self.go_on.touch()
+        self.assertIn(self.finish(job), range(10, 51), job)
+
+    def test_one_of_all_packets_after_halyard_has_started_before_mpi(self) -> None:
+        job = self.start("late")
+        self.cut(job, "")
+        self.assert_gets_past(job)
+
+    def test_one_of_tcp(self) -> None:
+        job = self.start()
+        self.cut(job)
+        self.assert_gets_past(job)
+
+    def test_one_at_the_sender(self) -> None:
+        job = self.start()
+        job.machines[1].add_firewall()
+        job.machines[1].filter(outgoing=f"ip daddr {job.machines[2].address} meta l4proto tcp drop")
+        self.assert_gets_past(job)
+
+    def test_another_programs_call_that_goes_unanswered_restarts_nothing(self) -> None:
+        job = self.start("together")
+        self.cut(job)
+        with job.machines[1].inside(), socket.socket() as call:
+            call.settimeout(8)
+            self.assertRaises(TimeoutError, call.connect, (job.machines[2].address, 9))
+        self.network.heal()
+        self.go_on.touch()
+        self.assertEqual(self.finish(job), 0, job)
 
 
 class Abort(Case):

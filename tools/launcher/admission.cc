@@ -5,6 +5,7 @@
 #include "detector/launcher_notices.h"
 #include "launcher/core/wording.h"
 #include "launcher/delta_code.h"
+#include "launcher/mpi_watch.h"
 
 namespace halyard::launcher {
 namespace {
@@ -47,6 +48,7 @@ Admission::Admission(const Host& host, const Start& start, LocalRanks& ranks, Ti
 JobId Admission::job() const { return jobs_ <= 1 ? start_.job : mix(start_.job, jobs_); }
 
 void Admission::update(bool may_admit) {
+  if (!has_mpi_ && start_.can_restart && ranks_.use_mpi()) on_start_of_mpi();
   if (state_ == State::kAwaitingRanks && ranks_.count(is_waiting) == start_.ranks.size()) contribute();
   if (state_ != State::kGathered || !may_admit) return;
   state_ = State::kAwaitingRanks;
@@ -54,6 +56,14 @@ void Admission::update(bool may_admit) {
   if (!mismatch) return welcome();
   for (auto& [rank, process] : ranks_.processes())
     if (is_waiting(process)) process.refuse(*mismatch);
+}
+
+// No relay carries MPI's traffic, which would wait out a cut that the job had got round. A restart moves one end.
+void Admission::on_start_of_mpi() {
+  has_mpi_ = true;
+  host_.relay.remove_job(job());
+  if (std::ssize(start_.ranks) < start_.world.ranks)
+    gather_.contribute(mesh::Topic::kAddresses, MpiWatch::own_addresses());
 }
 
 void Admission::contribute() {
@@ -76,6 +86,10 @@ void Admission::contribute() {
 void Admission::on_gathered(mesh::Topic topic, const std::vector<Bytes>& parts) {
   if (topic == mesh::Topic::kPmi) return ranks_.pmi().release(parts);
   if (topic == mesh::Topic::kPmix) return ranks_.pmix().release(parts);
+  if (topic == mesh::Topic::kAddresses) {
+    addresses_ = parts;
+    return;
+  }
   host_.output.events().record("endpoints");
   gathered_.clear();
   for (const Bytes& part : parts) std::ranges::copy(delta_decode<Entry>(part), std::back_inserter(gathered_));
@@ -106,8 +120,7 @@ void Admission::welcome() {
   std::ranges::transform(gathered_, std::back_inserter(table_), &Entry::endpoint);
   for (const Entry& entry : own_) table_[entry.rank] = entry.endpoint;
   began_ = std::min(began_, now() - seconds_run_ * 1s);
-  // No relay carries MPI's traffic, which would wait out a cut that the job had got round. A restart moves one end.
-  if (!start_.can_restart || !ranks_.use_mpi()) host_.relay.add_job(job(), table_);
+  if (!has_mpi_) host_.relay.add_job(job(), table_);
   const Fd table = sealed_table(table_);
   Welcome welcome{.job = job(),
                   .lasting_job = start_.lasting_job,

@@ -35,6 +35,8 @@ class Admission {
   // Of the latest job, once the ranks have met.
   JobId job() const;
   const Endpoint& endpoint(Rank rank) const { return table_.at(rank); }
+  // As MpiWatch takes them. Empty unless the ranks of a world that can restart have started MPI on several hosts.
+  const std::vector<Bytes>& addresses() const { return addresses_; }
   mesh::SharedBaseline baseline() const { return gather_.baseline(); }
   LauncherPage& page() { return *reinterpret_cast<LauncherPage*>(page_.data()); }
 
@@ -48,6 +50,7 @@ class Admission {
   };
 
   void contribute();
+  void on_start_of_mpi();
   void on_gathered(mesh::Topic topic, const std::vector<Bytes>& parts);
   std::optional<Error> find_mismatch() const;
   void welcome();
@@ -57,6 +60,8 @@ class Admission {
   const Start& start_;
   LocalRanks& ranks_;
   Time& began_;
+  bool has_mpi_ = false;
+  std::vector<Bytes> addresses_;
   HostIndex number_;  // by which the ranks know this host; a task counts its own from 0, as a small job does
   mesh::Gather gather_;
   Fd page_file_ = make_memory_file("halyard-flags", sizeof(LauncherPage));

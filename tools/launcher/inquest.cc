@@ -265,6 +265,20 @@ void Inquest::on_mpi_abort(Rank rank, int exit_status) {
                  [=, this] { on_abort(rank, exit_status); });
 }
 
+// Both ends may find it, and they blame the same one.
+void Inquest::on_mpi_cut(Token other_host) {
+  if (!is_calm() || std::exchange(has_named_a_cut_, true)) return;
+  const record::Share& other = *std::ranges::find(start_.world.placement, other_host, &record::Share::host);
+  const bool other_loses = other.index > start_.index;
+  const Cause cut{.kind = Cause::Kind::kCut,
+                  .rank = other_loses ? other.ranks.first : start_.ranks.front(),
+                  .host = other_loses ? other_host : host_.token,
+                  .other_host = other_loses ? host_.token : other_host,
+                  .text = fmt::format("MPI's data does not pass from host {} to host {}", start_.index, other.index)};
+  host_.output.say(cut.text);
+  find(cut);
+}
+
 void Inquest::on_reused_identity(const RankProcess& process) {
   find(blame(Cause::Kind::kAbort, process,
              {"has made a checkpoint object like one of an earlier job of its script, so a restart could not tell "

@@ -25,6 +25,7 @@ class Inquest {
   void on_output_lost();
   void on_abort(Rank rank, int exit_status);
   void on_mpi_abort(Rank rank, int exit_status);
+  void on_mpi_cut(Token other_host);
   void on_reused_identity(const RankProcess& process);
   // `is_hopeless` if restarts have not helped.
   void on_mtu_mismatch(Rank peer, bool is_hopeless);

@@ -70,6 +70,7 @@ void WorldPart::update(const Record& record, const Circumstances& circumstances)
     advance(world);
     follow_orders();
   }
+  if (run_) watch_mpi(record);
   if (run_ && (!is_running() || circumstances.stop)) limit_processes(record, world, circumstances);
   const Leash leash = leash_for(record, circumstances.lease_end);
   for (const auto& [rank, process] : ranks_.processes()) host_.processes.children.set_leash(process, leash);
@@ -158,6 +159,13 @@ void WorldPart::advance(const record::World& world) {
   if (host_.options.tasks > 0 && host_.output.has_lost_since(run_->start_of_output))
     return run_->inquest.on_output_lost();
   duties_.note_phase(WorldReport::Phase::kFinished);
+}
+
+void WorldPart::watch_mpi(const Record& record) {
+  if (!is_running()) return run_->mpi_watch.reset();
+  if (!run_->mpi_watch && !run_->admission.addresses().empty() && host_.settings.failure_timeout != 0s)
+    run_->mpi_watch.emplace(host_, run_->start, ranks_, record, run_->admission.addresses(),
+                            std::bind_front(&Inquest::on_mpi_cut, &run_->inquest));
 }
 
 // A rank that has not been let in has no error to see.

@@ -3,6 +3,7 @@
 
 #include "bootstrap/abort_notice.h"
 #include "launcher/inquest.h"
+#include "launcher/mpi_watch.h"
 
 namespace halyard::launcher {
 
@@ -54,6 +55,7 @@ class WorldPart final : LocalRanks::Listener {
     const Start start;
     Admission admission;
     Inquest inquest;
+    std::optional<MpiWatch> mpi_watch;
     size_t ended_well = 0;
     uint64_t start_of_output;
     std::optional<Output::Mark> end_of_output;  // once all have
@@ -79,6 +81,7 @@ class WorldPart final : LocalRanks::Listener {
   Leash leash_for(const Record& record, Time lease_end) const;
   void start(const Record& record);
   void advance(const record::World& world);
+  void watch_mpi(const Record& record);
   void close(const Cause& cause);
   std::vector<Verdict> verdicts_for(const Cause& cause) const;
   void pass_notice_on();

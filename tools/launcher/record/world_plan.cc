@@ -273,9 +273,11 @@ bool WorldPlan::was_short_lived() const {
 }
 
 bool WorldPlan::lay_blame(const Cause& cause, Record& next) const {
+  // The set-up may take any time to come to a cut, above all if only MPI crosses that.
+  const bool recurs = was_short_lived() || (cause.kind == Cause::Kind::kCut && world_.restarts_in_a_row > 0);
   for (auto& [host, member] : next.members) {
     const bool had_part = host == cause.host || host == cause.other_host;
-    if (member.proven && (!had_part || !was_short_lived())) member.blames = 0;
+    if (member.proven && (!had_part || !recurs)) member.blames = 0;
     // One that once worked is a better place for a lost host's ranks than the hosts that have their own.
     if (cause.kind == Cause::Kind::kHostLost && member.proven && member.index == kNoHost &&
         !situation_.has_free_spare())

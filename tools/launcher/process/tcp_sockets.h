@@ -1,0 +1,29 @@
+// What the kernel knows of this machine's TCP sockets, whichever process has them.
+#pragma once
+
+#include <sys/types.h>
+
+#include <set>
+#include <vector>
+
+#include "base/ip_address.h"
+#include "base/time.h"
+
+namespace halyard::launcher {
+
+struct TcpSocket {
+  ino_t inode = 0;
+  IpAddress peer;
+  bool is_connected = false;
+  bool is_unanswered = false;  // TCP has sent something again, or has probed, and has had no answer yet
+  uint64_t bytes_acknowledged = 0;
+  Duration since_heard{};  // if it is connected
+};
+
+// Those that are connected or connecting. None if the kernel does not tell.
+std::vector<TcpSocket> list_tcp_sockets();
+
+// The inodes of the sockets that these processes, and their descendants, have open.
+std::set<ino_t> sockets_of(std::vector<pid_t> processes);
+
+}  // namespace halyard::launcher
