@@ -14,6 +14,7 @@
 | `second-program-of-a-script-is-refused-for-good` | The first program's checkpoint passed for the second's, under a former name | Not if this job has accepted it | `archive.later.Strangers` |
 | `verify-passes-files-that-were-never-a-checkpoint` | Any file counted as sound | A share needs its receipt, or all parts | `archive.later.Backups` |
 | `lost-host-in-write-npy-fills-the-disk` | Another machine's unfinished file was spared for ten minutes | Not if the disk is full. A writer whose lock does not show then gets an error. | `NewFileTest.RemovesAnotherMachinesFile...` |
+| Seed 4039 of the simulator: every save was refused | The job's run came only from its present disks, whose clocks were behind | It is above that of each checkpoint that was handed on | `History.AJobSavesThough...` |
 | `export-gives-a-stale-branch` | It took the latest run, where jobs take the furthest | It takes the furthest | Only the script |
 | `described-work-on-spares-starts-at-step-0` | Other words on spares alone were always foreign | Not with a description, or `HALYARD_SAME_WORK` | Only the script |
 | `every-loop-of-a-group-waits-five-seconds` | Each restore waited for other groups' objects | Only a store's first does | Only the script |

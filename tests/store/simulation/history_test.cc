@@ -280,6 +280,16 @@ TEST_F(History, WhatDrainsHaveHandedOnOutlastsAJobThatEndsInItsSetUp) {
   EXPECT_EQ(group.restore(start(on({4, 5, 6, 7, 8, 9}))).found, Found::kPart);
 }
 
+TEST_F(History, AJobSavesThoughItsCheckpointWasHandedToMachinesWhoseClocksAreBehind) {
+  disks[0]->calendar *= 100;
+  run(on({0}), {}, {30});
+  start(on({0}), on({1})).run_for(3s);
+  job->drain(job->hosts[0]);
+  ASSERT_TRUE(job->run_until([&] { return !job->hosts[0].is_on(); }));
+  group.restore(*job);
+  save(group, {40});
+}
+
 TEST_F(History, OtherWorkOfTheSameCommandMovesNothingAndKeepsNoCopy) {
   run(on({0, 1, 2}), {}, {30});
   const size_t before = files_of(30);

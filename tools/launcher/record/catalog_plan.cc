@@ -31,6 +31,10 @@ void plan_runs(const Record& record, const StoreReports& reports, Duration waite
     if (begin.refusal.empty() && member->index != kNoHost && !record.has_tasks()) begin.refusal = store->search_error;
     asked.insert(store->asked.begin(), store->asked.end());
   }
+  // The disks on which a checkpoint was found may have handed it on, and left.
+  for (const WorldId world : asked)
+    for (const auto& [id, object] : record.catalog.shelf(world).objects)
+      if (object.saved) begin.run = std::max(begin.run, object.saved->checkpoint.id.stamp.run + 1);
   const bool has_disks = begin.run > 1;
   if (has_disks && (record.hosts > 1 || record.restarts > 0) && waited < kEarlySpareTimeout) return;
   begin.run = round_up(begin.run, kRunsPerSecond) + record.job % kRunsPerSecond;
