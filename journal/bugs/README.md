@@ -7,7 +7,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
-- [Wrapped ranks outlive a launcher that is killed with its guard](killed-guard.md)
+- [MPICH 4's abort of a lone rank restarts the job](lone-mpich-abort.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [A group on a host that loses the majority is killed with no error](cut-off-group-is-not-told.md)
 - [Bugs of relays, rejoining and the tools that have had no attempt](open-in-the-core-and-the-tools.md)
@@ -386,6 +386,12 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Rank 0 got another input, or none, after a restart](another-input-after-a-restart.md)
 - [Status 0, though output was missing](output-that-was-not-delivered.md)
 - [A firewall's refusal was taken for an exit](refused-calls.md)
+- [Wrapped ranks outlived a launcher that was killed with its guard](killed-guard.md)
+- [A killed rank's helper wrote beside the next incarnation](helper-outlives-its-rank.md)
+- [The launcher mixed up a script's programs](programs-of-one-script.md)
+- [Wrapped programs got a signal twice, or no grace](signals-under-wrappers.md)
+- [A long notice was cut short](long-notice.md)
+- [A restart failed once rank 0 had read from an open pipe](open-pipe-fails-a-restart.md)
 - [A returning spare never asked the rendezvous](returning-spare.md)
 - [The rendezvous took a rank's port](rendezvous-takes-a-ranks-port.md)
 - [A takeover during start-up gave the launchers two tables, and the job hung](two-tables-at-the-start.md)

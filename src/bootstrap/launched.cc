@@ -16,6 +16,7 @@
 #include "base/program_threads.h"
 #include "bootstrap/abort_notice.h"
 #include "bootstrap/control.h"
+#include "bootstrap/lifeline.h"
 #include "bootstrap/report_queue.h"
 #include "bootstrap/sources.h"
 #include "path/interfaces.h"
@@ -106,8 +107,10 @@ class Launched final : public Bootstrap {
 
   Job exchange(const Endpoint& mine, Time deadline) override {
     const auto timeout_ms = static_cast<uint32_t>(failure_timeout_ / 1ms);
-    report({.kind = Kind::kEndpoint, .endpoint = mine, .failure_timeout_ms = timeout_ms}, pidfd_if_wrapped(control_));
+    const Fd pidfd = pidfd_if_wrapped(control_);
+    report({.kind = Kind::kEndpoint, .endpoint = mine, .failure_timeout_ms = timeout_ms}, pidfd);
     const Welcome welcome = await_welcome(deadline);
+    if (pidfd) lifeline_.emplace(control_);
     launch_ = {.job = welcome.lasting_job,
                .page = reinterpret_cast<const LauncherPage*>(page_.data()),
                .restarts = welcome.restarts != 0,
@@ -181,6 +184,7 @@ class Launched final : public Bootstrap {
   AddressList addresses_;
   Fd control_;
   ReportQueue queue_{control_};
+  std::optional<Lifeline> lifeline_;
   Duration failure_timeout_;
   Mapping table_;
   Mapping page_;

@@ -124,13 +124,25 @@ bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed, in
 }
 
 ssize_t receive_with_descriptor(const Fd& socket, ByteSpan bytes, Fd& passed, int flags) {
-  DescriptorMessage envelope(bytes.data(), bytes.size());
-  const ssize_t count = recvmsg(socket.get(), &envelope.message, flags | MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
-  const cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&envelope.message) : nullptr;
-  if (header && header->cmsg_type == SCM_RIGHTS && header->cmsg_len >= CMSG_LEN(sizeof(int))) {
-    int descriptor = -1;
-    std::memcpy(&descriptor, CMSG_DATA(header), sizeof descriptor);
-    passed = Fd(descriptor);
+  pid_t unknown = 0;
+  return receive_with_sender(socket, bytes, passed, unknown, flags);
+}
+
+ssize_t receive_with_sender(const Fd& socket, ByteSpan bytes, Fd& passed, pid_t& sender, int flags) {
+  iovec part{bytes.data(), bytes.size()};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(ucred)) + CMSG_SPACE(sizeof(int))]{};
+  msghdr message{nullptr, 0, &part, 1, control, sizeof control, 0};
+  const ssize_t count = recvmsg(socket.get(), &message, flags | MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  for (cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&message) : nullptr; header;
+       header = CMSG_NXTHDR(&message, header)) {
+    if (header->cmsg_type == SCM_CREDENTIALS)
+      std::memcpy(&sender, CMSG_DATA(header) + offsetof(ucred, pid), sizeof sender);
+    if (header->cmsg_type != SCM_RIGHTS) continue;
+    for (size_t offset = 0; CMSG_LEN(offset) < header->cmsg_len; offset += sizeof(int)) {
+      int descriptor = -1;
+      std::memcpy(&descriptor, CMSG_DATA(header) + offset, sizeof descriptor);
+      if (Fd received(descriptor); offset == 0) passed = std::move(received);
+    }
   }
   return count;
 }

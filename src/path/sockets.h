@@ -57,6 +57,8 @@ void set_writable_only_when_drained(const Fd& socket, bool on);
 bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed, int flags = 0);
 // The result of recv with `flags`. `passed` is set if a descriptor came. Neither call blocks.
 ssize_t receive_with_descriptor(const Fd& socket, ByteSpan bytes, Fd& passed, int flags = 0);
+// The same on a socket with SO_PASSCRED. The sender's id is the one that it has in the caller's namespace.
+ssize_t receive_with_sender(const Fd& socket, ByteSpan bytes, Fd& passed, pid_t& sender, int flags = 0);
 pid_t peer_pid(const Fd& socket);
 
 // Whether the socket call that has just failed should simply be tried again later.

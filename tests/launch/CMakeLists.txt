@@ -17,16 +17,16 @@ target_link_libraries(launch_unheard_leaver PRIVATE halyard)
 halyard_python_tests(launch one_host_test.py Running Ending CloseSignals Restarting)
 halyard_python_tests(launch meeting_test.py Meeting FirstMoment OnlyRendezvous Relayed)
 halyard_python_tests(launch many_hosts_test.py Failing Replacing)
-halyard_python_tests(launch restarts_test.py Rejoining Notices)
+halyard_python_tests(launch restarts_test.py Rejoining Notices LongNotice)
 halyard_python_tests(launch kept_ports_test.py KeptPorts)
 halyard_python_tests(launch endings_test.py Statuses Patience StartUp Input ChangedInput MappedInput Waits
                      DrainAsTheJobFinalizes BatchScript)
 halyard_python_tests(launch beginnings_test.py SecondJob EveryHostLost ClearedEnvironment ClosedDescriptors)
 halyard_python_tests(launch unwatched_test.py InInit LateInInit NoRankLeft Wrapped Abort)
-halyard_python_tests(launch wrappers_test.py AfterFinalize Families StoppedLauncher StoppedRank Aborts AbortsBesideMpi)
-set_tests_properties(launch.Families launch.StoppedLauncher launch.StoppedRank launch.AbortsBesideMpi PROPERTIES LABELS unsanitized)
+halyard_python_tests(launch wrappers_test.py AfterFinalize Helpers Signals Families StoppedLauncher StoppedRank Aborts AbortsBesideMpi)
+set_tests_properties(launch.Helpers launch.Families launch.StoppedLauncher launch.StoppedRank launch.AbortsBesideMpi PROPERTIES LABELS unsanitized)
 halyard_python_tests(launch input_test.py SameInput KeptInput Delivery)
-set_tests_properties(launch.KeptInput PROPERTIES LABELS unsanitized)
+set_tests_properties(launch.KeptInput launch.LongNotice PROPERTIES LABELS unsanitized)
 halyard_python_tests(launch later_jobs_test.py LaterJobs)
 halyard_python_tests(launch other_launchers_test.py Alone)
 halyard_python_tests(launch intruders_test.py Intruders)
@@ -53,8 +53,8 @@ halyard_python_tests(launch unwatched_test.py StalledEventLog)
 set_tests_properties(launch.StalledEventLog PROPERTIES LABELS unsanitized) # a sanitizer's library must be loaded first
 
 halyard_python_tests(launch open_bugs_test.py Controls)
-halyard_known_bug(killed_guard SHOWS "the ranks to go with their launcher"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py KilledGuard)
+halyard_known_bug(lone_mpich_abort SHOWS "the abort was taken for a crash"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py LoneMpichAbort)
 halyard_known_bug(mixed_programs SHOWS "two different programs were let into one job"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py MixedPrograms)
 halyard_known_bug(first_hosts_return SHOWS "they did not get the job's status"

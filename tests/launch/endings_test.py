@@ -11,7 +11,7 @@ import time
 import unittest
 from pathlib import Path
 
-from launching import HALYARD, MEMBER, PROGRAMS, LaunchTest, until
+from launching import HALYARD, MEMBER, PROGRAMS, LaunchTest, Started, until
 
 BATCH_SCRIPT = Path(__file__).resolve().parents[2] / "packaging/slurm/job.sbatch"
 RESTARTS = ["--restarts", 5]
@@ -322,12 +322,23 @@ class Input(InputTest):
             job.wait_for("is stepping", 6)
             self.assertEqual(re.findall("read .*", job.out), ["read 1"] * 2)
 
-    def test_a_pipe_that_has_not_ended_cannot_be_read_again(self):
-        job = self.run_job(*self.job("head -1")[1:], options=RESTARTS, streams={"stdin": subprocess.PIPE})
-        self.enterContext(job.process.stdin).write(b"the model\n")
+    def restart_after_reading_from_an_open_pipe(self, contents: bytes) -> Started:
+        job = self.run_job(*self.job(f"head -c {len(contents)} | sha256sum")[1:], options=RESTARTS, streams={"stdin": subprocess.PIPE})
+        self.enterContext(job.process.stdin).write(contents + b"and more")
         job.process.stdin.flush()
         self.stepping([job], 3)[0].signal_rank(1, signal.SIGKILL)
-        self.expect(job, 1, "rank 0 needs the job's standard input")
+        return job
+
+    def test_a_pipe_that_has_not_ended_is_read_again_from_its_beginning(self) -> None:
+        for contents in os.urandom(10), os.urandom(300001):
+            job = self.restart_after_reading_from_an_open_pipe(contents)
+            self.stepping([job], 6)[0].signal_rank(0, signal.SIGKILL)
+            self.stepping([job], 9)
+            self.assertEqual(re.findall(r"read (\w+)", job.out), [hashlib.sha256(contents).hexdigest()] * 3)
+            job.close()
+
+    def test_unless_too_much_of_it_has_been_read(self) -> None:
+        self.expect(self.restart_after_reading_from_an_open_pipe(bytes(65 << 20)), 1, "rank 0 needs the job's standard input")
 
     def test_a_file_outlives_its_host(self):
         (self.folder / "model").write_text("the model\n")

@@ -111,5 +111,16 @@ class Notices(EndingsTest):
         self.expect(second, 143)
 
 
+class LongNotice(EndingsTest):
+    def test_a_step_that_outlasts_the_start_up_timeout_is_still_saved(self) -> None:
+        program = test_program("checkpoint_workload"), f"stop={self.stop_file}", "every=10000000", "step_us=8000000"
+        job = self.run_job(1, *program, options=["--notice", "10min", "--checkpoint-dir", self.folder / "saved"], STARTUP_TIMEOUT="4s", GRACE="0")
+        job.wait_for("restored 0")
+        time.sleep(1)
+        job.process.terminate()
+        self.expect(job, 143, "SIGTERM")
+        self.run_job(1, *program, options=["--checkpoint-dir", self.folder / "saved"]).wait_for("restored [1-9]")
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -1,4 +1,5 @@
 """The launcher follows the process that joined to its exit, and reaches all that a rank has started."""
+import itertools
 import os
 import platform
 import re
@@ -7,9 +8,11 @@ import subprocess
 import sys
 import time
 import unittest
+from pathlib import Path
 
 from endings_test import RESTARTS, EndingsTest
-from launching import MEMBER, PROGRAMS, until
+from harness import send_signal
+from launching import HALYARD, MEMBER, PROGRAMS, until
 
 FINISHER = PROGRAMS / "launch_finisher"
 HIDING = '"$@" | cat', '"$@"; true', 'timeout 1h "$@"; true', 'setsid -w "$@"; true'
@@ -47,6 +50,61 @@ class AfterFinalize(EndingsTest):
         self.expect(job, 0)
         self.assertEqual(job.out.count("incarnation 1"), 2, job)
 
+    def test_a_program_is_followed_though_the_next_has_begun(self) -> None:
+        overtake = f'gate={self.stop_file}$$; touch $gate; {FINISHER} slow $gate $1 & while [ -e $gate ]; do sleep 0.02; done; {MEMBER}'
+        for ending, status in (0, 0), (3, 3), (signal.SIGKILL.value, 1):
+            self.expect(self.run_job(2, *inside(f"{overtake}; touch $gate; wait", ending)), status)
+        self.expect(self.run_job(2, *inside(overtake, 0)), 1, "died after finalizing")
+
+
+class Helpers(EndingsTest):
+    def test_one_that_keeps_nothing_of_its_rank_goes_when_that_fails(self) -> None:
+        start = "subprocess.Popen(['/bin/sleep', '200'], env={}, stdout=-3, stderr=-3, start_new_session=True)"
+        for ending, status in ("os.kill(os.getpid(), 9)", 137), ("exit(3)", 3):
+            self.expect(job := self.run_job(1, sys.executable, "-c", f"import os, subprocess; print({start}.pid, flush=True); {ending}"), status)
+            until(lambda: not os.path.exists(f"/proc/{int(job.out)}/cwd"), "the helper to go", 20)
+
+    def test_a_strangers_group_that_one_has_joined_is_spared(self) -> None:
+        script = """if True:
+            import os, subprocess, sys
+            stranger = subprocess.Popen(["sleep", "200"], process_group=0)
+            rank = f"import os, subprocess; subprocess.Popen(['sleep', '1000'], process_group={stranger.pid}); os.kill(os.getppid(), 15); input()"
+            subprocess.run([*sys.argv[1:], sys.executable, "-c", "import signal; signal.signal(15, signal.SIG_IGN); " + rank], stdin=os.pipe()[0])
+            stranger.terminate()
+            sys.exit(-stranger.wait())"""
+        self.expect(self.start([sys.executable, "-c", script, HALYARD, "run", "-n", 1, "--"], GRACE="0"), signal.SIGTERM)
+
+
+class Signals(EndingsTest):
+    def test_a_program_under_timeout_gets_each_once(self) -> None:
+        job = self.run_job(1, *inside('trap : USR1 TERM; timeout 1h "$@"; exit', FINISHER, "count", self.stop_file), GRACE="100s")
+        job.wait_for("is stepping")
+        for count, number in enumerate((signal.SIGUSR1, signal.SIGUSR1, signal.SIGTERM), 1):
+            job.process.send_signal(number)
+            job.wait_for(f"signal {count}")
+            time.sleep(0.3)
+        self.stop_file.touch()
+        self.expect(job, 143)
+        self.assertEqual(job.out.count("signal"), 3, job)
+
+    def test_a_wrapped_program_that_never_joins_has_its_grace_and_no_more(self) -> None:
+        for grace, seconds, saves in ("100s", 1, 2), ("1s", 1000, 0):
+            program = f"trap 'sleep {seconds}; echo saved; exit' TERM; echo ready; while :; do sleep 0.1; done"
+            job = self.run_job(2, *inside('"$@"; true', "sh", "-c", program), GRACE=grace)
+            job.wait_for("ready", 2)
+            job.process.terminate()
+            self.expect(job, 143)
+            self.assertEqual(job.out.count("saved"), saves, job)
+
+    def test_wrapped_ranks_go_with_a_launcher_that_is_killed_with_its_guard_or_alone(self) -> None:
+        for wrapper, guard in itertools.product(("", *OTHER_GROUPS), ("halyard-guard\n", None)):
+            job = self.run_job(2, "sh", "-c", f"{wrapper} {MEMBER} steps {self.stop_file}; exit")
+            self.addCleanup(job.signal_all, signal.SIGKILL)
+            job.wait_for("is stepping", 2)
+            guards = [pid for pid in job.descendants() if Path(f"/proc/{pid}/comm").read_text() == guard]
+            send_signal([*guards, job.process.pid], signal.SIGKILL)
+            until(lambda: not job.descendants(), "the ranks to go with their launcher", 30)
+
 
 class Families(EndingsTest):
     def test_a_restart_ends_a_program_in_another_group_that_has_yet_to_join(self) -> None:
@@ -83,6 +141,11 @@ class Families(EndingsTest):
         wrapper = "import subprocess, sys; sys.exit(subprocess.call(sys.argv[1:], env={'PATH': '/usr/bin:/bin'}))"
         self.expect(self.run_job(2, sys.executable, "-c", wrapper, *enter, MEMBER), 1, "ran as a job of one")
         self.expect(self.run_job(2, sys.executable, "-c", wrapper, *enter, "true"), 0)
+
+    def test_programs_in_two_namespaces_are_not_taken_for_one(self) -> None:
+        if subprocess.run(["unshare", "--pid", "--fork", "true"], stderr=subprocess.DEVNULL).returncode != 0:
+            self.skipTest("no namespaces")
+        self.expect(self.run_job(2, *inside('"$@" && "$@"', "unshare", "--pid", "--fork", MEMBER), options=RESTARTS), 0)
 
     def test_a_new_process_does_not_go_on_with_the_old_ones_line(self) -> None:
         job = self.run_job(1, "sh", "-c", f"mkdir {self.stop_file} 2>/dev/null && printf half && kill -KILL $$; echo whole", options=RESTARTS)
@@ -136,6 +199,19 @@ class Aborts(EndingsTest):
         """As in MPICH 5. On several hosts the launcher believes such an abort only after 4 s."""
         script = f'[ $HALYARD_RANK = 0 ] || {{ echo "cmd=abort exitcode=7" >&$PMI_FD; sleep 2; : >{self.stop_file}; }}; sleep 1000'
         self.expect(self.hosts(2, 2, *inside('"$@"; exit', "bash", "-c", script), options=RESTARTS), 7, "rank 1 aborted")
+        self.assertFalse(self.stop_file.exists())
+
+    def test_so_is_one_that_cannot_be_traced(self) -> None:
+        """Its shell traces it already."""
+        caller = f"""if True:
+            import ctypes, os, time
+            if os.environ["HALYARD_RANK"] == "1":
+                ctypes.CDLL(None).ptrace(0, 0, 0, 0)
+                os.write(int(os.environ["PMI_FD"]), b"cmd=abort exitcode=7\\n")
+                time.sleep(2)
+                os.mkdir("{self.stop_file}")
+            time.sleep(1000)"""
+        self.expect(self.hosts(2, 2, *inside('"$@"; exit', sys.executable, "-c", caller), options=RESTARTS), 7, "rank 1 aborted")
         self.assertFalse(self.stop_file.exists())
 
 

@@ -260,8 +260,9 @@ void Inquest::on_mpi_abort(Rank rank, int exit_status) {
   if (mpi_aborter_ != kNoRank) return;
   mpi_aborter_ = rank;
   const record::Periods periods({host_.settings.failure_timeout}, host_.options.hosts);
-  const bool is_all_here = std::ssize(start_.ranks) == start_.world.ranks;
-  mpi_abort_.set(is_all_here ? kForNewsOfLocalLoss : periods.silence + kForNewsOfLostHost,
+  // The other hosts would take a silent caller for a failure, and restart the job.
+  const bool can_await_hosts = std::ssize(start_.ranks) < start_.world.ranks && !ranks_.pmi().is_silenced(rank);
+  mpi_abort_.set(can_await_hosts ? periods.silence + kForNewsOfLostHost : kForNewsOfLocalLoss,
                  [=, this] { on_abort(rank, exit_status); });
 }
 

@@ -240,7 +240,8 @@ std::optional<Cause> Shutdown::outcome(const record::Node* node, bool is_writing
 
   if (has_left || record.ending) {
     const bool is_needed = !node->may_exit(now()) || is_writing;
-    if (is_needed && !must_go && waited < host_.settings.startup_timeout) return std::nullopt;
+    const bool has_time = waited < host_.settings.startup_timeout || (leaving_ && is_writing);
+    if (is_needed && !must_go && has_time) return std::nullopt;
     if (!has_left) return record.ending;
     return leaving_ ? leaving_->cause
                     : Cause{.kind = Cause::Kind::kMove,

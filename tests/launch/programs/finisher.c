@@ -5,7 +5,9 @@
  *   finisher write FILE    rank 0 appends its incarnation to FILE after halyard_finalize, in the first one for ever
  *   finisher late FILE     the same, but finalizes only once FILE exists
  *   finisher save          at SIGTERM takes a second to save
- *   finisher abort FILE    steps until FILE exists, and aborts the job at any error
+ *   finisher count FILE    counts SIGUSR1 and SIGTERM until FILE exists
+ *   finisher slow FILE N   after halyard_finalize removes FILE, waits until it is back, and exits with N, or is killed
+ * if N is 9 finisher abort FILE    steps until FILE exists, and aborts the job at any error
  */
 #include <signal.h>
 #include <stdio.h>
@@ -18,7 +20,7 @@
 
 static volatile sig_atomic_t told;
 
-static void note(int signal) { told = signal; }
+static void note(int signal) { told += signal != 0; }
 
 static void append(const char* path, uint32_t incarnation) {
   do {
@@ -43,7 +45,9 @@ int main(int argc, char** argv) {
   const char* argument = argv[argc - 1];
   int rank = 0;
   uint32_t incarnation = 0;
-  if (strcmp(mode, "save") == 0) signal(SIGTERM, note);
+  const int counts = strcmp(mode, "count") == 0;
+  if (counts) signal(SIGUSR1, note);
+  if (counts || strcmp(mode, "save") == 0) signal(SIGTERM, note);
   if (halyard_init(NULL) || halyard_rank(&rank) || halyard_incarnation(&incarnation) || halyard_barrier(HALYARD_WORLD))
     return 9;
   printf("rank %d is stepping as %d\n", rank, (int)getpid());
@@ -53,11 +57,17 @@ int main(int argc, char** argv) {
     puts("saved");
     return 0;
   }
+  for (int said = 0; counts && access(argument, F_OK) != 0; usleep(1000))
+    while (said < told) printf("signal %d\n", ++said);
   if (strcmp(mode, "abort") == 0) step_or_abort(argument);
   const int is_late = strcmp(mode, "late") == 0;
   while (is_late && access(argument, F_OK) != 0) usleep(1000);
   if (halyard_finalize()) return 9;
 
+  if (strcmp(mode, "slow") == 0) {
+    for (unlink(argv[2]); access(argv[2], F_OK) != 0;) usleep(1000);
+    return atoi(argument) == SIGKILL ? raise(SIGKILL) : atoi(argument);
+  }
   if (strcmp(mode, "exit") == 0) return atoi(argument);
   if (strcmp(mode, "_exit") == 0) _exit(atoi(argument));
   if (strcmp(mode, "die") == 0 && mkdir(argument, 0700) == 0) raise(SIGKILL);

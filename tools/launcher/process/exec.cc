@@ -14,6 +14,7 @@
 
 #include "base/bytes.h"
 #include "base/threads.h"
+#include "launcher/process/family.h"
 
 // glibc's clone under its other name. The sanitizers intercept `clone` and `vfork`, and take both for a fork.
 extern "C" int __clone(int (*body)(void*), void* stack, int flags, void* argument, ...);
@@ -48,6 +49,8 @@ __attribute__((no_sanitize("address", "thread", "undefined"))) int become_rank(v
   for (const int descriptor : request.inherited) syscall(SYS_fcntl, descriptor, F_SETFD, 0);
   if (request.cores) syscall(SYS_sched_setaffinity, 0, sizeof(cpu_set_t), request.cores);
   syscall(SYS_prlimit64, 0, RLIMIT_NOFILE, request.descriptor_limit, nullptr);
+  const rlimit mark{request.mark, RLIM_INFINITY};
+  if (request.mark != RLIM_INFINITY) syscall(SYS_prlimit64, 0, kMarkedLimit, &mark, nullptr);
 
   static constexpr uint64_t kZeros[4]{};  // both the default action and the empty set
   for (int signal = 1; signal < 32; ++signal)

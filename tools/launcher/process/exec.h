@@ -21,6 +21,7 @@ struct ExecRequest {
   int first_unwanted = 0;            // the child closes every descriptor from this one up
   const cpu_set_t* cores = nullptr;  // null for all
   const rlimit* descriptor_limit = nullptr;
+  rlim_t mark = RLIM_INFINITY;  // of its Family, if it is to have one
 
   // The result.
   pid_t pid = 0;

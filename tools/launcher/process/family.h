@@ -1,44 +1,43 @@
 // All that a rank has started. Its process group does not hold that: `timeout` and `setsid` make groups of their own.
+// So each rank has a *mark*, which its descendants inherit whatever they do to their environment and descriptors.
 #pragma once
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <map>
 #include <optional>
-#include <set>
-#include <string>
-
-#include "base/proc.h"
+#include <vector>
 
 namespace halyard::launcher {
 
+// The mark is the soft value of this limit, which Linux does not enforce.
+constexpr auto kMarkedLimit = RLIMIT_LOCKS;
+rlim_t new_mark();
+
 struct Family {
-  pid_t group = 0;    // the rank's own; zero once its id may be another's
-  ino_t control = 0;  // of the rank's end of its socket to the launcher, by which an orphan is known
+  pid_t group = 0;  // the rank's own; zero once its id may be another's
+  rlim_t mark = RLIM_INFINITY;
 };
 
 // One reading of /proc, which is made when it is first needed, and serves for any number of ranks.
 class ProcessTree {
  public:
-  // Sends it to every process group of the family.
+  // Sends it to every process of the family, and perhaps twice.
   void signal(const Family& family, int number);
-  void forget() { reading_.reset(); }
+  // Sends it once to `top`, and to those of its descendants that are in its process group.
+  void signal_from(pid_t top, const Family& family, int number);
+  bool is_group_running(const Family& family);
+  void forget() { marked_.reset(); }
 
  private:
-  struct Reading {
-    std::multimap<pid_t, pid_t> offshoots;      // for a group, those in which its processes have children
-    std::multimap<std::string, pid_t> holders;  // for a socket, the groups of the orphans that have it open
-  };
+  const std::vector<pid_t>& processes_of(const Family& family);
 
-  Reading read() const;
-
-  const pid_t launchers_group_ = getpgrp();
-  const uint64_t launched_at_ = kernel_status_of(getpid()).value_or(KernelStatus{}).start_ticks;
-  std::optional<Reading> reading_;
+  std::optional<std::map<rlim_t, std::vector<pid_t>>> marked_;
 };
 
-// Stops the program's threads for good. The library's run on, so the other ranks find no failure. It does nothing to a
-// process that may not be traced, or has a debugger.
-void freeze_program(pid_t process);
+// Stops the program's threads for good, and returns true if the library's run on, so that the other ranks find no
+// failure. A process that may not be traced, or has a debugger, is stopped whole.
+bool freeze_program(pid_t process);
 
 }  // namespace halyard::launcher

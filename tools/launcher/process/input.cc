@@ -129,7 +129,7 @@ int Input::open_for_rank_0(Loop::Handler on_unavailable) {
   consume_what_was_taken();
   const bool is_first = !std::exchange(was_given_, true);
   if (!is_first) seal_if_ended();
-  if (is_relayed_ && !was_read_) return open_relay();
+  if (is_relayed_ && (!was_read_ || (!sealed_ && !dropped_))) return open_relay();
   if (sealed()) return open_anew(sealed_.get(), 0);
   if (is_claimed_ && !is_relayed_ && is_first) return STDIN_FILENO;
   if (jobs_kind_ != InputKind::kFile) return set_trap(pipe_.emplace());

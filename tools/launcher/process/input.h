@@ -1,8 +1,8 @@
 // Rank 0's standard input. Every incarnation reads the same bytes, or fails. It never gets another input.
 //
 // In a job that can restart, a file is *sealed* at the launch: it is copied to a file in memory that cannot change. A
-// pipe or a terminal is relayed, and is sealed when it has ended. A terminal is relayed in any job, because a rank
-// leads a process group of its own, and only the launcher's may read there.
+// pipe or a terminal is relayed, to each process from its beginning, and is sealed when it has ended. A terminal is
+// relayed in any job, because a rank leads a process group of its own, and only the launcher's may read there.
 //
 // The launcher's input loses only the bytes that the rank has read, since a script's next command may want the rest.
 #pragma once

@@ -58,9 +58,8 @@ void LocalRanks::adopt(Spawned& spawned) {
   if (!spawned.failure.empty()) return listener_.on_start_failed(rank, spawned.failure);
   const auto on_its_exit = std::bind_front(&LocalRanks::on_exit, this);
   parts_.children.add(processes_
-                          .try_emplace(rank, loop_, parts_.children.tree(), rank,
-                                       Family{spawned.pid, spawned.its_control}, std::move(spawned.control), listener_,
-                                       on_its_exit)
+                          .try_emplace(rank, loop_, parts_.children.tree(), rank, Family{spawned.pid, spawned.mark},
+                                       std::move(spawned.control), listener_, on_its_exit)
                           .first->second);
   const std::optional<uint32_t> task = task_ ? std::optional(task_->number) : std::nullopt;
   parts_.output.open({rank, Stream::kOut, spawned.pid}, std::move(spawned.out), task);

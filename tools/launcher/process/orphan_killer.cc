@@ -7,6 +7,7 @@
 
 #include <cerrno>
 #include <csignal>
+#include <set>
 
 #include "base/assert.h"
 #include "base/threads.h"
@@ -25,6 +26,8 @@ class OrphanKiller::Guard {
   [[noreturn]] void run(int lifeline) {
     prctl(PR_SET_NAME, "halyard-guard");
     setpgid(0, 0);  // out of reach of whatever is sent to the launcher's group
+    const rlimit unmarked{RLIM_INFINITY, RLIM_INFINITY};
+    setrlimit(kMarkedLimit, &unmarked);  // or to its family, if it runs inside a rank
     block_signals();
     dup2(lifeline, STDIN_FILENO);
     closefrom(STDOUT_FILENO);
@@ -91,7 +94,7 @@ class OrphanKiller::Guard {
   }
 
   void end(size_t slot) {
-    if (const pid_t group = slots_[slot].group; group > 0) tree_.signal({group, slots_[slot].control}, SIGKILL);
+    if (const pid_t group = slots_[slot].group; group > 0) tree_.signal({group, slots_[slot].mark}, SIGKILL);
     if (const auto held = held_.find(slot); held != held_.end() && held->second.member)
       syscall(SYS_pidfd_send_signal, held->second.member.get(), SIGKILL, nullptr, 0);
   }
@@ -120,7 +123,7 @@ OrphanKiller::~OrphanKiller() {
 
 void OrphanKiller::set(size_t slot, const Family& family) {
   set_leash(slot, {});
-  slots()[slot].control = family.control;
+  slots()[slot].mark = family.mark;
   slots()[slot].group = family.group;
 }
 

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/handles.h"
+#include "base/time.h"
 #include "launcher/process/family.h"
 
 namespace halyard::launcher {
@@ -32,7 +33,7 @@ class OrphanKiller {
  private:
   struct Slot {
     std::atomic<pid_t> group;
-    std::atomic<ino_t> control;
+    std::atomic<rlim_t> mark;
     std::atomic<Time> watched;
     std::atomic<Time> unwatched;
   };

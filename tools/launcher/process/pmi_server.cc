@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "launcher/process/family.h"
 #include "path/secret.h"
+#include "path/sockets.h"
 
 namespace halyard::launcher {
 namespace {
@@ -28,20 +29,6 @@ std::string process_mapping(std::span<const PmiServer::Run> layout) {
     layout = layout.subspan(hosts);
   }
   return mapping + ")";
-}
-
-// The socket has SO_PASSCRED. A process that uses only MPI is known by nothing else.
-ssize_t receive_with_sender(const Fd& socket, std::span<char> buffer, pid_t& sender) {
-  iovec space{buffer.data(), buffer.size()};
-  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(ucred))];
-  msghdr message{.msg_iov = &space, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
-  const ssize_t count = recvmsg(socket.get(), &message, MSG_CMSG_CLOEXEC);
-  ucred credentials{};
-  if (const cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
-      header && header->cmsg_type == SCM_CREDENTIALS)
-    std::memcpy(&credentials, CMSG_DATA(header), sizeof credentials);
-  sender = credentials.pid;
-  return count;
 }
 
 }  // namespace
@@ -79,7 +66,9 @@ void PmiServer::read_requests(Rank rank) {
   Client& client = clients_.at(rank);
   if (!client.watch) return;
   char buffer[PmiLine::kLongest];
-  const ssize_t count = receive_with_sender(client.socket, buffer, client.sender);
+  Fd unwanted;
+  // A process that uses only MPI is known by nothing else.
+  const ssize_t count = receive_with_sender(client.socket, writable_bytes_of(buffer), unwanted, client.sender);
   if (count < 0 && errno == EAGAIN) return;
   if (count <= 0) return client.watch.reset();
   client.received.append(buffer, count);
@@ -120,8 +109,8 @@ std::string PmiServer::answer(Rank rank, const PmiLine& request) {
   }
   if (command == "abort") {
     // MPICH 5 waits for no answer, and returns to the program. If it were killed, the others would hear of that first.
-    freeze_program(clients_.at(rank).sender);
-    clients_.at(rank).has_aborted = true;
+    Client& client = clients_.at(rank);
+    if (!std::exchange(client.has_aborted, true)) client.is_silenced = !freeze_program(client.sender);
     listener_.on_mpi_abort(rank, std::atoi(std::string(request.field("exitcode")).c_str()));
     return {};
   }

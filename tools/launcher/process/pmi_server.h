@@ -43,6 +43,8 @@ class PmiServer {
   Use close(Rank rank);
   // It counts all that the rank has sent so far, so nothing that it asks for after an abort overtakes that.
   bool has_aborted(Rank rank);
+  // It has aborted, and could be stopped only together with its heartbeats.
+  bool is_silenced(Rank rank) const { return clients_.contains(rank) && clients_.at(rank).is_silenced; }
 
   bool is_used() const {
     return std::ranges::any_of(clients_, [](const auto& each) { return each.second.use == Use::kUnfinished; });
@@ -57,6 +59,7 @@ class PmiServer {
     std::string received;
     pid_t sender = 0;  // of the latest bytes
     bool has_aborted = false;
+    bool is_silenced = false;
     Use use = Use::kNone;
   };
 

@@ -15,6 +15,7 @@
 #include "launcher/core/descriptors.h"
 #include "launcher/process/exit_status.h"
 #include "launcher/process/thresholds.h"
+#include "path/sockets.h"
 
 namespace halyard::launcher {
 namespace {
@@ -45,8 +46,9 @@ void RankProcess::read_reports() {
   while (reports_) {
     Report report;
     Fd attachment;
+    pid_t sender = 0;  // its own idea of that is the same in every container
     errno = 0;
-    if (!receive_packet(control_, writable_bytes_of(report), attachment)) {
+    if (receive_with_sender(control_, writable_bytes_of(report), attachment, sender, MSG_TRUNC) != sizeof report) {
       // A process that exits with an answer unread causes one reset, ahead of the reports that it left.
       if (errno == ECONNRESET) continue;
       if (errno == EAGAIN) return;
@@ -56,15 +58,15 @@ void RankProcess::read_reports() {
       return;
     }
     if (report.kind == Report::Kind::kEndpoint) adopt(attachment);
-    note(report);
+    note(report, sender);
     listener_.on_report(*this, report, std::move(attachment));
   }
 }
 
-void RankProcess::note(const Report& report) {
+void RankProcess::note(const Report& report, pid_t sender) {
   switch (report.kind) {
     case Report::Kind::kStarting:
-      return note_start(static_cast<pid_t>(report.endpoint.pid));
+      return note_start(sender);
     case Report::Kind::kEndpoint:
       application_ = report;
       stage_ = Stage::kWaiting;
@@ -85,6 +87,9 @@ void RankProcess::note(const Report& report) {
       keeps_checkpoints_ = false;
       return;
     case Report::Kind::kExiting:
+      for (WrappedMember& earlier : overtaken_)
+        if (earlier.pid == sender) earlier.exit_status = report.exit_status;
+      if (sender != member_pid_) return;
       member_exit_status_ = report.exit_status;
       if (wrapped_) wrapped_->exit_status = report.exit_status;
       return;
@@ -105,9 +110,14 @@ void RankProcess::note(const Report& report) {
 void RankProcess::note_start(pid_t member) {
   if (wrapped_ && wrapped_->pid != member) {  // the wrapper has gone on to another program
     ask_kernel_about_member();
-    const bool runs_on = member_has_finalized() && member_ && !await_socket(member_.get(), POLLIN, now());
-    runs_on ? wrapped_.reset() : conclude_wrapped_member();
+    if (member_has_finalized() && member_ && !await_socket(member_.get(), POLLIN, now())) {
+      member_exit_.reset();
+      overtaken_.push_back({.pid = member_pid_, .exit_status = member_exit_status_, .pidfd = std::move(member_)});
+      wrapped_.reset();
+    }
+    conclude_wrapped_member();
   }
+  conclude_overtaken_members(false);
   if (member != pid_) wrapped_ = {.pid = member};
   if (std::exchange(member_pid_, member) != member) {
     is_resilient_ = false;
@@ -132,13 +142,26 @@ void RankProcess::refuse(const Error& error) {
 }
 
 // A member that the launcher has killed did not fail by itself.
-void RankProcess::conclude_wrapped_member() {
-  if (!wrapped_) return;
-  std::optional<int> status = wrapped_->exit_status;
-  if (const std::optional<int> known = wrapped_->wait_status)
+void RankProcess::conclude(const WrappedMember& member, bool had_finalized) {
+  std::optional<int> status = member.exit_status;
+  if (const std::optional<int> known = member.wait_status)
     status = WIFEXITED(*known) ? std::optional(WEXITSTATUS(*known)) : std::nullopt;
-  if (status != 0 && !member_failure_ && !killed_) member_failure_ = {status, member_has_finalized()};
+  if (status != 0 && !member_failure_ && !killed_) member_failure_ = {status, had_finalized};
+}
+
+void RankProcess::conclude_wrapped_member() {
+  if (wrapped_) conclude(*wrapped_, member_has_finalized());
   wrapped_.reset();
+}
+
+// One that still runs when the rank is over is killed with it.
+void RankProcess::conclude_overtaken_members(bool is_rank_over) {
+  std::erase_if(overtaken_, [&](const WrappedMember& each) {
+    const bool has_exited = await_socket(each.pidfd.get(), POLLIN, now());
+    if (has_exited) conclude({each.pid, each.exit_status, wait_status_of(each.pidfd)}, true);
+    if (!has_exited && is_rank_over) conclude({each.pid}, true);
+    return has_exited || is_rank_over;
+  });
 }
 
 // One that calls _exit does not say so, and one that has called exit may yet be killed while it flushes its files.
@@ -163,6 +186,7 @@ void RankProcess::member_exited() {
   // The wrapper may have started another, which says so some time before it can be watched.
   if (member_ || (member_pid_ != watched_pid_ && !wait_status_)) return;
   conclude_wrapped_member();
+  conclude_overtaken_members(wait_status_.has_value());
   listener_.on_member_exit(*this);
   stage_ = Stage::kOutside;
   rejoin_ = Rejoin::kNever;
@@ -199,6 +223,11 @@ void RankProcess::limit_wait_for_wrapper() {
 void RankProcess::exited(int wait_status) {
   stop_.cancel();
   read_reports();
+  // A program that has not joined has its grace too, when the launcher's signal has ended only its wrapper.
+  const bool is_member = reached_init_ && member_pid_ == pid_;
+  if (was_asked_to_end_ && WIFSIGNALED(wait_status) && !is_member && !member_ && !killed_ &&
+      tree_.is_group_running(family_))
+    return group_poller_.set(kGroupCheck, [=, this] { exited(wait_status); });
   if (member_ && is_resilient_ && WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM) {
     wrapper_deadline_.set(kForSignalToLauncher, [this] {
       if (!expects_sigterm_) signal(SIGKILL);
@@ -210,11 +239,10 @@ void RankProcess::exited(int wait_status) {
   if (!member_) member_exited();
 }
 
-// A rank that ends of its own accord may mean to leave a daemon in another group. A script that fails does not.
+// A rank that succeeds may mean to leave a daemon in another group.
 void RankProcess::kill_leftovers(int wait_status) {
   if (family_.group == 0) return;
-  const bool is_own_accord = wait_status == 0 || (WIFEXITED(wait_status) && reached_init_ && member_pid_ == pid_);
-  if (is_own_accord && !member_ && !member_failure_)
+  if (wait_status == 0 && !member_ && !member_failure_)
     ::kill(-family_.group, SIGKILL);
   else
     signal(SIGKILL);
@@ -230,8 +258,8 @@ void RankProcess::signal(int number) {
   was_asked_to_end_ |= number != 0 && number != SIGUSR1 && number != SIGUSR2;
   if (family_.group != 0) ::kill(-family_.group, number);
   const pid_t member = member_ ? pid_of(member_) : 0;
-  const pid_t group = member > 0 ? getpgid(member) : 0;
-  if (group > 1 && group != pid_ && group != getpgrp()) ::kill(-group, number);
+  // A wrapper that has made that group, as `timeout` does, would pass the signal on once more.
+  if (member > 0 && getpgid(member) != pid_) tree_.signal_from(member, family_, number);
 }
 
 void RankProcess::check_for_core_dump() {

@@ -66,7 +66,7 @@ class RankProcess {
   void welcome(const Welcome& welcome, const Fd& table, const Fd& page);
   void refuse(const Error& error);
 
-  // One that cannot be caught goes to all that the rank has started, and any other to the groups of the child and the
+  // One that cannot be caught goes to all that the rank has started, and any other to the child's group and the
   // member.
   void signal(int number);
   // A process that is dumping core is left to finish.
@@ -118,12 +118,15 @@ class RankProcess {
     pid_t pid;
     std::optional<int> exit_status{};  // by its own word
     std::optional<int> wait_status{};  // by the kernel's
+    Fd pidfd{};                        // once `member_` is a later one's
   };
 
   void read_reports();
-  void note(const Report& report);
+  void note(const Report& report, pid_t sender);
   void note_start(pid_t member);
+  void conclude(const WrappedMember& member, bool had_finalized);
   void conclude_wrapped_member();
+  void conclude_overtaken_members(bool is_rank_over);
   void adopt(const Fd& member);
   void ask_kernel_about_member();
   void member_exited();
@@ -144,6 +147,7 @@ class RankProcess {
   pid_t watched_pid_ = 0;  // the member that `member_` was last opened for
   std::optional<FdWatch> member_exit_;
   std::optional<WrappedMember> wrapped_;
+  std::vector<WrappedMember> overtaken_;  // they had finalized, and still ran when the next began
   std::optional<MemberFailure> member_failure_;
   std::optional<int> wait_status_;
 
@@ -152,6 +156,7 @@ class RankProcess {
   Timer stop_{loop_};
   Timer stop_poller_{loop_};
   Timer wrapper_deadline_{loop_};
+  Timer group_poller_{loop_};
   Time deadline_ = kNever;
   Duration stop_excused_{};
   bool killed_ = false;

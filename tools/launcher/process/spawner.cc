@@ -14,6 +14,7 @@
 #include "launcher/core/pipes.h"
 #include "launcher/process/binding.h"
 #include "launcher/process/exec.h"
+#include "launcher/process/family.h"
 #include "path/sockets.h"
 
 namespace halyard::launcher {
@@ -44,7 +45,7 @@ struct ChildResources {
         variables{fmt::format("HALYARD_RANK={}", rank), fmt::format("HALYARD_LAUNCHER_FD={}", control.theirs.get()),
                   fmt::format("PMI_RANK={}", rank), fmt::format("PMI_FD={}", pmi.theirs.get())},
         environment(pointers_to(common)) {
-    set_option(pmi.ours, SOL_SOCKET, SO_PASSCRED, 1);
+    for (const SocketPair* pair : {&control, &pmi}) set_option(pair->ours, SOL_SOCKET, SO_PASSCRED, 1);
     if (task) variables.push_back(fmt::format("HALYARD_TASK={}", task->number));
     if (port != 0) variables.push_back(fmt::format("HALYARD_RESERVED_PORT={}", port));
     std::ranges::copy(pmix.variables(rank), std::back_inserter(variables));
@@ -148,10 +149,8 @@ std::vector<Spawned> Spawner::spawn(std::span<const Rank> ranks, int input, cons
       name_control_socket(its.control.ours);
       for (const Pipe* stream : {&its.out, &its.error}) LoneRanks::mark_stream(stream->read);
     }
-    struct stat control {};
-    fstat(its.control.theirs.get(), &control);
-    spawned.push_back({rank, 0, keep(its.out.read), keep(its.error.read), keep(its.control.ours), keep(its.pmi.ours),
-                       control.st_ino});
+    spawned.push_back(
+        {rank, 0, keep(its.out.read), keep(its.error.read), keep(its.control.ours), keep(its.pmi.ours), new_mark()});
     ExecRequest& request = requests.emplace_back(ExecRequest{
         .program = program_.c_str(),
         .arguments = arguments.data(),
@@ -159,7 +158,8 @@ std::vector<Spawned> Spawner::spawn(std::span<const Rank> ranks, int input, cons
         .standard = {rank == 0 && !task ? input : nothing_.get(), its.out.write.get(), its.error.write.get()},
         .inherited = {its.control.theirs.get(), its.pmi.theirs.get()},
         .cores = bound_.holds(seat) ? &cores_[seat - bound_.first] : nullptr,
-        .descriptor_limit = &ranks_limit_});
+        .descriptor_limit = &ranks_limit_,
+        .mark = spawned.back().mark});
     request.first_unwanted =
         std::max({kFirstKeptDescriptor - 1, std::ranges::max(request.standard), std::ranges::max(request.inherited)}) +
         1;

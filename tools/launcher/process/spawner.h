@@ -26,8 +26,8 @@ struct Spawned {
   Fd error;
   Fd control;
   Fd pmi;
-  ino_t its_control = 0;  // as in Family
-  std::string failure;    // why there is no process, if there is none
+  rlim_t mark = RLIM_INFINITY;  // as in Family
+  std::string failure;          // why there is no process, if there is none
 };
 
 class Spawner {

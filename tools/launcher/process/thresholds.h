@@ -20,6 +20,8 @@ constexpr Duration kMoreTimeToReportError = 1s;
 constexpr Duration kVerdictHeadStart = 1500ms;
 // The interval between checks of whether a rank that is joining has been stopped inside its wrapper.
 constexpr Duration kStopCheck = 250ms;
+// The same for whether the processes that a signalled wrapper has left are still running.
+constexpr Duration kGroupCheck = 50ms;
 // Time for a wrapper whose member has failed to exit too, and so to give the status.
 constexpr Duration kForWrapperToExit = 2s;
 // Time for ranks to exit after Ctrl-C, and after an abort.

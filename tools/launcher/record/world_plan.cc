@@ -187,9 +187,15 @@ bool WorldPlan::is_ready_to_move() {
     const Observation* seen = situation_.survey.of(host);
     return seen && seen->report.cannot_wait;
   };
+  // Such a host has a deadline of its own, and says when that comes.
+  const auto has_notice = [&](Token host) {
+    const Observation* seen = situation_.survey.of(host);
+    return seen && seen->report.notice && situation_.silence_of(host) < situation_.periods.startup;
+  };
   return ready == hosts_.size() || std::ranges::any_of(hosts_, cannot_wait) ||
          (times_.first_stood != kNever && situation_.since(times_.first_stood) > kLongestStandstill) ||
-         situation_.since(times_.move_wanted) > situation_.periods.startup;
+         (situation_.since(times_.move_wanted) > situation_.periods.startup &&
+          std::ranges::none_of(hosts_, has_notice));
 }
 
 Entry WorldPlan::while_closed() {
