@@ -20,46 +20,6 @@ static CFI_index_t next_block(const Layout* array, CFI_index_t* at) {
   return distance;
 }
 
-// The start of it, as it has been laid out since version 8.
-struct GfortranDescriptor {
-  void* base;
-  size_t offset, element_bytes;
-  int32_t version;
-  int8_t rank, type;
-  int16_t attribute;
-  size_t span;  // the size of the things that the strides count
-  struct {
-    ptrdiff_t stride, lower, upper;
-  } axes[];
-};
-
-bool is_part_of_each_element(const CFI_cdesc_t* array, const GfortranDescriptor* own) {
-  return own && own->base && array->rank > 0 && own->span > array->elem_len;
-}
-
-bool is_gfortran_descriptor(const void* descriptor, const CFI_cdesc_t* array) {
-  const GfortranDescriptor* own = descriptor;
-  return own->element_bytes == array->elem_len && own->rank == array->rank;
-}
-
-size_t contiguous_bytes(const void* descriptor) {
-  const GfortranDescriptor* own = descriptor;
-  ptrdiff_t count = 1;
-  bool has_gaps = false;
-  for (int axis = 0; axis < own->rank; ++axis) {
-    const ptrdiff_t extent = own->axes[axis].upper - own->axes[axis].lower + 1;
-    if (extent <= 0) return 0;
-    has_gaps |= extent > 1 && own->axes[axis].stride != count;
-    count *= extent;
-  }
-  return has_gaps ? SIZE_MAX : (size_t)count * own->element_bytes;
-}
-
-static void* identity(void* address) { return address; }
-
-typedef void* Identity(void*);
-Identity* halyard_fortran_identity(void) { return identity; }
-
 enum { TYPE_BITS = 16 };  // of a descriptor's type; the element's size goes above them
 enum { BYTES = 1 << TYPE_BITS | CFI_type_struct };
 
@@ -72,6 +32,7 @@ static TypeCode type_of(const CFI_cdesc_t* array) {
 int read_layout(const CFI_cdesc_t* array, const size_t* bytes, Layout* layout) {
   const TypeCode type = bytes ? BYTES : type_of(array);
   *layout = (Layout){.base = array->base_addr, .type = type, .bytes = array->elem_len, .block_bytes = array->elem_len};
+  if (bytes && *bytes == REFUSED_COUNT) return BAD_ARRAY;
   if (array->type == CFI_type_other)
     return refuse(BAD_ARRAY, "the type of a polymorphic variable is not known; pass it from inside SELECT TYPE");
   if (array->rank == 0 && array->type == CFI_type_cptr)
@@ -87,8 +48,11 @@ int read_layout(const CFI_cdesc_t* array, const size_t* bytes, Layout* layout) {
     }
     layout->bytes *= dimension.extent;
     if (dimension.extent == 1) continue;
+    const int last = layout->dimensions - 1;
     if (layout->dimensions == 0 && dimension.sm == (CFI_index_t)layout->block_bytes) {
       layout->block_bytes = layout->bytes;
+    } else if (last >= 0 && dimension.sm == layout->stride[last] * layout->count[last]) {
+      layout->count[last] *= dimension.extent;
     } else {
       layout->count[layout->dimensions] = dimension.extent;
       layout->stride[layout->dimensions++] = dimension.sm;

@@ -21,6 +21,9 @@ typedef struct {
   CFI_index_t stride[CFI_MAX_RANK];
 } Layout;
 
+// It stands for the count of a `_bytes` call whose variable has been refused already.
+#define REFUSED_COUNT ((size_t)PTRDIFF_MIN)
+
 // The functions that return an int give HALYARD_OK, or a refusal.
 //
 // `bytes` is NULL, or the size that the caller of a `_bytes` call has given. The array then has no type but "bytes".
@@ -33,6 +36,18 @@ int read_string(const CFI_cdesc_t* text, char** copy);
 // of a pointer to one. Only its own descriptor shows those. `own` is NULL with another compiler.
 typedef struct GfortranDescriptor GfortranDescriptor;
 bool is_part_of_each_element(const CFI_cdesc_t* array, const GfortranDescriptor* own);
+// Room for a descriptor of any rank, until the end of the block.
+#define NEW_DESCRIPTOR                \
+  (&(union {                          \
+      CFI_CDESC_T(CFI_MAX_RANK) room; \
+      CFI_cdesc_t descriptor;         \
+    }){0}                             \
+        .descriptor)
+// Describes the bytes of `own` in `array`, and returns that. An absent argument gives NULL.
+const CFI_cdesc_t* translate(const GfortranDescriptor* own, CFI_cdesc_t* array);
+// Points `view`, which has one more dimension, at the bytes of a class(*) variable. Returns the caller's `count` of
+// them, or REFUSED_COUNT.
+size_t view_as_bytes(void* const* variable, int rank, size_t count, CFI_cdesc_t* view);
 
 // Whether a variable's own descriptor, which stands for `array`, is in gfortran's form.
 bool is_gfortran_descriptor(const void* descriptor, const CFI_cdesc_t* array);

@@ -4,6 +4,7 @@
 
 #include "api/binding_calls.h"
 #include "arrays.h"
+#include "bytes_calls.h"
 #include "errors.h"
 
 // `followed` is the descriptor of a variable to follow, or NULL. Its first word is the address of the elements.

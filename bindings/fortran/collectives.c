@@ -3,6 +3,7 @@
 
 #include "api/binding_calls.h"
 #include "arrays.h"
+#include "bytes_calls.h"
 #include "errors.h"
 
 // Whether the group was made. If not, it has ended the call with an error. It is in Fortran.
@@ -77,7 +78,13 @@ static int allreduce(halyard_group group, const CFI_cdesc_t* data, int reduction
   int status = read_layout(data, NULL, &array);
   if (!status) status = make_contiguous(&array, &packed);
   const size_t count = array.bytes / data->elem_len * (is_complex ? 2 : 1);
-  if (!checked(group, status)) status = halyard_allreduce(group, packed, packed, count, type, reduction);
+  if (!checked(group, status)) {
+    status = halyard_private_allreduce(group, packed, packed, count, type, reduction, compared(array.type), 0);
+    if (status == -1)
+      status =
+          checked(group, refuse(HALYARD_MISMATCH,
+                                "another member made this call through the Python package, and its sum may overflow"));
+  }
   release_contiguous(&array, packed, true);
   return status;
 }

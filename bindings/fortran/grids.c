@@ -309,3 +309,12 @@ void halyard_fortran_grid_exchange(const halyard_grid* grid, const CFI_cdesc_t* 
   const int status = start(*grid, fields);
   halyard_fortran_report(status ? status : (int)halyard_grid_wait(*grid), stat);
 }
+
+// The same two, by the names that gfortran gives them.
+void halyard_grid_start_(const halyard_grid* grid, const GfortranDescriptor* fields, int* stat) {
+  halyard_fortran_grid_start(grid, translate(fields, NEW_DESCRIPTOR), stat);
+}
+
+void halyard_grid_exchange_(const halyard_grid* grid, const GfortranDescriptor* fields, int* stat) {
+  halyard_fortran_grid_exchange(grid, translate(fields, NEW_DESCRIPTOR), stat);
+}

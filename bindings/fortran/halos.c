@@ -8,6 +8,7 @@
 
 #include "api/binding_calls.h"
 #include "arrays.h"
+#include "bytes_calls.h"
 #include "errors.h"
 #include "notes.h"
 

@@ -1,5 +1,6 @@
 ! The calls that move or save a variable of any type as its bytes. The module cannot see a derived type's components, so it
-! is the caller who says, by choosing one of these, that none of them is a pointer or allocatable.
+! is the caller who says, by choosing one of these, that none of them is a pointer or allocatable. They serve other compilers, and
+! programs that were built with 0.2.0. gfortran gets those of plain.inc.
 !
 ! `bytes` must be the size of the data. A polymorphic variable reaches these calls cut to its declared type, and the
 ! difference from the caller's count is what shows that.

@@ -31,14 +31,6 @@ module halyard_checkpoints
       character(*, c_char), intent(in) :: name
       integer(c_int), intent(out), optional :: stat
     end subroutine
-
-    ! `section` is the part of a tracked array that has been written, such as snapshots(:, :, k).
-    subroutine halyard_checkpoint_changed(checkpoint, section, stat) bind(c, name='halyard_fortran_checkpoint_changed')
-      import
-      type(halyard_checkpoint), intent(in) :: checkpoint
-      type(*), intent(in), target :: section(..)
-      integer(c_int), intent(out), optional :: stat
-    end subroutine
   end interface
 
 contains
@@ -115,6 +107,15 @@ contains
     character(*), intent(in) :: name
     integer, intent(out), optional :: stat
     call report(c_checkpoint_mark_alike(checkpoint%handle, trim(name)//c_null_char), stat)
+  end subroutine
+
+  ! `section` is the part of a tracked array that has been written, such as snapshots(:, :, k). The compiler passes a copy
+  ! of cells%p, which the library refuses.
+  subroutine halyard_checkpoint_changed(checkpoint, section, stat)
+    type(halyard_checkpoint), intent(in) :: checkpoint
+    type(*), intent(in), target :: section(..)
+    integer, intent(out), optional :: stat
+    call c_checkpoint_changed(checkpoint%handle, section, stat)
   end subroutine
 
   ! The condition of a DO WHILE. The body leaves its first failure in `stat`, which is not optional here.

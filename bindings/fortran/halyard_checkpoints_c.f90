@@ -96,5 +96,11 @@ module halyard_checkpoints_c
       type(c_ptr), value :: checkpoint
       type(halyard_checkpoint_info), intent(inout) :: info
     end function
+    subroutine c_checkpoint_changed(checkpoint, section, stat) bind(c, name='halyard_fortran_checkpoint_changed')
+      import
+      type(c_ptr), intent(in) :: checkpoint
+      type(*), intent(in), target :: section(..)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
   end interface
 end module

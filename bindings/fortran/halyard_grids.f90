@@ -8,7 +8,7 @@ module halyard_grids
   private
 
   public :: halyard_grid_create, halyard_grid_destroy, halyard_grid_block, halyard_grid_commit
-  public :: halyard_grid_start, halyard_grid_wait, halyard_grid_test, halyard_grid_exchange
+  public :: halyard_grid_wait, halyard_grid_test
   public :: halyard_grid_regions, halyard_grid_vector_regions, grid_handle
   public :: halyard_grid_scatter, halyard_grid_gather, halyard_grid_read_npy, halyard_grid_write_npy
 
@@ -40,42 +40,6 @@ module halyard_grids
   ! A third argument by position, and nothing after it, could be a `stat`. It would be taken for the member.
   interface halyard_grid_block
     module procedure halyard_grid_block, block_by_position
-  end interface
-
-  ! Without `fields`, they exchange all of them. They go straight to C, since gfortran's PRESENT is false for [integer ::].
-  interface
-    subroutine halyard_grid_start(grid, fields, stat) bind(c, name='halyard_fortran_grid_start')
-      import
-      type(halyard_grid), intent(in) :: grid
-      integer(c_int), intent(in), optional :: fields(:)
-      integer(c_int), intent(out), optional :: stat
-    end subroutine
-
-    subroutine halyard_grid_exchange(grid, fields, stat) bind(c, name='halyard_fortran_grid_exchange')
-      import
-      type(halyard_grid), intent(in) :: grid
-      integer(c_int), intent(in), optional :: fields(:)
-      integer(c_int), intent(out), optional :: stat
-    end subroutine
-  end interface
-
-  ! Only the root needs `whole`. Elsewhere it may be left out, or be empty.
-  interface
-    subroutine halyard_grid_scatter(grid, field, whole, root, stat) bind(c, name='halyard_fortran_grid_scatter')
-      import
-      type(halyard_grid), intent(in) :: grid
-      integer(c_int), value :: field, root
-      type(*), intent(in), optional :: whole(..)
-      integer(c_int), intent(out), optional :: stat
-    end subroutine
-
-    subroutine halyard_grid_gather(grid, field, whole, root, stat) bind(c, name='halyard_fortran_grid_gather')
-      import
-      type(halyard_grid), intent(in) :: grid
-      integer(c_int), value :: field, root
-      type(*), intent(inout), optional :: whole(..)
-      integer(c_int), intent(out), optional :: stat
-    end subroutine
   end interface
 
 contains
@@ -173,6 +137,23 @@ contains
     flag = 0
     call report(c_grid_test(grid%handle, flag), stat)
     done = flag /= 0
+  end subroutine
+
+  ! In these two, only the root needs `whole`. Elsewhere it may be left out, or be empty.
+  subroutine halyard_grid_scatter(grid, field, whole, root, stat)
+    type(halyard_grid), intent(in) :: grid
+    integer, intent(in) :: field, root
+    type(*), intent(in), optional :: whole(..)
+    integer, intent(out), optional :: stat
+    call c_grid_scatter(grid%handle, field, whole, root, stat)
+  end subroutine
+
+  subroutine halyard_grid_gather(grid, field, whole, root, stat)
+    type(halyard_grid), intent(in) :: grid
+    integer, intent(in) :: field, root
+    type(*), intent(inout), optional :: whole(..)
+    integer, intent(out), optional :: stat
+    call c_grid_gather(grid%handle, field, whole, root, stat)
   end subroutine
 
   subroutine halyard_grid_read_npy(grid, field, path, stat)

@@ -69,6 +69,20 @@ module halyard_grids_c
       type(c_ptr), value :: grid
       integer(c_int), intent(inout) :: done
     end function
+    subroutine c_grid_scatter(grid, field, whole, root, stat) bind(c, name='halyard_fortran_grid_scatter')
+      import
+      type(c_ptr), intent(in) :: grid
+      integer(c_int), value :: field, root
+      type(*), intent(in), optional :: whole(..)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+    subroutine c_grid_gather(grid, field, whole, root, stat) bind(c, name='halyard_fortran_grid_gather')
+      import
+      type(c_ptr), intent(in) :: grid
+      integer(c_int), value :: field, root
+      type(*), intent(inout), optional :: whole(..)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
     integer(c_int) function c_grid_read_npy(grid, field, path) bind(c, name='halyard_grid_read_npy')
       import
       type(c_ptr), value :: grid

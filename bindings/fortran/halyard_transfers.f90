@@ -16,7 +16,7 @@ module halyard_transfers
                                 HALYARD_LE = 5
 
   interface
-    subroutine halyard_free(array, stat) bind(c, name='halyard_fortran_free')
+    subroutine c_free(array, stat) bind(c, name='halyard_fortran_free')
       import
       type(*), intent(in), target :: array(..)
       integer(c_int), intent(out), optional :: stat
@@ -24,6 +24,12 @@ module halyard_transfers
   end interface
 
 contains
+
+  subroutine halyard_free(array, stat)
+    type(*), intent(in), target :: array(..)
+    integer, intent(out), optional :: stat
+    call c_free(array, stat)
+  end subroutine
 
   subroutine halyard_atomic(op, word, operand, rank, expected, fetched, stat)
     integer, intent(in) :: op, rank

@@ -2,6 +2,7 @@
 #include <halyard.h>
 
 #include "arrays.h"
+#include "bytes_calls.h"
 #include "errors.h"
 
 typedef struct {

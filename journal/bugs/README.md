@@ -357,6 +357,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [OpenSHMEM jobs lost files and errors at their end, and misread constants](shmem-last-words.md)
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [A checkpoint cut a masked array off from its views](mask-cut-from-its-views.md)
+- [Fortran's newer calls mangled a component](fortran-forms-of-argument.md)
+- [Fortran kept an address that is not the variable's](fortran-unseen-addresses.md): fixed for allocatable components, and open for three others
 - [Two hangs in OpenSHMEM's locks](shmem-locks.md)
 - [SHOMS did not end on TCP](shoms-on-tcp.md)
 - [A fenced writer could strand a sleeper](sleeper-stranded-by-a-fenced-writer.md)

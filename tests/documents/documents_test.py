@@ -144,7 +144,7 @@ class Pages(unittest.TestCase):
 
     def test_the_fortran_page_lists_every_call_with_its_arguments(self):
         page = (ROOT / "docs/fortran.md").read_text()
-        modules = [*ROOT.glob("bindings/fortran/halyard_*.f90"), ROOT / "bindings/fortran/typed.inc"]
+        modules = [*ROOT.glob("bindings/fortran/halyard_*.[fF]90"), ROOT / "bindings/fortran/typed.inc"]
         source = re.sub(r"&\n *", "", "".join(module.read_text() for module in modules)).replace(" typed_", " halyard_")
         public = set(re.findall(r"halyard_\w+", " ".join(re.findall(r"(?m)^ *public :: (.*)", source))))
         rows = dict(re.findall(r"(?m)^\| `(halyard_\w+)(\(.*)", page.replace(", a function", "")))

@@ -47,7 +47,9 @@ program swapping
   call halyard_grid_read_npy(grid, 1, trim(folder)//'/absent.npy', stat)
   if (stat /= HALYARD_NO_RESOURCES) error stop 'an absent file'
   parts = (5, 5)
-  call halyard_grid_gather(grid, 1, parts(cells(1):1:-1, :)%im, ranks - 1)
+  associate (imaginary => parts(cells(1):1:-1, :)%im)
+    call halyard_grid_gather(grid, 1, imaginary, ranks - 1)
+  end associate
   if (rank == ranks - 1) then
     if (any(abs(parts - cmplx(5, whole(cells(1):1:-1, :), 8)) > 0)) error stop 'a section'
   end if

@@ -10,6 +10,8 @@ program arguments_test
   call halyard_init()
   call halyard_checkpoint_create(HALYARD_WORLD, checkpoint)
   call waits_compare_signed_integers()
+  call whole_dimensions_after_a_gap_are_no_gaps()
+  call absent_arrays_may_be_passed_on()
   call a_checkpoint_refuses_a_component_section()
   call followed_levels_are_checked_at_a_restore()
   call an_array_with_no_storage_is_refused()
@@ -34,6 +36,39 @@ contains
     call expect(stat == HALYARD_OK .and. seen == 3, '3 is at least -2')
     call halyard_wait(word(1), HALYARD_LE, -2_int64, timeout=0.01, stat=stat)
     call expect(stat == HALYARD_TIMED_OUT, '3 is not at most -2')
+  end subroutine
+
+  subroutine whole_dimensions_after_a_gap_are_no_gaps()
+    integer, pointer :: flat(:), deep(:, :, :, :)
+    integer :: i, rank
+    call halyard_rank(rank)
+    call halyard_alloc(flat, 96)
+    deep(1:4, 1:4, 1:3, 1:2) => flat
+    flat = [(i, i=1, 96)]
+    call halyard_put(deep(1:2, :, :, :), deep(3:4, :, :, :), rank)
+    call halyard_quiet()
+    call expect(all(flat == [(i + merge(2, 0, mod(i - 1, 4) < 2), i=1, 96)]), 'a section with one gap is put')
+  end subroutine
+
+  subroutine absent_arrays_may_be_passed_on(plain)
+    integer, optional :: plain(:)
+    integer, allocatable :: whole(:)
+    integer, target :: field(4)
+    type(halyard_grid) :: grid
+    integer :: rank
+    call halyard_rank(rank)
+    field = 7
+    call halyard_grid_create(HALYARD_WORLD, [8], grid)
+    call halyard_grid_add_field(grid, field, 0, lower_bounds=plain)
+    call halyard_grid_commit(grid)
+    call halyard_grid_exchange(grid, plain)
+    if (rank == 0) allocate (whole(8))
+    call halyard_grid_gather(grid, 1, whole, 0)
+    if (rank == 0) call expect(all(whole == 7), 'only the root needs the whole array')
+    if (rank == 0) call halyard_grid_scatter(grid, 1, whole + 1, 0)
+    if (rank /= 0) call halyard_grid_scatter(grid, 1, plain, 0)
+    call expect(all(field == 8), 'nor do the others in a scatter')
+    call halyard_grid_destroy(grid)
   end subroutine
 
   subroutine followed_levels_are_checked_at_a_restore()

@@ -1,6 +1,6 @@
 ! A call that sends data sends the whole of the right elements, or is refused.
 program sent_types_test
-  use, intrinsic :: iso_c_binding, only: c_associated, c_f_pointer, c_loc, c_ptr
+  use, intrinsic :: iso_c_binding, only: c_associated, c_f_pointer, c_loc, c_null_ptr, c_ptr
   use expectations
   use halyard
   implicit none
@@ -16,6 +16,7 @@ program sent_types_test
   call halyard_rank(rank)
   call any_type_arrives_as_its_bytes()
   call a_polymorphic_variable_arrives_whole_or_is_refused()
+  call an_allocatable_component_is_refused()
   call a_scalar_is_of_the_same_type_as_an_array_of_its_kind()
   call a_section_of_another_name_for_a_component_arrives()
   call halyard_finalize()
@@ -79,13 +80,46 @@ contains
     call halyard_broadcast_bytes(HALYARD_WORLD, items, sizeof(items), 1, stat)
     call expect_a_refusal('an array of a longer type')
     allocate (item, source=longer(rank, 10 + rank))
-    call halyard_broadcast_bytes(HALYARD_WORLD, item, sizeof(item), 1, stat)
-    call expect_a_refusal('a scalar of a longer type')
+    call halyard_broadcast_bytes(HALYARD_WORLD, item, sizeof(item), 1)
     select type (item)
     type is (longer)
+      call expect(item%a == 1 .and. item%b == 11, 'a scalar of a longer type arrives whole')
+      item = longer(rank, 10 + rank)
       call halyard_broadcast_bytes(HALYARD_WORLD, item, sizeof(item), 1)
       call expect(item%a == 1 .and. item%b == 11, 'it arrives from inside SELECT TYPE')
     end select
+  end subroutine
+
+  subroutine an_allocatable_component_is_refused()
+    type holder
+      real(8), allocatable :: time
+    end type
+    type outer
+      type(holder) :: inner
+    end type
+    type(holder), target :: one, both(2)
+    type(outer), target :: nested(1, 1)
+    type(halyard_halo) :: halo
+    type(halyard_checkpoint) :: checkpoint
+    integer(8), pointer :: words(:)
+    integer :: stats(7)
+    call halyard_alloc(words, 2)
+    call halyard_halo_create(HALYARD_WORLD, [halyard_edge(1 - rank, 1, 1, 8, 8)], halo)
+    call halyard_checkpoint_create(HALYARD_WORLD, checkpoint)
+    call halyard_checkpoint_add_bytes(checkpoint, 'one', one, 8_8, stats(1))
+    call halyard_checkpoint_add_bytes(checkpoint, 'nested', nested, 8_8, stats(2))
+    call halyard_put_bytes(words, both, 16_8, 1 - rank, stats(3))
+    call halyard_put_signal_bytes(words(1), one, 8_8, words(2), 1_8, HALYARD_SIGNAL_SET, 1 - rank, stats(4))
+    call halyard_get_bytes(nested, words(1), 8_8, 1 - rank, stats(5))
+    call halyard_halo_pack_bytes(halo, 1, one, 8_8, stats(6))
+    call halyard_halo_start(halo)
+    call halyard_halo_wait(halo)
+    call halyard_halo_unpack_bytes(halo, 1, one, 8_8, stats(7))
+    call expect(all(stats == HALYARD_BAD_ARRAY), 'an allocatable component is neither saved nor sent')
+    call halyard_broadcast_bytes(HALYARD_WORLD, both, 16_8, 1, stat)
+    call expect_a_refusal('its broadcast')
+    call halyard_allgather_bytes(HALYARD_WORLD, one, both, 8_8, stat)
+    call expect_a_refusal('its allgather')
   end subroutine
 
   subroutine pass_on(data)
@@ -109,8 +143,9 @@ contains
     place = c_loc(x)
     call halyard_allgather_bytes(HALYARD_WORLD, place, places, 8_8)
     call expect(c_associated(places(rank + 1), c_loc(x)), 'so is an address')
-    call halyard_allgather_bytes(HALYARD_WORLD, c_loc(x), places, 8_8, stat)
-    call expect_a_refusal('a scalar address, which gfortran misplaces,')
+    places = c_null_ptr
+    call halyard_allgather_bytes(HALYARD_WORLD, c_loc(x), places, 8_8)
+    call expect(c_associated(places(rank + 1), c_loc(x)), 'and a scalar one')
     x = rank
     call pass_on(x)
     call expect(x == 1, 'a procedure of any rank passes one on')

@@ -1,0 +1,33 @@
+# Fortran kept an address that is not the variable's
+
+**Found by** a model tester of 3db911ab, whose part was fortran (`vector-subscript-is-never-saved`), and in the manual's own limits.
+
+**How it showed.** A call gave `HALYARD_OK`, and saved or sent a component's address, or a temporary that the compiler then freed.
+
+## Fixed: an allocatable component
+
+**Cause.** A `type(*)` dummy says nothing of its type but the size.
+
+**Fix.** With gfortran the `_bytes` calls take a `class(*)`. The compiler gives its type a finalizer exactly if it has an allocatable component, at any depth, or a final procedure. Such a type is refused. The data is not looked at, so no plain type is refused.
+
+**Tried.** One form of assumed rank, on 41 kinds of argument: it drops the distance between elements, so a pointer to `cells%inner` looked contiguous. A body in Fortran drops it too when it passes the dummy on. So there is a form for each rank, with its body in C.
+
+**Tests.** `fortran.sent_types` and `fortran.forms`.
+
+**Cost.** `cells%inner` is refused, though it was sent rightly. An assumed rank or type, or over seven dimensions, does not compile. A polymorphic scalar and a scalar `c_ptr`, which were refused, now arrive whole.
+
+## Open
+
+| Mistake | Expected failure | The right program that gives the module the same |
+|---|---|---|
+| A vector subscript | `known_bug.fortran.VectorSubscript` | A whole array whose bounds start at 0, as `u(0:n+1)` does |
+| The program's procedure is given `cells%p`, and passes it on | `known_bug.fortran.PassedOnPart` | That procedure, given a whole array. The copy is made in its caller. |
+| A pointer component | `known_bug.fortran.PointerComponent` | An `integer(8)` with the same value. The types' descriptions differ only in a hash of the name. |
+
+A vector subscript is no target, so the compiler should refuse it. These ways to make it do so were tried or weighed:
+
+| Dummy | Result |
+|---|---|
+| `class(*), target, intent(inout)` | It refuses the subscript. But it takes an array with no `target`, which is the commoner mistake, and as silent. |
+| `pointer, intent(in), volatile` | The two attributes conflict. With the module file edited to have both, the subscript is refused, but so is a plain section. |
+| `pointer, intent(in), contiguous` | By the standard it refuses strided fields, and pointers such as the manual's |
