@@ -40,11 +40,11 @@ void ReportQueue::flush(Time deadline) {
   } while (await_socket(control_.get(), POLLOUT, deadline));
 }
 
-// Returns false if the socket is full. A report goes without a descriptor that cannot be passed, and any other error
-// means that the launcher has gone.
+// Returns false if the socket is full, or the user has too many descriptors in transit. A report goes without a
+// descriptor that cannot be passed, and any other error means that the launcher has gone.
 bool ReportQueue::try_to_send(const Report& report, const Fd& attachment) const {
   if (attachment && send_packet(control_, bytes_of(report), &attachment)) return true;
-  if (attachment && errno == EAGAIN) return false;
+  if (attachment && (errno == EAGAIN || errno == ETOOMANYREFS)) return false;
   return send_packet(control_, bytes_of(report)) || errno != EAGAIN;
 }
 
@@ -54,7 +54,8 @@ bool ReportQueue::send_what_fits() {
 }
 
 void ReportQueue::drain() {
-  for (;;) {
+  // No event tells that descriptors in transit have arrived.
+  for (;; std::this_thread::sleep_for(1ms)) {
     await_socket(control_.get(), POLLOUT, now() + kClosingCheck);
     const std::lock_guard lock(mutex_);
     if (!is_closing_ && !send_what_fits()) continue;

@@ -1,6 +1,7 @@
 // What a rank asks of its host's store. For each request it makes a pair of packet sockets, sends the request into one,
 // and passes the other to its launcher with Report::kStoreRequest. One answer comes back, however long that takes. A
-// rank that no longer wants it closes its end.
+// rank that no longer wants it closes its end. A launcher that is short of descriptors may answer with a ticket
+// instead.
 //
 // A *part* is one member's state as the library has packed it, in a memory file. The store does not look inside.
 #pragma once
@@ -53,6 +54,8 @@ struct StoreRequest {
     kClaim,
     // It is answered at once, with the `count` of this rank's latest kClaim on this host, or 0.
     kLastMount,
+    // Asks for the answer that was put off with the ticket `count`. It may be put off again.
+    kCollect,
   };
   enum class Accepted : uint32_t {
     kAfresh,     // from the initial state, whatever the store has
@@ -107,6 +110,7 @@ struct StoreAnswer {
   ExchangeNotes exchanges{};  // likewise
   uint64_t checksum = 0;      // of the part: the digest of its blocks' digests
   uint64_t block_bytes = 0;
+  uint64_t ticket = 0;             // if not 0, the request has been taken, and all the rest is yet to be collected
   std::array<char, 960> reason{};  // ends in a zero
 };
 

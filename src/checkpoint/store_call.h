@@ -20,6 +20,10 @@ class StoreCall {
   Fd& part() { return part_; }
 
  private:
+  void send(const StoreRequest& request, const Fd* part);
+  StoreAnswer receive(Time deadline);
+  void check(Time deadline) const;
+
   const Session& session_;
   Fd socket_;
   Fd part_;

@@ -10,3 +10,4 @@ function(sick_host_tests file)
 endfunction()
 
 sick_host_tests(slow_test.py SlowLink SlowDisks Suspension HandOver SecondDrain)
+sick_host_tests(routing_test.py StalledDisk StalledOnlyDisk StalledDiskInAPool LargePacketsInAPool FewDescriptors)

@@ -13,11 +13,12 @@ class SickTest(unittest.TestCase):
     """Machine I starts as host I, and the spares follow. Step 1 is saved when `start` returns."""
 
     def start(self, hosts: int, ranks: int, kib: int, spares: int = 0, disks: bool = False, timeout: int = 60,
-              options: Sequence[object] = (), wrapper: Sequence[object] = ()) -> Job:
+              options: Sequence[object] = (), wrapper: Sequence[object] = (), prefix: Sequence[object] = ()) -> Job:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory())).resolve()
         self.network = Network(hosts + spares)
         settings = {"HALYARD_STARTUP_TIMEOUT": f"{timeout}s", "HALYARD_MOVE_SLOW_HOSTS": "off"}
         self.job = job = self.enterContext(Job(hosts, ranks, self.network, self.folder, environment=settings))
+        job.prefix = list(prefix)
         program = [*wrapper, test_program("sick_state"), self.folder, kib]
         for machine in range(hosts + spares):
             command = ["run", "--restarts", 3, *options]
@@ -28,7 +29,8 @@ class SickTest(unittest.TestCase):
             if machine < hosts:
                 job.launch(machine, *command, program=program)
             else:
-                job.launch_spare(machine, self.network[machine], *command, program=program).wait_for("waits as a spare")
+                spare = job.launch_spare(machine, self.network[machine], *command, program=program)
+                spare.wait_for("waits as a spare|joining the running job as host")
         self.launchers = dict(job.launchers)  # those that have gone too
         self.save(1)
         return job

@@ -165,6 +165,12 @@ record::HostReport Launcher::follow_record() {
     world.update(*record, circumstances);
     if (world.report()) report.worlds.push_back(*world.report());
   }
+  for (record::WorldReport& world : report.worlds)
+    if (const std::string_view obstacle = store_.obstacle_to(world.world, world.incarnation);
+        !obstacle.empty() && !world.failure && record->member(token_))
+      world.failure = {.kind = Cause::Kind::kHostLost,
+                       .host = token_,
+                       .text = fmt::format("{} {}", name_of_host(record->member(token_)->index), obstacle)};
   if (clerk_) {
     std::erase_if(worlds_, [](const auto& each) { return each.second.is_over(); });
     clerk_->update(*record);

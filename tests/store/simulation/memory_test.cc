@@ -194,6 +194,30 @@ TEST(Store, AHolderThatIsSilentOrHasNoMemoryFailsOnlyThatSave) {
   EXPECT_EQ(group.save(job).status, HALYARD_OK);
 }
 
+TEST(Store, AHolderThatTakesNothingIsRoutedRoundAndTriedAgainLater) {
+  Job job(1, {5, 5});
+  Group group(1, {0}, 100'000);
+  group.save(job);
+  Host& deaf = job.hosts[3];
+  deaf.store_is_deaf = true;
+  EXPECT_EQ(group.save(job).status, HALYARD_OK);
+  EXPECT_EQ(std::ranges::count(job.record().catalog.latest_ring(), deaf.token), 0);
+  deaf.store_is_deaf = false;
+  job.run_for(130s);
+  EXPECT_EQ(std::ranges::count(job.record().catalog.latest_ring(), deaf.token), 1);
+  EXPECT_EQ(group.save(job).hosts_lost, 2);
+  EXPECT_EQ(job.world().incarnation, 0U);
+}
+
+TEST(Store, OnlyAMinorityOfTheHoldersIsRoutedRound) {
+  Job job(1, {4, 4});
+  Group group(1, {0}, 100'000);
+  group.save(job);
+  job.hosts[2].store_is_deaf = job.hosts[3].store_is_deaf = true;
+  EXPECT_EQ(group.save(job).status, HALYARD_NO_RESOURCES);
+  EXPECT_EQ(std::ranges::count(job.record().catalog.latest_ring(), kNoToken), 1);
+}
+
 TEST(Store, ASaveGoesOnWhenASpareThatHoldsItIsLost) {
   Job job(1, {2, 4});
   Group group = Group::of_all(4);

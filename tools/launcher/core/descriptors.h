@@ -28,6 +28,14 @@ inline size_t descriptor_limit() {
   return limit.rlim_max;
 }
 
+// Strangers at the launcher's ports may have the other half of what the ranks leave. The store can make do with a few,
+// which fit below kFirstKeptDescriptor.
+inline size_t descriptors_for_store(Rank ranks) {
+  constexpr size_t kLeast = 32;
+  const size_t limit = descriptor_limit();
+  return kLeast + (limit - std::min(limit, descriptors_for(ranks))) / 2;
+}
+
 inline void require_descriptors(size_t needed, std::string_view purpose) {
   if (needed > descriptor_limit())
     fail(HALYARD_NO_RESOURCES, "the launcher needs {} descriptors to {}, and may have {}; raise ulimit -Hn", needed,

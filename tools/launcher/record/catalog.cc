@@ -341,7 +341,8 @@ int hosts_lost_survived(const Record& record, const Saved& saved) {
   const auto voting = std::ranges::count_if(record.keepers, [&](Token keeper) { return record.member(keeper); });
   const auto to_spare = static_cast<int>(voting - (std::ssize(record.keepers) / 2 + 1));
   const Ring& ring = record.catalog.ring_of(saved.checkpoint.id.world, saved.layout);
-  const auto gone = std::ranges::count_if(ring, [&](Token host) { return host != kNoToken && !record.member(host); });
+  const auto gone = std::ranges::count_if(
+      ring, [&](Token host) { return host != kNoToken && (!record.member(host) || record.member(host)->sick); });
   const int losses = (saved.on_disk ? disk_losses_survived : losses_survived)(ring, saved.checkpoint.redundancy);
   return std::max(0, std::min(to_spare, losses - static_cast<int>(gone)));
 }

@@ -190,8 +190,12 @@ struct StoreReport {
     uint32_t here = 0;  // how many of them have destroyed it on this host
   };
   std::vector<Destroyed> destroyed;
+
+  std::vector<Token> unresponsive;  // holders that have long taken nothing from it
+  bool is_stuck = false;            // there are such, or a part that it fetches has long stood still
+  bool is_stalled = false;          // its own disk does not answer, and the rest of this report is old
   HALYARD_FIELDS(searching, search_error, least_run, asked, findings, tenants, spread, accepted, given_up, wishes,
-                 destroyed)
+                 destroyed, unresponsive, is_stuck, is_stalled)
 };
 
 struct CatalogChange {

@@ -60,7 +60,7 @@ Ring ring_for(const Record& record, const Ring& before) {
   const auto stays = [&](const Member& member) {
     const bool ends_job =
         member.leaving == Member::Leaving::kNotice && member.index != kNoHost && !record.outlives_failures();
-    return (member.stays() || ends_job) && !member.silent;
+    return (member.stays() || ends_job) && !member.silent && !member.sick;
   };
   const bool any_stays = std::ranges::any_of(record.members, [&](const auto& each) { return stays(each.second); });
   Ring ring(record.hosts, kNoToken);

@@ -1,6 +1,7 @@
 // Decides the record's next version. Only the leader has one.
 #pragma once
 
+#include "launcher/record/health_plan.h"
 #include "launcher/record/member_plan.h"
 #include "launcher/record/task_plan.h"
 #include "launcher/record/world_plan.h"
@@ -18,6 +19,7 @@ class Planner {
 
   std::map<WorldId, WorldTimes> times_;
   WantedKeepers wanted_keepers_;
+  HealthPlan health_;
   TaskPlan tasks_;
   Time next_task_entry_ = kLongAgo;
 };

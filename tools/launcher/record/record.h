@@ -24,7 +24,9 @@ struct Member {
   uint32_t blames = 0;     // the cuts and failed starts in a row that it has had a part in, or the failed tasks
   bool silent = false;     // with tasks: it is given no shards, while its own tasks may only be behind a full link
   bool has_input = false;  // a whole copy of rank 0's
-  HALYARD_FIELDS(applicant, index, has_input, leaving, shunned, proven, blames, silent)
+  bool sick = false;     // checkpoints do not reach it, so it is given no shards, and ranks only as if it were shunned
+  bool stalled = false;  // its disk does not answer, so it is given no ranks
+  HALYARD_FIELDS(applicant, index, has_input, leaving, shunned, proven, blames, silent, sick, stalled)
 
   Token token() const { return applicant.contact.token; }
   bool stays() const { return leaving == Leaving::kNo; }

@@ -5,7 +5,7 @@ namespace halyard::launcher::record {
 bool fits_a_task(const Record& record, Token without) {
   Rank slots = 0;
   for (const auto& [host, member] : record.members) {
-    if (member.stays() && host != without) slots += slots_of(record, member.index);
+    if (member.stays() && !member.stalled && host != without) slots += slots_of(record, member.index);
     if (slots >= record.tasks.ranks) return true;
   }
   return false;

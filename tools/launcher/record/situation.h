@@ -50,7 +50,7 @@ struct Situation {
   }
 
   bool is_free_spare(const Member& member) const {
-    return member.index == kNoHost && member.stays() && !member.shunned && hears(member.token());
+    return member.index == kNoHost && member.stays() && !member.shunned && !member.sick && hears(member.token());
   }
   // A new leader has yet to be called by one, which might be the best place for some ranks.
   bool awaits_a_spare() const {

@@ -125,7 +125,8 @@ std::vector<const Member*> TaskPlan::usable_members(const Situation& situation) 
     const Observation* seen = situation.survey.of(host);
     if (seen &&
         situation.since(seen->heard_at) < situation.periods.report + situation.periods.held_back + kReportInterval &&
-        member.stays() && member.index != kNoHost && !(is_resting(situation, member) && may_rest))
+        member.stays() && !member.sick && !member.stalled && member.index != kNoHost &&
+        !(is_resting(situation, member) && may_rest))
       usable.push_back(&member);
   }
   return usable;

@@ -22,7 +22,8 @@ uint64_t checksum_of(const std::vector<uint64_t>& digests) { return digest(std::
 
 }  // namespace
 
-uint64_t blob_operations() { return operations_done; }
+void count_operation() { ++operations_done; }
+uint64_t operations_so_far() { return operations_done; }
 
 std::shared_ptr<Blob> Blob::of_part(const Label& label, std::unique_ptr<Space> space) {
   auto blob = std::make_shared<Blob>(label, std::move(space));

@@ -5,8 +5,9 @@
 
 namespace halyard::launcher::store {
 
-// How many reads and writes of blobs have succeeded in this process. Any thread may ask.
-uint64_t blob_operations();
+// How many steps the store has made with its blobs and files. Any thread may ask.
+uint64_t operations_so_far();
+void count_operation();
 
 class Blob {
  public:

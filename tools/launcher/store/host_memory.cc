@@ -13,9 +13,18 @@ namespace {
 constexpr uint64_t kMostUncheckedBytes = 8 * kMiB;
 constexpr uint64_t kMemoryLeftFree = 64 * kMiB;
 
+Fd make_part_file(uint64_t bytes) {
+  Fd file = make_memory_file("halyard-part", bytes);
+  if (fallocate(file.get(), 0, 0, static_cast<off_t>(bytes)) != 0) fail_errno("get memory for a checkpoint");
+  return file;
+}
+
 class MemoryFile final : public Space {
  public:
-  MemoryFile(Fd file, Mapping::Access access) : file_(std::move(file)), mapping_(file_, access) {}
+  MemoryFile(Fd file, Mapping::Access access, std::shared_ptr<void> right_to_descriptor)
+      : right_(std::move(right_to_descriptor)), mapping_(file, access) {
+    if (right_) file_ = std::move(file);
+  }
 
   size_t size() const { return mapping_.size(); }
   bool on_disk() const override { return false; }
@@ -26,9 +35,16 @@ class MemoryFile final : public Space {
     madvise(mapping_.data() + offset, bytes.size(), MADV_POPULATE_WRITE);  // far cheaper than a fault for each page
     copy_bytes(bytes, {mapping_.data() + offset, bytes.size()});
   }
-  Fd share() const override { return Fd::checked(fcntl(file_.get(), F_DUPFD_CLOEXEC, 0), "pass a checkpoint on"); }
+  Fd share() const override {
+    if (file_) return Fd::checked(fcntl(file_.get(), F_DUPFD_CLOEXEC, 0), "pass a checkpoint on");
+    Fd copy = make_part_file(size());
+    const Mapping room(copy, Mapping::Access::kReadWrite);
+    copy_bytes({mapping_.data(), size()}, {room.data(), size()});
+    return copy;
+  }
 
  private:
+  std::shared_ptr<void> right_;
   Fd file_;
   Mapping mapping_;
 };
@@ -109,14 +125,16 @@ std::unique_ptr<Space> HostMemory::allocate(const Label& label) {
   if (label.shard != kWhole) return std::make_unique<ChunkedMemory>(*this, label.bytes());
   const uint64_t bytes = std::max<uint64_t>(label.bytes(), 1);
   require(bytes);
-  Fd file = make_memory_file("halyard-part", bytes);
-  if (fallocate(file.get(), 0, 0, static_cast<off_t>(bytes)) != 0) fail_errno("get memory for a checkpoint");
-  return std::make_unique<MemoryFile>(std::move(file), Mapping::Access::kReadWrite);
+  return std::make_unique<MemoryFile>(make_part_file(bytes), Mapping::Access::kReadWrite, right_to_descriptor());
 }
 
-std::unique_ptr<Space> map_part(Fd file, uint64_t bytes) {
+std::shared_ptr<void> HostMemory::right_to_descriptor() const {
+  return std::cmp_less_equal(rights_.use_count(), most_descriptors_.load()) ? rights_ : nullptr;
+}
+
+std::unique_ptr<Space> HostMemory::map_part(Fd file, uint64_t bytes) const {
   if (!cannot_shrink(file)) fail(HALYARD_INVALID_ARGUMENT, "the store was given no sealed file with the part");
-  auto part = std::make_unique<MemoryFile>(std::move(file), Mapping::Access::kRead);
+  auto part = std::make_unique<MemoryFile>(std::move(file), Mapping::Access::kRead, right_to_descriptor());
   if (part->size() < bytes) fail(HALYARD_INVALID_ARGUMENT, "the store was given a file that is shorter than the part");
   return part;
 }

@@ -1,6 +1,8 @@
 // The memory in which a real store keeps shards and parts.
 #pragma once
 
+#include <atomic>
+
 #include "launcher/store/medium.h"
 
 namespace halyard::launcher::store {
@@ -12,11 +14,19 @@ class HostMemory final : public Memory {
   // Throws unless so much more can be taken, with some left for the ranks.
   void require(uint64_t bytes);
 
- private:
-  uint64_t unchecked_bytes_ = 0;
-};
+  // Any thread may call these two.
+  // The memory file in which a rank has put a part of so many `bytes`. Throws if reading it could fault.
+  std::unique_ptr<Space> map_part(Fd file, uint64_t bytes) const;
+  // Further parts are only mapped, and a rank that wants one back gets a copy.
+  void set_most_descriptors(size_t most) { most_descriptors_ = most; }
 
-// The memory file in which a rank has put a part of so many `bytes`. Throws if reading it could fault.
-std::unique_ptr<Space> map_part(Fd file, uint64_t bytes);
+ private:
+  // Null if there is none to spare.
+  std::shared_ptr<void> right_to_descriptor() const;
+
+  uint64_t unchecked_bytes_ = 0;
+  std::atomic<size_t> most_descriptors_ = SIZE_MAX;
+  const std::shared_ptr<void> rights_ = std::make_shared<char>();  // it counts its holders
+};
 
 }  // namespace halyard::launcher::store

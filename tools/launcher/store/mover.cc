@@ -164,6 +164,16 @@ Time Mover::advance_repair(const PartId& part, Duty& duty) {
   return duty.retry_at = context_.now + kLongestRetry;
 }
 
+void Mover::add_complaints(record::StoreReport& report) const {
+  const Duration patience = context_.config.timeout / 3;
+  std::set<Token> silent;
+  for (const auto& [part, duty] : duties_)
+    if (duty.spread) duty.spread->add_silent_holders(patience, silent);
+  report.unresponsive.assign(silent.begin(), silent.end());
+  const auto stands_still = [&](const auto& each) { return context_.now - each.second.progress_at() >= patience; };
+  report.is_stuck = !silent.empty() || std::ranges::any_of(fetches_, stands_still);
+}
+
 // A checkpoint of which some part is still on its way from here cannot be committed, so the leader is spared the news.
 std::vector<record::SpreadParts> Mover::report() const {
   std::vector<record::SpreadParts> all;

@@ -34,6 +34,8 @@ class Mover {
   Time poll();
 
   std::vector<record::SpreadParts> report() const;
+  // Says what stands still, in time for the leader to route round it before a save or a restore is given up.
+  void add_complaints(record::StoreReport& report) const;
 
  private:
   // One part that is to be spread under one layout.

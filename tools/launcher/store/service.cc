@@ -4,11 +4,14 @@
 #include <sys/eventfd.h>
 
 #include <condition_variable>
+#include <list>
 #include <mutex>
 
 #include "base/digest.h"
 #include "base/threads.h"
 #include "bootstrap/control.h"
+#include "launcher/core/descriptors.h"
+#include "launcher/store/calls.h"
 #include "launcher/store/directory.h"
 #include "launcher/store/host_memory.h"
 #include "launcher/store/kept_claims.h"
@@ -29,16 +32,12 @@ constexpr int kStepsInTimeout = 8;
 
 }  // namespace
 
-struct RankCall {
-  Fd socket;
-  Request request;
-  uint64_t series = 0;
-};
+struct CallerIsBack {};
 struct PeerMessage {
   Token from;
   std::vector<Body> bodies;
 };
-using StoreInput = std::variant<std::shared_ptr<const record::Record>, RankCall, PeerMessage>;
+using StoreInput = std::variant<std::shared_ptr<const record::Record>, Request, CallerIsBack, PeerMessage>;
 
 // What the loop and the store's thread hand each other.
 struct Mailboxes {
@@ -67,6 +66,8 @@ class StoreThread {
         clock_(now(), options.timing.startup_timeout / kStepsInTimeout) {}
 
   Mailboxes& mail() { return mail_; }
+  Calls& calls() { return calls_; }
+  HostMemory& memory() { return memory_; }
 
   void run() {
     mallopt(M_MMAP_THRESHOLD, kChunkBytes);
@@ -99,7 +100,6 @@ class StoreThread {
 
   void take(const std::shared_ptr<const record::Record>& record) {
     store_.set_record(record, own_time());
-    claims_.drop_ended(*record);
     version_ = record->version;
   }
 
@@ -109,29 +109,8 @@ class StoreThread {
     return;  // it counts as lost
   }
 
-  void take(RankCall& call) try {
-    Request& request = call.request;
-    Fd file;
-    if (!receive_packet(call.socket, writable_bytes_of(request.asked), file))
-      fail(HALYARD_MISMATCH, "the store cannot read the request; use the library that came with this `halyard run`");
-    auto& [former, oldest] = request.asked.former_objects;
-    for (uint64_t* object : {&request.asked.object, &former, &oldest, &request.asked.outer_object, &request.asked.name})
-      if (call.series != 0 && *object != 0) *object = mix(*object, call.series);
-    if (const auto answer = claims_.serve(request.world, request.rank, request.asked, file))
-      return reply(call.socket, {.answer = *answer});
-    if (request.asked.kind == StoreRequest::Kind::kSave) map_part_of(request, std::move(file));
-    request.id = ++requests_;
-    sockets_.emplace(request.id, std::move(call.socket));
-    store_.serve(std::move(request), own_time());
-  } catch (const Error& error) {
-    send_packet(call.socket, bytes_of(refusal(error.status(), error.what())));
-  }
-
-  static void map_part_of(Request& request, Fd file) try {
-    request.part = map_part(std::move(file), request.asked.bytes);
-  } catch (const Error& error) {
-    request.error = error.what();
-  }
+  void take(Request& request) { store_.serve(std::move(request), own_time()); }
+  void take(const CallerIsBack& /*news*/) {}
 
   static void reply(const Fd& socket, const Answer& answer) try {
     const Fd file = answer.part ? answer.part->space().share() : Fd();
@@ -156,10 +135,12 @@ class StoreThread {
           !mail_.warnings.empty())
         eventfd_write(mail_.wake_loop.get(), 1);
     }
-    for (const Answer& answer : store_.take_answers()) {
-      reply(sockets_.at(answer.id), answer);
-      sockets_.erase(answer.id);
-    }
+    std::ranges::move(store_.take_answers(), std::back_inserter(answers_));
+    answers_.remove_if([&](const Answer& answer) {
+      const std::optional<Fd> socket = calls_.end(answer.id);
+      if (socket && *socket) reply(*socket, answer);
+      return socket.has_value();
+    });
   }
 
   Mailboxes mail_;
@@ -167,12 +148,11 @@ class StoreThread {
   std::unique_ptr<Directory> directory_;
   Store store_;
   OwnClock clock_;
-  KeptClaims claims_;
   std::deque<StoreInput> inputs_;
   record::Version version_ = 0;
   Bytes reported_;
-  uint64_t requests_ = 0;
-  std::map<uint64_t, Fd> sockets_;
+  Calls calls_;
+  std::list<Answer> answers_;  // whose callers are away
 };
 
 // The loop's side of the mailboxes.
@@ -181,6 +161,9 @@ class Service::Worker {
   Worker(Loop& loop, Transport& transport, const Options& options, Listener listener)
       : transport_(transport),
         listener_(std::move(listener)),
+        self_(options.self),
+        timeout_(options.timing.startup_timeout),
+        clock_(now(), timeout_ / kStepsInTimeout),
         has_disk_(!options.directory.empty()),
         report_{.searching = has_disk_},
         store_(std::make_shared<StoreThread>(options)),
@@ -205,7 +188,46 @@ class Service::Worker {
   void set_record(const record::Record& record) {
     unposted_ = std::make_shared<record::Record>(record);
     version_ = record.version;
+    claims_.drop_ended(record);
+    const record::Member* self = record.member(self_);
+    should_yield_ranks_ = self && self->sick && record.restarts > 0;
+    Rank ranks = 0;
+    for (const auto& [id, world] : record.worlds)
+      for (const record::Share& share : world.placement) ranks += share.host == self_ ? share.ranks.count : 0;
+    const size_t descriptors = descriptors_for_store(ranks);
+    store_->calls().follow(record, descriptors / 2);
+    store_->memory().set_most_descriptors(descriptors / 2);
     if (thread_.joinable() || has_disk_ || !record.catalog.shelves.empty()) post(std::exchange(unposted_, nullptr));
+  }
+
+  // It is read here, so that its descriptors do not wait for the thread.
+  void serve(Fd socket, Request request, uint64_t series) {
+    Fd file;
+    if (!receive_packet(socket, writable_bytes_of(request.asked), file)) {
+      constexpr const char* kWhy =
+          "the store cannot read the request; use the library that came with this `halyard run`";
+      send_packet(socket, bytes_of(refusal(HALYARD_MISMATCH, kWhy)));
+      return;
+    }
+    if (request.asked.kind == StoreRequest::Kind::kCollect) {
+      if (store_->calls().call_again(std::move(socket), request)) post(CallerIsBack{});
+      return;
+    }
+    auto& [former, oldest] = request.asked.former_objects;
+    for (uint64_t* object : {&request.asked.object, &former, &oldest, &request.asked.outer_object, &request.asked.name})
+      if (series != 0 && *object != 0) *object = mix(*object, series);
+    if (const auto answer = claims_.serve(request.world, request.rank, request.asked, file)) {
+      send_packet(socket, bytes_of(*answer));
+      return;
+    }
+    try {
+      if (request.asked.kind == StoreRequest::Kind::kSave)
+        request.part = store_->memory().map_part(std::move(file), request.asked.bytes);
+    } catch (const Error& error) {
+      request.error = error.what();
+    }
+    request.id = store_->calls().add(std::move(socket), request);
+    post(std::move(request));
   }
 
   void post(StoreInput input) {
@@ -218,17 +240,40 @@ class Service::Worker {
     mail_.changed.notify_all();
   }
 
-  const record::StoreReport& report() const { return report_; }
+  record::StoreReport report() {
+    record::StoreReport report = report_;
+    report.is_stalled = is_stalled();
+    if (report.is_stalled && std::exchange(report.searching, false))
+      report.search_error = "a host cannot search its --checkpoint-dir, since its disk does not answer";
+    return report;
+  }
+
+  std::string_view obstacle_to(record::WorldId world, Incarnation incarnation) {
+    const bool has_stalled = is_stalled();
+    if (!(has_stalled || (should_yield_ranks_ && report_.is_stuck)) || !store_->calls().holds_up(world, incarnation))
+      return {};
+    return has_stalled ? "has had no answer from its --checkpoint-dir within HALYARD_STARTUP_TIMEOUT"
+                       : "cannot exchange checkpoints with the other hosts";
+  }
+
   bool is_writing() const { return has_disk_ && acted_on_ != version_; }
 
  private:
+  bool is_stalled() {
+    const std::lock_guard lock(mail_.mutex);
+    const Time time = clock_.read(now());
+    const std::pair work(mail_.busy_since, operations_so_far());
+    if (std::exchange(work_, work) != work || work.first == kNever) worked_at_ = time;
+    return has_disk_ && time - worked_at_ >= timeout_;
+  }
+
   // Whoever waits for a store keeps asking, and so keeps hearing this for as long as the disk gets on.
   void excuse_delay(Token to) {
     std::unique_lock lock(mail_.mutex);
     const bool is_late = mail_.busy_since < now() - kFirstRetry;
     lock.unlock();
     if (!is_late) return excused_.clear();
-    if (const uint64_t done = blob_operations(); std::exchange(excused_[to], done) != done)
+    if (const uint64_t done = operations_so_far(); std::exchange(excused_[to], done) != done)
       transport_.send(to, Channel::kStore, encoding::encode(Body(Working{})));
   }
 
@@ -252,12 +297,19 @@ class Service::Worker {
 
   Transport& transport_;
   Listener listener_;
+  KeptClaims claims_;
+  Token self_;
+  Duration timeout_;
+  OwnClock clock_;
+  std::pair<Time, uint64_t> work_;  // Mailboxes::busy_since, and `operations_so_far`
+  Time worked_at_{};                // when that last changed
+  bool should_yield_ranks_ = false;
   bool has_disk_;
   record::StoreReport report_;
   record::Version version_ = 0;
   record::Version acted_on_ = 0;
   std::shared_ptr<const record::Record> unposted_;
-  std::map<Token, uint64_t> excused_;  // `blob_operations`, when each was last sent Working
+  std::map<Token, uint64_t> excused_;  // `operations_so_far`, when each was last sent Working
   std::shared_ptr<StoreThread> store_;
   Mailboxes& mail_;
   FdWatch watch_;
@@ -271,10 +323,14 @@ Service::~Service() = default;
 void Service::set_record(const record::Record& record) { worker_->set_record(record); }
 
 void Service::serve(Fd socket, record::WorldId world, Incarnation incarnation, Rank rank, uint64_t series) {
-  worker_->post(RankCall{std::move(socket), {.world = world, .incarnation = incarnation, .rank = rank}, series});
+  worker_->serve(std::move(socket), {.world = world, .incarnation = incarnation, .rank = rank}, series);
 }
 
-const record::StoreReport& Service::report() const { return worker_->report(); }
+std::string_view Service::obstacle_to(record::WorldId world, Incarnation incarnation) {
+  return worker_->obstacle_to(world, incarnation);
+}
+
+record::StoreReport Service::report() { return worker_->report(); }
 bool Service::is_writing() const { return worker_->is_writing(); }
 
 }  // namespace halyard::launcher::store

@@ -42,7 +42,9 @@ class Service {
   void serve(Fd socket, record::WorldId world, Incarnation incarnation, Rank rank, uint64_t series = 0);
 
   // For HostReport::store.
-  const record::StoreReport& report() const;
+  record::StoreReport report();
+  // If ranks here wait for a save or a restore in vain, what is wrong with this host.
+  std::string_view obstacle_to(record::WorldId world, Incarnation incarnation);
   // This host's disk has yet to be told of the latest record. A launcher that has the time does not exit yet.
   bool is_writing() const;
 

@@ -65,6 +65,16 @@ void Spread::handle(Token from, const Acknowledgement& acknowledgement) {
                     acknowledgement.disk_error.empty() ? "has no --checkpoint-dir" : acknowledgement.disk_error);
 }
 
+Duration Spread::silence_of(const Transfer& transfer) const {
+  return context_.now - std::max(transfer.progress_at, links_.taken_at(transfer.holder.host));
+}
+
+void Spread::add_silent_holders(Duration least, std::set<Token>& hosts) const {
+  for (const Transfer& each : transfers_)
+    if (each.acknowledged < each.blocks && each.holder.host != context_.config.self && silence_of(each) >= least)
+      hosts.insert(each.holder.host);
+}
+
 Time Spread::poll() {
   if (!error_.empty()) return kNever;
   try {
@@ -76,12 +86,11 @@ Time Spread::poll() {
   Time next = kNever;
   for (Transfer& transfer : transfers_) {
     if (transfer.acknowledged == transfer.blocks) continue;
-    const Duration silence = context_.now - std::max(transfer.progress_at, links_.taken_at(transfer.holder.host));
     if (transfer.may_send && transfer.in_flight.empty()) {
       // It waits for its turn, and the transfers that are ahead of it have deadlines.
       transfer.progress_at = context_.now;
       transfer.ask_at = context_.now + kFirstRetry;
-    } else if (silence >= context_.config.timeout) {
+    } else if (silence_of(transfer) >= context_.config.timeout) {
       error_ = fmt::format("{} has not taken its share within HALYARD_STARTUP_TIMEOUT; check its network and disk",
                            context_.name_of(transfer.holder.host));
     } else if (context_.now >= transfer.ask_at) {

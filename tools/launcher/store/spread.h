@@ -1,6 +1,8 @@
 // Gives each holder of one part its shard.
 #pragma once
 
+#include <set>
+
 #include "launcher/store/blob.h"
 #include "launcher/store/links.h"
 
@@ -21,6 +23,8 @@ class Spread {
 
   const Label& label() const { return part_->label(); }
   bool is_done() const;
+  // Adds the other hosts that have taken nothing for so long.
+  void add_silent_holders(Duration least, std::set<Token>& hosts) const;
   // Whether every holder so far has synced its shard, and if not, why.
   bool on_disk() const { return on_disk_; }
   const std::string& disk_error() const { return disk_error_; }
@@ -42,6 +46,7 @@ class Spread {
     Time ask_at{};
   };
 
+  Duration silence_of(const Transfer& transfer) const;
   Piece empty_piece(const Transfer& transfer) const;
   bool is_unchanged(const Transfer& transfer, uint64_t stripe) const;
   void send_piece(Transfer& transfer);

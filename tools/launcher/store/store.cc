@@ -395,6 +395,7 @@ std::string Store::name_missing_holders(const record::Saved& saved, Rank rank) c
 
 record::StoreReport Store::report() const {
   record::StoreReport report{.spread = mover_.report()};
+  mover_.add_complaints(report);
   holdings_.add_to(report);
   std::set<std::pair<record::WorldId, record::ObjectId>> wished;
   for (const Waiting& waiting : waiting_) {

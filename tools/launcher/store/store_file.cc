@@ -6,6 +6,7 @@
 #include "archive/durable_files.h"
 #include "archive/sealed_block.h"
 #include "base/digest.h"
+#include "launcher/store/blob.h"
 #include "launcher/store/format_3.h"
 
 namespace halyard::launcher::store {
@@ -27,6 +28,7 @@ Trailer decode_trailer(ByteView encoded) {
 }  // namespace
 
 std::optional<Trailer> read_trailer(const Fd& file) try {
+  count_operation();
   uint64_t length = 0;
   const size_t size = archive::size_of(file);
   if (size < sizeof length || !archive::read_at(file, size - sizeof length, writable_bytes_of(length)) ||
@@ -52,6 +54,7 @@ std::optional<Trailer> read_trailer(const Fd& file) try {
 bool has_its_digests(const Fd& file, const Trailer& trailer) {
   Bytes block;
   for (size_t index = 0; index < trailer.digests.size(); ++index) {
+    count_operation();
     const size_t offset = index * kBlockBytes;
     const size_t bytes = trailer.label.bytes();
     block.resize(std::min(kBlockBytes, bytes - std::min(bytes, offset)));
@@ -73,14 +76,16 @@ void StoreFile::fail_to_write(const std::system_error& error) const {
 void StoreFile::create(uint64_t bytes) try {
   bytes_ = bytes;
   unfinished_name_ = fmt::format("{}.{:x}{}", name_, reinterpret_cast<uintptr_t>(this), kUnfinishedEnding);
-  unfinished_ = place_.folder.open(unfinished_name_, O_RDWR | O_CREAT | O_TRUNC);
-  if (bytes > 0 && fallocate(unfinished_.get(), 0, 0, static_cast<off_t>(bytes)) != 0 && errno != EOPNOTSUPP)
+  const Fd file = place_.folder.open(unfinished_name_, O_RDWR | O_CREAT | O_TRUNC);
+  if (bytes > 0 && fallocate(file.get(), 0, 0, static_cast<off_t>(bytes)) != 0 && errno != EOPNOTSUPP)
     require_success(-1);
 } catch (const std::system_error& error) {
   fail_to_write(error);
 }
 
 void StoreFile::write(uint64_t offset, ByteView bytes) try {
+  // Thousands of files may wait for their first bytes, but only a few are being written.
+  if (!unfinished_) unfinished_ = place_.folder.open(unfinished_name_, O_RDWR);
   const auto start = static_cast<off_t>(offset);
   off_t end = start;
   while (!bytes.empty()) {
@@ -107,6 +112,7 @@ void StoreFile::read_trailer_back() const try {
 }
 
 void StoreFile::finish(const Trailer& trailer) try {
+  count_operation();
   const Bytes encoded = encoding::encode(trailer);
   archive::BlockWriter writer;
   writer.put_text({reinterpret_cast<const char*>(encoded.data()), encoded.size()});
@@ -133,6 +139,7 @@ ByteView StoreFile::read(uint64_t offset, size_t bytes, Bytes& buffer) const {
 }
 
 void StoreFile::remove() {
+  count_operation();
   if (unfinished_name_.empty()) unlinkat(place_.folder.get(), name_.c_str(), 0);
 }
 

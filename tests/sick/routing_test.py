@@ -1,0 +1,68 @@
+"""Hosts that the keepers hear, but whose disk or link passes no data."""
+import unittest
+
+from harness import enter_private_namespaces
+from patient import SickTest
+
+POOL = ["--tasks", 4, "--ranks-per-task", 1]
+
+
+class StalledDisk(SickTest):
+    def test_the_ranks_go_to_a_spare(self) -> None:
+        self.start(3, 3, 64, spares=1, disks=True, timeout=8)
+        (self.folder / "disk-2.stall").touch()
+        self.save(2)
+        self.assert_restores(1)
+        self.assertIn("in place of host 2", self.launchers[3].out)
+        self.finish()
+
+
+class StalledOnlyDisk(SickTest):
+    def test_a_job_that_has_no_other_host_ends_and_says_why(self) -> None:
+        launcher = self.start(1, 1, 64, disks=True, timeout=5).launchers[0]
+        (self.folder / "disk-0.stall").touch()
+        self.begin_save(2)
+        self.assertEqual(launcher.wait(), 1)
+        self.assertIn("host 0 has had no answer from its --checkpoint-dir", launcher.out)
+
+
+class StalledDiskInAPool(SickTest):
+    def test_only_the_task_of_that_host_restarts(self) -> None:
+        self.start(4, 4, 256, spares=1, disks=True, timeout=12, options=POOL)
+        (self.folder / "disk-3.stall").touch()
+        self.save(2)
+        self.assertEqual(self.said().count("restored"), 5, self.job)
+        (self.folder / "disk-3.stall").unlink()
+        self.finish()
+
+
+class LargePacketsInAPool(SickTest):
+    def test_only_the_task_of_the_host_that_loses_them_restarts(self) -> None:
+        self.start(4, 4, 256, spares=1, timeout=12, options=POOL)
+        self.network.drop(*(f"ip {end} {self.network[3].address} meta length > 1400" for end in ("saddr", "daddr")))
+        self.save(2)
+        self.assertEqual(self.said().count("restored"), 5, self.job)
+        self.network.heal()
+        self.finish()
+
+
+class FewDescriptors(SickTest):
+    def restart_the_most_ranks_that_are_accepted(self, disks: bool) -> None:
+        job = self.start(1, 192, 4, disks=disks, prefix=["prlimit", "--nofile=1024"])
+        self.save(2)
+        self.save(3)
+        job.kill(5)
+        self.assert_restores(3)
+        self.save(4)
+        self.finish()
+
+    def test_in_memory(self) -> None:
+        self.restart_the_most_ranks_that_are_accepted(disks=False)
+
+    def test_on_a_disk(self) -> None:
+        self.restart_the_most_ranks_that_are_accepted(disks=True)
+
+
+if __name__ == "__main__":
+    enter_private_namespaces()
+    unittest.main()
