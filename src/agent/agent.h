@@ -46,6 +46,9 @@ class Agent {
   Messages& messages() { return messages_; }
   Fencing& fencing() { return fencing_; }
 
+  // A process that wakes from a long pause may be out before its failure detector has run.
+  bool is_out() const { return core_.detector->confirm_lease(), view_.own_eviction().has_value(); }
+
   // Lets peers address `memory`, as the next region.
   void add_region(ByteSpan memory);
   // Call this after the final barrier. The other ranks get a verdict with HALYARD_CAUSE_LEFT, from which they conclude

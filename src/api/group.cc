@@ -178,5 +178,5 @@ int halyard_private_allreduce(halyard_group handle, const void* mine, void* resu
 }
 
 halyard_status halyard_is_out(int* out) {
-  return guarded([&] { required(out, "out") = process().agent().view().own_eviction().has_value(); });
+  return guarded([&] { required(out, "out") = process().agent().is_out(); });
 }

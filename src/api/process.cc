@@ -46,20 +46,32 @@ halyard_init_options complete(const halyard_init_options& given) {
   return options;
 }
 
-// Nothing can call a thread back from the middle of a call. So the process stays, and that call ends as it would have.
-void destroy_unless_in_use(Process* process) {
-  struct Kept {
-    Process* process;
-    const Kept* earlier;
-  };
-  [[gnu::used]] static const Kept* kept = nullptr;
-  if (is_another_thread_inside_a_call()) {
-    kept = new (std::nothrow) Kept{process, kept};
-    return;
-  }
+struct Kept {
+  Process* process;
+  const Kept* earlier;
+};
+const Kept* kept = nullptr;  // guarded by `lifetime`
+
+void destroy_process(Process* process) {
   process->agent().discard_heap();
   process->groups().world().arena().freeze();
   delete process;
+}
+
+// Nothing can call a thread back from the middle of a call. So the process stays, and that call ends as it would have.
+void destroy_unless_in_use(Process* process) {
+  if (!is_another_thread_inside_a_call()) return destroy_process(process);
+  kept = new (std::nothrow) Kept{process, kept};
+}
+
+// The next incarnation needs their ports and addresses. They have resigned, so the calls that kept them are failing.
+void destroy_kept() {
+  constexpr Duration kForCallsToFail = 2s;
+  if (!kept || !await_calls_under_way(now() + kForCallsToFail)) return;
+  while (const std::unique_ptr<const Kept> last{kept}) {
+    kept = last->earlier;
+    destroy_process(last->process);
+  }
 }
 
 // While it lives, halyard_resign abandons the start-up, and resigns only a process that it can reach.
@@ -209,6 +221,7 @@ halyard_status halyard_rejoin() {
     if (running_process && !process().agent().bootstrap().launch().restarts)
       fail(HALYARD_LAUNCH_FAILED, "{}", kRestartsNeeded);
     if (running_process) end_process([](Process& leaving) { leaving.agent().resign(); });
+    destroy_kept();
     // A start that fails is one more incarnation.
     const halyard_init_options options = *options_to_rejoin_with;
     while (!completes_without_failure([&] { join(options, true); }))
@@ -241,9 +254,14 @@ halyard_status halyard_finalize() {
     fail_if_forked();
     require_no_strip_lent();
     const std::lock_guard lock(lifetime);
-    process();
+    const bool restarts = process().agent().bootstrap().launch().restarts;
     finalized = true;
-    options_to_rejoin_with.reset();
-    end_process([](Process& leaving) { leaving.leave(); });
+    const std::optional<halyard_init_options> options = std::exchange(options_to_rejoin_with, std::nullopt);
+    try {
+      end_process([](Process& leaving) { leaving.leave(); });
+    } catch (const Error& error) {
+      if (restarts && error.status() == HALYARD_PEER_FAILED) options_to_rejoin_with = options;
+      throw;
+    }
   });
 }

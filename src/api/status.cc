@@ -35,6 +35,7 @@ halyard_status record(halyard_status status, std::string_view message, const Ver
   text[message.copy(text.data(), text.size() - 1)] = '\0';
   const Rank rank = verdict.process.rank;
   last.error = {status, verdict.cause, rank, rank == kNoRank ? 0 : world_incarnation.load(), text.data()};
+  note_failed_call();
   return status;
 }
 

@@ -50,6 +50,21 @@ bool is_another_thread_inside_a_call() {
   return false;
 }
 
+bool await_calls_under_way(Time deadline) {
+  if (!is_another_thread_inside_a_call()) return true;
+  for (bool is_first_look = true; now() < deadline; is_first_look = false, usleep(1000)) {
+    const std::lock_guard lock(callers_mutex);
+    bool have_left = true;
+    for (Caller* caller = first_caller; caller; caller = caller->next) {
+      const bool is_inside = caller != &this_caller && caller->depth.load(std::memory_order_acquire) > 0;
+      if (is_first_look || !is_inside) caller->may_be_in_old_call = is_inside;
+      have_left &= !caller->may_be_in_old_call;
+    }
+    if (have_left) return true;
+  }
+  return false;
+}
+
 bool is_inside_a_call(pid_t thread) {
   const std::lock_guard lock(callers_mutex);
   for (const Caller* caller = first_caller; caller; caller = caller->next)

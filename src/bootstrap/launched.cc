@@ -87,7 +87,10 @@ void flush_output_at_each_line() {
 class Launched final : public Bootstrap {
  public:
   Launched(const Settings& settings, int control)
-      : secret_(settings.secret), control_(borrow(control)), failure_timeout_(settings.failure_timeout) {
+      : secret_(settings.secret),
+        control_(borrow(control)),
+        failure_timeout_(settings.failure_timeout),
+        is_rejoining_(settings.is_rejoining) {
     if (settings.secret.empty())
       fail(HALYARD_BAD_SETTING,
            "HALYARD_SECRET was lost between the launcher and this rank; its wrapper must pass it on");
@@ -109,7 +112,8 @@ class Launched final : public Bootstrap {
     const auto timeout_ms = static_cast<uint32_t>(failure_timeout_ / 1ms);
     const Fd pidfd = pidfd_if_wrapped(control_);
     report({.kind = Kind::kEndpoint, .endpoint = mine, .failure_timeout_ms = timeout_ms}, pidfd);
-    const Welcome welcome = await_welcome(deadline);
+    // Only the launcher knows when the next incarnation begins, and it counts the timeout from then.
+    const Welcome welcome = await_welcome(is_rejoining_ ? kNever : deadline);
     if (pidfd) lifeline_.emplace(control_);
     launch_ = {.job = welcome.lasting_job,
                .page = reinterpret_cast<const LauncherPage*>(page_.data()),
@@ -186,6 +190,7 @@ class Launched final : public Bootstrap {
   ReportQueue queue_{control_};
   std::optional<Lifeline> lifeline_;
   Duration failure_timeout_;
+  bool is_rejoining_;
   Mapping table_;
   Mapping page_;
   JobId job_ = 0;

@@ -7,7 +7,7 @@ halyard_job_test(checkpoint.calls.shm RANKS 11 COMMAND $<TARGET_FILE:checkpoint_
 halyard_job_test(checkpoint.calls.impaired_tcp RANKS 4 COMMAND $<TARGET_FILE:checkpoint_job_test>
                  ENV HALYARD_PATHS=tcp HALYARD_IMPAIR=drop=0.01,dup=0.01,jitter=300us,reset=0.001)
 
-foreach(source workload.cc moves_workload.cc cases.cc edges.c evicted.c evicted_exit.c rejoin.c slow_copy.c swapping.c)
+foreach(source workload.cc moves_workload.cc cases.cc edges.c evicted.c evicted_exit.c rejoin.c slow_copy.c swapping.c woken.c)
   cmake_path(GET source STEM name)
   add_executable(checkpoint_${name} ${source})
   target_link_libraries(checkpoint_${name} PRIVATE halyard Threads::Threads)
@@ -18,9 +18,10 @@ halyard_python_tests(checkpoint loops_test.py Loops Restarts Batches LaterLoops 
                      TimedSymmetricPipelines LateForASnapshot ShortOfMemory Interrupted ShotsWithObjects ShotsWithGroups LikeGroups
                      LoopsOfAChild SlowCopy Sigterm)
 halyard_python_tests(checkpoint standing_test.py Standing)
-halyard_python_tests(checkpoint rejoin_test.py Rejoin)
+halyard_python_tests(checkpoint rejoin_test.py Rejoin RejoinLate)
 halyard_python_tests(checkpoint swapping_test.py Swapping)
-halyard_python_tests(checkpoint evicted_test.py Evicted ExitOnceOut ExitAtTheError)
+halyard_python_tests(checkpoint evicted_test.py Woken Evicted ExitOnceOut ExitAtTheError)
+set_tests_properties(checkpoint.RejoinLate checkpoint.Woken PROPERTIES LABELS unsanitized)
 halyard_python_tests(checkpoint edges_test.py NextLoopWithAnotherList InnerLoopThatRunsAgain)
 # One limits the address space, one handles SIGSEGV, and one needs a handler to run in the child of a process that has threads.
 set_tests_properties(checkpoint.ShortOfMemory checkpoint.SlowCopy checkpoint.Sigterm PROPERTIES LABELS unsanitized)

@@ -2,7 +2,7 @@
 import re
 import unittest
 
-from harness import Job, test_program
+from harness import Job, LoopbackJob, test_program
 
 
 class Evicted(unittest.TestCase):
@@ -20,6 +20,13 @@ class Evicted(unittest.TestCase):
                                        test_program("checkpoint_evicted"), "late"])
             job.await_exit(120)
             self.assertEqual(set(re.findall(r"rank (\d) restored (.*)", job.output())), {("0", "7 right"), ("1", "7 right")}, job)
+
+
+class Woken(unittest.TestCase):
+    def test_a_rank_that_wakes_from_a_long_pause_knows_at_once_that_it_is_out(self):
+        with LoopbackJob(["run"], ["-n", 9, "--", test_program("checkpoint_woken")], 1) as job:
+            job.finish()
+            self.assertEqual(job.lines, ["out"] * 4, job)
 
 
 class Exits(unittest.TestCase):

@@ -132,8 +132,14 @@ void Inquest::on_evicted(RankProcess& process, const Verdict& reason) {
 
 void Inquest::put_out(RankProcess& process, const Cause& fault) {
   if (std::optional<Cause>& known = witnesses_[process.rank()].fault; !known || fault.kind > known->kind) known = fault;
-  if (start_.can_restart) process.is_stopped() ? process.kill() : process.kill_soon();
+  if (start_.can_restart && must_go(process)) process.is_stopped() ? process.kill() : process.kill_soon();
   find(fault);
+}
+
+bool Inquest::must_go(const RankProcess& process) const {
+  if (!witnesses_.contains(process.rank())) return false;
+  const std::optional<Cause>& fault = witnesses_.at(process.rank()).fault;
+  return fault && (fault->kind != Cause::Kind::kConsequence || process.rejoin() == RankProcess::Rejoin::kNever);
 }
 
 // A stopped rank would find itself evicted on waking, but the verdict may never get here: this host may have no other
@@ -303,9 +309,9 @@ void Inquest::on_awaited_in_vain(Rank rank) {
 void Inquest::on_closed(const Cause& cause) {
   if (cause.exit_status != 0 && cause.kind != Cause::Kind::kMove) write_trace();
   is_closed_ = true;
-  const bool is_explained = cause.kind == Cause::Kind::kExit || cause.kind == Cause::Kind::kMove;
-  const auto is_waited_for = [&](const RankProcess& process) {
-    return is_explained && process.rejoin() != RankProcess::Rejoin::kNever;
+  const auto is_waited_for = [&](const RankProcess& process) {  // until its stop is a long one
+    return process.rejoin() != RankProcess::Rejoin::kNever &&
+           (cause.kind != Cause::Kind::kVerdict || cause.rank != process.rank());
   };
   for (auto& [rank, process] : ranks_.processes())
     if (process.stage() >= RankProcess::Stage::kWelcomed && !is_waited_for(process) && process.is_stopped())

@@ -38,6 +38,8 @@ class Inquest {
   // No rank here has heard of a failure.
   bool is_calm() const { return witnesses_.empty() && !is_closed_; }
   bool is_at_fault(Rank rank) const { return witnesses_.contains(rank) && witnesses_.at(rank).fault; }
+  // One that has only lost touch with the others may rejoin, if the job goes on with its host.
+  bool must_go(const RankProcess& process) const;
   std::optional<Verdict> heard_by(Rank rank) const {
     return witnesses_.contains(rank) ? witnesses_.at(rank).heard : std::nullopt;
   }

@@ -51,7 +51,13 @@ WorldPart::Run::Run(WorldPart& part, Start its_start)
     : start(std::move(its_start)),
       admission(part.host_, start, part.ranks_, part.began_, std::move(part.baseline_)),
       inquest(part.host_, start, part.ranks_, admission, part.duties_),
-      start_of_output(part.host_.output.bytes_queued()) {}
+      rejoining(part.host_.loop),
+      start_of_output(part.host_.output.bytes_queued()) {
+  rejoining.set(part.host_.settings.startup_timeout, [this, &part] {
+    for (auto& [rank, process] : part.ranks_.processes())
+      if (process.rejoin() == Rejoin::kEntering) admission.refuse_as_overdue(process);
+  });
+}
 
 void WorldPart::update(const Record& record, const Circumstances& circumstances) {
   const record::World& world = world_in(record, id_);
@@ -204,8 +210,8 @@ std::vector<Verdict> WorldPart::verdicts_for(const Cause& cause) const {
 
 // Until the next placement is known, its rank is taken to stay.
 bool WorldPart::may_rejoin(const RankProcess& process, const record::World& world) const {
-  return process.rejoin() != Rejoin::kNever && !process.killed() && !run_->inquest.is_at_fault(process.rank()) &&
-         !notice_ && (world.closed || world.runs_on(process.rank(), host_.token));
+  return process.rejoin() != Rejoin::kNever && !process.killed() && !run_->inquest.must_go(process) && !notice_ &&
+         (world.closed || world.runs_on(process.rank(), host_.token));
 }
 
 // Sets each process's time to be killed, and answers those that wait for what will not come.

@@ -56,6 +56,7 @@ class WorldPart final : LocalRanks::Listener {
     Admission admission;
     Inquest inquest;
     std::optional<MpiWatch> mpi_watch;
+    Timer rejoining;  // a process that rejoins has no deadline of its own
     size_t ended_well = 0;
     uint64_t start_of_output;
     std::optional<Output::Mark> end_of_output;  // once all have
