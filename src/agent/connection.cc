@@ -121,6 +121,7 @@ void Connection::review_paths(Time now) {
     const Time useless_since = std::max(link_.paths().suspect_since(path), paths_.last_carried(path, link_));
     if (spare || useless_since < now - thresholds::kPathIdleTimeout) paths_.close(path, link_);
   }
+  follow_relays(now);
   leave_relays(now);
 
   wants_untuned_path_ = false;
@@ -144,6 +145,18 @@ void Connection::replace_tuned_paths() {
   wants_untuned_path_ = tuned.count() != 0 && !replaced;
   if (replaced)
     for (const PathId path : tuned) paths_.close(path, link_);
+}
+
+// No more than the peer's window can be ahead of an acknowledgement, on each path. And a relay that passes nothing on
+// soon takes nothing.
+void Connection::follow_relays(Time now) {
+  const uint64_t read = paths_.bytes_read_from_relays();
+  const uint64_t before = std::exchange(relayed_at_review_, read);
+  if (stuck_since() > std::exchange(reviewed_at_, now)) relayed_when_stuck_ = read;
+  if (read - before >= thresholds::kLeastBulkBytes && before < relayed_when_stuck_ + kWindowBytes * paths_.count())
+    relay_busy_at_ = now;
+  for (const PathId path : paths_.open())
+    if (link_.paths().is_relayed(path)) relay_busy_at_ = std::max(relay_busy_at_, paths_.bulk_delivered_at(path));
 }
 
 // A relayed path takes what the direct ones have no room for, so under load it would never be idle.

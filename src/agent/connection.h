@@ -82,6 +82,8 @@ class Connection final : private Poller::Handler, private Target {
   Time silent_since() const { return std::max(stuck_since(), last_heard()); }
   // Since when the oldest fragment has been unacknowledged, whatever else the peer has sent meanwhile.
   Time stuck_since() const { return link_.in_flight() ? unacked_since_ : kNever; }
+  // When data last moved to or from a relay, which explains why an acknowledgement is late.
+  Time relay_busy_at() const { return relay_busy_at_; }
   // When the peer or its kernel was last heard directly, which shows that the network works. Through a relay only
   // progress counts, since nothing shows why it fails to come.
   Time host_last_heard(Time now) const;
@@ -111,6 +113,7 @@ class Connection final : private Poller::Handler, private Target {
   void flush_combined(Time now);
   void end_combining(Time now);
   void replace_tuned_paths();
+  void follow_relays(Time now);
   void leave_relays(Time now);
   PathMask direct_paths() const;
   bool lacks_path() const;
@@ -147,6 +150,10 @@ class Connection final : private Poller::Handler, private Target {
   uint16_t relay_connects_ = 0;
   Time relay_connect_at_ = kNever;
   Time relay_opened_at_ = kLongAgo;  // the latest such path
+  uint64_t relayed_at_review_ = 0;   // PathSet::bytes_read_from_relays
+  uint64_t relayed_when_stuck_ = 0;
+  Time reviewed_at_ = kLongAgo;
+  Time relay_busy_at_ = kLongAgo;
 };
 
 }  // namespace halyard

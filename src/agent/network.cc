@@ -212,7 +212,7 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
   const Time since = awaits_path ? std::max(entry.path_awaited_since, now - setup_.settings.startup_timeout / 2)
                                  : connection.stuck_since();
   const ContactDeadlines grace = awaits_path || !ever_heard ? entry.first_contact : ContactDeadlines();
-  const Time owed = std::max(since, grace.whatever_the_cause - timeout);
+  const Time owed = std::max({since, grace.whatever_the_cause - timeout, connection.relay_busy_at() - timeout / 4});
   const bool connect_timing_out = std::exchange(entry.connect_timing_out, false);
   if (timeout > Duration::zero() && owed < now - thresholds::ping_after(timeout))
     backlogs.push_back({connection.peer(), connection.endpoint(), owed, connection.host_last_heard(now),

@@ -84,6 +84,7 @@ size_t PathSet::read(PathId id, Link& link, Time now) {
     if (count < place.size() + scratch.size()) break;
     read_bytes = thresholds::kReadBufferBytes;
   }
+  if (link.paths().is_relayed(id)) bytes_read_from_relays_ += total;
   return total;
 }
 

@@ -36,6 +36,8 @@ class PathSet final : public Transport {
   uint32_t order(PathId path) const { return slots_[path]->order; }
   Time last_used(PathId path) const { return slots_[path]->last_used; }
   Time last_heard() const { return last_heard_; }
+  Time bulk_delivered_at(PathId path) const { return slots_[path]->delivered_at; }  // to the next hop
+  uint64_t bytes_read_from_relays() const { return bytes_read_from_relays_; }
 
   // If every slot is taken, the path that has been idle longest is closed.
   void add(Path path, uint32_t order, Link& link, bool reliable, Time now);
@@ -98,6 +100,7 @@ class PathSet final : public Transport {
   PathMask open_;
   bool deferring_ = false;
   Time last_heard_{};
+  uint64_t bytes_read_from_relays_ = 0;
   Duration patience_{};
   Time patient_until_{};
   Time bulk_awaited_since_ = kNever;

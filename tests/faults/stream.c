@@ -1,6 +1,6 @@
-/* usage: stream BYTES PAUSE-MICROSECONDS
- * Each rank of the first third puts to every rank of the second, again and again, and nothing comes back. The last
- * third only waits. Rank 0 says "going" when all have made a round, but at most ten times a second. */
+/* usage: stream [back] BYTES PAUSE-MICROSECONDS
+ * Each rank of the first third puts to every rank of the second, again and again, and only with "back" do those do the
+ * same. The last third only waits. Rank 0 says "going" when all have made a round, but at most ten times a second. */
 #include <halyard.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -13,16 +13,18 @@ static void must(halyard_status status) {
 
 int main(int count, char** arguments) {
   int rank, ranks;
-  void* memory;
+  char* memory;
   const size_t bytes = (size_t)atol(arguments[count - 2]);
   must(halyard_init(NULL));
   must(halyard_rank(&rank));
   must(halyard_size(&ranks));
-  must(halyard_alloc(bytes, 0, &memory));
+  must(halyard_alloc(2 * bytes, 0, (void**)&memory));
   for (long said_at = 0;;) {
     usleep(atoi(arguments[count - 1]));
     for (int target = ranks / 3; rank < ranks / 3 && target < 2 * ranks / 3; ++target)
-      must(halyard_put(NULL, memory, memory, bytes, target));
+      must(halyard_put(NULL, memory + bytes, memory, bytes, target));
+    for (int target = 0; count > 3 && rank / (ranks / 3) == 1 && target < ranks / 3; ++target)
+      must(halyard_put(NULL, memory + bytes, memory, bytes, target));
     must(halyard_barrier(HALYARD_WORLD));
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);

@@ -10,9 +10,9 @@ from scenarios.new_partners import both_ways
 from scenarios.relays import PAST_A_VERDICT
 
 
-def _start_stream(setting, network: Network, ranks: int, size: int, pause: float) -> NetworkJob:
+def _start_stream(setting, network: Network, ranks: int, size: int, pause: float, *words: str) -> NetworkJob:
     job = NetworkJob(setting, network, 3, ranks)
-    job.launch_all("run", program=[setting.halyard.parents[1] / "tests/bin/faults_stream", size, round(pause * 1e6)])
+    job.launch_all("run", program=[setting.halyard.parents[1] / "tests/bin/faults_stream", *words, size, round(pause * 1e6)])
     job.await_matches("going", 3, START_SECONDS)
     return job
 
@@ -65,4 +65,18 @@ def many_pairs_through_a_relay(setting, each: int = 24) -> dict:
         network.drop(*both_ways(network, pair=(0, 1)))
         time.sleep(PAST_A_VERDICT)
         _await_rounds(job, 2)
+    return {}
+
+
+@scenario()
+def busy_relay(setting) -> dict:
+    """Two hosts that fill each other's links are cut, and the relay's link is slow. Nobody may fail."""
+    network = Network(3)
+    for machine in network:
+        machine.throttle("100mbit" if machine is not network[2] else "40mbit", latency="50ms")
+    with _start_stream(setting, network, 6, 4 << 20, 0, "back") as job:
+        network.drop(*both_ways(network, pair=(0, 1)))
+        time.sleep(2 * PAST_A_VERDICT)
+        _await_rounds(job, 0)
+        job.await_matches("going", job.output().count("going") + 1, 100)
     return {}
