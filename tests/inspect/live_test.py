@@ -159,6 +159,16 @@ class ManyHosts(InspectTest):
         for host in hosts:
             self.why(host, f"rank 17 {STOPPED}; {WHOLE_CUBE}")
 
+    def test_a_host_that_answers_a_turn_late_makes_no_deadlock(self):
+        hosts = self.hosts(2, 2, SUBJECT, "turns", FAILURE_TIMEOUT="off")
+        hosts[0].wait_for("waiting")
+        time.sleep(0.6)
+        hosts[1].process.send_signal(signal.SIGSTOP)
+        why = self.start([HALYARD, "why", "--timeout", "30s", "--pid", hosts[0].process.pid])
+        time.sleep(1.1)
+        hosts[1].process.send_signal(signal.SIGCONT)
+        self.assertEqual((why.wait(), "deadlock" in str(why)), (0, False), why)
+
     def test_a_silent_host_is_reported_and_the_rest_are_still_seen(self):
         hosts = self.cube("halo_slow", 3)
         hosts[0].signal_all(signal.SIGSTOP)  # which serves the rendezvous, too

@@ -105,6 +105,18 @@ static void timed_circle(void) {
   must(halyard_wait(words, HALYARD_EQ, 7, &options, NULL));
 }
 
+static void turns(void) {
+  const int other = 1 - me;
+  const halyard_wait_options options = {.size = sizeof options, .ranks = &other, .rank_count = 1};
+  ready();
+  for (uint64_t turn = (uint64_t)me;; ++turn) {
+    must(halyard_wait(words, HALYARD_GE, turn, &options, NULL));
+    usleep(1000000);
+    add_one(words, other);
+    puts("waiting");
+  }
+}
+
 static void named(void) {
   const halyard_wait_options options = {.size = sizeof options, .ranks = &late, .rank_count = 1};
   ready();
@@ -168,6 +180,7 @@ static const struct {
                  {"counter", counter},
                  {"deadlock", deadlock},
                  {"timed_circle", timed_circle},
+                 {"turns", turns},
                  {"named", named},
                  {"quiet", quiet},
                  {"window", window},

@@ -133,8 +133,15 @@ void run_top(const Options& options) {
 
 int run_why(const Options& options) {
   constexpr size_t kFewWaits = 8;
-  const Survey survey = Surveyor(options.choice).take(Detail::kRecentWrites);
-  const Diagnosis diagnosis = diagnose(survey, options.stuck_after);
+  Surveyor surveyor(options.choice);
+  Survey survey = surveyor.take(Detail::kRecentWrites);
+  Diagnosis diagnosis = diagnose(survey, options.stuck_after);
+  // The hosts answer at different times, so only waits that two surveys share are known to have overlapped.
+  if (std::ranges::count(diagnosis.findings, Finding::Cause::kDeadlock, &Finding::cause) > 0) {
+    const Survey first = std::exchange(survey, surveyor.take(Detail::kRecentWrites));
+    survey.keep_waits_of(first);
+    diagnosis = diagnose(survey, options.stuck_after);
+  }
   fmt::print("{}", options.json ? explain_in_json(diagnosis, survey).dump() + "\n"
                                 : explain(diagnosis, survey, options.all ? SIZE_MAX : kFewWaits));
   const auto is_certain_deadlock = [](const Finding& finding) {

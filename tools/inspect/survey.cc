@@ -120,6 +120,16 @@ const Survey::UnseenHost* Survey::unseen_host_of(Rank rank) const {
   return unserved == unseen.end() ? nullptr : &*unserved;
 }
 
+void Survey::keep_waits_of(const Survey& earlier) {
+  for (Rank rank = 0; rank < size(); ++rank) {
+    const std::optional<Snapshot>& before = earlier.ranks.at(rank);
+    if (std::optional<Snapshot>& snapshot = ranks[rank])
+      std::erase_if(snapshot->waits, [&](const SeenWait& wait) {
+        return !before || std::ranges::count(before->waits, wait.since, &SeenWait::since) == 0;
+      });
+  }
+}
+
 void Survey::add(Snapshot snapshot) {
   std::optional<Snapshot>& place = ranks[snapshot.facts.rank];
   if (snapshot.condition == Condition::kExited) return;

@@ -17,6 +17,8 @@ struct Survey {
   const UnseenHost* unseen_host_of(Rank rank) const;
   // Where a rank has processes of two incarnations, the later counts.
   void add(Snapshot snapshot);
+  // Forgets the waits that have begun since that survey.
+  void keep_waits_of(const Survey& earlier);
 
   JobId job = 0;
   HostIndex hosts = 1;
