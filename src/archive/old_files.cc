@@ -44,13 +44,30 @@ std::vector<OldFile> old_files_in(const std::filesystem::path& directory) try {
   throw;
 }
 
-void refuse_old_files(const std::filesystem::path& directory, const std::vector<OldFile>& files) {
-  for (const OldFile& file : files)
+void refuse_old_files(const std::filesystem::path& directory, const std::string& object, int member) {
+  for (const OldFile& file : old_files_of(directory, object, member))
     if (file.is_finished() && !file.is_upgraded_in(directory))
       fail(HALYARD_MISMATCH,
            "the checkpoint {} is not in the format of this version of Halyard; to resume from it, run 'halyard "
-           "checkpoint "
-           "upgrade {}', which keeps the old files; to start afresh, give another directory",
+           "checkpoint upgrade {}', which keeps the old files; to start afresh, give another directory",
+           file.path.c_str(), directory.c_str());
+  const size_t outer_step = object.find(".step-");
+  if (outer_step == std::string::npos) return;
+  for (const OldFile& file : old_files_of(directory, object.substr(0, outer_step), member))
+    if (file.is_finished() && file.has_format_1())
+      fail(HALYARD_MISMATCH,
+           "the inner loop's checkpoint {0} has format 1, which does not say the outer loop's step; remove the folders "
+           "{1}.0, {1}.1 and so on to repeat this inner loop, or let the old version finish",
+           file.path.c_str(), file.object);
+}
+
+void refuse_old_local_files(const std::filesystem::path& directory) {
+  for (const OldFile& file : old_files_in(directory))
+    if (file.is_finished())
+      fail(HALYARD_MISMATCH,
+           "the checkpoint {} is not in the format of this version of Halyard, so give another --checkpoint-dir; to "
+           "resume from it, also run 'halyard checkpoint upgrade {}' with copies of the other hosts' directories, and "
+           "give the result to the program as its checkpoints' directory",
            file.path.c_str(), directory.c_str());
 }
 

@@ -6,6 +6,7 @@
 // Each function throws std::system_error if a folder cannot be read.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -19,6 +20,7 @@ struct OldFile {
 
   // It is the same for every member's file of one checkpoint.
   std::string checkpoint() const { return path.stem(); }
+  bool has_format_1() const { return std::ranges::count(checkpoint(), '-') == 3; }  // SEQUENCE-TOKEN-step-STEP
   // One that ends in .tmp may be torn, and the other members may not have written theirs.
   bool is_finished() const { return path.extension() != ".tmp"; }
   // An empty file, which says that the member then left this machine, and its group went on.
@@ -31,7 +33,9 @@ struct OldFile {
 std::vector<OldFile> old_files_in(const std::filesystem::path& directory);
 std::vector<OldFile> old_files_of(const std::filesystem::path& directory, const std::string& object, int member);
 
-// Throws HALYARD_MISMATCH, and names the command, if one of them is finished and has not been upgraded.
-void refuse_old_files(const std::filesystem::path& directory, const std::vector<OldFile>& files);
+// Throws HALYARD_MISMATCH, and names the cure, if that member of the object would start afresh beside its old files.
+void refuse_old_files(const std::filesystem::path& directory, const std::string& object, int member);
+// The same for a --checkpoint-dir, where not even upgraded ones are read.
+void refuse_old_local_files(const std::filesystem::path& directory);
 
 }  // namespace halyard::archive

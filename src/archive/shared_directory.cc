@@ -174,7 +174,7 @@ void SharedDirectory::Protocol::make_again_if_removed() const {
 // A folder that the job has used is no new name, so one that is missing is not waited for. A job that goes on without
 // it comes here at every save.
 void SharedDirectory::Protocol::look_around() const {
-  refuse_old_files(options_.directory, old_files_of(options_.directory, options_.name, options_.member));
+  refuse_old_files(options_.directory, options_.name, options_.member);
   if (options_.was_used && run_ == 0 && !std::filesystem::exists(object()))
     throw std::system_error(
         ENOENT, std::generic_category(),

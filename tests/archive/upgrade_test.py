@@ -60,6 +60,12 @@ class FromC(UpgradeTest):
                 self.upgrade(old)
                 self.assertIn(words, self.plain(old, ranks).stderr)
 
+    def test_the_result_is_refused_as_a_local_disk(self):
+        for old in self.copies("plain"):
+            self.upgrade(old)
+            job = halyard("run", "-n", 3, "--checkpoint-dir", old, "--", test_program("archive_plain"), "", 30)
+            self.assertEqual((job.returncode, job.stdout, "give another --checkpoint-dir" in job.stderr), (1, "", True), job)
+
     def test_a_damaged_file_gives_the_step_before_and_both_the_command_and_the_job_say_so(self):
         for old in self.copies("plain"):
             damaged = next(old.glob("*.1/*-step-15.ckpt"))

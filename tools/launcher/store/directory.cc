@@ -90,7 +90,7 @@ std::optional<Directory::Tenant> Directory::Tenant::parse(std::string_view name)
 Directory::Directory(const fs::path& path, Token self, uint64_t command)
     : path_(fs::absolute(path)), self_{.machine = digest_of_machine(), .token = self}, command_(command) {
   try {
-    archive::refuse_old_files(path_, archive::old_files_in(path_));
+    archive::refuse_old_local_files(path_);
     make_locked_folder(fmt::format("probe-{:016x}", self));
   } catch (const std::system_error& error) {
     // A spare with a full disk can still hold shards in memory.
