@@ -1,9 +1,7 @@
 add_executable(rehearsal_ring ring.c)
 target_link_libraries(rehearsal_ring PRIVATE halyard)
-halyard_python_tests(rehearsal rehearsal_test.py InC CorrectPrograms OtherFindings Surroundings Seismic InPython)
-set_tests_properties(rehearsal.InPython PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
-halyard_known_bug(rehearsal.OtherWords SHOWS "rehearsal passed" ENV PYTHON=${HALYARD_PYTHON}
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/rehearsal_test.py OtherWords)
+halyard_python_tests(rehearsal rehearsal_test.py InC CorrectPrograms OtherFindings Surroundings Seismic InPython OtherWords)
+set_tests_properties(rehearsal.InPython rehearsal.OtherWords PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
 
 if(TARGET halyard_fortran)
   add_executable(rehearsal_fibonacci fibonacci.f90)

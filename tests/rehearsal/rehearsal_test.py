@@ -70,11 +70,9 @@ class InPython(InC):
 
 
 class OtherWords(Test):
-    """An expected failure. Its control is InPython's test of the same program."""
-
     def test_a_result_that_is_printed_again_in_other_words_is_found(self) -> None:
         self.environment["IN_WORDS"] = "1"
-        self.expect(1, "no longer prints", os.environ["PYTHON"], str(Path(__file__).with_name("late_sum.py")), "u")
+        self.expect(1, 'after each loop.* print "total False', os.environ["PYTHON"], str(Path(__file__).with_name("late_sum.py")), "u")
 
 
 class Seismic(Test):

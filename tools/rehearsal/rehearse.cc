@@ -91,13 +91,23 @@ class Rehearsal {
   // State that is left out, and never feeds back into what is saved, shows only in the output.
   void try_restarts(const Disturbance& disturbance) {
     if (disturbance.stops.empty()) return;
-    std::vector<Line> missing = changed(reference_.lines, run_and_compare(disturbance));
-    for (int trial = 1; trial < kTrialsOfALine && !missing.empty(); ++trial) {
-      run_control(disturbance.stops, trial == 1);  // the undisturbed run may have been slower by just the usual pause
-      missing = select(std::move(missing), reference_, true);
-      if (!missing.empty()) missing = changed(missing, run_and_compare(disturbance));
+    std::vector<Line> missing = reference_.lines, added;
+    for (int trial = 0; trial < kTrialsOfALine; ++trial) {
+      if (trial > 0) {
+        run_control(disturbance.stops, trial == 1);  // the undisturbed run may have been slower by just the usual pause
+        missing = select(std::move(missing), reference_, true);
+        if (missing.empty() && unexplained(added).empty()) return;
+      }
+      const Run run = run_and_compare(disturbance);
+      missing = changed(missing, run);
+      added = unexplained(run.lines);
+      if (missing.empty() && added.empty()) return;
     }
-    if (missing.empty()) return;
+    if (missing.empty())
+      throw Failure{fmt::format(
+          "{}, the saved state is the same, but only then does rank {} print \"{}\"; add to the checkpoint whatever "
+          "that line is computed from, or print it to the standard error if it is no result",
+          disturbance.name, added.front().first, added.front().second)};
     throw Failure{
         fmt::format("{}, the saved state is the same, but rank {} no longer prints \"{}\"; add to the checkpoint "
                     "whatever that line "
@@ -111,6 +121,13 @@ class Rehearsal {
     for (const Line& line : run.lines)
       if (!first_lines_.contains(line)) forms.insert(form_of(line));
     return forms;
+  }
+
+  // Those that the undisturbed run did not print, and that neither show a time nor tell of a restart.
+  std::vector<Line> unexplained(std::vector<Line> lines) const {
+    std::erase_if(lines,
+                  [&](const Line& line) { return first_lines_.contains(line) || free_forms_.contains(form_of(line)); });
+    return lines;
   }
 
   // Those of `lines` that the run has not printed, or has printed a second time with other numbers.
