@@ -42,7 +42,8 @@ void check_same_survey(const Readings& readings, uint64_t digest) {
 
 void check_same_as_before(uint64_t digest) {
   static uint64_t first = digest;
-  const halyard_checkpoint_options options{.size = sizeof options, .name = "survey", .program = "halyard-seismic"};
+  const halyard_checkpoint_options options{
+      .size = sizeof options, .name = "survey", .description = "the input's digest", .program = "halyard-seismic"};
   halyard_checkpoint checkpoint = nullptr;  // it is never destroyed, or the hosts would forget it
   must(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint));
   must(halyard_checkpoint_add(checkpoint, "digest", &first, sizeof first));
