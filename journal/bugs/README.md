@@ -49,6 +49,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [An upgrade, a rehearsal and `why` vouched for too much](tools-that-passed-over-a-doubt.md)
+- [A relay with a full link cost a healthy rank](busy-relay.md)
+- [A healthy process could not rejoin](healthy-process-cannot-rejoin.md)
 - [A stopped PMIx server hung the job, and one that died in the first start ended it](pmix-server-stopped-or-killed.md)
 - [A group's creation timed out at once, after one that had timed out](creation-times-out-at-once.md)
 - [Guests that went home threw away unsaved work](guests-discard-unsaved-work.md)
