@@ -104,6 +104,7 @@ int main(int argc, char** argv) {
   halyard_status status = halyard_init(&options);
   for (; (status = status ? status : work(&first_step)) == HALYARD_PEER_FAILED; ++joins) {
     if (is("twice") && rank == 2 && incarnation == 0) raise(SIGKILL);
+    if (is("late") && rank == 2) sleep(6);
     status = halyard_rejoin();
   }
   if (status) return printf("%s: %s\n", halyard_status_name(status), halyard_last_error()->message), 1;
