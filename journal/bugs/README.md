@@ -360,6 +360,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [OpenSHMEM calls in exit handlers](shmem-exit-handlers.md)
 - [shmem_global_exit lost buffered files](shmem-global-exit.md)
 - [OpenSHMEM jobs lost files and errors at their end, and misread constants](shmem-last-words.md)
+- [OpenSHMEM hung or crashed at its limits](shmem-limits.md)
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [A checkpoint cut a masked array off from its views](mask-cut-from-its-views.md)
 - [Fortran's newer calls mangled a component](fortran-forms-of-argument.md)

@@ -2,6 +2,7 @@
 #include "api/binding_calls.h"
 #include "api/boundary.h"
 #include "api/process.h"
+#include "base/program_threads.h"
 #include "checkpoint/loop.h"
 #include "checkpoint/output.h"
 
@@ -15,6 +16,12 @@ HALYARD_API halyard_status halyard_private_break_world() {
 
 HALYARD_API halyard_status halyard_private_exit_if_restarting() {
   return guarded([] { checkpoint::exit_if_restarting(process().agent()); });
+}
+
+HALYARD_API bool halyard_private_is_alone() {
+  bool is_alone = false;
+  guarded([&] { is_alone = has_one_program_thread() && !handles_signals(); });
+  return is_alone;
 }
 
 HALYARD_API void halyard_private_flush_streams() { checkpoint::flush_c_streams(); }

@@ -173,14 +173,18 @@ void after_fork_in_parent() {
   restore_signals(signals_before_fork);
 }
 
-// If there was no room for a copy, the child has no variables, and will crash. The address sanitizer's checks read one
-// of the program's variables, so none may run before the copy is in place.
+// The address sanitizer's checks read one of the program's variables, so none may run before the copy is in place.
 [[gnu::no_sanitize_address]] void after_fork_in_child() {
   if (moved.pages.empty()) return;
-  if (put_in_place(copy_for_child, moved.pages)) {
-    protect_unusual_pages(PROT_NONE);
-    munmap(protections_for_child(), bytes_for_child() - moved.pages.size());
+  if (!put_in_place(copy_for_child, moved.pages)) {
+    constexpr std::string_view kReason =
+        "halyard: a child of fork ends, since there was no address space for its copy of the static variables; raise "
+        "ulimit -v, or set HALYARD_SHARE_VARIABLES=off\n";
+    syscall(SYS_write, STDERR_FILENO, kReason.data(), kReason.size());
+    syscall(SYS_exit_group, EXIT_FAILURE);
   }
+  protect_unusual_pages(PROT_NONE);
+  munmap(protections_for_child(), bytes_for_child() - moved.pages.size());
   if (inode_of(moved.file) == moved.inode) close(moved.file);
   moved = {};
   made_private = false;

@@ -1,5 +1,6 @@
 #include "shmem/exit.h"
 
+#include <dlfcn.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -37,6 +38,12 @@ bool exit_barrier(const Pe& pe) {
   return true;
 }
 
+bool mpi_says(const char* question) {
+  int answer = 0;
+  if (void* call = dlsym(RTLD_DEFAULT, question)) reinterpret_cast<int (*)(int*)>(call)(&answer);
+  return answer != 0;
+}
+
 // Many programs never call shmem_finalize. If their PEs end together that is harmless, but one that ends alone has
 // failed.
 void leave_job(int status) {
@@ -44,6 +51,8 @@ void leave_job(int status) {
   leaving_thread = gettid();
   halyard_private_flush_streams();  // the process may be killed while it waits for the others
   if (pe.initializations != 0 && (status != 0 || !(pe.finalizes_implicitly || exit_barrier(pe)))) return;
+  // The others may be waiting for this PE inside MPI.
+  if (status != 0 && mpi_says("MPI_Initialized") && !mpi_says("MPI_Finalized")) return;
   // The launcher reports a peer's failure. Nobody else knows of any other error, such as that of a last save.
   const halyard_status outcome = halyard_finalize();
   if (status == 0 && outcome != HALYARD_OK && outcome != HALYARD_PEER_FAILED && outcome != HALYARD_NOT_STARTED)

@@ -56,7 +56,10 @@ void* reallocate(void* memory, size_t bytes) {
 void* pointer_to(const void* memory, int rank) {
   Pe& pe = initialized_pe();
   if (rank < 0 || rank >= pe.size) return nullptr;
-  if (rank == pe.rank && pe.image.is_constant(memory, 1)) return const_cast<void*>(memory);
+  if (pe.image.is_constant(memory, 1)) {  // which is the same at every PE, unless it may hold an address
+    const bool is_alike = !pe.image.relocated.contains(memory, 1) && std::ranges::count(pe.shared_ranks, rank) != 0;
+    return rank == pe.rank || is_alike ? const_cast<void*>(memory) : nullptr;
+  }
   void* pointer = nullptr;
   const halyard_status status = halyard_pointer_to(memory, rank, &pointer);
   if (status == HALYARD_INVALID_ARGUMENT || !ok(status)) return nullptr;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <set>
 #include <span>
 #include <string_view>
 
@@ -23,6 +24,11 @@ class Imports {
   }
 
   bool has(std::string_view name) const { return has(name, DT_JMPREL, DT_PLTRELSZ) || has(name, DT_RELA, DT_RELASZ); }
+
+  void list_libraries(std::set<std::string_view>& names) const {
+    for (const auto* entry = entries_; entry && entry->d_tag != DT_NULL; ++entry)
+      if (entry->d_tag == DT_NEEDED) names.insert(at<char>(DT_STRTAB) + entry->d_un.d_val);
+  }
 
  private:
   bool has(std::string_view name, int64_t table, int64_t table_bytes) const {
@@ -64,6 +70,22 @@ bool any_object_forks_without_handlers() {
   return dl_iterate_phdr(forks, nullptr) != 0;
 }
 
+// If the program has opened Halyard itself, its own fork handlers may run in a child before the variables are in place.
+// The loader lists the executable first, and each library after one that needs it.
+bool was_opened_late() {
+  using Names = std::set<std::string_view>;
+  const auto follow = [](dl_phdr_info* object, size_t, void* result) {
+    Names& needed = *static_cast<Names*>(result);
+    const std::string_view path = object->dlpi_name;
+    if (path.empty() || needed.contains(path) || needed.contains(path.substr(path.rfind('/') + 1)))
+      Imports(*object).list_libraries(needed);
+    return 0;
+  };
+  Names needed;
+  dl_iterate_phdr(follow, &needed);
+  return std::ranges::none_of(needed, [](std::string_view name) { return name.starts_with("libhalyard"); });
+}
+
 Image read_headers(const dl_phdr_info& object) {
   const std::span headers(object.dlpi_phdr, object.dlpi_phnum);
   const auto range_of = [&](const auto& header) {
@@ -86,7 +108,7 @@ Image read_headers(const dl_phdr_info& object) {
     if (segment.begin >= protected_part.begin) segment.begin = std::max(segment.begin, protected_part.end);
     if (!(header.p_flags & PF_W) || segment.empty()) continue;
     widen(image.variables, segment);
-    ++image.writable_segments;
+    image.writable_segments.push_back(segment);
   }
   return image;
 }
@@ -94,7 +116,8 @@ Image read_headers(const dl_phdr_info& object) {
 }  // namespace
 
 bool Image::is_movable() const {
-  return writable_segments == 1 && !forks_unusually && !whole.contains(reinterpret_cast<const void*>(&std::malloc), 1);
+  return writable_segments.size() == 1 && !forks_unusually &&
+         !whole.contains(reinterpret_cast<const void*>(&std::malloc), 1);
 }
 
 Image Image::of_executable() {
@@ -104,7 +127,7 @@ Image Image::of_executable() {
     return 1;
   };
   dl_iterate_phdr(take_first, &image);
-  image.forks_unusually |= any_object_forks_without_handlers();
+  image.forks_unusually |= any_object_forks_without_handlers() || was_opened_late();
   return image;
 }
 

@@ -1,8 +1,10 @@
 // Where the executable's global and static variables lie. Those of shared libraries are not symmetric.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 namespace halyard::shmem {
 
@@ -21,14 +23,16 @@ struct Range {
 
 struct Image {
   Range whole;
-  Range variables;  // what is still writable once the program runs
-  Range relocated;  // the constants into which the loader may have written addresses
-  int writable_segments = 0;
-  bool forks_unusually = false;  // it may make a child without fork's handlers, or on a stack among its variables
+  Range variables;                       // from the first writable segment to the last, with any constants between them
+  Range relocated;                       // the constants into which the loader may have written addresses
+  std::vector<Range> writable_segments;  // once the program runs
+  bool forks_unusually =
+      false;  // it may make a child before or without our fork handler, or on a stack among its variables
 
   // Every PE has the same constants but for addresses, so they need not be registered.
   bool is_constant(const void* memory, size_t bytes) const {
-    return whole.contains(memory, bytes) && !variables.contains(memory, 1);
+    return whole.contains(memory, bytes) &&
+           std::ranges::none_of(writable_segments, [&](Range segment) { return segment.contains(memory, 1); });
   }
 
   // Whether the variables may move to shared memory. A child must get its own, and an allocator among them could not be

@@ -54,11 +54,15 @@ bool differs_between_pes(const Image& image) {
 }
 
 bool register_variables(Pe& pe, const Image& image) {
-  halyard_status status = halyard_is_symmetric(image.variables.data(), image.variables.size());
-  if (status != HALYARD_OK && differs_between_pes(image)) return true;  // different executables share only the heap
-  if (status != HALYARD_OK) status = halyard_register(image.variables.data(), image.variables.size());
+  const auto is_symmetric = [](Range segment) {
+    return halyard_is_symmetric(segment.data(), segment.size()) == HALYARD_OK;
+  };
+  // Different executables share only the heap.
+  if (!std::ranges::all_of(image.writable_segments, is_symmetric) && differs_between_pes(image)) return true;
   pe.image = image;
-  return report(status);
+  return std::ranges::all_of(image.writable_segments, [&](Range segment) {
+    return is_symmetric(segment) || report(halyard_register(segment.data(), segment.size()));
+  });
 }
 
 // Launchers give a PE a pipe for its output, which C buffers. Lines would be late, and lost when another PE ends the

@@ -11,5 +11,7 @@ HALYARD_API halyard_status halyard_private_break_world();
 HALYARD_API halyard_status halyard_private_exit_if_restarting();
 // As fflush(NULL), but it does not wait for a thread that is reading.
 HALYARD_API void halyard_private_flush_streams();
+// Whether the program has no other thread and no signal handler, and so cannot write while the caller waits.
+HALYARD_API bool halyard_private_is_alone();
 
 HALYARD_END

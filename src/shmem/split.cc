@@ -1,6 +1,7 @@
 // Making teams, and asking about them.
 #include <algorithm>
 #include <span>
+#include <string>
 
 #include "shmem/pe.h"
 
@@ -44,18 +45,28 @@ int split(Team& parent, std::span<const Child> children) {
   Pe& pe = this_pe();
   if (!ok(parent.open())) return 1;
 
-  int32_t failed = 0;
+  // A PE that lacks room refuses its call, which the others see as a mismatch. So the later cause here explains the
+  // earlier.
+  enum Outcome : int32_t { kMade, kRefused, kMismatch, kNoRoom };
+  int32_t failed = kMade;
+  std::string mismatch = "the PEs' arguments to a team's split differ";
   for (const Child& child : children) {
     const halyard_status status = join(child, parent, pe);
-    failed |= status == HALYARD_NO_RESOURCES || !ok(status) || !child.has_valid_config();
+    if (status == HALYARD_MISMATCH) mismatch = halyard_last_error()->message;
+    const Outcome outcome = status == HALYARD_NO_RESOURCES           ? kNoRoom
+                            : status == HALYARD_MISMATCH             ? kMismatch
+                            : ok(status) && child.has_valid_config() ? kMade
+                                                                     : kRefused;
+    failed = std::max<int32_t>(failed, outcome);
   }
-  if (!ok(halyard_allreduce(parent.group(), &failed, &failed, 1, HALYARD_INT32, HALYARD_MAX))) failed = 1;
+  if (!ok(halyard_allreduce(parent.group(), &failed, &failed, 1, HALYARD_INT32, HALYARD_MAX))) failed = kRefused;
+  if (failed == kMismatch) fatal("%s: %s", halyard_status_name(HALYARD_MISMATCH), mismatch.c_str());
   for (const Child& child : children) {
     if (!failed || *child.handle == SHMEM_TEAM_INVALID) continue;
     pe.teams.remove(team_of(*child.handle));
     *child.handle = SHMEM_TEAM_INVALID;
   }
-  return failed;
+  return failed ? 1 : 0;
 }
 
 }  // namespace

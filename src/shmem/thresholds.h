@@ -31,5 +31,7 @@ constexpr uint64_t kWaitForFlushesNs = 2'000'000'000;
 constexpr uint64_t kOutliveGlobalExitNs = 3'000'000'000;
 // Another thread may change a word by a plain store, which wakes nobody. So a sleeping wait looks again this often.
 constexpr uint64_t kLookAgainNs = 50'000'000;
+// Counting the program's threads reads several files, so a long wait does that only once a second.
+constexpr uint64_t kSlicesBetweenThreadCounts = 20;
 
 }  // namespace halyard::shmem

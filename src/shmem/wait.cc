@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "shmem/pe.h"
+#include "shmem/private_calls.h"
 #include "shmem/thresholds.h"
 
 namespace halyard::shmem {
@@ -16,15 +17,22 @@ static_assert(SHMEM_CMP_EQ == HALYARD_EQ && SHMEM_CMP_NE == HALYARD_NE && SHMEM_
 constexpr halyard_wait_options kLookAgain{
     .size = sizeof(halyard_wait_options), .timeout_ns = kLookAgainNs, .is_slice = 1};
 
+// Once nothing else in this process can write, the slices get a number, and so count in a standstill of the job.
+[[gnu::cold]] halyard_status keep_waiting(std::span<const halyard_condition> conditions, size_t& index) {
+  static uint64_t last_number = uint64_t{1} << 62;  // far from those of other bindings
+  halyard_wait_options options = kLookAgain;
+  for (uint64_t slice = 1;; ++slice) {
+    if (options.is_slice == 1 && slice % kSlicesBetweenThreadCounts == 0 && halyard_private_is_alone())
+      options.is_slice = ++last_number;
+    const halyard_status status = halyard_wait_any(conditions.data(), conditions.size(), &options, &index);
+    if (status != HALYARD_TIMED_OUT) return status;
+  }
+}
+
 // `index` is set to the condition that holds.
 inline bool await(std::span<const halyard_condition> conditions, size_t& index) {
-  for (;;) {
-    const halyard_status status = halyard_wait_any(conditions.data(), conditions.size(), &kLookAgain, &index);
-    if (status == HALYARD_OK) [[likely]] {
-      return true;
-    }
-    if (status != HALYARD_TIMED_OUT) return ok(status);
-  }
+  const halyard_status status = halyard_wait_any(conditions.data(), conditions.size(), &kLookAgain, &index);
+  return ok(status == HALYARD_TIMED_OUT ? keep_waiting(conditions, index) : status);
 }
 
 inline bool poll(std::span<const halyard_condition> conditions, size_t& index) {

@@ -59,6 +59,10 @@ class Oshrun(unittest.TestCase):
                    "--oversubscribe", "--timeout", 100, "sh", "-c", "echo $A $PWD")
         self.assertEqual((done.stdout, done.stderr), ("1 /usr\n" * 2, ""))
 
+    def test_takes_the_launchers_options_with_their_values(self):
+        done = run("oshrun", "-np", 2, "--restarts", 1, "--max-guests", 0, "--bind", "--drained-status=3", "echo", "ran")
+        self.assertEqual((done.returncode, done.stdout), (0, "ran\n" * 2), done.stderr)
+
     def test_shares_no_variable_with_the_program(self):
         done = run("oshrun", "-np", 2, "-x", "ranks=3", "sh", "-c", "echo $ranks $options $option", options="fast", option="one")
         self.assertEqual(done.stdout, "3 fast one\n" * 2)

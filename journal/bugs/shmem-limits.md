@@ -1,0 +1,22 @@
+# OpenSHMEM hung or crashed at its limits
+
+**Found by** a model tester of 3db911ab, whose part was fortran.
+
+| Script | How it showed, and why | Fix |
+|---|---|---|
+| `error-exit-after-shmem-finalize-hangs-mpi` | A PE that exited with 3 waited for the others, which waited for it in MPI | With an error and MPI still running, it waits for nobody |
+| `wait-until-hangs-after-the-others-finalize` | The wait's slices never counted in a standstill | They count once the PE has no other thread and no signal handler |
+| `team-split-without-room-ends-the-job` | One PE's lack of room was a fatal mismatch at the others | The parent team first asks whether any PE lacked room |
+| `fork-crashes-when-shmem-is-in-a-plugin` | The program's fork handler ran before the child had its variables | They stay in place if the library was opened late |
+| `fork-crashes-under-ulimit-v` | With no room for a copy, the child had no variables, and crashed in silence | It names the cause and the cure, and exits with 1. A fork handler cannot make `fork` fail. |
+| `put-to-a-large-constant-crashes-the-target` | The constants between two writable segments were registered too | Each segment is registered by itself |
+| `shmem-ptr-is-null-on-one-host` | Constants are not registered, so they had no pointer | The caller gets its own copy's address |
+| `oshrun-refuses-max-guests` | It knew of only four options with a value | It reads that from the launcher's help |
+
+**Tests.** `shmem.VainWaits`, `shmem.Room`, `shmem.Statics` and `cli.Oshrun`.
+
+**Cost.** In a program that opens the library late, a put to the executable's statics is about ten times slower, and they have no `shmem_ptr`. A long wait counts its threads once a second, until it is alone.
+
+## Open
+
+- `shmem_ptr` is NULL for variables that were not moved, since they are in no shared memory, and for a constant that may hold an address.

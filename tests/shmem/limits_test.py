@@ -1,0 +1,35 @@
+"""At a limit, or after a mistake, an OpenSHMEM job goes on or ends with its reason. It neither hangs nor crashes."""
+import unittest
+
+from jobs_test import Case, Job
+
+
+class Room(Case):
+    def test_a_split_without_room_returns_at_every_pe(self):
+        self.ends(Job(4, "limits", "splits"), 0)
+
+    def test_a_child_without_room_for_its_variables_says_so(self):
+        self.ends(Job(1, "limits", "fork"), 0, "raise ulimit -v")
+
+
+class Statics(Case):
+    def test_each_segment_is_symmetric_and_a_constant_has_a_pointer(self):
+        self.ends(Job(2, "large_limits", "segments"), 0)
+
+    def test_a_put_to_a_large_constant_is_refused_at_its_caller(self):
+        self.ends(Job(2, "large_limits", "put-to-a-constant"), 1, "PE 0: invalid argument")
+
+    def test_a_fork_handler_from_before_the_library_was_opened_finds_its_variables(self):
+        self.ends(Job(2, "opens_the_library"), 0)
+
+
+class VainWaits(Case):
+    def test_a_wait_ends_once_every_other_pe_finalizes(self):
+        self.ends(Job(3, "limits", "vain-wait"), 1, "waiting")
+
+    def test_an_error_between_the_two_finalizes_ends_the_job(self):
+        self.ends(Job(3, "limits_with_mpi", "error", UCX_TLS="sm,self"), 3)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,73 @@
+/* Programs that come to a limit of the library's, or make a mistake there. The argument names the case. */
+#define _GNU_SOURCE
+#include <pthread.h>
+#include <shmem.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+#ifdef WITH_MPI
+#include <mpi.h>
+#endif
+
+static const char* how;
+static int is(const char* name) { return strcmp(how, name) == 0; }
+
+/* With -mcmodel=medium these have segments of their own, and the constants lie between two writable ones. */
+const long constants[100000] = {1, 2};
+long variables[100000] = {1};
+static long flag;
+
+static int split_until_refused(void) {
+  enum { kMost = 30000 };
+  static shmem_team_t teams[kMost];
+  int made = 0;
+  while (shmem_team_split_strided(SHMEM_TEAM_WORLD, 0, 1, shmem_n_pes(), NULL, 0, &teams[made]) == 0)
+    if (++made == kMost) return 2;
+  if (teams[made] != SHMEM_TEAM_INVALID) return 2;
+  while (made > 0) shmem_team_destroy(teams[--made]);
+  shmem_barrier_all();
+  return 0;
+}
+
+static int reach_every_segment(int other) {
+  shmem_long_p(&variables[5], 7, other);
+  shmem_long_p(&flag, 8, other);
+  shmem_barrier_all();
+  const long* there = shmem_ptr(constants, other);
+  return variables[5] == 7 && flag == 8 && shmem_long_g(&constants[1], other) == 2 && there && there[1] == 2 ? 0 : 2;
+}
+
+static int fork_without_room(void) {
+  struct rlimit before;
+  getrlimit(RLIMIT_AS, &before);
+  setrlimit(RLIMIT_AS, &(struct rlimit){0, before.rlim_max});
+  if (fork() == 0) _exit((int)flag);
+  setrlimit(RLIMIT_AS, &before);
+  int status = 0;
+  wait(&status);
+  return WIFSIGNALED(status) ? 2 : 0;
+}
+
+int main(int argc, char** argv) {
+  how = argv[argc - 1];
+#ifdef WITH_MPI
+  MPI_Init(NULL, NULL);
+#endif
+  shmem_init();
+  const int me = shmem_my_pe();
+  int status = 0;
+  if (is("splits")) status = split_until_refused();
+  if (is("segments")) status = reach_every_segment(1 - me);
+  if (is("fork")) status = fork_without_room();
+  if (is("put-to-a-constant") && me == 0) shmem_long_p((long*)&constants[5], 3, 1);
+  if (is("vain-wait") && me == 0) shmem_long_wait_until(&flag, SHMEM_CMP_EQ, 1);
+  shmem_finalize();
+  if (is("error") && me == 1) exit(3);
+#ifdef WITH_MPI
+  MPI_Finalize();
+#endif
+  return status;
+}
