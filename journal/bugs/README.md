@@ -400,6 +400,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Wrapped programs got a signal twice, or no grace](signals-under-wrappers.md)
 - [A long notice was cut short](long-notice.md)
 - [A restart failed once rank 0 had read from an open pipe](open-pipe-fails-a-restart.md)
+- [The launcher's note could be missing, with no word](note-was-not-synced.md)
 - [A returning spare never asked the rendezvous](returning-spare.md)
 - [The rendezvous took a rank's port](rendezvous-takes-a-ranks-port.md)
 - [A takeover during start-up gave the launchers two tables, and the job hung](two-tables-at-the-start.md)

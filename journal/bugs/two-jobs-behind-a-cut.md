@@ -22,7 +22,7 @@ It now counts their ranks. A checkpoint directory's lock keeps the two apart unt
 
 | They must start | The job runs on behind a cut |
 |---|---|
-| It is a first start | Their disks are new, or lost the note to a power cut or a cleaning of `/var/tmp`, or their working directory is another |
+| It is a first start | Their disks are new, or lost the note to a cleaning of `/var/tmp`, or their working directory is another |
 | The spares have been switched off for good, and the job is being resumed | The cut is longer than they wait. A longer `HALYARD_REJOIN_TIMEOUT` covers a longer cut. |
 
 **Test.** `spares.Notes`, `spares.NotesOfCrashedHosts` and `JobNotes.*`. `spares.Healing` and `HubTest.OrIfOneCallsThatHasMostOfThatJobsRanksAsGuests` show the ending. `spares.Rejoining` has the same fault with `--spare`.

@@ -2,8 +2,11 @@
 #include "fuzz/script.h"
 #include "launcher/delta_code.h"
 #include "launcher/hostfile/protocol.h"
+#include "launcher/input_copies.h"
+#include "launcher/mesh/message.h"
 #include "launcher/process/pmix_protocol.h"
 #include "launcher/record/messages.h"
+#include "launcher/slow_hosts/service.h"
 #include "launcher/store/messages.h"
 
 using namespace halyard;
@@ -43,6 +46,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   parse<pmix::Message>(input);
   parse<hostfile::Commission>(input);
   parse<hostfile::Bulletin>(input);
+  parse<hostfile::InputFile>(input);
+  parse<hostfile::Order>(input);
+  parse<InputCopies::Message>(input);
+  parse<slow_hosts::Service::Message>(input);
+  parse<mesh::Membership>(input);  // a job's note
   parse_endpoints(input, record_bytes);
   return 0;
 }

@@ -87,6 +87,22 @@ TEST_F(JobNotes, AreNeitherReadNorWrittenInAFolderThatOthersCanOpen) {
   EXPECT_TRUE(fs::is_empty(folder_));
 }
 
+TEST_F(JobNotes, ThatCannotBeWrittenSayWhyAndAreTriedAgain) {
+  fs::create_directory(folder_);
+  fs::permissions(folder_, fs::perms::all);
+  const Membership moved{.job = 1, .has_moved = true};
+  JobNote own = note();
+  const auto comes_to = [&](int error) {
+    own.follow(moved);
+    for (const Time end = now() + 100s; own.error() != error && now() < end;) std::this_thread::sleep_for(1ms);
+    return own.error() == error;
+  };
+  EXPECT_TRUE(comes_to(EACCES));
+  fs::permissions(folder_, fs::perms::owner_all);
+  EXPECT_TRUE(comes_to(0));
+  EXPECT_TRUE(is_inherited());
+}
+
 TEST_F(JobNotes, FollowNoLinkOfAnotherUsersAndUseNoFolderOfOne) {
   if (geteuid() != 0) GTEST_SKIP() << "it needs root";
   const fs::path target = place_ / "target";

@@ -14,7 +14,6 @@ class InputCopies {
   bool update(const Record& record);
   bool has_copy() const { return is_copied_ && input_.sealed(); }
 
- private:
   struct Question {
     uint64_t offset = 0;
     // Only an answer leads to a question for bytes. If repeats cost a piece each, a slow host would get ever slower.
@@ -28,6 +27,7 @@ class InputCopies {
   };
   using Message = std::variant<Question, Piece>;
 
+ private:
   void send(Token to, const Message& message) { transport_.send(to, Channel::kInput, encoding::encode(message)); }
   void follow(const Record& record);
   void receive(Token from, const Question& question);

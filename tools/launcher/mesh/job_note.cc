@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/private_files.h"
+#include "base/threads.h"
 #include "path/secret.h"
 
 namespace halyard::launcher::mesh {
@@ -65,22 +66,42 @@ void JobNote::read() try {
   inherited_.reset();
 }
 
-// It is not synced, since the launcher's loop must not wait for a disk.
 void JobNote::keep(Bytes bytes) try {
-  if (bytes == kept_) return;
+  if (bytes == kept_ && error_ == 0) return;
+  const bool is_new = std::exchange(kept_, bytes).empty();
+  auto before = std::make_shared<std::jthread>(std::move(writer_));
+  writer_ = start_thread("halyard-note", [this, bytes = std::move(bytes), is_new, before] {
+    if (before->joinable()) before->join();
+    try {
+      store(bytes, is_new);
+      error_ = 0;
+    } catch (const std::system_error& error) {
+      error_ = error.code().value();
+    }
+  });
+} catch (const std::system_error& error) {
+  error_ = error.code().value();
+}
+
+// The note has its name before it is synced, since the launcher may be killed while the disk is busy.
+void JobNote::store(ByteView bytes, bool is_new) const {
   const Folder folder = closed_to_others(Folder::make_own(folder_));
   const std::string draft = fmt::format("{}.{:x}", name_, random_word());
   if (bytes.empty()) {
     unlinkat(folder.get(), name_.c_str(), 0);
-  } else if (const Fd file = folder.open(draft, O_WRONLY | O_CREAT | O_EXCL);
-             write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
-             renameat(folder.get(), draft.c_str(), folder.get(), name_.c_str()) != 0) {
-    unlinkat(folder.get(), draft.c_str(), 0);
     return;
   }
-  if (std::exchange(kept_, std::move(bytes)).empty()) remove_old_notes(folder, name_.size());
-} catch (const std::system_error&) {
-  return;  // it is tried again at the next change
+  const Fd file = folder.open(draft, O_WRONLY | O_CREAT | O_EXCL);
+  errno = ENOSPC;  // for a short write
+  if (write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
+      renameat(folder.get(), draft.c_str(), folder.get(), name_.c_str()) != 0) {
+    const int error = errno;
+    unlinkat(folder.get(), draft.c_str(), 0);
+    throw std::system_error(error, std::generic_category());
+  }
+  require_success(fsync(file.get()));
+  folder.sync();
+  if (is_new) remove_old_notes(folder, name_.size());
 }
 
 }  // namespace halyard::launcher::mesh

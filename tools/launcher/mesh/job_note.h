@@ -1,10 +1,13 @@
 // A note on this machine's disk that the job has moved to spares, and may outlive all of its first hosts. If those are
 // started again behind a cut from the spares, nothing else keeps them from founding a second job.
 //
-// A job can run without its notes, so no failure to read or write one is an error.
+// A job can run without its notes, so no failure to read or write one is an error. A thread writes them, since the
+// launcher's loop must not wait for a disk.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
+#include <thread>
 
 #include "launcher/mesh/message.h"
 #include "path/secret.h"
@@ -23,15 +26,20 @@ class JobNote {
   void follow(const Membership& membership) { keep(membership.has_moved ? encoding::encode(membership) : Bytes{}); }
   void remove() { keep({}); }
   std::filesystem::path path() const { return folder_ / name_; }
+  // The errno of the latest write that has ended, or zero.
+  int error() const { return error_; }
 
  private:
   void read();
   void keep(Bytes bytes);
+  void store(ByteView bytes, bool is_new) const;
 
   std::filesystem::path folder_;
   std::string name_;
   Bytes kept_;
   std::optional<Membership> inherited_;
+  std::atomic<int> error_ = 0;
+  std::jthread writer_;  // it waits for the one before
 };
 
 }  // namespace halyard::launcher::mesh

@@ -21,6 +21,7 @@ constexpr Duration kWaitForRoster = 500ms;  // from one hub, once another says t
 constexpr Duration kMeetingGap = 2s;        // before a latecomer is shown other members
 constexpr Duration kRosterOverdue = 2s;
 constexpr Duration kBeforeBackupHub = 2s;
+constexpr Duration kNoteCheck = 1s;
 constexpr ptrdiff_t kEagerKeepers = 2;
 
 }  // namespace
@@ -61,7 +62,16 @@ class Rendezvous::State final : HubClient::Owner {
     };
     membership.has_moved = 2 * std::ranges::count_if(keepers, is_successor) > std::ssize(keepers);
     if (note_ && !membership.cut_off) note_->follow(membership);
+    if (note_ && membership.has_moved && !std::exchange(has_needed_note_, true)) watch_note(*note_);
     call_hubs(membership);
+  }
+
+  void watch_note(const JobNote& note) {
+    if (note.error() == 0) return note_watcher_.set(kNoteCheck, [this, &note] { watch_note(note); });
+    listener_.on_remark(
+        fmt::format("warning: cannot note in {} that the job has moved to spares: {}; if this machine is started "
+                    "again, give it --spare",
+                    note.path().parent_path().native(), std::generic_category().message(note.error())));
   }
 
   void call_hubs(const Membership& membership) {
@@ -331,6 +341,7 @@ class Rendezvous::State final : HubClient::Owner {
   std::vector<Token> members_shown_;
   size_t tries_ = 0;
   Time next_try_{};
+  bool has_needed_note_ = false;
   bool is_eager_ = false;
   bool is_superseded_ = false;
   bool is_over_ = false;
@@ -341,6 +352,7 @@ class Rendezvous::State final : HubClient::Owner {
   Timer meeter_{loop_};
   Timer doubter_{loop_};
   Timer backup_{loop_};
+  Timer note_watcher_{loop_};
 };
 
 Rendezvous::Rendezvous(Loop& loop, const Settings& settings, Mesh& mesh, const Terms& terms, const Applicant& self,

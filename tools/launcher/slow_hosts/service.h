@@ -20,13 +20,13 @@ class Service {
   void follow(const Record& record);
   bool is_slow() const { return now() < slow_until_; }
 
- private:
   struct WantLoad {
     HALYARD_FIELDS()
   };
   // A TypicalLoad asks a host to watch its own. The cuts are those that a host relays.
   using Message = std::variant<WantLoad, HostLoad, TypicalLoad, std::vector<Cut>, Move>;
 
+ private:
   void send(Token to, const Message& message) { transport_.send(to, Channel::kLoad, encoding::encode(message)); }
   void receive(Token from, const Message& message);
   HostIndex index_of(Token host) const;
