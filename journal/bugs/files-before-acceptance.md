@@ -4,9 +4,9 @@
 
 | Script | Cause | Fix | Test |
 |---|---|---|---|
-| `other-descriptions-checkpoint-is-carried-away` | Equal words at the launcher let a job move a checkpoint when a host left | Files that a job has found stay until its ranks accept them. Before that it only copies. | `History.OtherWorkOfTheSameCommand...` |
+| `other-descriptions-checkpoint-is-carried-away` | Equal words at the launcher let a job move a checkpoint when a host left | Files that a job has found stay until its ranks accept them. Before that it only copies. | `History.TheSameCommandHandsOn...` |
 | `drained-hosts-copies-are-deleted-when-the-job-ends`, `drains-in-set-up-lose-the-checkpoint-of-a-wrapped-command` | Other words at the launcher gave no copy, or one that went at the job's end | Whatever may be the job's work is copied, and the copies outlast it | `History.WhatDrainsHaveHandedOn...` |
-| `copies-of-another-programs-checkpoint-fill-the-disks` | Copies stayed for the whole job | They go once the job has resumed nothing, and saved other work in their place | As in the first row |
+| `copies-of-another-programs-checkpoint-fill-the-disks` | Copies stayed for the whole job | Another command's go once the job has resumed nothing, and saved other work in their place. Doing so for the same command lost a second loop's checkpoint. | `History.AnotherCommandKeepsNoCopy...` |
 | `restored-older-backup-is-deleted-unread` | All but the two furthest checkpoints went on the word of trailers | They go at the acceptance | `History.AnOlderBackupIsUsed...` |
 | `killed-resumption-leaves-no-room-for-good`, `resuming-on-other-ranks-leaves-no-room` | A checkpoint in two layouts takes more than a third of the room | A disk that lacks room gives up an earlier job's checkpoint once a later one is on the disks | `History.AJobThatWasKilledAfterCopying...` |
 | `waiting-tasks-are-not-repaired-after-a-missing-disk` | Only a departure began a repair | So does a missing disk or a damaged file | `History.ATaskThatWaits...` |

@@ -290,10 +290,23 @@ TEST_F(History, AJobSavesThoughItsCheckpointWasHandedToMachinesWhoseClocksAreBeh
   save(group, {40});
 }
 
-TEST_F(History, OtherWorkOfTheSameCommandMovesNothingAndKeepsNoCopy) {
+TEST_F(History, TheSameCommandHandsOnALaterLoopsCheckpointButMovesNothing) {
+  run(on({0, 1, 2}), {}, {30});
+  Group first = Group::of_all(6, 100, 2);
+  first.restore(start(six, on({6, 7, 8})));
+  save(first, {1});
+  for (int host = 0; host < 3; ++host) {
+    job->drain(job->hosts[host]);
+    ASSERT_TRUE(job->run_until([&] { return !job->hosts[host].is_on(); }));
+  }
+  EXPECT_EQ(group.restore(*job).found, Found::kPart);
+  EXPECT_EQ(group.restore(start(on({0, 1, 2}))).found, Found::kPart);
+}
+
+TEST_F(History, AnotherCommandKeepsNoCopyOnceItHasSavedOtherWork) {
   run(on({0, 1, 2}), {}, {30});
   const size_t before = files_of(30);
-  start(on({3, 4, 5, 6, 7, 8}), on({0, 1, 2, 9})).run_for(3s);
+  start(on({3, 4, 5, 6, 7, 8}), on({0, 1, 2, 9}), "other").run_for(3s);
   job->hosts[0].crash();
   job->run_for(30s);
   Group other = Group::of_all(6, 100, 2);

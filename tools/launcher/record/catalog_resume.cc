@@ -138,19 +138,25 @@ bool is_replaced(const Checkpoint& found, const Record& record) {
 }
 
 // Only the ranks can tell whose work a checkpoint is, and a host that leaves cannot wait for them.
-bool may_be_own_work(const StoredObject& choice, const Checkpoint& found, const Record& record) {
+bool may_be_own_work(const StoredObject& choice, const Saved& saved, const Record& record) {
+  const Checkpoint& found = saved.checkpoint;
   if (choice.asker) return true;
-  if ((found.command.is_known() && found.is_task != record.has_tasks()) || is_replaced(found, record)) return false;
+  if (found.command.is_known() && found.is_task != record.has_tasks()) return false;
+  if (!choice.is_of_other_command) return true;
+  if (saved.is_missing() || is_replaced(found, record)) return false;
   const Shelf& shelf = record.catalog.shelf(found.id.world);
+  const auto is_of_its_program = [&](const auto& each) {
+    return each.second.is_accepted() && each.second.saved.value().checkpoint.command.program == found.command.program;
+  };
   // A copy of format 3 would pass for this command's.
-  return !choice.is_of_other_command || (found.command.is_known() && (shelf.run == 0 || has_resumed(shelf)));
+  return found.command.is_known() && (shelf.run == 0 || std::ranges::any_of(shelf.objects, is_of_its_program));
 }
 
 bool must_keep(const StoredObject& choice, const Saved& saved, Circumstances job) {
   // A task that waits cannot ask for its repair.
   const bool needs_repair = job.has_waited && !job.record.worlds.contains(saved.checkpoint.id.world) &&
                             !saved.is_missing() && !saved.remark.empty();
-  return (job.must_hand_on || needs_repair) && may_be_own_work(choice, saved.checkpoint, job.record);
+  return (job.must_hand_on || needs_repair) && may_be_own_work(choice, saved, job.record);
 }
 
 Claim claim_on(const StoredObject& choice, Circumstances job) {
@@ -164,7 +170,7 @@ Claim claim_on(const StoredObject& choice, Circumstances job) {
 StoredObject choose(const StoredObject& earlier, const Evidence& evidence, Circumstances job) {
   StoredObject choice = choose_lineage(evidence, job.has_waited);
   allow_for_unreadable(evidence.unreadable, choice);
-  if (earlier.claim != Claim::kKeeping || evidence.asker || !earlier.saved ||
+  if (earlier.claim != Claim::kKeeping || evidence.asker || !earlier.saved || !earlier.is_of_other_command ||
       !is_replaced(earlier.saved->checkpoint, job.record))
     allow_for_earlier_choice(earlier, evidence, choice);
   choice.asker = evidence.asker;
