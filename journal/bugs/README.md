@@ -300,6 +300,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A job resumed from another user's file](planted-checkpoint.md)
 - [Another user's link led a job to the checkpoints of its user's other run](planted-link-to-a-directory.md)
 - [A job resumed another command's state](another-commands-state.md)
+- [A restart resumed a state that two programs of a script had saved together](two-programs-in-one-checkpoint.md)
 - [A followed allocatable that had grown was saved in part](followed-array-of-another-size.md)
 - [A program whose members could never meet at a save got only warnings](symmetric-state-never-saved.md)
 - [A job that restarted lost its directory to a second job, or to a removal](claim-between-incarnations.md)

@@ -79,6 +79,7 @@ struct StoreRequest {
   uint64_t takes_sample = 0;  // a restore may be answered with kSample
   ExchangeNotes exchanges{};
   Accepted accepted{};
+  uint64_t own_program = 0;  // of kAccept: a digest of the name of this member's
 
   // The rest is the same in every request about an object, from every member.
   uint32_t is_same_work = 0;  // HALYARD_SAME_WORK: an earlier job's checkpoint is taken whatever its command
@@ -111,6 +112,7 @@ struct StoreAnswer {
   uint64_t checksum = 0;      // of the part: the digest of its blocks' digests
   uint64_t block_bytes = 0;
   uint64_t ticket = 0;             // if not 0, the request has been taken, and all the rest is yet to be collected
+  uint64_t own_program = 0;        // of a restore: as in this rank's latest kAccept on this host, or 0
   std::array<char, 960> reason{};  // ends in a zero
 };
 

@@ -14,6 +14,8 @@ uint64_t Options::identity(uint64_t members) const {
   return mix(members, digest_of(full_name()), digest_of(description));
 }
 
+uint64_t Options::program_digest() const { return digest_of(program); }
+
 uint64_t Options::digest() const {
   return mix(identity(0), directory.empty(), interval_steps, time_between_failures.value_or(0s).count(), redundancy,
              hosts_lost, start_again_if_lost);

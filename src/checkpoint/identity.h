@@ -56,6 +56,7 @@ struct Options {
   uint64_t identity(uint64_t members) const;
   // Of all that the members must give alike. They may reach one directory by different paths.
   uint64_t digest() const;
+  uint64_t program_digest() const;
 };
 
 // The identities that this process has used in this incarnation, and the loops whose bodies its threads are in.

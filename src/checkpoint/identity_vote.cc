@@ -11,7 +11,7 @@ uint64_t digest_of_command(const CommandIdentity& command) { return mix(command.
 
 IdentityVote::IdentityVote(const Session& session, const Options& options)
     : outer_object_(options.place.outer_object),
-      programs_(digest(std::as_bytes(std::span(options.program)))),
+      programs_(options.program_digest()),
       commands_(digest_of_command(options.command)),
       is_same_work_(session.agent().settings().same_work) {
   if (session.group().members().self() != 0) return;

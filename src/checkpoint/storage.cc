@@ -39,13 +39,14 @@ Storage::Loaded Storage::load() {
 void Storage::accept(const Loaded& loaded) {
   using enum StoreRequest::Accepted;
   has_accepted_ = true;
-  if (!loaded.state)
-    notify({.kind = StoreRequest::Kind::kAccept, .accepted = kAfresh});
-  else
-    notify({.kind = StoreRequest::Kind::kAccept,
-            .count = loaded.count,
-            .step = loaded.step,
-            .accepted = loaded.is_from_files ? kElsewhere : kStored});
+  StoreRequest request{
+      .kind = StoreRequest::Kind::kAccept, .accepted = kAfresh, .own_program = options_.program_digest()};
+  if (loaded.state) {
+    request.count = loaded.count;
+    request.step = loaded.step;
+    request.accepted = loaded.is_from_files ? kElsewhere : kStored;
+  }
+  notify(request);
 }
 
 // What this throws, every member has, unless the session has broken.
@@ -119,6 +120,13 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
                 !codec::best_kernels().is_emulated;
   if (answer.found != Found::kPart && answer.bytes == 0) return loaded;
 
+  // Only a move to a host with another build is a good reason for that.
+  if (other_rank < 0 && answer.own_program != 0 && answer.own_program != options_.program_digest() &&
+      !session_.stored().is_same_work)
+    fail(HALYARD_MISMATCH,
+         "this rank runs '{}', but ran another program beside the same first member before the restart; a script has "
+         "presumably gone on after one that failed, so join its commands with &&, and start afresh",
+         options_.program);
   if (!call.part()) fail(HALYARD_NO_RESOURCES, "no descriptor is free for the checkpoint; raise ulimit -n");
   std::optional<StoredPart> taken = StoredPart::take(call.part(), answer);
   if (!taken && bad_reads == kMostBadReads)

@@ -191,14 +191,24 @@ class RejoinedStart(Test):
 
 
 class OwnRestarts(Test):
-    def test_a_first_member_that_runs_another_build_goes_on_from_the_checkpoint(self) -> None:
+    def test_a_first_member_that_moves_to_another_build_goes_on_from_the_checkpoint(self) -> None:
         for name in "build-0.py", "build-1.py":
-            self.write(COUNT.replace('hold("go")', 'open("moved", "w").close(), die_once()'), name)
+            self.write(COUNT.replace('hold("go")', 'halyard.incarnation() or hold("never")'), name)
         choice = '[ $HALYARD_RANK = 0 -a -e moved ] && exec $PYTHON build-1.py 1; exec $PYTHON build-0.py 1'
         for directory in "", "saved":
             (self.folder / "moved").unlink(missing_ok=True)
-            job = self.start("-c", choice, program="sh", options="--restarts 1", DIRECTORY=directory, HOLD=5)
-            self.assertEqual(self.lines(job), ["from 0", "from 5", "result 12"])
+            job = self.start("-c", choice, program="sh", ranks=3, hosts=3, options="--restarts 1", DIRECTORY=directory, HOLD=5)
+            job.await_matches("holding", 1)
+            (self.folder / "moved").touch()
+            job.launchers[0].process.kill()
+            self.assertEqual([job.launchers[host].wait() for host in (1, 2)], [0, 0], job)
+            self.assertEqual((job.launchers[1].out + job.launchers[2].out).splitlines(), ["from 5", "result 12"])
+
+    def test_a_state_that_a_scripts_next_program_has_saved_by_mistake_is_refused(self) -> None:
+        for name in "forward.py", "adjoint.py":
+            self.write(COUNT.replace('hold("go")', "die_once()"), name)
+        choice = '[ $HALYARD_RANK = 1 ] && mkdir skipped && exec $PYTHON adjoint.py 1; exec $PYTHON forward.py 1'
+        self.assert_fails(self.start("-c", choice, program="sh", options="--restarts 2", HOLD=5), "runs 'forward.py', but ran another")
 
     def test_entries_that_are_added_in_another_order_get_their_own_bytes(self) -> None:
         self.write("""

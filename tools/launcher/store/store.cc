@@ -58,7 +58,7 @@ void Store::set_record(std::shared_ptr<const record::Record> record, Time now) {
   std::erase_if(
       paces_, [&](const auto& each) { return !context_.catalog().object(each.first.first, each.first.second).saved; });
   // A note comes before its save is committed, so it stays for as long as the object is in use.
-  std::erase_if(exchanges_, [&](const auto& each) {
+  std::erase_if(notes_, [&](const auto& each) {
     const auto [world, object] = each.first;
     const auto running = context_.record->worlds.find(world);
     return running == context_.record->worlds.end() || !(context_.catalog().object(world, object).saved ||
@@ -96,6 +96,7 @@ void Store::serve(Request request, Time now) {
     return waiting_.push_back({std::move(request), now});
   Use& use = uses_[key_of(request)];
   use.members = asked.members;
+  if (asked.own_program != 0) notes_[{request.world, asked.object}][request.rank].program = asked.own_program;
   if (asked.kind == StoreRequest::Kind::kBegin)
     use.first_step = asked.step;
   else if (asked.kind == StoreRequest::Kind::kPace)
@@ -103,7 +104,7 @@ void Store::serve(Request request, Time now) {
   else if (asked.kind == StoreRequest::Kind::kAccept)
     note_acceptance(request, use);
   else if (asked.kind == StoreRequest::Kind::kExchanges)
-    exchanges_[{request.world, asked.object}][request.rank] = asked.exchanges;
+    notes_[{request.world, asked.object}][request.rank].exchanges = asked.exchanges;
   else if (asked.kind == StoreRequest::Kind::kForget)
     use.destroyed_by.insert(request.rank);
   answers_.push_back({request.id});
@@ -351,7 +352,9 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
     has_restored_ = true;
     Answer answer{.answer = describe(request, saved), .part = std::move(whole)};
     answer.answer.pace = paces_[{request.world, request.asked.object}];
-    answer.answer.exchanges = exchanges_[{request.world, request.asked.object}][request.rank];
+    const RankNotes& notes = notes_[{request.world, request.asked.object}][request.rank];
+    answer.answer.exchanges = notes.exchanges;
+    answer.answer.own_program = notes.program;
     answer.answer.bytes = answer.part->label().part_bytes;
     return answer;
   }

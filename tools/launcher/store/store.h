@@ -62,6 +62,11 @@ class Store {
     uint32_t members = 0;
     std::set<Rank> destroyed_by;
   };
+  // What a rank has said for its successors on this host.
+  struct RankNotes {
+    ExchangeNotes exchanges{};
+    uint64_t program = 0;
+  };
   using UseKey = std::tuple<record::WorldId, Incarnation, record::ObjectId>;
 
   static UseKey key_of(const Request& request) { return {request.world, request.incarnation, request.asked.object}; }
@@ -89,7 +94,7 @@ class Store {
   bool has_restored_ = false;
   std::map<UseKey, Use> uses_;
   std::map<std::pair<record::WorldId, record::ObjectId>, SavePace> paces_;
-  std::map<std::pair<record::WorldId, record::ObjectId>, std::map<Rank, ExchangeNotes>> exchanges_;
+  std::map<std::pair<record::WorldId, record::ObjectId>, std::map<Rank, RankNotes>> notes_;
   std::vector<Answer> answers_;
 };
 

@@ -1,0 +1,16 @@
+# A restart resumed a state that two programs of a script had saved together
+
+**Found by** a model tester of the fixes to 3db911ab, whose part was the clients. The script is `kill-before-init-mixes-two-programs-of-a-script`.
+
+**How it showed.** In `forward; adjoint`, one rank's `forward` was killed before `halyard_init`. Its `adjoint` joined the others' `forward`, and they saved. The restart went on from that, to a wrong result with status 0.
+
+**Cause.** A job's own restart knew an object only by its first member's program.
+
+**Fix.** Each host remembers the program with which each of its ranks accepted an object. A rank that comes back there with another is refused the checkpoint.
+One that has moved is not, since [a spare may have another build](first-member-with-another-build.md).
+
+**Test.** A case of `checkpoint.OwnRestarts`.
+
+**Cost.** Such a job fails, though it could have started again.
+
+**What is left.** Until the restart, the two programs look just like a job whose members are meant to differ. The mixture also passes if that rank's host is lost too, or the programs differ only in their arguments or folders.
