@@ -204,6 +204,8 @@ void Completion::flush_or_detach(Context& context, RankFilter chosen, AbortCheck
 
 // Waits briefly for live peers to acknowledge, counted from the failure or from the start of the flush, whichever is
 // later. The operations that remain go on without the caller's buffers: sources are copied, and replies are cancelled.
+// If there is too much to copy before a peer's failure must be reported, this process resigns. It cannot just drop the
+// operations, since their targets would wait for them.
 void Completion::detach(Context& context, PendingFlush& flush, const Error& failure) {
   const Time present = now();
   const Time deadline = std::min(flush.began_after_failure, present) + thresholds::kFailedQuietWait;
@@ -212,6 +214,10 @@ void Completion::detach(Context& context, PendingFlush& flush, const Error& fail
   SourceCopies copies;
   try {
     progress_.run_in_slices(thresholds::kLongestLockHold, [&](Progress::Locked& locked) {
+      if (failure.status() == HALYARD_PEER_FAILED && copies.total_bytes() > thresholds::kMostCopiedAfterFailure) {
+        locked.resign(failure);
+        return true;
+      }
       const FlushPoint& point = flush.points.back();
       const auto note = [&](CancelTag) { context.cancelled_.try_emplace(point.peer, failure); };
       Connection* connection = locked.network().find(point.peer);

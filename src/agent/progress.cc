@@ -32,7 +32,7 @@ void Progress::start(Network::Setup setup) {
   {
     const Guard guard(*this);
     network_.emplace(std::move(setup));
-    waiter_.emplace(loop_, *network_, view_, *core_.detector, core_.segment.wait_queue(), core_.counters, rationed);
+    waiter_.emplace(loop_, *network_, view_, *core_.detector, core_.segment.wait_queue(), core_.counters, rationed, core_.bootstrap->launch(), [this] { leave_closed_incarnation(); });
   }
   loop_.start();
 }
@@ -50,6 +50,12 @@ Time Progress::poll(std::span<const epoll_event> events) {
     on_fatal_error_(locked, out_of_memory_error());
   }
   return network_->due();
+}
+
+// An operation that is under way holds its caller's buffers, so its call can end early only if the links end too.
+void Progress::leave_closed_incarnation() {
+  const Error first_failure = view_.error_for(view_.verdicts().front());
+  Guard(*this).resign(first_failure);
 }
 
 void Progress::run_in_slices(Duration slice, FunctionRef<bool(Locked&)> step) {

@@ -27,6 +27,8 @@ class Progress final : private Loop::Work {
     void schedule(Time now) const { progress_.loop_.attend(now, network().due()); }
     void after_sending(Time now) const;
 
+    // This process leaves the job, and drops all its operations. Every call fails with `reason` from now on.
+    void resign(const Error& reason) { progress_.on_fatal_error_(*this, reason); }
     // Runs `change`, which leaves a link or the membership view half changed if it throws: a socket may have taken part
     // of a frame, for example. So this process then resigns, before the lock is released and the exception passed on.
     template <typename Change>
@@ -34,10 +36,10 @@ class Progress final : private Loop::Work {
       try {
         change();
       } catch (const Error& error) {
-        progress_.on_fatal_error_(*this, error);
+        resign(error);
         throw;
       } catch (const std::bad_alloc&) {
-        progress_.on_fatal_error_(*this, out_of_memory_error());
+        resign(out_of_memory_error());
         throw;
       }
     }
@@ -97,6 +99,7 @@ class Progress final : private Loop::Work {
 
  private:
   Time poll(std::span<const epoll_event> events) override;
+  void leave_closed_incarnation();
 
   Core& core_;
   const MembershipView& view_;

@@ -11,6 +11,8 @@ namespace halyard::thresholds {
 // How long a failed quiet still waits for live peers before it copies the caller's buffers. At 4,096 ranks the verdict
 // has already taken up to 2.75 s of the 3 s within which the call must return.
 constexpr Duration kFailedQuietWait = 100ms;
+// The most that it copies in the rest of that time, at up to 1 s for each GiB.
+constexpr size_t kMostCopiedAfterFailure = 192 * kMiB;
 // A thread with a long task lets others have the lock after this much work. The failure detector sends no heartbeats
 // while it waits for the lock.
 constexpr Duration kLongestLockHold = 5ms;
@@ -108,6 +110,8 @@ constexpr Duration kPathIdleTimeout = 2s;
 
 // How often a sleeping call looks whether its incarnation has been closed, once some rank has been lost.
 constexpr Duration kLookForClosing = 100ms;
+// How long a call still waits for a living rank after that. The launcher ends the process 1.5 s after the closing.
+constexpr Duration kWaitAfterClosing = 500ms;
 // More bytes than probes and acknowledgements come to between two reviews, and fewer than a full packet holds.
 constexpr uint64_t kLeastBulkBytes = 1000;
 // Once TCP has delivered so many of an overdue fragment, a path may pause for this many of TCP's round trips before

@@ -176,8 +176,16 @@ class Waiter::Wait {
     if (may_be_closed) deadline = std::min(deadline, now() + thresholds::kLookForClosing);
     looked_ |= leading();
     leading() ? leader_->sleep(deadline) : entry.sleep_on_futex(deadline);
-    if (may_be_closed) generation_ = UINT64_MAX;
+    if (may_be_closed) look_for_closing();
     return false;
+  }
+
+  // The ranks of a closed incarnation are leaving, and the news that this wait's peer has left may find no way here.
+  void look_for_closing() {
+    generation_ = UINT64_MAX;
+    if (!waiter_.launch_.is_closed()) return;
+    found_closed_at_ = std::min(found_closed_at_, now());
+    if (now() - found_closed_at_ >= thresholds::kWaitAfterClosing) waiter_.end_all_calls_();
   }
 
   Waiter& waiter_;
@@ -191,6 +199,7 @@ class Waiter::Wait {
   Time last_clock_ = began_;
   Time yield_at_ = began_;
   Time sleep_at_ = began_;
+  Time found_closed_at_ = kNever;
   int shared_yields_ = 0;
   bool looked_ = false;                                      // for events, as the leader
   Duration earlier_ = std::exchange(spin_state.waited, {});  // spent in the waits that timed out just before

@@ -1,12 +1,14 @@
 // How a thread waits: it spins, then yields, then sleeps. While frames are flowing it also runs the event loop.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "agent/loop.h"
 #include "agent/membership_view.h"
 #include "agent/network.h"
 #include "base/function_ref.h"
+#include "bootstrap/bootstrap.h"
 #include "memory/wait_queue.h"
 #include "status/wait_recorder.h"
 
@@ -20,15 +22,16 @@ inline constexpr auto kNoAbortCheck = [] {};
 class Waiter {
  public:
   // `rationed` says that the host's ranks share a CPU quota which they would use up if they all stayed awake.
+  // `end_all_calls` is called, with no lock held, by a wait that has outlasted its incarnation.
   Waiter(Loop& loop, Network& network, const MembershipView& view, const FailureDetector& detector,
-         WaitQueue& wait_queue, Counters& counters, bool rationed)
+         WaitQueue& wait_queue, Counters& counters, bool rationed, const Launch& launch, std::function<void()> end_all_calls)
       : loop_(loop),
         network_(network),
         view_(view),
         detector_(detector),
         wait_queue_(wait_queue),
         counters_(counters),
-        rationed_(rationed) {}
+        rationed_(rationed), launch_(launch), end_all_calls_(std::move(end_all_calls)) {}
 
   // Returns false at the deadline. Once `done` has returned true it is not called again.
   bool wait(const WakeCondition& wake_on, FunctionRef<bool()> done, AbortCheck abort_check, WaitRecorder& wait_recorder,
@@ -60,6 +63,8 @@ class Waiter {
   WaitQueue& wait_queue_;
   Counters& counters_;
   bool rationed_;
+  const Launch& launch_;
+  std::function<void()> end_all_calls_;
 };
 
 }  // namespace halyard

@@ -27,6 +27,7 @@ class SourceCopies {
     if (!memory) memory = std::make_unique_for_overwrite<std::byte[]>(source.size());
     const size_t slice = std::min(kSlice, unsent - std::min(unsent, copied));
     copied += slice;
+    total_ += slice;
     std::memcpy(memory.get() + source.size() - copied, source.last(copied).data(), slice);
     if (copied < unsent) return nullptr;
     return {memory, memory.get() + source.size() - unsent};
@@ -38,6 +39,8 @@ class SourceCopies {
     auto* share = new Share(advance(payload, payload.size()));
     return {const_cast<std::byte*>(share->copy.get()), {share, payload.size()}};
   }
+
+  size_t total_bytes() const { return total_; }
 
  private:
   // Keeps a copy alive for as long as one fragment needs it.
@@ -53,6 +56,7 @@ class SourceCopies {
   };
 
   std::map<std::pair<const std::byte*, size_t>, Copy> copies_;
+  size_t total_ = 0;
 };
 
 }  // namespace halyard

@@ -22,5 +22,49 @@ TEST(Restart, WakesACallThatSleepsInAGroupWhichHasLostNobody) {
   EXPECT_OK(halyard_finalize());
 }
 
+class Closing : public testing::TestWithParam<int> {};
+
+// Rank 0 calls on rank 1, which neither answers nor is ever said to have failed, and rank 2 crashes.
+TEST_P(Closing, EndsACallThatWaitsForALivingRank) {
+  if (join(&kWillRejoin) == 0) {
+    std::vector<uint64_t> local(1 << 21);
+    const size_t bytes = local.size() * sizeof local[0];
+    void* remote = nullptr;
+    ASSERT_OK(halyard_alloc(bytes, 0, &remote));
+    const pid_t own = getpid();
+    pid_t pids[3];
+    ASSERT_OK(halyard_allgather(HALYARD_WORLD, &own, pids, sizeof own));
+    const auto call = [&] {
+      if (GetParam() == 0) return halyard_atomic(nullptr, HALYARD_ATOMIC_ADD, remote, 8, 1, 0, local.data(), 1);
+      if (GetParam() == 1) return halyard_get(nullptr, local.data(), remote, bytes, 1);
+      if (GetParam() == 2) return halyard_put(nullptr, remote, local.data(), bytes, 1);
+      EXPECT_OK(halyard_put_nbi(nullptr, remote, local.data(), bytes, 1));
+      return halyard_quiet(nullptr);
+    };
+    if (my_rank() == 0) {
+      ASSERT_OK(halyard_wait(static_cast<uint64_t*>(remote), HALYARD_EQ, 2, nullptr, nullptr));
+      kill(pids[1], SIGSTOP);
+      while (process_state(pids[1]) != 'T') std::this_thread::sleep_for(1ms);
+      kill(pids[2], SIGKILL);
+      alarm(20);
+      halyard_status status = HALYARD_OK;
+      while (status == HALYARD_OK) status = call();  // its threads do not all stop at once
+      alarm(0);
+      EXPECT_EQ(status, HALYARD_PEER_FAILED);
+      EXPECT_EQ(halyard_last_error()->rank, 2);
+      kill(pids[1], SIGCONT);
+    } else {
+      ASSERT_OK(halyard_atomic(nullptr, HALYARD_ATOMIC_ADD, remote, 8, 1, 0, nullptr, 0));
+      EXPECT_EQ(halyard_sync(HALYARD_WORLD), HALYARD_PEER_FAILED);
+    }
+    ASSERT_OK(halyard_rejoin());
+  } else {
+    EXPECT_EQ(my_rank(), 2) << "a survivor was killed";
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
+INSTANTIATE_TEST_SUITE_P(Restart, Closing, testing::Range(0, 4));
+
 }  // namespace
 }  // namespace halyard::test
