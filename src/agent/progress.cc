@@ -32,7 +32,8 @@ void Progress::start(Network::Setup setup) {
   {
     const Guard guard(*this);
     network_.emplace(std::move(setup));
-    waiter_.emplace(loop_, *network_, view_, *core_.detector, core_.segment.wait_queue(), core_.counters, rationed, core_.bootstrap->launch(), [this] { leave_closed_incarnation(); });
+    waiter_.emplace(loop_, *network_, view_, *core_.detector, core_.segment.wait_queue(), core_.counters, rationed,
+                    core_.bootstrap->launch(), [this] { leave_closed_incarnation(); });
   }
   loop_.start();
 }

@@ -24,14 +24,17 @@ class Waiter {
   // `rationed` says that the host's ranks share a CPU quota which they would use up if they all stayed awake.
   // `end_all_calls` is called, with no lock held, by a wait that has outlasted its incarnation.
   Waiter(Loop& loop, Network& network, const MembershipView& view, const FailureDetector& detector,
-         WaitQueue& wait_queue, Counters& counters, bool rationed, const Launch& launch, std::function<void()> end_all_calls)
+         WaitQueue& wait_queue, Counters& counters, bool rationed, const Launch& launch,
+         std::function<void()> end_all_calls)
       : loop_(loop),
         network_(network),
         view_(view),
         detector_(detector),
         wait_queue_(wait_queue),
         counters_(counters),
-        rationed_(rationed), launch_(launch), end_all_calls_(std::move(end_all_calls)) {}
+        rationed_(rationed),
+        launch_(launch),
+        end_all_calls_(std::move(end_all_calls)) {}
 
   // Returns false at the deadline. Once `done` has returned true it is not called again.
   bool wait(const WakeCondition& wake_on, FunctionRef<bool()> done, AbortCheck abort_check, WaitRecorder& wait_recorder,

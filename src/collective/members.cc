@@ -31,8 +31,10 @@ Members::Members(const Agent& agent, std::vector<Rank> ranks)
       included_(membership_bitmap(ranks_, agent.size())),
       self_(position_of(agent.self().rank, ranks_)),
       digest_(halyard::digest(std::as_bytes(std::span(ranks_)))),
-      tree_(hosts(agent), self_),
-      butterfly_(plan_butterfly(hosts(agent), self_)) {}
+      tree_(hosts(agent), ranks_, self_),
+      butterfly_(plan_butterfly(hosts(agent), static_cast<Member>(tree_.own().begin))) {
+  for (ButterflyStep& step : butterfly_) step.partner = tree_.order()[step.partner];
+}
 
 std::vector<HostIndex> Members::hosts(const Agent& agent) const {
   std::vector<HostIndex> hosts(ranks_.size());

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
+
+#include "collective/partial_results.h"
 
 namespace halyard {
 namespace {
@@ -42,24 +45,48 @@ void relay_stream(Pipe* from, std::span<Pipe* const> to, ByteSpan data, AbortChe
   });
 }
 
-void allreduce_along_tree(TreeChannels& channels, const Reduction& reduction, ByteView mine, ByteSpan result,
+size_t count_partial_results(const Tree& tree, const Reduction& reduction, Tree::Branch branch) {
+  return reduction.rounds ? PartialResults(branch, tree.order().size()).count() : 1;
+}
+
+// Adds the partial results of `branch`, which `next` gives in turn, to those of the members from `first` up to it.
+void fold_branch(const Tree& tree, const Reduction& reduction, size_t first, Tree::Branch branch, const auto& slot,
+                 const auto& next) {
+  if (!reduction.rounds) return reduction.fold(slot(0), next());
+  const auto take = [&](size_t at, bool is_new) {
+    const ByteView theirs = next();
+    is_new ? copy_bytes(theirs, slot(at)) : reduction.fold(slot(at), theirs);
+  };
+  const auto join = [&](size_t at) { reduction.fold(slot(at), slot(at + 1)); };
+  PartialResults({first, branch.begin}, tree.order().size()).extend_to(branch.end, take, join);
+}
+
+void allreduce_along_tree(Group& group, const Reduction& reduction, ByteView mine, ByteSpan result,
                           AbortCheck abort_check) {
+  const Tree& tree = group.members().tree();
+  TreeChannels& channels = group.channels();
   const size_t element_bytes = reduction.element_bytes;
   const size_t piece_bytes = std::max<size_t>(thresholds::kTreeSlotBytes / element_bytes, 1) * element_bytes;
   // A program's elements may be vectors that need more alignment than `new` gives by itself.
   struct alignas(kCacheLine) Line {
     std::array<std::byte, kCacheLine> bytes;
   };
-  std::vector<Line> scratch(channels.children().empty() ? 0 : piece_bytes / kCacheLine + 1);
+  std::map<size_t, std::vector<Line>> buffers;  // for what is read, and then for the slots after the first
 
   in_pieces(result, piece_bytes, [&](ByteSpan piece, size_t at) {
+    const auto buffer = [&](size_t index) {
+      std::vector<Line>& lines = buffers.try_emplace(index, piece.size() / kCacheLine + 1).first->second;
+      return std::as_writable_bytes(std::span(lines)).first(piece.size());
+    };
+    const auto slot = [&](size_t index) { return index == 0 ? piece : buffer(index); };
     copy_bytes(mine.subspan(at, piece.size()), piece);
-    for (Pipe* pipe : channels.children()) {
-      const ByteSpan theirs = std::as_writable_bytes(std::span(scratch)).first(piece.size());
-      pipe->read(theirs, abort_check);
-      reduction.fold(piece, theirs);
+    for (size_t child = 0; child < tree.children().size(); ++child) {
+      const auto next = [&] { return channels.children()[child]->read(buffer(0), abort_check), buffer(0); };
+      fold_branch(tree, reduction, tree.own().begin, tree.children()[child], slot, next);
     }
-    if (Pipe* parent = channels.parent()) parent->write(piece, abort_check);
+    if (Pipe* parent = channels.parent())
+      for (size_t index = 0, count = count_partial_results(tree, reduction, tree.own()); index < count; ++index)
+        parent->write(slot(index), abort_check);
   });
   relay_stream(channels.parent(), channels.children(), result, abort_check);
 }
@@ -120,14 +147,19 @@ void allgather_eagerly(Group& group, const CollectiveCall& call, ByteView mine, 
 }
 
 bool allreduce_eagerly(Group& group, const CollectiveCall& call, const Reduction& reduction, ByteView mine,
-                       ByteSpan result, AbortCheck abort_check) {
-  const auto bytes = [&](Tree::Branch) { return mine.size(); };
-  const auto fold = [&](size_t, ByteSpan into, Tree::Branch, ByteView from) {
-    if (!into.empty()) reduction.fold(into, from);
+                       ByteSpan result, size_t slots, AbortCheck abort_check) {
+  const Tree& tree = group.members().tree();
+  const size_t each = mine.size();
+  const auto bytes = [&](Tree::Branch branch) { return count_partial_results(tree, reduction, branch) * each; };
+  const auto fold = [&](size_t first, ByteSpan into, Tree::Branch branch, ByteView from) {
+    const auto slot = [&](size_t index) { return into.subspan(index * each, each); };
+    const auto next = [&] { return std::exchange(from, from.subspan(each)).first(each); };
+    if (each != 0) fold_branch(tree, reduction, first, branch, slot, next);
   };
-  const auto [folded, notes] = group.channels().agree(call, {mine, bytes, fold, reduction.notes}, abort_check);
+  const auto [folded, notes] =
+      group.channels().agree(call, {mine, bytes, fold, reduction.notes, slots * each}, abort_check);
   if (notes & ArgumentCheck::kSumMayOverflow) return false;
-  copy_bytes(folded, result);
+  copy_bytes(folded.first(each), result);
   return true;
 }
 
@@ -174,18 +206,22 @@ void allgather(Group& group, ByteView mine, ByteSpan all, uint64_t type) {
 bool allreduce(Group& group, const CollectiveCall& call, const Reduction& reduction, ByteView mine, ByteSpan result) {
   bool is_reduced = true;
   group.collectively([&](AbortCheck abort_check) {
-    TreeChannels& channels = group.channels();
-    const size_t piece_bytes = EagerMessage::kMaxPayload / reduction.element_bytes * reduction.element_bytes;
-    const bool by_ring = mine.size() > piece_bytes && piece_bytes != 0 && takes_ring(group, mine.size());
-    if (!by_ring && mine.size() <= kMostEagerBytes && piece_bytes != 0)
+    const Members& members = group.members();
+    const size_t slots = reduction.rounds && !members.tree().is_flat() ? PartialResults::most(members.size()) : 1;
+    const size_t piece_bytes = EagerMessage::kMaxPayload / slots / reduction.element_bytes * reduction.element_bytes;
+    // The ring has other brackets, so this choice must not depend on the hosts.
+    const bool by_ring = mine.size() > EagerMessage::kMaxPayload &&
+                         reduction.element_bytes <= EagerMessage::kMaxPayload && takes_ring(group, mine.size());
+    if (!by_ring && mine.size() <= kMostEagerBytes / slots && piece_bytes != 0)
       return in_pieces(result, piece_bytes, [&](ByteSpan piece, size_t at) {
-        is_reduced &= allreduce_eagerly(group, call, reduction, mine.subspan(at, piece.size()), piece, abort_check);
+        is_reduced &=
+            allreduce_eagerly(group, call, reduction, mine.subspan(at, piece.size()), piece, slots, abort_check);
       });
     is_reduced =
         open_long_call(group, call, by_ring, abort_check, reduction.notes & ArgumentCheck::kSumMayOverflow) == 0;
     if (!is_reduced || mine.empty()) return;
     by_ring ? group.ring().allreduce(reduction, mine, result, abort_check)
-            : allreduce_along_tree(channels, reduction, mine, result, abort_check);
+            : allreduce_along_tree(group, reduction, mine, result, abort_check);
   });
   return is_reduced;
 }

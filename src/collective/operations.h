@@ -18,6 +18,7 @@ struct Reduction {
   halyard_combine combine;
   void* argument = nullptr;
   uint32_t notes = 0;  // this member's, as in ArgumentCheck
+  bool rounds = true;  // so the result may depend on the brackets
 
   void fold(ByteSpan into, ByteView from) const {
     combine(into.data(), from.data(), into.size() / element_bytes, argument);

@@ -119,8 +119,8 @@ Reduction built_in_reduction(unsigned type, unsigned kind) {
   if (type >= kTable.size()) fail(HALYARD_INVALID_ARGUMENT, "{} is not a halyard_datatype", type);
   if (kind >= kTable[type].size()) fail(HALYARD_INVALID_ARGUMENT, "{} is not a halyard_reduction", kind);
   Reduction reduction = kTable[type][kind];
-  if (type >= HALYARD_FLOAT && kind == HALYARD_SUM && !adds_as_usual())
-    reduction.notes = ArgumentCheck::kFoldsItsOwnWay;
+  reduction.rounds = type >= HALYARD_FLOAT && kind == HALYARD_SUM;
+  if (reduction.rounds && !adds_as_usual()) reduction.notes = ArgumentCheck::kFoldsItsOwnWay;
   return reduction;
 }
 

@@ -17,11 +17,17 @@ void split_evenly(size_t count, const Start& start, std::vector<Tree::Branch>& b
     branches.push_back({start(count * run / runs), start(count * (run + 1) / runs)});
 }
 
+bool has_flat_tree(std::span<const HostIndex> hosts) {
+  return hosts.size() <= Tree::kFanOut + 1 && std::ranges::count(hosts, hosts.front()) == std::ssize(hosts);
+}
+
 }  // namespace
 
-Tree::Tree(std::span<const HostIndex> hosts, Member self) : order_(hosts.size()), own_{0, hosts.size()} {
+Tree::Tree(std::span<const HostIndex> hosts, std::span<const Rank> ranks, Member self)
+    : order_(hosts.size()), own_{0, hosts.size()}, is_flat_(has_flat_tree(hosts)) {
   std::iota(order_.begin(), order_.end(), 0);
-  std::ranges::sort(order_, {}, [&](Member member) { return std::pair(hosts[member], member); });
+  std::ranges::sort(order_, {}, [&](Member member) { return std::pair(hosts[member], ranks[member]); });
+  std::rotate(order_.begin(), std::ranges::find(order_, 0), order_.end());
 
   for (children_ = split(own_, hosts); top(own_) != self; children_ = split(own_, hosts)) {
     parent_ = top(own_);
@@ -48,11 +54,9 @@ std::vector<Tree::Branch> Tree::split(Branch branch, std::span<const HostIndex> 
   return children;
 }
 
-// The tree of such a group has one level, and its order is the group's.
 std::vector<ButterflyStep> plan_butterfly(std::span<const HostIndex> hosts, Member self) {
   const size_t members = hosts.size();
-  const bool has_one = std::has_single_bit(members) && members <= Tree::kFanOut + 1 &&
-                       std::cmp_equal(std::ranges::count(hosts, hosts.front()), members);
+  const bool has_one = std::has_single_bit(members) && has_flat_tree(hosts);
   std::vector<ButterflyStep> steps;
   for (size_t width = 1; has_one && width < members; width *= 2) {
     const size_t partner = self ^ width;

@@ -25,15 +25,19 @@ class Tree {
     size_t size() const { return end - begin; }
   };
 
-  // `hosts` has each member's host. The tree is the same for everyone, and this is `self`'s view of it.
-  Tree(std::span<const HostIndex> hosts, Member self);
+  // `hosts` and `ranks` have each member's. The tree is the same for everyone, and this is `self`'s view of it.
+  Tree(std::span<const HostIndex> hosts, std::span<const Rank> ranks, Member self);
 
+  // By host and then by rank, round from member 0. Where each host has a run of ranks, it is the same on any hosts.
   std::span<const Member> order() const { return order_; }
   std::optional<Member> parent() const { return parent_; }
   Branch own() const { return own_; }
   Branch whole() const { return {0, order_.size()}; }
   // The children on this member's host come first.
   std::span<const Branch> children() const { return children_; }
+
+  // Whether all the other members are the top's children, on its host.
+  bool is_flat() const { return is_flat_; }
 
   Member top(Branch branch) const { return order_[branch.begin]; }
   bool holds(Branch branch, Member member) const;
@@ -44,6 +48,7 @@ class Tree {
   std::vector<Member> order_;
   std::optional<Member> parent_;
   Branch own_;
+  bool is_flat_;
   std::vector<Branch> children_;
 };
 
@@ -54,7 +59,7 @@ struct ButterflyStep {
   Member partner;
   Tree::Branch branch;  // whom its message speaks for
 };
-// Empty for any other group.
+// Empty for any other group. `self` and the partners are places in the tree's order.
 std::vector<ButterflyStep> plan_butterfly(std::span<const HostIndex> hosts, Member self);
 
 }  // namespace halyard

@@ -119,7 +119,7 @@ TreeChannels::Outcome TreeChannels::run_round(const CollectiveCall& call, const 
     if (is_stopped_) fail_after_refusal(agent_.self());
   }
   const Tree& tree = members_.tree();
-  const Round round{call, payload, payload.bytes(tree.whole()), is_butterfly};
+  const Round round{call, payload, std::max(payload.most_bytes, payload.bytes(tree.whole())), is_butterfly};
   HALYARD_ASSERT(payload.own.size() <= round.room && round.room <= EagerMessage::kMaxPayload);
   Tally own{{tree.own().begin, tree.own().begin + 1}, reinterpret_cast<EagerMessage*>(outgoing_.get())};
   own.message->set_check({{agent_.self().rank, payload.notes, call}});

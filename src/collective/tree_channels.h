@@ -46,6 +46,7 @@ class TreeChannels {
     // Adds the payload of the members in `branch` to that of the members from `first` up to them.
     FunctionRef<void(size_t first, ByteSpan into, Tree::Branch branch, ByteView from)> merge;
     uint32_t notes = 0;
+    size_t most_bytes = 0;  // of any branch, if that is more than the whole group's
   };
   struct Outcome {
     ByteView payload;  // of all the members; it is valid until the next round

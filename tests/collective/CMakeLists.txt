@@ -155,3 +155,7 @@ add_executable(survive survive.c)
 target_link_libraries(survive PRIVATE halyard)
 add_test(NAME collective.survive COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 4 --restarts 1 -- $<TARGET_FILE:survive>)
 set_tests_properties(collective.survive PROPERTIES TIMEOUT 300)
+
+add_executable(collective_sums sums.c)
+target_link_libraries(collective_sums PRIVATE halyard)
+halyard_python_tests(collective sums_test.py SameBits)

@@ -44,11 +44,10 @@ TEST_P(Closing, EndsACallThatWaitsForALivingRank) {
     if (my_rank() == 0) {
       ASSERT_OK(halyard_wait(static_cast<uint64_t*>(remote), HALYARD_EQ, 2, nullptr, nullptr));
       kill(pids[1], SIGSTOP);
-      while (process_state(pids[1]) != 'T') std::this_thread::sleep_for(1ms);
+      await_stopped(pids[1]);
       kill(pids[2], SIGKILL);
       alarm(20);
-      halyard_status status = HALYARD_OK;
-      while (status == HALYARD_OK) status = call();  // its threads do not all stop at once
+      const halyard_status status = call();
       alarm(0);
       EXPECT_EQ(status, HALYARD_PEER_FAILED);
       EXPECT_EQ(halyard_last_error()->rank, 2);

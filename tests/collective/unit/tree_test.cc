@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -16,9 +17,11 @@ int depth_of(const std::vector<HostIndex>& hosts) {
   const auto size = static_cast<Member>(hosts.size());
   std::vector<std::optional<Member>> parents(size);
   std::vector<std::optional<Member>> claimed_by(size);
+  std::vector<Rank> ranks(size);
+  std::iota(ranks.begin(), ranks.end(), 0);
   size_t crossings = 0;
   for (Member member = 0; member < size; ++member) {
-    const Tree tree(hosts, member);
+    const Tree tree(hosts, ranks, member);
     parents[member] = tree.parent();
     EXPECT_EQ(tree.top(tree.own()), member);
     EXPECT_LE(tree.children().size(), 2 * Tree::kFanOut);
