@@ -55,7 +55,8 @@ HALYARD_API halyard_status halyard_allgather(halyard_group group, const void* mi
 /* Folds `count` elements of `from` into those of `into`. It must be associative and commutative. */
 typedef void (*halyard_combine)(void* into, const void* from, size_t count, void* argument);
 
-/* Reduces with `combine`. Every member gets a result that is equal bit for bit. `result` may equal `mine`. */
+/* Reduces with `combine`. Every member gets a result that is equal bit for bit. It is the same on any number of
+ * hosts, if each has a run of ranks, as under `halyard run`. `result` may equal `mine`. */
 HALYARD_API halyard_status halyard_allreduce_with(halyard_group group, const void* mine, void* result, size_t count,
                                                   size_t element_bytes, halyard_combine combine, void* argument);
 

@@ -11,7 +11,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [A group on a host that loses the majority is killed with no error](cut-off-group-is-not-told.md)
 - [Bugs of relays, rejoining and the tools that have had no attempt](open-in-the-core-and-the-tools.md)
-- [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A library that gets no processor time is waited for](starved-library.md)
 - [A cut of large packets behind a full link is answered late](large-packets-behind-a-full-link.md)
 - [A second cut is answered late on a congested network](late-answers-behind-a-full-link.md)
@@ -52,6 +51,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [An upgrade, a rehearsal and `why` vouched for too much](tools-that-passed-over-a-doubt.md)
 - [A relay with a full link cost a healthy rank](busy-relay.md)
 - [A healthy process could not rejoin](healthy-process-cannot-rejoin.md)
+- [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
+- [A call on a living rank outlasted its incarnation](call-outlasts-its-incarnation.md)
+- [A sum had other bits on other hosts](sum-follows-the-hosts.md)
 - [A stopped PMIx server hung the job, and one that died in the first start ended it](pmix-server-stopped-or-killed.md)
 - [A group's creation timed out at once, after one that had timed out](creation-times-out-at-once.md)
 - [Guests that went home threw away unsaved work](guests-discard-unsaved-work.md)

@@ -2,7 +2,7 @@
 
 **Found by** the review of `1ca4a8b`, which wrote the script.
 
-**Open.** In `failed-barrier-copies-gigabytes` (K82) a put of 3 GiB is under way to a living rank when another rank fails. The barrier answers after 4.6 s.
+**How it showed.** In `failed-barrier-copies-gigabytes` (K82) a put of 3 GiB is under way to a living rank when another rank fails. The barrier answers after 4.6 s.
 
 **Cause.** Three promises meet: the call gives its buffers back, the put still lands, and the answer comes in 3 s. The first two need a copy, at 0.5 to 1 s for each GiB.
 
@@ -20,6 +20,12 @@
 - Excluding the caller at the deadline. In an all-to-all every rank would then go at once, and the checkpoint with them.
 
 So for a source in the heap, of any size, the three cannot all hold: its old bytes exist in one place, which the program may overwrite at once.
-The last two put the 3 s before data, so neither was taken. A program avoids it by quieting after about 200 MiB of `_nbi` puts.
+A model tester of 3db911ab showed it again, with `known-failed-quiet-is-late`.
 
-**Test.** `known_bug.failed_quiet_copies`.
+**Fix.** The last attempt, now that the hosts keep the checkpoints and a lost rank takes none with it. A call that has copied 192 MiB after a peer's failure, and has more to copy, makes its process resign.
+The puts' targets are told, so none waits for ever. The script's answer takes 2.6 s.
+
+**Cost.** A healthy rank leaves a job that has already lost one. With `--restarts` it was about to, and may still rejoin. Without, any other group that it belongs to breaks as well.
+A program avoids that by quieting after 192 MiB of `_nbi` puts.
+
+**Test.** `agent.failedquiet`.
