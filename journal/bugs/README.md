@@ -20,6 +20,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Two hosts that lose TCP together cost a healthy rank, again and again](two-hosts-lose-tcp-together.md)
 - [A restart could not get past a cut between two hosts](restart-across-a-cut.md)
 - [Two mistakes with time levels are not reported in Python](mistakes-that-a-restore-cannot-see.md)
+- [A job whose checkpoints get new names restarts for ever](new-names-restart-for-ever.md)
 
 ## Closed as limits
 
@@ -320,7 +321,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A pointer's holder that was not killed could still store after the error](pointer-holder-that-is-not-killed.md)
 - [Stores through a pointer landed after the error](pointer-stores-after-the-error.md)
 - [A Python error on or beside a thread, or beside mpi4py, was lost or hung the job](python-errors-beside-threads-and-mpi.md)
-- [Five small faults of the Python package](python-five-small-faults.md)
+- [Small faults of the Python package](python-small-faults.md)
 - [Devito resumed another run's state, or resumed with other bits](devito-wrong-resumptions.md)
 - [Ctrl-C did not end a blocked call under asyncio](python-ctrl-c-under-asyncio.md)
 - [Python members read each other's bytes as other values](python-reinterpreted-values.md)

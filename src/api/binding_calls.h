@@ -41,6 +41,9 @@ HALYARD_API void halyard_private_remove_flusher(void (*flusher)(const int* descr
 HALYARD_API halyard_status halyard_private_checkpoint_add_pointer(halyard_checkpoint checkpoint, const char* name,
                                                                   const void* pointer, size_t bytes,
                                                                   size_t (*measure)(const void* pointer));
+/* As halyard_checkpoint_mark_field, for an entry that has one byte for each of the field's elements. */
+HALYARD_API halyard_status halyard_private_checkpoint_mark_mask(halyard_checkpoint checkpoint, const char* name,
+                                                                halyard_grid grid, int field);
 /* Says that the loop's body has been left, perhaps by an exception, so that later objects are not inside it. */
 HALYARD_API halyard_status halyard_private_checkpoint_leave_body(halyard_checkpoint checkpoint);
 

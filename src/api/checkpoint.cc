@@ -169,6 +169,14 @@ halyard_status halyard_checkpoint_mark_field(halyard_checkpoint checkpoint, cons
   });
 }
 
+halyard_status halyard_private_checkpoint_mark_mask(halyard_checkpoint checkpoint, const char* name, halyard_grid grid,
+                                                    int field) {
+  return guarded([&] {
+    Checkpoint& marked = object(checkpoint).checkpoint;
+    mark_mask(marked, &required(name, "name"), object_of<Grid>(grid), field);
+  });
+}
+
 halyard_status halyard_checkpoint_mark_cells(halyard_checkpoint checkpoint, const char* name, halyard_grid grid,
                                              const halyard_box* boxes, size_t count, size_t value_bytes, size_t rows) {
   return guarded([&] {

@@ -63,6 +63,14 @@ void mark_field(Checkpoint& checkpoint, std::string_view name, const Grid& grid,
   mark_on_grid(checkpoint, name, grid, {archive::Section::Kind::kField, field.array_bytes(), shape_of(grid, field)});
 }
 
+void mark_mask(Checkpoint& checkpoint, std::string_view name, const Grid& grid, int index) {
+  const Field& field = grid.field(index);
+  archive::FieldShape shape = shape_of(grid, field);
+  const uint64_t cells = field.array_bytes() / shape.cell_bytes();
+  shape.type = HALYARD_FIELD_INT8;
+  mark_on_grid(checkpoint, name, grid, {archive::Section::Kind::kField, cells * shape.cell_bytes(), shape});
+}
+
 void mark_cells(Checkpoint& checkpoint, std::string_view name, const Grid& grid, std::span<const halyard_box> boxes,
                 size_t value_bytes, size_t rows) {
   const auto components = static_cast<int>(value_bytes <= INT32_MAX ? value_bytes : 0);

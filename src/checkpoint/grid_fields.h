@@ -9,6 +9,8 @@ namespace halyard::checkpoint {
 // `find_grid` is called again before each snapshot, and throws if the grid has been destroyed.
 void add_grid(Checkpoint& checkpoint, const std::function<const Grid&()>& find_grid);
 
+// As halyard_private_checkpoint_mark_mask.
+void mark_mask(Checkpoint& checkpoint, std::string_view name, const Grid& grid, int index);
 // As halyard_checkpoint_mark_field and halyard_checkpoint_mark_cells.
 void mark_field(Checkpoint& checkpoint, std::string_view name, const Grid& grid, int index);
 void mark_cells(Checkpoint& checkpoint, std::string_view name, const Grid& grid, std::span<const halyard_box> boxes,

@@ -146,6 +146,38 @@ class LateCalls(unittest.TestCase):
             job.finish()
             self.assertEqual(sorted(job.lines), ["KeyboardInterrupt", "PeerFailed"], job)
 
+    def test_ctrl_c_ends_a_wait_under_asyncio(self):
+        program = script("""
+            import asyncio, signal, threading
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            halyard.init()
+            async def main(word):
+                threading.Timer(0.5, os.kill, (os.getpid(), signal.SIGINT)).start()
+                halyard.wait(word, "==", 1, timeout=60)
+            try:
+                asyncio.run(main(halyard.signals()))
+            except KeyboardInterrupt:
+                print(halyard.is_out())""")
+        with start(1, program) as job:
+            self.assertEqual((job.finish(), job.lines), (0, ["False"]), job)
+
+
+class FailingAgain(unittest.TestCase):
+    NAME = "'run'"
+
+    def test_a_job_that_fails_after_the_same_work_gives_up(self):
+        with start(1, script(f"""
+            halyard.init(resilient=True)
+            checkpoint = halyard.Checkpoint(dict(u=np.zeros(1)), name={self.NAME}, interval_steps=1)
+            checkpoint.run(lambda first: [(checkpoint.step(step), checkpoint.wait()) for step in range(first, 3)])
+            checkpoint.close()
+            assert halyard.incarnation() == 4"""), restarts=1) as job:
+            self.assertEqual(job.finish(), 1, "it restarted again and again")
+
+
+class FailingAgainUnderNewNames(FailingAgain):
+    NAME = "os.urandom(8).hex()"
+
 
 class Values(unittest.TestCase):
     def test_an_abort_never_looks_like_success(self):

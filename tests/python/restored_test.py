@@ -57,6 +57,33 @@ class Masks(Restarted):
         self.assertEqual(self.results(set_up=set_up, each_step="u.unshare_mask()[step] = np.ma.masked",
                                       result="u.count(), v.count()"), ["10 70"] * 2)
 
+    def test_they_resume_on_another_number_of_ranks(self):
+        program = script(f"""
+            halyard.init(resilient=True)
+            grid = halyard.Grid((12, 10))
+            u = np.ma.array(grid.zeros(1, complex), mask=False)
+            field = grid.add_field(u, 1)
+            grid.commit()
+            i, j = np.ogrid[grid.block.slices]
+            cells = np.argwhere(i == j) + grid.block.first
+            v, traces, times = u.copy(), np.ma.zeros((4, len(cells))), np.ma.zeros(4)
+            checkpoint = halyard.Checkpoint(dict(u=u, v=v, traces=traces, times=times), interval_steps=3, directory="{self.folder}")
+            checkpoint.mark_field("v", field)
+            checkpoint.mark_cells("traces", grid, cells, axis=1)
+            checkpoint.mark_alike("times")
+            def work(first):
+                for step in range(first, 4):
+                    checkpoint.step(step)
+                    u.mask[field.owned] |= (3 * i + j) % 7 == step
+                    v.mask[field.owned] |= i == step
+                    traces[step, cells[:, 0] == 2 * step] = times[step] = np.ma.masked
+                print(first, (u.mask[field.owned] == ((3 * i + j) % 7 < 4)).all(), (v.mask[field.owned] == (i < 4)).all(),
+                      (traces.mask == (cells[:, 0] == 2 * np.c_[:4])).all(), times.count())
+            checkpoint.run(work)""")
+        for ranks, first in (3, 0), (2, 3):
+            with start(ranks, program) as job:
+                self.assertEqual((job.finish(), job.lines), (0, [f"{first} True True True 0"] * ranks), job)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -20,7 +20,7 @@ from ._arrays import Array, address_of, checked
 from ._errors import Error, check, result_of
 from ._grid import Field, Grid
 from ._group import Group, world
-from ._library import c_string, choose, ffi, lib, sized
+from ._library import c_string, choose, ffi, lib, private, sized
 from ._state import Entries, State
 
 Result = TypeVar("Result")
@@ -89,12 +89,15 @@ class Checkpoint:
     def mark_alike(self, name: str) -> None:
         """Says that every member holds this entry alike, so that a job of any size can resume with it."""
         self._mark(name, lib.halyard_checkpoint_mark_alike)
+        for mask_name, _ in self._masks_of(name):
+            check(lib.halyard_checkpoint_mark_alike(self._handle, c_string(mask_name)))
 
     def mark_field(self, name: str, field: Field) -> None:
         """Says that this entry is laid out as the field. The arrays that were given to :meth:`Grid.add_field` need no mark."""
         for array in self._state.arrays_of(name):
             field._alike(array)
-        self._mark(name, lib.halyard_checkpoint_mark_field, field._grid._handle, field._index)
+        for part_name in self._state.part_names(name):
+            self._mark_field(part_name, field)
 
     def mark_cells(self, name: str, grid: Grid, cells: ArrayLike, axis: int = 0) -> None:
         """Says that along ``axis`` this entry has values for those cells of the member's block, such as receivers' traces.
@@ -110,6 +113,19 @@ class Checkpoint:
         boxes = [{"low": low, "high": high} for low, high in zip(places.tolist(), (places + 1).tolist())]
         self._mark(name, lib.halyard_checkpoint_mark_cells, grid._handle, boxes, len(boxes),
                    array.itemsize * math.prod(array.shape[axis:][1:]), math.prod(array.shape[:axis]))
+        for mask_name, masked in self._masks_of(name):
+            if not masked.dtype.names:
+                check(lib.halyard_checkpoint_mark_cells(self._handle, c_string(mask_name), grid._handle, boxes, len(boxes),
+                                                        math.prod(array.shape[axis:][1:]), math.prod(array.shape[:axis])))
+
+    def _masks_of(self, name: str) -> list[tuple[str, Array]]:
+        return [*filter(None, map(self._state.mask_of, self._state.part_names(name)))]
+
+    def _mark_field(self, part_name: str, field: Field) -> None:
+        check(lib.halyard_checkpoint_mark_field(self._handle, c_string(part_name), field._grid._handle, field._index))
+        self._marked.add(part_name)
+        if (mask := self._state.mask_of(part_name)) and mask[1].flags.c_contiguous and not mask[1].dtype.names:
+            check(private.halyard_private_checkpoint_mark_mask(self._handle, c_string(mask[0]), field._grid._handle, field._index))
 
     def _mark(self, name: str, function: Any, *arguments: Any) -> None:
         for part_name in self._state.part_names(name):
@@ -120,7 +136,7 @@ class Checkpoint:
         self._state.prepare()
         for part_name, part in self._parts:
             for field in [] if part_name in self._marked else self._state.fields_in(part):
-                check(lib.halyard_checkpoint_mark_field(self._handle, c_string(part_name), field._grid._handle, field._index))
+                self._mark_field(part_name, field)
             self._marked.add(part_name)
 
     def track(self, name: str) -> None:

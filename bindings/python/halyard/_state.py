@@ -34,6 +34,10 @@ class State:
         for name, _, mask in self._masks:
             yield f"the mask of {name}", mask
 
+    def mask_of(self, part_name: str) -> tuple[str, Array] | None:
+        """If that part is a masked array: the name of its mask's part, which is in C order, and the array."""
+        return next(((f"the mask of {name}", array) for name, array, _ in self._masks if _part_name(name, array) == part_name), None)
+
     def part_names(self, name: str) -> list[str]:
         if name not in self._fixed:
             raise ValueError(f"the state has no entry {name!r}, only {list(self._fixed)}")

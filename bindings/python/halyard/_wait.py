@@ -4,6 +4,7 @@ from __future__ import annotations
 import itertools
 import math
 import signal as signals
+import sys
 import threading
 import time
 from typing import Any, Callable, Iterable, Literal, Sequence, Tuple
@@ -50,6 +51,14 @@ def _handles_signals() -> bool:
     return any(callable(handler) and handler is not signals.default_int_handler for handler in handlers)
 
 
+def _is_cancelled() -> bool:
+    """Whether the caller is an asyncio task that is to end at its next await. That is all that Ctrl-C does under asyncio.run."""
+    try:
+        return bool(sys.modules["asyncio"].current_task()._must_cancel)
+    except (KeyError, RuntimeError, AttributeError):  # it is no task
+        return False
+
+
 def _require_a_writer(began: float, listed: list[int] | None) -> None:
     """For a wait with no timeout, after a slice has timed out."""
     details = lib.halyard_last_error()
@@ -84,6 +93,8 @@ def _call(function: Callable[[Any], Any], ranks: Iterable[int] | None, group: Gr
             deadline, again = time.monotonic() + again, 0
         if status != lib.HALYARD_TIMED_OUT or ((left := deadline - time.monotonic()) <= 0 and not options.is_slice):
             return check(status)
+        if _is_cancelled():
+            raise sys.modules["asyncio"].CancelledError
         if left == math.inf:
             _require_a_writer(began, listed)
             is_alone = _is_the_only_thread() and not _handles_signals()

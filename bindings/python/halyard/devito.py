@@ -31,7 +31,7 @@ from ._devito_kernel import Kernel, loops_over_time
 from ._errors import Error, check
 from ._group import world
 from ._halo import Edge, Halo
-from ._library import ffi
+from ._library import ffi, lib
 
 __all__ = ["checkpointed"]
 
@@ -112,6 +112,8 @@ def _run(kernel: Kernel, values: dict[str, Any], checkpoint: Checkpoint) -> int:
         if checkpoint._is_in_work:
             checkpoint._loop(ffi.new("halyard_status*", error.status), first)
         raise
+    finally:
+        lib.halyard_checkpoint_leave_body(checkpoint._handle)
     if checkpoint._is_in_work:
         checkpoint._loop(status, first)
         check(status[0])

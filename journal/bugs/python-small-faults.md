@@ -1,4 +1,4 @@
-# Five small faults of the Python package
+# Small faults of the Python package
 
 **Found by** a model tester of 3db911ab's Python package.
 
@@ -9,7 +9,9 @@
 | None | `abort(256)` gave status 0 if no launcher heard it first. | The caller exited with the low byte. | It exits with 1, as the job does. |
 | `finalize-in-a-destructor-fails-a-good-job` | Status 1 | The exit handler finalized a second time. | It accepts a job that has ended. |
 | `ctrl-c-is-dead-after-init-on-another-thread` | Ctrl-C did not end a barrier. | Only the main thread's `init` started the watcher. | Any thread's does. |
+| None | Under `asyncio.run`, the first Ctrl-C did not end `halyard.wait`. | That handler only cancels the task, which learns of it at its next `await`. | The wait raises `CancelledError` after its present slice. |
+| `masked-field-cannot-resume-on-other-ranks` | `Mismatch` | The mask is an entry of its own, which nothing marked. | It gets each mark that its array gets. The mask of records, or of a field that is not in C order, is still refused. |
 
-**Tests.** `python.Values` and `python.LateCalls`.
+**Tests.** `python.Values`, `.LateCalls` and `.Masks`.
 
 **Cost.** Each `rejoin` keeps the old inboxes and outboxes until the process ends, as it does the old symmetric arrays.
