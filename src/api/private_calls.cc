@@ -24,6 +24,12 @@ HALYARD_API bool halyard_private_is_alone() {
   return is_alone;
 }
 
+HALYARD_API bool halyard_private_has_program_ended() {
+  bool has_ended = false;
+  error_of([&] { has_ended = has_no_program_thread(); });
+  return has_ended;
+}
+
 HALYARD_API void halyard_private_flush_streams() { checkpoint::flush_c_streams(); }
 
 void halyard_private_add_flusher(checkpoint::FileFlusher* flusher) { checkpoint::add_file_flusher(flusher); }

@@ -85,6 +85,11 @@ bool has_one_program_thread() {
   return threads && threads->size() <= 1 + kSanitizerThreads;
 }
 
+// A first thread that has ended is listed until the others have.
+bool has_no_program_thread() {
+  return read_proc_file(getpid(), "status").find("\nState:\tZ") != std::string::npos && has_one_program_thread();
+}
+
 std::optional<uint64_t> switches_if_parked(pid_t thread) {
   const auto switches = [&] { return status_number(thread, "voluntary_ctxt_switches"); };
   const std::optional<uint64_t> before = switches();

@@ -14,6 +14,7 @@ namespace halyard {
 // All that there were at one instant. Nothing if threads came or went meanwhile, or /proc does not show this process.
 std::optional<std::vector<pid_t>> program_threads();
 bool has_one_program_thread();
+bool has_no_program_thread();
 
 // If the thread sleeps until another of this process wakes it, as an idle worker or one in pthread_join does, how often
 // it has stopped running. While that number stays the same, it has not run.

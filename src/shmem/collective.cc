@@ -92,10 +92,10 @@ SHMEMI_CALL(void, shmem_sync_all, ()) { sync_team(SHMEM_TEAM_WORLD); }
 SHMEMI_CALL(int, shmem_team_sync, (shmem_team_t team)) { return sync_team(team); }
 
 SHMEMI_CALL(void, shmem_sync, (int PE_start, int logPE_stride, int PE_size, long* pSync)) {
-  sync_team(active_set(PE_start, logPE_stride, PE_size, pSync));
+  sync_team(active_set(PE_start, logPE_stride, PE_size, pSync).team());
 }
 
 SHMEMI_CALL(void, shmem_barrier, (int PE_start, int logPE_stride, int PE_size, long* pSync)) {
   // Writes to PEs outside the set must complete too, which halyard_barrier would not wait for.
-  if (ok(halyard_quiet(HALYARD_DEFAULT_CONTEXT))) sync_team(active_set(PE_start, logPE_stride, PE_size, pSync));
+  if (ok(halyard_quiet(HALYARD_DEFAULT_CONTEXT))) sync_team(active_set(PE_start, logPE_stride, PE_size, pSync).team());
 }

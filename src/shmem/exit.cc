@@ -1,6 +1,7 @@
 #include "shmem/exit.h"
 
 #include <dlfcn.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -102,7 +103,24 @@ void wait_for_flushes() {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
+void watch_for_last_thread(void*) {
+  static std::atomic_flag is_watching;
+  if (is_forked_child() || is_watching.test_and_set()) return;
+  start_own_thread("halyard-exit", [] {
+    while (!halyard_private_has_program_ended())
+      std::this_thread::sleep_for(std::chrono::nanoseconds(kLookForLastThreadNs));
+    std::exit(EXIT_SUCCESS);
+  }).detach();
+}
+
 }  // namespace
+
+// Unlike the destructor of a thread_local, that of a key does not run in exit.
+void exit_with_last_thread() {
+  static pthread_key_t key;
+  static const bool has_key = pthread_key_create(&key, watch_for_last_thread) == 0;
+  if (has_key) pthread_setspecific(key, &key);
+}
 
 void handle_exit() { [[maybe_unused]] static const int once = on_exit(on_program_exit, nullptr); }
 

@@ -8,6 +8,9 @@ namespace halyard::shmem {
 // A program may initialize again after its last shmem_finalize, but a launcher may let a process join only once. So the
 // process stays in the job until it exits, unless the program owns the job.
 void handle_exit();
+// The library's threads would then keep alive a process whose own have all ended. So once the calling thread has ended,
+// the process exits with its last.
+void exit_with_last_thread();
 // Stops this thread for good if another is leaving the job at exit, which may be why its call has failed.
 void stand_aside_at_exit();
 

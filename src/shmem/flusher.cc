@@ -36,20 +36,26 @@ uint64_t read_notice(uint64_t* word) {
 
 }  // namespace
 
+std::thread start_own_thread(const char* name, std::function<void()> body) {
+  sigset_t all, before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);  // the thread must take none of the program's signals
+  std::thread thread;
+  try {
+    thread = std::thread(std::move(body));
+  } catch (const std::system_error& error) {
+    fatal("OpenSHMEM cannot start a thread: %s", error.what());
+  }
+  pthread_setname_np(thread.native_handle(), name);
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return thread;
+}
+
 void Flusher::start(uint64_t* notice) {
   const std::lock_guard lock(thread_mutex_);
   is_stopped_ = false;
   notice[1] = kSeal;
-  sigset_t all, before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);  // the thread must take none of the program's signals
-  try {
-    thread_ = std::thread(&Flusher::run, this, notice);
-  } catch (const std::system_error& error) {
-    fatal("shmem_init cannot start a thread: %s", error.what());
-  }
-  pthread_setname_np(thread_.native_handle(), "halyard-flush");
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  thread_ = start_own_thread("halyard-flush", [this, notice] { run(notice); });
 }
 
 void Flusher::stop() {

@@ -4,10 +4,14 @@
 
 #include <condition_variable>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <thread>
 
 namespace halyard::shmem {
+
+// The name must start with "halyard-", by which the library tells its threads from the program's.
+std::thread start_own_thread(const char* name, std::function<void()> body);
 
 class Flusher {
  public:

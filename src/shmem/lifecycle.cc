@@ -164,6 +164,7 @@ SHMEMI_CALL(void, shmem_finalize, ()) {
     // A PE may end with _exit as soon as it returns, before its last messages have left. So none returns until all have
     // finished the calls above. That PE's exit can fail only this one.
     halyard_sync(HALYARD_WORLD);
+    if (!pe.program_owns_job) exit_with_last_thread();
   }
   --pe.initializations;
 }

@@ -13,5 +13,7 @@ HALYARD_API halyard_status halyard_private_exit_if_restarting();
 HALYARD_API void halyard_private_flush_streams();
 // Whether the program has no other thread and no signal handler, and so cannot write while the caller waits.
 HALYARD_API bool halyard_private_is_alone();
+// Whether every thread of the program has ended, the first by pthread_exit.
+HALYARD_API bool halyard_private_has_program_ended();
 
 HALYARD_END

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "shmem/pe.h"
+#include "shmem/thresholds.h"
 
 namespace halyard::shmem {
 namespace {
@@ -90,15 +91,32 @@ Team& Teams::shared() {
   return *shared_;
 }
 
-Team& Teams::active_set(int start, int log_stride, int size, uint64_t sync_offset) {
-  const std::tuple key(start, log_stride, size, sync_offset);
-  const std::lock_guard lock(mutex_);
-  if (const auto found = active_sets_.find(key); found != active_sets_.end()) return found->second;
+Team& Teams::enter_active_set(int start, int log_stride, int size, uint64_t sync_offset) {
+  std::unique_lock lock(active_sets_mutex_);
+  ++calls_on_active_sets_;
+  TeamsBySync& teams = active_sets_[{start, log_stride, size}];
+  if (const auto found = teams.find(sync_offset); found != teams.end()) return found->second;
 
   std::vector<int> ranks(size);
   for (int i = 0; i < size; ++i) ranks[i] = start + (i << log_stride);
-  const uint64_t tag = mix({kActiveSet, sync_offset});
-  return active_sets_.try_emplace(key, std::move(ranks), world_->me(), tag).first->second;
+  Team& team =
+      teams.try_emplace(sync_offset, std::move(ranks), world_->me(), mix({kActiveSet, sync_offset})).first->second;
+  lock.unlock();
+  if (team.me() < 0) fatal("this PE is not in the active set (%d, %d, %d) that it named", start, log_stride, size);
+  if (ok(team.open())) ok(drop_old_teams(teams, team));
+  return team;
+}
+
+// A program may give each call a pSync of its own, so a set's teams cannot all be kept. They go at all its PEs or at
+// none, and only while none has another call under way. Every PE has come to `fresh` and votes without waiting, so the
+// calls that the lock holds back cannot hold up the vote.
+halyard_status Teams::drop_old_teams(TeamsBySync& teams, Team& fresh) {
+  std::unique_lock lock(active_sets_mutex_);
+  int32_t drops = calls_on_active_sets_ == 1 && teams.size() > kMostTeamsOfAnActiveSet;
+  if (!drops) lock.unlock();
+  const halyard_status status = halyard_allreduce(fresh.group(), &drops, &drops, 1, HALYARD_INT32, HALYARD_MIN);
+  if (status == HALYARD_OK && drops) std::erase_if(teams, [&](const auto& each) { return &each.second != &fresh; });
+  return status;
 }
 
 Team& Teams::add(std::vector<int> ranks, uint64_t tag) {
@@ -163,16 +181,16 @@ Team& team_of(shmem_team_t handle) {
   return Handle<Team>::find(handle);
 }
 
-shmem_team_t active_set(int start, int log_stride, int size, const long* sync) {
+ActiveSet::~ActiveSet() { this_pe().teams.leave_active_set(); }
+
+ActiveSet active_set(int start, int log_stride, int size, const long* sync) {
   Pe& pe = initialized_pe();
   if (start < 0 || log_stride < 0 || log_stride > 30 || size < 1 ||
       start + ((int64_t{size} - 1) << log_stride) >= pe.size) {
     fatal("the active set (%d, %d, %d) does not fit in a job of %d PEs", start, log_stride, size, pe.size);
   }
   // Threads may run collectives on one set at once if each has its own pSync, so each pSync has its own group.
-  Team& team = pe.teams.active_set(start, size == 1 ? 0 : log_stride, size, symmetric_offset(sync));
-  if (team.me() < 0) fatal("this PE is not in the active set (%d, %d, %d) that it named", start, log_stride, size);
-  return handle_of(team);
+  return ActiveSet(pe.teams.enter_active_set(start, size == 1 ? 0 : log_stride, size, symmetric_offset(sync)));
 }
 
 }  // namespace halyard::shmem

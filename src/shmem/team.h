@@ -1,6 +1,7 @@
 // Teams, active sets and contexts. Each team and each active set has a Halyard group for its collectives.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <map>
@@ -74,7 +75,9 @@ class Teams {
 
   Team& world() { return *world_; }
   Team& shared();
-  Team& active_set(int start, int log_stride, int size, uint64_t sync_offset);
+  // The team lasts at least until the caller leaves.
+  Team& enter_active_set(int start, int log_stride, int size, uint64_t sync_offset);
+  void leave_active_set() { --calls_on_active_sets_; }
 
   Team& add(std::vector<int> ranks, uint64_t tag);
   void remove(const Team& team);
@@ -87,21 +90,38 @@ class Teams {
   void for_each_context(const std::function<void(halyard_context)>& visit);
 
  private:
+  using TeamsBySync = std::map<uint64_t, Team>;
+  halyard_status drop_old_teams(TeamsBySync& teams, Team& fresh);
+
   std::shared_mutex destroying_;  // shared by the threads that destroy contexts, and taken before `mutex_`
   std::mutex mutex_;
   std::unique_ptr<Team> world_;
   std::unique_ptr<Team> shared_;
   std::list<Team> splits_;  // in the order in which they were made
-  std::map<std::tuple<int, int, int, uint64_t>, Team> active_sets_;
   std::map<const Context*, std::unique_ptr<Context>> contexts_;
+
+  std::mutex active_sets_mutex_;
+  std::map<std::tuple<int, int, int>, TeamsBySync> active_sets_;
+  std::atomic<int> calls_on_active_sets_{0};  // it rises only under the mutex
 };
 
 // Ends the process if the handle is SHMEM_TEAM_INVALID, or names no team.
 Team& team_of(shmem_team_t handle);
 inline shmem_team_t handle_of(Team& team) { return team.handle.as<shmem_team_t>(); }
 
-// The team that stands for an active set.
-shmem_team_t active_set(int start, int log_stride, int size, const long* sync);
+// The team that stands for an active set, until the end of the statement.
+class ActiveSet {
+ public:
+  explicit ActiveSet(Team& team) : team_(team) {}
+  ActiveSet(const ActiveSet&) = delete;
+  ActiveSet& operator=(const ActiveSet&) = delete;
+  ~ActiveSet();
+  shmem_team_t team() const { return handle_of(team_); }
+
+ private:
+  Team& team_;
+};
+ActiveSet active_set(int start, int log_stride, int size, const long* sync);
 
 // Runs a collective, which takes the team and says whether it succeeded, and gives the standard's return code.
 template <typename Body>

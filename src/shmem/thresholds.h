@@ -17,6 +17,10 @@ constexpr size_t kLargestGatheredLocalExchangeBytes = size_t{2} << 10;
 // A scan gathers everyone's values with one collective if they total no more than this. Otherwise it takes several
 // rounds.
 constexpr size_t kLargestGatheredScanBytes = size_t{256} << 10;
+// Each pSync's group takes 1.5 MiB of the arena. An active set that has more than this many drops them.
+constexpr size_t kMostTeamsOfAnActiveSet = 512;
+// How often a PE looks whether the program has a thread left, once the one that finalized has ended.
+constexpr uint64_t kLookForLastThreadNs = 100'000'000;
 // Added to SHMEM_SYMMETRIC_SIZE, for the library's own block and for alignment.
 constexpr size_t kHeapSlackBytes = size_t{4} << 20;
 // Under a limit on address space of less than this for each PE on the host, some of their heaps may not be mapped.

@@ -8,6 +8,12 @@ class Room(Case):
     def test_a_split_without_room_returns_at_every_pe(self):
         self.ends(Job(4, "limits", "splits"), 0)
 
+    def test_a_program_may_use_more_syncs_than_the_arena_has_room_for(self):
+        self.ends(Job(2, "limits", "syncs", HALYARD_ARENA_SIZE="1GiB"), 0)
+
+    def test_no_sync_is_dropped_while_another_thread_uses_it(self):
+        self.ends(Job(2, "limits", "threads-syncs"), 0)
+
     def test_a_child_without_room_for_its_variables_says_so(self):
         self.ends(Job(1, "limits", "fork"), 0, "raise ulimit -v")
 
@@ -26,6 +32,9 @@ class Statics(Case):
 class VainWaits(Case):
     def test_a_wait_ends_once_every_other_pe_finalizes(self):
         self.ends(Job(3, "limits", "vain-wait"), 1, "waiting")
+
+    def test_a_pe_exits_with_its_last_thread(self):
+        self.ends(Job(2, "limits", "thread-exit"), 0, "the last thread ended")
 
     def test_an_error_between_the_two_finalizes_ends_the_job(self):
         self.ends(Job(3, "limits_with_mpi", "error", UCX_TLS="sm,self"), 3)

@@ -204,7 +204,7 @@
 
 /* An active set's arguments are those of the team's call, with the set in the place of the team. */
 #define SHMEMI_SET_PARAMETERS int PE_start, int logPE_stride, int PE_size
-#define SHMEMI_SET_ARGUMENT active_set(PE_start, logPE_stride, PE_size, pSync)
+#define SHMEMI_SET_ARGUMENT active_set(PE_start, logPE_stride, PE_size, pSync).team()
 #define SHMEMI_ON_SET(F, T, name, generic) \
   F(T, void, name, generic, (void* dest, const void* source, size_t nelems, SHMEMI_SET_PARAMETERS, long* pSync), \
     (SHMEMI_SET_ARGUMENT, dest, source, nelems))

@@ -29,7 +29,37 @@ static int split_until_refused(void) {
   if (teams[made] != SHMEM_TEAM_INVALID) return 2;
   while (made > 0) shmem_team_destroy(teams[--made]);
   shmem_barrier_all();
-  return 0;
+  return shmem_team_split_strided(SHMEM_TEAM_WORLD, 0, 1, shmem_n_pes(), NULL, 0, teams) ? 2 : 0;
+}
+
+/* Each of two threads has a pSync for each step, and at the end comes back to its first ones. */
+enum { kSyncs = 1500 };
+typedef struct {
+  long sync[kSyncs][SHMEM_REDUCE_SYNC_SIZE], work[SHMEM_REDUCE_MIN_WRKDATA_SIZE], sums[kSyncs], terms[kSyncs];
+} Sums;
+
+static void* sum_with_fresh_syncs(void* argument) {
+  Sums* own = argument;
+  for (long step = 0; step < kSyncs + 100; ++step) {
+    const long i = step % kSyncs;
+    own->terms[i] = step;
+    shmem_long_sum_to_all(&own->sums[i], &own->terms[i], 1, 0, 0, shmem_n_pes(), own->work, own->sync[i]);
+    if (own->sums[i] != step * shmem_n_pes()) _exit(2);
+  }
+  return NULL;
+}
+
+static void sum_on_threads(int count) {
+  static Sums sums[2];
+  pthread_t threads[2];
+  for (int i = 0; i < count; ++i) pthread_create(&threads[i], NULL, sum_with_fresh_syncs, &sums[i]);
+  for (int i = 0; i < count; ++i) pthread_join(threads[i], NULL);
+}
+
+static void* outlive_main(void* unused) {
+  usleep(500000);
+  printf("the last thread ended");
+  return unused;
 }
 
 static int reach_every_segment(int other) {
@@ -60,11 +90,16 @@ int main(int argc, char** argv) {
   const int me = shmem_my_pe();
   int status = 0;
   if (is("splits")) status = split_until_refused();
+  if (is("syncs") || is("threads-syncs")) sum_on_threads(is("syncs") ? 1 : 2);
+  if (is("pointer") && !shmem_ptr(&flag, 1 - me)) status = puts("there is no pointer");
   if (is("segments")) status = reach_every_segment(1 - me);
   if (is("fork")) status = fork_without_room();
   if (is("put-to-a-constant") && me == 0) shmem_long_p((long*)&constants[5], 3, 1);
   if (is("vain-wait") && me == 0) shmem_long_wait_until(&flag, SHMEM_CMP_EQ, 1);
   shmem_finalize();
+  pthread_t thread;
+  if (is("thread-exit") && pthread_create(&thread, NULL, outlive_main, NULL) == 0) pthread_exit(NULL);
+  if (is("exec") && me == 0) execlp("sleep", "sleep", "20", NULL);
   if (is("error") && me == 1) exit(3);
 #ifdef WITH_MPI
   MPI_Finalize();
