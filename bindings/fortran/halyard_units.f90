@@ -7,16 +7,13 @@ module halyard_units
 contains
 
   ! Fortran has no list of its units, and those from NEWUNIT have any number, so each is found by its file.
-  subroutine flush_units(descriptors, count) bind(c, name='halyard_fortran_flush_units')
-    integer(c_size_t), value :: count
-    integer(c_int), intent(in) :: descriptors(count)
+  subroutine flush_unit(descriptor) bind(c, name='halyard_fortran_flush_unit')
+    integer(c_int), value :: descriptor
     character(40) :: path
-    integer :: i, unit, status
-    do i = 1, size(descriptors)
-      write (path, '(a, i0)') '/proc/thread-self/fd/', descriptors(i)
-      inquire (file=path, number=unit, iostat=status)
-      if (status == 0 .and. unit /= -1) flush (unit, iostat=status)
-    end do
-    flush (output_unit, iostat=status)  ! which may share its file with the error unit
+    integer :: unit, status
+    if (descriptor == 1) flush (output_unit, iostat=status)  ! which may share its file with the error unit
+    write (path, '(a, i0)') '/proc/thread-self/fd/', descriptor
+    inquire (file=path, number=unit, iostat=status)
+    if (status == 0 .and. unit /= -1) flush (unit, iostat=status)
   end subroutine
 end module

@@ -34,9 +34,12 @@ HALYARD_API halyard_status halyard_private_checkpoint_create(halyard_group group
                                                              const halyard_checkpoint_options* options,
                                                              const char* const* command, size_t count,
                                                              halyard_checkpoint* checkpoint);
-/* Each save first calls the flushers, on the program's thread, with the files that the process has open for writing. */
-HALYARD_API void halyard_private_add_flusher(void (*flusher)(const int* descriptors, size_t count));
-HALYARD_API void halyard_private_remove_flusher(void (*flusher)(const int* descriptors, size_t count));
+/* Each save first calls the flushers, on the program's thread, with the files that the process has open for writing.
+ * Each returns 0 or an errno. */
+HALYARD_API void halyard_private_add_flusher(int (*flusher)(const int* descriptors, size_t count));
+HALYARD_API void halyard_private_remove_flusher(int (*flusher)(const int* descriptors, size_t count));
+/* Returns what `flush` does, on another thread, or 0 if that stays blocked on a lock. */
+HALYARD_API int halyard_private_flush_unless_held(int (*flush)(int descriptor), int descriptor);
 /* As halyard_checkpoint_add_pointer, where `measure` gives the bytes that lie side by side in the present array. */
 HALYARD_API halyard_status halyard_private_checkpoint_add_pointer(halyard_checkpoint checkpoint, const char* name,
                                                                   const void* pointer, size_t bytes,

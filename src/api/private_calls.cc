@@ -5,6 +5,7 @@
 #include "base/program_threads.h"
 #include "checkpoint/loop.h"
 #include "checkpoint/output.h"
+#include "checkpoint/session.h"
 
 using namespace halyard;
 
@@ -26,7 +27,7 @@ HALYARD_API bool halyard_private_is_alone() {
 
 HALYARD_API bool halyard_private_has_program_ended() {
   bool has_ended = false;
-  error_of([&] { has_ended = has_no_program_thread(); });
+  checkpoint::error_of([&] { has_ended = has_no_program_thread(); });
   return has_ended;
 }
 
@@ -34,5 +35,11 @@ HALYARD_API void halyard_private_flush_streams() { checkpoint::flush_c_streams()
 
 void halyard_private_add_flusher(checkpoint::FileFlusher* flusher) { checkpoint::add_file_flusher(flusher); }
 void halyard_private_remove_flusher(checkpoint::FileFlusher* flusher) { checkpoint::remove_file_flusher(flusher); }
+
+int halyard_private_flush_unless_held(int (*flush)(int), int descriptor) {
+  int error = EAGAIN;  // if no thread can be started
+  checkpoint::error_of([&] { error = checkpoint::flush_unless_held(flush, descriptor); });
+  return error;
+}
 
 HALYARD_END

@@ -5,12 +5,20 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdio>
 #include <filesystem>
+#include <map>
+#include <memory>
 #include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/error.h"
+#include "base/proc.h"
+#include "base/program_threads.h"
+#include "base/threads.h"
+#include "checkpoint/session.h"
 #include "checkpoint/thresholds.h"
 
 // glibc exports the list of its streams, but no header declares it any more.
@@ -32,8 +40,15 @@ std::vector<FileFlusher*>& file_flushers() {
   return *flushers;
 }
 
+// The library's memory files have no name.
+bool is_written_file(int descriptor) {
+  struct stat facts {};
+  return fstat(descriptor, &facts) == 0 && S_ISREG(facts.st_mode) && facts.st_nlink > 0 &&
+         (fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
+}
+
 // Returns false if another thread holds a stream that has output in its buffer.
-bool flush_free_streams() {
+bool flush_free_streams(int& error) {
   bool is_all = true;
   lock_stream_list();
   for (FILE* stream = first_stream(); stream; stream = stream_after(stream)) {
@@ -42,18 +57,13 @@ bool flush_free_streams() {
       is_all = false;
       continue;
     }
-    fflush_unlocked(stream);
+    if (const int failure = fflush_unlocked(stream) == 0 ? 0 : errno;
+        failure != 0 && is_written_file(fileno_unlocked(stream)))
+      error = failure;
     funlockfile(stream);
   }
   unlock_stream_list();
   return is_all;
-}
-
-// The library's memory files have no name.
-bool is_written_file(int descriptor) {
-  struct stat facts {};
-  return fstat(descriptor, &facts) == 0 && S_ISREG(facts.st_mode) && facts.st_nlink > 0 &&
-         (fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
 }
 
 std::vector<int> written_files() {
@@ -67,7 +77,65 @@ std::vector<int> written_files() {
   return descriptors;
 }
 
+struct Flush {
+  std::atomic<pid_t> thread{0};
+  std::atomic<int> error{0};
+  Event done;
+};
+
+// The flushes that were left waiting for a lock, by descriptor. It is under `flushers_mutex`, and never destroyed
+// either.
+std::map<int, std::shared_ptr<Flush>>& held_flushes() {
+  static auto* const flushes = new std::map<int, std::shared_ptr<Flush>>;
+  return *flushes;
+}
+
+// At exit a runtime closes its files without taking their locks.
+void finish_held_flushes() {
+  const Time deadline = now() + kFlushTimeout;
+  const std::lock_guard lock(flushers_mutex);
+  for (const auto& [descriptor, flush] : held_flushes()) flush->done.wait_for(deadline - now());
+}
+
+// A slow disk is waited for, if the kernel tells that from a lock.
+bool waits_for_a_lock(pid_t thread) {
+  return thread != 0 && (switches_if_parked(thread) || read_proc_file(thread, "syscall").empty());
+}
+
+// C drops what it could not write, and closes the file without an error, so the program would never learn of it.
+void require_written(int error) {
+  if (error != 0)
+    fail(HALYARD_NO_RESOURCES,
+         "this step is not saved, since one of the program's own files cannot be flushed ({}), and a restart would not "
+         "write that output again",
+         std::generic_category().message(error));
+}
+
 }  // namespace
+
+int flush_unless_held(int (*flush)(int), int descriptor) {
+  std::unique_lock lock(flushers_mutex);
+  if (const auto held = held_flushes().find(descriptor); held != held_flushes().end()) {
+    if (!held->second->done.wait_for(Duration::zero()) && waits_for_a_lock(held->second->thread)) return 0;
+    held_flushes().erase(held);
+  }
+  lock.unlock();
+  const auto state = std::make_shared<Flush>();
+  std::jthread thread = start_thread("halyard-flush", [=] {
+    state->thread = gettid();
+    state->error = flush(descriptor);
+    state->done.set();
+  });
+  while (!state->done.wait_for(kFlushTimeout)) {
+    if (!waits_for_a_lock(state->thread)) continue;
+    thread.detach();
+    [[maybe_unused]] static const int once = std::atexit(finish_held_flushes);
+    lock.lock();
+    held_flushes()[descriptor] = state;
+    return 0;
+  }
+  return state->error;
+}
 
 void add_file_flusher(FileFlusher* flusher) {
   const std::lock_guard lock(flushers_mutex);
@@ -79,19 +147,21 @@ void remove_file_flusher(FileFlusher* flusher) {
   std::erase(file_flushers(), flusher);
 }
 
-void flush_c_streams() {
-  for (const Time deadline = now() + kFlushTimeout; !flush_free_streams() && now() < deadline;)
+int flush_c_streams() {
+  int error = 0;
+  for (const Time deadline = now() + kFlushTimeout; !flush_free_streams(error) && now() < deadline;)
     std::this_thread::sleep_for(kHeldStreamCheckPeriod);
+  return error;
 }
 
 void flush_output() {
-  flush_c_streams();
+  require_written(flush_c_streams());
   std::unique_lock lock(flushers_mutex);
   const std::vector<FileFlusher*> flushers = file_flushers();
   lock.unlock();
   if (flushers.empty()) return;
   const std::vector<int> descriptors = written_files();
-  for (FileFlusher* flusher : flushers) flusher(descriptors.data(), descriptors.size());
+  for (FileFlusher* flusher : flushers) require_written(flusher(descriptors.data(), descriptors.size()));
 }
 
 }  // namespace halyard::checkpoint

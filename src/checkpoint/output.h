@@ -7,13 +7,18 @@
 namespace halyard::checkpoint {
 
 // Flushes whatever a language's runtime holds for these descriptors, which are the files that are open for writing.
-using FileFlusher = void(const int* descriptors, size_t count);
+// It returns 0, or the errno of a write that failed.
+using FileFlusher = int(const int* descriptors, size_t count);
 void add_file_flusher(FileFlusher* flusher);
 void remove_file_flusher(FileFlusher* flusher);
+// For a flusher whose runtime cannot try a file's lock, which even the calling thread may hold. It returns what `flush`
+// does, or 0 if that stays blocked on a lock.
+int flush_unless_held(int (*flush)(int descriptor), int descriptor);
 
 // Unlike fflush(NULL), it does not wait for a thread that holds a stream in order to read it.
-void flush_c_streams();
-// The C streams, and the files of each language that has added a flusher.
+// It returns 0, or the errno with which a regular file could not be written.
+int flush_c_streams();
+// The C streams, and the files of each language that has added a flusher. It fails if a file cannot be written.
 void flush_output();
 
 }  // namespace halyard::checkpoint

@@ -33,6 +33,8 @@ if(TARGET halyard_fortran)
     target_link_libraries(fortran_output_${runtime} PRIVATE halyard_fortran)
   endforeach()
   target_link_options(fortran_output_static PRIVATE -static-libgfortran)
+  add_executable(fortran_troubled_output troubled_output.f90)
+  target_link_libraries(fortran_troubled_output PRIVATE halyard_fortran)
   halyard_python_tests(fortran output_test.py Output)
   set_tests_properties(fortran.Output PROPERTIES LABELS unsanitized)
 

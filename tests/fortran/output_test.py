@@ -22,6 +22,22 @@ class Output(unittest.TestCase):
     def test_with_a_static_runtime(self):
         self.keeps_every_sample("static")
 
+    def troubled(self, how):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        return subprocess.run([test_program("fortran_troubled_output"), how], cwd=self.folder, stdout=subprocess.PIPE, text=True,
+                              timeout=60).stdout
+
+    def test_a_save_may_come_inside_a_print_statement(self):
+        self.assertEqual(self.troubled("printed"), "0\n")
+
+    def test_a_unit_that_is_held_keeps_no_other_from_its_flush(self):
+        self.troubled("written")
+        self.assertEqual((self.folder / "free").read_text(), "early")
+
+    def test_a_save_fails_if_a_file_cannot_be_flushed(self):
+        for how in "full-unit", "full-stream":
+            self.assertIn("cannot be flushed (File too large)", self.troubled(how))
+
 
 if __name__ == "__main__":
     unittest.main()

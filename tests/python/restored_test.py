@@ -46,6 +46,13 @@ class BufferedFiles(Restarted):
                               each_step="file = file.close() or open(file.name, 'ab') if step == 15 else file; "
                                         "file.write(b'%d ' % step)")
 
+    def test_a_save_fails_if_one_cannot_be_flushed(self):
+        set_up = "state, file = {'u': np.zeros(1)}, open('log', 'w'); import resource"
+        each_step = "resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 40,) * 2); step or file.seek(1 << 40); print(step, file=file)"
+        with start(1, script(LOOP.format(folder=str(self.folder), set_up=set_up, each_step=each_step, result=0)), restarts=0) as job:
+            self.assertNotEqual(job.finish(), 0, job)
+            self.assertIn("cannot be flushed (File too large)", str(job))
+
 
 class Masks(Restarted):
     def test_a_view_of_the_set_up_still_shares_the_mask(self):

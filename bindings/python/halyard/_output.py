@@ -2,6 +2,7 @@
 from __future__ import annotations
 
 import atexit
+import errno
 import gc
 import io
 import os
@@ -24,7 +25,7 @@ def _is_open(stream: Any) -> bool:
     return False
 
 
-def _flush(descriptors: Any, count: int) -> None:
+def _flush(descriptors: Any, count: int) -> int:
     global _searched
     files = set()
     for descriptor in descriptors[0:count] if count else []:
@@ -37,9 +38,13 @@ def _flush(descriptors: Any, count: int) -> None:
         if (stream := reference()) is not None:
             with _job.despite_a_lost_stream():
                 if any(stream.fileno() == descriptor for descriptor, _ in files):
-                    stream.flush()
+                    try:
+                        stream.flush()
+                    except OSError as error:
+                        return error.errno or errno.EIO
+    return 0
 
 
-_flusher = ffi.callback("void(const int*, size_t)", _flush, onerror=_interrupt.raise_after_call)
+_flusher = ffi.callback("int(const int*, size_t)", _flush, onerror=_interrupt.raise_after_call)
 private.halyard_private_add_flusher(_flusher)
 atexit.register(private.halyard_private_remove_flusher, _flusher)
