@@ -22,5 +22,6 @@ program resized_test
   call halyard_checkpoint_save(checkpoint, 2, stat)
   call expect(stat == HALYARD_INVALID_ARGUMENT, 'one that has grown is not saved')
   call halyard_finalize(stat)
+  deallocate (history)
   call stop_if_any_failed()
 end program
