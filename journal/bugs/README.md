@@ -21,6 +21,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A restart could not get past a cut between two hosts](restart-across-a-cut.md)
 - [Two mistakes with time levels are not reported in Python](mistakes-that-a-restore-cannot-see.md)
 - [A job whose checkpoints get new names restarts for ever](new-names-restart-for-ever.md)
+- [`HALYARD_SAME_WORK` is forgotten by a loop that does not save](same-work-is-forgotten.md)
 
 ## Closed as limits
 

@@ -71,7 +71,7 @@ std::optional<std::string> difference(const CommandIdentity& saved, const Comman
   const auto refusal = [&](std::string_view how, std::string_view further_cure) {
     return fmt::format(
         "was saved {}: by '{}', and this is '{}'. Give this work a directory of its own. If it is the same work, run "
-        "it once with HALYARD_SAME_WORK=on{}",
+        "it with HALYARD_SAME_WORK=on{}",
         how, text_of_command(saved), text_of_command(own), further_cure);
   };
   // With no description a copy is another program, since it may read whatever lies beside it.

@@ -38,7 +38,7 @@ checkpoint_script_tests(durability_test.py FailedWrites BindMount TwoMounts Betw
 checkpoint_script_tests(format_3_test.py Format3)
 checkpoint_script_tests(restores_test.py OtherHosts OtherGrids SwappedLevels NeverMeeting RejoinedStart OwnRestarts)
 checkpoint_script_tests(open_bugs_test.py ControlsOfOpenBugs)
-foreach(bug LevelLeftOut NewArrayIsNotExchanged)
+foreach(bug LevelLeftOut NewArrayIsNotExchanged SameWorkIsForgotten)
   halyard_known_bug(checkpoint.${bug} SHOWS "is not the right outcome"
                     ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py ${bug})

@@ -1,7 +1,10 @@
-"""The open bugs of journal/bugs/mistakes-that-a-restore-cannot-see.md. Each class but the last is expected to fail."""
+"""The open bugs of journal/bugs/mistakes-that-a-restore-cannot-see.md and same-work-is-forgotten.md.
+
+Each class but the last is expected to fail.
+"""
 import unittest
 
-from scripts import Test
+from scripts import COUNT, Test
 
 GRID = """
 halyard.init(resilient=True)
@@ -40,6 +43,18 @@ class OpenBug(Test):
         status, lines, errors = self.outcome(self.start(options="--restarts 1", MISTAKE=has_mistake))
         self.assertTrue(lines[-1:] == ["result 12"] if status == 0 else may_refuse, f"{lines} is not the right outcome: {errors}")
 
+    def assert_same_work_is_remembered(self, steps: int) -> None:
+        self.write(COUNT)
+        self.lines(self.start("main.py", 1))
+        self.lines(self.start("main.py", "-v", 1, STEPS=steps, HALYARD_SAME_WORK="on"))
+        status, _, errors = self.outcome(self.start("main.py", "-v", 1, STEPS=steps))
+        self.assertEqual(status, 0, f"a refusal is not the right outcome: {errors}")
+
+
+class SameWorkIsForgotten(OpenBug):
+    def test_by_a_loop_that_saves_no_more(self) -> None:
+        self.assert_same_work_is_remembered(12)
+
 
 class LevelLeftOut(OpenBug):
     def test_is_reported(self) -> None:
@@ -55,6 +70,9 @@ class ControlsOfOpenBugs(OpenBug):
     def test_each_program_is_right_without_its_trigger(self) -> None:
         for text in LEVEL_LEFT_OUT, NEW_ARRAY:
             self.assert_right(text, has_mistake=False)
+
+    def test_a_loop_that_saves_again_remembers_that_it_is_the_same_work(self) -> None:
+        self.assert_same_work_is_remembered(17)
 
 
 if __name__ == "__main__":

@@ -40,7 +40,7 @@ std::optional<std::string> objection_to(const Checkpoint& saved, bool same_comma
   if (saved.command.is_known() || same_command || asker->command.is_described)
     return difference(saved.command.identity(), asker->command);
   return "was saved by a job with another command or other arguments. Give this work a directory of its own. If it is "
-         "the same work, run it once with HALYARD_SAME_WORK=on";
+         "the same work, run it with HALYARD_SAME_WORK=on";
 }
 
 // Several jobs may have begun the same object afresh. What another command has left on spares alone is foreign.
