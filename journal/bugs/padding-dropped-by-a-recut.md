@@ -8,6 +8,6 @@
 
 **Fix.** The members agree on the one value of each entry's padding, and restore it. If the parts differ in it, the checkpoint is refused.
 
-**Test.** `Recut.PaddingOfOneValueIsRestoredUnlessTheMembersDifferInIt`. `fields.FromFortran` gave each rank its own padding, and now gives all the same. The script changes an argument, so it needs `HALYARD_SAME_WORK=on`.
+**Test.** `Recut.PaddingOfOneValueIsRestoredUnlessTheMembersDifferInIt`. `fields.FromFortran` gave each rank its own padding, and now gives all the same. The test of marked cells now expects the saved value in those outside the block, which are padding too. The script changes an argument, so it needs `HALYARD_SAME_WORK=on`.
 
 **Cost.** Two more rounds of messages in such a resumption.

@@ -72,9 +72,9 @@ TEST(Recut, ACellThatIsMissingOrComesTwiceIsRefused) {
   EXPECT_THAT(recut_text({all, all}, field_part(3, ".....")), HasSubstr("does not hold each cell of 'u' once"));
 }
 
-TEST(Recut, MarkedCellsFollowTheirPlacesInEveryRowAndThoseOutsideABlockCountForNothing) {
+TEST(Recut, MarkedCellsFollowTheirPlacesInEveryRowAndThoseOutsideABlockArePadding) {
   const std::vector parts{cells_part(0, 3, {}, ""), cells_part(3, 3, {4, 7, 4}, "a?bA?B"), cells_part(6, 4, {7}, "cC")};
-  EXPECT_EQ(recut_text(parts, cells_part(2, 8, {7, 4, 1, 4}, "........")), "ca.bCA.B");
+  EXPECT_EQ(recut_text(parts, cells_part(2, 8, {7, 4, 1, 4}, "........")), "ca?bCA?B");
   EXPECT_THAT(recut_text(parts, cells_part(2, 8, {5}, "..")), HasSubstr("does not hold each cell"));
   EXPECT_THAT(recut_text(parts, cells_part(2, 8, {7}, "...")), HasSubstr("'u' has another number of rows"));
 }
