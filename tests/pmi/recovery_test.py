@@ -130,6 +130,19 @@ class Cuts(Case):
         self.assertEqual(self.finish(job), 0, job)
 
 
+class RejectedCalls(Case):
+    """Cuts.test_one_of_tcp is its control."""
+    PROGRAM = Mpi4py.PROGRAM
+
+    def test_the_job_gets_past_them(self) -> None:
+        job = self.start()
+        job.machines[2].add_firewall()
+        job.machines[2].filter(incoming=f"ip saddr {job.machines[1].address} meta l4proto tcp reject")
+        self.go_on.touch()
+        harness.until(lambda: "total" in job.output(), "the end of a job whose calls are rejected", 25)
+        self.assertIn(self.finish(job), range(10, 51), job)
+
+
 class Abort(Case):
     PROGRAM = Mpi4py.PROGRAM
 
