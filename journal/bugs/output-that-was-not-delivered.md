@@ -6,9 +6,9 @@
 
 **Cause.** Output counted as written once ssh had it, or once the write had failed. A line belonged to a rank, and not to a process. A leaver had no deadline.
 
-**Fix.** The command sends receipts for the standard output, and a rank has finished only when they cover it. A break before that is the loss of a host. An abort with status 0 waits for no receipt, so a machine that is lost after one makes the status 1.
+**Fix.** The command sends receipts for the standard output that it has written, or failed to write, and a rank has finished only when they cover it. A break before that is the loss of a host. An abort with status 0 waits for no receipt, so a machine that is lost after one makes the status 1.
 A task during which output was lost has failed. A leaver keeps to its notice. The event log's first loss draws a warning.
 
 **Test.** `hostfile.Delivery`, `launch.Delivery` and `launch.Families`.
 
-**Cost.** One round trip over ssh before a job or a task that prints has ended. The standard error has no receipts. A task is done once the command has its output, even if the command then fails to write it.
+**Cost.** One round trip over ssh before a job or a task that prints has ended. The standard error has no receipts. A last line that has no newline gets its receipt when it arrives.

@@ -1,4 +1,6 @@
 """Under --hostfile, the input and the output are as safe as without it."""
+import fcntl
+import os
 import sys
 import unittest
 
@@ -21,6 +23,15 @@ class Delivery(HostFileCase):
         (self.folder / "go").touch()
         self.assertEqual(job.wait(), 1, job)
         self.assertIn("some output of 127.0.0.1 may be missing", job.last_word)
+
+    def test_tasks_whose_output_the_command_has_lost_run_again_in_the_next_job(self) -> None:
+        survey = "-n", 2, "--tasks", 4, "--ranks-per-task", 1, "--checkpoint-dir", self.folder / "survey", "echo", "result"
+        with open(os.memfd_create("full", os.MFD_ALLOW_SEALING), "wb") as full:
+            fcntl.fcntl(full, fcntl.F_ADD_SEALS, fcntl.F_SEAL_GROW)
+            job = self.run_on(2, *survey, stdout=full)
+        self.assertEqual(job.wait(), 1, job)
+        job = self.run_on(2, *survey)
+        self.assertEqual((job.wait(), job.out.count("result")), (0, 4), job)
 
     def test_a_file_is_read_again_after_a_restart(self) -> None:
         with open(self.folder / "input", "w+b") as file:

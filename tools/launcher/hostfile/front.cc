@@ -6,6 +6,7 @@
 
 #include <bit>
 #include <cmath>
+#include <deque>
 #include <set>
 
 #include "launcher/core/descriptors.h"
@@ -56,10 +57,18 @@ struct Call {
   Duration silence{};
   Duration since_bulletin{};
   uint64_t greeting_bytes = 0;  // of the standard output, from a login script
-  uint64_t output_bytes = 0;    // with those, as of the latest receipt
+  uint64_t output_bytes = 0;    // with those, as of the latest receipt that was made out
   Running running;
   std::optional<Finished> finished;
   std::string why_dropped;
+};
+
+// A receipt that waits for the front's own output to be written, from one count of its bytes to another.
+struct DueReceipt {
+  Rank call = 0;
+  uint64_t bytes = 0;
+  uint64_t queued_from = 0;
+  uint64_t queued_until = 0;
 };
 
 class Front {
@@ -74,8 +83,10 @@ class Front {
     for (const Machine& machine : plan_.machines) dial(machine, limit);
     ticker_.set(kTick, [this] { tick(); });
     while (std::ranges::any_of(calls_, &Call::is_live)) {
+      queued_before_pass_ = output_.bytes_queued();
       loop_.run_once();
-      for (const Rank number : std::exchange(printers_, {})) send_receipt(number);
+      for (const Rank number : std::exchange(printers_, {})) make_out_receipt(number);
+      send_receipts();
     }
     return conclude();
   }
@@ -160,13 +171,23 @@ class Front {
   }
 
   // No rank counts as finished until its launcher has this for all that the rank has printed.
-  void send_receipt(Rank number) {
+  void make_out_receipt(Rank number) {
     Call& call = calls_[number];
     const uint64_t bytes = output_.bytes_from({number, Stream::kOut, call.pid});
     if (!takes_orders(call) || bytes <= call.output_bytes) return;
     call.output_bytes = bytes;
     call.silence = 0s;
-    call.orders.send(framed<Order>(OutputReceipt{bytes - call.greeting_bytes}));
+    receipts_.push_back({number, bytes - call.greeting_bytes, queued_before_pass_, output_.bytes_queued()});
+  }
+
+  void send_receipts() {
+    for (; !receipts_.empty() && receipts_.front().queued_until <= output_.bytes_written(); receipts_.pop_front()) {
+      const DueReceipt& due = receipts_.front();
+      const int error = output_.has_lost_since(due.queued_from) ? output_.error() : 0;
+      if (output_.error() != EPIPE && takes_orders(calls_[due.call]))
+        calls_[due.call].orders.send(framed<Order>(OutputReceipt{due.bytes, error}));
+    }
+    if (!receipts_.empty()) receipt_check_.set(1ms, [] {});
   }
 
   bool takes_orders(const Call& call) const { return call.is_live() && call.stage >= kCommissioned && file_left_ == 0; }
@@ -267,7 +288,7 @@ class Front {
     ticker_.set(kTick, [this] { tick(); });
     send_to_all(Heartbeat{});
     for (Rank number = 0; number < std::ssize(calls_); ++number)
-      send_receipt(number);  // for lines that have no end yet
+      make_out_receipt(number);  // for lines that have no end yet
     if (output_.error() == EPIPE) give_up({.exit_status = 128 + SIGPIPE, .text = "nothing reads the output"});
     if (interruption_) since_interruption_ += kTick;
     // While a slow reader holds the output up, no machine can be heard.
@@ -351,6 +372,9 @@ class Front {
   uint64_t file_left_ = size_of_kept_input(plan_.options);
   std::set<std::string> said_;
   std::set<Rank> printers_;  // the calls that have brought lines in this pass of the loop
+  uint64_t queued_before_pass_ = 0;
+  std::deque<DueReceipt> receipts_;
+  Timer receipt_check_{loop_};
 
   bool has_founders_ = false;  // and they have their commissions
   bool has_begun_ = false;     // some launcher is a member

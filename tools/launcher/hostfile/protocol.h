@@ -41,9 +41,11 @@ struct InputPiece {
   std::string bytes;  // none at the end
   HALYARD_FIELDS(bytes)
 };
-// So much of the launcher's standard output has reached the front.
+// So much of the launcher's standard output has been through the front.
 struct OutputReceipt {
   uint64_t bytes = 0;
+  int32_t error = 0;  // if some that the last receipt did not cover may have been lost there
+  HALYARD_FIELDS(bytes, error)
 };
 using Order = std::variant<Heartbeat, PassedSignal, InputPiece, OutputReceipt>;
 

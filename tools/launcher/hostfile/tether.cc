@@ -69,7 +69,7 @@ Tether::Tether(Loop& loop, Output& output, const Settings& settings)
       orders_(Fd::checked(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "keep the standard input")),
       input_(loop, replace_standard_input()),
       silence_(loop) {
-  output_.confirm_results(0);
+  output_.confirm_results(0, 0);
   watch_.emplace(loop, orders_.get(), [this] { read_orders(); });
   await_heartbeat();
 }
@@ -115,7 +115,7 @@ void Tether::read_orders() {
 
 void Tether::obey(const Order& order) {
   if (const auto* passed = std::get_if<PassedSignal>(&order)) raise(passed->number);
-  if (const auto* receipt = std::get_if<OutputReceipt>(&order)) output_.confirm_results(receipt->bytes);
+  if (const auto* receipt = std::get_if<OutputReceipt>(&order)) output_.confirm_results(receipt->bytes, receipt->error);
   if (const auto* piece = std::get_if<InputPiece>(&order))
     piece->bytes.empty() ? input_.close() : input_.send(piece->bytes);
 }

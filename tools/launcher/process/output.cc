@@ -1,6 +1,5 @@
 #include "launcher/process/output.h"
 
-#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -50,17 +49,21 @@ void Output::say(std::string_view text) {
 
 void Output::write_line(const std::string& line) { write({}, Stream::kError, line + "\n"); }
 
+void Output::confirm_results(uint64_t bytes, int error) {
+  results_confirmed_ = bytes;
+  if (error == 0) return;
+  reader_error_ = error;
+  reader_lost_until_ = bytes_queued_;
+}
+
 std::string Output::loss() {
-  const int error = writer_.error();
+  const int error = reader_error_ != 0 ? reader_error_ : writer_.error();
   return error == 0 || error == EPIPE ? "" : "some output was lost: " + std::generic_category().message(error);
 }
 
 uint64_t Output::bytes_from(Key key) const {
   const auto source = sources_.find(key);
-  if (source == sources_.end()) return 0;
-  int unread = 0;
-  ioctl(source->second.pipe.get(), FIONREAD, &unread);
-  return source->second.bytes_read + unread;
+  return source == sources_.end() ? 0 : source->second.bytes_read;
 }
 
 bool Output::full() { return writer_.backlog() > kMostQueued; }

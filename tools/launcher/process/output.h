@@ -47,14 +47,17 @@ class Output {
   Mark mark() const { return {bytes_queued_, results_queued_}; }
   bool has_delivered(const Mark& mark) { return bytes_written() >= mark.queued && results_confirmed_ >= mark.results; }
   // Once this has been called, writing is not enough: the reader says how much of the standard output it has got.
-  void confirm_results(uint64_t bytes) { results_confirmed_ = bytes; }
+  // With an errno, it has failed to write some of that.
+  void confirm_results(uint64_t bytes, int error);
   // How much has come from a source, whole lines or not. It is zero once that has ended.
   uint64_t bytes_from(Key key) const;
   // Of the latest write that failed. It is EPIPE when there is nobody to take the output, as after `| head`.
   int error() { return writer_.error(); }
   // Any other error in words, or else nothing.
   std::string loss();
-  bool has_lost_since(uint64_t bytes_queued) { return writer_.lost_until() > bytes_queued; }
+  bool has_lost_since(uint64_t bytes_queued) {
+    return std::max(writer_.lost_until(), reader_lost_until_) > bytes_queued;
+  }
 
  private:
   struct Author {
@@ -90,6 +93,8 @@ class Output {
   uint64_t bytes_queued_ = 0;
   uint64_t results_queued_ = 0;
   uint64_t results_confirmed_ = UINT64_MAX;
+  uint64_t reader_lost_until_ = 0;
+  int reader_error_ = 0;
   std::map<Key, Source> sources_;
   std::set<pid_t> lone_ranks_;
   std::map<Stream, Author> mid_line_;  // whose line each stream has been left in the middle of
