@@ -24,6 +24,6 @@ It now remembers a cut until there is a new checkpoint. So one restart gets past
 An all-to-all of six ranks on three hosts ran for 30 s with no restart, once each: at 10 Mbit/s with a queue of 8 packets, at 5 Mbit/s with a queue of 1 s, with 10% loss, and with six cuts of 1.5 s.
 
 **What is left.** If the launchers still reach each other, as when MPI has a network of its own, each restart waits for `HALYARD_STARTUP_TIMEOUT`. RDMA has no such sockets, and a call that a firewall rejects leaves none.
-Open MPI 4 then only warns, so with no spare the first restart hangs. `known_bug.pmi.RejectedCalls` shows that.
+Open MPI 4 then only warns, so the job, or a restart with no spare, hangs. `known_bug.pmi.RejectedCalls` shows that.
 
 **Cost.** Two questions to the kernel twice a second, only in such jobs. A job that meets two cuts with no checkpoint between them gives up a host that had a part in both, however far apart they are.

@@ -136,8 +136,9 @@ class RejectedCalls(Case):
 
     def test_the_job_gets_past_them(self) -> None:
         job = self.start()
-        job.machines[2].add_firewall()
-        job.machines[2].filter(incoming=f"ip saddr {job.machines[1].address} meta l4proto tcp reject")
+        for one, other in (1, 2), (2, 1):
+            job.machines[one].add_firewall()
+            job.machines[one].filter(incoming=f"ip saddr {job.machines[other].address} tcp flags & rst == 0 reject with tcp reset")
         self.go_on.touch()
         harness.until(lambda: "total" in job.output(), "the end of a job whose calls are rejected", 25)
         self.assertIn(self.finish(job), range(10, 51), job)
