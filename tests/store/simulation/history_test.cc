@@ -216,6 +216,7 @@ TEST_F(History, WhatWasPassedOverStaysUntilItIsOvertakenAndNeedsNoMoreRoom) {
 TEST_F(History, ARestartGoesBackToTheCheckpointBefore) {
   run(on({0}), {}, {90, 100});
   damage(100, 2);
+  job->allow_going_back();
   job->hosts[0].has_files_again_at = kNever;
   job->fail_rank(1);
   ASSERT_TRUE(job->run_until([&] { return job->world().incarnation == 1 && job->is_settled(); }));
@@ -301,6 +302,32 @@ TEST_F(History, TheSameCommandHandsOnALaterLoopsCheckpointButMovesNothing) {
   }
   EXPECT_EQ(group.restore(*job).found, Found::kPart);
   EXPECT_EQ(group.restore(start(on({0, 1, 2}))).found, Found::kPart);
+}
+
+TEST_F(History, StrayFilesHoldUpNoDrainAfterALoss) {
+  run(six, {}, {30});
+  Group other = Group::of_all(6, 100, 2);
+  other.restore(start(on({0, 6, 7}), on({8, 9})));
+  job->hosts[4].crash();
+  job->run_for(30s);
+  job->drain(job->hosts[1]);
+  EXPECT_TRUE(job->run_until([&] { return !job->hosts[1].is_on(); }));
+}
+
+TEST_F(History, DescribedWorkOnSparesAloneIsResumedWithOtherArguments) {
+  is_described = true;
+  run(on({0, 1}), {}, {30});
+  EXPECT_EQ(group.restore(start(on({2, 3}), on({0, 1}), "solver --longer")).found, Found::kPart);
+}
+
+TEST_F(History, OnlyTheFirstRestoreWaitsForOtherGroups) {
+  std::vector<Group> shots{{1, {0, 1}, 100}, {2, {0, 1}, 100}, {3, {0, 1}, 100}};
+  start(on({0}));
+  for (Group& shot : shots) shot.restore(*job), save(shot, {10});
+  shots[0].restore(start(on({0})));
+  const Time began = job->now();
+  shots[1].restore(*job);
+  EXPECT_LT(job->now() - began, 1s);
 }
 
 TEST_F(History, AnotherCommandKeepsNoCopyOnceItHasSavedOtherWork) {

@@ -71,6 +71,7 @@ class Job {
 
   Host& add_spare(std::shared_ptr<FakeDisk> disk = nullptr);
   void drain(const Host& host);
+  void allow_going_back() { judge_.may_go_back = true; }
   // One rank exits badly.
   void fail_rank(Rank rank);
   // Waits for it to begin, and to be recorded as done or given up.

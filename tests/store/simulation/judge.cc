@@ -25,7 +25,7 @@ void Judge::check_commit(const record::Record& before, const record::Record& aft
   EXPECT_EQ(first->second, contents) << "a checkpoint has changed";
 
   const record::StoredObject& earlier = before.catalog.object(0, id.object);
-  const bool goes_back = earlier.before && earlier.before->checkpoint.id == id && !saved.remark.empty();
+  const bool goes_back = may_go_back && earlier.before && earlier.before->checkpoint.id == id && !saved.remark.empty();
   if (earlier.saved && earlier.saved->layout != record::kNoSerial && !goes_back) {
     EXPECT_TRUE(earlier.saved->checkpoint.id <= id) << "an older checkpoint has replaced a newer one";
     EXPECT_TRUE(saved.on_disk || after.version > before.version + 1 ||

@@ -16,6 +16,8 @@ class Judge {
   // No live checkpoint needs a host that has been let go.
   void check_leaver(Token host, const record::Record& record) const;
 
+  bool may_go_back = false;  // the test has damaged a checkpoint
+
  private:
   struct Owed {
     ShardId id;

@@ -258,7 +258,9 @@ bool store_needs(const Record& record, Token host) {
   const bool may_come_back = std::ranges::any_of(record.departures, &Departure::lost);
   for (const auto& [world, shelf] : record.catalog.shelves) {
     for (const auto& [id, object] : shelf.objects) {
-      if (!object.saved || (object.saved->is_missing() && !may_come_back) || object.claim == Claim::kNone) continue;
+      if (!object.saved || (object.saved->is_missing() && (!may_come_back || object.was_never_whole)) ||
+          object.claim == Claim::kNone)
+        continue;
       const Saved& saved = *object.saved;
       if (saved.layout == kNoSerial) return true;
       // While writes fail, the last checkpoint that would outlive the job may need this host's files.

@@ -81,8 +81,9 @@ struct StoredObject {
   std::vector<Stamp> leftovers;      // saves that their own job never finished
   bool is_of_other_command = false;  // `saved` had other arguments
   bool is_unreadable = false;        // files that may be whole could not be read
+  bool was_never_whole = false;      // so no host that this job has lost can make it so
   HALYARD_FIELDS(saved, before, failed, on_disk, reached, passed_over, spared, runs_again, is_destroyed, outer_at_save,
-                 claim, asker, refusal, furthest, leftovers, is_of_other_command, is_unreadable)
+                 claim, asker, refusal, furthest, leftovers, is_of_other_command, is_unreadable, was_never_whole)
 
   bool is_accepted() const { return saved && claim == Claim::kAccepted; }
   bool awaits_asker() const { return claim != Claim::kAccepted && !asker; }

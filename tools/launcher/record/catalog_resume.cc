@@ -56,7 +56,8 @@ StoredObject choose_lineage(const Evidence& evidence, bool has_waited) {
     const bool same_command =
         was_launched_alike(lineage) || (evidence.asker && evidence.asker->command == chosen.command.identity());
     const auto is_on_host = [](const Sighting& each) { return each.member->index != kNoHost; };
-    const bool is_vouched_for = chosen.command.is_described || (evidence.asker && evidence.asker->is_same_work);
+    const bool is_vouched_for = !object.saved->is_missing() &&
+                                (chosen.command.is_described || (evidence.asker && evidence.asker->is_same_work));
     if (!same_command && !is_vouched_for && std::ranges::none_of(lineage, is_on_host)) continue;
     if (const auto objection = objection_to(chosen, same_command, evidence.asker)) {
       refusal = fmt::format("the checkpoint of step {} in --checkpoint-dir {}", chosen.step, *objection);
@@ -180,6 +181,8 @@ StoredObject choose(const StoredObject& earlier, const Evidence& evidence, Circu
   if (!choice.saved || is_laid_out) return choice;
 
   Saved& saved = *choice.saved;
+  const bool has_lost_none = std::ranges::none_of(job.record.departures, &Departure::lost);
+  choice.was_never_whole = saved.is_missing() && (earlier.saved ? earlier.was_never_whole : has_lost_none);
   if (saved.remark.empty() && choice.reached.distance < choice.furthest.distance)
     saved.remark = fmt::format("step {} cannot be read from the disks in this job, so the job goes back to step {}",
                                choice.furthest.step, saved.checkpoint.step);
