@@ -13,13 +13,14 @@ from harness import Job, LoopbackJob, program, test_program
 
 PYTHON = os.environ.get("PYTHON")
 ENVIRONMENT = {"PYTHONPATH": str(Path(os.environ["BINARIES"]).parent / "python"), "PYTHONDONTWRITEBYTECODE": "1",
-               "HALYARD_MOVE_SLOW_HOSTS": "off", "HALYARD_SAME_WORK": "on"}
+               "HALYARD_MOVE_SLOW_HOSTS": "off"}
 SEISMIC = program("halyard-seismic"), "--size", "16x4x8", "--steps", 60, "--checkpoint-every", 7
 
 
 def run(ranks, *command, hosts=1, disks=None, restarts=0, success=True):
     """`disks` has each host's --checkpoint-dir. Returns all that the job has printed."""
-    with Job(hosts, ranks, environment=ENVIRONMENT) as job:
+    same_work = {} if command[0] == SEISMIC[0] else {"HALYARD_SAME_WORK": "on"}  # the others have no description
+    with Job(hosts, ranks, environment=ENVIRONMENT | same_work) as job:
         for host in range(hosts):
             job.start(host, None, ["run", "-n", ranks, "--restarts", restarts, *(job.host_arguments(host) if hosts > 1 else []),
                                    *(["--checkpoint-dir", disks[host]] if disks else []), "--", *command])

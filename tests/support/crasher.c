@@ -10,6 +10,7 @@ static void kill_first_rank_1(void) {
   halyard_rank(&rank);
   halyard_incarnation(&incarnation);
   if (rank == 1 && incarnation == 0) raise(SIGKILL);
+  if (incarnation == 0) halyard_barrier(HALYARD_WORLD); /* or another shot might finish before that */
 }
 
 halyard_status halyard_halo_create(halyard_group group, const halyard_edge* edges, size_t count, halyard_halo* halo) {
