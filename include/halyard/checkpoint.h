@@ -45,8 +45,9 @@ typedef struct halyard_checkpoint_options {
    * has been destroyed. In one directory the names must differ too. The default has the first member's rank. */
   const char* name;
   /* Whatever must be equal for a checkpoint to be valid, such as "model 9f3c, 64x64x64 cells". Members that differ in
-   * it, and files that differ in it, are refused with HALYARD_MISMATCH. If neither the object nor a loop around it has
-   * one, the program's arguments and working directory must be equal instead. */
+   * it, and files in `directory` that differ in it, are refused with HALYARD_MISMATCH. On local disks it names other
+   * work. If neither the object nor a loop around it has one, the program's arguments and working directory must be
+   * equal instead. */
   const char* description;
   /* Files that another program wrote are refused too. By default a program is known by its executable's path. */
   const char* program;

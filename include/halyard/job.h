@@ -96,7 +96,7 @@ HALYARD_API halyard_status halyard_compares_types(int rank, int* does);
 
 /* Connects to these ranks within HALYARD_STARTUP_TIMEOUT, and from then on monitors them even when no data flows. It is
  * optional, since the first operation with a rank connects to it. That long wait is for a route that carries nothing
- * yet: if datagrams pass and TCP does not, it is a cut, and one of the two ranks fails. */
+ * yet: if datagrams pass and TCP does not, it is a cut, and with no relay one of the two ranks fails. */
 HALYARD_API halyard_status halyard_connect(const int* ranks, size_t count);
 
 /* Reads one of this process's counters, such as "retransmits". `halyard info` lists them. */

@@ -99,9 +99,22 @@ bool Holdings::is_wanted_of_latest(const Held& held, const record::Saved& saved)
                             record::Holder{context_.config.self, label.shard}) > 0;
 }
 
-// An earlier job may have left a checkpoint in two layouts. So once a later one is on the disks, it makes way.
-void Holdings::remove_inherited(const CheckpointId& overtaken) {
-  if (overtaken.stamp.run == context_.catalog().shelf(overtaken.world).run) return;
+size_t Holdings::bytes_on_disk(const CheckpointId& id) const {
+  size_t bytes = 0;
+  for (const auto& [shard, held] : held_)
+    if (shard.part.checkpoint == id && held.blob->space().on_disk())
+      bytes += held.blob->label().bytes(held.blob->blocks());
+  return bytes;
+}
+
+// A resumed checkpoint may lie in two layouts, and so take more than its third of the room. The older of the two
+// checkpoints then makes way.
+void Holdings::remove_inherited(const CheckpointId& overtaken, const CheckpointId& newest) {
+  const uint64_t run = context_.catalog().shelf(overtaken.world).run;
+  const auto is_swollen = [&](const CheckpointId& one, const CheckpointId& other) {
+    return one.stamp.run != run && bytes_on_disk(one) > bytes_on_disk(other);
+  };
+  if (overtaken.stamp.run == run || !(is_swollen(overtaken, newest) || is_swollen(newest, overtaken))) return;
   receipts_.remove(overtaken);
   std::erase_if(held_, [&](const auto& each) {
     if (each.first.part.checkpoint == overtaken) each.second.blob->space().remove();
@@ -114,7 +127,8 @@ void Holdings::remove_inherited(const CheckpointId& overtaken) {
 void Holdings::make_room_for(const CheckpointId& id) {
   const record::StoredObject& object = context_.catalog().object(id.world, id.object);
   if (!object.saved || object.saved->checkpoint.id == id || needs_repair(*context_.record, *object.saved)) return;
-  if (object.is_accepted() && object.on_disk.size() > 1) remove_inherited({id.world, id.object, object.on_disk[1]});
+  if (object.is_accepted() && object.on_disk.size() > 1)
+    remove_inherited({id.world, id.object, object.on_disk[1]}, {id.world, id.object, object.on_disk[0]});
   const CheckpointId& latest = object.saved->checkpoint.id;
   const bool is_promised = std::ranges::count(object.on_disk, latest.stamp) > 0;
   for (auto& [shard, held] : held_) {

@@ -53,7 +53,8 @@ class Holdings {
   Held newly_held(std::shared_ptr<Blob> blob) const;
   bool is_wanted(const Held& held) const;
   bool is_wanted_of_latest(const Held& held, const record::Saved& saved) const;
-  void remove_inherited(const CheckpointId& overtaken);
+  size_t bytes_on_disk(const CheckpointId& id) const;
+  void remove_inherited(const CheckpointId& overtaken, const CheckpointId& newest);
   void make_room_for(const CheckpointId& id);
   void try_disk_again(const Blob& blob);
   Acknowledgement::Gap take(const Piece& piece, std::shared_ptr<Blob>& blob);
