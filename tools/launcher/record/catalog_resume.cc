@@ -43,7 +43,8 @@ std::optional<std::string> objection_to(const Checkpoint& saved, bool same_comma
          "the same work, run it with HALYARD_SAME_WORK=on";
 }
 
-// Several jobs may have begun the same object afresh. What another command has left on spares alone is foreign.
+// Several jobs may have begun the same object afresh. What another command has left on spares alone is foreign,
+// unless all its disks are here and the user has vouched for it.
 StoredObject choose_lineage(const Evidence& evidence, bool has_waited) {
   StoredObject best;
   std::tuple<bool, bool, Progress> best_merit;
@@ -56,7 +57,7 @@ StoredObject choose_lineage(const Evidence& evidence, bool has_waited) {
     const bool same_command =
         was_launched_alike(lineage) || (evidence.asker && evidence.asker->command == chosen.command.identity());
     const auto is_on_host = [](const Sighting& each) { return each.member->index != kNoHost; };
-    const bool is_vouched_for = !object.saved->is_missing() &&
+    const bool is_vouched_for = object.saved->remark.empty() &&
                                 (chosen.command.is_described || (evidence.asker && evidence.asker->is_same_work));
     if (!same_command && !is_vouched_for && std::ranges::none_of(lineage, is_on_host)) continue;
     if (const auto objection = objection_to(chosen, same_command, evidence.asker)) {
