@@ -13,15 +13,16 @@ class SickTest(unittest.TestCase):
     """Machine I starts as host I, and the spares follow. Step 1 is saved when `start` returns."""
 
     def start(self, hosts: int, ranks: int, kib: int, spares: int = 0, disks: bool = False, timeout: int = 60,
-              options: Sequence[object] = (), wrapper: Sequence[object] = (), prefix: Sequence[object] = ()) -> Job:
+              options: Sequence[object] = (), wrapper: Sequence[object] = (), prefix: Sequence[object] = (),
+              restarts: int = 3) -> Job:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory())).resolve()
         self.network = Network(hosts + spares)
         settings = {"HALYARD_STARTUP_TIMEOUT": f"{timeout}s", "HALYARD_MOVE_SLOW_HOSTS": "off"}
         self.job = job = self.enterContext(Job(hosts, ranks, self.network, self.folder, environment=settings))
         job.prefix = list(prefix)
-        program = [*wrapper, test_program("sick_state"), self.folder, kib]
+        self.program = program = [*wrapper, test_program("sick_state"), self.folder, kib]
         for machine in range(hosts + spares):
-            command = ["run", "--restarts", 3, *options]
+            command = ["run", *["--restarts", restarts] * (restarts > 0), *options]
             if disks:
                 disk = self.folder / f"disk-{machine}"
                 job.environment |= {"SLOW_DISK": str(disk), "LD_PRELOAD": test_program("../../lib/libsick_slow_disk.so")}

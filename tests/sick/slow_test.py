@@ -3,7 +3,7 @@ import signal
 import time
 import unittest
 
-from harness import enter_private_namespaces, until
+from harness import HANG_SECONDS, enter_private_namespaces, until
 from patient import SickTest
 
 
@@ -67,6 +67,31 @@ class HandOver(SickTest):
         job.launchers[3].wait_for("(restored|saved) 2")
         self.assertEqual(self.said().count("restored 0"), 3, job)
         self.finish()
+
+
+class Notices(SickTest):
+    def resume_after_three_notices(self, disks: list[int]) -> None:
+        job = self.start(5, 5, 64, disks=True, restarts=0)
+        for host in 2, 3, 4:
+            job.launchers[host].process.send_signal(signal.SIGTERM)
+        time.sleep(2)
+        self.begin_save(2)
+        job.await_exit(HANG_SECONDS, success=False)
+        for host, disk in enumerate(disks):
+            job.launch(host, "run", "--checkpoint-dir", self.folder / f"disk-{disk}", program=self.program)
+        self.launchers = dict(job.launchers)
+        self.await_lines("restored 2", 5)
+        self.finish()
+
+
+class NoticesWithoutRestarts(Notices):
+    def test_the_hosts_that_stay_are_enough(self) -> None:
+        self.resume_after_three_notices([0, 1, 5, 6, 7])
+
+
+class EndedHostByHost(Notices):
+    def test_the_hosts_that_were_signalled_first_are_enough(self) -> None:
+        self.resume_after_three_notices([5, 6, 2, 3, 4])
 
 
 class SecondDrain(SickTest):

@@ -157,9 +157,9 @@ struct CatalogEditor {
     const Ring ring = ring_for(record, catalog.latest_ring());
     if (!needs_layout(record, world, ring)) return;
     if (ring != catalog.latest_ring()) catalog.rings[++catalog.last_serial] = ring;
-    catalog.shelves[world].layouts[++catalog.last_serial] = {catalog.rings.rbegin()->first,
-                                                             seats_in(record, world, ring),
-                                                             record.has_tasks() ? record.tasks.ranks : record.ranks};
+    catalog.shelves[world].layouts[++catalog.last_serial] = {
+        catalog.rings.rbegin()->first, seats_in(record, world, ring),
+        record.has_tasks() ? record.tasks.ranks : record.ranks, heirs_in(record, ring)};
   }
 
   void operator()(const CatalogChange::Commit& change) const {
@@ -336,7 +336,8 @@ bool needs_layout(const Record& record, WorldId world, const Ring& ring) {
   const Shelf& shelf = record.catalog.shelf(world);
   if (shelf.layouts.empty()) return true;
   const StoreLayout& layout = shelf.layouts.rbegin()->second;
-  return record.catalog.rings.at(layout.ring) != ring || layout.seats != seats_in(record, world, ring);
+  return record.catalog.rings.at(layout.ring) != ring || layout.seats != seats_in(record, world, ring) ||
+         layout.heirs != heirs_in(record, ring);
 }
 
 int hosts_lost_survived(const Record& record, const Saved& saved) {

@@ -80,6 +80,21 @@ Ring ring_for(const Record& record, const Ring& before) {
   return ring;
 }
 
+Heirs heirs_in(const Record& record, const Ring& ring) {
+  if (record.outlives_failures()) return {};
+  Heirs heirs;
+  for (const Token host : ring) {
+    const Member* member = record.member(host);
+    if (member && member->stays()) heirs.hosts.push_back(host);
+    heirs.leavers += member && !member->stays();
+  }
+  return heirs.leavers == 0 || heirs.hosts.empty() ? Heirs() : heirs;
+}
+
+bool Heirs::are_needed(const Ring& ring, Redundancy wanted) const {
+  return !hosts.empty() && wanted.hosts_lost != Redundancy::kNone && leavers > disk_losses_survived(ring, wanted);
+}
+
 std::vector<Seat> seats_for(const World& world, const Ring& ring) {
   std::vector<Seat> seats;
   seats.reserve(world.placement.size());
@@ -116,6 +131,9 @@ std::vector<Holder> holders_of(const Ring& ring, const StoreLayout& layout, Redu
   for (size_t holder = 0; holder < holders.size(); ++holder)
     for (size_t place = place_of(holder); holders[holder].host == kNoToken; place = (place + 1) % ring.size())
       if (std::ranges::count(holders, ring[place], &Holder::host) == 0) holders[holder].host = ring[place];
+  if (const std::vector<Token>& heirs = layout.heirs.hosts; layout.heirs.are_needed(ring, wanted))
+    if (const Holder heir{heirs[rank % heirs.size()], kWhole}; std::ranges::count(holders, heir) == 0)
+      holders.push_back(heir);
   return holders;
 }
 

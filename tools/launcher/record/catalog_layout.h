@@ -28,12 +28,26 @@ struct Seat {
   bool operator==(const Seat&) const = default;
 };
 
+struct Redundancy;
+
+// Without restarts, hosts with notice stay in the ring, since the whole job may be being ended host by host. But they
+// may also be the only ones to go. So if they are more than the level allows, the others get every part whole as well.
+struct Heirs {
+  std::vector<Token> hosts;  // empty unless some of the ring have notice, and some have not
+  int32_t leavers = 0;
+  HALYARD_FIELDS(hosts, leavers)
+
+  bool operator==(const Heirs&) const = default;
+  bool are_needed(const Ring& ring, Redundancy wanted) const;
+};
+
 struct StoreLayout {
   Serial ring = kNoSerial;
   std::vector<Seat> seats;
   Rank ranks =
       std::numeric_limits<Rank>::max();  // those of a larger job, which this one resumes, go round the seats again
-  HALYARD_FIELDS(ring, seats, ranks)
+  Heirs heirs;
+  HALYARD_FIELDS(ring, seats, ranks, heirs)
 };
 
 // What the program has asked for.
@@ -63,6 +77,7 @@ struct Holder {
 
 // The ring that the record calls for. Hosts that leave are in it only if none stays. Spares keep their places `before`.
 Ring ring_for(const Record& record, const Ring& before);
+Heirs heirs_in(const Record& record, const Ring& ring);
 std::vector<Seat> seats_for(const World& world, const Ring& ring);
 
 // How many hosts can be lost at once, whichever they are.

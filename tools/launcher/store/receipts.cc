@@ -10,8 +10,8 @@ using record::Receipt;
 
 namespace {
 
-record::Witness witness_for(const record::Record& record, Token host) {
-  record::Witness witness{.host = host, .votes = record.is_keeper(host)};
+record::Witness witness_for(const record::Record& record, Token host, bool votes) {
+  record::Witness witness{.host = host, .votes = votes};
   if (const record::Member* member = record.member(host)) {
     witness.index = member->index;
     if (const AddressList& addresses = member->applicant.contact.addresses; addresses.size() > 0)
@@ -50,9 +50,12 @@ Receipt Receipts::receipt_for(const record::Saved& saved) const {
   const record::WorldId world = saved.checkpoint.id.world;
   const record::StoreLayout& layout = context_.catalog().shelf(world).layouts.at(saved.layout);
   const record::Ring& ring = context_.catalog().ring_of(world, saved.layout);
+  // A job that has heirs cannot go on without them.
+  const std::vector<Token>& voters =
+      layout.heirs.are_needed(ring, saved.checkpoint.redundancy) ? layout.heirs.hosts : context_.record->keepers;
   std::set<Token> holders;
   Receipt receipt{.layout = saved.layout,
-                  .voters = static_cast<uint32_t>(context_.record->keepers.size()),
+                  .voters = static_cast<uint32_t>(voters.size()),
                   .disks_lost = static_cast<uint32_t>(disk_losses_survived(ring, saved.checkpoint.redundancy))};
   for (const RankRange& ranks : saved.ranks) {
     for (Rank rank = ranks.first; rank < ranks.end(); ++rank) {
@@ -65,10 +68,10 @@ Receipt Receipts::receipt_for(const record::Saved& saved) const {
   receipt.holders = static_cast<uint32_t>(holders.size());
   for (const bool votes : {true, false}) {
     for (const Token host : ring) {
-      if (!holders.contains(host) || context_.record->is_keeper(host) != votes) continue;
+      if (!holders.contains(host) || (std::ranges::count(voters, host) > 0) != votes) continue;
       if (host == context_.config.self) receipt.role = votes ? Receipt::Role::kVoter : Receipt::Role::kSpare;
       if (receipt.witnesses.size() < Receipt::kMostWitnesses)
-        receipt.witnesses.push_back(witness_for(*context_.record, host));
+        receipt.witnesses.push_back(witness_for(*context_.record, host, votes));
     }
   }
   return receipt;
