@@ -231,6 +231,23 @@ TEST_F(Resumption, ADrainNeedsNoNewSaveOnceAFullDiskHasRoom) {
   EXPECT_EQ(group.step, 4U);
 }
 
+TEST_F(Resumption, ADrainIsCalledOffIfADiskStaysFull) {
+  job->add_spare(empty_disks(1)[0]).disk->is_full = true;
+  job->run_for(2s);
+  for (const size_t host : {0, 1}) {
+    job->drain(job->hosts[host]);
+    ASSERT_TRUE(job->run_until([&] { return job->record().refusals.size() > host; }, 70s));
+    EXPECT_THAT(job->record().refusals.back().reason, HasSubstr("keep the machine"));
+    job->run_for(10s);
+    EXPECT_TRUE(job->hosts[host].is_on());
+    group.restore(*job);
+    if (host == 0) {
+      EXPECT_FALSE(group.save(*job).on_disk);
+    }
+  }
+  EXPECT_EQ(resume(disks).found, Found::kPart);
+}
+
 TEST_F(Resumption, ADrainWaitsUntilAFullDiskHasTakenItsShare) {
   for (const int host : {0, 1}) {
     Host& spare = job->add_spare(empty_disks(1)[0]);

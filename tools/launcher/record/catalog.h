@@ -192,11 +192,12 @@ struct StoreReport {
   };
   std::vector<Destroyed> destroyed;
 
+  std::string drain_error;          // why the latest try at a repair for a drain did not reach the disks
   std::vector<Token> unresponsive;  // holders that have long taken nothing from it
   bool is_stuck = false;            // there are such, or a part that it fetches has long stood still
   bool is_stalled = false;          // its own disk does not answer, and the rest of this report is old
   HALYARD_FIELDS(searching, search_error, least_run, asked, findings, tenants, spread, accepted, given_up, wishes,
-                 destroyed, unresponsive, is_stuck, is_stalled)
+                 destroyed, drain_error, unresponsive, is_stuck, is_stalled)
 };
 
 struct CatalogChange {

@@ -41,6 +41,17 @@ bool has_gone_after_finishing(const Situation& situation, Token host) {
          std::ranges::none_of(situation.record.worlds, awaits_it);
 }
 
+std::string obstacle_to_hand_over(const Situation& situation) {
+  for (const auto& [world, shelf] : situation.record.catalog.shelves)
+    for (const auto& [id, object] : shelf.objects)
+      if (const std::optional<Saved>& saved = object.saved;
+          saved && !saved->on_disk && !object.on_disk.empty() && saved->layout == shelf.current_layout())
+        return saved->remark;
+  for (const auto& [host, seen] : situation.survey.hosts)
+    if (situation.hears(host) && !seen.report.store.drain_error.empty()) return seen.report.store.drain_error;
+  return "";
+}
+
 // Newcomers are taken in the order of their tokens, which is random.
 std::vector<Token> best_keepers(const Situation& situation) {
   const Record& record = situation.record;
@@ -131,6 +142,22 @@ Entry plan_drains(const Situation& situation) {
   Entry entry{SetMember{stayer}};
   for (const DrainRequest& request : requests)
     if (request.host == stayer.token()) entry.push_back(Refusal{request.id, kNowhereToGo});
+  return entry;
+}
+
+// The host stays as a spare, since its files may be the only ones that would outlive the job.
+Entry plan_blocked_drains(const Situation& situation, Time& blocked_since) {
+  const std::string obstacle = situation.record.has_drain() ? obstacle_to_hand_over(situation) : "";
+  blocked_since = obstacle.empty() ? kNever : std::min(blocked_since, situation.survey.now);
+  if (obstacle.empty() || situation.since(blocked_since) < situation.periods.startup) return {};
+  Entry entry;
+  for (const DrainRequest& request : unanswered_drains(situation)) {
+    Member stayer = *situation.record.member(request.host);
+    if (stayer.leaving != Member::Leaving::kDrain || !store_needs(situation.record, request.host)) continue;
+    stayer.leaving = Member::Leaving::kNo;
+    entry.push_back(SetMember{stayer});
+    entry.push_back(Refusal{request.id, obstacle + "; keep the machine until that is put right"});
+  }
   return entry;
 }
 

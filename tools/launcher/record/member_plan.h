@@ -10,6 +10,8 @@ namespace halyard::launcher::record {
 Entry plan_members(const Situation& situation);
 // Grants and refuses drains, and calls off one for which there is no longer room.
 Entry plan_drains(const Situation& situation);
+// Calls drains off once the disks have long refused what they hand over.
+Entry plan_blocked_drains(const Situation& situation, Time& blocked_since);
 // The keepers that the leader would like, and since when.
 struct WantedKeepers {
   std::vector<Token> keepers;

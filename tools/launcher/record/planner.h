@@ -20,6 +20,7 @@ class Planner {
   std::map<WorldId, WorldTimes> times_;
   WantedKeepers wanted_keepers_;
   HealthPlan health_;
+  Time drains_blocked_since_ = kNever;
   TaskPlan tasks_;
   Time next_task_entry_ = kLongAgo;
 };

@@ -158,6 +158,7 @@ Time Mover::advance_repair(const PartId& part, Duty& duty) {
   duty.error = duty.spread->error();
   if (duty.spread->is_done() && !duty.spread->on_disk() && must_stay_on_disk(part.checkpoint))
     duty.error = duty.spread->disk_error();
+  if (duty.spread->is_done()) duty.drain_error = duty.error;
   if (duty.error.empty()) return next;
   context_.warn(fmt::format("the checkpoint of step {} cannot yet be repaired: {}", duty.checkpoint.step, duty.error));
   duty.spread.reset();
@@ -167,8 +168,10 @@ Time Mover::advance_repair(const PartId& part, Duty& duty) {
 void Mover::add_complaints(record::StoreReport& report) const {
   const Duration patience = context_.config.timeout / 3;
   std::set<Token> silent;
-  for (const auto& [part, duty] : duties_)
+  for (const auto& [part, duty] : duties_) {
     if (duty.spread) duty.spread->add_silent_holders(patience, silent);
+    if (report.drain_error.empty()) report.drain_error = duty.drain_error;
+  }
   report.unresponsive.assign(silent.begin(), silent.end());
   const auto stands_still = [&](const auto& each) { return context_.now - each.second.progress_at() >= patience; };
   report.is_stuck = !silent.empty() || std::ranges::any_of(fetches_, stands_still);

@@ -48,6 +48,7 @@ class Mover {
     bool has_begun = false;  // under any layout
     std::unique_ptr<Spread> spread;
     std::string error;
+    std::string drain_error;  // see StoreReport
     Time retry_at = kLongAgo;
   };
 
