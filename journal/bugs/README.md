@@ -151,6 +151,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [One host with a stalled disk or a bad link failed every save](sick-holder-fails-every-save.md)
 - [An accepted job had no descriptors left to save](no-descriptors-to-save.md)
 - [A drain never returned beside a full disk](drain-never-returns.md)
+- [A pool's first hosts held the checkpoints of all that joined](first-hosts-hold-everything.md)
 - [A slow disk or a suspension used up a store's deadlines](busy-store-counts-as-lost.md)
 - [A restore flooded a slow link, and gave a whole checkpoint up](slow-link-loses-a-checkpoint.md)
 - [A move just after a whole group had crashed left its only files behind](move-after-a-crash.md)

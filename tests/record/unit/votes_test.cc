@@ -66,6 +66,12 @@ TEST(Leavers, AJobThatNoticesEndKeepsAllItsHolders) {
   EXPECT_EQ(ring_for(leader.record, before), before);
 }
 
+TEST(Pool, EveryMachineThatJoinsHoldsItsShareOfTheCheckpoints) {
+  const Leader leader(3, 5, 3, {.count = 8, .ranks = 1});
+  const Ring ring = ring_for(leader.record, {});
+  for (Token host = 1; host <= 8; ++host) EXPECT_EQ(std::ranges::count(ring, host), 1) << host;
+}
+
 TEST(Leavers, HundredsThatGoTogetherAreAllTold) {
   Leader leader(3, 300);
   for (Token spare = 4; spare <= 303; ++spare) leader.report(spare).notice = notice();

@@ -64,6 +64,11 @@ Ring ring_for(const Record& record, const Ring& before) {
   };
   const bool any_stays = std::ranges::any_of(record.members, [&](const auto& each) { return stays(each.second); });
   Ring ring(record.hosts, kNoToken);
+  // In a pool every member runs tasks, and so brings state of its own.
+  if (record.has_tasks()) {
+    const size_t staying = std::ranges::count_if(record.members, [&](const auto& each) { return stays(each.second); });
+    ring.resize(std::max({ring.size(), before.size(), staying}), kNoToken);
+  }
   std::set<Token> spares;
   for (const auto& [token, member] : record.members) {
     if (any_stays && !stays(member)) continue;
