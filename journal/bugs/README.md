@@ -50,6 +50,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [A first put to a rank in a debugger timed out](first-put-to-a-debugged-rank.md)
+- [No relay worked once the first of two networks had died](relay-on-one-network.md)
+- [The answer was late when a host's own firewall rejected its TCP](own-firewall-rejects.md)
 - [An upgrade, a rehearsal and `why` vouched for too much](tools-that-passed-over-a-doubt.md)
 - [A relay with a full link cost a healthy rank](busy-relay.md)
 - [A healthy process could not rejoin](healthy-process-cannot-rejoin.md)

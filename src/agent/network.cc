@@ -7,6 +7,7 @@
 #include "agent/thresholds.h"
 #include "detector/thresholds.h"
 #include "membership/relays.h"
+#include "path/interfaces.h"
 
 namespace halyard {
 namespace {
@@ -259,7 +260,10 @@ bool Network::start_relayed_connect(const Connection& connection, uint16_t ordin
   const Endpoint& relay = *relays[(ordinal + size_t{setup_.self.rank > peer}) % relays.size()];
   Fd socket;
   try {
-    socket = connect_tcp(relay.addresses[0], relay.status_port);
+    const AddressList addresses = without_own(relay.addresses);
+    // Each call tries the next network, and so does each round of the relays.
+    socket = connect_tcp(addresses[(ordinal % relays.size() + ordinal / relays.size()) % addresses.size()],
+                         relay.status_port);
   } catch (const Error&) {
     return false;  // the direct calls meet the same shortage, and report it
   }

@@ -115,7 +115,9 @@ ContactDeadlines Routes::first_contact_deadlines() const {
 
 // Returns when each rank's segment is mapped or, unless `segments_only`, a path to it is open.
 void Routes::reach(std::span<const Rank> ranks, bool segments_only, AbortCheck abort_check, bool patient) {
-  const Time deadline = now() + core_.settings.startup_timeout;
+  // A transfer needs only the segment. With no failure timeout it waits for a stopped rank, as any later one would.
+  const bool is_endless = segments_only && core_.settings.failure_timeout == 0s;
+  const Time deadline = is_endless ? kNever : now() + core_.settings.startup_timeout;
   ContactDeadlines grace = first_contact_deadlines();
   if (patient) grace.on_a_slow_route = deadline;
   std::vector<Identity> missing;

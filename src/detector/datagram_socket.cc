@@ -83,8 +83,11 @@ void DatagramSocket::send(const Endpoint& to, ByteView body, bool urgent, Time n
 }
 
 void DatagramSocket::send_through(const Endpoint& relay, ByteView body, bool urgent, Time now, uint8_t marks) {
-  const Packet packet{{relay.addresses[0], relay.status_port}, seal_.seal(body, urgent, marks)};
-  impairment_.any() ? impair(packet, now) : transmit(packet);
+  Packet packet{.bytes = seal_.seal(body, urgent, marks)};
+  for (size_t index = 0; index < relay.addresses.size(); ++index) {
+    packet.address = SocketAddress(relay.addresses[index], relay.status_port);
+    impairment_.any() ? impair(packet, now) : transmit(packet);
+  }
 }
 
 void DatagramSocket::send_on_new_flow(const Endpoint& to, ByteView body, bool urgent, uint8_t marks) {

@@ -65,7 +65,8 @@ void ReachabilityProbe::ping(Duration least_gap, Time now) {
     Fd socket = connect_peer(endpoint_, number);
     if (!socket) return;
     abort_on_close(socket);
-    poller_.watch(socket, EPOLLOUT, *this);
+    // A call that this host's own firewall has rejected reports an error for as long as it goes on trying.
+    poller_.watch(socket, EPOLLOUT | EPOLLET, *this);
     pings_.push_back({std::move(socket), number});
   } catch (const Error&) {
     findings_.answered = findings_.congested = now;  // a local shortage is not the peer's fault

@@ -47,13 +47,17 @@ LocalName::LocalName(uint64_t token, std::string_view use) {
   size_ = offsetof(sockaddr_un, sun_path) + 1 + length;
 }
 
+IpAddress address_to_bind(const AddressList& addresses) {
+  return addresses.size() == 1 ? addresses[0] : any_address(addresses.version());
+}
+
 Listeners::Listeners(const Settings& settings, const AddressList& addresses) {
   endpoint.pid = getpid();
   endpoint.token = random_word();
   endpoint.set_compares_types(settings.compares_types);
   endpoint.status_port = settings.status_port;
   endpoint.addresses = addresses;
-  const IpAddress bound = addresses.size() == 1 ? addresses[0] : any_address(addresses.version());
+  const IpAddress bound = address_to_bind(addresses);
 
   BoundSocket stream = bind_socket(SOCK_STREAM, bound, settings.ports, settings.reserved_port);
   tcp = std::move(stream.socket);

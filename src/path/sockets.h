@@ -64,4 +64,7 @@ pid_t peer_pid(const Fd& socket);
 // Whether the socket call that has just failed should simply be tried again later.
 bool would_block();
 
+// For one socket that is to be reached at each of the addresses.
+IpAddress address_to_bind(const AddressList& addresses);
+
 }  // namespace halyard

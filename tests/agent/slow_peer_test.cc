@@ -331,5 +331,18 @@ TEST(SlowPeer, QuietsMayBeginWhileASecondFailureIsBeingRecorded) {
   EXPECT_EQ(job.await_exit(kCaller), 0);
 }
 
+TEST(Debugged, RankHoldsUpAFirstPutBeyondTheStartUpTimeout) {
+  ForkedJob job(3, kShm.settings + std::string(" HALYARD_FAILURE_TIMEOUT=off HALYARD_STARTUP_TIMEOUT=8s"));
+  job.start([&](int rank) {
+    auto* word = allocate<uint64_t>(1);
+    job.next_stage();
+    job.await_stage(rank == 2 ? 3 : 4);
+    job.pause(kSlow);
+    const std::jthread debugger([&] { std::this_thread::sleep_for(10s), job.resume(kSlow); });
+    EXPECT_OK(halyard_put(kDefault, word, word, sizeof *word, kSlow));
+  });
+  EXPECT_EQ(job.await_exit(2), 0);
+}
+
 }  // namespace
 }  // namespace halyard::test

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "launcher/process/capacity.h"
 #include "launcher/process/thresholds.h"
+#include "path/sockets.h"
 
 namespace halyard::launcher {
 namespace {
@@ -40,14 +41,15 @@ void Station::set_index(HostIndex index) {
   if (host_.options.hosts > 1) serve_status();
 }
 
-// On the ranks' first address, which is where a tool on another host will look. The job can run without it.
+// It listens wherever the ranks do. The job can run without it.
 void Station::serve_status() {
   const Settings& settings = host_.settings;
   try {
     const PortRange ports = settings.ports;
     if (ports.first != 0 && ports.last - ports.first <= host_.options.block_of(index_).count)
       fail(HALYARD_NO_RESOURCES, "the ranks need all of HALYARD_PORTS");
-    const IpAddress address = settings.interfaces.empty() ? route_ : select_addresses(settings, route_.version())[0];
+    const IpAddress address =
+        settings.interfaces.empty() ? route_ : address_to_bind(select_addresses(settings, route_.version()));
     const std::optional<HostIndex> number = host_.options.tasks > 0 ? std::nullopt : std::optional(index_);
     const auto on_abort = [this](const AbortNotice& notice) {
       std::ignore = write(abort_notices_.write.get(), &notice, sizeof notice);

@@ -10,8 +10,8 @@ from scenarios.new_partners import both_ways
 from scenarios.relays import PAST_A_VERDICT
 
 
-def _start_stream(setting, network: Network, ranks: int, size: int, pause: float, *words: str) -> NetworkJob:
-    job = NetworkJob(setting, network, 3, ranks)
+def _start_stream(setting, network: Network, ranks: int, size: int, pause: float, *words: str, **environment: str) -> NetworkJob:
+    job = NetworkJob(setting, network, 3, ranks, environment)
     job.launch_all("run", program=[setting.halyard.parents[1] / "tests/bin/faults_stream", *words, size, round(pause * 1e6)])
     job.await_matches("going", 3, START_SECONDS)
     return job
@@ -79,4 +79,34 @@ def busy_relay(setting) -> dict:
         time.sleep(2 * PAST_A_VERDICT)
         _await_rounds(job, 0)
         job.await_matches("going", job.output().count("going") + 1, 100)
+    return {}
+
+
+@scenario(relays=False)
+def own_firewall_rejects(setting) -> dict:
+    """The sender's own firewall begins to reject its TCP to the receiver. The answer is due in 3 s."""
+    network = Network(3)
+    with _start_stream(setting, network, 3, 65536, 0.001) as job:
+        rule = f"ip daddr {network[1].address} ip protocol tcp reject"
+        network[0].output("nft", f"table ip own {{ chain out {{ type filter hook output priority 0; {rule}; }}; }}")
+        began = time.monotonic()
+        until(lambda: "told " in job.launchers[0].out, lambda: f"an answer:{job}", 20, interval=0.01)
+        seconds = time.monotonic() - began
+        expect(seconds <= 3, f"the answer took {seconds:.2f} s:{job}")
+    return {"seconds": seconds}
+
+
+@scenario()
+def relay_on_a_second_network(setting) -> dict:
+    """The first of two networks dies, and two hosts are then cut from each other on the second. Nobody may fail."""
+    network = Network(3)
+    for machine in network:
+        machine.add_second_interface()
+    with _start_stream(setting, network, 3, 65536, 0.01, HALYARD_INTERFACES="eth0,198.19.0.0/16") as job:
+        network.drop("ip daddr 198.18.0.0/16")
+        _await_rounds(job, 10)
+        pair = [machine.address.replace("198.18.", "198.19.") for machine in network[:2]]
+        network.drop(*(f"ip saddr {one} ip daddr {other}" for one, other in (pair, pair[::-1])))
+        time.sleep(PAST_A_VERDICT)
+        _await_rounds(job, 2)
     return {}

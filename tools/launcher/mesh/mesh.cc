@@ -5,6 +5,7 @@
 #include "launcher/mesh/acceptor.h"
 #include "launcher/mesh/way.h"
 #include "path/interfaces.h"
+#include "path/sockets.h"
 
 namespace halyard::launcher::mesh {
 namespace {
@@ -207,8 +208,7 @@ Contact Mesh::listen(const IpAddress& route) {
   state_->acceptor.reset();
   const AddressList addresses = addresses_for(state_->settings, route);
   state_->listener = {};
-  BoundSocket bound = bind_socket(SOCK_STREAM, addresses.size() == 1 ? addresses[0] : any_address(addresses.version()),
-                                  state_->settings.ports);
+  BoundSocket bound = bind_socket(SOCK_STREAM, address_to_bind(addresses), state_->settings.ports);
   state_->listener = std::move(bound.socket);
   return {state_->context.self, addresses, bound.port};
 }

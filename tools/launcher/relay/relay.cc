@@ -62,7 +62,7 @@ class Relay::Worker final : private Poller::Handler {
     if (found == jobs_.end()) return;
     Job& job = found->second;
     if (!job.has(hello.from.rank) || !job.has(hello.to.rank) || !make_room()) return;
-    Fd callee = connect_peer(job.endpoints[hello.to.rank], random_word());
+    Fd callee = connect_peer(job.endpoints[hello.to.rank], job.next_network(caller, hello));
     if (!callee) return;
     set_option(callee, IPPROTO_TCP, TCP_SYNCNT, kRepeatsOfACall);
     tune_new_socket(caller);
@@ -90,10 +90,20 @@ class Relay::Worker final : private Poller::Handler {
     Job(const Secret& secret, JobId id, std::span<const Endpoint> table)
         : seal(secret, id), endpoints(table.begin(), table.end()) {}
     bool has(Rank rank) const { return rank >= 0 && rank < std::ssize(endpoints); }
+    // The network by which a call has come is alive, so a pair's first call goes on by it. Later ones try each in turn.
+    size_t next_network(const Fd& caller, const Hello& hello) {
+      const IpAddress own = SocketAddress::local_end(caller).ip();
+      size_t first = 0;
+      for (const Endpoint& each : endpoints)
+        for (size_t index = 1; index < each.addresses.size(); ++index)
+          if (each.addresses[index] == own) first = index;
+      return first + calls_taken[{hello.from.rank, hello.to.rank, first}]++;
+    }
 
     DatagramSeal seal;
     std::vector<Endpoint> endpoints;
     std::list<Call> calls;
+    std::map<std::tuple<Rank, Rank, size_t>, size_t> calls_taken;  // by the pair, and the network that they came by
     std::set<std::pair<HostIndex, HostIndex>> remarked;
   };
 
