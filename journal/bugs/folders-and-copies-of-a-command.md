@@ -14,7 +14,9 @@
 | `like-named-packages-share-a-checkpoint` | The script was looked for at import, when `-m` had yet to find it | It is looked for again when the object is made |
 | `python-programs-on-stdin-share-a-checkpoint` | All were called `-` | Each is known by a digest of its compiled code |
 
-**Tests.** The last three cases of `checkpoint.OtherCommands`, the last of `.OtherSurveys`, and `.HiddenCommands`.
+Always counting the folder refused machines that each had their own, and came back in another order, as `audit.Trials` showed. It does not count for a local disk that is given as a path within it.
+
+**Tests.** The last four cases of `checkpoint.OtherCommands`, the last of `.OtherSurveys`, and `.HiddenCommands`.
 
 **Cost.** An object's first member reads its program's file, once in each process. A job that gets a new working directory each time needs a `description`, and a survey needs `HALYARD_SAME_WORK=on`.
 Members whose arguments differ need a `description` to resume on other ranks. A program that is both renamed and rebuilt starts afresh on local disks, with a warning, and the old files stay.

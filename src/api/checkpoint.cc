@@ -93,6 +93,8 @@ Options checked_options(const halyard_checkpoint_options* pointer, const Group& 
       .start_again_if_lost = given.start_again_if_lost != 0,
       .is_named = given.name != nullptr};
   if (group.members().self() == 0) options.command.contents = contents_of(given.program, script);
+  options.command.has_disk_in_folder =
+      !given.directory && options.command.folder == group.agent().bootstrap().launch().folder_around_disk;
   options.command.is_described = !options.description.empty() || options.place.descriptions != 0;
   if (const std::string& scratch = group.agent().settings().rehearsal; given.directory && !scratch.empty())
     options.directory =

@@ -79,7 +79,7 @@ std::optional<std::string> difference(const CommandIdentity& saved, const Comman
     return std::nullopt;
   if (saved.program != own.program) return refusal("by another program", "");
   if (saved.arguments != own.arguments) return refusal("with other arguments", kCureOfDescribing);
-  if (saved.folder != own.folder)
+  if (saved.folder != own.folder && !(saved.has_disk_in_folder && own.has_disk_in_folder))
     return refusal("in another working directory, where it may have read other files", kCureOfDescribing);
   return std::nullopt;
 }

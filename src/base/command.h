@@ -19,10 +19,11 @@ struct CommandIdentity {
 
   uint64_t program = 0;  // a digest, as the next three are
   uint64_t arguments = 0;
-  uint64_t folder = 0;           // the working directory
-  uint64_t contents = 0;         // of the program's file, or 0; a copy of the program is known by it
-  uint64_t is_described = 0;     // the program says what its work depends on, so the rest may change
-  std::array<char, 240> text{};  // for messages; it may be shortened, and ends in a zero
+  uint64_t folder = 0;              // the working directory
+  uint64_t contents = 0;            // of the program's file, or 0; a copy of the program is known by it
+  uint32_t is_described = 0;        // the program says what its work depends on, so the rest may change
+  uint32_t has_disk_in_folder = 0;  // --checkpoint-dir is a path within `folder`, so each machine may have its own
+  std::array<char, 240> text{};     // for messages; it may be shortened, and ends in a zero
 
   bool is_known() const { return program != 0; }
   bool has_contents_of(const CommandIdentity& other) const { return contents != 0 && contents == other.contents; }

@@ -61,18 +61,19 @@ static_assert(std::has_unique_object_representations_v<Report>, "padding would b
 struct Welcome {
   halyard_status status = HALYARD_OK;
   Rank rank = kNoRank;
-  JobId job = 0;                   // this incarnation's
-  JobId lasting_job = 0;           // the same in every incarnation
-  HostIndex host = 0;              // the launcher's own index
-  uint32_t launcher_id = 0;        // see Endpoint; if zero, this and `host` are taken from the table
-  uint32_t restarts = 0;           // the job has --restarts
-  Incarnation incarnation = 0;     // what halyard_incarnation gives
-  uint32_t failures = 0;           // the world's restarts so far, without the moves
-  uint32_t restarts_in_a_row = 0;  // since the latest save that was progress
-  uint32_t seconds_run = 0;        // since the world's first start
-  uint32_t hosts = 0;              // how many the incarnation runs on
-  Verdict verdict;                 // with HALYARD_PEER_FAILED
-  std::array<char, 248> reason{};  // with any other failure; ends in a zero
+  JobId job = 0;                    // this incarnation's
+  JobId lasting_job = 0;            // the same in every incarnation
+  uint64_t folder_around_disk = 0;  // the launcher's CommandIdentity::folder, if --checkpoint-dir is given within it
+  HostIndex host = 0;               // the launcher's own index
+  uint32_t launcher_id = 0;         // see Endpoint; if zero, this and `host` are taken from the table
+  uint32_t restarts = 0;            // the job has --restarts
+  Incarnation incarnation = 0;      // what halyard_incarnation gives
+  uint32_t failures = 0;            // the world's restarts so far, without the moves
+  uint32_t restarts_in_a_row = 0;   // since the latest save that was progress
+  uint32_t seconds_run = 0;         // since the world's first start
+  uint32_t hosts = 0;               // how many the incarnation runs on
+  Verdict verdict;                  // with HALYARD_PEER_FAILED
+  std::array<char, 248> reason{};   // with any other failure; ends in a zero
 };
 
 // PMIX_NAMESPACE begins with this where our launcher is the server.

@@ -121,7 +121,8 @@ class Launched final : public Bootstrap {
                .failures = welcome.failures,
                .restarts_in_a_row = welcome.restarts_in_a_row,
                .hosts = std::max(welcome.hosts, 1U),
-               .began = now() - std::chrono::seconds(welcome.seconds_run)};
+               .began = now() - std::chrono::seconds(welcome.seconds_run),
+               .folder_around_disk = welcome.folder_around_disk};
     world_incarnation = welcome.incarnation;
     job_ = welcome.job;
     rank_ = welcome.rank;

@@ -63,6 +63,13 @@ class OtherCommands(Test):
             self.lines(self.start("../main.py", word, 1, within="north", **place))
             self.assert_fails(self.start("../main.py", word, 1, within="south", **place), "another working directory")
 
+    def test_a_local_disk_that_lies_in_the_working_directory_may_come_back_in_another(self) -> None:
+        (self.folder / "north").mkdir()
+        self.lines(self.start("../main.py", 1, within="north", options="--checkpoint-dir disk", DIRECTORY=""))
+        (self.folder / "north").rename(self.folder / "south")
+        job = self.start("../main.py", 1, within="south", options="--checkpoint-dir disk", DIRECTORY="")
+        self.assertEqual(self.lines(job), ["from 10", "result 12"])
+
     def test_a_copy_that_is_staged_elsewhere_resumes_only_with_a_description(self) -> None:
         self.write(COUNT, "stage/main.py")
         self.write(COUNT.replace("+=", "-="), "other/main.py")

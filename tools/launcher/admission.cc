@@ -1,5 +1,8 @@
 #include "launcher/admission.h"
 
+#include <filesystem>
+
+#include "base/command.h"
 #include "base/digest.h"
 #include "bootstrap/bootstrap.h"
 #include "detector/launcher_notices.h"
@@ -9,6 +12,11 @@
 
 namespace halyard::launcher {
 namespace {
+
+uint64_t folder_around(const std::filesystem::path& disk) {
+  if (disk.empty() || disk.is_absolute() || *disk.lexically_normal().begin() == "..") return 0;
+  return CommandIdentity::of("", {}).folder;
+}
 
 bool is_waiting(const RankProcess& process) {
   return process.stage() == RankProcess::Stage::kWaiting && process.rejoin() != RankProcess::Rejoin::kBetween;
@@ -124,6 +132,7 @@ void Admission::welcome() {
   const Fd table = sealed_table(table_);
   Welcome welcome{.job = job(),
                   .lasting_job = start_.lasting_job,
+                  .folder_around_disk = folder_around(host_.options.checkpoint_dir),
                   .host = number_,
                   .launcher_id = launcher_id_of(host_.token),
                   .restarts = start_.can_restart,

@@ -3,12 +3,18 @@
 namespace halyard::launcher::record {
 
 SavedCommand SavedCommand::of(const CommandIdentity& identity) {
-  const auto& [program, arguments, folder, contents, is_described, text] = identity;
-  return {program, arguments, folder, contents, is_described != 0, {text.begin(), std::ranges::find(text, 0)}};
+  const auto& [program, arguments, folder, contents, is_described, has_disk_in_folder, text] = identity;
+  return {program,
+          arguments,
+          folder,
+          contents,
+          is_described != 0,
+          has_disk_in_folder != 0,
+          {text.begin(), std::ranges::find(text, 0)}};
 }
 
 CommandIdentity SavedCommand::identity() const {
-  CommandIdentity identity{program, arguments, folder, contents, is_described};
+  CommandIdentity identity{program, arguments, folder, contents, is_described, has_disk_in_folder};
   text.copy(identity.text.data(), identity.text.size() - 1);
   return identity;
 }

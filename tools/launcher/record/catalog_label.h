@@ -46,8 +46,9 @@ struct SavedCommand {
   uint64_t folder = 0;
   uint64_t contents = 0;
   bool is_described = false;
+  bool has_disk_in_folder = false;
   std::string text;
-  HALYARD_FIELDS(program, arguments, folder, contents, is_described, text)
+  HALYARD_FIELDS(program, arguments, folder, contents, is_described, has_disk_in_folder, text)
 
   CommandIdentity identity() const;
   bool is_known() const { return program != 0; }
