@@ -46,6 +46,14 @@ more broken pairs and lost witnesses together went. The table counts the runs th
 | Each lose about two thirds of the hosts | 591 | 124 | 98 (0) | 84 (2) | 63 (0) | 43 (0) |
 
 Of the last column's 48, 41 had twelve hosts, where the observers are not the whole job. It is the best rule so far, and [the patch](../trials/counting-data-witnesses.patch) has it with the comparison: set `NEW=1`, and `W` to the number of witnesses.
-It was not kept, because one lost witness then decides, and the stand-in's pings are never late or lost by chance. It was not run on real processes, where two ends whose counts are changing could each evict the other.
+It was not kept, because one lost witness then decides, and the stand-in's pings are never late or lost by chance. On real processes, two ends whose counts are changing could each evict the other.
 
-**Left to try:** that rule, in a campaign on real processes with loss and load.
+**On real processes** that rule, with 7 witnesses, was run against the tester's cut: five hosts of two ranks in a loop of barriers, and several jobs on two cores.
+The table counts the runs in which a healthy rank was evicted first, or within 0.5 s of the first.
+
+| Random loss | Present rule | The sum |
+|---|---|---|
+| None | 10 of 10 | 0 of 10 |
+| 3% | 10 of 10 | 0 of 10 |
+
+**Left to do:** take the patch's switches out, and run the simulators and the fault tests with it, above all those of full links. There was no time for that.
