@@ -5,6 +5,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
+- [Fixes that are written, but have not been through the whole suite](fixes-that-await-testing.md)
 - [Without restarts, another group's failure stops a group that has lost nobody](apart-without-restarts.md)
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
