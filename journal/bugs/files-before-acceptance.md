@@ -15,9 +15,10 @@
 | `verify-passes-files-that-were-never-a-checkpoint` | Any file counted as sound | A share needs its receipt, or all parts | `archive.later.Backups` |
 | `lost-host-in-write-npy-fills-the-disk` | Another machine's unfinished file was spared for ten minutes | Not if the disk is full. A writer whose lock does not show then gets an error. | `NewFileTest.RemovesAnotherMachinesFile...` |
 | Seed 4039 of the simulator: every save was refused | The job's run came only from its present disks, whose clocks were behind | It is above that of each checkpoint that was handed on | `History.AJobSavesThough...` |
+| `archive.local.SmallDisks` failed in 5 of 449 runs under load | One group saved while another's checkpoint still lay in two layouts | A resumed object's first save waits up to 5 s for the others' acceptance | That test |
 | `export-gives-a-stale-branch` | It took the latest run, where jobs take the furthest | It takes the furthest | Only the script |
 | `described-work-on-spares-starts-at-step-0` | Other words on spares alone were always foreign | Not if it is whole, and has a description or `HALYARD_SAME_WORK` | `History.DescribedWorkOnSpares...` |
 | `every-loop-of-a-group-waits-five-seconds` | Each restore waited for other groups' objects | Only a store's first does | `History.OnlyTheFirstRestore...` |
 | `stray-files-of-the-same-command-hang-every-drain` | After a loss, any missing checkpoint held every leaver | Not one that was missing before | `History.StrayFiles...` |
 
-**Cost.** A drain during the set-up waits for copies of other programs' checkpoints on the same disks. No save is touched.
+**Cost.** A drain during the set-up waits for copies of other programs' checkpoints on the same disks.

@@ -13,8 +13,11 @@ using Found = StoreAnswer::Found;
 constexpr size_t kMostEarlyPieces = 256;
 // A rank that can read the same checkpoint from a shared directory waits only for holders that answer promptly.
 constexpr Duration kPatienceWithOtherCopy = 500ms;
-// A resumed job's restore waits at most this long for other objects' files to reach their new holders.
-constexpr Duration kPatienceWithOtherObjects = 5s;
+
+// A resumed job waits at most this long for other objects' files to reach their new holders, and leave the old.
+Duration patience_with_other_objects(const Context& context) {
+  return std::min<Duration>(5s, context.config.timeout / 4);
+}
 
 StoreAnswer answer_about(const Checkpoint& checkpoint, Found found, std::string_view reason) {
   StoreAnswer answer = refusal(HALYARD_OK, reason);
@@ -290,6 +293,14 @@ std::optional<StoreAnswer> Store::advance_save(Waiting& waiting) {
   // The acceptance frees the room that the save needs.
   const auto use = uses_.find(key_of(request));
   if (use != uses_.end() && awaits_acceptance(use->second)) return std::nullopt;
+  // So does that of another group, which resumes at the same time.
+  const auto is_only_copied = [](const auto& each) {
+    return each.second.claim == record::Claim::kCopying && each.second.saved && !each.second.saved->is_missing();
+  };
+  const bool is_first_save = object.saved && object.saved->checkpoint.id.stamp.run != stamp.run;
+  if (is_first_save && object.is_accepted() && context_.now - waiting.since < patience_with_other_objects(context_) &&
+      std::ranges::any_of(record.catalog.shelf(request.world).objects, is_only_copied))
+    return std::nullopt;
   if (std::exchange(waiting.has_begun, true)) return std::nullopt;
 
   const Checkpoint checkpoint = label_for(request, id);
@@ -341,7 +352,7 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
            (each.second.claim != record::Claim::kNone || is_of_another_group(its->checkpoint));
   };
   if (std::ranges::any_of(context_.catalog().shelf(request.world).objects, is_being_laid_out) &&
-      !has_waited(waiting.since, std::min(kPatienceWithOtherObjects, context_.config.timeout / 4)))
+      !has_waited(waiting.since, patience_with_other_objects(context_)))
     return std::nullopt;
   if (std::shared_ptr<Blob> whole = holdings_.find_verified({part})) {
     if (request.asked.member == 0 && object.is_of_other_command)
