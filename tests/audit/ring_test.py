@@ -11,7 +11,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import skip_without_namespaces
-from ring.judge import LOST, START, Judge
+from ring.judge import EXITED, LOST, START, Judge
 
 HERE = pathlib.Path(__file__).resolve().parent
 SAFETY = ("One side", "Arrival", "Once", "Fencing", "Right state", "Saved", "False success", "No crash", "The audit")
@@ -169,6 +169,9 @@ class RingJudge(unittest.TestCase):
         self.assert_broken("One side", "had joined")
 
     def test_an_error_that_names_a_process_which_lives_on_is_caught(self):
+        # A survivor that hears of the kill from its store is told of no rank, and all may have.
+        error = next(error for share in self.around("kill")[0] for error in share.process.all("told"))
+        error.update(rank=self.killed().rank, incarnation=self.killed().joined["incarnation"], cause=EXITED)
         at = self.note("kill")["at"] + 100
         self.killed().events.append({"event": "acted", "at": at, "began": at})
         self.assert_broken("Blame")
