@@ -8,6 +8,7 @@
 #include <cstring>
 #include <fstream>
 #include <limits>
+#include <regex>
 
 #include "errors.h"
 
@@ -118,6 +119,11 @@ uint64_t SegyFile::binary_number(int byte, int width) const {
 
 uint64_t SegyFile::revision_2_field(int byte, int width) const {
   return binary_number(SEGY_BIN_SEGY_REVISION, 1) == 2 ? binary_number(byte, width) : 0;
+}
+
+bool SegyFile::has_feet_only_in_text() const {
+  const std::regex feet(R"((\b(UNITS?|SYSTEM) *[:=]? *|\bIN +|[(\[])(US |US SURVEY )?(FEET|FOOT|FT)\b|\b(FEET|FT)/S)");
+  return !is_in_feet() && std::regex_search(text(), feet);
 }
 
 double SegyFile::interval() const {

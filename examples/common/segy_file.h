@@ -34,6 +34,8 @@ class SegyFile {
   // In such a file, bytes 181 to 240 of a trace's header are free for any use.
   bool is_revision_0() const { return binary_field(SEGY_BIN_SEGY_REVISION) == 0; }
   bool is_in_feet() const { return binary_field(SEGY_BIN_MEASUREMENT_SYSTEM) == 2; }
+  // Whether the text speaks of feet, though the binary header does not.
+  bool has_feet_only_in_text() const;
 
   // Header fields, by the number of their first byte in the standard: 3201 to 3600 for the binary header, and 1 to 240
   // for a trace's.

@@ -19,8 +19,11 @@ constexpr std::array kDepthTraces{25, 130};
 // settles it. A phrase does only if nothing else there could take it back.
 bool says_it_is_in_depth(const SegyFile& file) {
   if (std::ranges::count(kDepthTraces, file.int16_field(0, SEGY_TR_TRACE_ID))) return true;
-  const std::string text = file.text();
-  if (std::regex_search(text, std::regex(R"((DOMAIN *[:=] *|\bTO[ -])(TIME|TWT|TWO))"))) return false;
+  const std::regex of_another_thing("(MIGRATION|IMAGING|PROCESSING|INPUT) DOMAIN *[:=] *DEPTH");
+  const std::string text = std::regex_replace(file.text(), of_another_thing, "");
+  const std::regex time(
+      R"(((DOMAIN|AXIS|SCALE) *[:=] *|\bTO[ -])(TIME|TWT|TWO)|(AXIS|UNITS?) *[:=] *(MS(?![-^])|MILLISEC|SEC))");
+  if (std::regex_search(text, time)) return false;
   if (std::regex_search(text, std::regex("DOMAIN *[:=] *DEPTH"))) return true;
   const std::regex phrase(R"(\b(CONVERTED (FROM (TIME|TWT) )?TO DEPTH|IN DEPTH|DEPTH (DOMAIN|MODEL))\b)");
   const std::regex doubt(R"(\b(TIME|TWT|TWO.WAY|PSTM|V?RMS|NOT|NEVER|YET|BE|BEING)\b|N'T|[0-9] *MS)");
@@ -101,13 +104,23 @@ double trace_interval(const SegyFile& file, const std::vector<int>& line) {
   return 0;
 }
 
+// Coordinates that are rounded to whole metres turn a short axis a little.
+bool are_at_right_angles(Place along, Place across) {
+  constexpr double kMostCosine = 0.02, kMostRounding = 1.5;
+  return across == 0.0 || std::abs(std::cos(std::arg(across / along))) <=
+                              kMostCosine + kMostRounding / std::abs(along) + kMostRounding / std::abs(across);
+}
+
 // From the traces at the model's first corner, and at the far ends of its x and y axes.
-MapFrame find_frame(const SegyFile& file, int corner, int end_of_x, int end_of_y) {
+MapFrame find_frame(const SegyFile& file, int corner, int end_of_x, int end_of_y, bool may_be_skewed) {
   if (file.int16_field(corner, SEGY_TR_COORD_UNITS) > 1) return {};
   for (const int byte : {SEGY_TR_CDP_X, SEGY_TR_SOURCE_X, SEGY_TR_GROUP_X}) {
     const Place origin = file.place(corner, byte), along = file.place(end_of_x, byte) - origin;
     if (along == 0.0) continue;
-    return {origin, along / std::abs(along), ((file.place(end_of_y, byte) - origin) / along).imag() < 0};
+    const Place across = file.place(end_of_y, byte) - origin;
+    if (!may_be_skewed && !are_at_right_angles(along, across))
+      file.refuse("its inlines and crosslines are not at right angles; resample it, or give --spacing to ignore that");
+    return {origin, along / std::abs(along), (across / along).imag() < 0};
   }
   return {};
 }
@@ -118,6 +131,9 @@ StoredModel open_segy_model(const ModelOptions& options) {
   const SegyFile file(options.path, "a SEG-Y model");
   const auto layout = std::make_shared<const TraceLayout>(find_layout(file, options));
   const bool in_feet = file.is_in_feet();
+  if (file.has_feet_only_in_text() && (options.speed_unit.empty() || std::ranges::count(options.spacing, 0) > 0))
+    file.refuse(
+        "only its text speaks of feet; set byte 3255 to 2, or give --spacing, --depth-spacing and --speed-unit");
 
   std::vector<int> along_x(layout->length), along_y(layout->width);
   for (int x = 0; x < layout->length; ++x) along_x[x] = layout->trace_at(x, 0);
@@ -136,7 +152,7 @@ StoredModel open_segy_model(const ModelOptions& options) {
           .spacing = spacing,
           .in_feet = in_feet,
           .is_level = is_level,
-          .frame = find_frame(file, along_x.front(), along_x.back(), along_y.back()),
+          .frame = find_frame(file, along_x.front(), along_x.back(), along_y.back(), options.spacing[0] > 0),
           .column = [=](int x, int y) { return file.trace(layout->trace_at(x, y)); }};
 }
 

@@ -65,6 +65,8 @@ double end_of(const SegyFile& file, int trace) {
 }
 
 void check_coordinates(const SegyFile& file, const std::vector<int>& traces) {
+  if (file.binary_field(SEGY_BIN_MEASUREMENT_SYSTEM) != 1 && file.has_feet_only_in_text())
+    file.refuse("only its text speaks of feet; set byte 3255 to 1 if its lengths are metres, or to 2 if they are feet");
   for (const int trace : traces) {
     if (file.int16_field(trace, SEGY_TR_COORD_UNITS) > 1)
       file.refuse("its coordinates are angles (byte 89); project them to metres or feet");

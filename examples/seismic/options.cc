@@ -121,7 +121,8 @@ std::optional<Options> read_options(int argc, char** argv, int ranks, std::strin
   if (app.count("--shots") == 0 && !given.sources.empty()) survey.shots = given.sources.size();
 
   for (const std::string& crash : given.crashes) survey.crashes.push_back(read_crash(crash, ranks, survey.steps));
-  if (ranks % survey.shots) fail("{} ranks cannot be shared equally among {} shots", ranks, survey.shots);
+  if (!survey.interleave && ranks % survey.shots != 0)
+    fail("{} ranks cannot be shared equally among {} shots", ranks, survey.shots);
   survey.model = make_model(given, survey.warnings);
   survey.sources = place_sources(survey.model, given.sources, survey.shots);
   survey.receivers = place_receivers(survey.model, given.receivers_file);

@@ -23,7 +23,7 @@ def speed(x, y, z):
 
 def write_segy(path, *, inline=189, crossline=193, order="inline", scale=1, interval=0, feet=False, step=None, width=Y,
                speed=speed, text=b"C 1 Domain: depth", trace_kind=0, endian=">", fields=(), extended_text=b"",
-               extension=b""):
+               extension=b"", skew=0):
     """`step` is the distance between traces along x and y, in the file's unit. Its grid is rotated.
 
     `fields` lists more of the binary header, as (byte, format, value)."""
@@ -43,7 +43,7 @@ def write_segy(path, *, inline=189, crossline=193, order="inline", scale=1, inte
             if byte:
                 struct.pack_into(endian + "i", trace, byte - 1, number)
         if step:
-            along, across = x * step[0], y * step[1]
+            along, across = x * step[0] + y * skew, y * step[1]
             struct.pack_into(endian + "h", trace, 70, -100)
             struct.pack_into(endian + "ii", trace, 180, round(7e6 + 60 * along - 80 * across), round(80 * along + 60 * across))
         traces.append(trace + extension + struct.pack(f"{endian}{Z}f", *(scale * speed(x, y, z) for z in range(Z))))
@@ -121,7 +121,8 @@ class Models(WithModel):
         for text in ("Two-way time", "Sampled at 12 ms. Water depth 80 m", "Source depth: 6 m", "Stacking velocities",
                      "For time migration", "Tied to depth markers, and converted to TWT", "In TWT, for time-to-depth conversion",
                      "In two-way time, prior to depth conversion", "To be converted to depth", "Depth model, sampled at 4 ms",
-                     "Input domain: depth. Output domain: time", "PSDM velocities"):
+                     "Input domain: depth. Output domain: time", "PSDM velocities", "Migration domain: depth",
+                     "Domain: depth. Vertical axis: time", "Domain: depth. Z units = ms"):
             for encoding in "ascii", "cp037":
                 self.assert_refused("may be in time", *self.segy(interval=12000, text=f"C 1 {text}".encode(encoding)))
 
@@ -214,6 +215,21 @@ class Models(WithModel):
         self.assertIn("cells of 15.24x15.24x7.62 m in 1x1x1 blocks, 2000 to 4875 m/s", line)
         self.assert_refused("--speed-unit ft/s", *self.segy(scale=1 / 0.3048))
         self.assertIn("2000 to 4875 m/s", self.outcome(*self.segy(scale=1 / 0.3048), "--speed-unit", "ft/s")[0])
+
+    def test_feet_that_only_the_text_names_are_refused(self):
+        for text in b"C 1 Domain: depth. Units: feet", b"C 1 Domain: depth. Depths in feet", b"C 1 Domain: depth. Velocity (ft/s)":
+            model = self.segy(interval=25000, step=(50, 50), text=text)
+            self.assert_refused("byte 3255", *model)
+            self.assert_refused("byte 3255", *model, "--speed-unit", "ft/s")
+            self.assertIn("15x15x7 m", self.outcome(*model, "--speed-unit", "m/s", "--spacing", 15, "--depth-spacing", 7)[0])
+        self.outcome(*self.segy(interval=25000, step=(50, 50), text=b"C 1 Domain: depth. Units: feet", feet=True))
+        self.outcome(*self.segy(interval=25000, step=(50, 50), text=b"C 1 Domain: depth. Units: 1 (1 = metres, 2 = feet)"))
+
+    def test_a_skewed_grid_is_refused(self):
+        for skew in 3, -15:
+            model = self.segy(interval=5, step=(12.5, 15), skew=skew)
+            self.assert_refused("not at right angles", *model)
+            self.assertIn("8x8x5 m", self.outcome(*model, "--spacing", 8)[0])
 
     def test_a_raw_file_must_have_its_size(self):
         path = write_raw(self.folder / "model.bin")

@@ -40,6 +40,12 @@ class OddHeaders(WithSurvey):
         self.assert_refused("free in revision 0", *work, scaled)
         self.assertEqual(checksum(1, *work, set_field(scaled, 3501, "h", 0x100)), wanted)
 
+    def test_a_shot_whose_feet_only_the_text_names_is_refused(self) -> None:
+        traces, text = self.traces(), b"C 1 Coordinate units: feet".ljust(3200)
+        traces.write_bytes(text + traces.read_bytes()[len(text):])
+        self.assert_refused("byte 3255", *self.model(), "--traces", traces)
+        checksum(1, *self.model(), "--shots", 1, "--traces", set_field(traces, 3255, "h", 1))
+
     def test_coordinates_with_a_zone_number_are_kept(self) -> None:
         self.corner = 32_512_000 + 5_900_000j
         self.place = lambda byte, along: ((71, "h", 1), (byte, "i", 32_512_000 + along), (byte + 4, "i", 5_900_000))

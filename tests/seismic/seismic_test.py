@@ -274,6 +274,14 @@ class Crashes(WithFolder):
         for every in 1, 2:
             self.assertEqual(outputs(every, "--interleave", "--crash", "4@90", "--exchange-every", every), wanted)
 
+    def test_interleaved_shots_resume_on_any_number_of_ranks(self):
+        def results(ranks, resumptions):
+            with start(ranks, *SMALL, "--shots", 2, "--interleave", "--checkpoint-dir", self.folder) as job:
+                self.assertEqual((job.finish(), job.count("resumed at step")), (0, resumptions), job)
+                return sorted(line for line in job.lines if "checksum" in line)
+
+        self.assertEqual(results(2, 0), results(3, 2))
+
 
 class SetUp(unittest.TestCase):
     def test_a_crash_during_it_changes_no_shot(self):
