@@ -56,11 +56,11 @@ CommandIdentity command_of(const char* program, std::span<const char* const> scr
 
 uint64_t contents_of(const char* program, std::span<const char* const> script) {
   if (!script.empty()) {
-    static const uint64_t of_script = digest_of_program(script[0]);
+    static const uint64_t of_script = digest_of_file(script[0]);
     return of_script;
   }
   if (program) return 0;
-  static const uint64_t of_executable = digest_of_program("/proc/self/exe");
+  static const uint64_t of_executable = digest_of_file("/proc/self/exe");
   return of_executable;
 }
 
@@ -98,7 +98,8 @@ Options checked_options(const halyard_checkpoint_options* pointer, const Group& 
   options.command.is_described = !options.description.empty() || options.place.descriptions != 0;
   if (const std::string& scratch = group.agent().settings().rehearsal; given.directory && !scratch.empty())
     options.directory =
-        archive::RehearsalFolder(scratch).checkpoints() / std::to_string(options.identity(group.members().digest()));
+        archive::RehearsalFolder(scratch).checkpoints() /
+        std::to_string(digest(std::as_bytes(std::span(weakly_canonical(options.directory / ".").native()))));
   return options;
 }
 

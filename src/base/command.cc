@@ -87,7 +87,7 @@ std::optional<std::string> difference(const CommandIdentity& saved, const Comman
 std::string own_executable() { return invocation().executable; }
 std::vector<std::string> own_arguments() { return invocation().arguments; }
 
-uint64_t digest_of_program(const char* path) {
+uint64_t digest_of_file(const char* path) {
   if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) return 0;
   std::ifstream file(path, std::ios::binary);
   std::vector<char> piece(64 * kKiB);

@@ -44,7 +44,7 @@ constexpr std::string_view kCureOfDescribing = "; a checkpoint object that has a
 // This process's executable, with every link resolved, and its arguments as they were when the library was loaded.
 std::string own_executable();
 std::vector<std::string> own_arguments();
-// For `contents`. It is 0 unless that is a regular file which can be read.
-uint64_t digest_of_program(const char* path);
+// It is 0 unless that is a regular file which can be read.
+uint64_t digest_of_file(const char* path);
 
 }  // namespace halyard

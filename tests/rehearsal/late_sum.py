@@ -20,5 +20,14 @@ def work(first: int) -> None:
     print("total", arrays["total"][0] > 40 if "IN_WORDS" in os.environ else arrays["total"][0], flush=True)
 
 
+def more_work(first: int) -> None:
+    print("the second loop begins at", first, flush=True)
+    for step in range(first, 12):
+        second.step(step)
+
+
 checkpoint.run(work)
+if "SECOND_LOOP" in os.environ:
+    second = halyard.Checkpoint({"v": np.zeros(1)}, name="second")
+    second.run(more_work)
 halyard.finalize()

@@ -1,5 +1,6 @@
 """halyard run --rehearse. Each program has 12 steps, and so is restarted at steps 5 and 6."""
 import os
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -74,6 +75,12 @@ class OtherWords(Test):
         self.environment["IN_WORDS"] = "1"
         self.expect(1, 'after each loop.* print "total False', os.environ["PYTHON"], str(Path(__file__).with_name("late_sum.py")), "u")
 
+    def test_a_restart_in_a_later_loop_does_not_excuse_it(self) -> None:
+        self.environment["SECOND_LOOP"] = "1"
+        command = os.environ["PYTHON"], str(Path(__file__).with_name("late_sum.py"))
+        self.expect_a_pass(*command, "u", "total", restarts=6)
+        self.expect(1, 'after each loop.* no longer prints "total 42', *command, "u")
+
 
 class Seismic(Test):
     def test_the_example_passes(self) -> None:
@@ -102,6 +109,16 @@ class CorrectPrograms(Test):
     def test_a_line_may_show_the_time_though_the_first_run_is_a_second_slower(self) -> None:
         self.expect(0, "rehearsal passed", RING, "cold")
 
+    def test_files_may_show_the_time_and_the_incarnation_by_being_appended_to(self) -> None:
+        (self.folder / "out").mkdir()
+        run = self.expect_a_pass("sh", "-c", f"date +%N >time; echo started >>log; exec {RING} sum-in-a-file")
+        self.assertIn("1 file", run.stderr)
+
+    def test_two_programs_of_a_script_may_use_one_name_in_two_directories(self) -> None:
+        (self.folder / "other").mkdir()
+        shutil.copy(RING, self.folder / "other/second")
+        self.expect(0, "rehearsal passed", "sh", "-c", f"{RING} directory && cd other && ./second directory followed swapped")
+
     def test_of_very_many_loops_it_says_which_were_restarted(self) -> None:
         self.assertIn("the first 8 and the last 8 of the 17 loops", self.expect_a_pass(RING, "many-loops", restarts=48).stderr)
 
@@ -116,6 +133,10 @@ class OtherFindings(Test):
 
     def test_a_sum_that_is_left_out_and_shows_only_in_the_output(self) -> None:
         self.expect(1, r'odd step, the saved state is the same, but rank 0 no longer prints "sum \d+"', RING, "no-sum")
+
+    def test_a_sum_that_is_left_out_and_shows_only_in_a_file(self) -> None:
+        (self.folder / "out").mkdir()
+        self.expect(1, "odd step, the saved state is the same, but the file out/sum differs", RING, "no-sum", "sum-in-a-file")
 
     def test_a_difference_in_ghost_cells_that_is_gone_by_the_end(self) -> None:
         self.expect(1, "'now' first differs at step 6 .* the same again at the loop's end", RING, "swapped", "scratch")

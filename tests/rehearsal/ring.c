@@ -85,6 +85,12 @@ static void run_loop(halyard_checkpoint checkpoint) {
   must(status);
 }
 
+static void write_sum(void) {
+  FILE* const file = fopen("out/sum", "w");
+  fprintf(file, "%" PRIu64 "\n", sum);
+  fclose(file);
+}
+
 int main(int argc, char** argv) {
   arguments = argv + (argc > 0);
   const time_t began = time(NULL);
@@ -111,7 +117,8 @@ int main(int argc, char** argv) {
   const int loops = is("no-loop") ? 0 : is("many-loops") ? 17 : is("two-loops") ? 2 : 1;
   for (int loop = incarnation > 0 && access("finished", F_OK) == 0; loop < loops; ++loop)
     (is("by-hand") ? step_by_hand : run_loop)(make_checkpoint(loop));
-  if (rank == 0) printf("sum %" PRIu64 "\n", sum);
+  if (rank == 0 && !is("sum-in-a-file")) printf("sum %" PRIu64 "\n", sum);
+  if (is("sum-in-a-file") && rank == 0) write_sum();
   if (is("timed")) printf("%.0f s\n", difftime(time(NULL), began));
   if (is("cold")) printf("%d s\n", (int)(seconds() - joined));
   must(halyard_finalize());

@@ -1,8 +1,10 @@
 #include "rehearsal/rehearse.h"
 
+#include <algorithm>
 #include <cctype>
 #include <cstdlib>
 #include <set>
+#include <span>
 #include <utility>
 
 #include "base/error.h"
@@ -21,6 +23,14 @@ std::vector<Line> select(std::vector<Line> lines, const Run& run, bool is_printe
   const std::set<Line> printed(run.lines.begin(), run.lines.end());
   std::erase_if(lines, [&](const Line& line) { return printed.contains(line) != is_printed; });
   return lines;
+}
+
+FileDigests select(FileDigests files, const Run& run, bool is_same) {
+  std::erase_if(files, [&](const auto& file) {
+    const auto found = run.files.find(file.first);
+    return (found != run.files.end() && found->second == file.second) != is_same;
+  });
+  return files;
 }
 
 // The line without its numbers, which are the words that have a digit, and "nan" and "inf".
@@ -69,10 +79,16 @@ class Rehearsal {
       reference_.lines = last_of_each_rank(reference_.lines);
     }
     run_control(plan_.pauses);
-    try_restarts({"with a restart at an odd step", plan_.at_odd_steps, true});
-    try_restarts({"with a restart at an even step", plan_.at_even_steps, true});
+    const std::set<Line> at_odd = try_restarts({"with a restart at an odd step", plan_.at_odd_steps, true});
+    const std::set<Line> at_even = try_restarts({"with a restart at an even step", plan_.at_even_steps, true});
+    // A restart in a later loop prints the earlier loops' results again. Those do not depend on its step.
+    std::vector<Line> announcements;
+    std::ranges::set_symmetric_difference(at_odd, at_even, std::back_inserter(announcements));
+    free_forms_.merge(new_forms(announcements));
     repeats_results_ = true;
     try_restarts({"with a restart after each loop", plan_.after_loops, true});
+    fmt::print(stderr, "halyard: rehearsal: {} file{} of the working directory compared\n", reference_.files.size(),
+               reference_.files.size() == 1 ? "" : "s");
     if (plan_.loops <= kMostLoopsStopped) return "restarts change nothing";
     return fmt::format("restarts in the first {0} and the last {0} of the {1} loops change nothing",
                        kMostLoopsStopped / 2, plan_.loops);
@@ -84,25 +100,40 @@ class Rehearsal {
     Disturbance control{"with one more save and a pause, but no restart", stops};
     if (outlasts_reference) control.pause = reference_.took / std::ssize(stops) + kSurelyVisible;
     const Run run = run_and_compare(control);
-    free_forms_.merge(new_forms(run));
+    free_forms_.merge(new_forms(run.lines));
     reference_.lines = select(std::move(reference_.lines), run, true);
+    reference_.files = select(std::move(reference_.files), run, true);
   }
 
-  // State that is left out, and never feeds back into what is saved, shows only in the output.
-  void try_restarts(const Disturbance& disturbance) {
-    if (disturbance.stops.empty()) return;
+  // State that is left out, and never feeds back into what is saved, shows only in the output. Returns the last run's
+  // lines.
+  std::set<Line> try_restarts(const Disturbance& disturbance) {
+    std::set<Line> printed;
+    if (disturbance.stops.empty()) return printed;
     std::vector<Line> missing = reference_.lines, added;
+    FileDigests files = reference_.files;
     for (int trial = 0; trial < kTrialsOfALine; ++trial) {
       if (trial > 0) {
         run_control(disturbance.stops, trial == 1);  // the undisturbed run may have been slower by just the usual pause
         missing = select(std::move(missing), reference_, true);
-        if (missing.empty() && unexplained(added).empty()) return;
+        files = select(std::move(files), reference_, true);
+        if (missing.empty() && unexplained(added).empty() && files.empty()) return printed;
       }
       const Run run = run_and_compare(disturbance);
-      missing = changed(missing, run);
-      added = unexplained(run.lines);
-      if (missing.empty() && added.empty()) return;
+      printed = {run.lines.begin(), run.lines.end()};
+      missing = repeats_results_ ? changed(missing, run) : select(std::move(missing), run, false);
+      if (repeats_results_)
+        added = unexplained(run.lines);
+      else
+        free_forms_.merge(new_forms(std::span(run.lines).first(run.early_lines)));
+      files = select(std::move(files), run, false);
+      if (missing.empty() && added.empty() && files.empty()) return printed;
     }
+    if (missing.empty() && added.empty())
+      throw Failure{
+          fmt::format("{}, the saved state is the same, but the file {} differs; add to the checkpoint whatever it is "
+                      "computed from, or write it outside the working directory if it is no result",
+                      disturbance.name, files.begin()->first.c_str())};
     if (missing.empty())
       throw Failure{fmt::format(
           "{}, the saved state is the same, but only then does rank {} print \"{}\"; add to the checkpoint whatever "
@@ -116,9 +147,9 @@ class Rehearsal {
   }
 
   // The forms of the lines that the undisturbed run did not print.
-  std::set<Line> new_forms(const Run& run) const {
+  std::set<Line> new_forms(std::span<const Line> lines) const {
     std::set<Line> forms;
-    for (const Line& line : run.lines)
+    for (const Line& line : lines)
       if (!first_lines_.contains(line)) forms.insert(form_of(line));
     return forms;
   }
@@ -131,9 +162,8 @@ class Rehearsal {
   }
 
   // Those of `lines` that the run has not printed, or has printed a second time with other numbers.
-  std::vector<Line> changed(const std::vector<Line>& lines, const Run& run) {
-    std::set<Line> forms = new_forms(run);
-    if (!repeats_results_) free_forms_.merge(forms);
+  std::vector<Line> changed(const std::vector<Line>& lines, const Run& run) const {
+    const std::set<Line> forms = new_forms(run.lines);
     std::vector<Line> found = select(lines, run, false);
     for (const Line& line : select(lines, run, true))
       if (const Line form = form_of(line); forms.contains(form) && !free_forms_.contains(form)) found.push_back(line);

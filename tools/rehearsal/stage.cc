@@ -37,11 +37,13 @@ Run Stage::run(const Disturbance& disturbance) {
   setenv("HALYARD_REHEARSAL", run.folder.path().c_str(), 1);
   input_.rewind();
 
+  Rank started = 0;
   const auto keep = [&](Rank rank, Stream stream, std::string_view line) {
     if (stream == Stream::kOut) run.lines.emplace_back(rank, line);
+    if (started <= 2 * options.ranks) run.early_lines = run.lines.size();
     return stream == Stream::kOut && runs_ > 1;
   };
-  Rank started = 0;
+  const WrittenFiles written(scratch_);
   const Time began = now();
   const int status = launch(options, command_, {.on_start = [&](Rank, pid_t) { ++started; }, .on_line = keep});
   run.took = now() - began;
@@ -52,6 +54,7 @@ Run Stage::run(const Disturbance& disturbance) {
                               input_.is_cut_short() ? "; if it reads its standard input, give it a file" : ""),
                   status};
   std::filesystem::remove_all(run.folder.checkpoints());
+  run.files = written.digests();
   return run;
 }
 

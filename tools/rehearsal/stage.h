@@ -4,6 +4,7 @@
 #include "launcher/core/job_options.h"
 #include "rehearsal/plan.h"
 #include "rehearsal/repeated_input.h"
+#include "rehearsal/written_files.h"
 
 namespace halyard::rehearsal {
 
@@ -19,6 +20,8 @@ using Line = std::pair<Rank, std::string>;  // of the standard output
 struct Run {
   archive::RehearsalFolder folder;
   std::vector<Line> lines{};
+  size_t early_lines = 0;  // how many of those came before the second restart
+  FileDigests files{};
   bool has_restarted = false;
   Duration took{};
 };

@@ -1,0 +1,17 @@
+# A rehearsal passed results that were in a file, or were printed again in a later loop
+
+**Found by** a model that read the manual of 3db911ab, and by model testers of the operator's tools.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A sum that was left out of the checkpoint, and went only to a file, passed | No file was compared | The files that a run writes in and below the working directory are compared, by the rule for lines | `rehearsal.OtherFindings` |
+| `rehearsal-excuses-a-wrong-result-of-the-first-of-two-loops` | Each new kind of line in the runs with a restart in a loop counted as an announcement. A restart in the second loop prints the first one's result again. | A kind is excused if it comes before the second restart, or differs between the odd and the even run | `rehearsal.OtherWords` |
+| A right script of two programs, each with its directory, failed | The scratch folder was named after the object, which both had | It is named after the directory | `rehearsal.CorrectPrograms` |
+
+The files are found by their dates, in a walk before and after each run. `fanotify` would find those elsewhere, but needs root, and `inotify` needs the same walk.
+
+**What stays.** A rehearsal is a test, and says what it has tried: how many files, which of over 16 loops, and that it took only task 0, or only last lines.
+
+**A lead that does not happen.** A rehearsal was thought to miss unnamed writes to a tracked array. Saves now compare such arrays in full.
+
+**Cost.** Each run lists up to 100,000 entries twice, and reads what was written. A log that a restart begins again fails the rehearsal.
