@@ -6,5 +6,3 @@
 |---|---|---|
 | `task-kills-healthy-ranks-that-rejoin` | A healthy process loses its private memory | A task that waits has no placement |
 | `python-rejoin-uses-up-ulimit-v` | A rejoin lacks addresses | Python keeps each incarnation's heap mapped |
-| `rehearsal-fails-a-right-script-of-two-programs` | A right script fails its rehearsal | Both programs get one scratch folder |
-| `seismic-interleave-resumes-on-no-odd-number-of-ranks` | Interleaved shots refuse some numbers of ranks | The check ignores `--interleave` |

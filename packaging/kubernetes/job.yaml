@@ -27,7 +27,12 @@ spec:
   completionMode: Indexed
   completions: 4
   parallelism: 4
-  backoffLimit: 8  # pods that may be replaced
+  backoffLimit: 8  # pods that may fail by themselves
+  podFailurePolicy:  # drains, preemptions and lost nodes do not count
+    rules:
+      - action: Ignore
+        onPodConditions:
+          - {type: DisruptionTarget, status: "True"}
   successPolicy:  # the others may finish a lost pod's work before its replacement is scheduled
     rules:
       - succeededCount: 1

@@ -75,6 +75,18 @@ class FromC(UpgradeTest):
             self.assert_same_result(job, old, 10)
             self.assertRegex(job.stderr, "step 15 .* missing or damaged")
 
+    def test_a_repeat_goes_back_only_as_far_as_the_first_upgrade_did(self):
+        for old in self.copies("plain"):
+            whole = Path(shutil.copytree(old, old.with_name("whole")))
+            self.upgrade(whole)
+            for folder in old, whole:
+                os.truncate(next(folder.glob("*.1/*-step-15.ckpt")), 50)
+            self.assertIn("step 15 is missing or damaged", self.upgrade(whole, "--again", status=1))
+            self.assert_same_result(self.plain(whole), whole)
+            self.upgrade(old)
+            self.assertIn("upgraded step 10", self.upgrade(old, "--again"))
+            self.assert_same_result(self.plain(old), old, 10)
+
     def test_with_nothing_whole_it_fails_and_the_job_is_still_refused(self):
         for old in self.copies("plain"):
             for path in old.glob("*.2/*.ckpt"):
@@ -131,6 +143,18 @@ class InAnyOrder(UpgradeTest):
                 note.unlink()
             self.assertIn("upgraded step 15", self.upgrade(old))
             self.assertEqual(len(list(old.rglob("*.part"))), 2 * 3)
+            self.assert_same_result(self.plain(old), old)
+
+    def test_nor_does_a_repeat_that_was_cut_short(self):
+        for old in self.copies("plain"):
+            self.upgrade(old)
+            first = set(old.rglob("*"))
+            self.upgrade(old, "--again")
+            for path in set(old.rglob("*-step-*")) - first:
+                if path.suffix != ".part":
+                    path.unlink()
+            self.upgrade(old, "--again")
+            self.assertEqual(len(list(old.rglob("*.part"))), 2 * 2 * 3)
             self.assert_same_result(self.plain(old), old)
 
 

@@ -217,6 +217,7 @@ class Exports(Test):
         for words, cause in ((["saved", "u"], "member 2's part of step 8 of 'group-0' is missing or damaged"),
                              (["saved", "time"], "no field 'time'; it has 'pair/0', 'pair/1', 'total', 'u', 'u[0]'"),
                              (["--step=5", "saved", "u"], "holds no such checkpoint"),
+                             (["--name=waves", "saved", "u"], "its objects are 'group-0'"),
                              (["--cells=0:15", "saved", "u"], "--cells is '0:15'"),
                              (["absent", "u"], "cannot read the checkpoint directory absent")):
             self.assertIn(cause, self.export(*words, "u.npy", status=1))

@@ -52,6 +52,16 @@ class Forgeries(InspectTest):
         self.pose_as_rank(page)
         self.assertEqual([rank["pid"] for rank in self.ranks_in_top(job)], job.pids_of(0) + job.pids_of(1))
 
+    @unittest.skipUnless(os.geteuid() == 0, "this needs root")
+    def test_root_looks_into_another_users_job_only_if_it_chooses_that(self):
+        job = self.subject(2, "named", 1, SECRET=self.secret)
+        page = self.page_of(job, 0)
+        job.process.terminate()
+        job.process.wait()
+        os.fchown(self.pose_as_rank(page), 65534, -1)
+        self.assertIn("is user 65534's", tool("why", HALYARD_SECRET=self.secret).stderr)
+        self.assertEqual(tool("why", "--pid", os.getpid()).returncode, 0)
+
     def test_a_page_that_shrinks_does_not_end_a_launcher(self):
         hosts = self.hosts(2, 2, MEMBER, "steps", self.stop_file)
         for host in hosts:

@@ -22,6 +22,9 @@ except ImportError:
 
 MANIFEST = Path(__file__).resolve().parents[2] / "packaging/kubernetes/job.yaml"
 PARTS = {part["kind"]: part for part in yaml.safe_load_all(MANIFEST.read_text())}
+# These are newer than Debian 12's client.
+POLICIES = {"successPolicy": {"rules": [{"succeededCount": 1}]},
+            "podFailurePolicy": {"rules": [{"action": "Ignore", "onPodConditions": [{"type": "DisruptionTarget", "status": "True"}]}]}}
 
 
 class Kubernetes(unittest.TestCase):
@@ -34,9 +37,7 @@ class Kubernetes(unittest.TestCase):
         elif model.startswith("V1"):
             kind = getattr(client, model)
             fields = {key: name for name, key in kind.attribute_map.items()}
-            if "successPolicy" in value and "successPolicy" not in fields:  # it is newer than Debian 12's client
-                self.assertEqual(value["successPolicy"], {"rules": [{"succeededCount": 1}]})
-                value = {key: item for key, item in value.items() if key != "successPolicy"}
+            value = {key: item for key, item in value.items() if key in fields or (key, item) not in POLICIES.items()}
             self.assertLessEqual(value.keys(), fields.keys(), where)
             kind(**{fields[key]: item for key, item in value.items()})  # raises if a required field is missing
             for key, item in value.items():
@@ -47,6 +48,9 @@ class Kubernetes(unittest.TestCase):
     def test_every_field_is_one_that_kubernetes_knows(self):
         for kind, part in PARTS.items():
             self.check_against_model(part, f"V1{kind}", kind)
+
+    def test_evictions_do_not_use_up_the_jobs_pods(self):
+        self.assertEqual(PARTS["Job"]["spec"].get("podFailurePolicy"), POLICIES["podFailurePolicy"])
 
     def test_the_command_that_applies_it_puts_the_secret_on_no_command_line(self):
         (command,) = re.findall(r"(?m)^# +(.*\| kubectl .*)", MANIFEST.read_text())

@@ -94,14 +94,18 @@ Layout read_part(const SavedParts& saved, size_t member, Bytes* state) {
 
 SavedParts choose_saved(const Export& order) {
   std::vector<SavedParts> having;
-  std::set<std::string> objects, others;
+  std::set<std::string> names, objects, others;
   for (const SavedParts& saved : saved_in(order.directory)) {
+    names.insert(saved.name);
     if ((order.step && saved.step != order.step) || (!order.name.empty() && saved.name != order.name)) continue;
     if (!objects.insert(saved.name).second) continue;
     const std::map<std::string, SavedField> fields = fields_in(read_part(saved, 0, nullptr), saved.step);
     for (const auto& [name, field] : fields) others.insert("'" + name + "'");
     if (fields.contains(order.field)) having.push_back(saved);
   }
+  if (!order.name.empty() && !names.empty() && !names.contains(order.name))
+    fail(HALYARD_NO_CHECKPOINT, "{} holds no such checkpoint; its objects are '{}'", order.directory.c_str(),
+         fmt::to_string(fmt::join(names, "', '")));
   if (objects.empty())
     fail(HALYARD_NO_CHECKPOINT, "{} holds no {}checkpoint; 'halyard checkpoint list' shows what it has",
          order.directory.c_str(), order.step || !order.name.empty() ? "such " : "");

@@ -88,6 +88,7 @@ class ObjectUpgrade {
 
  private:
   void require_no_later_work() const;
+  bool has_upgraded(uint64_t step) const;
   void remove_unfinished(const std::vector<Candidate>& candidates, uint64_t run) const;
   std::optional<int> convert(const Candidate& candidate, const CheckpointId& id) const;
   void remove_parts(const CheckpointId& id, size_t members) const;
@@ -108,7 +109,7 @@ void ObjectUpgrade::run(const std::vector<Candidate>& candidates, const std::vec
   manifests_.enter({run, 0, holder_});
   is_repeat_ =
       std::ranges::any_of(files, [&](const OldFile& file) { return file.is_upgraded_in(folder_.parent_path()); });
-  if (!is_repeat_) remove_unfinished(candidates, run);
+  remove_unfinished(candidates, run);
   int converted = 0;
   std::vector<std::pair<CheckpointId, int>> lost;  // each with a member whose state is missing
   for (size_t index = 0; index < candidates.size() && converted < kKept; ++index) {
@@ -116,7 +117,7 @@ void ObjectUpgrade::run(const std::vector<Candidate>& candidates, const std::vec
     const std::optional<int> lacking = convert(candidates[index], id);
     if (!lacking) ++converted;
     if (lacking && converted == 0 && candidates[index].is_finished()) lost.emplace_back(id, *lacking);
-    if (is_repeat_ && !lost.empty()) break;  // an earlier step would hide what the first upgrade may have made
+    if (lacking && converted == 0 && has_upgraded(id.step)) break;  // an earlier step would hide that one
   }
   for (const auto& [id, member] : lost) {
     const std::string text = fmt::format(
@@ -145,14 +146,21 @@ void ObjectUpgrade::require_no_later_work() const {
            id.step, folder_.c_str(), name_, name_);
 }
 
-// Frees the room that earlier attempts took for these same checkpoints.
+bool ObjectUpgrade::has_upgraded(uint64_t step) const {
+  return std::ranges::any_of(Inventory::of(folder_).committed,
+                             [&](const CheckpointId& id) { return id.step == step && read_manifest(folder_, id); });
+}
+
+// Frees the room that earlier attempts took for these same checkpoints. What a job may already use stays.
 void ObjectUpgrade::remove_unfinished(const std::vector<Candidate>& candidates, uint64_t run) const {
   size_t members = 0;
   while (exists(member_folder(folder_, members))) ++members;
   for (uint64_t earlier = 1; earlier < run; ++earlier)
     for (size_t index = 0; index < candidates.size(); ++index) {
       const CheckpointId id{earlier, 0, candidates.size() - index, candidates[index].step};
-      if (members > 0) remove_file(Folder::reach_own(member_folder(folder_, 0)), file_name(id, kMarkSuffix));
+      if (is_repeat_ && exists(folder_ / file_name(id, kManifestSuffix))) continue;
+      if (members > 0 && !is_repeat_)
+        remove_file(Folder::reach_own(member_folder(folder_, 0)), file_name(id, kMarkSuffix));
       remove_file(Folder::reach_own(folder_), file_name(id, kManifestSuffix));
       remove_parts(id, members);
     }

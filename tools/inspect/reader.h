@@ -14,6 +14,7 @@ class Reader {
   static std::optional<Reader> open(const Fd& file, std::optional<pid_t> pid = {});
 
   pid_t pid() const { return pid_; }
+  uid_t owner() const { return owner_; }
   const ProcessInfo& facts() const { return facts_; }
   const Secret& secret() const { return secret_; }
   // Whether the other page is of the same job. Only someone who has the job's secret can make that so.

@@ -69,6 +69,10 @@ const Reader& choose(const std::vector<const Reader*>& readers, const JobChoice&
          "no job of yours is running on this machine; one shows once all its ranks have called halyard_init");
   if (chosen.empty()) fail(HALYARD_INVALID_ARGUMENT, "there is no such job; these are running here:{}", list(all));
   if (chosen.size() > 1) fail(HALYARD_INVALID_ARGUMENT, "several jobs are running here; choose one:{}", list(chosen));
+  // Its page says which addresses to call, and how much to take from them.
+  if (const uid_t owner = chosen.front()->owner(); owner != geteuid() && choice.job.empty() && choice.pid == 0)
+    fail(HALYARD_INVALID_ARGUMENT, "the only job here is user {}'s; choose it if you trust that user:{}", owner,
+         list(chosen));
   return *chosen.front();
 }
 
