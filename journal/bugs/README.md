@@ -55,6 +55,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A rehearsal passed results that were in a file, or were printed again in a later loop](rehearsal-misses-results.md)
 - [SEG-Y files whose text or grid put their meaning in doubt were read](segy-in-doubt.md)
 - [Small faults of the upgrade, the export, `top` and the examples](small-faults-of-the-tools.md)
+- [Without restarts, a group that had lost nobody was killed, or lost its relay](grace-kills-a-healthy-group.md)
 - [A first put to a rank in a debugger timed out](first-put-to-a-debugged-rank.md)
 - [No relay worked once the first of two networks had died](relay-on-one-network.md)
 - [The answer was late when a host's own firewall rejected its TCP](own-firewall-rejects.md)

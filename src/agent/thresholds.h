@@ -112,6 +112,8 @@ constexpr Duration kPathIdleTimeout = 2s;
 constexpr Duration kLookForClosing = 100ms;
 // How long a call still waits for a living rank after that. The launcher ends the process 1.5 s after the closing.
 constexpr Duration kWaitAfterClosing = 500ms;
+// How often, in the time of HALYARD_GRACE, a process that works on in a failed job says so.
+constexpr int kReportsPerGrace = 50;
 // More bytes than probes and acknowledgements come to between two reviews, and fewer than a full packet holds.
 constexpr uint64_t kLeastBulkBytes = 1000;
 // Once TCP has delivered so many of an overdue fragment, a path may pause for this many of TCP's round trips before

@@ -50,6 +50,7 @@ Waits::Met Waits::wait_any(std::span<const halyard_condition> conditions, AbortC
   WaitRecorder wait_recorder(core_.recorder, core_.regions, reason, conditions);
   if (!progress_.waiter().wait(wake, done, abort_check, wait_recorder, deadline))
     fail(HALYARD_TIMED_OUT, "the wait timed out");
+  note_success();
   return *met;
 }
 
@@ -66,7 +67,15 @@ std::optional<Waits::Met> Waits::test_any(std::span<const halyard_condition> con
   }
   if (!met) wait_recorder.note_unsatisfied();
   progress_.waiter().confirm_membership(abort_check);
+  if (met && reason.activity != Activity::kPoll) note_success();  // a program that is stuck may poll any word
   return met;
+}
+
+void Waits::report_going_on() {
+  const Launch& launch = core_.bootstrap->launch();
+  if (launch.restarts || !launch.page || launch.page->closed == 0 || now() < next_report_.load()) return;
+  next_report_ = now() + core_.settings.grace / thresholds::kReportsPerGrace;
+  core_.bootstrap->report({.kind = Report::Kind::kGoingOn}, {});
 }
 
 void Waits::wait_for(FunctionRef<bool()> done, AbortCheck abort_check, const WaitReason& reason, Time deadline) {

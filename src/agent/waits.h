@@ -30,13 +30,22 @@ class Waits {
   // Throws HALYARD_TIMED_OUT at the deadline.
   void wait_for(FunctionRef<bool()> done, AbortCheck abort_check, const WaitReason& reason, Time deadline = kNever);
 
+  // A wait or a collective call has succeeded. Without restarts, that keeps the launcher of a failed job from ending
+  // this process, so that a group which has lost nobody can finish.
+  void note_success() {
+    if (view_.generation() != 0) [[unlikely]]
+      report_going_on();
+  }
+
  private:
+  void report_going_on();
   std::optional<Met> first_met(std::span<const halyard_condition> conditions);
 
   Core& core_;
   const MembershipView& view_;
   Progress& progress_;
   WorkingSet& working_set_;
+  std::atomic<Time> next_report_{Time()};
 };
 
 }  // namespace halyard

@@ -40,6 +40,7 @@ struct Report {
     kCongested,     // its detector knows of a full link somewhere in the job; repeated while that lasts
     kMtuMismatch,   // small packets reach `rank`, and large ones do not; sent once
     kHeldUp,        // some loop has begun to stand still for the move in `step`
+    kGoingOn,       // a wait or a collective call has succeeded in a job that has failed; repeated while they do
   };
 
   Kind kind{};

@@ -29,6 +29,7 @@ void Group::collectively(FunctionRef<void(AbortCheck)> body) {
   }
   try {
     body(abort_check());
+    agent().waits().note_success();
   } catch (const Error& error) {
     if (error.status() != HALYARD_PEER_FAILED && error.status() != HALYARD_MISMATCH) state_->break_after_own_error();
     throw;

@@ -360,6 +360,18 @@ class GroupsWithoutRestarts(Test):
         self.assertEqual(sorted(rank for rank, _ in job.events("done")), [0, 1], job)
 
 
+class SavesWithoutRestarts(Machines):
+    """An open bug. The saves before the kill are its control."""
+
+    def test_go_on_in_a_group_that_has_lost_nobody(self) -> None:
+        job = self.job(3, hosts("abc"), groups=3, **SHORT | {"steps": 10 ** 9, "step_ms": 2})
+        job.await_save_after(0)
+        job.kill(2)
+        saved = job.saved_by(0)
+        job.until(lambda: job.saved_by(0) > saved + 500 or "keep no more checkpoints" in job.warnings(), "later saves")
+        self.assertNotIn("keep no more checkpoints", job.warnings())
+
+
 class BackupOnASpare(Machines):
     def test_is_not_hidden_by_damaged_files_on_another_host(self):
         self.job(2, hosts("ab"), groups=2, **SHORT).finish()

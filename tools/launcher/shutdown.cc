@@ -131,6 +131,10 @@ void Shutdown::stop_within(Duration grace, const Cause& cause) {
   if (!stop_) stop_ = {cause};
   if (stop_->cause.kind < Cause::Kind::kExit && cause.kind > stop_->cause.kind && cause.kind <= Cause::Kind::kExit)
     stop_->cause = cause;
+  // Ranks that were going on beyond the first grace are given the new one.
+  const bool is_failure_of_some = cause.kind <= Cause::Kind::kExit && signalled_at_ == kNever && !leaving_;
+  if (!is_failure_of_some && std::exchange(stop_->spares_groups, false) && stop_->kill_time < now())
+    stop_->kill_time = kNever;
   if (now() + grace >= stop_->kill_time) return;
   stop_->kill_time = now() + grace;
   if (grace <= kBeforeExplaining) return explainer_.cancel();
@@ -235,6 +239,10 @@ std::optional<Cause> Shutdown::outcome(const record::Node* node, bool is_writing
   const record::Departure* departure = record.departure_of(host_.token);
   const bool has_left = departure && !departure->lost;
   if (has_ranks() || (!stop_ && !has_left)) return std::nullopt;
+  // A group that has lost nobody may be working through this host's relay.
+  const bool others_may_go_on =
+      stop_ && stop_->spares_groups && stop_->cause.exit_status != 0 && !record.outlives_failures();
+  if (others_may_go_on && host_.relay.has_served_since(now() - host_.settings.grace)) return std::nullopt;
   const Duration waited = time_while(true, ranks_gone_at_);
   const bool must_go = leaving_ ? now() >= leaving_->exit_by : waited > kLeastWaitForEnding && now() >= exit_deadline();
 

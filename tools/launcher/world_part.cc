@@ -233,7 +233,8 @@ void WorldPart::limit_processes(const Record& record, const record::World& world
       process.kill_at(is_ready ? kNever : run_->closed_at + host_.settings.startup_timeout);
       continue;
     }
-    process.kill_at(deadline);
+    const bool goes_on = stop && stop->spares_groups && run_->aborted_at == kNever && run_->went_on_at.contains(rank);
+    process.kill_at(goes_on ? std::max(deadline, run_->went_on_at.at(rank) + host_.settings.grace) : deadline);
     if (process.stage() != Stage::kWaiting) continue;
     const halyard_cause why = cause.kind == Cause::Kind::kHostLost ? HALYARD_CAUSE_SILENT : HALYARD_CAUSE_EXITED;
     // After a peer's failure, halyard_rejoin would only try again.
@@ -287,6 +288,9 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
       return host_.trace.keep(attachment);
     case Report::Kind::kStoreRequest:
       if (attachment && !ranks_.pmi().has_aborted(rank)) on_store_request(process, std::move(attachment));
+      return;
+    case Report::Kind::kGoingOn:
+      run_->went_on_at[rank] = now();
       return;
     case Report::Kind::kCongested:
       run_->congested_at = now();

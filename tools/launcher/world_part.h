@@ -13,6 +13,7 @@ struct Circumstances {
   struct Stop {
     Cause cause;
     Time kill_time = kNever;
+    bool spares_groups = true;  // a rank's grace begins again whenever it reports that it is going on
   };
 
   Time lease_end = kLongAgo;
@@ -61,7 +62,8 @@ class WorldPart final : LocalRanks::Listener {
     uint64_t start_of_output;
     std::optional<Output::Mark> end_of_output;  // once all have
     std::map<uint64_t, uint32_t> job_of_object;
-    std::set<Rank> aborting;     // and waiting for an answer
+    std::set<Rank> aborting;  // and waiting for an answer
+    std::map<Rank, Time> went_on_at;
     Time watched_at = kLongAgo;  // most recently
     Time congested_at = kLongAgo;
     bool has_mtu_mismatch = false;

@@ -65,5 +65,18 @@ TEST_P(Closing, EndsACallThatWaitsForALivingRank) {
 
 INSTANTIATE_TEST_SUITE_P(Restart, Closing, testing::Range(0, 4));
 
+// Ranks 0 and 1 work for longer than the grace, and rank 2 does so alone. Rank 3 is stuck, and must still be killed.
+TEST(Unreplaced, UnharmedGroupsOutlastTheGrace) {
+  join();
+  const halyard_group own = make_group(my_rank() < 2 ? std::vector{0, 1} : std::vector{my_rank()});
+  lose(4, HALYARD_WORLD);
+  while (my_rank() == 3) pause();
+  for (int step = 0; step < 70; ++step) {
+    ASSERT_OK(halyard_barrier(own));
+    std::this_thread::sleep_for(100ms);
+  }
+  expect_blame(halyard_finalize(), 4);
+}
+
 }  // namespace
 }  // namespace halyard::test

@@ -139,3 +139,20 @@ def only_group_cut_for_long(setting):
     _, job = _cut_last_group(setting, "both", 1000, 8, groups=1)
     _await_steps_and_finish(job, 1, 60)
     return {}
+
+
+@scenario()
+def relayed_group_outlives_the_others(setting) -> dict:
+    """With no restarts, a pair works through a relay, and every other host loses its rank. The pair must finish."""
+    network = Network(4)
+    with NetworkJob(setting, network, 4, 4) as job:
+        job.launch_all("run", program=[setting.halyard.parents[1] / "tests/bin/faults_shots", 2, job.folder / "stop"])
+        pids = dict(job.await_matches(r"rank (\d+) incarnation 0 steps as (\d+)", 4, START_SECONDS))
+        network.drop(network.between([network[2]], [network[3]]), network.between([network[3]], [network[2]]))
+        time.sleep(3)
+        os.kill(int(pids["0"]), signal.SIGKILL)
+        time.sleep(5)  # past the verdicts that the loss of the relays would bring
+        (job.folder / "stop").touch()
+        job.await_exit(30, success=False)
+        expect(job.output().count(" finished") == 2, f"the pair did not finish:{job}")
+    return {}

@@ -80,6 +80,12 @@ class Relay::Worker final : private Poller::Handler {
     return served;
   }
 
+  bool has_served_since(Time since) {
+    const auto lock = take_turn();
+    const auto is_used = [&](const Call& call) { return call.splice->used_at() > since; };
+    return std::ranges::any_of(jobs_, [&](const auto& job) { return std::ranges::any_of(job.second.calls, is_used); });
+  }
+
  private:
   struct Call {
     Ranks ranks;
@@ -220,5 +226,7 @@ void Relay::take_call(Fd socket, const Hello& hello) {
 std::vector<Relay::Ranks> Relay::ranks_served_since(JobId job, Time since) {
   return worker_ ? worker_->ranks_served_since(job, since) : std::vector<Ranks>();
 }
+
+bool Relay::has_served_since(Time since) { return worker_ && worker_->has_served_since(since); }
 
 }  // namespace halyard::launcher::relay

@@ -33,6 +33,8 @@ class Relay {
   void take_call(Fd socket, const Hello& hello);
   // The pairs whose data it has carried since then.
   std::vector<Ranks> ranks_served_since(JobId job, Time since);
+  // Whether a splice that is still open has carried data since then.
+  bool has_served_since(Time since);
 
  private:
   class Worker;
