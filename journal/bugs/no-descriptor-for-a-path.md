@@ -11,7 +11,9 @@
 **Cost.** In those microseconds another thread's `open` can succeed where it would have failed, with a number above the soft limit, and a child that is forked just then keeps the raised limit. Pings do it up to 400 times a second
 while the shortage lasts. The limit is not left raised, since `select` breaks on such numbers.
 
-**What is left:** the hard limit, and a new peer on the same host, whose handshake passes more descriptors. A put that has returned must land, and one from a peer must be taken. Neither can without a socket, and nothing tells the library whether the program will ever free one.
+A peer on the same host was left out at first, since its handshake passes more descriptors. The limit is now raised for those too, which `Descriptors.ASoftLimitThatIsUsedUpCostsNoRankOnOneHostEither` shows.
+
+**What is left** is the hard limit. A put that has returned must land, and one from a peer must be taken. Neither can without a socket, and nothing tells the library whether the program will ever free one.
 
 **Attempts,** each with a rank whose hard limit is used up, and which calls a new peer or is called by one.
 

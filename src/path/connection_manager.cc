@@ -1,5 +1,6 @@
 #include "path/connection_manager.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -96,10 +97,7 @@ void ConnectionManager::accept_from(const Fd& listener) {
     Fd socket = accept();
     if (!socket && (errno == EMFILE || errno == ENFILE)) {
       if (drop_silent_caller()) continue;
-      if (&listener == &listeners_.tcp) {  // a local caller needs more descriptors than its socket
-        const BorrowedDescriptors borrowed;
-        if (!(socket = accept()) && errno == EAGAIN) return;
-      }
+      if (const BorrowedDescriptors borrowed; !(socket = accept()) && errno == EAGAIN) return;
       if (!socket) {
         listen(false);  // first, since the client may throw
         return client_.on_out_of_descriptors();
@@ -189,6 +187,9 @@ ConnectionManager::Outcome ConnectionManager::conclude(PendingConnection& pendin
     return Outcome::kDone;
   }
   if (hello.purpose != Purpose::kAttach || pending.tcp) return Outcome::kFailed;
+  // A descriptor that is passed is lost unless there is room for it when it is read.
+  std::optional<BorrowedDescriptors> borrowed;
+  if (!Fd(fcntl(pending.socket.get(), F_DUPFD_CLOEXEC, 0))) borrowed.emplace();
   return pending.outgoing ? take_heap(pending) : grant_heap(pending);
 }
 

@@ -104,7 +104,13 @@ Fd connect_peer(const Endpoint& peer, size_t number) {
 }
 
 Fd connect_local(uint64_t token) {
-  Fd socket = open_stream(AF_UNIX);
+  Fd socket;
+  try {
+    socket = open_stream(AF_UNIX);
+  } catch (const Error&) {
+    const BorrowedDescriptors borrowed;
+    socket = open_stream(AF_UNIX);
+  }
   const LocalName name(token, "calls");
   return connect(socket.get(), name.address(), name.size()) == 0 ? std::move(socket) : Fd();
 }

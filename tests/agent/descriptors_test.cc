@@ -167,8 +167,8 @@ TEST(Descriptors, OneThatAPausedPeersHandshakeHoldsIsWaitedFor) {
 }
 
 // Ranks 3 and 1 are no neighbours in the world's tree, so the one must call and the other accept.
-TEST(Descriptors, ASoftLimitThatIsUsedUpCostsNoRankAndIsLeftAsItWas) {
-  ForkedJob job(5, kTcp.settings);  // a job of four has connected more pairs
+void signal_a_new_peer_with_the_soft_limit_used_up(const Route& route) {
+  ForkedJob job(5, route.settings);  // a job of four has connected more pairs
   job.run([&](int rank) {
     auto* word = allocate<uint64_t>(1);
     ASSERT_OK(halyard_barrier(HALYARD_WORLD));
@@ -185,6 +185,14 @@ TEST(Descriptors, ASoftLimitThatIsUsedUpCostsNoRankAndIsLeftAsItWas) {
     await_that([] { return sysconf(_SC_OPEN_MAX) == 3; });
     setrlimit(RLIMIT_NOFILE, &limit);
   });
+}
+
+TEST(Descriptors, ASoftLimitThatIsUsedUpCostsNoRankAndIsLeftAsItWas) {
+  signal_a_new_peer_with_the_soft_limit_used_up(kTcp);
+}
+
+TEST(Descriptors, ASoftLimitThatIsUsedUpCostsNoRankOnOneHostEither) {
+  signal_a_new_peer_with_the_soft_limit_used_up(kShm);
 }
 
 TEST(Descriptors, TooFewToStartIsAnErrorThatSaysHowToGetMore) {
