@@ -15,18 +15,22 @@ void Fencing::on_verdict(const Verdict& verdict) {
     std::ranges::replace(revoked_, Verdict{verdict.process, HALYARD_CAUSE_UNCONFIRMED}, verdict);
     return view_.confirm(verdict);
   }
-  try {
-    guard_table_.revoke(verdict.process, verdict.cause == HALYARD_CAUSE_EXITED || verdict.cause == HALYARD_CAUSE_LEFT);
-  } catch (const Error& error) {
-    Progress::Guard guard(progress_);
-    return resign(guard, error);
-  }
+  guard_table_.close(verdict.process);
   revoked_.push_back(verdict);
 }
 
 // The verdicts on a host's ranks come together, and take the lock once. On an overloaded core, each time that it is
 // given up another thread may take it and be preempted.
 void Fencing::after_verdicts() {
+  try {
+    for (const Verdict& verdict : revoked_)
+      guard_table_.revoke(verdict.process,
+                          verdict.cause == HALYARD_CAUSE_EXITED || verdict.cause == HALYARD_CAUSE_LEFT);
+  } catch (const Error& error) {
+    revoked_.clear();
+    Progress::Guard guard(progress_);
+    return resign(guard, error);
+  }
   const FairLock::Priority priority(FailureDetector::carry_on);
   Progress::Guard guard(progress_);
   guard.complete_or_resign([&] {

@@ -57,6 +57,14 @@ void GuardTable::keep_handle(Identity writer, MappingHandle handle, size_t most)
     known->second.handle = std::move(handle);
 }
 
+void GuardTable::close(Identity writer) {
+  const std::lock_guard guard(lock_);
+  const auto known = writers_.find(writer);
+  if (known == writers_.end()) return;
+  own_.writer_guard(known->second.writer_guard).close();
+  known->second.closed_at = now();
+}
+
 void GuardTable::revoke(Identity writer, bool ended) {
   std::vector<Writer> failed;
   {
@@ -68,7 +76,7 @@ void GuardTable::revoke(Identity writer, bool ended) {
   for (const Writer& each : failed) {
     WriterGuard& writer_guard = own_.writer_guard(each.writer_guard);
     writer_guard.close();
-    const Time deadline = now() + thresholds::kTimeToFinishWriting;
+    const Time deadline = std::min(now(), each.closed_at) + thresholds::kTimeToFinishWriting;
     const bool may_store = !empties_by(each, deadline) || (!ended && !gives_up_pointers_by(each, deadline));
     if (may_store && !own_.cut_off(writer_guard, each.handle, file_) && !stop_for_good(each.pid, each.start_ticks))
       make_private();

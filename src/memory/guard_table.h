@@ -24,6 +24,8 @@ class GuardTable {
   // Keeps an admitted writer's handle, unless `most` are kept already: each costs a descriptor.
   void keep_handle(Identity writer, MappingHandle handle, size_t most);
 
+  // Begins the time that `revoke` gives a writer to finish, so that many writers' times can run together.
+  void close(Identity writer);
   // Returns once `writer`, and every earlier incarnation of its rank, will never store here again. One that is caught
   // in the middle of a write has its mapping cut off, or failing that is killed. So has one with a plain pointer,
   // unless its program is known to have `ended`.
@@ -38,6 +40,7 @@ class GuardTable {
     pid_t pid;
     uint64_t start_ticks;  // its start time, which tells it from a later process with the same pid
     MappingHandle handle;
+    Time closed_at = kNever;
   };
 
   bool empties_by(const Writer& writer, Time deadline) const;

@@ -109,6 +109,17 @@ TEST_F(SharedSegment, TakesNoStoreThroughAPointerOfTheProcessThatAnEvictedOwnerN
   EXPECT_EQ(first_byte(own), std::byte{0});
 }
 
+// No process has that id, so none is killed. One after another, these writers would take 5 s.
+TEST_F(SharedSegment, WaitsOnlyOnceForManyWritersThatKeepTheirPointers) {
+  constexpr Rank kWriters = 500;
+  for (Rank rank = 0; rank < kWriters; ++rank)
+    theirs.writer_guard(*guard_table.admit({rank, 0}, INT32_MAX)).note_pointer();
+  const Time began = now();
+  for (Rank rank = 0; rank < kWriters; ++rank) guard_table.close({rank, 0});
+  for (Rank rank = 0; rank < kWriters; ++rank) guard_table.revoke({rank, 0});
+  EXPECT_LT(now() - began, 3s);
+}
+
 TEST_F(SharedSegment, CannotBeShrunkByASharer) { EXPECT_NE(ftruncate(file.get(), 0), 0); }
 
 TEST_F(SharedSegment, ShowsAWriterWhatASleeperWaitsForAndWakesItOnce) {
