@@ -17,7 +17,10 @@ void Session::check() const {
     if (!has_failed_) throw;
   }
   if (has_failed_ && error_) throw Error(*error_);
-  if (launch().is_closed())
+  if (!launch().is_closed()) return;
+  // The launcher's verdict follows the closing at once, and lets the group name the rank.
+  if (Time first = kNever;
+      !found_closed_at_.compare_exchange_strong(first, now()) && now() - first > kForVerdictAfterClosing)
     halyard::fail(HALYARD_PEER_FAILED, "incarnation {} has ended, since a rank has failed or is being moved",
                   world_incarnation.load());
 }

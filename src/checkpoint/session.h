@@ -33,7 +33,8 @@ class Session {
   const StoredIdentity& stored() const { return stored_; }
   void set_stored(const StoredIdentity& stored) { stored_ = stored; }
 
-  // Throws if the group has broken, or the incarnation is closed. An error that was given to `fail` comes first.
+  // Throws if the group has broken, or soon after the incarnation is closed. An error that was given to `fail` comes
+  // first.
   void check() const;
   bool is_broken() const;
   bool has_own_error() const { return has_failed_; }
@@ -49,6 +50,7 @@ class Session {
   std::once_flag failing_;
   std::optional<Error> error_;
   std::atomic<bool> has_failed_ = false;  // set after `error_`
+  mutable std::atomic<Time> found_closed_at_ = kNever;
 };
 
 // Whether any rank has failed, this one included, or the launchers have ended the incarnation for a move.

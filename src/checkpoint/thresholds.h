@@ -31,6 +31,8 @@ constexpr Duration kFailureCheckPeriod = 50ms;
 constexpr Duration kPromptCheckPeriod = 10ms;
 // For a store's answer that is given at once, and that nothing depends on.
 constexpr Duration kStoreReceiptTimeout = 1s;
+// After this, a closing is reported though no rank is known to have failed, as none has in an abort.
+constexpr Duration kForVerdictAfterClosing = 300ms;
 // How long a process that is to start again waits for its streams. Its launcher kills it after 1.5 s.
 constexpr Duration kFlushTimeout = 1s;
 // How often a flush tries again for a stream to which another thread is writing.

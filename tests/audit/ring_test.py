@@ -168,9 +168,16 @@ class RingJudge(unittest.TestCase):
         self.killed().events.append({"event": "acted", "at": at, "began": at})
         self.assert_broken("One side", "had joined")
 
+    def errors_after_the_kill(self) -> list[dict]:
+        return [error for share in self.around("kill")[0] for error in share.process.all("told")]
+
+    def test_every_survivors_error_names_a_rank_and_some_name_the_killed_one(self) -> None:
+        named = {error["rank"] for error in self.errors_after_the_kill()}
+        self.assertGreaterEqual(min(named), 0)
+        self.assertTrue(named & set(self.note("kill")["ranks"]), named)
+
     def test_an_error_that_names_a_process_which_lives_on_is_caught(self):
-        # A survivor that hears of the kill from its store is told of no rank, and all may have.
-        error = next(error for share in self.around("kill")[0] for error in share.process.all("told"))
+        error = self.errors_after_the_kill()[0]
         error.update(rank=self.killed().rank, incarnation=self.killed().joined["incarnation"], cause=EXITED)
         at = self.note("kill")["at"] + 100
         self.killed().events.append({"event": "acted", "at": at, "began": at})

@@ -64,6 +64,7 @@ set_tests_properties(collective.Restart.WakesACallThatSleepsInAGroupWhichHasLost
 foreach(call RANGE 3)
   fault_test(Restart/Closing.EndsACallThatWaitsForALivingRank/${call} tcp 3 1 HALYARD_FAILURE_TIMEOUT=off)
 endforeach()
+fault_test(Restart.NamesTheFailedRankToACheckpointThatSeesTheClosingFirst shm 2 5)
 fault_test(Restart.NeedsNoSurvivor shm 4 4)
 fault_test(Restart.MayMakeAnotherSetUp shm 3 1)
 fault_test(Restart.ConnectsInItsSetUpWhoeverHasFailed shm 4 3)

@@ -65,6 +65,24 @@ TEST_P(Closing, EndsACallThatWaitsForALivingRank) {
 
 INSTANTIATE_TEST_SUITE_P(Restart, Closing, testing::Range(0, 4));
 
+// The launcher marks a closing in shared memory, so a rank that does nothing but step sees that before any verdict.
+TEST(Restart, NamesTheFailedRankToACheckpointThatSeesTheClosingFirst) {
+  for (uint32_t incarnation = join(&kWillRejoin); incarnation < 5; incarnation = learn_about_the_job()) {
+    const halyard_checkpoint_options options{.size = sizeof options, .interval_steps = UINT64_MAX};
+    halyard_checkpoint checkpoint = nullptr;
+    uint64_t step = 0;
+    ASSERT_OK(halyard_checkpoint_create(make_group({my_rank()}), &options, &checkpoint));
+    ASSERT_OK(halyard_checkpoint_add(checkpoint, "step", &step, sizeof step));
+    ASSERT_STATUS(halyard_checkpoint_restore(checkpoint, &step), HALYARD_NO_CHECKPOINT);
+    halyard_status status = halyard_sync(HALYARD_WORLD);
+    if (my_rank() == 1) std::this_thread::sleep_for(50ms), crash();
+    while (status == HALYARD_OK) status = halyard_checkpoint_step(checkpoint, ++step);
+    expect_blame(status, 1);
+    ASSERT_OK(halyard_rejoin());
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
 // Ranks 0 and 1 work for longer than the grace, and rank 2 does so alone. Rank 3 is stuck, and must still be killed.
 TEST(Unreplaced, UnharmedGroupsOutlastTheGrace) {
   join();
