@@ -82,10 +82,11 @@ HALYARD_API halyard_status halyard_fence(halyard_context context);
  * A quiet that returns HALYARD_PEER_FAILED promises no completion, and waits only 100 ms for a slow living rank. The
  * library has nevertheless finished with the local buffers, and never touches them again:
  * - Puts and atomics to living ranks are sent from the library's own copies, and land once, in the order that their
- *   fences set. halyard_quiet_ranks on those ranks waits for them. But if over 192 MiB are unsent, there is no time to
- *   copy them: this process then leaves the job, as halyard_is_out shows, and their targets are told.
+ *   fences set. halyard_quiet_ranks on those ranks waits for them. But if there is no time to copy them, this process
+ *   leaves the job, as halyard_is_out shows, and their targets are told. There is time for 192 MiB, or for 2 s of
+ *   copying in a job without restarts whose lost ranks have all exited or crashed.
  * - The destinations of _nbi gets and atomics may hold any mixture of old and new. If a reply had not come, every
- *   later quiet of this context and rank fails too, on any thread. */
+ *   later quiet of this context and rank fails too, on any thread, until you have repeated that get or fetch. */
 HALYARD_API halyard_status halyard_quiet(halyard_context context);
 
 /* As halyard_quiet, for operations with these ranks only. */

@@ -25,6 +25,8 @@ A model tester of 3db911ab showed it again, with `known-failed-quiet-is-late`.
 **Fix.** The last attempt, now that the hosts keep the checkpoints and a lost rank takes none with it. A call that has copied 192 MiB after a peer's failure, and has more to copy, makes its process resign.
 The puts' targets are told, so none waits for ever. The script's answer takes 2.6 s.
 
+A model tester of that fix showed, with `failed-quiet-ends-a-healthy-group`, that it broke a healthy group after a crash too, when 2.7 s were left. So while every failure is an exit, a job without restarts now copies for up to 2 s.
+
 **Cost.** A healthy rank leaves a job that has already lost one. With `--restarts` it was about to, and may still rejoin. Without, any other group that it belongs to breaks as well.
 A program avoids that by quieting after 192 MiB of `_nbi` puts.
 

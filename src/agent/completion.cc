@@ -28,8 +28,10 @@ bool has_operations(Progress::Locked& locked, const Context& context) {
 
 }  // namespace
 
-Completion::Completion(Rank ranks, const MembershipView& view, Progress& progress, WorkingSet& working_set)
+Completion::Completion(Rank ranks, bool restarts, const MembershipView& view, Progress& progress,
+                       WorkingSet& working_set)
     : ranks_(ranks),
+      restarts_(restarts),
       view_(view),
       progress_(progress),
       working_set_(working_set),
@@ -98,8 +100,20 @@ void Completion::require_replies(const Context& context, RankFilter chosen) {
   progress_.confirm_membership();
   if (view_.generation() == 0) return;
   const Progress::Guard guard(progress_);
-  for (const auto& [rank, failure] : context.cancelled_)
-    if (chosen(rank)) throw Error(failure);
+  for (const auto& [rank, cancelled] : context.cancelled_)
+    if (chosen(rank)) throw Error(cancelled.failure);
+}
+
+void Completion::note_refill(Context& context, Rank rank, ByteSpan destination) {
+  const Progress::Guard guard(progress_);
+  const auto found = context.cancelled_.find(rank);
+  if (found == context.cancelled_.end()) return;
+  auto& unfilled = found->second.unfilled;
+  const std::byte* end = destination.data() + destination.size();
+  for (auto each = unfilled.lower_bound(destination.data()); each != unfilled.end() && each->first < end;)
+    each = each->second <= end ? unfilled.erase(each) : std::next(each);
+  if (unfilled.empty()) context.cancelled_.erase(found);
+  context.has_cancelled_ = !context.cancelled_.empty();
 }
 
 void Completion::free_buffers(Context& context, AbortCheck abort_check) {
@@ -202,6 +216,17 @@ void Completion::flush_or_detach(Context& context, RankFilter chosen, AbortCheck
   }
 }
 
+// An exit is heard of at once, and leaves most of the 3 s. With restarts no group goes on, so copying would gain
+// nothing.
+bool Completion::has_time_to_copy(const SourceCopies& copies, Time began) const {
+  const auto is_exit = [](const Verdict& each) {
+    return each.cause == HALYARD_CAUSE_EXITED || each.cause == HALYARD_CAUSE_LEFT;
+  };
+  return copies.total_bytes() <= thresholds::kMostCopiedAfterFailure ||
+         (!restarts_ && now() < began + thresholds::kTimeToCopyAfterExit &&
+          std::ranges::all_of(view_.verdicts(), is_exit));
+}
+
 // Waits briefly for live peers to acknowledge, counted from the failure or from the start of the flush, whichever is
 // later. The operations that remain go on without the caller's buffers: sources are copied, and replies are cancelled.
 // If there is too much to copy before a peer's failure must be reported, this process resigns. It cannot just drop the
@@ -214,12 +239,17 @@ void Completion::detach(Context& context, PendingFlush& flush, const Error& fail
   SourceCopies copies;
   try {
     progress_.run_in_slices(thresholds::kLongestLockHold, [&](Progress::Locked& locked) {
-      if (failure.status() == HALYARD_PEER_FAILED && copies.total_bytes() > thresholds::kMostCopiedAfterFailure) {
+      if (failure.status() == HALYARD_PEER_FAILED && !has_time_to_copy(copies, present)) {
         locked.resign(failure);
         return true;
       }
       const FlushPoint& point = flush.points.back();
-      const auto note = [&](CancelTag) { context.cancelled_.try_emplace(point.peer, failure); };
+      const auto note = [&](CancelTag, ByteSpan destination) {
+        auto found = context.cancelled_.find(point.peer);
+        if (found == context.cancelled_.end()) found = context.cancelled_.insert({point.peer, {failure, {}}}).first;
+        found->second.unfilled.emplace(destination.data(), destination.data() + destination.size());
+        context.has_cancelled_ = true;
+      };
       Connection* connection = locked.network().find(point.peer);
       if (!connection || connection->detach(point.stream, point.end, copies, note)) flush.points.pop_back();
       return flush.points.empty();

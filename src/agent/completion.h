@@ -16,7 +16,7 @@ class Completion {
  public:
   using RankFilter = FunctionRef<bool(Rank)>;
 
-  Completion(Rank ranks, const MembershipView& view, Progress& progress, WorkingSet& working_set);
+  Completion(Rank ranks, bool restarts, const MembershipView& view, Progress& progress, WorkingSet& working_set);
 
   Context& default_context() { return default_context_; }
   Context& create_context();
@@ -43,6 +43,8 @@ class Completion {
   // The same for the control messages to the chosen ranks, but only until the deadline.
   void flush_messages(RankFilter chosen, Time deadline);
 
+  // A get or a fetch is about to fill `destination`, which makes up for any cancelled replies that lie within it.
+  void note_refill(Context& context, Rank rank, ByteSpan destination);
   // The connection to that rank is about to be dropped. Each context with operations on it fails its quiets for good.
   void note_lost(Progress::Locked& locked, Rank rank);
 
@@ -62,11 +64,13 @@ class Completion {
   PendingFlush start_flush(FunctionRef<bool(StreamId, Rank)> chosen);
   void wait(PendingFlush& flush, AbortCheck abort_check = kNoAbortCheck, Time deadline = kNever);
   void flush_or_detach(Context& context, RankFilter chosen, AbortCheck abort_check);
+  bool has_time_to_copy(const SourceCopies& copies, Time began) const;
   void detach(Context& context, PendingFlush& flush, const Error& failure);
   void require_replies(const Context& context, RankFilter chosen);
   std::unique_ptr<Context>& slot_of(StreamId stream) { return contexts_[stream - kFirstContextStream - 1]; }
 
   Rank ranks_;
+  bool restarts_;
   const MembershipView& view_;
   Progress& progress_;
   WorkingSet& working_set_;

@@ -55,7 +55,7 @@ class Connection final : private Poller::Handler, private Target {
   void list_dirty(std::vector<Path*>& paths) { paths_.list_dirty(paths); }
   void flush(Time now);
   void on_quiet(StreamId stream, Time now);
-  bool detach(StreamId stream, OperationId end, SourceCopies& copies, FunctionRef<void(CancelTag)> on_cancelled) {
+  bool detach(StreamId stream, OperationId end, SourceCopies& copies, OnCancelled on_cancelled) {
     return link_.detach(stream, end, copies, on_cancelled);
   }
   // Opens a path although there is nothing to send yet.

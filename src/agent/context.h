@@ -27,6 +27,8 @@ class Context {
   bool has_sent_frames() const { return sent_frames_.load(std::memory_order_relaxed); }
   void note_frames() { sent_frames_.store(true, std::memory_order_relaxed); }
 
+  bool has_cancelled_replies() const { return has_cancelled_.load(std::memory_order_relaxed); }
+
   // The set of ranks with operations that no call has yet completed, whose failures the next quiet reports.
   void touch(Rank rank) {
     if (!touched(rank)) touched_[rank / 64].fetch_or(bit(rank), std::memory_order_relaxed);
@@ -61,13 +63,18 @@ class Context {
   StreamId stream_;
   std::atomic<Epoch> epoch_{0};
   std::atomic<bool> sent_frames_{false};
+  std::atomic<bool> has_cancelled_{false};
   std::vector<std::atomic<uint64_t>> touched_;
   std::vector<std::atomic<uint64_t>> lost_;
 
   // Completion uses the rest, with the lock of Progress held.
-  // The living ranks whose replies a failed quiet has cancelled, and why it failed. The destinations were not filled,
-  // so no later quiet that covers such a rank may succeed, on any thread.
-  std::map<Rank, Error> cancelled_;
+  // The living ranks whose replies a failed quiet has cancelled. No later quiet that covers such a rank may succeed, on
+  // any thread, until the program has asked it to fill each of those destinations again.
+  struct Cancelled {
+    Error failure;
+    std::multimap<const std::byte*, const std::byte*> unfilled;  // from the start of each to its end
+  };
+  std::map<Rank, Cancelled> cancelled_;
   bool destroyed_ = false;  // but its stream cannot be reused until its operations have finished
 };
 

@@ -13,6 +13,8 @@ namespace halyard::thresholds {
 constexpr Duration kFailedQuietWait = 100ms;
 // The most that it copies in the rest of that time, at up to 1 s for each GiB.
 constexpr size_t kMostCopiedAfterFailure = 192 * kMiB;
+// For how long it may copy more than that, if every failure was an exit.
+constexpr Duration kTimeToCopyAfterExit = 2s;
 // A thread with a long task lets others have the lock after this much work. The failure detector sends no heartbeats
 // while it waits for the lock.
 constexpr Duration kLongestLockHold = 5ms;

@@ -264,6 +264,8 @@ void Transfers::put_strided_as_frames(Context& context, Rank rank, Address targe
 void Transfers::get(Context& context, Rank rank, Address target, ByteSpan destination, Buffer buffer) try {
   core_.recorder.note_get(rank, target, destination.size());
   if (buffer == Buffer::kBorrowed) context.touch(rank);
+  if (context.has_cancelled_replies()) [[unlikely]]
+    completion_.note_refill(context, rank, destination);
   if (LocalPeer* peer = routes_.route(context, rank, target)) {
     const ByteView from(locate_in(*peer, target, destination.size()), destination.size());
     return inside_guard(*peer, [&] { copy_in_slices(*peer, destination.data(), from); });
@@ -364,6 +366,7 @@ void Transfers::atomic(Context& context, Rank rank, const Atomic& atomic, void* 
   prepare_buffer(fetched);
   Operation operation{.header = header};
   if (fetched) operation.destination = {static_cast<std::byte*>(fetched), atomic.width};
+  if (fetched && context.has_cancelled_replies()) completion_.note_refill(context, rank, operation.destination);
   operation.cancel_tag = fetched && buffer == Buffer::kBorrowed;
   sender_.send(context, rank, operation, fetched && buffer == Buffer::kReleased ? Until::kAnswered : Until::kQueued);
 } catch (...) {

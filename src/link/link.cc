@@ -37,17 +37,17 @@ void Link::on_quiet(StreamId stream, Time now) {
   recovery_.on_quiet(now, [&](PathId path) { send_probe(path, now); });
 }
 
-bool Link::detach(StreamId stream, OperationId end, SourceCopies& copies, FunctionRef<void(CancelTag)> on_cancelled) {
+bool Link::detach(StreamId stream, OperationId end, SourceCopies& copies, OnCancelled on_cancelled) {
   Stream* own = send_queue_.find(stream);
   if (!own) return true;
   if (!send_queue_.copy_sources(*own, end, copies)) return false;
   for (QueuedOperation& operation : own->queue) {
     if (operation.operation_id >= end || !operation.cancel_tag || operation.cancelled) continue;
-    on_cancelled(operation.cancel_tag);  // first, so that if it throws, the reply still comes
+    on_cancelled(operation.cancel_tag, operation.destination);  // first, so that if it throws, the reply still comes
     operation.cancelled = true;
   }
-  requests_.cancel(*own, end, [&](Token token, CancelTag cancel_tag) {
-    on_cancelled(cancel_tag);
+  requests_.cancel(*own, end, [&](Token token, CancelTag cancel_tag, ByteSpan destination) {
+    on_cancelled(cancel_tag, destination);
     receiver_.discard_reply(token);
   });
   return true;

@@ -27,7 +27,7 @@ class Link final : private Receiver::Replies {
   // For a quiet that has failed: releases the caller's buffers from the stream's operations before `end`. Sources are
   // copied and replies are discarded. It does a bounded amount of work in each call, and returns false until it is
   // done.
-  bool detach(StreamId stream, OperationId end, SourceCopies& copies, FunctionRef<void(CancelTag)> on_cancelled);
+  bool detach(StreamId stream, OperationId end, SourceCopies& copies, OnCancelled on_cancelled);
 
   void on_path_up(PathId path, uint32_t order, bool reliable);
   void on_path_down(PathId path);

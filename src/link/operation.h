@@ -5,6 +5,7 @@
 #include <list>
 #include <memory>
 
+#include "base/function_ref.h"
 #include "wire/frame.h"
 
 namespace halyard {
@@ -13,6 +14,7 @@ using StreamId = uint32_t;     // one for each context
 using OperationId = uint64_t;  // counts a link's operations in the order of their issue
 using Epoch = uint64_t;        // counts a context's fences
 using CancelTag = uint64_t;    // what Link::detach says of a request that it cancels; never 0
+using OnCancelled = FunctionRef<void(CancelTag, ByteSpan destination)>;
 
 constexpr StreamId kReplyStream = 0;
 constexpr StreamId kMessageStream = 1;

@@ -44,13 +44,13 @@ class Requests {
   }
 
   // Cancels the stream's non-blocking requests before `end`, so that their destinations are no longer written. `visit`
-  // is given each one's token and tag.
-  void cancel(const Stream& stream, OperationId end, FunctionRef<void(Token, CancelTag)> visit) {
+  // is given each one's token, tag and destination.
+  void cancel(const Stream& stream, OperationId end, FunctionRef<void(Token, CancelTag, ByteSpan)> visit) {
     for (size_t token = 0; token < slots_.size(); ++token) {
       Request& request = slots_[token];
       if (request.stream != &stream || request.operation_id >= end || !request.cancel_tag || request.cancelled)
         continue;
-      visit(token, request.cancel_tag);  // first, so that if it throws, the reply still comes
+      visit(token, request.cancel_tag, request.destination);  // first, so that if it throws, the reply still comes
       request.cancelled = true;
     }
   }

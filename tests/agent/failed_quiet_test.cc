@@ -9,10 +9,11 @@
 namespace halyard::test {
 namespace {
 
-// Copying takes 0.5 to 1 s for each GiB, so the answer is in time only if what is copied has a bound.
-void expect_a_failed_quiet_to_copy_little(size_t bytes, bool resigns) {
+// Copying takes 0.5 to 1 s for each GiB, so after a silence the answer is in time only if what is copied has a bound.
+void fail_a_quiet_behind_a_put(size_t bytes, int signal, bool resigns) {
   constexpr int kSlow = 1, kDoomed = 2;
-  ForkedJob job(3, "HALYARD_PATHS=tcp HALYARD_FAILURE_TIMEOUT=off");
+  ForkedJob job(3, signal == SIGKILL ? "HALYARD_PATHS=tcp HALYARD_FAILURE_TIMEOUT=off"
+                                     : "HALYARD_PATHS=tcp HALYARD_FAILURE_TIMEOUT=5s");
   job.start([&](int rank) {
     auto* inbox = allocate<uint8_t>(bytes);
     auto* word = allocate<uint64_t>(1);
@@ -24,13 +25,19 @@ void expect_a_failed_quiet_to_copy_little(size_t bytes, bool resigns) {
       EXPECT_STATUS(halyard_wait(word, HALYARD_EQ, 1, &on_sender, nullptr), resigns ? HALYARD_PEER_FAILED : HALYARD_OK);
       return job.next_stage();
     }
+    if (signal == SIGSTOP) {  // first, since the slow rank may pause only briefly
+      job.pause(kDoomed);
+      ASSERT_STATUS(halyard_barrier(HALYARD_WORLD), HALYARD_PEER_FAILED);
+    }
     job.pause(kSlow);
     const void* zeros = mmap(nullptr, bytes, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     ASSERT_OK(halyard_put_signal_nbi(kDefault, inbox, zeros, bytes, word, 1, HALYARD_SIGNAL_SET, kSlow));
     const long before = resident_mebibytes();
-    kill(job.pid(kDoomed), SIGKILL);
+    kill(job.pid(kDoomed), signal);
     ASSERT_STATUS(halyard_barrier(HALYARD_WORLD), HALYARD_PEER_FAILED);
-    EXPECT_LT(resident_mebibytes() - before, 200) << "the whole put was copied first";
+    if (signal == SIGSTOP) {
+      EXPECT_LT(resident_mebibytes() - before, 200) << "the whole put was copied first";
+    }
     job.resume(kSlow);
     job.next_stage();
     job.await_stage(2);
@@ -39,8 +46,9 @@ void expect_a_failed_quiet_to_copy_little(size_t bytes, bool resigns) {
   EXPECT_EQ(job.await_exit(kSlow), 0);
 }
 
-TEST(FailedQuiet, BehindASmallPutCopiesLittle) { expect_a_failed_quiet_to_copy_little(16 << 20, false); }
-TEST(FailedQuiet, BehindAHugePutResignsAndItsTargetIsTold) { expect_a_failed_quiet_to_copy_little(512 << 20, true); }
+TEST(FailedQuiet, BehindASmallPutCopiesLittle) { fail_a_quiet_behind_a_put(16 << 20, SIGSTOP, false); }
+TEST(FailedQuiet, BehindAHugePutResignsAndItsTargetIsTold) { fail_a_quiet_behind_a_put(512 << 20, SIGSTOP, true); }
+TEST(FailedQuiet, AfterACrashHasTheTimeToCopyMore) { fail_a_quiet_behind_a_put(224 << 20, SIGKILL, false); }
 
 }  // namespace
 }  // namespace halyard::test

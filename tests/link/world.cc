@@ -55,7 +55,7 @@ bool Process::complete_before(StreamId stream, OperationId end) {
 
 bool Process::detached(StreamId stream, OperationId end, SourceCopies& copies) {
   if (!link_.detach(stream, end, copies,
-                    [&](CancelTag cancel_tag) { world_.checker.owned_by(cancel_tag).cancelled = true; }))
+                    [&](CancelTag cancel_tag, ByteSpan) { world_.checker.owned_by(cancel_tag).cancelled = true; }))
     return false;
   for (Record* record : incomplete_[stream])
     if (record->operation_id < end && !record->blocking) world_.checker.take_back(*record);

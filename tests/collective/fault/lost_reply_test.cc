@@ -44,7 +44,7 @@ TEST(Unreplaced, AFailedFreeDoesNotHideThatAReplyWasLost) {
   join();
   auto* pid = allocate<pid_t>();
   *pid = getpid();
-  if (my_rank() != 2) make_group({0, 1, 3});  // so that rank 1 stays
+  const halyard_group unharmed = my_rank() != 2 ? make_group({0, 1, 3}) : nullptr;
   pid_t slow = 0;
   ASSERT_OK(halyard_barrier(HALYARD_WORLD));
   ASSERT_OK(halyard_get(nullptr, &slow, pid, sizeof slow, kSlow));
@@ -57,7 +57,15 @@ TEST(Unreplaced, AFailedFreeDoesNotHideThatAReplyWasLost) {
     expect_blame(halyard_free(pid), 2);
     kill(slow, SIGCONT);
     for (int turn = 0; turn < 2; ++turn) expect_blame(halyard_quiet_ranks(nullptr, &kSlow, 1), 2);
+    // Only filling all of that destination again makes up for it.
+    ASSERT_OK(halyard_get(nullptr, &slow, pid, sizeof slow, kSlow));
+    ASSERT_OK(halyard_get(nullptr, &fetched, pid, sizeof fetched - 1, kSlow));
+    expect_blame(halyard_quiet_ranks(nullptr, &kSlow, 1), 2);
+    ASSERT_OK(halyard_get_nbi(nullptr, &fetched, pid, sizeof fetched, kSlow));
+    ASSERT_OK(halyard_quiet_ranks(nullptr, &kSlow, 1));
+    EXPECT_EQ(fetched, slow);
   }
+  EXPECT_OK(halyard_barrier(unharmed));
   expect_blame(halyard_finalize(), 2);
 }
 
