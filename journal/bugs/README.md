@@ -6,7 +6,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 ## Open, in whole or in part
 
 - [Fixes that are written, but have not been through the whole suite](fixes-that-await-testing.md)
-- [Without restarts, another group's failure stops a group that has lost nobody](apart-without-restarts.md)
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
 - [MPICH 4's abort of a lone rank restarts the job](lone-mpich-abort.md)
@@ -55,6 +54,10 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A rehearsal passed results that were in a file, or were printed again in a later loop](rehearsal-misses-results.md)
 - [SEG-Y files whose text or grid put their meaning in doubt were read](segy-in-doubt.md)
 - [Small faults of the upgrade, the export, `top` and the examples](small-faults-of-the-tools.md)
+- [Without restarts, another group's failure ended a healthy group's saves](apart-without-restarts.md)
+- [A get that a failed call had cancelled stopped a healthy group for good](cancelled-get-stops-a-group.md)
+- [A checkpoint's error named no rank](closing-names-no-rank.md)
+- [Each stopped rank with a pointer put the answer off by 10 ms](stopped-pointer-holders.md)
 - [Without restarts, a group that had lost nobody was killed, or lost its relay](grace-kills-a-healthy-group.md)
 - [A first put to a rank in a debugger timed out](first-put-to-a-debugged-rank.md)
 - [No relay worked once the first of two networks had died](relay-on-one-network.md)

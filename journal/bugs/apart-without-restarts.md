@@ -1,10 +1,19 @@
-# Without restarts, another group's failure stops a group that has lost nobody
+# Without restarts, another group's failure ended a healthy group's saves
 
-**Open.** Found by model testers of 3db911ab and of its fixes (the core). It breaks Apart.
+**Found by** model testers of 3db911ab and of its fixes (the core). It broke Apart.
 
-**Cause.** The first failure ends the record of such a job, so the hosts refuse every later save.
+**Cause.** The first failure ended the record of such a job, and only the record can say that a checkpoint is saved.
 
-**Test.** `known_bug.saves_without_restarts`.
+**Fix.** A rank tells its launcher when it first makes a group that is not the whole job. While such a rank lives, the record notes the failure, which settles the job's status and last line, and puts off its ending.
+Saves are committed and finished loops are freed as before. A host that falls silent is dropped, and gives up its vote. Every launcher stays, as a keeper, a holder of shards and a relay.
 
-**An attempt at the saves** is in [a patch](../trials/saves-after-a-failure.patch). After a rank's exit, the record put off its ending while every host was heard and some rank kept checkpoints in a smaller group.
-In one run on three hosts, a group then saved for 500 more steps. It was not kept. It does not cover a lost host, and after a failure a finished loop's checkpoint is never freed, so a group that runs many would fill the memory.
+The first attempt kept only the closed world. It ended as soon as a host was silent, and a later exit could have changed the status.
+
+An abort that follows the failure ends the record, and leaves every group its `HALYARD_GRACE`. Otherwise the groups on other hosts would now have run to their end.
+
+**What is left.** Apart needs a majority of the hosts. Without one, a save waits until the grace ends its rank.
+A rank that makes its first group only after the record has ended is warned, and saves only to its `directory`.
+
+**Tests.** `archive.local.SavesWithoutRestarts`, which was an expected failure, and `archive.local.GroupsWithoutRestarts`, which now demands saves where it expected the warning.
+
+**Cost.** A failed job holds all its machines, and its spares, until its last group has finished.

@@ -5,4 +5,3 @@
 | Patch | Bugs |
 |---|---|
 | `unlanded-sick-hosts.patch` | Spares on which ranks fail or hang, processes that cannot be killed, a drain's long save, a notice to an idle host, tasks that rejoin or are cut off, restarts that lost hosts use up |
-| `unlanded-grace.patch` | `HALYARD_GRACE` ends a group that has lost nobody |

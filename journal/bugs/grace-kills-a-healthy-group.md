@@ -9,8 +9,8 @@ A launcher stays while it relays a connection that has been used within the grac
 
 Sparing every member of an intact group was rejected: a rank that is stuck inside MPI, or in a loop of its own, would keep a failed job alive for ever.
 
-**What is left.** A group that computes for longer than the grace between two calls is still killed, since it looks like a stuck one. A cut that begins after the other launchers have gone finds no relay.
+**What is left.** A group that computes for longer than the grace between two calls is still killed, since it looks like a stuck one.
 
 **Tests.** `collective.Unreplaced.UnharmedGroupsOutlastTheGrace` and `faults.relayed_group_outlives_the_others`.
 
-**Cost.** One load of a word in each wait. A failed job now lasts as long as its healthy groups work. A program that wants it to end at once calls `halyard_abort`.
+**Cost.** One load of a word in each wait. A failed job now lasts as long as its healthy groups work. A program that wants it to end within the grace calls `halyard_abort`.

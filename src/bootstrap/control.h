@@ -41,6 +41,7 @@ struct Report {
     kMtuMismatch,   // small packets reach `rank`, and large ones do not; sent once
     kHeldUp,        // some loop has begun to stand still for the move in `step`
     kGoingOn,       // a wait or a collective call has succeeded in a job that has failed; repeated while they do
+    kApart,         // it is making its first group that could outlive the failure of another rank
   };
 
   Kind kind{};

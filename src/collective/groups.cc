@@ -37,6 +37,7 @@ Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const std::shared_p
 }
 
 void Groups::note_first_subgroup() {
+  agent_.bootstrap().report({.kind = Report::Kind::kApart}, {});
   agent_.routes().forget_own_needs(world_->members().partners());
   agent_.routes().release_dropped();
   release_world_tree(kNoAbortCheck);

@@ -10,7 +10,8 @@ set_tests_properties(archive.OddFileSystems PROPERTIES LABELS unsanitized)
 
 halyard_python_tests(archive.local local_disks_test.py OtherMachines MachinesLeftBehind StepsThatCountDown LateSpares SmallDisks
                      SmallerHeap BackupOnASpare OtherKindOnAnotherHost Commands OlderFormat EveryLauncherSignalled
-                     EveryLauncherSignalledOnSmallDisks GroupsWithoutRestarts UnreadableFiles)
+                     EveryLauncherSignalledOnSmallDisks GroupsWithoutRestarts SavesWithoutRestarts UnreadableFiles)
+set_tests_properties(archive.local.SavesWithoutRestarts PROPERTIES LABELS unsanitized)
 halyard_python_tests(archive.later later_jobs_test.py Format3 Backups Strangers FullDisks)
 
 foreach(program plain grid mixed nested)
@@ -20,8 +21,6 @@ endforeach()
 halyard_python_tests(archive.upgrade upgrade_test.py FromC InAnyOrder FromLocalDisks FromPython)
 set_tests_properties(archive.upgrade.FromPython PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION
                      "PYTHON=set:${HALYARD_PYTHON};PYTHONPATH=path_list_append:${PROJECT_BINARY_DIR}/python")
-halyard_known_bug(saves_without_restarts SOMETIMES SHOWS "keep no more checkpoints"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/local_disks_test.py SavesWithoutRestarts)
 
 # They run the program and the helpers of tests/checkpoint.
 get_directory_property(tests TESTS)

@@ -353,23 +353,60 @@ class GroupsWithoutRestarts(Test):
         job = self.job(3, hosts("abc"), groups=3, every=10, step_ms=2, stop=self.stop, environment={"HALYARD_GRACE": "100s"})
         job.await_save_after(0)
         job.launchers.pop("c").signal_all(signal.SIGKILL)
-        for launcher in job.launchers.values():
-            launcher.wait_for("the hosts keep no more checkpoints")
+        for rank, launcher in enumerate(job.launchers.values()):
+            launcher.wait_for("the other ranks have")
+            saves = launcher.out.count(f"{rank} saved")
+            job.until(lambda: launcher.out.count(f"{rank} saved") > saves + 100, "later saves")
         self.stop.touch()
         job.await_exit(LONGEST, success=False)
         self.assertEqual(sorted(rank for rank, _ in job.events("done")), [0, 1], job)
 
 
 class SavesWithoutRestarts(Machines):
-    """An open bug. The saves before the kill are its control."""
+    """Three pairs of ranks on five hosts. The last pair loses a rank."""
 
-    def test_go_on_in_a_group_that_has_lost_nobody(self) -> None:
-        job = self.job(3, hosts("abc"), groups=3, **SHORT | {"steps": 10 ** 9, "step_ms": 2})
-        job.await_save_after(0)
-        job.kill(2)
-        saved = job.saved_by(0)
-        job.until(lambda: job.saved_by(0) > saved + 500 or "keep no more checkpoints" in job.warnings(), "later saves")
+    def start(self, **more: object) -> OnLocalDisks:
+        return self.job(6, hosts("abcde"), groups=3, directory="saved", every=10, step_ms=2, stop=self.stop, **more)
+
+    def await_later_saves(self, job: OnLocalDisks, *ranks: int) -> None:
+        for rank in ranks:
+            goal = job.saved_by(rank) + 300
+            job.until(lambda: job.saved_by(rank) > goal or "keep no more checkpoints" in job.warnings(), "later saves")
         self.assertNotIn("keep no more checkpoints", job.warnings())
+
+    def test_outlive_a_crash_and_then_a_lost_host_and_are_resumed_from(self) -> None:
+        job = self.start()
+        self.await_later_saves(job, 0, 2, 4)
+        job.kill(5)
+        self.await_later_saves(job, 0, 2)
+        job.launchers.pop("e").signal_all(signal.SIGKILL)
+        self.await_later_saves(job, 0, 2)
+        self.stop.touch()
+        for launcher in job.launchers.values():
+            launcher.wait(LONGEST)
+            self.assertEqual(launcher.process.returncode, 128 + signal.SIGKILL)
+            self.assertIn("rank 5 was killed", launcher.err.splitlines()[-1])
+        self.assertEqual(sorted(rank for rank, _ in job.events("done")), [0, 1, 2, 3])
+        again = self.start().finish()
+        for rank in 0, 2, 4:
+            self.assertGreaterEqual(again.restores(rank)[0][0], job.saved_on_disk_by(rank))
+
+    def test_begin_after_the_failure_and_end_at_ctrl_c_on_an_idle_host(self) -> None:
+        job = self.start(gate=self.folder / "gate", exit_at_once=1)
+        job.until(lambda: len(job.events("waits")) == 6, "the groups")
+        job.kill(5)
+        job.launchers["a"].wait_for("rank 5 was killed")
+        (self.folder / "gate").touch()
+        self.await_later_saves(job, 0, 2)
+        job.launchers["e"].process.send_signal(signal.SIGINT)
+        job.await_exit(LONGEST, success=False)
+
+    def test_end_once_a_survivor_aborts(self) -> None:
+        job = self.start(abort_on_error=1, environment={"HALYARD_GRACE": "3s"})
+        self.await_later_saves(job, 4)
+        job.kill(5)
+        job.await_exit(LONGEST, success=False)
+        self.assertEqual({each.process.returncode for each in job.launchers.values()}, {128 + signal.SIGKILL})
 
 
 class BackupOnASpare(Machines):

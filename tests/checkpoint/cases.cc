@@ -40,6 +40,7 @@ bool exists(const std::string& name) { return setting(name) && access(setting(na
 void must(halyard_status status) {
   if (status == HALYARD_OK) return;
   std::printf("%d error [%s] %s\n", rank, halyard_status_name(status), halyard_last_error()->message);
+  if (setting("abort_on_error")) halyard_abort(1);
   if (!setting("exit_at_once")) halyard_finalize();
   std::fflush(stdout);
   std::_Exit(1);
@@ -129,6 +130,7 @@ void plain() {
   std::iota(members.begin(), members.end(), rank - rank % static_cast<int>(members.size()));
   if (setting("groups")) must(halyard_group_create(members.data(), static_cast<int>(members.size()), 0, &group));
   if (void* block = nullptr; setting("allocate")) must(halyard_alloc(4096, 0, &block));
+  if (setting("gate")) std::printf("%d waits at the gate\n", rank);
   while (setting("gate") && !exists("gate")) std::this_thread::sleep_for(milliseconds(5));
   Loop loop(group);
   loop.add_state(count("words", 40'000));

@@ -70,6 +70,10 @@ class RejoinLate(LaunchTest):
     def test_a_prompt_one_outwaits_a_late_one_and_then_a_slow_set_up(self) -> None:
         self.expect_same_processes(self.run_job(6, self.PROGRAM, "late", options=self.RESTARTS, STARTUP_TIMEOUT="10s"), 5)
 
+    def test_so_does_one_on_another_host(self) -> None:
+        _, other = self.hosts(2, 6, self.PROGRAM, "late", options=self.RESTARTS, STARTUP_TIMEOUT="10s")
+        self.expect_same_processes(other, 3)
+
     def test_ranks_that_lost_their_majority_with_the_other_host(self) -> None:
         hosts = self.ready_hosts(2)
         hosts[1].signal_all(signal.SIGSTOP)

@@ -136,7 +136,8 @@ void Launcher::note_version(const Record& record) {
   std::vector<Applicant> keepers;
   for (const Token keeper : record.keepers)
     if (const record::Member* member = record.member(keeper)) keepers.push_back(member->applicant);
-  record.ending ? rendezvous_.end_job(record.ending->exit_status, record.ending->text) : rendezvous_.follow(keepers);
+  const Cause* outcome = record.outcome();
+  outcome ? rendezvous_.end_job(outcome->exit_status, outcome->text) : rendezvous_.follow(keepers);
   if (!clerk_) store_.set_record(record);
   narrator_.follow(record);
   meter_.follow(record);

@@ -63,7 +63,7 @@ void Shutdown::on_signal(int signal, const Record* record) {
   signal_ranks(signal);
   signal_ranks(SIGCONT);
   end_job(cause);
-  if (!record || !record->ending || signal != SIGINT || is_ctrl_c(*record->ending)) return;
+  if (!record || !record->outcome() || signal != SIGINT || is_ctrl_c(*record->outcome())) return;
   for (const auto& [token, member] : record->members) mesh_.send(token, Channel::kEnding, encoding::encode(signal));
 }
 
@@ -151,11 +151,16 @@ void Shutdown::follow(const record::Node& node) {
   if (leaving_ && now() >= leaving_->exit_by) stop_within(0s, leaving_->cause);
   if (!record.ending) {
     follow_own_failures(record);
-    return limit_time_out_of_touch(node);
+    limit_time_out_of_touch(node);
   }
-  begin_to_stop(*record.ending);
-  if (stop_) stop_->cause = *record.ending;
-  if (is_ctrl_c(*record.ending)) interrupt_ranks();
+  const Cause* outcome = record.outcome();
+  if (!outcome) return;
+  begin_to_stop(*outcome);
+  if (stop_) stop_->cause = *outcome;
+  if (is_ctrl_c(*outcome)) interrupt_ranks();
+  // An abort that follows the failure changes no status, but leaves every group only its grace.
+  if (record.failure && std::ranges::any_of(worlds_, [](const auto& each) { return each.second.was_aborted(); }))
+    ending_.emplace(*record.failure).kind = Cause::Kind::kFatal;
 }
 
 // No restart can follow these, so the ranks need not wait for the keepers to agree.
@@ -184,21 +189,21 @@ void Shutdown::limit_time_out_of_touch(const record::Node& node) {
   const bool have_gone = !is_watched && 2 * gone >= record.keepers.size();
   const bool must_answer = must_answer_init(node);
   if (time_while(have_gone, keepers_gone_since_) > kWithoutKeepers || (have_gone && must_answer))
-    begin_to_stop({.kind = Cause::Kind::kHostLost,
-                   .text = lost.empty() ? "the job's other launchers have gone" : describe_lost_hosts(lost)});
-  if (must_answer)
-    begin_to_stop({.kind = Cause::Kind::kHostLost,
-                   .text = "lost touch with half or more of the job's hosts during halyard_init"});
+    lose_touch(lost.empty() ? "the job's other launchers have gone" : describe_lost_hosts(lost));
+  if (must_answer) lose_touch("lost touch with half or more of the job's hosts during halyard_init");
 
   if (!std::exchange(was_cut_off_, is_cut_off()) && was_cut_off_ && record.outlives_failures() && !stop_)
     host_.output.say(fmt::format("this machine is cut off from the job, and keeps trying for {:g}s",
                                  in_seconds(host_.settings.rejoin_timeout)));
   const Duration patience = record.outlives_failures() ? host_.settings.rejoin_timeout : kSilenceWithoutRestarts;
   if (time_while(!is_watched && now() >= node.lease_end(), unleased_since_) > patience)
-    begin_to_stop(
-        {.kind = Cause::Kind::kHostLost,
-         .text = fmt::format("lost touch with half or more of the job's hosts for {:g}s{}", in_seconds(patience),
-                             record.outlives_failures() ? " (HALYARD_REJOIN_TIMEOUT)" : "")});
+    lose_touch(fmt::format("lost touch with half or more of the job's hosts for {:g}s{}", in_seconds(patience),
+                           record.outlives_failures() ? " (HALYARD_REJOIN_TIMEOUT)" : ""));
+}
+
+void Shutdown::lose_touch(std::string text) {
+  has_lost_touch_ = true;
+  begin_to_stop({.kind = Cause::Kind::kHostLost, .text = std::move(text)});
 }
 
 // With restarts, such ranks are killed when the lease ends.
@@ -243,6 +248,8 @@ std::optional<Cause> Shutdown::outcome(const record::Node* node, bool is_writing
   const bool others_may_go_on =
       stop_ && stop_->spares_groups && stop_->cause.exit_status != 0 && !record.outlives_failures();
   if (others_may_go_on && host_.relay.has_served_since(now() - host_.settings.grace)) return std::nullopt;
+  const bool is_out_of_touch = has_lost_touch_ && now() >= node->lease_end();
+  if (record.failure && !record.ending) return others_may_go_on && !is_out_of_touch ? std::nullopt : record.failure;
   const Duration waited = time_while(true, ranks_gone_at_);
   const bool must_go = leaving_ ? now() >= leaving_->exit_by : waited > kLeastWaitForEnding && now() >= exit_deadline();
 

@@ -48,6 +48,7 @@ class Shutdown {
   void stop_within(Duration grace, const Cause& cause);
   void follow_own_failures(const Record& record);
   void limit_time_out_of_touch(const record::Node& node);
+  void lose_touch(std::string text);
   bool must_answer_init(const record::Node& node);
 
   const Host& host_;
@@ -60,6 +61,7 @@ class Shutdown {
   Time signalled_at_ = kNever;
   std::set<Token> farewells_;
   bool was_cut_off_ = false;
+  bool has_lost_touch_ = false;   // for long enough to give the job up
   Time unleased_since_ = kNever;  // as this launcher has seen it, since it may itself have been stopped
   Time keepers_gone_since_ = kNever;
   Time ranks_gone_at_ = kNever;

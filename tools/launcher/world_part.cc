@@ -52,12 +52,7 @@ WorldPart::Run::Run(WorldPart& part, Start its_start)
       admission(part.host_, start, part.ranks_, part.began_, std::move(part.baseline_)),
       inquest(part.host_, start, part.ranks_, admission, part.duties_),
       rejoining(part.host_.loop),
-      start_of_output(part.host_.output.bytes_queued()) {
-  rejoining.set(part.host_.settings.startup_timeout, [this, &part] {
-    for (auto& [rank, process] : part.ranks_.processes())
-      if (process.rejoin() == Rejoin::kEntering) admission.refuse_as_overdue(process);
-  });
-}
+      start_of_output(part.host_.output.bytes_queued()) {}
 
 void WorldPart::update(const Record& record, const Circumstances& circumstances) {
   const record::World& world = world_in(record, id_);
@@ -119,6 +114,10 @@ Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& 
   const size_t all = ranks_.processes().size();
   const bool has_slots = is_running() || ranks_.can_seat(world.ranks_on(host_.token).size());
   const bool needs_input = world.runs_on(0, host_.token) && !circumstances.has_input;
+  const auto works_apart = [&](const RankProcess& each) {
+    return each.stage() == Stage::kWorking && !each.killed() && each.core_signal() == 0 &&
+           run_->apart.contains(each.rank());
+  };
   return {
       .has_lease = circumstances.has_lease,
       .is_long_unleased = circumstances.is_long_unleased,
@@ -130,7 +129,8 @@ Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& 
       .congested = is_running() &&
                    now() - run_->congested_at<2 * kCongestionReportPeriod, .waits_in_init = ranks_.count(is_in_init)> 0,
       .can_start = ready == all && !needs_input && !circumstances.stop && !notice_ && has_slots,
-      .readiness = readiness(world.move)};
+      .readiness = readiness(world.move),
+      .works_apart = ranks_.count(works_apart) > 0};
 }
 
 void WorldPart::start(const Record& record) {
@@ -157,6 +157,7 @@ void WorldPart::advance(const record::World& world) {
   if (run_->admission.have_met()) duties_.note_phase(WorldReport::Phase::kMet);
   if (const std::optional<Rank> absent = run_->admission.awaited_in_vain()) run_->inquest.on_awaited_in_vain(*absent);
   if (is_watched()) run_->watched_at = now();
+  time_rejoining(world);
   if (run_->ended_well < run_->start.ranks.size()) return;
   if (!run_->end_of_output) run_->end_of_output = host_.output.mark();
   if (!host_.output.has_delivered(*run_->end_of_output)) return output_check_.set(1ms, [] {});
@@ -165,6 +166,15 @@ void WorldPart::advance(const record::World& world) {
   if (host_.options.tasks > 0 && host_.output.has_lost_since(run_->start_of_output))
     return run_->inquest.on_output_lost();
   duties_.note_phase(WorldReport::Phase::kFinished);
+}
+
+// Until the last survivor has called halyard_rejoin, its host cannot begin to start any rank.
+void WorldPart::time_rejoining(const record::World& world) {
+  if (!world.stragglers.empty() || std::exchange(run_->times_rejoining, true)) return;
+  run_->rejoining.set(host_.settings.startup_timeout, [this] {
+    for (auto& [rank, process] : ranks_.processes())
+      if (process.rejoin() == Rejoin::kEntering) run_->admission.refuse_as_overdue(process);
+  });
 }
 
 void WorldPart::watch_mpi(const Record& record) {
@@ -288,6 +298,9 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
       return host_.trace.keep(attachment);
     case Report::Kind::kStoreRequest:
       if (attachment && !ranks_.pmi().has_aborted(rank)) on_store_request(process, std::move(attachment));
+      return;
+    case Report::Kind::kApart:
+      run_->apart.insert(rank);
       return;
     case Report::Kind::kGoingOn:
       run_->went_on_at[rank] = now();

@@ -46,6 +46,7 @@ class WorldPart final : LocalRanks::Listener {
   }
 
   LocalRanks& ranks() { return ranks_; }
+  bool was_aborted() const { return run_ && run_->inquest.was_aborted(); }
   bool keeps_checkpoints() const { return ranks_.count(&RankProcess::keeps_checkpoints) > 0; }
 
  private:
@@ -58,11 +59,13 @@ class WorldPart final : LocalRanks::Listener {
     Inquest inquest;
     std::optional<MpiWatch> mpi_watch;
     Timer rejoining;  // a process that rejoins has no deadline of its own
+    bool times_rejoining = false;
     size_t ended_well = 0;
     uint64_t start_of_output;
     std::optional<Output::Mark> end_of_output;  // once all have
     std::map<uint64_t, uint32_t> job_of_object;
     std::set<Rank> aborting;  // and waiting for an answer
+    std::set<Rank> apart;     // these have made groups that are not the whole job
     std::map<Rank, Time> went_on_at;
     Time watched_at = kLongAgo;  // most recently
     Time congested_at = kLongAgo;
@@ -84,6 +87,7 @@ class WorldPart final : LocalRanks::Listener {
   Leash leash_for(const Record& record, Time lease_end) const;
   void start(const Record& record);
   void advance(const record::World& world);
+  void time_rejoining(const record::World& world);
   void watch_mpi(const Record& record);
   void close(const Cause& cause);
   std::vector<Verdict> verdicts_for(const Cause& cause) const;

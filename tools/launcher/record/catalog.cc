@@ -318,7 +318,9 @@ std::vector<RankRange> as_rank_ranges(std::vector<Rank> ranks) {
 
 bool is_running(const Record& record, WorldId world, uint64_t incarnation) {
   const auto found = record.worlds.find(world);
-  return !record.ending && found != record.worlds.end() && found->second.is_open(static_cast<Incarnation>(incarnation));
+  if (record.ending || found == record.worlds.end()) return false;
+  // Where no incarnation can follow, a closing has nothing to protect, and groups that have lost nobody go on.
+  return found->second.incarnation == incarnation && !(found->second.closed && record.outlives_failures());
 }
 
 bool may_commit(const Record& record, const CheckpointId& id) {

@@ -96,6 +96,8 @@ void carry_out(Record& record, const Release& change) { record.worlds.at(change.
 
 void carry_out(Record& record, const NoteFlaw& change) { record.flaw = change.flaw; }
 
+void carry_out(Record& record, const NoteFailure& change) { record.failure = change.cause; }
+
 void carry_out(Record& record, const End& change) { record.ending = change.cause; }
 
 void carry_out(Record& record, const CatalogChange& change) { record::apply(record, change); }

@@ -65,13 +65,18 @@ struct NoteFlaw {
   HALYARD_FIELDS(flaw)
 };
 
+struct NoteFailure {
+  Cause cause;
+  HALYARD_FIELDS(cause)
+};
+
 struct End {
   Cause cause;
   HALYARD_FIELDS(cause)
 };
 
 using Change = std::variant<SetMember, Departure, Refusal, SetKeepers, AskToMove, Close, Open, Release, NoteFlaw, End,
-                            CatalogChange, Place, TaskEnding, DoneEarlier>;
+                            CatalogChange, Place, TaskEnding, DoneEarlier, NoteFailure>;
 using Entry = std::vector<Change>;  // what makes one version from the one before
 
 void advance(Record& record, const Entry& entry);

@@ -32,6 +32,7 @@ class Duties {
     bool waits_in_init = false;
     bool can_start = true;
     WorldReport::Readiness readiness = WorldReport::Readiness::kIdle;  // for the record's World::move
+    bool works_apart = false;
   };
 
   Duties(Token self, WorldId world) : self_(self), report_{.world = world} {}

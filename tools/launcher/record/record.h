@@ -107,14 +107,17 @@ struct Record {
   std::vector<Refusal> refusals;      // likewise
   Tasks tasks;
   Catalog catalog;
-  std::string flaw;             // the first HostReport::flaw, which outlives its host
+  std::string flaw;  // the first HostReport::flaw, which outlives its host
+  // The ending of a job without restarts, while it is put off so that groups which have lost nobody can go on saving.
+  std::optional<Cause> failure;
   std::optional<Cause> ending;  // with the status of every launcher; no version follows it
   HALYARD_FIELDS(job, version, ranks, hosts, restarts, commands, input_host, input, members, keepers, worlds,
-                 departures, refusals, tasks, catalog, flaw, ending)
+                 departures, refusals, tasks, catalog, flaw, failure, ending)
 
   bool has_tasks() const { return tasks.count > 0; }
   // The job goes on after a failure, by a restart or with its other tasks.
   bool outlives_failures() const { return restarts > 0 || has_tasks(); }
+  const Cause* outcome() const { return ending ? &*ending : failure ? &*failure : nullptr; }
   const Member* member(Token token) const;
   const Departure* departure_of(Token token) const;
   bool is_keeper(Token token) const { return std::ranges::count(keepers, token) > 0; }

@@ -45,8 +45,9 @@ struct WorldReport {
   Readiness readiness = Readiness::kIdle;
   std::optional<Cause> failure;  // the best account that this host has
   std::vector<Token> silent;     // the hosts of ranks that have a verdict of HALYARD_CAUSE_SILENT
+  bool works_apart = false;      // without restarts: a rank lives here whose group could outlive another's failure
   HALYARD_FIELDS(world, incarnation, oldest_process, phase, watched, congested, waits_in_init, move, readiness, failure,
-                 silent)
+                 silent, works_apart)
 
   bool is_busy() const { return readiness == Readiness::kBusy || readiness == Readiness::kHeldUp; }
   bool stands() const { return readiness == Readiness::kStanding || readiness == Readiness::kHeldUp; }

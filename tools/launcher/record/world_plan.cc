@@ -34,6 +34,7 @@ WorldPlan::WorldPlan(const Situation& situation, WorldId id, WorldTimes& times)
 
 std::optional<Cause> WorldPlan::ending() const {
   if (world_.waits()) return std::nullopt;
+  if (record_.failure) return may_work_apart() ? std::nullopt : record_.failure;
   if (best_account_.is_final()) return best_account_;
   const size_t finished = std::ranges::count(reports_, WorldReport::Phase::kFinished, &WorldReport::phase);
   if (!world_.closed && best_account_.kind == Cause::Kind::kNone && finished == hosts_.size())
@@ -55,7 +56,7 @@ Cause WorldPlan::loss_of(Token host) const {
 }
 
 Entry WorldPlan::while_open() {
-  if (best_account_.kind == Cause::Kind::kExit && !record_.outlives_failures()) return {End{final_cause()}};
+  if (best_account_.kind == Cause::Kind::kExit && !record_.outlives_failures()) return give_up(final_cause(), "");
   if (best_account_.kind != Cause::Kind::kNone) return {close(best_account_)};
   if (const std::optional<Token> host = unheard_host()) return {close(loss_of(*host))};
   if (const std::optional<Cause> stall = stalled_start()) return {close(*stall)};
@@ -199,6 +200,7 @@ bool WorldPlan::is_ready_to_move() {
 }
 
 Entry WorldPlan::while_closed() {
+  if (record_.failure) return drop_silent_hosts();
   if (std::optional<Entry> losses = call_the_roll()) return *losses;
   const Duration waited = situation_.since(times_.closed);
   const Cause cause = final_cause();
@@ -227,7 +229,25 @@ Entry WorldPlan::while_closed() {
 Entry WorldPlan::give_up(Cause cause, std::string_view why) const {
   cause.text += why;
   if (cause.exit_status == 0) cause.exit_status = 1;
+  if (cause.kind <= Cause::Kind::kExit && any(&WorldReport::works_apart))
+    return world_.closed ? Entry{NoteFailure{cause}} : Entry{close(cause), NoteFailure{cause}};
   return {record_.has_tasks() ? Change(TaskEnding{id_, cause}) : End{cause}};
+}
+
+bool WorldPlan::may_work_apart() const {
+  return std::ranges::any_of(hosts_, [&](Token host) {
+    const WorldReport* report = situation_.report_of(host, id_);
+    return record_.member(host) && (report ? report->works_apart : !situation_.survey.of(host));
+  });
+}
+
+// The groups that go on then save without them. One that was only behind a full link comes back as a spare.
+Entry WorldPlan::drop_silent_hosts() const {
+  Entry losses;
+  for (const Token host : hosts_)
+    if (record_.member(host) && situation_.silence_of(host) > situation_.periods.spare_silence)
+      losses.push_back(Departure{host, record_.member(host)->index, true, record_.version + 1});
+  return losses;
 }
 
 bool WorldPlan::backs_off() const {

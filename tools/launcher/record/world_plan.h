@@ -50,6 +50,8 @@ class WorldPlan {
   std::optional<Entry> call_the_roll() const;
   Cause final_cause() const;
   Entry give_up(Cause cause, std::string_view why) const;
+  bool may_work_apart() const;
+  Entry drop_silent_hosts() const;
   bool backs_off() const;
   Entry reopen_task(const Cause& cause) const;
   bool have_met() const;
