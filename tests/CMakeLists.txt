@@ -43,13 +43,17 @@ function(halyard_python_tests name file)
   endforeach()
 endfunction()
 
-# The test known_bug.NAME shows an open bug: COMMAND must fail, with output that matches the regular expression SHOWS. When it
-# passes, the test fails, to say that the bug is fixed. SOMETIMES is for a race, and lets it pass. `make test` lists them all.
+# The test known_bug.NAME shows an open bug: COMMAND, followed by the arguments in TRIGGER, must fail with output that matches the
+# regular expression SHOWS. When it passes, the test fails, to say that the bug is fixed. SOMETIMES is for a race, and lets it pass.
+# COMMAND followed by the arguments in CONTROL must pass. One of the two lists may be left out. `make test` lists every such test.
 function(halyard_known_bug name)
-  cmake_parse_arguments(PARSE_ARGV 1 bug "SOMETIMES" "SHOWS" "ENV;COMMAND")
+  cmake_parse_arguments(PARSE_ARGV 1 bug "SOMETIMES" "SHOWS" "ENV;COMMAND;TRIGGER;CONTROL")
+  if(bug_SOMETIMES)
+    set(sometimes --sometimes)
+  endif()
   add_test(NAME known_bug.${name}
            COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/harness/known_bug.py --outcome ${PROJECT_BINARY_DIR}/known-bugs/${name}
-                   --shows=${bug_SHOWS} $<$<BOOL:${bug_SOMETIMES}>:--sometimes> -- ${bug_COMMAND} COMMAND_EXPAND_LISTS)
+                   "--shows=${bug_SHOWS}" "--trigger=${bug_TRIGGER}" "--control=${bug_CONTROL}" ${sometimes} -- ${bug_COMMAND})
   set_tests_properties(known_bug.${name} PROPERTIES PROCESSORS 4 TIMEOUT 600 SKIP_RETURN_CODE 77 LABELS unsanitized ENVIRONMENT
                        "BINARIES=${PROJECT_BINARY_DIR}/bin;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests;${bug_ENV}")
 endfunction()
