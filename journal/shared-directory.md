@@ -53,7 +53,7 @@ its own are ordered below its successor's. That has not been tested on NFS: ever
 | A lock, and a claim that is touched twice a second | Chosen. A live holder shows within 0.7 s. A dead one costs 4 s, but not if the same kernel granted its lock. |
 | The launcher holds the claim between incarnations | At first not built, since no control loop may touch a disk. [It now keeps a lock](bugs/claim-between-incarnations.md) without doing so. |
 
-Between two incarnations nobody touches the claim, for as long as the program's set-up takes. So the earlier job has the right of way: it comes back, and
+Between two incarnations only launchers touch the claim, and those may be lost. So the earlier job has the right of way: it comes back, and
 fences whoever got in. Only a new incarnation may do that. A save may not, since a job that had been given up for dead could then hide days of its
 successor's work.
 
@@ -90,7 +90,7 @@ others, say so by making the empty file `is-shared` in the directory.
 | Case | What happens |
 |---|---|
 | The last job was killed within five minutes, and ran its member 0 on another machine or without locks | The new job watches the old one's claim for 4 s before it resumes. |
-| A second job comes while the first is restarting, and sees no lock of its launcher's | It gets in. When the first comes back it takes the directory again, and the second's saves fail. |
+| A second job comes while the first is restarting, and sees [no sign of its launchers](bugs/second-job-that-sees-no-lock.md) | It gets in. If the first has a checkpoint on its hosts it takes the directory again, and the second's saves fail. |
 | A second job comes while the first is suspended, and cannot see its lock | It takes the first for dead. The first's saves fail once it continues. |
 
 ## Format 3

@@ -20,9 +20,11 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A cut in stages can cost the healthy end, and with it the majority](healthy-end-is-evicted.md)
 - [Two hosts that lose TCP together cost a healthy rank, again and again](two-hosts-lose-tcp-together.md)
 - [A restart could not get past a cut between two hosts](restart-across-a-cut.md)
-- [Two mistakes with time levels are not reported in Python](mistakes-that-a-restore-cannot-see.md)
+- [Some mistakes with time levels are not reported](mistakes-that-a-restore-cannot-see.md)
 - [A job whose checkpoints get new names restarts for ever](new-names-restart-for-ever.md)
-- [`HALYARD_SAME_WORK` is forgotten by a loop that does not save](same-work-is-forgotten.md)
+- [A second job got into a shared directory if it saw no lock](second-job-that-sees-no-lock.md)
+- [A line of over 4 MiB can be split](long-lines.md)
+- [An ending does not cross a cut](endings-behind-a-cut.md)
 
 ## Closed as limits
 
@@ -67,6 +69,14 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A healthy process could not rejoin](healthy-process-cannot-rejoin.md)
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A call on a living rank outlasted its incarnation](call-outlasts-its-incarnation.md)
+- [`HALYARD_SAME_WORK` was forgotten by a loop that did not save](same-work-is-forgotten.md)
+- [One member's failed flush broke its group](failed-flush-breaks-the-group.md)
+- [Under cProfile every script was one program](python-under-a-profiler.md)
+- [Machines with working directories of their own were refused in another order](machines-with-own-folders.md)
+- [A resumption on other ranks held whole parts of the earlier job](recut-holds-whole-parts.md)
+- [`SIGUSR1` killed a rank's wrapper](sigusr1-kills-a-wrapper.md)
+- [The event log dropped lines in silence](event-log-drops-lines.md)
+- [A lone Open MPI rank's `MPI_Abort` with 256 gave status 0](lone-abort-with-256.md)
 - [A sum had other bits on other hosts](sum-follows-the-hosts.md)
 - [A stopped PMIx server hung the job, and one that died in the first start ended it](pmix-server-stopped-or-killed.md)
 - [A group's creation timed out at once, after one that had timed out](creation-times-out-at-once.md)

@@ -15,5 +15,5 @@ A restart also keeps the state in its hosts' memory, and writes it again, if the
 
 **Cost.** Under `--restarts`, two or three messages to the launcher for each object with a directory, and a descriptor there. That host cannot unmount the directory between incarnations, except lazily.
 
-**What is left.** A second job still gets in if it cannot see the lock, or the first member's host has been lost. Nothing then tells a job that restarts from a dead one, which a requeued job must be able to follow.
-If the first has `--checkpoint-dir` too, or has lost its own checkpoint, it takes the second one's, as a new job of its command would. A first member that has moved does not make a removed folder again, and its error says to do so.
+**What is left.** [A second job that sees no lock](second-job-that-sees-no-lock.md) has a page of its own.
+A first member that has moved does not make a removed folder again, and its error says to do so.

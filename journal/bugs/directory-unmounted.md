@@ -18,4 +18,6 @@ A rank that comes to a machine where it has never run has no such history, and t
 
 A tester of that fix found that a replacement then took a directory which had been moved to another disk for an unmounted one. The launcher now goes by the latest write that succeeded, which costs each write a few `stat` calls. Another found the same before the first such write, so a folder that has this run's files is accepted too.
 
-**Cost.** One message to the launcher before a process's first write, whose answer a replacement awaits for up to 2 s. A job that exits on the error now uses up its restarts, where it went on if only one or two hosts had lost the mount. A running job no longer follows its directory to an empty one on another file system. A bind mount of the very file system that lies under it cannot be told from a removal.
+**Cost.** One message to the launcher before a process's first write, whose answer a replacement awaits for up to 2 s. A job that exits on the error now uses up its restarts, where it went on if only one or two hosts had lost the mount. A running job no longer follows its directory to an empty one on another file system.
+
+A bind mount of the very file system that lies under it has the same device, so mounts are now told apart by their ids: `checkpoint.BindMount`.

@@ -14,8 +14,8 @@ so it need not wait for them to run. They ignore a process that the job has give
 **What is left, and why.** A caller that reaches no running launcher in 0.5 s. To the others that looks like a crash or a lost host, after which they must start a replacement. Holding the caller until every launcher has heard would
 make the call hang behind a cut. The replacement is ended when the news comes, unless the caller's host has been replaced by then. [The options that were tried](../abort.md).
 
-**Test.** `launch.Abort` and `AbortNotice.CountsOnlyWithTheSecret`. What is left: `known_bug.late_abort`.
+**Test.** `launch.Abort` and `AbortNotice.CountsOnlyWithTheSecret`. What is left: `known_bug.spares.LateAbort`.
 
 **Cost.** One more kind of hello, and a pipe in each launcher.
 
-**Closed** as a [limit](../../docs/limits.md), and its expected failure has gone. An abort that nobody hears looks like a crash.
+**Closed** as a [limit](../../docs/limits.md). [An abort that nobody hears looks like a crash](endings-behind-a-cut.md).

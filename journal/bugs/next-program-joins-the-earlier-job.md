@@ -1,11 +1,17 @@
 # A script's next program joins the others' earlier job
 
-**Found by** a model that read the code of 3db911ab.
+**Found by** a model that read the code of 3db911ab. A model tester's script is `kill-before-init-mixes-two-programs-of-a-script`.
 
-**How it showed.** In `./a; ./b`, one rank's `a` is killed before its `halyard_init`. Its `b` then joins the other ranks' `a`.
+**How it showed.** In `./a; ./b`, one rank's `a` was killed before its `halyard_init`. Its `b` then joined the other ranks' `a`.
 
-**Cause.** The launcher never hears of that `a`, and the script ignores its status.
+**Cause.** The launcher never heard of that `a`, and the script ignores its status.
 
-**Open.** A script that runs `b` on one rank and `a` on the rest is right, and the launcher sees the same of it. The library would have to report as it is loaded, which has not been tried. Write `./a && ./b`, or `set -e`.
+**Fix.** A wrapped process sends its launcher a pidfd as it loads the library. If a signal other than `SIGPIPE` ends it before the rank's next program joins, the rank has failed.
 
-**Test.** `known_bug.mixed_programs`, and `launch.Controls`.
+**Test.** `launch.BeforeInit`.
+
+**Cost.** A script cannot itself kill such a program, as with `timeout`, and then run one that joins. Before Linux 6.15, one that ends by `_exit` or `exec` counts as killed.
+
+**What has no fix.** A program that dies before it loads the library, as Python may before `import halyard`, is known only to the script. One that exits with an error may be a test that the script has made.
+A script that means to run `b` on one rank and `a` on the rest is right, and the launcher hears the same of it. Tracing the script would show the kill, but would shut out debuggers and profilers.
+That rank has run one program too few, so the incarnation fails, and [a restart refuses the mixed checkpoint](two-programs-in-one-checkpoint.md). `known_bug.mixed_programs` shows it, with `launch.Controls`. Write `./a && ./b`, or `set -e`.

@@ -1,12 +1,14 @@
-# `HALYARD_SAME_WORK` is forgotten by a loop that does not save
+# `HALYARD_SAME_WORK` was forgotten by a loop that did not save
 
 **Found by** model testers of the fixes to 3db911ab, whose parts were the clients and the tools. The scripts are `same-work-once-is-not-enough-for-a-finished-loop` and `same-work-once-is-not-enough-for-a-survey`.
 
-**Open.** After a job with that setting, the next job without it is refused by each loop that had finished, and each task that was still waiting. Nothing is lost, and the setting cures it again.
+**How it showed.** After a job with that setting, the next job without it was refused by each loop that had finished, and each task that was still waiting.
 
-**Cause.** Only a save records the new command.
+**Cause.** Only a save recorded the new command.
 
-**Not yet tried.** A loop could save again what it has restored. That would not reach a task that waits, for which the survey's list would have to name the former commands.
-The refusal and the manual no longer say that once is enough.
+**Fix.** When the setting lets one command follow another, the directory gets an empty file `same-work-EARLIER-LATER`. It holds for every object there, and such pairs chain.
+Each local disk keeps its own, and the planner goes by those of all. Saving again at the restore was rejected, since it would not reach a task that waits.
 
-**Test.** `known_bug.checkpoint.SameWorkIsForgotten`, with `checkpoint.ControlsOfOpenBugs`.
+**Test.** `checkpoint.SameWork`.
+
+**Cost.** A file for each pair. Nothing is learnt of a command that did not resume in that job, so tasks whose wrapper gives each its own arguments need the setting until each has begun.

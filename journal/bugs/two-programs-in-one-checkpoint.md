@@ -6,11 +6,11 @@
 
 **Cause.** A job's own restart knew an object only by its first member's program.
 
-**Fix.** Each host remembers the program with which each of its ranks accepted an object. A rank that comes back there with another is refused the checkpoint.
+**Fix.** Each host remembers the program with which each of its ranks accepted an object. A rank that comes back there with another is refused the checkpoint. So is one that comes back with the arguments that another member had then.
 One that has moved is not, since [a spare may have another build](first-member-with-another-build.md).
 
-**Test.** A case of `checkpoint.OwnRestarts`.
+**Test.** Two cases of `checkpoint.OwnRestarts`.
 
 **Cost.** Such a job fails, though it could have started again.
 
-**What is left.** Until the restart, the two programs look just like a job whose members are meant to differ. The mixture also passes if that rank's host is lost too, or the programs differ only in their arguments or folders.
+**What is left.** Until the restart, the two programs look just like a job whose members are meant to differ. The mixture also passes if that rank's host is lost too, or the programs differ only in their folders. A rank that has moved looks just like one on a spare with another build.

@@ -56,8 +56,10 @@ CommandIdentity command_of(const char* program, std::span<const char* const> scr
 
 uint64_t contents_of(const char* program, std::span<const char* const> script) {
   if (!script.empty()) {
-    static const uint64_t of_script = digest_of_file(script[0]);
-    return of_script;
+    // A driver may run several in one process.
+    const uint64_t path = digest(std::as_bytes(std::span(script[0], std::strlen(script[0]))));
+    static const std::pair first(path, digest_of_file(script[0]));
+    return path == first.first ? first.second : digest_of_file(script[0]);
   }
   if (program) return 0;
   static const uint64_t of_executable = digest_of_file("/proc/self/exe");

@@ -57,12 +57,12 @@ std::optional<Duration> touched_at(const Folder& folder, const Ticket& claim) tr
 
 }  // namespace
 
-Claim::Claim(const std::filesystem::path& object, uint64_t holder, Incarnation incarnation)
+Claim::Claim(const std::filesystem::path& object, uint64_t holder, Incarnation incarnation, uint64_t run)
     : folder_(Folder::reach_own(object)),
       lock_(folder_.open("lock", O_RDONLY | O_CREAT | O_NOFOLLOW)),
-      ticket_{1, incarnation, holder} {
+      ticket_{run, incarnation, holder} {
   const std::vector<Ticket> claims = Ticket::among(folder_.own_names(), kClaim);
-  if (!claims.empty()) ticket_.number = claims.back().number + 1;
+  if (!claims.empty()) ticket_.number = std::max(run, claims.back().number + 1);
   const auto first = std::ranges::find(claims, holder, &Ticket::holder);
   first_number_ = first == claims.end() ? ticket_.number : first->number;
 
@@ -85,13 +85,13 @@ std::string Claim::name() const { return ticket_.name(kClaim); }
 // Of two jobs that come at once, at least one sees the other, since each looks after it has made its own claim.
 void Claim::require_right_of_way() {
   const std::vector<Ticket> claims = Ticket::among(folder_.own_names(), kClaim);
-  std::map<uint64_t, Ticket> rivals;  // by holder, the latest claim of each that did not come after this one
+  std::multimap<uint64_t, Ticket> rivals;  // the claims of each holder that did not come after this one
   for (const Ticket& claim : claims) {
     if (claim.is_later_incarnation_of(ticket_)) throw_superseded();
     const bool came_later = follows_an_incarnation() && claim.number > first_number_ && !rivals.contains(claim.holder);
     if (claim.holder == ticket_.holder || came_later) continue;
     if (has_lasting_lock(claim)) throw InUse();
-    rivals[claim.holder] = claim;
+    rivals.emplace(claim.holder, claim);
   }
   const off_t own = byte_of(ticket_);
   if (!follows_an_incarnation() && (is_locked(lock_, 0, own) || is_locked(lock_, own + 1, 0))) throw InUse();
@@ -104,10 +104,14 @@ void Claim::require_right_of_way() {
   if (is_touched(doubtful)) throw InUse();
 }
 
-Fd Claim::lasting_lock() const {
-  Fd file = folder_.open(name(), O_RDONLY);
-  lock_byte(file, 0);
-  return file;
+LastingClaim LastingClaim::of(const std::filesystem::path& object, const std::string& name) {
+  const Folder folder = Folder::reach_own(object);
+  Ticket copy = Ticket::among({&name, 1}, kClaim).at(0);
+  const Fd original = folder.open(name, O_RDONLY);
+  copy.kernel = lock_byte(original, 0) ? keeper_of_locks(original) : 0;
+  LastingClaim claim{object / copy.name(kClaim), folder.open(copy.name(kClaim), O_RDONLY | O_CREAT | O_NOFOLLOW)};
+  lock_byte(claim.lock, 0);
+  return claim;
 }
 
 bool Claim::has_lasting_lock(const Ticket& claim) const {
@@ -150,7 +154,8 @@ void Claim::withdraw() {
 void Claim::release() {
   if_possible([&] {
     for (const Ticket& claim : Ticket::among(folder_.own_names(), kClaim))
-      if (claim.holder == ticket_.holder && claim < ticket_) remove_file(folder_, claim.name(kClaim));
+      if (claim.holder == ticket_.holder && claim.number <= ticket_.number && claim != ticket_)
+        remove_file(folder_, claim.name(kClaim));
   });
   withdraw();
 }

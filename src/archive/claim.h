@@ -6,9 +6,10 @@
 //  - It touches the claim twice a second, since a file system may have no locks, or locks that other machines do not
 //  see.
 //
-// A job's own earlier incarnations never keep it out. Between two of them its launcher keeps a lock on the claim
-// itself. If that host is lost, or the lock is not seen, a second submission may get in. But the file stays, and gives
-// the job's next incarnation the right of way over later jobs.
+// A job's own earlier incarnations never keep it out. Between two of them a few of its launchers lock and touch the
+// claim itself, each in a copy that names its own kernel. If all those are lost, or stopped with locks that are not
+// seen, a second submission may get in. But the file stays, and gives the job's next incarnation the right of way over
+// later jobs.
 #pragma once
 
 #include <future>
@@ -20,18 +21,27 @@
 
 namespace halyard::archive {
 
+// A claim counts as living for as long as `lock` is open anywhere, or `file` is touched, unless that is removed.
+struct LastingClaim {
+  // Any member may make one, from the name of member 0's claim. Throws std::system_error.
+  static LastingClaim of(const std::filesystem::path& object, const std::string& name);
+
+  std::filesystem::path file;
+  Fd lock;
+};
+
 class Claim {
  public:
   struct InUse : std::exception {};
 
   // Throws InUse, or std::system_error.
-  Claim(const std::filesystem::path& object, uint64_t holder, Incarnation incarnation);
+  Claim(const std::filesystem::path& object, uint64_t holder, Incarnation incarnation, uint64_t run = 1);
 
   // No other claim has ever had it, so a machine that sees it shares the folder.
   std::string name() const;
-  // The claim counts as living for as long as the result is open anywhere, unless it is removed.
-  Fd lasting_lock() const;
   bool follows_an_incarnation() const { return first_number_ != ticket_.number; }
+  // A claim's number is at least its run. So another job's run from this one on began after this job had come.
+  uint64_t held_since() const { return follows_an_incarnation() ? first_number_ : UINT64_MAX; }
 
   // The first removes this claim, and the second those of the job's earlier incarnations too. Neither throws.
   void withdraw();

@@ -55,8 +55,13 @@ std::optional<PartFile> PartFile::open(const std::filesystem::path& object, cons
   return PartFile(std::move(file), std::move(*layout), summary.checksum);
 }
 
-bool PartFile::read(ByteSpan state) const {
-  constexpr size_t kSliceBytes = kMiB;  // which is hashed while it is still in the cache
+bool PartFile::show(UsePart use) const {
+  SavedState::Blocks blocks{layout_.preamble().size(), layout_.part_bytes()};
+  return read({}, &blocks.digests) && (use(layout_, SavedState(file_, blocks, blocks.begin)), true);
+}
+
+bool PartFile::read(ByteSpan state, std::vector<uint64_t>* digests) const {
+  constexpr size_t kSliceBytes = SavedState::kWindowBytes;  // which is hashed while it is still in the cache
   const size_t bytes = layout_.state_bytes();
   const ByteView preamble = layout_.preamble();
   HALYARD_ASSERT(state.empty() || state.size() == bytes);
@@ -70,6 +75,7 @@ bool PartFile::read(ByteSpan state) const {
         (state.empty() ? ByteSpan(scratch) : state.subspan(done)).first(std::min(kSliceBytes, bytes - done));
     if (!read_at(file_, preamble.size() + done, slice)) return false;
     XXH3_64bits_update(hash.get(), slice.data(), slice.size());
+    if (digests) digests->push_back(digest(slice));
   }
   return XXH3_64bits_digest(hash.get()) == checksum_;
 }

@@ -64,19 +64,48 @@ std::optional<std::string> obstacle(const Piece& found, const Piece& wanted) {
   return std::nullopt;
 }
 
-int64_t take_field(const FieldShape& found, ByteView saved, const FieldShape& wanted, ByteSpan state) {
+// One piece of a saved state.
+struct SavedPiece {
+  SavedState& state;
+  const Piece& piece;
+
+  ByteView at(size_t offset, size_t bytes) const { return state.at(piece.offset + offset, bytes); }
+  void for_each_window(FunctionRef<void(size_t offset, ByteView)> visit) const {
+    for (size_t offset = 0; offset < piece.bytes; offset += SavedState::kWindowBytes)
+      visit(offset, at(offset, std::min(SavedState::kWindowBytes, piece.bytes - offset)));
+  }
+};
+
+// The box is halved along its slowest axis until it lies within a window.
+void take_box(const FieldShape& found, SavedPiece saved, const FieldShape& wanted, ByteSpan state, const CellBox& box) {
+  PlacedLayout from = found.layout();
+  const int64_t begin = from.from(box.low).offset;
+  const int64_t end = from.from({box.high[0] - 1, box.high[1] - 1, box.high[2] - 1}).offset + found.cell_bytes();
+  for (const auto axis : {found.axes[2], found.axes[1], found.axes[0]}) {
+    if (box.length(axis) == 1 || std::cmp_less_equal(end - begin, SavedState::kWindowBytes)) continue;
+    CellBox lower = box, upper = box;
+    lower.high[axis] = upper.low[axis] = box.low[axis] + box.length(axis) / 2;
+    take_box(found, saved, wanted, state, lower);
+    return take_box(found, saved, wanted, state, upper);
+  }
+  from.layout.offset -= begin;
+  copy_cells(state.data(), wanted.layout(), saved.at(begin, end - begin).data(), from, box, wanted.cell_bytes(),
+             wanted.axes);
+}
+
+int64_t take_field(const FieldShape& found, SavedPiece saved, const FieldShape& wanted, ByteSpan state) {
   CellBox given = found.block_and_ghosts();
   for (int axis = 0; axis < kAxes; ++axis) {
     if (const int64_t low = found.block().low[axis]; low > 0) given.low[axis] = low;
     if (const int64_t high = found.block().high[axis]; high < found.grid_cells[axis]) given.high[axis] = high;
   }
   const CellBox box = given.overlap(wanted.block_and_ghosts());
-  copy_cells(state.data(), wanted.layout(), saved.data(), found.layout(), box, wanted.cell_bytes(), wanted.axes);
+  if (box.count() > 0) take_box(found, saved, wanted, state, box);
   return box.count();
 }
 
 // A cell that comes several times gets its values in the order in which they were saved.
-int64_t take_cells(const Section& found, ByteView saved, const Section& wanted, ByteSpan state) {
+int64_t take_cells(const Section& found, SavedPiece saved, const Section& wanted, ByteSpan state) {
   std::multimap<Cells, size_t> offered;
   const size_t saved_row = for_each_cell(found, [&](const Cells& cell, bool is_in_block, size_t offset) {
     if (is_in_block) offered.emplace(cell, offset);
@@ -86,21 +115,24 @@ int64_t take_cells(const Section& found, ByteView saved, const Section& wanted, 
     if (const auto first = offered.lower_bound(cell); is_in_block && first != offered.end() && first->first == cell)
       moves.emplace_back(offered.extract(first).mapped(), offset);
   });
-  for (; !moves.empty() && !state.empty(); saved = saved.subspan(saved_row), state = state.subspan(row))
-    for (const auto& [from, to] : moves) copy_bytes(saved.subspan(from, wanted.shape.cell_bytes()), state.subspan(to));
+  std::ranges::sort(moves);
+  for (size_t start = 0; !moves.empty() && !state.empty(); start += saved_row, state = state.subspan(row))
+    for (const auto& [from, to] : moves)
+      copy_bytes(saved.at(start + from, wanted.shape.cell_bytes()), state.subspan(to));
   return std::ssize(moves);
 }
 
 // Adds to the count of cells that each piece has been given.
-void take_from_part(const Layout& found, ByteView saved, const Layout& wanted, ByteSpan state,
+void take_from_part(const Layout& found, SavedState& saved, const Layout& wanted, ByteSpan state,
                     std::vector<int64_t>& counts) {
   const std::vector<Piece> held = pieces_in(found), kept = pieces_in(wanted);
   counts.resize(kept.size());
   for (size_t index = 0; index < kept.size(); ++index) {
     const Section& own = kept[index].section.value();
-    const ByteView from = saved.subspan(held.at(index).offset, held[index].bytes);
+    const SavedPiece from{saved, held.at(index)};
     const ByteSpan to = state.subspan(kept[index].offset, own.bytes);
-    if (own.kind == Kind::kAlike) copy_bytes(from, to);
+    if (own.kind == Kind::kAlike)
+      from.for_each_window([&](size_t offset, ByteView bytes) { copy_bytes(bytes, to.subspan(offset)); });
     if (own.kind == Kind::kField) counts[index] += take_field(held[index].section.value().shape, from, own.shape, to);
     if (own.kind == Kind::kCells) counts[index] += take_cells(held[index].section.value(), from, own, to);
   }
@@ -141,14 +173,16 @@ struct PartFacts {
 
 // Gaps that are not all one value may be state, which the members of another cut would not get. A lone cell shows
 // nothing by being like itself, and must be zero. Returns the value, if there are any.
-ByteView value_of_gaps(const Piece& piece, const Section& section, ByteView saved) {
+Bytes value_of_gaps(const Piece& piece, const Section& section, SavedPiece saved) {
   const auto cell_bytes = static_cast<size_t>(section.shape.cell_bytes());
-  ByteView first;
+  Bytes first;
   size_t cells = 0, like_first = 0;
   for_each_gap(section, [&](size_t offset, size_t bytes) {
-    if (first.empty()) first = saved.subspan(offset, cell_bytes);
-    for (size_t at = offset; at < offset + bytes; at += cell_bytes, ++cells)
-      like_first += std::memcmp(first.data(), &saved[at], cell_bytes) == 0;
+    for (size_t at = offset; at < offset + bytes; at += cell_bytes, ++cells) {
+      const ByteView cell = saved.at(at, cell_bytes);
+      if (first.empty()) first.assign(cell.begin(), cell.end());
+      like_first += std::ranges::equal(first, cell);
+    }
   });
   if (like_first == cells && (cells != 1 || std::ranges::max(first) == std::byte{0})) return first;
   refuse_checkpoint(fmt::format("cannot be cut anew, since {} holds values {}", quoted(piece.name),
@@ -192,14 +226,15 @@ void share_gap_values(Rounds& rounds, const std::vector<Piece>& pieces, GapValue
   merge(rounds.run_on_bytes(room, tell, all, merge_all));
 }
 
-PartFacts facts_of(const Layout& layout, ByteView saved, GapValues& gaps) {
+PartFacts facts_of(const Layout& layout, SavedState& saved, GapValues& gaps) {
   const std::vector<Piece> pieces = pieces_in(layout);
   PartFacts facts{.reach = reach_of(pieces, false)};
   for (size_t index = 0; const Piece& piece : pieces) {
-    const ByteView bytes = saved.subspan(piece.offset, piece.bytes);
+    const SavedPiece bytes{saved, piece};
     const Kind kind = piece.section ? piece.section->kind : Kind::kAlike;
     uint64_t& sum = facts.alike[index++ % PartFacts::kDigests];
-    sum = mix(sum, digest(std::as_bytes(std::span(piece.name))), kind == Kind::kAlike ? digest(bytes) : 0);
+    sum = mix(sum, digest(std::as_bytes(std::span(piece.name))));
+    if (kind == Kind::kAlike) bytes.for_each_window([&](size_t, ByteView window) { sum = mix(sum, digest(window)); });
     if (piece.section && kind != Kind::kAlike)
       merge_gap_value(piece, value_of_gaps(piece, *piece.section, bytes), gaps.at(index - 1));
   }
@@ -228,7 +263,7 @@ std::optional<std::vector<size_t>> find_needed_parts(Rounds& rounds, size_t part
       PartFacts facts{.is_damaged = 1};
       if (rounds.member() < count)
         read(start + rounds.member(),
-             [&](const Layout& found, ByteView saved) { facts = facts_of(found, saved, gaps); });
+             [&](const Layout& found, SavedState saved) { facts = facts_of(found, saved, gaps); });
       return facts;
     };
     const auto compare = [&](const std::vector<PartFacts>& all) {
@@ -311,7 +346,7 @@ bool recut(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, R
     std::vector<int64_t> counts;
     for (const size_t member : members)
       if (!read(member,
-                [&](const Layout& found, ByteView saved) { take_from_part(found, saved, layout, state, counts); }))
+                [&](const Layout& found, SavedState saved) { take_from_part(found, saved, layout, state, counts); }))
         return false;
     for (size_t index = 0; index < pieces.size(); ++index)
       if (counts[index] != cells_needed_by(pieces[index].section.value()))

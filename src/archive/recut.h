@@ -6,6 +6,7 @@
 #pragma once
 
 #include "archive/rounds.h"
+#include "archive/saved_state.h"
 
 namespace halyard::archive {
 
@@ -32,7 +33,7 @@ struct Piece {
 std::vector<Piece> pieces_in(const Layout& layout);
 
 // Gives a part's layout and state to `use`, once it has found no obstacle. Returns false if the part is damaged.
-using UsePart = FunctionRef<void(const Layout&, ByteView state)>;
+using UsePart = FunctionRef<void(const Layout&, SavedState state)>;
 using ReadPart = FunctionRef<bool(size_t member, UsePart use)>;
 // Collective. Fills all of `state` but its gaps, finds their values, and returns whether every part was whole.
 bool recut(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, ReadPart read, GapValues& gaps);

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <cstdio>
 
-#include "archive/claim.h"
 #include "archive/gated_folder.h"
 #include "archive/inventory.h"
 #include "archive/names.h"
 #include "archive/old_files.h"
 #include "archive/patience.h"
 #include "archive/recut.h"
+#include "archive/same_work.h"
 #include "archive/sealed_block.h"
 #include "archive/sharing.h"
 #include "base/digest.h"
@@ -57,6 +57,7 @@ class SharedDirectory::Protocol {
   void open();
   std::optional<CheckpointId> latest() const { return latest_; }
   bool is_latest_of_this_job() const { return is_latest_of_this_job_; }
+  bool is_latest_an_intruders() const { return is_latest_an_intruders_; }
   std::optional<CheckpointId> restore(ByteSpan state);
   bool has_recut() const { return has_recut_; }
   const GapValues& gaps() const { return gaps_; }
@@ -70,6 +71,7 @@ class SharedDirectory::Protocol {
   struct Start {
     uint64_t run = 0;
     uint64_t member_folders = 0;
+    uint64_t held_since = 0;
     std::array<char, 120> claim{};  // its name, which ends in a zero
   };
 
@@ -95,6 +97,18 @@ class SharedDirectory::Protocol {
   const std::filesystem::path& object() const { return manifests_.path(); }
   Ticket writer() const { return {run_, options_.incarnation, holder_}; }
 
+  bool is_intruders(const Manifest& manifest) const {
+    return manifest.job != options_.job && manifest.id.run >= held_since_;
+  }
+  [[noreturn]] void yield_to_intruder() const {
+    fail(HALYARD_NO_RESOURCES,
+         "another job has saved checkpoints named '{}' in {} while this one was restarting, and this one has none of "
+         "its "
+         "own left; give each its own name",
+         options_.name, options_.directory.c_str());
+  }
+
+  bool has_followed(const CommandIdentity& earlier) const;
   void make_again_if_removed() const;
   void look_around() const;
   Start claim();
@@ -131,6 +145,8 @@ class SharedDirectory::Protocol {
   bool has_made_room_ = false;
   bool has_recut_ = false;
   bool is_latest_of_this_job_ = false;
+  bool is_latest_an_intruders_ = false;
+  uint64_t held_since_ = UINT64_MAX;  // as Claim has it
   uint64_t run_ = 0;
   size_t member_folders_ = 0;  // that earlier jobs have left
   uint64_t first_run_ = 0;     // as in Manifest; the checkpoints of earlier runs are other work, and stay
@@ -159,12 +175,24 @@ void SharedDirectory::Protocol::open() try {
                 [] { return Bytes(); });
   go_on_from(manifest);
   is_latest_of_this_job_ = manifest && manifest->job == options_.job;
+  is_latest_an_intruders_ = manifest && is_intruders(*manifest);
   is_open_ = true;
-  if (claim_ && options_.on_claimed)
-    if_possible([&, &own = *claim_] { options_.on_claimed(own.lasting_lock(), nearest_mount(object())); });
+  if (leads() && manifest && options_.is_same_work && difference(manifest->command, options_.command))
+    if_possible([&, earlier = manifest->command.key()] {
+      note_same_work(options_.directory, {earlier, options_.command.key()});
+    });
+  if (!options_.on_claimed) return;
+  const std::string name = ValueReader(start).get<Start>().claim.data();
+  if_possible([&] { options_.on_claimed(LastingClaim::of(object(), name), nearest_mount(object())); });
 } catch (const AgreedError&) {
   if (claim_) claim_->withdraw();
   throw;
+}
+
+bool SharedDirectory::Protocol::has_followed(const CommandIdentity& earlier) const {
+  std::vector<SameWork> known;
+  if_possible([&] { known = read_same_work(options_.directory); });
+  return std::ranges::count(former_commands(options_.command, known), earlier.key()) != 0;
 }
 
 void SharedDirectory::Protocol::make_again_if_removed() const {
@@ -191,13 +219,19 @@ SharedDirectory::Protocol::Start SharedDirectory::Protocol::claim() {
   Start start{.run = highest_run(object()) + 1};
   start.member_folders = names_in(parts_.path().parent_path()).size();
   try {
-    const Claim& own = claim_.emplace(object(), holder_, options_.incarnation);
+    const Claim& own = claim_.emplace(object(), holder_, options_.incarnation, start.run);
+    held_since_ = start.held_since = own.held_since();
     own.name().copy(start.claim.data(), start.claim.size() - 1);
   } catch (const Claim::InUse&) {
     fail(HALYARD_NO_RESOURCES,
          "another job or group is using the checkpoints named '{}' in {}; end it, or give each its own name",
          options_.name, options_.directory.c_str());
   }
+  // A job that cannot go on does not fence one that can.
+  if (held_since_ != UINT64_MAX && !options_.has_own_state)
+    if (const std::vector<CheckpointId> ids = Inventory::of(object()).committed; !ids.empty())
+      if (const auto latest = read_manifest(object(), ids.front()); latest && is_intruders(*latest))
+        yield_to_intruder();
   manifests_.enter({start.run, options_.incarnation, holder_});
   return start;
 }
@@ -205,6 +239,7 @@ SharedDirectory::Protocol::Start SharedDirectory::Protocol::claim() {
 // Returns the latest checkpoint of which this member sees its part and the manifest.
 IdWords SharedDirectory::Protocol::enter(const Start& start) {
   run_ = start.run;
+  held_since_ = start.held_since;
   member_folders_ = start.member_folders;
   await_file(options_, object() / start.claim.data());
   parts_.enter(writer());
@@ -240,7 +275,8 @@ std::optional<Manifest> SharedDirectory::Protocol::next_manifest(size_t& index) 
         if (manifest->outer != 0 && manifest->outer != options_.outer)
           refuse_if_differs(file, "was saved inside a loop that has another name or description");
         if (!is_own_restart && !options_.is_same_work)
-          if (const auto words = difference(manifest->command, options_.command))
+          if (const auto words = difference(manifest->command, options_.command);
+              words && !has_followed(manifest->command))
             fail(HALYARD_MISMATCH, "the checkpoint in {} {}", options_.directory.c_str(), *words);
         return manifest->encode();
       }
@@ -280,13 +316,11 @@ bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan st
   has_recut_ = outcome == kCutOtherwise;
   if (!has_recut_) return outcome == kRestored;
 
-  Bytes saved;
   return recut(
       rounds_, manifest.parts.size(), options_.layout, state,
       [&](size_t member, UsePart use) {
         const std::optional<PartFile> part = open_part(manifest, member, true);
-        if (part) saved.resize(part->layout().state_bytes());
-        return part && read(*part, member, saved) && (use(part->layout(), saved), true);
+        return part && reading(part_path(object(), manifest.id, member), [&, &file = *part] { return file.show(use); });
       },
       gaps_);
 }
@@ -303,6 +337,7 @@ std::optional<CheckpointId> SharedDirectory::Protocol::restore(ByteSpan state) {
   size_t index = 0;
   while (const std::optional<Manifest> manifest = next_manifest(index)) {
     const CheckpointId id = manifest->id;
+    if (is_intruders(*manifest)) rounds_.run([] {}, [&]() -> Bytes { yield_to_intruder(); });
     if (!read_state(*manifest, state)) continue;
     const auto accept = [&] {
       if (id != latest)
@@ -351,6 +386,7 @@ void SharedDirectory::Protocol::save(uint64_t count, uint64_t step, ByteView par
   });
   latest_ = previous_ = id();
   is_latest_of_this_job_ = true;
+  is_latest_an_intruders_ = false;
 }
 
 // The folders of a larger group's other members are dealt to this one's. It needs no gate, since no job will restore a
@@ -439,6 +475,7 @@ SharedDirectory::~SharedDirectory() = default;
 std::optional<CheckpointId> SharedDirectory::latest() const { return protocol_->latest(); }
 std::optional<CheckpointId> SharedDirectory::restore(ByteSpan state) { return protocol_->restore(state); }
 bool SharedDirectory::is_latest_of_this_job() const { return protocol_->is_latest_of_this_job(); }
+bool SharedDirectory::is_latest_an_intruders() const { return protocol_->is_latest_an_intruders(); }
 bool SharedDirectory::has_recut() const { return protocol_->has_recut(); }
 const GapValues& SharedDirectory::gaps() const { return protocol_->gaps(); }
 const Layout& SharedDirectory::restored_layout() const { return protocol_->restored_layout(); }

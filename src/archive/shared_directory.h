@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 
+#include "archive/claim.h"
 #include "archive/manifest.h"
 #include "archive/part.h"
 #include "base/handles.h"
@@ -52,8 +53,10 @@ class SharedDirectory {
     CommandIdentity command{};
     bool is_same_work = false;  // as that of any command whose files it finds
     uint64_t outer = 0;         // as in Manifest
-    // Member 0 calls it for each claim that it has made. For as long as `lock` is open anywhere, other jobs stay out.
-    std::function<void(const Fd& lock, uint64_t mount)> on_claimed{};
+    // The hosts have a checkpoint of this job, so it can take the directory back from one that has saved there since.
+    bool has_own_state = false;
+    // It is called for each claim that member 0 has made.
+    std::function<void(const LastingClaim& claim, uint64_t mount)> on_claimed{};
   };
 
   // Claims the name, fences earlier incarnations and jobs, and finds what they have saved. It throws HALYARD_MISMATCH
@@ -65,6 +68,8 @@ class SharedDirectory {
   // The latest checkpoint that was committed, whether or not its files are still whole.
   std::optional<CheckpointId> latest() const;
   bool is_latest_of_this_job() const;
+  // Another job has saved it between two incarnations of this one. No such checkpoint is restored.
+  bool is_latest_an_intruders() const;
 
   // Reads this member's state, of Layout::state_bytes, from the latest checkpoint that is whole at every member. Member
   // 0 warns if that is not the latest. It returns nothing only if none was ever committed. It throws

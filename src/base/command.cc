@@ -66,6 +66,20 @@ CommandIdentity CommandIdentity::of(const std::string& program, std::span<const 
   return command;
 }
 
+uint64_t CommandIdentity::key() const {
+  if (is_described) return program;
+  return mix(program, arguments, has_disk_in_folder ? 0 : folders != 0 ? folders : folder);
+}
+
+std::vector<uint64_t> former_commands(const CommandIdentity& own, std::span<const SameWork> known) {
+  std::vector<uint64_t> keys{own.key()};
+  for (size_t next = 0; next < keys.size(); ++next)
+    for (const SameWork& each : known)
+      if (each.later == keys[next] && std::ranges::count(keys, each.earlier) == 0) keys.push_back(each.earlier);
+  keys.erase(keys.begin());
+  return keys;
+}
+
 std::optional<std::string> difference(const CommandIdentity& saved, const CommandIdentity& own) {
   if (!saved.is_known() || !own.is_known()) return std::nullopt;
   const auto refusal = [&](std::string_view how, std::string_view further_cure) {
@@ -79,7 +93,8 @@ std::optional<std::string> difference(const CommandIdentity& saved, const Comman
     return std::nullopt;
   if (saved.program != own.program) return refusal("by another program", "");
   if (saved.arguments != own.arguments) return refusal("with other arguments", kCureOfDescribing);
-  if (saved.folder != own.folder && !(saved.has_disk_in_folder && own.has_disk_in_folder))
+  const bool has_same_machines = saved.folders != 0 && saved.folders == own.folders;
+  if (saved.folder != own.folder && !has_same_machines && !(saved.has_disk_in_folder && own.has_disk_in_folder))
     return refusal("in another working directory, where it may have read other files", kCureOfDescribing);
   return std::nullopt;
 }

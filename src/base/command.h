@@ -23,9 +23,12 @@ struct CommandIdentity {
   uint64_t contents = 0;            // of the program's file, or 0; a copy of the program is known by it
   uint32_t is_described = 0;        // the program says what its work depends on, so the rest may change
   uint32_t has_disk_in_folder = 0;  // --checkpoint-dir is a path within `folder`, so each machine may have its own
-  std::array<char, 240> text{};     // for messages; it may be shortened, and ends in a zero
+  std::array<char, 232> text{};     // for messages; it may be shortened, and ends in a zero
+  uint64_t folders = 0;             // the members' launchers' working directories, in any order; 0 unless those differ
 
   bool is_known() const { return program != 0; }
+  // What a SameWork knows it by.
+  uint64_t key() const;
   bool has_contents_of(const CommandIdentity& other) const { return contents != 0 && contents == other.contents; }
   // It stays the same command if its program is rebuilt.
   bool operator==(const CommandIdentity& other) const {
@@ -33,6 +36,16 @@ struct CommandIdentity {
            is_described == other.is_described;
   }
 };
+
+// HALYARD_SAME_WORK has let the command `later` go on from what `earlier` had saved.
+struct SameWork {
+  uint64_t earlier = 0;
+  uint64_t later = 0;
+
+  bool operator==(const SameWork&) const = default;
+};
+// The keys of the commands that `own` has so followed, directly or not.
+std::vector<uint64_t> former_commands(const CommandIdentity& own, std::span<const SameWork> known);
 
 // Nothing if `own` may go on from what `saved` has saved, as it may if either is unknown. Otherwise a text that
 // completes "the checkpoint ...". It names both commands and the cures, in under 800 characters.

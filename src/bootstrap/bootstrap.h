@@ -72,7 +72,8 @@ struct Launch {
   uint32_t restarts_in_a_row = 0;
   uint32_t hosts = 1;
   Time began = now();               // the world's first start
-  uint64_t folder_around_disk = 0;  // as in Welcome
+  uint64_t folder = 0;              // as in Welcome
+  uint64_t folder_around_disk = 0;  // likewise
 
   bool has_store() const { return page != nullptr; }
   uint64_t move() const { return page ? page->move.load() : 0; }

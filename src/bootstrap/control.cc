@@ -16,14 +16,14 @@ namespace {
 // The first byte of the address is zero, so the name is abstract. Nobody can connect to a socket of a pair.
 constexpr std::string_view kControlName = "halyard-control-";
 
+}  // namespace
+
 bool is_control_socket(int descriptor) {
   sockaddr_un peer{};
   socklen_t size = sizeof peer;
   return getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer), &size) == 0 && peer.sun_family == AF_UNIX &&
          peer.sun_path[0] == 0 && std::string_view(peer.sun_path + 1, kControlName.size()) == kControlName;
 }
-
-}  // namespace
 
 bool send_packet(const Fd& socket, ByteView packet, const Fd* attachment) {
   if (attachment) return send_with_descriptor(socket, packet, *attachment);

@@ -42,6 +42,8 @@ struct Report {
     kHeldUp,        // some loop has begun to stand still for the move in `step`
     kGoingOn,       // a wait or a collective call has succeeded in a job that has failed; repeated while they do
     kApart,         // it is making its first group that could outlive the failure of another rank
+    kLoaded,        // a wrapped process has loaded the library, and may be going to join; carries its pidfd
+    kUnloaded,      // that process has called exit
   };
 
   Kind kind{};
@@ -65,7 +67,8 @@ struct Welcome {
   Rank rank = kNoRank;
   JobId job = 0;                    // this incarnation's
   JobId lasting_job = 0;            // the same in every incarnation
-  uint64_t folder_around_disk = 0;  // the launcher's CommandIdentity::folder, if --checkpoint-dir is given within it
+  uint64_t folder = 0;              // the launcher's CommandIdentity::folder
+  uint64_t folder_around_disk = 0;  // the same, if --checkpoint-dir is given within it
   HostIndex host = 0;               // the launcher's own index
   uint32_t launcher_id = 0;         // see Endpoint; if zero, this and `host` are taken from the table
   uint32_t restarts = 0;            // the job has --restarts
@@ -88,6 +91,7 @@ bool receive_packet(const Fd& socket, ByteSpan packet, Fd& attachment);
 // In a job of several ranks the launcher names its end of the socket, so that a process can find the other end even if
 // a wrapper has cleared its environment.
 void name_control_socket(const Fd& launchers_end);
+bool is_control_socket(int descriptor);
 // A copy of such a socket, if this process has inherited one.
 Fd find_control_socket();
 

@@ -42,13 +42,6 @@ Fd borrow(int control) {
   return Fd::checked(fcntl(control, F_DUPFD_CLOEXEC, 0), "keep the socket to the launcher");
 }
 
-// The launcher sees only its own children exit. For a process inside a wrapper it needs a pidfd.
-Fd pidfd_if_wrapped(const Fd& control) {
-  if (is_under_valgrind()) return {};
-  if (const pid_t launcher = peer_pid(control); launcher != 0 && launcher == getppid()) return {};
-  return Fd(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
-}
-
 // The launcher cannot learn the exit status of a process that is not its child, so such a process sends it. One that
 // ends without doing so has died. The socket is the inherited one, since the Bootstrap may be gone by then.
 void report_exit_status_later(int control) {
@@ -122,6 +115,7 @@ class Launched final : public Bootstrap {
                .restarts_in_a_row = welcome.restarts_in_a_row,
                .hosts = std::max(welcome.hosts, 1U),
                .began = now() - std::chrono::seconds(welcome.seconds_run),
+               .folder = welcome.folder,
                .folder_around_disk = welcome.folder_around_disk};
     world_incarnation = welcome.incarnation;
     job_ = welcome.job;
@@ -200,6 +194,12 @@ class Launched final : public Bootstrap {
 };
 
 }  // namespace
+
+Fd pidfd_if_wrapped(const Fd& control) {
+  if (is_under_valgrind()) return {};
+  if (const pid_t launcher = peer_pid(control); launcher != 0 && launcher == getppid()) return {};
+  return Fd(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
+}
 
 // By PMI it would be held back, as if MPI had lost a peer, and the caller's exit would be heard of first.
 bool abort_through_own_launcher(int exit_status) try {

@@ -9,6 +9,8 @@ namespace halyard {
 
 // `control` is the descriptor that `halyard run` passed down.
 std::unique_ptr<Bootstrap> open_launched(const Settings& settings, int control);
+// The launcher sees only its own children exit. For a process inside a wrapper it needs a pidfd.
+Fd pidfd_if_wrapped(const Fd& control);
 
 // All that is needed from any other launcher.
 class Allgather {

@@ -24,9 +24,17 @@ struct SavePace {
 struct ExchangeNote {
   uint64_t step = 0;
   std::array<uint64_t, 8> arrays{};  // a set of bits for each field; further fields and arrays share them
+  uint64_t carrier = 0;  // a field that exchanged an array which is not kept, just as the step before had left it
+  uint64_t carried = 0;  // the digest of its cells, or 0 if there was none
 };
 // The latest save's comes first. That save may yet fail.
 using ExchangeNotes = std::array<ExchangeNote, 2>;
+
+// What a member ran when it took up an object. A host remembers that for the rank's later incarnations.
+struct OwnProgram {
+  uint64_t name = 0;                         // a digest, or 0 if nothing is known
+  std::array<uint64_t, 2> other_commands{};  // digests of those of other members that were not its own, or 0
+};
 
 struct StoreRequest {
   enum class Kind : uint32_t {
@@ -49,8 +57,9 @@ struct StoreRequest {
     kAccept,
     // The store remembers `exchanges`, for this rank in later incarnations. It is answered at once.
     kExchanges,
-    // Carries a socket in which lies a lock on the object's claim on its directory. The launcher keeps that until the
-    // world ends, or the next such request, which may carry none. `count` names the directory's mount.
+    // Carries a socket in which lie the path of the object's claim on its directory, and a lock on it. The launcher
+    // keeps the lock, and touches the file, until the world ends, or the next such request, which may carry none.
+    // `count` names the directory's mount.
     kClaim,
     // It is answered at once, with the `count` of this rank's latest kClaim on this host, or 0.
     kLastMount,
@@ -79,7 +88,7 @@ struct StoreRequest {
   uint64_t takes_sample = 0;  // a restore may be answered with kSample
   ExchangeNotes exchanges{};
   Accepted accepted{};
-  uint64_t own_program = 0;  // of kAccept: a digest of the name of this member's
+  OwnProgram own_program{};  // of kAccept
 
   // The rest is the same in every request about an object, from every member.
   uint32_t is_same_work = 0;  // HALYARD_SAME_WORK: an earlier job's checkpoint is taken whatever its command
@@ -112,7 +121,7 @@ struct StoreAnswer {
   uint64_t checksum = 0;      // of the part: the digest of its blocks' digests
   uint64_t block_bytes = 0;
   uint64_t ticket = 0;             // if not 0, the request has been taken, and all the rest is yet to be collected
-  uint64_t own_program = 0;        // of a restore: as in this rank's latest kAccept on this host, or 0
+  OwnProgram own_program{};        // of a restore: as in this rank's latest kAccept on this host
   std::array<char, 960> reason{};  // ends in a zero
 };
 

@@ -36,6 +36,13 @@ std::string describe_skip(uint64_t step) {
       step);
 }
 
+Error failed_flush(uint64_t step, int error) {
+  return Error(HALYARD_NO_RESOURCES,
+               fmt::format("step {} is not saved, since one of a member's own files cannot be flushed ({}), and a "
+                           "restart would not write that output again",
+                           step, std::generic_category().message(error)));
+}
+
 }  // namespace
 
 Checkpoint::Checkpoint(Registry& registry, Group& group, Options options, DescribeBlocks describe_blocks)
@@ -276,12 +283,12 @@ Duration Checkpoint::copy_state() {
 // The members meet for a move whatever they keep, since none may stand still while another needs it to go on.
 void Checkpoint::start_save(uint64_t step, Reason reason) {
   finish_save();
+  outcome_ = {.step = step, .reason = reason};
   if (reason != Reason::kLook) {
     pacer_->on_save_began();
-    flush_output();
+    outcome_.flush_error = flush_output();
     step_in_hand_ = step;
   }
-  outcome_ = {.step = step, .reason = reason};
   const bool meets =
       reason == Reason::kMove || (reason != Reason::kInitialState && reason != Reason::kAgain && is_symmetric_);
   if (meets) barrier_->prepare();
@@ -306,7 +313,9 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   struct {
     Unanimous position, siblings;
     SnapshotBarrier::Outcome barrier;
-  } vote{Unanimous(position), Unanimous(siblings), meets ? barrier_->meet() : SnapshotBarrier::Outcome()};
+    uint64_t flush_error;
+  } vote{Unanimous(position), Unanimous(siblings), meets ? barrier_->meet() : SnapshotBarrier::Outcome(),
+         static_cast<uint64_t>(outcome_.flush_error)};
   messenger_.maximum(vote);
   if (!vote.position.holds())
     fail(HALYARD_MISMATCH, "the members are out of step: each must make the same checkpoint calls, for the same steps");
@@ -317,7 +326,10 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   if (outcome_.reason == Reason::kLook) return;
 
   const Duration began = thread_processor_time();
-  if (!outcome_.has_missed_barrier || !is_symmetric_)
+  outcome_.flush_error = static_cast<int>(vote.flush_error);
+  if (outcome_.flush_error != 0)
+    outcome_.saved.error = failed_flush(outcome_.step, outcome_.flush_error);
+  else if (!outcome_.has_missed_barrier || !is_symmetric_)
     outcome_.saved = storage_->save(outcome_.step, outcome_.reason == Reason::kInitialState);
   else if (vote.barrier.wasted != 0 && outcome_.reason == Reason::kUsual &&
            vote.barrier.earlier_misses + 1 >= kMostMissedBarriers)
@@ -343,7 +355,7 @@ void Checkpoint::finish_save() {
   task_->wait();
   is_saving_ = false;
   const Storage::Saved& saved = outcome_.saved;
-  if (saved.error) save_error_ = saved.error;
+  if (saved.error) save_error_ = saved.error, is_error_of_flush_ = outcome_.flush_error != 0;
   if (!saved.is_saved || outcome_.reason == Reason::kInitialState) return;
   ++info_.saves;
   info_.saved_step = outcome_.step;
@@ -367,6 +379,7 @@ void Checkpoint::report_failed_save() {
   const std::optional<Error> error = std::exchange(save_error_, std::nullopt);
   if (!error) return;
   call_of_report_ = calls_;
+  if (std::exchange(is_error_of_flush_, false)) forget_failed_flush();
   throw Error(*error);
 }
 

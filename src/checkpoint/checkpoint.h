@@ -71,6 +71,7 @@ class Checkpoint {
     uint64_t step = 0;
     Reason reason = Reason::kUsual;
     Storage::Saved saved;
+    int flush_error = 0;  // this member's errno, and after the vote any member's
     bool has_missed_barrier = false;
     bool have_same_siblings = false;
   };
@@ -112,6 +113,7 @@ class Checkpoint {
   bool is_saving_ = false;                    // until the program's thread has seen the outcome
   std::atomic<bool> is_task_saving_ = false;
   bool has_reported_break_ = false;
+  bool is_error_of_flush_ = false;  // `save_error_`
 
   // From the first restore on.
   std::unique_ptr<Storage> storage_;

@@ -2,7 +2,20 @@
 
 #include <algorithm>
 
+#include "checkpoint/thresholds.h"
+
 namespace halyard::checkpoint {
+
+bool is_claim_keeper(const Session& session) {
+  const Members& members = session.group().members();
+  std::set<HostIndex> hosts;
+  std::vector<Rank> firsts;
+  for (const Rank rank : members.ranks())
+    if (hosts.insert(session.agent().host_of(rank)).second) firsts.push_back(rank);
+  for (size_t keeper = 0; keeper < kClaimKeepers; ++keeper)
+    if (firsts[keeper * firsts.size() / kClaimKeepers] == session.agent().self().rank) return true;
+  return false;
+}
 
 archive::SharedDirectory::Options options_for_files(const Session& session, const Options& options,
                                                     const archive::Layout& layout, bool was_used) {

@@ -21,6 +21,9 @@ class MessengerTeam final : public archive::Team {
   Messenger& messenger_;
 };
 
+// Whether this member's launcher is one of the few, far apart, that keep the object's claim between incarnations.
+bool is_claim_keeper(const Session& session);
+
 archive::SharedDirectory::Options options_for_files(const Session& session, const Options& options,
                                                     const archive::Layout& layout, bool was_used);
 

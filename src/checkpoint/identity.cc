@@ -15,6 +15,7 @@ uint64_t Options::identity(uint64_t members) const {
 }
 
 uint64_t Options::program_digest() const { return digest_of(program); }
+uint64_t Options::command_digest() const { return mix(command.program, command.arguments); }
 
 uint64_t Options::digest() const {
   return mix(identity(0), directory.empty(), interval_steps, time_between_failures.value_or(0s).count(), redundancy,

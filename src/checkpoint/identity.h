@@ -24,7 +24,8 @@ struct StoredIdentity {
   uint64_t outer_step = 0;
   uint64_t name = 0;
   CommandIdentity command;
-  uint64_t outer = 0;  // as in archive::Manifest
+  uint64_t outer = 0;                  // as in archive::Manifest
+  std::array<uint64_t, 2> commands{};  // the least and greatest of the members' `command_digest`
 };
 
 // The task, and the loops, in which an object was made.
@@ -57,6 +58,7 @@ struct Options {
   // Of all that the members must give alike. They may reach one directory by different paths.
   uint64_t digest() const;
   uint64_t program_digest() const;
+  uint64_t command_digest() const;
 };
 
 // The identities that this process has used in this incarnation, and the loops whose bodies its threads are in.

@@ -3,16 +3,13 @@
 #include <bit>
 
 namespace halyard::checkpoint {
-namespace {
-
-uint64_t digest_of_command(const CommandIdentity& command) { return mix(command.program, command.arguments); }
-
-}  // namespace
 
 IdentityVote::IdentityVote(const Session& session, const Options& options)
     : outer_object_(options.place.outer_object),
       programs_(options.program_digest()),
-      commands_(digest_of_command(options.command)),
+      commands_(options.command_digest()),
+      folders_(options.command.folder),
+      has_left_launchers_folder_(options.command.folder != session.launch().folder),
       is_same_work_(session.agent().settings().same_work) {
   if (session.group().members().self() != 0) return;
   program_ = programs_.greatest;
@@ -21,10 +18,22 @@ IdentityVote::IdentityVote(const Session& session, const Options& options)
   command_ = std::bit_cast<CommandWords>(options.command);
 }
 
+// A folder that a wrapper has chosen for a rank is no machine's, and may say what that rank is to do.
+void IdentityVote::combine_folders(Agreement& agreement, const Session& session, const Options& options) {
+  if (folders_.holds() || has_left_launchers_folder_) return;
+  std::vector<uint64_t> each(session.group().members().size());
+  each.at(session.group().members().self()) = options.command.folder;
+  agreement.maximum_of_each(each);
+  auto all = std::bit_cast<CommandIdentity>(command_);
+  for (const uint64_t folder : std::set(each.begin(), each.end())) all.folders = mix(all.folders, folder);
+  command_ = std::bit_cast<CommandWords>(all);
+}
+
 void IdentityVote::combine_commands(Agreement& agreement, const Session& session, const Options& options) {
+  combine_folders(agreement, session, options);
   if (commands_.holds()) return;
   std::vector<uint64_t> each(session.group().members().size());
-  each.at(session.group().members().self()) = digest_of_command(options.command);
+  each.at(session.group().members().self()) = options.command_digest();
   agreement.maximum_of_each(each);
   auto all = std::bit_cast<CommandIdentity>(command_);
   all.arguments = digest(std::as_bytes(std::span(each)));
@@ -56,7 +65,8 @@ StoredIdentity IdentityVote::result(const Session& session, const Options& optio
           .outer_step = has_one_outer ? options.place.outer_step : 0,
           .name = mix(members, digest(std::as_bytes(std::span<const char>(options.full_name()))), outer_names_),
           .command = std::bit_cast<CommandIdentity>(command_),
-          .outer = is_inner ? mix(outer_names_, outer_descriptions_) : 0};
+          .outer = is_inner ? mix(outer_names_, outer_descriptions_) : 0,
+          .commands = {commands_.least(), commands_.greatest}};
 }
 
 }  // namespace halyard::checkpoint

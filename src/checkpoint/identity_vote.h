@@ -16,9 +16,13 @@ class IdentityVote {
  private:
   using CommandWords = std::array<uint64_t, sizeof(CommandIdentity) / sizeof(uint64_t)>;
 
+  void combine_folders(Agreement& agreement, const Session& session, const Options& options);
+
   Unanimous outer_object_;
   Unanimous programs_;
   Unanimous commands_;
+  Unanimous folders_;
+  uint64_t has_left_launchers_folder_;
   uint64_t is_same_work_;
   // The members may run different programs, or be in different loops. Only the first gives these.
   uint64_t program_ = 0;

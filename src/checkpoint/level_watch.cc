@@ -1,6 +1,7 @@
 #include "checkpoint/level_watch.h"
 
 #include "checkpoint/store_call.h"
+#include "checkpoint/thresholds.h"
 
 namespace halyard::checkpoint {
 
@@ -19,26 +20,52 @@ void LevelWatch::on_call(uint64_t step, bool saves) {
     return tell_store();
   }
   if (step != before) end_step();
-  if (saves || !before) watch(step);
+  if (saves || !before || (step != before && steps_learnt_ < kMostTimeLevels)) watch(step, saves || !before);
 }
 
 // The levels may also lie one after another in one entry.
-void LevelWatch::watch(uint64_t step) {
+void LevelWatch::watch(uint64_t step, bool is_noted) {
   watch_.reset();
   seen_ = {step};
-  watch_.emplace([this, kept = memory_.fixed_arrays()](size_t field, const std::byte* array, size_t bytes) {
+  is_noted_ = is_noted;
+  has_carried_again_.reset();
+  if (is_noted) unkept_.look();
+  watch_.emplace([this, kept = memory_.fixed_arrays()](size_t index, const Field& field) {
+    const size_t bytes = field.array_bytes();
+    uint64_t bits = 0;
     for (size_t entry = 0; entry < kept.size() && bytes > 0; ++entry) {
-      const uintptr_t offset = reinterpret_cast<uintptr_t>(array) - reinterpret_cast<uintptr_t>(kept[entry].data());
-      if (offset < kept[entry].size())
-        seen_.arrays[field % seen_.arrays.size()] |= uint64_t{1} << (entry + offset / bytes) % 64;
+      const uintptr_t offset =
+          reinterpret_cast<uintptr_t>(field.data()) - reinterpret_cast<uintptr_t>(kept[entry].data());
+      if (offset < kept[entry].size()) bits |= uint64_t{1} << (entry + offset / bytes) % 64;
     }
+    seen_.arrays[index % seen_.arrays.size()] |= bits;
+    if (steps_learnt_ < kMostTimeLevels) unkept_.learn(field, bits);
+    if (bits == 0 && is_noted_) on_unkept(index, field);
   });
+}
+
+void LevelWatch::on_unkept(size_t index, const Field& field) {
+  if (const auto carried = seen_.carried == 0 ? unkept_.carried_by(field) : std::nullopt)
+    seen_.carrier = index, seen_.carried = carried->digest, partners_ = carried->partners;
+  for (const ExchangeNote& note : notes_) {
+    if (note.step != seen_.step || note.carried == 0 || note.carrier != index || has_carried_again_ == true) continue;
+    if (const uint64_t cells = digest_of_cells(field)) has_carried_again_ = cells == note.carried;
+    seen_.carrier = index, seen_.carried = note.carried, partners_ = 0;
+  }
 }
 
 void LevelWatch::end_step() {
   if (!watch_) return;
   watch_.reset();
-  if (seen_.arrays == ExchangeNote().arrays) return;
+  ++steps_learnt_;
+  // A program that exchanges all its levels at each step need not read them all.
+  if (std::ranges::any_of(seen_.arrays, [&](uint64_t bits) { return (bits & partners_) != 0; })) seen_.carried = 0;
+  if (!is_noted_ || (seen_.arrays == ExchangeNote().arrays && seen_.carried == 0)) return;
+  if (has_carried_again_ == false)
+    fail(HALYARD_INVALID_ARGUMENT,
+         "step {} has exchanged an array that the checkpoint does not keep, and that has lost what the step before "
+         "wrote there; add every time level",
+         seen_.step);
   for (const ExchangeNote& note : notes_)
     for (size_t field = 0; note.step == seen_.step && field < note.arrays.size(); ++field)
       if (note.arrays[field] != 0 && seen_.arrays[field] != 0 && (note.arrays[field] & seen_.arrays[field]) == 0)

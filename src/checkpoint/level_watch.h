@@ -2,12 +2,16 @@
 //
 // A restore gives back arrays, and not the program's variables that point to them. So the step after each save is
 // watched, and the host's store is told which kept arrays the grids exchanged in it. When a restart repeats that step,
-// a field must not exchange only other ones. No values are compared, so a program may be random.
+// a field must not exchange only other ones. None of the state's values are compared, so a program may be random.
+//
+// That step may instead exchange a level that is not kept, with what the step before wrote there. When it is repeated,
+// the program must have made those cells again.
 #pragma once
 
 #include "bootstrap/store_protocol.h"
 #include "checkpoint/kept_memory.h"
 #include "checkpoint/session.h"
+#include "checkpoint/unkept_levels.h"
 #include "halo/exchange_watch.h"
 
 namespace halyard::checkpoint {
@@ -23,7 +27,8 @@ class LevelWatch {
   void end_step();
 
  private:
-  void watch(uint64_t step);
+  void watch(uint64_t step, bool is_noted);
+  void on_unkept(size_t index, const Field& field);
   void tell_store() const;
 
   const Session& session_;
@@ -32,6 +37,11 @@ class LevelWatch {
   std::optional<uint64_t> latest_call_;
   bool do_steps_repeat_ = false;  // a number then stands for no one state
   ExchangeNote seen_;             // the watch's, while there is one
+  bool is_noted_ = false;         // that step follows a save or a restore
+  size_t steps_learnt_ = 0;
+  UnkeptLevels unkept_;
+  uint64_t partners_ = 0;                  // of the array that `seen_` has as carried
+  std::optional<bool> has_carried_again_;  // nothing until the carrier of an earlier note has exchanged such an array
   std::optional<ExchangeWatch> watch_;
 };
 

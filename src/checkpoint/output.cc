@@ -102,13 +102,10 @@ bool waits_for_a_lock(pid_t thread) {
   return thread != 0 && (switches_if_parked(thread) || read_proc_file(thread, "syscall").empty());
 }
 
-// C drops what it could not write, and closes the file without an error, so the program would never learn of it.
-void require_written(int error) {
-  if (error != 0)
-    fail(HALYARD_NO_RESOURCES,
-         "this step is not saved, since one of the program's own files cannot be flushed ({}), and a restart would not "
-         "write that output again",
-         std::generic_category().message(error));
+std::atomic<int> untold_flush_error = 0;
+
+void note_flush(int error) {
+  if (error != 0) untold_flush_error = error;
 }
 
 }  // namespace
@@ -154,14 +151,17 @@ int flush_c_streams() {
   return error;
 }
 
-void flush_output() {
-  require_written(flush_c_streams());
+int flush_output() {
+  note_flush(flush_c_streams());
   std::unique_lock lock(flushers_mutex);
   const std::vector<FileFlusher*> flushers = file_flushers();
   lock.unlock();
-  if (flushers.empty()) return;
+  if (flushers.empty()) return untold_flush_error;
   const std::vector<int> descriptors = written_files();
-  for (FileFlusher* flusher : flushers) require_written(flusher(descriptors.data(), descriptors.size()));
+  for (FileFlusher* flusher : flushers) note_flush(flusher(descriptors.data(), descriptors.size()));
+  return untold_flush_error;
 }
+
+void forget_failed_flush() { untold_flush_error = 0; }
 
 }  // namespace halyard::checkpoint

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "archive/recut.h"
+#include "archive/inventory.h"
+#include "archive/patience.h"
 #include "checkpoint/thresholds.h"
 #include "codec/kernels.h"
 
@@ -12,6 +13,25 @@ namespace {
 // A loop's initial state has step 0 and an odd count, and all other checkpoints have even ones.
 uint64_t count_after(uint64_t count, bool is_initial) { return is_initial ? (count + 1) | 1 : (count | 1) + 1; }
 bool is_initial_state(const Storage::Loaded& loaded) { return loaded.step == 0 && loaded.count % 2 == 1; }
+
+// Only a move to a host with another build is a good reason for another name. Arguments may change from one start to
+// the next, but not to those that another member had.
+bool has_changed_roles(const OwnProgram& earlier, const Options& options) {
+  return earlier.name != 0 && (earlier.name != options.program_digest() ||
+                               std::ranges::count(earlier.other_commands, options.command_digest()) != 0);
+}
+
+// Of a file that is to be cut anew, only the preamble is kept in memory.
+std::optional<StoredPart> take_part(Fd& file, const StoreAnswer& answer, const archive::Cut& own, bool is_anothers) {
+  std::optional<archive::Layout> seen;
+  if (!cannot_shrink(file)) archive::if_possible([&] { seen = archive::read_layout(file, answer.bytes); });
+  const ByteView head =
+      seen && (is_anothers || archive::difference({*seen, answer.members}, own)) ? seen->preamble() : ByteView();
+  std::optional<StoredPart> part = StoredPart::take(file, answer, head.empty() ? answer.bytes : head.size());
+  if (part && (head.empty() ? part->bytes().size() < answer.bytes : !std::ranges::equal(head, part->bytes())))
+    part.reset();
+  return part;
+}
 
 // For collective work, whose errors every member has. A failed allocation is one member's, and must break the session.
 std::optional<Error> shared_error_of(FunctionRef<void()> work) {
@@ -39,8 +59,10 @@ Storage::Loaded Storage::load() {
 void Storage::accept(const Loaded& loaded) {
   using enum StoreRequest::Accepted;
   has_accepted_ = true;
-  StoreRequest request{
-      .kind = StoreRequest::Kind::kAccept, .accepted = kAfresh, .own_program = options_.program_digest()};
+  StoreRequest request{.kind = StoreRequest::Kind::kAccept,
+                       .accepted = kAfresh,
+                       .own_program = {options_.program_digest(), session_.stored().commands}};
+  std::ranges::replace(request.own_program.other_commands, options_.command_digest(), uint64_t{0});
   if (loaded.state) {
     request.count = loaded.count;
     request.step = loaded.step;
@@ -55,17 +77,20 @@ void Storage::find(Loaded& loaded) {
   if (!agree_on_memory(loaded, !has_directory)) return;
   // A running job does without a directory that has become unusable, as it does when a write fails.
   const bool was_used = world_incarnation > 0 && loaded.count > 0;
-  if (const std::optional<Error> error = shared_error_of([&] { open_directory(was_used); })) {
+  if (const std::optional<Error> error =
+          shared_error_of([&] { open_directory(was_used, loaded.origin != HALYARD_ORIGIN_START); })) {
     session_.check();
     if (!was_used || !loaded.state || error->status() != HALYARD_NO_RESOURCES) throw Error(*error);
   }
   const std::optional<archive::CheckpointId> in_directory = directory_ ? directory_->latest() : std::nullopt;
   const uint64_t its_count = in_directory ? in_directory->count : 0;
-  const bool needs_holders = has_directory && loaded.origin == HALYARD_ORIGIN_LOST && its_count < loaded.count;
+  const bool needs_holders = has_directory && loaded.origin == HALYARD_ORIGIN_LOST &&
+                             (its_count < loaded.count || (directory_ && directory_->is_latest_an_intruders()));
   if (needs_holders && !agree_on_memory(loaded, true)) return;
 
   // What hosts with no disk have is this job's own. Another job may have got into the directory since it was saved.
-  const bool has_intruder = in_directory && loaded.state && !has_disk_ && !directory_->is_latest_of_this_job();
+  const bool has_intruder = in_directory && loaded.state &&
+                            (has_disk_ ? directory_->is_latest_an_intruders() : !directory_->is_latest_of_this_job());
   if (in_directory && !has_intruder && (!loaded.state || its_count > loaded.count)) prefer_directory(loaded);
   if (has_directory) loaded.is_unwritten = its_count < loaded.count || has_intruder;
   loaded.is_unwritten &= loaded.state && !is_initial_state(loaded);
@@ -76,18 +101,17 @@ void Storage::find(Loaded& loaded) {
         options_.full_name()));
 }
 
-bool Storage::leaves_claim_with_launcher() const {
-  return session_.launch().restarts && session_.group().members().self() == 0;
-}
+bool Storage::leaves_claim_with_launcher() const { return session_.launch().restarts && is_claim_keeper(session_); }
 
-void Storage::open_directory(bool was_used) {
+void Storage::open_directory(bool was_used, bool has_state) {
   if (directory_ || options_.directory.empty()) return;
   archive::SharedDirectory::Options files = options_for_files(session_, options_, layout_, was_used);
+  files.has_own_state = has_state;
   if (leaves_claim_with_launcher()) {
-    if (was_used) files.last_mount = notify({.kind = StoreRequest::Kind::kLastMount}).count;
-    files.on_claimed = [this](const Fd& lock, uint64_t mount) {
+    if (was_used && files.member == 0) files.last_mount = notify({.kind = StoreRequest::Kind::kLastMount}).count;
+    files.on_claimed = [this](const archive::LastingClaim& claim, uint64_t mount) {
       Fd other_end;
-      const Fd envelope = socket_with(bytes_of(mount), &lock, other_end);
+      const Fd envelope = socket_with(std::as_bytes(std::span(claim.file.native())), &claim.lock, other_end);
       notify({.kind = StoreRequest::Kind::kClaim, .count = mount}, &envelope);
     };
   }
@@ -120,15 +144,14 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
                 !codec::best_kernels().is_emulated;
   if (answer.found != Found::kPart && answer.bytes == 0) return loaded;
 
-  // Only a move to a host with another build is a good reason for that.
-  if (other_rank < 0 && answer.own_program != 0 && answer.own_program != options_.program_digest() &&
-      !session_.stored().is_same_work)
+  if (other_rank < 0 && has_changed_roles(answer.own_program, options_) && !session_.stored().is_same_work)
     fail(HALYARD_MISMATCH,
-         "this rank runs '{}', but ran another program beside the same first member before the restart; a script has "
+         "this rank runs '{}', but ran another command beside the same first member before the restart; a script has "
          "presumably gone on after one that failed, so join its commands with &&, and start afresh",
          options_.program);
   if (!call.part()) fail(HALYARD_NO_RESOURCES, "no descriptor is free for the checkpoint; raise ulimit -n");
-  std::optional<StoredPart> taken = StoredPart::take(call.part(), answer);
+  const archive::Cut own{layout_, session_.group().members().ranks().size()};
+  std::optional<StoredPart> taken = take_part(call.part(), answer, own, other_rank >= 0);
   if (!taken && bad_reads == kMostBadReads)
     fail(HALYARD_NO_RESOURCES, "the disk of --checkpoint-dir gives other bytes at each read of step {}; replace it",
          answer.step);
@@ -137,17 +160,17 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
   loaded.is_unwritten = answer.on_disk == 0;
   const ByteView part = loaded.part.bytes();
   const std::optional<archive::Layout> found = archive::Layout::parse(part);
-  if (!found || answer.bytes > part.size() || answer.bytes < found->preamble().size())
+  if (!found || answer.bytes < found->preamble().size())
     fail(HALYARD_MISMATCH, "the checkpoint is not in the format of this version of Halyard");
   loaded.layout = *found;
   loaded.members = answer.members;
-  const archive::Cut saved{*found, loaded.members}, own{layout_, session_.group().members().ranks().size()};
+  const archive::Cut saved{*found, loaded.members};
   loaded.needs_recut = other_rank >= 0 || archive::difference(saved, own);
   if (const auto obstacle = loaded.needs_recut ? archive::obstacle_to_recut(saved, own) : std::nullopt)
     archive::refuse_checkpoint(*obstacle);
   if (loaded.needs_recut && answer.bytes < found->part_bytes())
     archive::refuse_checkpoint("has other blocks, and was compressed by a host with no --checkpoint-dir");
-  loaded.state = part.first(answer.bytes).subspan(found->preamble().size());
+  loaded.state = loaded.needs_recut ? ByteView() : part.first(answer.bytes).subspan(found->preamble().size());
   if (!loaded.needs_recut && cannot_shrink(call.part()) && part.size() == layout_.part_bytes() &&
       std::ranges::equal(layout_.preamble(), part.first(layout_.preamble().size()))) {
     restored_file_ = std::move(call.part());
@@ -212,7 +235,8 @@ void Storage::recut_from_store(Loaded& loaded) {
   const auto read = [&](size_t member, archive::UsePart use) {
     const auto place = static_cast<Member>(member);
     const Loaded part = find_in_memory(true, session_.is_whole_job() ? place : members.rank_of(place));
-    return part.state && part.count == loaded.count && (use(part.layout.value(), *part.state), true);
+    if (!part.state || !part.layout || part.count != loaded.count) return false;
+    return use(*part.layout, part.part.from(part.layout->preamble().size())), true;
   };
   if (archive::recut(rounds, loaded.members, layout_, loaded.recut, read, loaded.gaps)) return;
   loaded = {.origin = HALYARD_ORIGIN_LOST,
@@ -263,7 +287,7 @@ void Storage::take_snapshot(KeptMemory& memory) {
 Storage::Saved Storage::save(uint64_t step, bool is_initial) {
   const Snapshot& snapshot = snapshots_.spare();
   if (!has_accepted_) accept({});  // a loop of the program's own has gone on after HALYARD_NO_CHECKPOINT
-  Saved saved{.error = shared_error_of([&] { open_directory(true); })};
+  Saved saved{.error = shared_error_of([&] { open_directory(true, true); })};
   count_ = count_after(count_, is_initial);
   std::optional<StoreCall> call;
   if (session_.launch().has_store() && !store_has_closed_)

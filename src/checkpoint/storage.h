@@ -80,7 +80,7 @@ class Storage {
   Loaded find_in_memory(bool waits_for_holders, Rank other_rank = -1, int bad_reads = 0);
   bool agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_again = false);
   void recut_from_store(Loaded& loaded);
-  void open_directory(bool was_used);
+  void open_directory(bool was_used, bool has_state);
   void prefer_directory(Loaded& loaded);
   bool leaves_claim_with_launcher() const;
   // The answer is all zeros if none comes.

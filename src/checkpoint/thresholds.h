@@ -73,4 +73,9 @@ constexpr double kAssumptionWeight = 0.1;
 // A store mends a part that has gone bad when it is asked again. A disk that fails only its ranks is given up.
 constexpr int kMostBadReads = 3;
 
+// So many of a loop's first steps are watched for the arrays that take turns in a field.
+constexpr size_t kMostTimeLevels = 4;
+// So many hosts keep a job's claim on a shared directory. No loss of under two thirds of adjacent hosts takes them all.
+constexpr size_t kClaimKeepers = 3;
+
 }  // namespace halyard::checkpoint

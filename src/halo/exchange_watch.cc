@@ -23,10 +23,10 @@ ExchangeWatch::~ExchangeWatch() {
     if (watch->next_ == this) watch->next_ = next_;
 }
 
-void ExchangeWatch::report(size_t field, const std::byte* array, size_t bytes) {
+void ExchangeWatch::report(size_t index, const Field& field) {
   if (!first_watch.load(std::memory_order_relaxed)) return;
   const std::lock_guard lock(watches_mutex);
-  for (const ExchangeWatch* watch = first_watch; watch; watch = watch->next_) watch->observer_(field, array, bytes);
+  for (const ExchangeWatch* watch = first_watch; watch; watch = watch->next_) watch->observer_(index, field);
 }
 
 }  // namespace halyard

@@ -6,17 +6,19 @@
 
 namespace halyard {
 
+class Field;
+
 class ExchangeWatch {
  public:
   // It runs on the thread that starts the exchange, and never on two at once.
-  using Observer = std::function<void(size_t field, const std::byte* array, size_t bytes)>;
+  using Observer = std::function<void(size_t index, const Field& field)>;
 
   explicit ExchangeWatch(Observer observer);
   ExchangeWatch(const ExchangeWatch&) = delete;
   ~ExchangeWatch();
 
   // It takes no lock while there is no watch.
-  static void report(size_t field, const std::byte* array, size_t bytes);
+  static void report(size_t index, const Field& field);
 
  private:
   const Observer observer_;

@@ -22,6 +22,7 @@ class Field {
   int components() const { return components_; }
   int64_t cell_bytes() const { return cell_bytes_; }
   int64_t ghost(int axis, int side) const { return ghost_[axis][side]; }
+  Cells block_cells() const { return block_cells_; }
   halyard_fill fill() const { return fill_; }
 
   // The two boxes of an exchange with the neighbour that is `step` away, where 0 is the block's first cell. They are

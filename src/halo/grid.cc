@@ -105,8 +105,7 @@ void Grid::start(FunctionRef<FieldList()> checked_fields) {
     require_no_exchange("halyard_grid_start");
     choose(fields, chosen_);
     completed_by_test_ = false;
-    for (const uint32_t field : chosen_)
-      ExchangeWatch::report(field, fields_[field].data(), fields_[field].array_bytes());
+    for (const uint32_t field : chosen_) ExchangeWatch::report(field, fields_[field]);
   } catch (const Error&) {
     halo_->break_for_good();
     throw;

@@ -24,7 +24,7 @@ inline void recut_alone(const std::vector<SavedPart>& parts, const Layout& layou
       [&](size_t member, UsePart use) {
         if (const auto words = obstacle_to_recut({parts[member].layout, parts.size()}, {layout, 1}))
           refuse_checkpoint(*words);
-        use(parts[member].layout, parts[member].state);
+        use(parts[member].layout, SavedState(parts[member].state));
         return true;
       },
       gaps));

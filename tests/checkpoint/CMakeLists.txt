@@ -33,12 +33,12 @@ function(checkpoint_script_tests file)
   set_tests_properties(${tests} PROPERTIES LABELS unsanitized SKIP_RETURN_CODE 77 ENVIRONMENT_MODIFICATION
                        "PYTHON=set:${HALYARD_PYTHON};PYTHONPATH=path_list_append:${PROJECT_BINARY_DIR}/python")
 endfunction()
-checkpoint_script_tests(commands_test.py OtherCommands HiddenCommands OtherSurveys InnerLoops)
-checkpoint_script_tests(durability_test.py FailedWrites BindMount TwoMounts BetweenIncarnations AbsentNames)
+checkpoint_script_tests(commands_test.py OtherCommands HiddenCommands UnderTools SameWork OwnFolders OtherSurveys InnerLoops)
+checkpoint_script_tests(durability_test.py FailedWrites FailedFlush SecondJobs BindMount TwoMounts BetweenIncarnations AbsentNames)
 checkpoint_script_tests(format_3_test.py Format3)
-checkpoint_script_tests(restores_test.py OtherHosts OtherGrids SwappedLevels NeverMeeting RejoinedStart OwnRestarts)
+checkpoint_script_tests(restores_test.py OtherHosts OtherGrids SwappedLevels LevelLeftOut MemoryOnOtherRanks NeverMeeting RejoinedStart OwnRestarts)
 checkpoint_script_tests(open_bugs_test.py ControlsOfOpenBugs)
-foreach(bug LevelLeftOut NewArrayIsNotExchanged SameWorkIsForgotten)
+foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob)
   halyard_known_bug(checkpoint.${bug} SHOWS "is not the right outcome"
                     ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py ${bug})

@@ -1,9 +1,10 @@
 """Saved work goes only to the command, and to the loop, that saved it."""
+import contextlib
 import unittest
 from typing import Any
 
 from harness import Job
-from scripts import COUNT, HEAD, Test
+from scripts import COUNT, HEAD, PYTHON, Test
 
 NESTED = """
 halyard.init(resilient=True)
@@ -126,6 +127,58 @@ class HiddenCommands(Test):
         line = "PYTHONPATH={}:$PYTHONPATH exec $PYTHON -m solver 1"
         self.lines(self.shell(line.format("heat")))
         self.assert_fails(self.shell(line.format("wave")), "by another program.*heat/solver.*wave/solver")
+
+
+class UnderTools(Test):
+    def test_scripts_are_told_apart_under_a_profiler(self) -> None:
+        for name in "main.py", "wave/main.py", "other.py":
+            self.write(COUNT + f"# {name}", name)
+        for number, tool in enumerate(("-m cProfile -o /dev/null", "-m trace --count --no-report")):
+            place: dict[str, Any] = {"DESCRIPTION": "gain 1", "DIRECTORY": number, "ranks": 1}
+            self.lines(self.start(*tool.split(), "main.py", 1, **place))
+            self.assert_fails(self.start(*tool.split(), "wave/main.py", 1, **place), "by another program")
+            self.assert_fails(self.start(*tool.split(), "other.py", 1, **place), "by the program 'main.py'")
+            self.assertEqual(self.lines(self.start("main.py", 1, **place)), ["from 10", "result 12"])
+
+
+class SameWork(Test):
+    def test_it_is_remembered_for_loops_that_have_not_saved_or_even_begun_since(self) -> None:
+        self.write(COUNT.replace("interval_steps=5", "name=os.environ['LOOP'], interval_steps=5"))
+        places: list[dict[str, Any]] = [{}, {"DIRECTORY": "", "options": "--checkpoint-dir disk-{host}", "hosts": 2}]
+        for place in places:
+            for name in "first", "second":
+                self.lines(self.start("main.py", 1, LOOP=name, **place))
+            self.lines(self.start("main.py", 1000, LOOP="foreign", **place))
+            for word in "-v", "-vv":
+                self.lines(self.start("main.py", word, 1, LOOP="first", HALYARD_SAME_WORK="on", **place))
+            for name in "first", "second":
+                self.assertEqual(self.lines(self.start("main.py", "-vv", 1, LOOP=name, **place)), ["from 10", "result 12"])
+            self.assert_fails(self.start("main.py", "-vv", 1, LOOP="foreign", **place), "with other arguments")
+            self.assert_fails(self.start("main.py", 1000, LOOP="first", **place), "with other arguments")
+
+
+class OwnFolders(Test):
+    def on_machines(self, folders: str, options: str, directory: str) -> Job:
+        job = self.enterContext(Job(2, environment={"DIRECTORY": directory, "OMP_NUM_THREADS": "1"}))
+        for host, name in enumerate(folders):
+            (self.folder / name).mkdir(exist_ok=True)
+            with contextlib.chdir(self.folder / name):
+                job.start(host, None, ["run", "-n", 2, *job.host_arguments(host), *options.format(name).split(),
+                                       "--", PYTHON, "../main.py", 1])
+        return job
+
+    def test_machines_that_have_them_may_come_in_another_order(self) -> None:
+        self.write(COUNT)
+        for place in ("", "../saved"), ("--checkpoint-dir ../disk-{}", ""):
+            self.lines(self.on_machines("ab", *place))
+            self.assertEqual(self.lines(self.on_machines("ba", *place)), ["from 10", "result 12"])
+        self.assert_fails(self.on_machines("cb", "", "../saved"), "another working directory")
+
+    def test_ranks_that_a_wrapper_puts_into_them_may_not(self) -> None:
+        self.write(COUNT)
+        line = "n=$(({} ^ HALYARD_RANK)); mkdir -p $n; cd $n; exec $PYTHON ../main.py 1"
+        self.lines(self.start("-c", line.format(0), program="sh", DIRECTORY="../saved"))
+        self.assert_fails(self.start("-c", line.format(1), program="sh", DIRECTORY="../saved"), "another working directory")
 
 
 class OtherSurveys(Test):

@@ -1,11 +1,14 @@
 """A save counts only once it is where the user asked for it."""
 import contextlib
+import os
 import re
 import shutil
 import signal
 import subprocess
+import time
 import unittest
 from pathlib import Path
+from typing import Any
 
 from harness import Job, enter_private_namespaces
 from scripts import COUNT, PYTHON, Test
@@ -81,6 +84,31 @@ class FailedWrites(Test):
         self.assertNotIn(" saved 0 ", (self.folder / "events").read_text())
 
 
+class FailedFlush(Test):
+    def test_every_member_is_told_at_one_call_and_nothing_is_saved_until_then(self) -> None:
+        """Rank 1's disk is full only for a moment, but C has dropped the line."""
+        fill(self.mount("-t", "tmpfs", "-o", "size=4k", "none", on="disk"))
+        self.write("""
+            import ctypes
+            halyard.init(resilient=True)
+            c = ctypes.CDLL(None)
+            c.fopen.restype = ctypes.c_void_p
+            checkpoint = halyard.Checkpoint({"u": np.ones(1)}, interval_steps=100)
+            def work(first):
+                if halyard.rank() == 1:
+                    c.fputs(b"lost", ctypes.c_void_p(c.fopen(b"disk/log", b"w")))
+                checkpoint.save(1)
+                for call in lambda: checkpoint.save(2), checkpoint.wait, lambda: checkpoint.save(3), checkpoint.wait:
+                    try:
+                        print(call() or "ok", end=" ")
+                    except halyard.NoResources as error:
+                        print("cannot be flushed" in str(error), checkpoint.info.saves, end=" ")
+                print(checkpoint.info.saved_step)
+            checkpoint.run(work)
+            halyard.finalize()""")
+        self.assertEqual(self.lines(self.start(ranks=3)), ["True 0 True 0 ok ok 3"] * 3)
+
+
 class BindMount(Test):
     def test_nothing_is_saved_under_one_that_has_been_unmounted(self) -> None:
         (self.folder / "real").mkdir()
@@ -96,15 +124,7 @@ class BindMount(Test):
 
 class TwoMounts(Test):
     def test_a_claim_that_was_locked_through_another_mount_is_watched(self) -> None:
-        """Each overlay keeps its own locks, and both write to one folder."""
-        for name in "empty", "store", "work-one", "work-two":
-            (self.folder / name).mkdir()
-        for name in "one", "two":
-            layers = f"lowerdir={self.folder}/empty,upperdir={self.folder}/store,workdir={self.folder}/work-{name},index=off"
-            try:
-                self.mount("-t", "overlay", "-o", layers, "none", on=name)
-            except subprocess.CalledProcessError:
-                self.skipTest("no overlay can be mounted here")
+        self.mount_twice()
         self.write(COUNT)
         first = self.start("main.py", 1, DIRECTORY="one/saved", HOLD=5)
         first.await_matches("holding", 1)
@@ -113,14 +133,60 @@ class TwoMounts(Test):
         self.assertEqual(self.lines(first)[-1], "result 12")
 
 
-class BetweenIncarnations(Test):
-    def restarting_job(self) -> Job:
+class Restarting(Test):
+    def restarting_job(self, options: str = "", dies_at: int = 5, **more: Any) -> Job:
         """It has saved step 5, and its second incarnation is held in its set-up."""
         self.write(COUNT.replace('hold("go")', "die_once()").replace("gain, u =", 'halyard.incarnation() and hold("go")\ngain, u ='))
-        job = self.start("main.py", 1, options="--restarts 1", HOLD=5, DESCRIPTION="any gain")
+        job = self.start("main.py", 1, options=f"--restarts 2 {options}", HOLD=dies_at, DESCRIPTION="any gain", **more)
         job.await_matches("holding", 1)
         return job
 
+
+class SecondJobs(Restarting):
+    def second(self, **more: Any) -> Job:
+        return self.start("main.py", 1000, DESCRIPTION="any gain", **more)
+
+    def hide_signs_of_life(self) -> None:
+        """The first job's claim stays, but nobody can see that it lives."""
+        for claim in list(self.folder.glob("saved/*/claim-*")):
+            claim.unlink()
+            claim.with_name(claim.name.rpartition("-")[0] + "-0").touch()
+            os.utime(claim.with_name(claim.name.rpartition("-")[0] + "-0"), (time.time() - 600,) * 2)
+
+    def test_one_that_cannot_see_the_lock_is_refused_during_a_restart(self) -> None:
+        self.mount_twice()
+        self.restarting_job(DIRECTORY="one/saved")
+        self.assert_fails(self.second(DIRECTORY="two/saved"), "another job or group is using")
+
+    def test_so_is_one_that_comes_when_the_first_members_host_is_lost(self) -> None:
+        first = self.restarting_job(ranks=3, hosts=3)
+        first.launchers[0].process.kill()
+        first.await_matches("holding", 2)
+        self.assert_fails(self.second(ranks=3), "another job or group is using")
+        (self.folder / "go").touch()
+        self.assertEqual([first.launchers[host].wait() for host in (1, 2)], [0, 0], first)
+        self.assertEqual(self.lines(self.second(ranks=3)), ["from 10", "result 2010"])
+
+    def test_a_job_with_local_disks_takes_nothing_of_one_that_has_got_in(self) -> None:
+        first = self.restarting_job("--checkpoint-dir disk")
+        self.hide_signs_of_life()
+        self.lines(self.second())
+        (self.folder / "go").touch()
+        self.assertEqual(self.lines(first)[-2:], ["from 5", "result 12"])
+
+    def test_nor_does_one_that_had_not_saved_and_it_leaves_that_one_alone(self) -> None:
+        first = self.restarting_job(dies_at=2)
+        self.hide_signs_of_life()
+        self.write(COUNT.replace('hold("go")', 'hold("end")'))
+        second = self.second(HOLD=5)
+        second.await_matches("holding", 1)
+        (self.folder / "go").touch()
+        self.assert_fails(first, "another job has saved")
+        (self.folder / "end").touch()
+        self.assertEqual(self.lines(second)[-1], "result 12000")
+
+
+class BetweenIncarnations(Restarting):
     def assert_goes_on(self, job: Job) -> None:
         (self.folder / "go").touch()
         self.assertEqual(self.lines(job)[-2:], ["from 5", "result 12"])

@@ -1,9 +1,11 @@
-"""The open bugs of journal/bugs/mistakes-that-a-restore-cannot-see.md and same-work-is-forgotten.md.
+"""The open bugs of journal/bugs/mistakes-that-a-restore-cannot-see.md and second-job-that-sees-no-lock.md.
 
 Each class but the last is expected to fail.
 """
+import signal
 import unittest
 
+from harness import enter_private_namespaces
 from scripts import COUNT, Test
 
 GRID = """
@@ -15,6 +17,7 @@ field = grid.add_field(levels[0], ghost=1)
 grid.commit()
 """
 
+# The step after the save exchanges the level that is kept. checkpoint.LevelLeftOut has the other case.
 LEVEL_LEFT_OUT = """
 def advance(step):
     if step == 8:
@@ -22,8 +25,18 @@ def advance(step):
     field.bind(levels[step % 2])
     grid.exchange()
     levels[step % 2][1:-1] += 1
-loop(halyard.Checkpoint(dict(zip("a" if MISTAKE else "ab", levels)), interval_steps=5), advance)
+loop(halyard.Checkpoint(dict(zip("a" if MISTAKE else "ab", levels)), interval_steps=6), advance)
 say("result", int(levels[0][1] + levels[1][1]))
+"""
+
+SWAPPED = """
+def advance(step):
+    field.bind(levels[0])
+    grid.exchange()
+    levels[1][...] = levels[0] + 1
+    levels.reverse()
+loop(halyard.Checkpoint(dict(zip("ab", levels)), directory="saved", interval_steps=int(os.environ["INTERVAL"])), advance)
+say("result", int(levels[0][1]))
 """
 
 NEW_ARRAY = """
@@ -43,17 +56,30 @@ class OpenBug(Test):
         status, lines, errors = self.outcome(self.start(options="--restarts 1", MISTAKE=has_mistake))
         self.assertTrue(lines[-1:] == ["result 12"] if status == 0 else may_refuse, f"{lines} is not the right outcome: {errors}")
 
-    def assert_same_work_is_remembered(self, steps: int) -> None:
+    def assert_swapped_levels_resume(self, interval: int) -> None:
+        self.write(GRID + SWAPPED)
+        self.lines(self.start(MISTAKE=True, INTERVAL=interval, STEPS=7))
+        status, lines, _ = self.outcome(self.start(MISTAKE=True, INTERVAL=interval))
+        self.assertTrue(lines[-1] == "result 12" if status == 0 else interval % 2, f"{lines} is not the right outcome")
+
+    def assert_suspended_job_keeps_its_directory(self, seconds_mount: str) -> None:
+        self.mount_twice()
         self.write(COUNT)
-        self.lines(self.start("main.py", 1))
-        self.lines(self.start("main.py", "-v", 1, STEPS=steps, HALYARD_SAME_WORK="on"))
-        status, _, errors = self.outcome(self.start("main.py", "-v", 1, STEPS=steps))
-        self.assertEqual(status, 0, f"a refusal is not the right outcome: {errors}")
+        first = self.start("main.py", 1, DIRECTORY="one/saved", HOLD=5)
+        first.await_matches("holding", 1)
+        first.launchers[0].signal_all(signal.SIGSTOP)
+        errors = self.outcome(self.start("main.py", 1, DIRECTORY=f"{seconds_mount}/saved"))[2]
+        self.assertIn("another job or group is using", errors, "letting a second job in is not the right outcome")
 
 
-class SameWorkIsForgotten(OpenBug):
-    def test_by_a_loop_that_saves_no_more(self) -> None:
-        self.assert_same_work_is_remembered(12)
+class SwappedInANewJob(OpenBug):
+    def test_is_reported(self) -> None:
+        self.assert_swapped_levels_resume(5)
+
+
+class SuspendedJob(OpenBug):
+    def test_keeps_out_one_that_cannot_see_its_lock(self) -> None:
+        self.assert_suspended_job_keeps_its_directory("two")
 
 
 class LevelLeftOut(OpenBug):
@@ -71,9 +97,13 @@ class ControlsOfOpenBugs(OpenBug):
         for text in LEVEL_LEFT_OUT, NEW_ARRAY:
             self.assert_right(text, has_mistake=False)
 
-    def test_a_loop_that_saves_again_remembers_that_it_is_the_same_work(self) -> None:
-        self.assert_same_work_is_remembered(17)
+    def test_swapped_levels_are_right_after_an_even_step(self) -> None:
+        self.assert_swapped_levels_resume(4)
+
+    def test_a_suspended_job_keeps_out_one_that_sees_its_lock(self) -> None:
+        self.assert_suspended_job_keeps_its_directory("one")
 
 
 if __name__ == "__main__":
+    enter_private_namespaces()
     unittest.main()

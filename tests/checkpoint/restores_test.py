@@ -1,6 +1,7 @@
 """A restore gives each rank the state that it had, in the roles that it had, or an error."""
 import unittest
 
+from harness import Job
 from scripts import COUNT, Test
 
 # Each shot makes its own grid, and adds to the rank's block of an image.
@@ -136,6 +137,67 @@ class SwappedLevels(Test):
         self.assert_fails(self.start(), "field.bind lasts only until the next step")
 
 
+class LevelLeftOut(Test):
+    def restarted(self, at_start: str = "pass", before_exchange: str = "pass", has_two_fields: bool = False) -> Job:
+        """Only the even level is kept, and the restart is at step 5."""
+        self.write(f"""
+            halyard.init(resilient=True)
+            grid = halyard.Grid((10, 3), periodic=True)
+            even, odd = levels = [grid.zeros(ghost=1), grid.zeros(ghost=1)]
+            fields = [grid.add_field(level, ghost=1) for level in levels[:1 + {has_two_fields}]]
+            grid.commit()
+            def advance(step, begun=[]):
+                if not begun:
+                    begun.append(step)
+                    {at_start}
+                if step == 8:
+                    die_once()
+                {before_exchange}
+                for number, field in enumerate(fields):
+                    field.bind(levels[(step + number) % 2])
+                grid.exchange()
+                levels[1 - step % 2][1:-1, 1:-1] = levels[step % 2][1:-1, 1:-1] + 1
+            loop(halyard.Checkpoint(dict(even=even), interval_steps=5), advance)
+            halyard.finalize()""")
+        return self.start(options="--restarts 1")
+
+    def test_a_restart_that_has_lost_its_cells_fails(self) -> None:
+        self.assert_fails(self.restarted(), "step 5 has exchanged an array that the checkpoint does not keep")
+
+    def test_one_that_is_derived_again_or_is_scratch_or_is_exchanged_blindly_is_no_mistake(self) -> None:
+        self.lines(self.restarted(at_start="odd[...] = even + 1"))
+        self.lines(self.restarted(before_exchange="odd[...] = np.random.random()"))
+        self.lines(self.restarted(has_two_fields=True))
+
+
+class MemoryOnOtherRanks(Test):
+    def test_a_member_holds_no_whole_part_of_a_smaller_job(self) -> None:
+        self.write("""
+            peak = lambda: int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) << 10
+            halyard.init(resilient=True)
+            grid = halyard.Grid((96, 256, 256))
+            u, table = grid.zeros(ghost=1), np.zeros(200000)
+            u[...] = -1
+            field = grid.add_field(u, ghost=1)
+            grid.commit()
+            checkpoint = halyard.Checkpoint(dict(u=u, table=table), directory=os.environ["DIRECTORY"], interval_steps=1)
+            checkpoint.mark_alike("table")
+            def work(first):
+                growth = (peak() - before) / u.nbytes
+                cells = np.arange(96 << 16).reshape(grid.shape)[grid.block.slices]
+                if first == 0:
+                    u[field.owned], table[...] = cells, np.arange(200000)
+                    return checkpoint.save(1)
+                assert (u[field.owned] == cells).all() and (table == np.arange(200000)).all()
+                print(growth)
+            before = peak()
+            checkpoint.run(work)
+            halyard.finalize()""")
+        for options, directory in ("--checkpoint-dir disk", ""), ("", "saved"):
+            self.lines(self.start(ranks=1, options=options, DIRECTORY=directory))
+            self.assertLess(max(map(float, self.lines(self.start(ranks=2, options=options, DIRECTORY=directory)))), 1.5)
+
+
 class NeverMeeting(Test):
     def test_members_that_keep_missing_each_other_at_a_save_get_an_error(self) -> None:
         """Rank 1 comes to each step only once rank 0 has passed it."""
@@ -209,6 +271,13 @@ class OwnRestarts(Test):
             self.write(COUNT.replace('hold("go")', "die_once()"), name)
         choice = '[ $HALYARD_RANK = 1 ] && mkdir skipped && exec $PYTHON adjoint.py 1; exec $PYTHON forward.py 1'
         self.assert_fails(self.start("-c", choice, program="sh", options="--restarts 2", HOLD=5), "runs 'forward.py', but ran another")
+
+    def test_so_is_one_that_it_has_saved_with_its_next_arguments_though_they_may_otherwise_change(self) -> None:
+        self.write(COUNT.replace('hold("go")', "die_once()"))
+        choice = '[ $HALYARD_RANK = 1 ] && mkdir skipped && exec $PYTHON main.py 100; exec $PYTHON main.py 1'
+        self.assert_fails(self.start("-c", choice, program="sh", options="--restarts 1", HOLD=5), "but ran another command")
+        job = self.start("-c", "exec $PYTHON main.py $$ 1", program="sh", options="--restarts 1", HOLD=5, DIRECTORY="")
+        self.assertEqual(self.lines(job), ["from 0", "from 5", "result 12"])
 
     def test_entries_that_are_added_in_another_order_get_their_own_bytes(self) -> None:
         self.write("""

@@ -90,3 +90,14 @@ class Test(unittest.TestCase):
         subprocess.run(["mount", *map(str, arguments), self.folder / on], check=True)
         self.addCleanup(subprocess.run, ["umount", "--quiet", "--lazy", self.folder / on])
         return self.folder / on
+
+    def mount_twice(self) -> None:
+        """Each overlay keeps its own locks, and both write to one folder."""
+        for name in "empty", "store", "work-one", "work-two":
+            (self.folder / name).mkdir()
+        for name in "one", "two":
+            layers = f"lowerdir={self.folder}/empty,upperdir={self.folder}/store,workdir={self.folder}/work-{name},index=off"
+            try:
+                self.mount("-t", "overlay", "-o", layers, "none", on=name)
+            except subprocess.CalledProcessError:
+                self.skipTest("no overlay can be mounted here")

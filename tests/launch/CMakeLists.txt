@@ -21,9 +21,9 @@ halyard_python_tests(launch restarts_test.py Rejoining Notices LongNotice)
 halyard_python_tests(launch kept_ports_test.py KeptPorts)
 halyard_python_tests(launch endings_test.py Statuses Patience StartUp Input ChangedInput MappedInput Waits
                      DrainAsTheJobFinalizes BatchScript)
-halyard_python_tests(launch beginnings_test.py SecondJob EveryHostLost ClearedEnvironment ClosedDescriptors)
+halyard_python_tests(launch beginnings_test.py SecondJob EveryHostLost NotesOnLoopback ClearedEnvironment ClosedDescriptors)
 halyard_python_tests(launch unwatched_test.py InInit LateInInit NoRankLeft Wrapped Abort)
-halyard_python_tests(launch wrappers_test.py AfterFinalize Helpers Signals Families StoppedLauncher StoppedRank Aborts AbortsBesideMpi)
+halyard_python_tests(launch wrappers_test.py AfterFinalize BeforeInit Helpers Signals Families StoppedLauncher StoppedRank Aborts AbortsBesideMpi)
 set_tests_properties(launch.Helpers launch.Families launch.StoppedLauncher launch.StoppedRank launch.AbortsBesideMpi PROPERTIES LABELS unsanitized)
 halyard_python_tests(launch input_test.py SameInput KeptInput Delivery)
 set_tests_properties(launch.KeptInput launch.LongNotice PROPERTIES LABELS unsanitized)
@@ -57,5 +57,7 @@ halyard_known_bug(lone_mpich_abort SHOWS "the abort was taken for a crash"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py LoneMpichAbort)
 halyard_known_bug(mixed_programs SHOWS "two different programs were let into one job"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py MixedPrograms)
+halyard_known_bug(long_line SHOWS "the line was split"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py LongLine)
 halyard_known_bug(first_hosts_return SHOWS "they did not get the job's status"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/beginnings_test.py FirstHostsReturn)

@@ -1,9 +1,10 @@
 """What must not be taken for a job of its own."""
+import signal
 import sys
 import unittest
 
 from endings_test import RESTARTS, EndingsTest
-from launching import HALYARD, MEMBER
+from launching import HALYARD, MEMBER, until
 
 
 class SecondJob(EndingsTest):
@@ -81,6 +82,19 @@ class EveryHostLost(OnSparesTest):
         self.stop_file.touch()
         self.expect([returned[1], *self.spares], 0)
         self.expect(returned[0], 1, "nothing was run")
+
+
+class NotesOnLoopback(OnSparesTest):
+    def test_hold_no_job_back_once_nothing_listens_where_the_earlier_one_did(self):
+        for spare in self.spares:
+            spare.signal_all(signal.SIGSTOP)
+        again = self.hosts(*self.job, options=RESTARTS)
+        until(lambda: any("may still run there" in each.err for each in again), "a note to hold the job back")
+        for spare in self.spares:
+            spare.crash()
+        self.stepping(again)
+        self.stop_file.touch()
+        self.expect(again, 0)
 
 
 class ClearedEnvironment(EndingsTest):

@@ -5,7 +5,7 @@ import subprocess
 import unittest
 
 from endings_test import RESTARTS, InputTest
-from launching import HALYARD, Started, until
+from launching import HALYARD, MEMBER, Started, until
 
 NEEDS_INPUT = "rank 0 needs the job's standard input"
 
@@ -90,6 +90,24 @@ class Delivery(InputTest):
         self.stop_file.touch()
         self.expect(job, 0)
         self.assertEqual(len(job.err.splitlines()), 1, job)
+
+    def test_so_do_its_last_ones(self) -> None:
+        events = self.folder / "events"
+        grow = f"until grep -q placement {events}; do sleep 0.01; done; truncate -s {1 << 40} {events}"
+        job = self.run_job(1, "sh", "-c", grow, options=["--event-log", events], before=["prlimit", f"--fsize={1 << 40}"])
+        self.expect(job, 0, "the event log has lost some lines")
+
+    def test_a_slow_reader_of_the_event_log_gets_every_line(self) -> None:
+        os.mkfifo(self.folder / "events")
+        pipe = self.enterContext(open(os.open(self.folder / "events", os.O_RDWR | os.O_NONBLOCK), "r+b", buffering=0))
+        while pipe.write(b"\n" * 4096):
+            continue
+        job = self.run_job(1, MEMBER, "steps", self.stop_file, options=["--event-log", self.folder / "events"])
+        job.wait_for("is stepping")
+        text = pipe.read()
+        self.stop_file.touch()
+        self.expect(job, 0)
+        self.assertRegex((text + pipe.read()).decode().strip(), r"(?s)^\S+ launched .* joined 0 0\n.* ended 0$")
 
 
 if __name__ == "__main__":

@@ -7,11 +7,27 @@ from launching import MEMBER, PROGRAMS
 
 class Cases(EndingsTest):
     def run_two_programs(self, between: str) -> None:
-        """Rank 1's first program is killed once before it joins."""
+        """Rank 1's first program is killed once before it has loaded the library."""
         first = f"sh -c '[ $HALYARD_RANK = 1 ] && mkdir {self.stop_file} 2>/dev/null && kill -KILL $$; exec {MEMBER}'"
         job = self.run_job(2, "sh", "-c", f"{first} {between} {MEMBER}", options=RESTARTS)
         job.wait()
         self.assertEqual(job.out.count("rank 1 of 2"), 2, "two different programs were let into one job")
+
+    def print_line(self, mebibytes: int) -> None:
+        """Rank 0 ends its line only when rank 1's has been read."""
+        script = f"""cd {self.folder}; after() {{ until [ -e $1 ]; do sleep 0.02; done; }}
+            if [ $HALYARD_RANK = 0 ]; then head -c {mebibytes}M /dev/zero | tr '\\0' x; : >begun; after stop; echo
+            else after begun; echo short; fi"""
+        job = self.run_job(2, "sh", "-c", script)
+        job.wait_for("short")
+        self.stop_file.touch()
+        self.assertEqual(job.wait(), 0)
+        self.assertEqual(sorted(map(len, job.out.splitlines())), [5, mebibytes << 20], "the line was split")
+
+
+class LongLine(Cases):
+    def test_it_is_forwarded_whole(self) -> None:
+        self.print_line(5)
 
 
 class LoneMpichAbort(Cases):
@@ -30,6 +46,9 @@ class MixedPrograms(Cases):
 class Controls(Cases):
     def test_a_script_that_stops_at_a_failure_starts_again(self) -> None:
         self.run_two_programs("&&")
+
+    def test_a_line_of_4_mib_is_forwarded_whole(self) -> None:
+        self.print_line(4)
 
 
 if __name__ == "__main__":

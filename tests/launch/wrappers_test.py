@@ -57,6 +57,25 @@ class AfterFinalize(EndingsTest):
         self.expect(self.run_job(2, *inside(overtake, 0)), 1, "died after finalizing")
 
 
+class BeforeInit(EndingsTest):
+    def script(self, number: int, then: str = "") -> list[object]:
+        """Rank 1's first program ends once before it joins."""
+        gate = self.folder / f"{number}{then}"
+        first = f"if [ $HALYARD_RANK = 1 ] && mkdir {gate} 2>/dev/null; then {FINISHER} early {number}; else {MEMBER}; fi"
+        return inside(f"{first}; {then} {MEMBER}")
+
+    def test_the_next_program_does_not_take_the_place_of_one_that_was_killed(self) -> None:
+        for number, then in (9, ""), (9, "exec"), (15, "command"):
+            self.expect(job := self.run_job(2, *self.script(number, then), options=RESTARTS), 0)
+            self.assertEqual((job.out.count("rank 1 of 2"), job.err.count("rank 1 died inside its wrapper")), (2, 1), job)
+        self.expect(job := self.run_job(2, *self.script(15)), 1, "rank 1 died inside its wrapper")
+        self.assertEqual(job.out, "")
+
+    def test_one_that_exits_or_loses_its_reader_is_the_scripts_affair(self) -> None:
+        for number in 0, signal.SIGPIPE.value:
+            self.expect(self.run_job(2, *inside(f"{FINISHER} early {number}; {MEMBER}")), 0)
+
+
 class Helpers(EndingsTest):
     def test_one_that_keeps_nothing_of_its_rank_goes_when_that_fails(self) -> None:
         start = "subprocess.Popen(['/bin/sleep', '200'], env={}, stdout=-3, stderr=-3, start_new_session=True)"
@@ -86,6 +105,17 @@ class Signals(EndingsTest):
         self.stop_file.touch()
         self.expect(job, 143)
         self.assertEqual(job.out.count("signal"), 3, job)
+
+    def test_sigusr1_kills_no_wrapper(self) -> None:
+        unjoined = "sh", "-c", f"trap 'echo signal 1' USR1; echo is stepping; until [ -e {self.stop_file} ]; do sleep 0.05; done; true"
+        for program, script in itertools.product(((FINISHER, "count", self.stop_file), unjoined), ('exec timeout 1h "$@"', *HIDING[:2])):
+            job = self.run_job(1, *inside(script, *program))
+            job.wait_for("is stepping")
+            job.process.send_signal(signal.SIGUSR1)
+            job.wait_for("signal 1")
+            self.stop_file.touch()
+            self.expect(job, 0)
+            self.stop_file.unlink()
 
     def test_a_wrapped_program_that_never_joins_has_its_grace_and_no_more(self) -> None:
         for grace, seconds, saves in ("100s", 1, 2), ("1s", 1000, 0):
@@ -229,6 +259,10 @@ class AbortsBesideMpi(EndingsTest):
     def test_of_a_lone_rank(self) -> None:
         """MPICH 4 tells no launcher of that, and simply exits."""
         self.aborts(1, "launch_aborter_ompi-c")
+
+    def test_with_a_status_whose_low_byte_is_zero(self) -> None:
+        for mpi in "ompi-c", "mpich":
+            self.expect(self.run_job(1, PROGRAMS / f"launch_aborter_{mpi}", self.folder / mpi, 256), 1)
 
 
 if __name__ == "__main__":

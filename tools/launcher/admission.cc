@@ -50,7 +50,7 @@ Admission::Admission(const Host& host, const Start& start, LocalRanks& ranks, Ti
     layout.push_back({numbers.emplace(share.host, numbers.size()).first->second, share.ranks.count});
   if (host.options.tasks > 0) number_ = numbers.at(host.token);
   ranks.pmi().begin(layout, start.ranks.size());
-  ranks.begin_pmix(start.job, layout, numbers.at(host.token), host.options.serves_pmix());
+  ranks.begin_pmix(start.job, layout, numbers.at(host.token));
 }
 
 JobId Admission::job() const { return jobs_ <= 1 ? start_.job : mix(start_.job, jobs_); }
@@ -132,6 +132,7 @@ void Admission::welcome() {
   const Fd table = sealed_table(table_);
   Welcome welcome{.job = job(),
                   .lasting_job = start_.lasting_job,
+                  .folder = CommandIdentity::of("", {}).folder,
                   .folder_around_disk = folder_around(host_.options.checkpoint_dir),
                   .host = number_,
                   .launcher_id = launcher_id_of(host_.token),

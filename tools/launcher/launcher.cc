@@ -61,8 +61,7 @@ int Launcher::run() {
   for (;;) {
     const Time next = node_ ? keep_record() : kNever;
     if (tether_) tether_->update();
-    if (output_.events().take_first_loss())
-      output_.say("warning: the event log has lost some lines, which could not be written");
+    output_.warn_of_lost_events();
     if (output_.error() == EPIPE) shutdown_.on_reader_left(own_record());
     if (std::optional<Cause> outcome =
             shutdown_.outcome(is_member_ ? node_ : nullptr, store_.is_writing() || (clerk_ && clerk_->is_writing())))
@@ -200,7 +199,10 @@ int Launcher::finish(Cause outcome) {
   if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);
   say_last_line(outcome);
   output_.events().record("ended {}", outcome.exit_status);
-  flush_output();
+  const bool is_read = flush_output();
+  output_.events().close();
+  output_.warn_of_lost_events();
+  if (is_read) flush_output();
   return outcome.exit_status;
 }
 

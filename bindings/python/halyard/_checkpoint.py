@@ -2,6 +2,7 @@
 from __future__ import annotations
 
 import dataclasses
+import functools
 import hashlib
 import marshal
 import math
@@ -9,8 +10,8 @@ import os
 import re
 import sys
 import threading
-from types import SimpleNamespace
-from typing import Any, Callable, Literal, TypeVar
+from types import FrameType, SimpleNamespace
+from typing import Any, Callable, Iterator, Literal, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -240,7 +241,7 @@ class Checkpoint:
 
 def _program() -> str:
     """The script's name. That of every package is __main__.py, so a module is known by the name that -m was given."""
-    spec = getattr(sys.modules.get("__main__"), "__spec__", None)
+    spec = _main().get("__spec__")
     if spec and spec.name != "__main__":
         return str(spec.name).removesuffix(".__main__")
     return os.path.basename(os.path.abspath(sys.argv[0]).removesuffix("/__main__.py")) if sys.argv[0] else ""
@@ -248,16 +249,40 @@ def _program() -> str:
 
 def _command() -> list[str]:
     """The script as it was found, or else its code, and its arguments."""
-    return [_SCRIPT or _script() or _WORDS[0], *_WORDS[1:]]  # with -m, a package may import this before its script is found
+    outer = _SCRIPT or _script() or _WORDS[0]  # with -m, a package may import this before its script is found
+    inner = _path_of(_main()) or outer
+    return [inner, *_WORDS[1:]] if inner == outer else [inner, "under", outer, *_WORDS[1:]]
+
+
+def _frames() -> Iterator[FrameType]:
+    """Those of the main thread, the innermost first."""
+    frame: FrameType | None = sys._current_frames().get(threading.main_thread().ident or 0) or sys._getframe(1)
+    while frame:
+        yield frame
+        frame = frame.f_back
+
+
+def _main() -> dict[str, Any]:
+    """The script's variables. A tool such as cProfile runs it in a namespace that is no module's."""
+    return next((frame.f_globals for frame in _frames() if frame.f_globals.get("__name__") == "__main__" and "__file__" in frame.f_globals),
+                getattr(sys.modules.get("__main__"), "__dict__", {}))
+
+
+def _path_of(variables: dict[str, Any]) -> str | None:
+    path = variables.get("__file__")
+    return _resolved(os.fspath(path)) if path and path != "<stdin>" else None
+
+
+@functools.lru_cache(maxsize=None)  # the program may change its working directory later
+def _resolved(path: str) -> str:
+    return os.path.realpath(path)
 
 
 def _script() -> str | None:
+    """The one that the interpreter was given."""
     if _WORDS[0] != "-":
-        path = getattr(sys.modules.get("__main__"), "__file__", None)
-        return os.path.realpath(path) if path else None
-    frame = sys._current_frames().get(threading.main_thread().ident or 0) or sys._getframe()
-    while frame.f_back:  # standard input has been read, and only the compiled code is left
-        frame = frame.f_back
+        return _path_of(getattr(sys.modules.get("__main__"), "__dict__", {}))
+    *_, frame = _frames()  # standard input has been read, and only the compiled code is left
     return f"<stdin {hashlib.sha256(marshal.dumps(frame.f_code, 2)).hexdigest()[:16]}>"
 
 
@@ -278,3 +303,4 @@ def _words() -> list[str]:
 
 _WORDS = _words()
 _SCRIPT = _script()
+_path_of(_main())

@@ -1,6 +1,7 @@
 /* The last rank aborts with status 7, if it can make the folder that is named. Alone it calls MPI_Abort, and otherwise
- * halyard_abort, in a job that is made of MPI's communicator. */
+ * halyard_abort, in a job that is made of MPI's communicator. A second argument is MPI_Abort's status. */
 #include <mpi.h>
+#include <stdlib.h>
 #include <sys/stat.h>
 
 #include "halyard.h"
@@ -17,7 +18,7 @@ int main(int argc, char** argv) {
   MPI_Comm_size(world, &options.ranks);
   if (halyard_init(&options) || halyard_barrier(HALYARD_WORLD)) return 9;
   if (options.rank == options.ranks - 1 && mkdir(argv[1], 0700) == 0)
-    return options.ranks == 1 ? MPI_Abort(world, 7) : 7 + (int)halyard_abort(7);
+    return options.ranks == 1 ? MPI_Abort(world, argc > 2 ? atoi(argv[2]) : 7) : 7 + (int)halyard_abort(7);
   if (halyard_barrier(HALYARD_WORLD) || halyard_finalize()) return 9;
   return MPI_Finalize();
 }

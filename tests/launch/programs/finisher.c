@@ -4,6 +4,8 @@
  *   finisher die FILE      is killed after halyard_finalize, if it is the first to make the folder FILE
  *   finisher write FILE    rank 0 appends its incarnation to FILE after halyard_finalize, in the first one for ever
  *   finisher late FILE     the same, but finalizes only once FILE exists
+ *   finisher early N       before halyard_init raises the signal N, or exits with 3 if N is 0
+ *   finisher quit FILE     once FILE exists, rank 2 of the first incarnation aborts with status 7
  *   finisher save          at SIGTERM takes a second to save
  *   finisher count FILE    counts SIGUSR1 and SIGTERM until FILE exists
  *   finisher slow FILE N   after halyard_finalize removes FILE, waits until it is back, and exits with N, or is killed
@@ -46,6 +48,7 @@ int main(int argc, char** argv) {
   int rank = 0;
   uint32_t incarnation = 0;
   const int counts = strcmp(mode, "count") == 0;
+  if (strcmp(mode, "early") == 0) return atoi(argument) > 0 ? raise(atoi(argument)) : 3;
   if (counts) signal(SIGUSR1, note);
   if (counts || strcmp(mode, "save") == 0) signal(SIGTERM, note);
   if (halyard_init(NULL) || halyard_rank(&rank) || halyard_incarnation(&incarnation) || halyard_barrier(HALYARD_WORLD))
@@ -61,7 +64,9 @@ int main(int argc, char** argv) {
     while (said < told) printf("signal %d\n", ++said);
   if (strcmp(mode, "abort") == 0) step_or_abort(argument);
   const int is_late = strcmp(mode, "late") == 0;
-  while (is_late && access(argument, F_OK) != 0) usleep(1000);
+  const int quits = strcmp(mode, "quit") == 0;
+  while ((is_late || quits) && access(argument, F_OK) != 0) usleep(1000);
+  if (quits && rank == 2 && incarnation == 0) return 7 + (int)halyard_abort(7);
   if (halyard_finalize()) return 9;
 
   if (strcmp(mode, "slow") == 0) {

@@ -40,8 +40,6 @@ struct JobOptions {
 
   RankRange block_of(HostIndex host) const { return halyard::block_of(host, ranks, hosts); }
   Rank world_ranks() const { return tasks > 0 ? ranks_per_task : ranks; }
-  // Open MPI serves a lone process itself, which can then spawn others. But its MPI_Abort would pass for a crash.
-  bool serves_pmix() const { return world_ranks() > 1 || restarts > 0; }
   // In a task it does not depend on the placement, so that the rank has the same block of a grid wherever it runs.
   HostIndex host_of(Rank rank) const { return tasks > 0 ? rank / block_of(0).count : home_of(rank, ranks, hosts); }
 };

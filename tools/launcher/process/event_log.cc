@@ -1,10 +1,13 @@
 #include "launcher/process/event_log.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include "base/time.h"
+#include "bootstrap/sources.h"
 #include "launcher/core/descriptors.h"
+#include "launcher/process/thresholds.h"
 
 namespace halyard::launcher {
 namespace {
@@ -29,10 +32,12 @@ EventLog::EventLog(const std::string& path) {
   writer_ = start_thread("halyard-events", [this] { write_lines(); });
 }
 
-EventLog::~EventLog() {
-  const std::lock_guard lock(mutex_);
+void EventLog::close() {
+  std::unique_lock lock(mutex_);
   closing_ = true;
   changed_.notify_one();
+  lock.unlock();
+  if (writer_.joinable()) writer_.join();
 }
 
 void EventLog::append(std::string_view event) {
@@ -45,7 +50,24 @@ void EventLog::append(std::string_view event) {
   changed_.notify_one();
 }
 
-// A line that cannot be written is lost, since a full disk or pipe must not stop the job.
+// A slow reader is waited for, but holds up the launcher's exit only while it reads.
+bool EventLog::write_line(std::string_view line) {
+  while (!line.empty() && !has_no_reader_) {
+    const ssize_t count = write(file_.get(), line.data(), line.size());
+    if (count > 0) {
+      line.remove_prefix(count);
+      is_torn_ = !line.empty();
+    } else if (count == 0 || errno != EAGAIN) {
+      return false;
+    } else {
+      const bool is_last_try = closing_;
+      has_no_reader_ = !await_socket(file_.get(), POLLOUT, now() + kTimeForLastOutput) && is_last_try;
+    }
+  }
+  return line.empty();
+}
+
+// A line that cannot be written is lost, since a full disk must not stop the job.
 void EventLog::write_lines() {
   std::unique_lock lock(mutex_);
   while (true) {
@@ -54,7 +76,7 @@ void EventLog::write_lines() {
     const std::string line = std::move(unwritten_.front());
     unwritten_.pop_front();
     lock.unlock();
-    if (write(file_.get(), line.data(), line.size()) != std::ssize(line)) has_lost_ = true;
+    if ((is_torn_ && !write_line("\n")) || !write_line(line)) has_lost_ = true;
     lock.lock();
   }
 }

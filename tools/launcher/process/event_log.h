@@ -20,7 +20,9 @@ class EventLog {
  public:
   // With an empty path, nothing is recorded. Throws if the file cannot be opened.
   explicit EventLog(const std::string& path);
-  ~EventLog();  // waits until every line is written
+  ~EventLog() { close(); }
+  // Waits until every line is written, or lost. Later ones are not recorded.
+  void close();
 
   template <typename... Arguments>
   void record(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -33,12 +35,15 @@ class EventLog {
  private:
   void append(std::string_view event);
   void write_lines();
+  bool write_line(std::string_view line);
 
   Fd file_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<std::string> unwritten_;
-  bool closing_ = false;
+  std::atomic<bool> closing_ = false;
+  bool is_torn_ = false;  // the latest line was written in part
+  bool has_no_reader_ = false;
   std::atomic<bool> has_lost_ = false;
   bool has_told_of_loss_ = false;
   std::jthread writer_;

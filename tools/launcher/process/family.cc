@@ -3,11 +3,24 @@
 #include <sys/ptrace.h>
 
 #include <csignal>
+#include <fstream>
+#include <set>
 
 #include "base/proc.h"
 #include "path/secret.h"
 
 namespace halyard::launcher {
+namespace {
+
+bool has_handler(pid_t pid, int signal) {
+  std::ifstream facts("/proc/" + std::to_string(pid) + "/status");
+  for (std::string word; facts >> word && word != "SigCgt:";) continue;
+  uint64_t caught = 0;
+  facts >> std::hex >> caught;
+  return (caught >> (signal - 1) & 1) != 0;
+}
+
+}  // namespace
 
 rlim_t new_mark() { return random_word() >> 2 | rlim_t{1} << 62; }
 
@@ -27,7 +40,7 @@ void ProcessTree::signal(const Family& family, int number) {
   for (const pid_t pid : processes_of(family)) kill(getpgid(pid) == pid ? -pid : pid, number);
 }
 
-void ProcessTree::signal_from(pid_t top, const Family& family, int number) {
+std::vector<pid_t> ProcessTree::tree_from(pid_t top, const Family& family) {
   std::multimap<pid_t, pid_t> children;
   for (const pid_t pid : processes_of(family))
     if (const std::optional<KernelStatus> status = kernel_status_of(pid); status && getpgid(pid) == getpgid(top))
@@ -35,7 +48,26 @@ void ProcessTree::signal_from(pid_t top, const Family& family, int number) {
   std::vector<pid_t> found{top};
   for (size_t next = 0; next < found.size(); ++next)
     while (const auto child = children.extract(found[next])) found.push_back(child.mapped());
+  return found;
+}
+
+void ProcessTree::signal_from(pid_t top, const Family& family, int number) {
+  for (const pid_t pid : tree_from(top, family)) kill(pid, number);
+}
+
+bool ProcessTree::notify(pid_t member, const Family& family, int number) {
+  std::set<pid_t> found;
+  const auto add_tree = [&](pid_t top) {
+    std::ranges::copy(tree_from(top, family), std::inserter(found, found.end()));
+  };
+  if (member > 0) add_tree(member);
+  for (const pid_t pid : processes_of(family)) {
+    if (getpgid(pid) != family.group || !has_handler(pid, number)) continue;
+    found.insert(pid);
+    if (member <= 0) add_tree(pid);
+  }
   for (const pid_t pid : found) kill(pid, number);
+  return !found.empty();
 }
 
 bool ProcessTree::is_group_running(const Family& family) {

@@ -27,11 +27,15 @@ class ProcessTree {
   void signal(const Family& family, int number);
   // Sends it once to `top`, and to those of its descendants that are in its process group.
   void signal_from(pid_t top, const Family& family, int number);
+  // Sends it once to each process of the group that has a handler, and as above to `member`, or if there is none to
+  // their descendants. Returns false if that is nobody.
+  bool notify(pid_t member, const Family& family, int number);
   bool is_group_running(const Family& family);
   void forget() { marked_.reset(); }
 
  private:
   const std::vector<pid_t>& processes_of(const Family& family);
+  std::vector<pid_t> tree_from(pid_t top, const Family& family);
 
   std::optional<std::map<rlim_t, std::vector<pid_t>>> marked_;
 };

@@ -64,8 +64,8 @@ class LocalRanks {
   }
   PmiServer& pmi() { return pmi_; }
   // Each incarnation has its own, from before its ranks start.
-  void begin_pmix(JobId job, std::span<const PmiServer::Run> layout, size_t own_host, bool is_offered) {
-    pmix_.emplace(loop_, listener_, job, layout, own_host, is_offered);
+  void begin_pmix(JobId job, std::span<const PmiServer::Run> layout, size_t own_host) {
+    pmix_.emplace(loop_, listener_, job, layout, own_host);
   }
   PmixServer& pmix() { return pmix_.value(); }
   bool use_mpi() { return pmi_.is_used() || pmix().is_used(); }

@@ -47,6 +47,10 @@ void Output::say(std::string_view text) {
   write_line(fmt::format("halyard: {}", text));
 }
 
+void Output::warn_of_lost_events() {
+  if (events_.take_first_loss()) say("warning: the event log has lost some lines, which could not be written");
+}
+
 void Output::write_line(const std::string& line) { write({}, Stream::kError, line + "\n"); }
 
 void Output::confirm_results(uint64_t bytes, int error) {

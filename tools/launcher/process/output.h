@@ -34,6 +34,7 @@ class Output {
   // The same with no prefix, and only to the standard error.
   void write_line(const std::string& line);
   EventLog& events() { return events_; }
+  void warn_of_lost_events();  // once, if there are any
 
   bool flushed() { return writer_.backlog() == 0; }
   // Other tasks may print without a pause, so one waits only for the bytes that were queued before its end.

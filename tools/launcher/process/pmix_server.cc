@@ -38,7 +38,7 @@ void start_pmix_program(const Fd& messages, const Fd& connections) {
 }  // namespace
 
 PmixServer::PmixServer(Loop& loop, Listener& listener, JobId job, std::span<const PmiServer::Run> layout,
-                       size_t own_host, bool is_offered)
+                       size_t own_host)
     : loop_(loop),
       listener_(listener),
       world_{.name = fmt::format("{}{:016x}", kOwnPmixPrefix, job), .own_host = static_cast<uint32_t>(own_host)} {
@@ -47,7 +47,6 @@ PmixServer::PmixServer(Loop& loop, Listener& listener, JobId job, std::span<cons
     world_.hosts.resize(std::max(world_.hosts.size(), run.host + 1));
     for (Rank count = 0; count < run.ranks; ++count) world_.hosts[run.host].push_back(ranks++);
   }
-  if (!is_offered) return;
   try {
     port_.emplace(loop, world_.name, world_.hosts.at(own_host).size(), [this](Fd call) {
       serve([&] {

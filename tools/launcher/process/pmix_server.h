@@ -28,8 +28,7 @@ class PmixServer {
   };
 
   // `own_host` is numbered as in `layout`.
-  PmixServer(Loop& loop, Listener& listener, JobId job, std::span<const PmiServer::Run> layout, size_t own_host,
-             bool is_offered);
+  PmixServer(Loop& loop, Listener& listener, JobId job, std::span<const PmiServer::Run> layout, size_t own_host);
 
   // For the rank's environment.
   std::vector<std::string> variables(Rank rank) const;

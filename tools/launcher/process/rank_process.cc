@@ -28,6 +28,12 @@ std::map<pid_t, Duration> core_waits_of(pid_t process) {
   return waits;
 }
 
+// It is empty where descriptors are short.
+Fd kept_copy(const Fd& pidfd) {
+  Fd copy = pidfd ? Fd(fcntl(pidfd.get(), F_DUPFD_CLOEXEC, kFirstKeptDescriptor)) : Fd();
+  return copy && copy.get() + size_t{kFirstKeptDescriptor} <= descriptor_limit() ? std::move(copy) : Fd();
+}
+
 }  // namespace
 
 RankProcess::RankProcess(Loop& loop, ProcessTree& tree, Rank rank, const Family& family, Fd control, Listener& listener,
@@ -58,6 +64,8 @@ void RankProcess::read_reports() {
       return;
     }
     if (report.kind == Report::Kind::kEndpoint) adopt(attachment);
+    if (report.kind == Report::Kind::kLoaded && stage_ == Stage::kOutside)
+      forerunners_.on_loaded(sender, kept_copy(attachment));
     note(report, sender);
     listener_.on_report(*this, report, std::move(attachment));
   }
@@ -93,6 +101,8 @@ void RankProcess::note(const Report& report, pid_t sender) {
       member_exit_status_ = report.exit_status;
       if (wrapped_) wrapped_->exit_status = report.exit_status;
       return;
+    case Report::Kind::kUnloaded:
+      return forerunners_.on_exiting(sender);
     case Report::Kind::kHeldUp:
       held_up_by_ = report.step;
       return;
@@ -125,6 +135,9 @@ void RankProcess::note_start(pid_t member) {
   }
   reached_init_ = true;
   will_rejoin_ = false;
+  if (!forerunners_.was_any_killed_before(member)) return;
+  conclude({member}, false);
+  kill();
 }
 
 void RankProcess::welcome(const Welcome& welcome, const Fd& table, const Fd& page) {
@@ -173,8 +186,7 @@ void RankProcess::ask_kernel_about_member() {
 void RankProcess::adopt(const Fd& member) {
   watched_pid_ = member_pid_;
   member_exit_.reset();
-  member_ = member ? Fd(fcntl(member.get(), F_DUPFD_CLOEXEC, kFirstKeptDescriptor)) : Fd();
-  if (member_ && member_.get() + size_t{kFirstKeptDescriptor} > descriptor_limit()) member_ = {};
+  member_ = kept_copy(member);
   if (member_) member_exit_.emplace(loop_, member_.get(), [this] { member_exited(); });
 }
 
@@ -255,9 +267,11 @@ void RankProcess::signal(int number) {
     if (member_) syscall(SYS_pidfd_send_signal, member_.get(), number, nullptr, 0);
     return;
   }
-  was_asked_to_end_ |= number != 0 && number != SIGUSR1 && number != SIGUSR2;
-  if (family_.group != 0) ::kill(-family_.group, number);
   const pid_t member = member_ ? pid_of(member_) : 0;
+  const bool is_news = number == SIGUSR1 || number == SIGUSR2;
+  if (is_news && !(reached_init_ && member_pid_ == pid_) && tree_.notify(member, family_, number)) return;
+  was_asked_to_end_ |= number != 0 && !is_news;
+  if (family_.group != 0) ::kill(-family_.group, number);
   // A wrapper that has made that group, as `timeout` does, would pass the signal on once more.
   if (member > 0 && getpgid(member) != pid_) tree_.signal_from(member, family_, number);
 }

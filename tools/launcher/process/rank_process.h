@@ -9,6 +9,7 @@
 #include "bootstrap/control.h"
 #include "launcher/core/loop.h"
 #include "launcher/process/family.h"
+#include "launcher/process/forerunners.h"
 
 namespace halyard::launcher {
 
@@ -67,7 +68,7 @@ class RankProcess {
   void refuse(const Error& error);
 
   // One that cannot be caught goes to all that the rank has started, and any other to the child's group and the
-  // member.
+  // member. SIGUSR1 and SIGUSR2 spare a wrapper that would die of them.
   void signal(int number);
   // A process that is dumping core is left to finish.
   void kill();
@@ -148,6 +149,7 @@ class RankProcess {
   std::optional<FdWatch> member_exit_;
   std::optional<WrappedMember> wrapped_;
   std::vector<WrappedMember> overtaken_;  // they had finalized, and still ran when the next began
+  Forerunners forerunners_;
   std::optional<MemberFailure> member_failure_;
   std::optional<int> wait_status_;
 

@@ -107,7 +107,7 @@ Spawner::Spawner(const JobOptions& options, const Settings& settings, std::vecto
       environment_.emplace_back(variable);
   }
   set_variable("HALYARD_SECRET", settings.secret);
-  if (options.serves_pmix()) set_mpi_variables(*this);
+  set_mpi_variables(*this);
   if (options.tasks > 0) set_variable("HALYARD_TASKS", std::to_string(options.tasks));
   set_variable("PMI_SIZE", std::to_string(options.world_ranks()));
 }

@@ -58,7 +58,8 @@ struct Asker {
   uint32_t members = 0;
   bool takes_sample = false;
   bool is_same_work = false;
-  HALYARD_FIELDS(command, members, takes_sample, is_same_work)
+  std::vector<uint64_t> former_commands{};  // which the planner adds, from what all the disks say
+  HALYARD_FIELDS(command, members, takes_sample, is_same_work, former_commands)
 };
 
 struct StoredObject {
@@ -182,6 +183,7 @@ struct StoreReport {
     HALYARD_FIELDS(world, object, asker)
   };
   std::vector<Wish> wishes;
+  std::vector<SameWork> same_work;  // as its disk has it
 
   struct Destroyed {
     WorldId world = 0;
@@ -197,7 +199,7 @@ struct StoreReport {
   bool is_stuck = false;            // there are such, or a part that it fetches has long stood still
   bool is_stalled = false;          // its own disk does not answer, and the rest of this report is old
   HALYARD_FIELDS(searching, search_error, least_run, asked, findings, tenants, spread, accepted, given_up, wishes,
-                 destroyed, drain_error, unresponsive, is_stuck, is_stalled)
+                 same_work, destroyed, drain_error, unresponsive, is_stuck, is_stalled)
 };
 
 struct CatalogChange {

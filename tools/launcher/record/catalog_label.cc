@@ -3,18 +3,19 @@
 namespace halyard::launcher::record {
 
 SavedCommand SavedCommand::of(const CommandIdentity& identity) {
-  const auto& [program, arguments, folder, contents, is_described, has_disk_in_folder, text] = identity;
+  const auto& [program, arguments, folder, contents, is_described, has_disk_in_folder, text, folders] = identity;
   return {program,
           arguments,
           folder,
           contents,
           is_described != 0,
           has_disk_in_folder != 0,
-          {text.begin(), std::ranges::find(text, 0)}};
+          {text.begin(), std::ranges::find(text, 0)},
+          folders};
 }
 
 CommandIdentity SavedCommand::identity() const {
-  CommandIdentity identity{program, arguments, folder, contents, is_described, has_disk_in_folder};
+  CommandIdentity identity{program, arguments, folder, contents, is_described, has_disk_in_folder, {}, folders};
   text.copy(identity.text.data(), identity.text.size() - 1);
   return identity;
 }

@@ -48,7 +48,8 @@ struct SavedCommand {
   bool is_described = false;
   bool has_disk_in_folder = false;
   std::string text;
-  HALYARD_FIELDS(program, arguments, folder, contents, is_described, has_disk_in_folder, text)
+  uint64_t folders = 0;
+  HALYARD_FIELDS(program, arguments, folder, contents, is_described, has_disk_in_folder, text, folders)
 
   CommandIdentity identity() const;
   bool is_known() const { return program != 0; }

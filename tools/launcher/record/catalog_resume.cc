@@ -34,9 +34,20 @@ bool was_launched_alike(const Sightings& lineage) {
   return std::ranges::any_of(lineage, [](const Sighting& each) { return each.finding->same_command; });
 }
 
+bool is_said_to_be_same(const Checkpoint& saved, const Asker& asker) {
+  return asker.is_same_work || std::ranges::count(asker.former_commands, saved.command.identity().key()) != 0;
+}
+
+Asker with_former_commands(Asker asker, const StoreReports& reports) {
+  std::vector<SameWork> known;
+  for (const StoreOf& report : reports) std::ranges::copy(report.store->same_work, std::back_inserter(known));
+  asker.former_commands = former_commands(asker.command, known);
+  return asker;
+}
+
 // Why those ranks may not have that checkpoint. Format 3 knows only whether the launcher was given the same words.
 std::optional<std::string> objection_to(const Checkpoint& saved, bool same_command, const std::optional<Asker>& asker) {
-  if (!asker || asker->is_same_work) return std::nullopt;
+  if (!asker || is_said_to_be_same(saved, *asker)) return std::nullopt;
   if (saved.command.is_known() || same_command || asker->command.is_described)
     return difference(saved.command.identity(), asker->command);
   return "was saved by a job with another command or other arguments. Give this work a directory of its own. If it is "
@@ -57,8 +68,9 @@ StoredObject choose_lineage(const Evidence& evidence, bool has_waited) {
     const bool same_command =
         was_launched_alike(lineage) || (evidence.asker && evidence.asker->command == chosen.command.identity());
     const auto is_on_host = [](const Sighting& each) { return each.member->index != kNoHost; };
-    const bool is_vouched_for = object.saved->remark.empty() &&
-                                (chosen.command.is_described || (evidence.asker && evidence.asker->is_same_work));
+    const bool is_vouched_for =
+        object.saved->remark.empty() &&
+        (chosen.command.is_described || (evidence.asker && is_said_to_be_same(chosen, *evidence.asker)));
     if (!same_command && !is_vouched_for && std::ranges::none_of(lineage, is_on_host)) continue;
     if (const auto objection = objection_to(chosen, same_command, evidence.asker)) {
       refusal = fmt::format("the checkpoint of step {} in --checkpoint-dir {}", chosen.step, *objection);
@@ -207,7 +219,8 @@ std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreRep
   for (const auto& [member, store] : reports)
     for (const auto& [world, object, asker] : store->wishes)
       if (knows_disks && catalog.may_resume(world, object))
-        if (auto& known = objects[{world, object}].asker; !known || known->takes_sample) known = asker;
+        if (auto& known = objects[{world, object}].asker; !known || known->takes_sample)
+          known = with_former_commands(asker, reports);
 
   std::vector<CatalogChange> changes;
   for (auto& [key, evidence] : objects) {

@@ -1,21 +1,29 @@
 #include "launcher/store/kept_claims.h"
 
-#include <memory>
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
 
+#include <climits>
+
+#include "archive/patience.h"
 #include "base/threads.h"
 
 namespace halyard::launcher::store {
-namespace {
 
-// Giving up a lock may wait for the file system's server.
-void close_aside(Fd envelope) try {
-  if (!envelope) return;
-  start_thread("halyard-unlock", [own = std::make_shared<Fd>(std::move(envelope))] { *own = {}; }).detach();
-} catch (const std::exception&) {
-  return;  // with no thread, it has been closed here
+// A touch may wait for the file system's server, and so may giving up the lock.
+KeptClaims::Keeper::Keeper(Fd envelope) {
+  archive::if_possible([&] {
+    start_thread("halyard-claim", [own = std::make_shared<Fd>(std::move(envelope)),
+                                   ended = living_.get_future().share()] {
+      std::string path(PATH_MAX, '\0');
+      recv(own->get(), path.data(), path.size(), MSG_PEEK | MSG_DONTWAIT);
+      while (ended.wait_for(archive::kTouchPeriod) == std::future_status::timeout)
+        utimensat(AT_FDCWD, path.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+      *own = {};
+    }).detach();
+  });
 }
-
-}  // namespace
 
 std::optional<StoreAnswer> KeptClaims::serve(record::WorldId world, Rank rank, const StoreRequest& asked,
                                              Fd& envelope) {
@@ -24,17 +32,12 @@ std::optional<StoreAnswer> KeptClaims::serve(record::WorldId world, Rank rank, c
   const bool is_its_own = kept.object == asked.object;
   if (asked.kind == StoreRequest::Kind::kLastMount) return StoreAnswer{.count = is_its_own ? kept.mount : 0};
   if (envelope || is_its_own)
-    close_aside(std::exchange(kept, {asked.object, asked.count, std::move(envelope)}).envelope);
+    kept = {asked.object, asked.count, envelope ? std::make_unique<Keeper>(std::move(envelope)) : nullptr};
   return StoreAnswer();
 }
 
 void KeptClaims::drop_ended(const record::Record& record) {
-  for (auto each = kept_.begin(); each != kept_.end();) {
-    if (record.worlds.contains(std::get<0>(each->first)))
-      ++each;
-    else
-      close_aside(std::move(kept_.extract(each++).mapped().envelope));
-  }
+  std::erase_if(kept_, [&](const auto& each) { return !record.worlds.contains(std::get<0>(each.first)); });
 }
 
 }  // namespace halyard::launcher::store

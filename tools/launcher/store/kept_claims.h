@@ -1,10 +1,13 @@
 // Keeps the claims of this host's ranks on shared directories, so that they last between incarnations.
 //
 // Each is a locked file that lies unread in a socket. The launcher never has the file's own descriptor, which every
-// child would close, and so wait for a file system that may hang.
+// child would close, and so wait for a file system that may hang. A thread for each touches the file by its path, for
+// machines that cannot see the lock.
 #pragma once
 
+#include <future>
 #include <map>
+#include <memory>
 
 #include "base/handles.h"
 #include "bootstrap/store_protocol.h"
@@ -19,10 +22,20 @@ class KeptClaims {
   void drop_ended(const record::Record& record);
 
  private:
+  // Its thread gives up the claim some time after this has been destroyed.
+  class Keeper {
+   public:
+    explicit Keeper(Fd envelope);
+    Keeper(const Keeper&) = delete;
+    ~Keeper() { living_.set_value(); }
+
+   private:
+    std::promise<void> living_;
+  };
   struct Kept {
     record::ObjectId object = 0;
     uint64_t mount = 0;
-    Fd envelope;
+    std::unique_ptr<Keeper> keeper;
   };
 
   // A rank may make inner objects without end, so they take turns in one place.

@@ -16,6 +16,7 @@
 #include "launcher/store/host_memory.h"
 #include "launcher/store/kept_claims.h"
 #include "launcher/store/own_clock.h"
+#include "launcher/store/same_work_notes.h"
 #include "launcher/store/store.h"
 
 namespace halyard::launcher::store {
@@ -63,7 +64,8 @@ class StoreThread {
                        : std::make_unique<Directory>(options.directory, options.self,
                                                      digest(std::as_bytes(std::span(options.command))))),
         store_({options.self, options.timing.startup_timeout, options.window}, memory_, directory_.get()),
-        clock_(now(), options.timing.startup_timeout / kStepsInTimeout) {}
+        clock_(now(), options.timing.startup_timeout / kStepsInTimeout),
+        same_work_(options.directory) {}
 
   Mailboxes& mail() { return mail_; }
   Calls& calls() { return calls_; }
@@ -99,6 +101,7 @@ class StoreThread {
   }
 
   void take(const std::shared_ptr<const record::Record>& record) {
+    same_work_.follow(*record);
     store_.set_record(record, own_time());
     version_ = record->version;
   }
@@ -123,6 +126,7 @@ class StoreThread {
   // The warnings go first, so that the launcher has them before any rank can end.
   void hand_out() {
     record::StoreReport report = store_.report();
+    report.same_work = same_work_.known();
     Bytes encoded = encoding::encode(report);
     std::vector<Outgoing> messages = bundle(store_.take_outbox());
     {
@@ -148,6 +152,7 @@ class StoreThread {
   std::unique_ptr<Directory> directory_;
   Store store_;
   OwnClock clock_;
+  SameWorkNotes same_work_;
   std::deque<StoreInput> inputs_;
   record::Version version_ = 0;
   Bytes reported_;

@@ -99,7 +99,7 @@ void Store::serve(Request request, Time now) {
     return waiting_.push_back({std::move(request), now});
   Use& use = uses_[key_of(request)];
   use.members = asked.members;
-  if (asked.own_program != 0) notes_[{request.world, asked.object}][request.rank].program = asked.own_program;
+  if (asked.own_program.name != 0) notes_[{request.world, asked.object}][request.rank].program = asked.own_program;
   if (asked.kind == StoreRequest::Kind::kBegin)
     use.first_step = asked.step;
   else if (asked.kind == StoreRequest::Kind::kPace)

@@ -65,7 +65,7 @@ class Store {
   // What a rank has said for its successors on this host.
   struct RankNotes {
     ExchangeNotes exchanges{};
-    uint64_t program = 0;
+    OwnProgram program{};
   };
   using UseKey = std::tuple<record::WorldId, Incarnation, record::ObjectId>;
 

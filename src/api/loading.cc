@@ -1,0 +1,44 @@
+// A script's program may be killed before its halyard_init, and the script go on to the next. That one must not join
+// the other ranks' first. So the launcher hears of each wrapped program as soon as it loads the library.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+
+#include "bootstrap/control.h"
+#include "bootstrap/sources.h"
+
+namespace halyard {
+namespace {
+
+pid_t loader = 0;
+int loaders_control = -1;
+
+// The program may have closed that descriptor, and its number be another's.
+Fd copy_of_control() {
+  return is_control_socket(loaders_control) ? Fd(fcntl(loaders_control, F_DUPFD_CLOEXEC, 0)) : Fd();
+}
+
+void report_loading(int /*count*/, char** /*arguments*/, char** variable) {
+  constexpr std::string_view kName = "HALYARD_LAUNCHER_FD=";
+  while (variable && *variable && !std::string_view(*variable).starts_with(kName)) ++variable;
+  if (!variable || !*variable) return;
+  const int before = errno;
+  loaders_control = std::atoi(*variable + kName.size());
+  const Fd control = copy_of_control();
+  if (const Fd pidfd = control ? pidfd_if_wrapped(control) : Fd())
+    if (send_packet(control, bytes_of(Report{.kind = Report::Kind::kLoaded}), &pidfd)) loader = getpid();
+  errno = before;
+}
+
+// This library starts before getenv works, but the loader passes the environment to each entry of this table.
+[[gnu::used, gnu::section(".init_array")]] decltype(&report_loading) at_load = report_loading;
+
+[[gnu::destructor]] void report_unloading() {
+  if (const Fd control = loader == getpid() ? copy_of_control() : Fd())
+    send_packet(control, bytes_of(Report{.kind = Report::Kind::kUnloaded}));
+}
+
+}  // namespace
+}  // namespace halyard

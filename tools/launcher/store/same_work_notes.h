@@ -1,0 +1,39 @@
+// Keeps on this host's disk what HALYARD_SAME_WORK has said of any checkpoint that the job has taken up.
+#pragma once
+
+#include "archive/patience.h"
+#include "archive/same_work.h"
+#include "launcher/record/record.h"
+
+namespace halyard::launcher::store {
+
+class SameWorkNotes {
+ public:
+  explicit SameWorkNotes(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  const std::vector<SameWork>& known() const { return known_; }
+
+  // It may wait for the disk.
+  void follow(const record::Record& record) {
+    if (directory_.empty()) return;
+    if (!std::exchange(has_read_, true)) archive::if_possible([&] { known_ = archive::read_same_work(directory_); });
+    for (const auto& [world, shelf] : record.catalog.shelves)
+      for (const auto& [id, object] : shelf.objects) note(object);
+  }
+
+ private:
+  void note(const record::StoredObject& object) {
+    if (!object.asker || !object.asker->is_same_work || !object.saved || object.claim == record::Claim::kNone) return;
+    const CommandIdentity earlier = object.saved->checkpoint.command.identity();
+    const SameWork commands{earlier.key(), object.asker->command.key()};
+    if (!difference(earlier, object.asker->command) || std::ranges::count(known_, commands) != 0) return;
+    known_.push_back(commands);
+    archive::if_possible([&] { archive::note_same_work(directory_, commands); });
+  }
+
+  const std::filesystem::path directory_;
+  std::vector<SameWork> known_;
+  bool has_read_ = false;
+};
+
+}  // namespace halyard::launcher::store
