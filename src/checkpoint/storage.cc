@@ -171,7 +171,8 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
   if (loaded.needs_recut && answer.bytes < found->part_bytes())
     archive::refuse_checkpoint("has other blocks, and was compressed by a host with no --checkpoint-dir");
   loaded.state = loaded.needs_recut ? ByteView() : part.first(answer.bytes).subspan(found->preamble().size());
-  if (!loaded.needs_recut && cannot_shrink(call.part()) && part.size() == layout_.part_bytes() &&
+  if (!loaded.needs_recut && answer.has_disk == 0 && cannot_shrink(call.part()) &&
+      part.size() == layout_.part_bytes() &&
       std::ranges::equal(layout_.preamble(), part.first(layout_.preamble().size()))) {
     restored_file_ = std::move(call.part());
     expects_two_snapshots_ = true;

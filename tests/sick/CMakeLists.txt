@@ -9,5 +9,5 @@ function(sick_host_tests file)
   set_tests_properties(${tests} PROPERTIES SKIP_RETURN_CODE 77 LABELS unsanitized)
 endfunction()
 
-sick_host_tests(slow_test.py SlowLink SlowDisks Suspension HandOver SecondDrain NoticesWithoutRestarts EndedHostByHost)
+sick_host_tests(slow_test.py SlowLink SlowDisks BusyDisk Suspension HandOver SecondDrain NoticesWithoutRestarts EndedHostByHost)
 sick_host_tests(routing_test.py StalledDisk StalledOnlyDisk StalledDiskInAPool LargePacketsInAPool FewDescriptors)

@@ -2,6 +2,7 @@
 import signal
 import time
 import unittest
+from pathlib import Path
 
 from harness import HANG_SECONDS, enter_private_namespaces, until
 from patient import SickTest
@@ -32,6 +33,27 @@ class SlowDisks(SickTest):
             self.set_pace(machine, 0)
         self.assert_restores(1)
         self.finish()
+
+
+class BusyDisk(SickTest):
+    def test_a_restore_reads_each_part_from_the_disk_once(self) -> None:
+        job = self.start(1, 2, 16 * 1024, disks=True)
+
+        def mib_read(pid: int) -> float:
+            return int(Path(f"/proc/{pid}/io").read_text().split()[1]) / 2**20
+        launcher = job.launchers[0].process.pid
+        before = mib_read(launcher)
+        job.kill(1)
+        self.assert_restores(1)
+        self.assertAlmostEqual(sum(map(mib_read, [launcher, job.pid_of(0), job.pid_of(1)])) - before, 32, delta=8)
+        self.finish()
+
+    def test_a_store_that_is_working_through_a_backlog_blames_nobody_for_the_time(self) -> None:
+        job = self.start(4, 12, 8 * 1024, spares=1, disks=True, timeout=6)
+        self.set_pace(0, 300)
+        self.save(2)
+        self.finish()
+        self.assertNotRegex(job.output(), "failed|restarting")
 
 
 class Suspension(SickTest):

@@ -53,7 +53,7 @@ void Blob::append(ByteView bytes, uint64_t count, Memory& memory) {
   } catch (const std::runtime_error& error) {
     if (!space_->on_disk()) throw;
     disk_error_ = error.what();
-    move_to(memory, first);
+    space_ = copy_blocks(memory, first);
     space_->write(first * kBlockBytes, bytes);
   }
 }
@@ -71,12 +71,16 @@ void Blob::check_if_complete() const {
   if (is_complete() && label_.shard == kWhole && checksum_of(digests_) != label_.checksum) fail_checksum();
 }
 
-void Blob::move_to(Memory& memory, uint64_t count) {
+std::unique_ptr<Space> Blob::copy_blocks(Memory& memory, uint64_t count) const {
   std::unique_ptr<Space> room = memory.allocate(label_);
   Bytes buffer;
   for (uint64_t first = 0; first < count; first += kBlocksPerRead)
     room->write(first * kBlockBytes, read(first, std::min(kBlocksPerRead, count - first), buffer));
-  space_ = std::move(room);
+  return room;
+}
+
+std::shared_ptr<Blob> Blob::copy_in(Memory& memory) const {
+  return std::make_shared<Blob>(label_, copy_blocks(memory, blocks()), digests_);
 }
 
 ByteView Blob::read_unchecked(uint64_t first, uint64_t count, Bytes& buffer) const {

@@ -33,6 +33,8 @@ class Blob {
   // These two throw Unreadable if a block is damaged. The second begins where a read has last failed.
   ByteView read(uint64_t first, uint64_t count, Bytes& buffer) const;
   void verify() const;
+  // Throws Unreadable likewise, and another error if there is no memory.
+  std::shared_ptr<Blob> copy_in(Memory& memory) const;
   // For a blob that has just been verified: only what comes from a disk is checked again.
   ByteView read_again(uint64_t first, uint64_t count, Bytes& buffer) const;
 
@@ -40,7 +42,7 @@ class Blob {
   ByteView read_unchecked(uint64_t first, uint64_t count, Bytes& buffer) const;
   void add_digests(ByteView bytes, uint64_t count);
   void check_if_complete() const;
-  void move_to(Memory& memory, uint64_t count);
+  std::unique_ptr<Space> copy_blocks(Memory& memory, uint64_t count) const;
 
   Label label_;
   std::unique_ptr<Space> space_;

@@ -137,11 +137,7 @@ void Holdings::make_room_for(const CheckpointId& id) {
       continue;
     if (its == latest ? object.saved->on_disk || (is_promised && !held.is_unconfirmed) : !held.is_unconfirmed) continue;
     try {
-      auto copy = std::make_shared<Blob>(held.blob->label(), memory_.allocate(held.blob->label()));
-      for (Bytes buffer; !copy->is_complete();) {
-        const uint64_t count = std::min(kChunkBlocks, held.blob->blocks() - copy->blocks());
-        copy->append(held.blob->read(copy->blocks(), count, buffer), count, memory_);
-      }
+      std::shared_ptr<Blob> copy = held.blob->copy_in(memory_);
       copy->set_disk_error("has no room on its disk");
       std::exchange(held.blob, std::move(copy))->space().remove();
     } catch (const std::runtime_error&) {
@@ -190,6 +186,19 @@ std::shared_ptr<Blob> Holdings::find_verified(const ShardId& id) try {
 } catch (const std::runtime_error& error) {
   set_aside(id, error);
   return nullptr;
+}
+
+std::shared_ptr<Blob> Holdings::load(const PartId& part) try {
+  const std::shared_ptr<Blob> blob = find({part});
+  if (!blob || !blob->space().on_disk()) return find_verified({part});
+  std::shared_ptr<Blob> copy = blob->copy_in(memory_);
+  held_.at({part}).verified = true;
+  return copy;
+} catch (const Unreadable& error) {
+  set_aside({part}, error);
+  return nullptr;
+} catch (const std::runtime_error&) {
+  return find_verified({part});
 }
 
 std::optional<ByteView> Holdings::read_blocks(const ShardId& id, uint64_t first, uint64_t count, Bytes& buffer) try {

@@ -28,6 +28,9 @@ class Holdings {
   std::shared_ptr<Blob> find(const ShardId& id) const;
   // Also null if it is damaged.
   std::shared_ptr<Blob> find_verified(const ShardId& id);
+  // The same, for a rank. A file is checked as it is copied to memory, so that it is read only once. If the launcher
+  // has no memory for that, the rank gets the file.
+  std::shared_ptr<Blob> load(const PartId& part);
   // An empty blob, on the disk if that has room. It is not held yet.
   std::shared_ptr<Blob> allocate(const Label& label);
   // Returns false if the disk has not given back what was written. `blob` is then a new and empty one, in memory.

@@ -28,8 +28,10 @@ constexpr size_t kMostBytesInTurn = 1 * kMiB;
 constexpr int kFreedBytesKept = 32 * kMiB;
 // A launcher does not wait longer for a thread that a disk holds up.
 constexpr Duration kTimeToStop = 1s;
-// One delay of the store's own uses up only one part in so many of a deadline.
-constexpr int kStepsInTimeout = 8;
+// One delay of the store's own uses up only one part in so many of a deadline. A question and its answer take a busy
+// store three turns, and a holder is complained of after a third of the deadline.
+constexpr int kStepsInTimeout = 32;
+constexpr int kLoopStepsInTimeout = 8;
 
 }  // namespace
 
@@ -76,9 +78,12 @@ class StoreThread {
     mallopt(M_TRIM_THRESHOLD, kFreedBytesKept);
     for (Time next = kNever; wait_for_inputs(next);) {
       try {
+        // A turn is one delay, however many inputs it has: whatever the others say meanwhile waits for the next.
+        turn_began_ = own_time();
         for (; !inputs_.empty(); inputs_.pop_front()) std::visit([&](auto& input) { take(input); }, inputs_.front());
-        next = store_.poll(own_time());
+        next = store_.poll(turn_began_);
         hand_out();
+        next = std::max(next, own_time());
       } catch (const std::bad_alloc&) {
         std::this_thread::sleep_for(kFirstRetry);
         next = own_time();
@@ -102,17 +107,17 @@ class StoreThread {
 
   void take(const std::shared_ptr<const record::Record>& record) {
     same_work_.follow(*record);
-    store_.set_record(record, own_time());
+    store_.set_record(record, turn_began_);
     version_ = record->version;
   }
 
   void take(PeerMessage& message) try {
-    for (Body& body : message.bodies) store_.handle(message.from, std::move(body), own_time());
+    for (Body& body : message.bodies) store_.handle(message.from, std::move(body), turn_began_);
   } catch (const std::exception&) {
     return;  // it counts as lost
   }
 
-  void take(Request& request) { store_.serve(std::move(request), own_time()); }
+  void take(Request& request) { store_.serve(std::move(request), turn_began_); }
   void take(const CallerIsBack& /*news*/) {}
 
   static void reply(const Fd& socket, const Answer& answer) try {
@@ -153,6 +158,7 @@ class StoreThread {
   Store store_;
   OwnClock clock_;
   SameWorkNotes same_work_;
+  Time turn_began_{};
   std::deque<StoreInput> inputs_;
   record::Version version_ = 0;
   Bytes reported_;
@@ -168,7 +174,7 @@ class Service::Worker {
         listener_(std::move(listener)),
         self_(options.self),
         timeout_(options.timing.startup_timeout),
-        clock_(now(), timeout_ / kStepsInTimeout),
+        clock_(now(), timeout_ / kLoopStepsInTimeout),
         has_disk_(!options.directory.empty()),
         report_{.searching = has_disk_},
         store_(std::make_shared<StoreThread>(options)),

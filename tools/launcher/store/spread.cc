@@ -96,8 +96,10 @@ Time Spread::poll() {
     } else if (context_.now >= transfer.ask_at) {
       // Only the holder's word sends data again, so a slow link or disk gets no second copy.
       context_.send(transfer.holder.host, empty_piece(transfer));
+      // A busy holder shows its progress only when it is asked.
+      const Duration longest = std::clamp<Duration>(context_.config.timeout / 8, kFirstRetry, kLongestRetry);
       transfer.ask_at =
-          context_.now + std::clamp<Duration>((context_.now - transfer.progress_at) / 2, kFirstRetry, kLongestRetry);
+          context_.now + std::clamp<Duration>((context_.now - transfer.progress_at) / 2, kFirstRetry, longest);
     }
     next = std::min(next, transfer.ask_at);
   }
