@@ -76,7 +76,7 @@ So a leader that gives up now says so, and nobody waits 0.65 s for its silence.
 
 **Two hosts and a spare.** Two hosts have no majority without each other until the spare has a vote, which took up to a second. The spare's calls to a hub that was not yet there had backed off to 1 s, its first call to the leader could come too soon and was repeated after 0.25 s,
 and the leader then waited to hear the new keepers. Now it calls every 0.1 s, repeats after 15 ms, and gets its vote at once, since one more beside an even number needs no larger majority. When a host's launcher was killed as its rank left `halyard_init`, 8 real jobs of 12 ended before, and none of 12 now.
-Some tens of milliseconds after the founding are left. We did not put the spare in the roster, since two hubs that saw different spares would propose different jobs.
+That left some tens of milliseconds after the founding, for which [the ranks now wait](bugs/host-lost-before-the-spares-vote.md). We did not put the spare in the roster, since two hubs that saw different spares would propose different jobs.
 
 **Blame in a job of two.** With a spare whose firewall dropped UDP, each end accused the other, and the healthy host lost its ranks. With three hosts nobody accused anyone, since ranks that have never heard each other wait out the start-up timeout.
 So a failure that only the network explains is now laid on a host that has never worked, and with such a host a start has 10 s.

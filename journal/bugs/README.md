@@ -163,6 +163,11 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A short cut of a drained machine lost its group, and the drain succeeded](drained-machine-out-of-reach.md)
 - [`halyard drain` succeeded for a host that was lost before it had handed over](drain-of-a-lost-host.md)
 - [While one member's disk was full, drains took away the files of a group on several hosts](drains-beside-a-full-disk.md)
+- [A store with a slow disk had a healthy host replaced](backlog-blames-a-healthy-host.md)
+- [A fetch kept to the first host that had offered a copy](fetch-keeps-its-first-source.md)
+- [A repair that could not end hung a drain, or hid a loss](repairs-that-cannot-end.md)
+- [Two hosts and a spare ended if a host died before the spare had its vote](host-lost-before-the-spares-vote.md)
+- [Leads and known gaps of local disks](leads-on-local-disks.md)
 - [Departures evicted each other, and cached files counted as used memory](small-counts-in-the-launcher.md)
 - [A drain during a cut let a needed disk go](leaver-beside-a-cut.md)
 - [Two gaps in Paxos](gaps-in-paxos.md)

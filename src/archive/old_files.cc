@@ -1,5 +1,8 @@
 #include "archive/old_files.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "archive/durable_files.h"
@@ -13,6 +16,11 @@ namespace {
 bool is_named_as_old_file(const std::string& name) {
   return number_in(name, 0) != 0 && name.find("-step-") != std::string::npos &&
          (name.ends_with(".ckpt") || name.ends_with(".tmp") || name.ends_with(".left"));
+}
+
+bool is_another_users(const std::filesystem::path& path) {
+  struct stat status {};
+  return lstat(path.c_str(), &status) == 0 && status.st_uid != geteuid();
 }
 
 }  // namespace
@@ -29,14 +37,18 @@ std::vector<OldFile> old_files_of(const std::filesystem::path& directory, const 
   return files;
 }
 
-std::vector<OldFile> old_files_in(const std::filesystem::path& directory) try {
+std::vector<OldFile> old_files_in(const std::filesystem::path& directory, bool skips_other_users) try {
   std::vector<OldFile> files;
   for (const std::string& name : names_in(directory)) {
     const size_t dot = name.rfind('.');
     if (dot == std::string::npos) continue;
     const auto member = static_cast<int>(number_in(name.substr(dot + 1), 0));
     if (member < 0 || std::to_string(member) != name.substr(dot + 1)) continue;
-    std::ranges::move(old_files_of(directory, name.substr(0, dot), member), std::back_inserter(files));
+    try {
+      std::ranges::move(old_files_of(directory, name.substr(0, dot), member), std::back_inserter(files));
+    } catch (const std::system_error& error) {
+      if (!skips_other_users || error.code().value() != EACCES || !is_another_users(directory / name)) throw;
+    }
   }
   return files;
 } catch (const std::system_error& error) {
@@ -62,7 +74,7 @@ void refuse_old_files(const std::filesystem::path& directory, const std::string&
 }
 
 void refuse_old_local_files(const std::filesystem::path& directory) {
-  for (const OldFile& file : old_files_in(directory))
+  for (const OldFile& file : old_files_in(directory, true))
     if (file.is_finished())
       fail(HALYARD_MISMATCH,
            "the checkpoint {} is not in the format of this version of Halyard, so give another --checkpoint-dir; to "

@@ -30,7 +30,7 @@ struct OldFile {
 };
 
 // Of every object. A directory that is missing has none.
-std::vector<OldFile> old_files_in(const std::filesystem::path& directory);
+std::vector<OldFile> old_files_in(const std::filesystem::path& directory, bool skips_other_users = false);
 std::vector<OldFile> old_files_of(const std::filesystem::path& directory, const std::string& object, int member);
 
 // Throws HALYARD_MISMATCH, and names the cure, if that member of the object would start afresh beside its old files.

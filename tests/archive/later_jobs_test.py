@@ -10,7 +10,7 @@ import unittest
 from collections.abc import Sequence
 from pathlib import Path
 
-from harness import Job, test_program
+from harness import Job, test_program, until
 from jobs import halyard
 
 SURVEY = "--tasks", 2, "--ranks-per-task", 3
@@ -101,6 +101,12 @@ class Strangers(Test):
         self.run_job("a", command=f"sh {self.folder}/both", success=False, STOP="1")
         self.assertEqual(self.run_job("a", command=f"sh {self.folder}/both").count(result_of(0)), 2)
 
+    @unittest.skipUnless(os.geteuid() == 0, "it needs root")
+    def test_another_users_folder_is_passed_over_whatever_its_name(self) -> None:
+        (foreign := self.folder / "a/job.123").mkdir(parents=True)
+        os.chown(foreign, 1234, 1234)
+        self.assertIn(result_of(0), self.run_job("a"))
+
     def test_a_renamed_program_is_refused_and_an_unrelated_one_starts_afresh(self) -> None:
         self.leave_unfinished("a")
         shutil.copy(self.folder / "nested", self.folder / "renamed")
@@ -145,6 +151,18 @@ class FullDisks(Test):
         ((disk := self.mount("a")) / "saved").mkdir()
         self.fill(disk)
         self.assertIn("No space left", self.run_job(["a/saved", "b"], *SURVEY))
+
+    def test_a_done_task_is_noted_once_it_has_room(self) -> None:
+        ((disk := self.mount("a")) / "saved").mkdir()
+        self.fill(disk)
+        (self.folder / "task").write_text("test $HALYARD_TASK = 0 || sleep 1000\n")
+        job = self.new_job(1)
+        self.launch(job, ["a/saved"], SURVEY, f"sh {self.folder}/task")
+        job.launchers[0].wait_for("cannot record")
+        time.sleep(3)
+        for path in list(disk.glob("filler-*")):
+            path.unlink()
+        until(lambda: list(disk.glob("saved/done-tasks-*")), "a ledger", 30)
 
     def test_it_is_used_once_it_has_room(self) -> None:
         self.fill(disk := self.mount("a"))

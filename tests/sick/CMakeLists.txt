@@ -10,4 +10,4 @@ function(sick_host_tests file)
 endfunction()
 
 sick_host_tests(slow_test.py SlowLink SlowDisks BusyDisk Suspension HandOver SecondDrain NoticesWithoutRestarts EndedHostByHost)
-sick_host_tests(routing_test.py StalledDisk StalledOnlyDisk StalledDiskInAPool LargePacketsInAPool FewDescriptors)
+sick_host_tests(routing_test.py StalledDisk StalledOnlyDisk StalledDiskInAPool LargePacketsInAPool LateVote FewDescriptors)

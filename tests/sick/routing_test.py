@@ -1,7 +1,9 @@
 """Hosts that the keepers hear, but whose disk or link passes no data."""
+import signal
+import time
 import unittest
 
-from harness import enter_private_namespaces
+from harness import Job, enter_private_namespaces, test_program
 from patient import SickTest
 
 POOL = ["--tasks", 4, "--ranks-per-task", 1]
@@ -44,6 +46,34 @@ class LargePacketsInAPool(SickTest):
         self.assertEqual(self.said().count("restored"), 5, self.job)
         self.network.heal()
         self.finish()
+
+
+class LateVote(unittest.TestCase):
+    def start_beside_a_stopped_spare(self) -> Job:
+        job = self.enterContext(Job(2, 2))
+        command, program = ("run", "--restarts", 1), [test_program("store_large_state"), 1, 10**6]
+        job.launch(0, *command, program=program)
+        time.sleep(1)  # so that it serves the rendezvous
+        spare = job.launch_spare("spare", None, *command, program=program)
+        time.sleep(3)
+        spare.process.send_signal(signal.SIGSTOP)
+        job.launch(1, *command, program=program)
+        return job
+
+    def test_two_hosts_can_lose_one_as_soon_as_their_ranks_run(self) -> None:
+        job = self.start_beside_a_stopped_spare()
+        spare = job.launchers["spare"]
+        time.sleep(2)
+        if "restored" not in job.output():
+            spare.process.send_signal(signal.SIGCONT)
+        job.launchers[0].wait_for("restored")
+        job.launchers[1].signal_all(signal.SIGKILL)
+        spare.process.send_signal(signal.SIGCONT)
+        spare.wait_for("in place of host 1")
+        job.await_matches("restored", 2)
+
+    def test_they_start_though_the_spare_never_comes(self) -> None:
+        self.start_beside_a_stopped_spare().await_matches("saved", 1)
 
 
 class FewDescriptors(SickTest):

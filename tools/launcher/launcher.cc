@@ -84,6 +84,9 @@ void Launcher::on_met(const mesh::Meeting& meeting) {
                         record::found_job(meeting.job, host_.options.ranks, meeting.founders, tasks), now());
   if (!node_->record()) return;
   latecomer_.reset();
+  // The spare may have died since it called.
+  if (meeting.has_spare && meeting.founders.size() == 2 && node_->record()->outlives_failures())
+    awaits_vote_until_ = now() + std::min(record::kLongestWaitForVote, timing_.startup_timeout / 4);
   note_version(*node_->record());
   // An empty first report would say that this host's disk holds nothing.
   node_->set_report(
@@ -157,9 +160,13 @@ record::HostReport Launcher::follow_record() {
   if (const Token shown = shutdown_.is_cut_off() ? rendezvous_.member_to_try() : kNoToken;
       shown != kNoToken && !record->member(shown))
     node_->handle(shown, encoding::encode(record::Envelope{0, record::Redirect{shown}}), now());
-  const Circumstances circumstances{node_->lease_end(), now() < node_->lease_end(),
+  if (record->keepers.size() > 2) awaits_vote_until_ = kLongAgo;
+  const Circumstances circumstances{node_->lease_end(),
+                                    now() < node_->lease_end(),
                                     now() - record::kWatchedBeyondLease >= node_->lease_end(),
-                                    input_copies_.update(*record), shutdown_.stop()};
+                                    input_copies_.update(*record),
+                                    shutdown_.stop(),
+                                    now() < awaits_vote_until_};
   for (auto& [id, world] : worlds_) world.free_slots();
   for (auto& [id, world] : worlds_) {
     world.update(*record, circumstances);

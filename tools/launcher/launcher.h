@@ -83,6 +83,7 @@ class Launcher final : mesh::Rendezvous::Listener {
   record::Nodes nodes_;
   record::Node* node_ = nullptr;
   record::Version noted_ = 0;
+  Time awaits_vote_until_ = kLongAgo;
   bool has_failed_to_meet_ = false;
   bool is_member_ = false;  // or has been
   std::optional<Latecomer> latecomer_;

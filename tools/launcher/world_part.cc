@@ -128,7 +128,8 @@ Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& 
                             all + run_->ended_well == run_->start.ranks.size() && run_->inquest.is_calm(),
       .congested = is_running() &&
                    now() - run_->congested_at<2 * kCongestionReportPeriod, .waits_in_init = ranks_.count(is_in_init)> 0,
-      .can_start = ready == all && !needs_input && !circumstances.stop && !notice_ && has_slots,
+      .can_start =
+          ready == all && !needs_input && !circumstances.awaits_vote && !circumstances.stop && !notice_ && has_slots,
       .readiness = readiness(world.move),
       .works_apart = ranks_.count(works_apart) > 0};
 }

@@ -21,6 +21,7 @@ struct Circumstances {
   bool is_long_unleased = false;  // as in Duties::Facts
   bool has_input = true;          // rank 0 need not wait for a copy of it
   std::optional<Stop> stop;
+  bool awaits_vote = false;  // of a spare, without which the job could lose no host
 };
 
 class WorldPart final : LocalRanks::Listener {

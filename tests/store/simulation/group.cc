@@ -19,9 +19,10 @@ Group Group::of_all(Rank ranks, size_t bytes, record::ObjectId object) {
 Bytes Group::state_of(Rank rank, uint64_t at_step) const {
   const size_t bytes = bytes_ + rank % 3 * 1000 + mix(rank, at_step) % (most_extra_bytes + 1);
   Bytes state(round_up(bytes, sizeof(uint64_t)));
+  const record::ObjectId object = former_object != 0 ? former_object : object_;
   uint64_t seed = 0;
   for (size_t at = 0; at < state.size(); at += sizeof(uint64_t)) {
-    if (at % kBlockBytes == 0) seed = mix(model, object_, rank, at, 100 * at < percent_changing * bytes ? at_step : 0);
+    if (at % kBlockBytes == 0) seed = mix(model, object, rank, at, 100 * at < percent_changing * bytes ? at_step : 0);
     copy_bytes(bytes_of(split_mix(seed)), ByteSpan(state).subspan(at));
   }
   state.resize(bytes);
@@ -39,6 +40,7 @@ void Group::begin(Job& job, Kind kind, Duration spread) {
               .step = step,
               .outer_object = outer_object,
               .outer_step = outer_step};
+  request_.former_objects = {former_object};
   has_agreed_ = false;
   outcomes_.clear();
   calls_.resize(ranks_.size());

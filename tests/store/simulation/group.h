@@ -42,6 +42,7 @@ class Group {
   uint64_t percent_changing = 50;
   size_t most_extra_bytes = 0;  // if not zero, a part's size changes from step to step
   record::WorldId task = 0;
+  record::ObjectId former_object = 0;  // it has the same states
   record::ObjectId outer_object = 0;
   uint64_t outer_step = 0;
   bool accepts = true;  // what it restores

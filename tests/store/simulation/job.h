@@ -48,6 +48,7 @@ struct Host {
   std::map<uint64_t, Ticket> tickets;
   size_t bytes_sent = 0;  // by its node
   size_t bytes_received = 0;
+  size_t shards_sent = 0;  // in bytes
   bool is_cut_off = false;
   bool store_is_deaf = false;
 

@@ -24,7 +24,7 @@ std::string name_of(HostIndex index) { return index == kNoHost ? "a spare" : fmt
 
 }  // namespace
 
-JobId Roster::job() const { return digest(encoding::encode(*this)) | 1; }
+JobId Roster::job() const { return digest(encoding::encode(founders)) | 1; }
 
 void Hub::send_where(Message message, auto wants) {
   std::vector<ConnectionId> to;
@@ -230,6 +230,8 @@ void Hub::found_if_pledged(Roster roster) {
   if (job == 0 || std::ranges::any_of(callers_, hesitates)) return;
   founded_ = job;
   roster_ = std::move(roster);
+  roster_.has_spare = std::ranges::any_of(
+      callers_, [](const auto& each) { return each.second.index() == kNoHost && !each.second.join.membership; });
   for (auto& [id, caller] : callers_) caller.saw_founded = job;
 }
 

@@ -67,7 +67,8 @@ struct Refusal {
 // From the hub, to those that it names.
 struct Roster {
   std::vector<Applicant> founders;  // by index
-  HALYARD_FIELDS(founders)
+  bool has_spare = false;           // waiting at this hub; it is no part of the job's id
+  HALYARD_FIELDS(founders, has_spare)
 
   JobId job() const;
 };

@@ -218,7 +218,8 @@ class Rendezvous::State final : HubClient::Owner {
       founders_.insert(founder.contact.token);
     }
     become_member();
-    listener_.on_met({.job = job, .self = *own, .route = route_, .founders = roster.founders});
+    listener_.on_met(
+        {.job = job, .self = *own, .route = route_, .founders = roster.founders, .has_spare = roster.has_spare});
     tell_hubs();
   }
 

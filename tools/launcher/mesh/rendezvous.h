@@ -24,6 +24,7 @@ struct Meeting {
   // Exactly one of these is empty.
   std::vector<Applicant> founders;  // by index; this launcher is one of them
   std::vector<Token> members;       // of a job that is running, to which this launcher is a latecomer
+  bool has_spare = false;           // one was waiting when the job was founded
 };
 
 class Rendezvous {

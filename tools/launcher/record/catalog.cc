@@ -139,14 +139,25 @@ struct CatalogEditor {
 
   void operator()(const CatalogChange::GoBack& change) const {
     StoredObject* object = object_whose_latest_is(change.from);
-    if (!object || !object->before) return;
-    const Checkpoint latest = object->saved.value().checkpoint;
+    if (!object || !object->saved) return;
+    const Checkpoint latest = object->saved->checkpoint;
+    if (object->is_last_resort()) {
+      object->saved->sources.clear();
+      object->saved->remark =
+          fmt::format("files of steps {} and {} are damaged or missing", latest.step, object->passed_over.step);
+    }
+    if (!object->before) return;
     if (std::erase(object->on_disk, latest.id.stamp) > 0) object->spared.push_back(latest.id.stamp);
     object->passed_over = std::max(object->passed_over, latest.progress());
     Saved& saved = object->saved.emplace(*std::exchange(object->before, std::nullopt));
     object->reached = saved.checkpoint.progress();
     saved.remark = fmt::format("files of step {} are damaged or missing, so the job goes back to step {}", latest.step,
                                saved.checkpoint.step);
+  }
+
+  void operator()(const CatalogChange::Retire& change) const {
+    if (StoredObject* object = object_whose_latest_is(change.id); object && object->is_accepted())
+      *object = {.leftovers = object->on_disk};
   }
 
   void operator()(const CatalogChange::BeginRun& change) const {
@@ -248,17 +259,20 @@ void apply(Record& record, const CatalogChange& change) {
   drop_unused_layouts(record.catalog, change.world);
 }
 
+bool awaits_lost_disks(const Record& record, const StoredObject& object) {
+  return object.saved && object.saved->is_missing() && object.claim != Claim::kNone && !object.was_never_whole &&
+         std::ranges::any_of(record.departures, &Departure::lost);
+}
+
 bool store_needs(const Record& record, Token host) {
   const Member* member = record.member(host);
   const auto stays = [](const auto& each) { return each.second.stays(); };
   if (member && member->leaving == Member::Leaving::kNotice && std::ranges::none_of(record.members, stays))
     return false;
   if (!record.catalog.surveyed) return true;
-  // With that host's files, this one's may make a missing checkpoint whole again.
-  const bool may_come_back = std::ranges::any_of(record.departures, &Departure::lost);
   for (const auto& [world, shelf] : record.catalog.shelves) {
     for (const auto& [id, object] : shelf.objects) {
-      if (!object.saved || (object.saved->is_missing() && (!may_come_back || object.was_never_whole)) ||
+      if (!object.saved || (object.saved->is_missing() && !awaits_lost_disks(record, object)) ||
           object.claim == Claim::kNone)
         continue;
       const Saved& saved = *object.saved;

@@ -79,7 +79,7 @@ struct StoredObject {
   std::optional<Asker> asker;        // no rank is answered until the choice has been made for this
   std::string refusal;               // all that was found is another command's
   Progress furthest;                 // of all that was known when the choice was made
-  std::vector<Stamp> leftovers;      // saves that their own job never finished
+  std::vector<Stamp> leftovers;      // saves that their own job never finished, or that have been retired
   bool is_of_other_command = false;  // `saved` had other arguments
   bool is_unreadable = false;        // files that may be whole could not be read
   bool was_never_whole = false;      // so no host that this job has lost can make it so
@@ -88,6 +88,10 @@ struct StoredObject {
 
   bool is_accepted() const { return saved && claim == Claim::kAccepted; }
   bool awaits_asker() const { return claim != Claim::kAccepted && !asker; }
+  // A restart has gone back to an earlier job's checkpoint, which has yet to be checked.
+  bool is_last_resort() const {
+    return saved && claim == Claim::kAccepted && saved->layout == kNoSerial && !saved->is_missing();
+  }
   bool is_kept_on_disk() const { return claim >= Claim::kKeeping && !on_disk.empty(); }
 };
 
@@ -175,6 +179,7 @@ struct StoreReport {
   std::vector<SpreadParts> spread;
   std::vector<CheckpointId> accepted;  // earlier jobs', from which its ranks go on
   std::vector<CheckpointId> given_up;  // a rank's part cannot be had, so it wants the checkpoint before
+  std::vector<CheckpointId> renamed;   // earlier jobs', whose work is on the disks further on under another name
 
   struct Wish {
     WorldId world = 0;
@@ -194,12 +199,12 @@ struct StoreReport {
   };
   std::vector<Destroyed> destroyed;
 
-  std::string drain_error;          // why the latest try at a repair for a drain did not reach the disks
+  std::string drain_error;          // why the latest try at a repair for a drain failed, or did not reach the disks
   std::vector<Token> unresponsive;  // holders that have long taken nothing from it
   bool is_stuck = false;            // there are such, or a part that it fetches has long stood still
   bool is_stalled = false;          // its own disk does not answer, and the rest of this report is old
-  HALYARD_FIELDS(searching, search_error, least_run, asked, findings, tenants, spread, accepted, given_up, wishes,
-                 same_work, destroyed, drain_error, unresponsive, is_stuck, is_stalled)
+  HALYARD_FIELDS(searching, search_error, least_run, asked, findings, tenants, spread, accepted, given_up, renamed,
+                 wishes, same_work, destroyed, drain_error, unresponsive, is_stuck, is_stalled)
 };
 
 struct CatalogChange {
@@ -219,6 +224,11 @@ struct CatalogChange {
   struct GoBack {
     CheckpointId from;
     HALYARD_FIELDS(from)
+  };
+  // See StoreReport::renamed.
+  struct Retire {
+    CheckpointId id;
+    HALYARD_FIELDS(id)
   };
   struct BeginRun {
     uint64_t run = 0;
@@ -251,7 +261,7 @@ struct CatalogChange {
   };
 
   WorldId world = 0;
-  std::variant<Surveyed, Resume, Accept, GoBack, BeginRun, NewLayout, Commit, Fail, Forget, DropShelf> what;
+  std::variant<Surveyed, Resume, Accept, GoBack, BeginRun, NewLayout, Commit, Fail, Forget, DropShelf, Retire> what;
   HALYARD_FIELDS(world, what)
 };
 
@@ -259,6 +269,8 @@ struct CatalogChange {
 void apply(Record& record, const CatalogChange& change);
 // The leader asks for these whenever the record or a report has changed, and some times a second.
 std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& survey);
+// Whether its checkpoint is missing, but a lost host's disk may make it whole again.
+bool awaits_lost_disks(const Record& record, const StoredObject& object);
 // Whether a live checkpoint still counts on that host, so that it may not leave.
 bool store_needs(const Record& record, Token host);
 // Why the job is to end: disks have come late with work that it would otherwise do again.

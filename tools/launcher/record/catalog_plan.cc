@@ -93,9 +93,11 @@ void plan_commit(const Record& record, const SpreadParts& sum, CatalogChanges& c
 void plan_what_ranks_have_chosen(const Record& record, const StoreReports& reports, CatalogChanges& changes) {
   std::set<CheckpointId> accepted;
   std::set<CheckpointId> given_up;
+  std::set<CheckpointId> renamed;
   for (const auto& [member, store] : reports) {
     accepted.insert(store->accepted.begin(), store->accepted.end());
     given_up.insert(store->given_up.begin(), store->given_up.end());
+    renamed.insert(store->renamed.begin(), store->renamed.end());
   }
   const auto object_of = [&](const CheckpointId& id) {
     const StoredObject& object = record.catalog.object(id.world, id.object);
@@ -105,8 +107,11 @@ void plan_what_ranks_have_chosen(const Record& record, const StoreReports& repor
     if (const StoredObject* object = object_of(id); object && !object->is_accepted())
       changes.push_back({id.world, CatalogChange::Accept{id}});
   for (const CheckpointId& id : given_up)
-    if (const StoredObject* object = object_of(id); object && object->before)
+    if (const StoredObject* object = object_of(id); object && (object->before || object->is_last_resort()))
       changes.push_back({id.world, CatalogChange::GoBack{id}});
+  for (const CheckpointId& id : renamed)
+    if (const StoredObject* object = object_of(id); object && object->is_accepted())
+      changes.push_back({id.world, CatalogChange::Retire{id}});
 }
 
 void plan_forgetting(const Record& record, const StoreReports& reports, CatalogChanges& changes) {

@@ -45,7 +45,8 @@ std::string obstacle_to_hand_over(const Situation& situation) {
   for (const auto& [world, shelf] : situation.record.catalog.shelves)
     for (const auto& [id, object] : shelf.objects)
       if (const std::optional<Saved>& saved = object.saved;
-          saved && !saved->on_disk && !object.on_disk.empty() && saved->layout == shelf.current_layout())
+          saved && ((!saved->on_disk && !object.on_disk.empty() && saved->layout == shelf.current_layout()) ||
+                    awaits_lost_disks(situation.record, object)))
         return saved->remark;
   for (const auto& [host, seen] : situation.survey.hosts)
     if (situation.hears(host) && !seen.report.store.drain_error.empty()) return seen.report.store.drain_error;

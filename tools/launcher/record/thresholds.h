@@ -9,6 +9,9 @@ namespace halyard::launcher::record {
 // Odd. If a tenth of a large job's hosts go at random, most of these do less than once in a hundred million times.
 constexpr size_t kMostKeepers = 31;
 
+// Two hosts have no majority without each other. So they start no rank until a spare that was waiting has its vote.
+constexpr Duration kLongestWaitForVote = 5s;
+
 // A survivor has its error as soon as its launcher sees the closing, and then this long to act on it.
 constexpr Duration kGraceBeforeRestart = 1500ms;
 

@@ -43,8 +43,22 @@ void Fetch::handle(Token from, const Offer& offer) {
     label_.shard = kWhole;
   }
   if (offer.label.checksum != label_.checksum) return;
-  Source& source = sources_.try_emplace(offer.label.shard, Source{from}).first->second;
+  const Shard shard = offer.label.shard;
+  if (const auto known = sources_.find(shard);
+      known != sources_.end() && known->second.host != from && links_.unanswered_for(from) <= kLongestRetry) {
+    if (known->second.is_silent || merit_of(from) > merit_of(known->second.host)) forget_source(shard);
+  }
+  Source& source = sources_.try_emplace(shard, Source{from}).first->second;
   if (source.host == from) source.offered_at = context_.now;
+}
+
+// Hosts with notice have little time, so none is asked for what another could send as well.
+int Fetch::merit_of(Token host) const {
+  const record::Member* member = context_.record->member(host);
+  if (member && member->leaving != record::Member::Leaving::kNotice) return 2;
+  const record::Saved* saved = context_.saved(part_.checkpoint);
+  if (!saved || saved->layout == record::kNoSerial) return 0;
+  return context_.catalog().holders(saved->checkpoint, saved->layout, part_.rank).front().host == host ? 1 : 0;
 }
 
 void Fetch::handle(Token from, Blocks& blocks) {
@@ -93,14 +107,15 @@ void Fetch::forget_source(Shard shard) {
 }
 
 // A source that offers the part again is only slow, unless it has sent nothing for long. None is given up while the
-// others would not do, since its answers may be on their way.
+// others would not do, since its answers may be on their way. It yields to the next offer of the same shard.
 void Fetch::forget_silent_sources() {
-  std::map<Shard, Source> others = sources_;
-  std::erase_if(others, [&](const auto& each) {
-    const auto& [host, offered_at] = each.second;
-    const Duration silence = links_.unanswered_for(host);
-    return (offered_at < searched_at_ && silence > 2 * kLongestRetry) || silence > context_.config.timeout / 2;
-  });
+  std::map<Shard, Source> others;
+  for (auto& [shard, source] : sources_) {
+    const Duration silence = links_.unanswered_for(source.host);
+    source.is_silent =
+        (source.offered_at < searched_at_ && silence > 2 * kLongestRetry) || silence > context_.config.timeout / 2;
+    if (!source.is_silent) others.emplace(shard, source);
+  }
   const auto suffices = [&](const auto& each) { return count_sources(others, each.first.data) >= each.first.data; };
   if (std::ranges::none_of(others, suffices)) return;
   for (const auto& [shard, source] : std::map(sources_))

@@ -33,7 +33,8 @@ class Fetch {
  private:
   struct Source {
     Token host = kNoToken;
-    Time offered_at{};  // most recently
+    Time offered_at{};       // most recently
+    bool is_silent = false;  // as of the latest search
   };
   struct Asked {
     Token host = kNoToken;
@@ -44,6 +45,7 @@ class Fetch {
   using Batch = std::map<Shard, Asked>;
 
   void search(const record::Saved& saved);
+  int merit_of(Token host) const;
   void forget_source(Shard shard);
   void forget_silent_sources();
   void forget_lost_questions();

@@ -239,7 +239,9 @@ std::shared_ptr<Blob> Holdings::allocate(const Label& label) {
 bool Holdings::append(std::shared_ptr<Blob>& blob, ByteView bytes, uint64_t count) try {
   blob->append(bytes, count, memory_);
   has_lacked_room_ |= !blob->disk_error().empty();
-  if (!has_failed_a_read_ || !blob->is_complete() || !blob->space().on_disk()) return true;
+  if (!blob->is_complete() || !blob->space().on_disk()) return true;
+  // Elsewhere the shards make up for a bad sector.
+  if (!has_failed_a_read_ && context_.record->members.size() > 1) return true;
   aside_[blob->label().id()] = {blob};  // any earlier one has lost its name to this
   blob->space().drop_cache();
   blob->verify();

@@ -31,7 +31,8 @@ void Mover::review() {
     if (!each.second.is_repair) return !may_commit(*context_.record, id);
     const record::Saved* saved = context_.saved(id);
     const record::Serial layout = catalog.shelf(id.world).current_layout();
-    return !saved || !needs_repair(*context_.record, *saved) || each.second.layout != layout || context_.record->ending;
+    return !saved || saved->is_missing() || !needs_repair(*context_.record, *saved) || each.second.layout != layout ||
+           context_.record->ending;
   });
   for (auto& [part, duty] : duties_) {
     const record::Serial layout = catalog.shelf(part.checkpoint.world).current_layout();
@@ -148,17 +149,22 @@ Time Mover::advance_repair(const PartId& part, Duty& duty) {
     if (!whole) {
       const Fetch& fetching = fetch(part);
       duty.error = fetching.error();
-      if (context_.now - fetching.progress_at() >= context_.config.timeout)
+      const bool is_in_vain = context_.now - fetching.progress_at() >= context_.config.timeout;
+      duty.is_given_up = is_in_vain && duty.error.empty() &&
+                         context_.catalog().object(part.checkpoint.world, part.checkpoint.object).is_last_resort();
+      if (is_in_vain && !duty.is_given_up)
         duty.error = fmt::format("too few of the hosts that hold rank {}'s part answer", part.rank);
+      duty.drain_error = duty.error;
       return kNever;
     }
     duty.spread = std::make_unique<Spread>(context_, links_, std::move(whole), duty.layout, false, nullptr);
   }
+  duty.is_given_up = false;
   const Time next = duty.spread->poll();
   duty.error = duty.spread->error();
   if (duty.spread->is_done() && !duty.spread->on_disk() && must_stay_on_disk(part.checkpoint))
     duty.error = duty.spread->disk_error();
-  if (duty.spread->is_done()) duty.drain_error = duty.error;
+  if (duty.spread->is_done() || !duty.error.empty()) duty.drain_error = duty.error;
   if (duty.error.empty()) return next;
   context_.warn(fmt::format("the checkpoint of step {} cannot yet be repaired: {}", duty.checkpoint.step, duty.error));
   duty.spread.reset();
@@ -171,6 +177,8 @@ void Mover::add_complaints(record::StoreReport& report) const {
   for (const auto& [part, duty] : duties_) {
     if (duty.spread) duty.spread->add_silent_holders(patience, silent);
     if (report.drain_error.empty()) report.drain_error = duty.drain_error;
+    if (duty.is_given_up && std::ranges::count(report.given_up, part.checkpoint) == 0)
+      report.given_up.push_back(part.checkpoint);
   }
   report.unresponsive.assign(silent.begin(), silent.end());
   const auto stands_still = [&](const auto& each) { return context_.now - each.second.progress_at() >= patience; };

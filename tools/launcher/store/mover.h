@@ -49,6 +49,7 @@ class Mover {
     std::unique_ptr<Spread> spread;
     std::string error;
     std::string drain_error;  // see StoreReport
+    bool is_given_up = false;
     Time retry_at = kLongAgo;
   };
 

@@ -142,6 +142,15 @@ bool Store::awaits_acceptance(const Use& use) const {
          !context_.catalog().object(use.accepted->world, use.accepted->object).is_accepted();
 }
 
+bool Store::has_gone_on_from(const CheckpointId& former, record::ObjectId id) const {
+  const uint64_t run = context_.catalog().shelf(former.world).run;
+  const record::Saved* parent = context_.saved(former);
+  const std::optional<record::Saved>& own = context_.catalog().object(former.world, id).saved;
+  return former.object != id && former.stamp.run != run && parent && own && own->on_disk &&
+         own->checkpoint.id.stamp.run == run && own->checkpoint.lineage == parent->checkpoint.lineage &&
+         own->checkpoint.id.stamp.count > former.stamp.count;
+}
+
 Time Store::poll(Time now) {
   context_.now = now;
   for (Body& body : std::exchange(context_.to_self, {})) receive(context_.config.self, body);
@@ -428,6 +437,7 @@ record::StoreReport Store::report() const {
   for (const auto& [key, use] : uses_) {
     const auto [world, incarnation, object] = key;
     if (use.accepted && awaits_acceptance(use)) report.accepted.push_back(*use.accepted);
+    if (use.accepted && has_gone_on_from(*use.accepted, object)) report.renamed.push_back(*use.accepted);
     if (const auto here = static_cast<uint32_t>(use.destroyed_by.size()))
       report.destroyed.push_back({world, incarnation, object, use.members, here});
   }

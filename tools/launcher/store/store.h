@@ -75,6 +75,7 @@ class Store {
   const record::Saved* latest_for(const Request& request) const;
   bool awaits_choice(const Request& request, record::ObjectId id) const;
   bool awaits_acceptance(const Use& use) const;
+  bool has_gone_on_from(const CheckpointId& former, record::ObjectId id) const;
   void note_acceptance(const Request& request, Use& use) const;
   Checkpoint label_for(const Request& request, const CheckpointId& id) const;
   std::optional<Answer> try_to_answer(Waiting& waiting);

@@ -59,6 +59,7 @@ struct TaskLedger::State {
   std::optional<record::TaskSet> written;  // or the write has failed
   record::TaskSet synced;
   std::vector<std::string> warnings;
+  std::string last_error;
   bool closing = false;
 
   // Format 1 has only the words that were typed.
@@ -106,7 +107,7 @@ struct TaskLedger::State {
 
   void run() {
     std::unique_lock lock(mutex);
-    for (std::string last_error;;) {
+    for (;;) {
       changed.wait(lock, [&] { return closing || wanted != written; });
       if (closing) return;
       const record::TaskSet taken = wanted.value_or(record::TaskSet());
@@ -150,6 +151,7 @@ TaskLedger::~TaskLedger() {
 void TaskLedger::write(const record::TaskSet& done) {
   const std::lock_guard lock(state_->mutex);
   state_->wanted = done;
+  if (!state_->last_error.empty()) state_->written.reset();  // so that it is tried again
   state_->changed.notify_all();
 }
 

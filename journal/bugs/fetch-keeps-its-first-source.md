@@ -1,0 +1,14 @@
+# A fetch kept to the first host that had offered a copy
+
+**Found by** a model tester of 3db911ab, who once saw three notices lose a checkpoint, and by a developer who followed that lead in the simulator.
+
+**How it showed.** Three hosts each had a copy of every part, and all got notice. One of them sent all 48 MiB to the spares, and the others nothing.
+Worse, if the first source's disk stalled during a restore, the checkpoint was called lost, though a healthy host kept offering its copy.
+
+**Cause.** A fetch kept one source for each shard. It gave up a silent one only if other *shards* would do, and ignored other offers of the same.
+
+**Fix.** A silent source yields to the next offer of its shard. A host with notice yields to one that stays, or else to the part's own host.
+
+**Tests.** `Damage.AFetchTurnsToAnotherCopyIfItsSourceFallsSilent` and `Damage.HostsWithNoticeEachHandOverTheirOwnParts`, in the store's simulator.
+
+**What no fix removes.** If more hosts have notice than the checkpoint survives, each must send its own ranks' parts before its notice ends.

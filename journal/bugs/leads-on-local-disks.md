@@ -1,0 +1,29 @@
+# Leads and known gaps of local disks
+
+**Found by** model testers of 3db911ab, mostly by reading the code and the journal. None had a script. The tests in `Damage` and `History` are in the store's simulator.
+
+## Reproduced, and fixed
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| On one host, a disk that spoilt what it was given cost every checkpoint within two saves. | Only a file's trailer was read back. | A job with no other machine reads all of it back, from the disk. | `Damage.AFileThatHasNoCopy...` |
+| An inner loop that resumed from format 3 kept two old checkpoints for ever. | It saves under a new name, so nothing overtook them. | They go once the ranks that accepted them have that work on the disks further on. | `History.TheFilesOfAFormerName...` |
+| A done task was not noted after a full disk had room again, and so ran again in the next job. | Only the next task's end caused another write. | A failed write is repeated at each of the ledger's intervals. | `archive.later.FullDisks` |
+| Another user's folder `job.123` made the launcher refuse the directory. | It has the form of a folder of 0.1. | The launcher passes over it. The tools, which must read all, still fail. | `archive.later.Strangers` |
+
+**Cost.** On a single host, each save under `--checkpoint-dir` also reads the state from the disk once.
+
+## Removed by earlier fixes
+
+| Lead | Why it no longer happens | Test |
+|---|---|---|
+| With a step's receipts gone, a job went back in silence, or failed. | [A whole checkpoint needs no receipt](../who-owns-a-file.md), and each file names its disk. | `Damage.AWholeCheckpointNeedsNoReceipts` |
+| A job that had shrunk warned of disks that were there as spares. | [Every job waits for its spares](furthest-work-passed-over.md) before it chooses. | `Damage.AJobThatHasShrunk...` |
+| With over 64 ranks on a host, a save overflowed the queue to a holder. | [What is in flight is bounded for each pair of hosts](slow-link-loses-a-checkpoint.md). | `sick.SlowLink` |
+| A slow disk failed a save, since a store acknowledges only after its backlog. | [Its launcher answers for it](busy-store-counts-as-lost.md). | `sick.BusyDisk` |
+
+## Limits
+
+- A file whose trailer cannot be read at the launcher's start is not tried again in that job. Nothing is lost: the job warns, and rebuilds it, goes back or fails, and the file stays for the next.
+- A done task runs again if the only disk that has noted it is lost within seconds, and the whole pool with it. A task can run twice anyway, as the manual says, and its checkpoint goes only from disks that have the note.
+- Inner loops that had *finished* under format 3 keep their files, which do not say what loop was around them.

@@ -1,0 +1,121 @@
+// Histories in which files are damaged or missing, or their holders stop answering.
+#include "store/simulation/history.h"
+
+namespace halyard::launcher::store {
+namespace {
+
+class Damage : public History {
+ protected:
+  using Found = StoreAnswer::Found;
+
+  // The judge would otherwise demand the damaged files of their holders.
+  void excuse_holders() {
+    job->allow_going_back();
+    for (Host& host : job->hosts) host.has_files_again_at = kNever;
+  }
+
+  void await_restart() {
+    ASSERT_TRUE(job->run_until([&] { return job->world().incarnation == 1; }));
+  }
+
+  std::string refusal_of_drain(int host) {
+    job->drain(job->hosts[host]);
+    return job->run_until([&] { return !job->record().refusals.empty(); }, 300s) ? job->record().refusals[0].reason
+                                                                                 : "";
+  }
+
+  void remove_receipts(uint64_t step, const Disks& from) {
+    for (const auto& disk : from)
+      std::erase_if(disk->files, [&](const auto& each) {
+        return each.second->receipt && each.second->label.checkpoint.step == step;
+      });
+  }
+};
+
+TEST_F(Damage, ARestartThatFindsBothOfAnEarlierJobsStepsDamagedMayStartAgain) {
+  run(on({0}), {}, {90, 100});
+  run(on({0}), {}, {});
+  damage(90, 1), damage(100, 1);
+  excuse_holders();
+  job->fail_rank(1);
+  await_restart();
+  const Ticket ticket = job->ask(1, 1, {.kind = Group::Kind::kRestore, .members = 6, .object = 1});
+  ASSERT_TRUE(job->run_until([&] { return ticket->has_value(); }, 300s));
+  EXPECT_EQ(ticket->value().found, Found::kLost) << ticket->value().reason.data();
+
+  group.starts_again_if_lost = true;
+  EXPECT_EQ(group.restore(*job).found, Found::kLost);
+  save(group, {10});
+  EXPECT_EQ(files_of(90) + files_of(100), 12U);
+}
+
+TEST_F(Damage, ADrainIsRefusedIfAPartCannotBeHandedOn) {
+  run(on({0, 1, 2}), on({3}), {30});
+  damage(30, 1);
+  excuse_holders();
+  EXPECT_THAT(refusal_of_drain(0), testing::HasSubstr("rank 1's part"));
+}
+
+TEST_F(Damage, ADrainIsRefusedWhileOnlyALostMachineCouldMakeItsFilesWhole) {
+  run(six, {}, {30});
+  Group other = Group::of_all(6, 100, 2);
+  other.restore(start(on({0, 1, 2, 3, 6, 7}), on({8, 9})));
+  job->hosts[3].crash();
+  job->run_for(30s);
+  EXPECT_THAT(refusal_of_drain(1), testing::HasSubstr("step 30"));
+}
+
+TEST_F(Damage, AFetchTurnsToAnotherCopyIfItsSourceFallsSilent) {
+  for (const int silent : {0, 1}) {
+    Job three(1, {3, 3});
+    Group large = Group::of_all(3, 600 * kBlockBytes);
+    large.save(three);
+    three.add_spare();
+    three.run_for(1s);
+    three.hosts[2].crash();
+    // The other's offer comes too late to be the first.
+    three.hosts[1 - silent].store_is_deaf = true;
+    const size_t before = three.shard_traffic;
+    ASSERT_TRUE(three.run_until([&] { return three.shard_traffic > before + kMiB; }));
+    std::swap(three.hosts[0].store_is_deaf, three.hosts[1].store_is_deaf);
+    EXPECT_EQ(large.restore(three).found, Found::kPart);
+  }
+}
+
+TEST_F(Damage, HostsWithNoticeEachHandOverTheirOwnParts) {
+  Job three(1, {3, 3});
+  Group large = Group::of_all(3, 16 * kMiB);
+  large.save(three);
+  for (int spare = 0; spare < 3; ++spare) three.add_spare();
+  three.run_for(1s);
+  for (int host = 0; host < 3; ++host) three.hosts[host].report.notice.emplace(), three.hosts[host].shards_sent = 0;
+  ASSERT_TRUE(three.run_until([&] { return std::ranges::count_if(three.hosts, &Host::is_on) == 3; }));
+  for (int host = 0; host < 3; ++host) EXPECT_LT(three.hosts[host].shards_sent, 25 * kMiB);
+  EXPECT_EQ(large.restore(three).found, Found::kPart);
+}
+
+TEST_F(Damage, AWholeCheckpointNeedsNoReceipts) {
+  run(six, {}, {20, 30});
+  remove_receipts(30, on({1, 2, 3, 4, 5}));
+  EXPECT_EQ(group.restore(start(six)).step, 30U);
+  save(group, {40});
+  remove_receipts(40, six);
+  EXPECT_EQ(group.restore(start(six)).step, 40U);
+}
+
+TEST_F(Damage, AJobThatHasShrunkMissesNoDiskThatIsThereAsASpare) {
+  run(six, {}, {30});
+  EXPECT_EQ(group.restore(start(on({0, 1, 2, 3}), on({4, 5}))).found, Found::kPart);
+  EXPECT_THAT(job->warnings, testing::IsEmpty());
+}
+
+TEST_F(Damage, AFileThatHasNoCopyIsReadBackWholeBeforeOlderOnesGo) {
+  run(on({0}), {}, {10});
+  disks[0]->spoils_data = true;
+  for (int saves = 0; saves < 3; ++saves) EXPECT_FALSE(group.save(*job).on_disk);
+  disks[0]->spoils_data = false;
+  EXPECT_EQ(group.restore(start(on({0}))).found, Found::kPart);
+}
+
+}  // namespace
+}  // namespace halyard::launcher::store
