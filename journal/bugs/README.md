@@ -5,11 +5,11 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
-- [Fixes that are written, but have not been through the whole suite](fixes-that-await-testing.md)
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
 - [MPICH 4's abort of a lone rank restarts the job](lone-mpich-abort.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
+- [Three kinds of move threw work away](moves-that-cost-work.md)
 - [A group on a host that loses the majority is killed with no error](cut-off-group-is-not-told.md)
 - [Bugs of relays, rejoining and the tools that have had no attempt](open-in-the-core-and-the-tools.md)
 - [A library that gets no processor time is waited for](starved-library.md)
@@ -174,6 +174,10 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A job that was ended host by host put its last save on two disks](last-save-on-two-disks.md)
 - [A drain command took a later one's answer](drain-takes-anothers-answer.md)
 - [The save for a notice cost the checkpoint before it](new-save-beside-a-hand-over.md)
+- [Restarts stayed on a host where they kept failing](failed-starts-stay-on-a-host.md)
+- [A rank that could not be killed held everything up](unkillable-rank.md)
+- [Lost hosts used up the restarts of a healthy job](lost-hosts-use-up-restarts.md)
+- [A task that waited for room killed its healthy ranks](waiting-task-kills-its-ranks.md)
 - [Votes were dropped, or left with hosts that had gone](votes-were-dropped.md)
 - [One host with a stalled disk or a bad link failed every save](sick-holder-fails-every-save.md)
 - [An accepted job had no descriptors left to save](no-descriptors-to-save.md)

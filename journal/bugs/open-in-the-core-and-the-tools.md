@@ -4,5 +4,4 @@
 
 | Script | What happens | Cause |
 |---|---|---|
-| `task-kills-healthy-ranks-that-rejoin` | A healthy process loses its private memory | A task that waits has no placement |
 | `python-rejoin-uses-up-ulimit-v` | A rejoin lacks addresses | Python keeps each incarnation's heap mapped |

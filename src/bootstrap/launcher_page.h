@@ -12,6 +12,7 @@ struct LauncherPage {
   std::atomic<uint64_t> move = 0;
   std::atomic<uint32_t> closed = 0;     // the incarnation is over, and its processes will be ended
   std::atomic<uint32_t> suspended = 0;  // the launcher has stopped every rank of the job, or has just continued them
+  std::atomic<uint32_t> cut_off = 0;    // the keepers cannot be reached, so a wait for the store is to fail
 };
 
 // With this a process ends quietly because its incarnation has failed elsewhere. It is EX_TEMPFAIL.

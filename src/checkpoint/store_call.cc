@@ -43,6 +43,8 @@ void StoreCall::send(const StoreRequest& request, const Fd* part) {
 
 void StoreCall::check(Time deadline) const {
   session_.check();
+  if (session_.launch().page->cut_off != 0)
+    fail(HALYARD_PEER_FAILED, "this host is cut off from most of the job's hosts, so it cannot save or restore");
   if (now() >= deadline) fail(HALYARD_TIMED_OUT, "this host's store of checkpoints does not answer");
 }
 

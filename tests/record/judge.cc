@@ -35,7 +35,9 @@ void Judge::see_new_version(const Record& record) const {
       // A task learns from the record that another has missed one of its hosts.
       const bool was_placed =
           record.has_tasks() && latest_.worlds.contains(id) && latest_.worlds.at(id).uses(share.host);
-      demand(world.closed || record.member(share.host) || was_placed, "an open incarnation is placed on members");
+      demand(world.closed || record.member(share.host) || was_placed ||
+                 finished_.contains({{id, world.incarnation}, share.host}),
+             "an open incarnation is placed on members");
     }
     demand(record.has_tasks() ? next == record.tasks.ranks || next == 0 : next == record.ranks,
            "every rank has a place");

@@ -1,6 +1,8 @@
 add_library(sick_slow_disk MODULE slow_disk.c)
 add_executable(sick_state state.c)
 target_link_libraries(sick_state PRIVATE halyard)
+add_executable(sick_rejoiner rejoiner.c)
+target_link_libraries(sick_rejoiner PRIVATE halyard)
 
 # These are skipped without root.
 function(sick_host_tests file)
@@ -11,3 +13,7 @@ endfunction()
 
 sick_host_tests(slow_test.py SlowLink SlowDisks BusyDisk Suspension HandOver SecondDrain NoticesWithoutRestarts EndedHostByHost)
 sick_host_tests(routing_test.py StalledDisk StalledOnlyDisk StalledDiskInAPool LargePacketsInAPool LateVote FewDescriptors)
+sick_host_tests(ranks_test.py UnfitSpares StuckProcesses LongSaveOfADrain FinishedHosts CutOffTask WaitingTask)
+halyard_known_bug(cut_off_task_without_restarts SHOWS "in vain for the save"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/ranks_test.py
+                  TRIGGER CutOffTaskWithoutRestarts CONTROL CutOffTask.test_it_is_told_promptly)

@@ -30,6 +30,7 @@ class Admission {
   // Makes every call fail that involves those ranks.
   void tell_ranks(std::span<const Verdict> verdicts) const;
 
+  bool have_arrived() const { return !own_.empty(); }
   bool have_met() const { return !table_.empty(); }
   uint32_t jobs_begun() const { return jobs_; }
   // Of the latest job, once the ranks have met.

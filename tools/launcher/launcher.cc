@@ -166,7 +166,8 @@ record::HostReport Launcher::follow_record() {
                                     now() - record::kWatchedBeyondLease >= node_->lease_end(),
                                     input_copies_.update(*record),
                                     shutdown_.stop(),
-                                    now() < awaits_vote_until_};
+                                    now() < awaits_vote_until_,
+                                    mesh_.heard_at()};
   for (auto& [id, world] : worlds_) world.free_slots();
   for (auto& [id, world] : worlds_) {
     world.update(*record, circumstances);

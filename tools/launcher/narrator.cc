@@ -4,7 +4,7 @@ namespace halyard::launcher {
 
 std::string describe_restart(const Record& record, const record::World& world) {
   const bool counts = world.cause.kind != Cause::Kind::kMove && world.restarts_in_a_row > 0 &&
-                      record.restarts != JobOptions::kEndlessRestarts;
+                      world.restarts_in_a_row <= record.restarts && record.restarts != JobOptions::kEndlessRestarts;
   return fmt::format("{}; restarting every rank{}{}", world.cause.text,
                      world.cause.at_checkpoint ? " at a checkpoint" : "",
                      counts ? fmt::format(" ({} of {})", world.restarts_in_a_row, record.restarts) : "");

@@ -6,6 +6,7 @@
 
 #include "bootstrap/store_protocol.h"
 #include "launcher/process/thresholds.h"
+#include "launcher/record/room.h"
 #include "launcher/record/thresholds.h"
 
 namespace halyard::launcher {
@@ -38,6 +39,19 @@ const record::World& world_in(const Record& record, record::WorldId id) {
   return found != record.worlds.end() ? found->second : record.tasks.done.contains(id) ? done : failed;
 }
 
+// A task that waits for room keeps its slots here, unless the record has given them to another.
+bool keeps_seats(const Record& record, record::WorldId task, Token host) {
+  if (!record.has_tasks() || !record.member(host) || !record.member(host)->stays() ||
+      world_in(record, task).former.empty())
+    return false;
+  Rank held = 0;
+  for (const auto& [id, world] : record.worlds)
+    for (const record::Share& share : world.waits() && id <= task ? world.former : world.placement)
+      if (share.host == host) held += share.ranks.count;
+  return held <= slots_of(record, record.member(host)->index) &&
+         std::ranges::count(record.worlds.at(task).former, host, &record::Share::host) > 0;
+}
+
 }  // namespace
 
 WorldPart::WorldPart(const Host& host, record::WorldId id)
@@ -56,6 +70,7 @@ WorldPart::Run::Run(WorldPart& part, Start its_start)
 
 void WorldPart::update(const Record& record, const Circumstances& circumstances) {
   const record::World& world = world_in(record, id_);
+  keeps_seats_ = keeps_seats(record, id_, host_.token);
   const auto follow_orders = [&] {
     for (Duties::Order order; (order = duties_.review(record, facts(world, circumstances))) != Duties::Order::kNone;) {
       if (order == Duties::Order::kStart) start(record);
@@ -69,6 +84,7 @@ void WorldPart::update(const Record& record, const Circumstances& circumstances)
   follow_orders();
   if (is_running()) {
     advance(world);
+    tell_of_cut(record, circumstances);
     follow_orders();
   }
   if (run_) watch_mpi(record);
@@ -81,8 +97,28 @@ void WorldPart::update(const Record& record, const Circumstances& circumstances)
 Leash WorldPart::leash_for(const Record& record, Time lease_end) const {
   if (!run_ || !record.outlives_failures() || record.ending || lease_end == kNever) return {};
   if (!is_running() || host_.settings.failure_timeout == 0s) return {lease_end, lease_end};
-  if (is_watched()) return {record.has_tasks() ? lease_end + record::kWatchedBeyondLease : kNever, lease_end};
-  return {std::max(lease_end, run_->watched_at + kUnleasedAfterFinalize), lease_end};
+  const Time latest = record.has_tasks() ? lease_end + record::kWatchedBeyondLease : kNever;
+  if (is_watched()) return {latest, lease_end};
+  return {std::clamp(run_->watched_at + kUnleasedAfterFinalize, lease_end, latest), lease_end};
+}
+
+// Whether the ranks are about to be killed for want of a lease. A task notices nothing itself, so it is told as soon as
+// no launcher at all is heard, if it can restart and no full link explains that.
+bool WorldPart::is_cut_off(const Record& record, const Circumstances& circumstances) const {
+  const Duration unleased = now() - circumstances.lease_end;
+  if (!run_->inquest.is_calm()) return unleased > -kWarningOfCut;
+  if (!record.has_tasks()) return false;
+  const record::Periods periods({host_.settings.failure_timeout}, record.hosts);
+  return unleased > record::kWatchedBeyondLease - kWarningOfCut ||
+         (unleased > 0s && record.restarts > 0 && circumstances.heard_at < now() - periods.silence &&
+          run_->congested_at < now() - 2 * kCongestionReportPeriod);
+}
+
+void WorldPart::tell_of_cut(const Record& record, const Circumstances& circumstances) {
+  const bool is_near = record.outlives_failures() && circumstances.lease_end != kLongAgo &&
+                       now() + kWarningOfCut + kDeadlineCheck > circumstances.lease_end;
+  run_->admission.page().cut_off = is_near && is_cut_off(record, circumstances);
+  if (is_near) cut_check_.set(kDeadlineCheckInInit, [] {});
 }
 
 bool WorldPart::is_watched() const {
@@ -126,6 +162,8 @@ Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& 
       .notices_silence = host_.settings.failure_timeout != 0s,
       .has_just_finalized = is_running() && now() - run_->watched_at < kUnleasedAfterFinalize &&
                             all + run_->ended_well == run_->start.ranks.size() && run_->inquest.is_calm(),
+      .is_hearing_of_cut = is_running() && host_.options.tasks > 0 && run_->admission.page().cut_off != 0 &&
+                           run_->inquest.is_calm() && run_->watched_at > now() - kWarningOfCut,
       .congested = is_running() &&
                    now() - run_->congested_at<2 * kCongestionReportPeriod, .waits_in_init = ranks_.count(is_in_init)> 0,
       .can_start =
@@ -155,6 +193,7 @@ void WorldPart::start(const Record& record) {
 void WorldPart::advance(const record::World& world) {
   run_->admission.page().move = world.move;
   run_->admission.update(duties_.may_admit());
+  if (run_->admission.have_arrived()) duties_.note_phase(WorldReport::Phase::kArrived);
   if (run_->admission.have_met()) duties_.note_phase(WorldReport::Phase::kMet);
   if (const std::optional<Rank> absent = run_->admission.awaited_in_vain()) run_->inquest.on_awaited_in_vain(*absent);
   if (is_watched()) run_->watched_at = now();
@@ -222,7 +261,7 @@ std::vector<Verdict> WorldPart::verdicts_for(const Cause& cause) const {
 // Until the next placement is known, its rank is taken to stay.
 bool WorldPart::may_rejoin(const RankProcess& process, const record::World& world) const {
   return process.rejoin() != Rejoin::kNever && !process.killed() && !run_->inquest.must_go(process) && !notice_ &&
-         (world.closed || world.runs_on(process.rank(), host_.token));
+         (world.closed || world.runs_on(process.rank(), host_.token) || keeps_seats_);
 }
 
 // Sets each process's time to be killed, and answers those that wait for what will not come.
@@ -290,6 +329,7 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
     case Report::Kind::kEndpoint:
       return on_endpoint(process, attachment);
     case Report::Kind::kOverdue:
+      duties_.note_overdue();
       return run_->admission.refuse_as_overdue(process);
     case Report::Kind::kInitialized:
       return host_.output.events().record("joined {} {}", rank, run_->start.world.shown);

@@ -22,6 +22,7 @@ struct Circumstances {
   bool has_input = true;          // rank 0 need not wait for a copy of it
   std::optional<Stop> stop;
   bool awaits_vote = false;  // of a spare, without which the job could lose no host
+  Time heard_at = kLongAgo;  // from any other launcher
 };
 
 class WorldPart final : LocalRanks::Listener {
@@ -86,6 +87,8 @@ class WorldPart final : LocalRanks::Listener {
   record::WorldReport::Readiness readiness(record::Version move) const;
   record::Duties::Facts facts(const record::World& world, const Circumstances& circumstances) const;
   Leash leash_for(const Record& record, Time lease_end) const;
+  bool is_cut_off(const Record& record, const Circumstances& circumstances) const;
+  void tell_of_cut(const Record& record, const Circumstances& circumstances);
   void start(const Record& record);
   void advance(const record::World& world);
   void time_rejoining(const record::World& world);
@@ -119,8 +122,10 @@ class WorldPart final : LocalRanks::Listener {
   mesh::SharedBaseline baseline_;  // on its way from one run to the next
   std::unique_ptr<Run> run_;       // there is one whenever there is a process
   uint32_t mtu_mismatches_ = 0;    // incarnations that have had one here
+  bool keeps_seats_ = false;       // its task waits for room, and may well come back here
   std::optional<Notice> notice_;
   Timer output_check_{host_.loop};
+  Timer cut_check_{host_.loop};
 };
 
 using Worlds = std::map<record::WorldId, WorldPart>;

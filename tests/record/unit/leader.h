@@ -11,7 +11,9 @@ struct Leader {
     std::vector<Applicant> founders;
     for (Token token = 1; token <= hosts + spares; ++token) {
       survey.hosts[token] = {.applicant = {{token}, kNoHost, restarts}, .report = {.most_guests = 100}};
-      if (token <= hosts) founders.push_back(survey.hosts[token].applicant);
+      if (token > hosts) continue;
+      survey.hosts[token].applicant.asked_index = token - 1;
+      founders.push_back(survey.hosts[token].applicant);
     }
     record = found_job(1, static_cast<Rank>(hosts), founders, tasks);
     run_for(2s);

@@ -98,6 +98,7 @@ class Mesh::State {
   std::unordered_map<Token, Peer> peers;
   std::vector<Token> relays;
   std::function<void(Token)> on_called;
+  Time heard_at = kLongAgo;
   Fd listener;
   std::optional<Acceptor> acceptor;
   std::vector<Bytes> own_frames;
@@ -106,6 +107,7 @@ class Mesh::State {
  private:
   void receive(Token from, Lane lane, Bytes frame) try {
     if (const auto sender = peers.find(from); sender != peers.end()) sender->second.heard_at = now();
+    if (from != context.self) heard_at = now();
     auto kind = take_last<uint8_t>(frame);
     if (kind == kToRelay) {
       if (const auto to = peers.find(take_last<Token>(frame)); to != peers.end())
@@ -187,6 +189,8 @@ void Mesh::learn(const Contact& contact) {
 void Mesh::forget(Token peer) { state_->peers.erase(peer); }
 
 void Mesh::set_relays(std::vector<Token> relays) { state_->relays = std::move(relays); }
+
+Time Mesh::heard_at() const { return state_->heard_at; }
 
 bool Mesh::is_gone(Token peer) const {
   const auto found = state_->peers.find(peer);

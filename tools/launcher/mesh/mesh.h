@@ -30,6 +30,8 @@ class Mesh final : public Transport {
   // It is on loopback, the latest calls were refused or taken by another process, and it has not been heard since.
   // A peer that is only silent has not gone. Calls are made only while there is something to send.
   bool is_gone(Token peer) const;
+  // When anything last came from any peer.
+  Time heard_at() const;
 
   // Whether the peers' machines have everything that was sent, except for peers that are stuck or gone.
   bool is_flushed() const;

@@ -25,6 +25,10 @@ void Children::release(const RankProcess& process) {
   orphan_killer_.set(freed_slots_.back(), {});
 }
 
+void Children::abandon(const RankProcess& process) {
+  std::erase_if(unreaped_, [&](const auto& each) { return each.second == &process; });
+}
+
 // Only this thread's children, so that the caller's other threads can have their own.
 void Children::reap() {
   std::vector<std::pair<RankProcess*, int>> ended;

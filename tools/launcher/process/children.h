@@ -26,6 +26,8 @@ class Children {
   void show_reports(const RankProcess& process) { orphan_killer_.set_reports(slots_.at(&process), process.control()); }
   // It has ended, or is left to finish its core dump.
   void release(const RankProcess& process);
+  // Nobody is to be told when it exits.
+  void abandon(const RankProcess& process);
   // To be called on SIGCHLD.
   void reap();
   // It is to be forgotten after each pass of the loop.

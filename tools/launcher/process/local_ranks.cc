@@ -18,7 +18,11 @@ void LocalRanks::look_for_core_dumps(Rank from) {
   for (size_t count = 0; count < kRanksPerCoreDumpCheck && next != processes_.end(); ++count) {
     RankProcess& process = next++->second;
     process.check_for_core_dump();
-    if (process.dumping_for() > settings_.startup_timeout / kCoreDumpShareOfStartup) set_aside(process);
+    const Duration patience = settings_.startup_timeout / kCoreDumpShareOfStartup;
+    if (process.dumping_for() > patience)
+      set_aside(process);
+    else if (process.dying_for() > std::max(patience, kLeastTimeToDie))
+      abandon(process);
   }
   from = next == processes_.end() ? 0 : next->first;
   core_dump_check_.set(kCoreDumpCheck, [this, from] { look_for_core_dumps(from); });
@@ -29,6 +33,15 @@ void LocalRanks::set_aside(RankProcess& process) {
   dumping_.insert(processes_.extract(process.rank()));
   conclude(process, process.core_signal());
   process.kill();
+}
+
+// It has been killed inside a call that no signal ends, and will never run another instruction of its own.
+void LocalRanks::abandon(RankProcess& process) {
+  parts_.output.say(fmt::format(
+      "warning: rank {} (pid {}) was killed, but is stuck in the kernel and is left behind; check this host's disks",
+      process.rank(), process.member_pid()));
+  parts_.children.abandon(process);
+  on_exit(process, SIGKILL);
 }
 
 void LocalRanks::start(Rank rank) {

@@ -77,6 +77,7 @@ class LocalRanks {
   void adopt(Spawned& spawned);
   void look_for_core_dumps(Rank from);
   void set_aside(RankProcess& process);
+  void abandon(RankProcess& process);
   void on_exit(RankProcess& process, int wait_status);
   void conclude(RankProcess& process, int wait_status);
 

@@ -159,7 +159,7 @@ void RankProcess::conclude(const WrappedMember& member, bool had_finalized) {
   std::optional<int> status = member.exit_status;
   if (const std::optional<int> known = member.wait_status)
     status = WIFEXITED(*known) ? std::optional(WEXITSTATUS(*known)) : std::nullopt;
-  if (status != 0 && !member_failure_ && !killed_) member_failure_ = {status, had_finalized};
+  if (status != 0 && !member_failure_ && !killed()) member_failure_ = {status, had_finalized};
 }
 
 void RankProcess::conclude_wrapped_member() {
@@ -237,7 +237,7 @@ void RankProcess::exited(int wait_status) {
   read_reports();
   // A program that has not joined has its grace too, when the launcher's signal has ended only its wrapper.
   const bool is_member = reached_init_ && member_pid_ == pid_;
-  if (was_asked_to_end_ && WIFSIGNALED(wait_status) && !is_member && !member_ && !killed_ &&
+  if (was_asked_to_end_ && WIFSIGNALED(wait_status) && !is_member && !member_ && !killed() &&
       tree_.is_group_running(family_))
     return group_poller_.set(kGroupCheck, [=, this] { exited(wait_status); });
   if (member_ && is_resilient_ && WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM) {
@@ -288,7 +288,7 @@ void RankProcess::kill() {
     core_signal_ = signal;
     return killer_.set(kCoreDumpCheck, [this] { kill(); });  // a wrapper may outlive the dump
   }
-  killed_ = true;
+  killed_at_ = std::min(killed_at_, now());
   signal(SIGKILL);
 }
 

@@ -76,7 +76,8 @@ class RankProcess {
   void kill_soon();
   // Replaces the time that an earlier call has set.
   void kill_at(Time deadline);
-  bool killed() const { return killed_; }
+  bool killed() const { return killed_at_ != kNever; }
+  Duration dying_for() const { return killed() ? now() - killed_at_ : 0s; }
   // The machine is shutting down, and a wrapper that SIGTERM ends is not to take a resilient member with it.
   void expect_sigterm() { expects_sigterm_ = true; }
   // The child has been stopped, and may stay so for `limit`. With zero there is no limit, or it has been continued.
@@ -161,7 +162,7 @@ class RankProcess {
   Timer group_poller_{loop_};
   Time deadline_ = kNever;
   Duration stop_excused_{};
-  bool killed_ = false;
+  Time killed_at_ = kNever;
   bool expects_sigterm_ = false;
   bool was_asked_to_end_ = false;
   int core_signal_ = 0;

@@ -47,8 +47,10 @@ constexpr Duration kBeforeExplaining = 1s;
 // about 20 us.
 constexpr Duration kCoreDumpCheck = 250ms;
 constexpr size_t kRanksPerCoreDumpCheck = 128;
-// A restart waits for a dump, and so for its memory, for one part in so many of the start-up timeout.
+// A restart waits for a dump or a killed process, and so for its memory, for one part in so many of the start-up
+// timeout.
 constexpr int kCoreDumpShareOfStartup = 4;
+constexpr Duration kLeastTimeToDie = 1s;
 
 // Doing without the record.
 
@@ -59,6 +61,8 @@ constexpr Duration kMostWaitForEnding = 5s;
 constexpr Duration kDeadlineCheck = 250ms;
 // Ranks that were watched until they finalized may run this long without a lease, which a full link may have starved.
 constexpr Duration kUnleasedAfterFinalize = 3s;
+// Ranks that wait for the store hear of a cut this long before they are killed for it.
+constexpr Duration kWarningOfCut = 300ms;
 // The guard looks at the lease more often than the shortest lasts, and leaves the launcher so long to act on its end.
 constexpr Duration kGuardsLongestSleep = 2s;
 constexpr Duration kGuardsSecondLook = 250ms;

@@ -177,6 +177,7 @@ struct StoreReport {
   std::vector<Finding> findings;
   std::vector<Token> tenants;  // the earlier launchers that have held checkpoints on its disk
   std::vector<SpreadParts> spread;
+  std::vector<WorldId> moving;         // those that have been asked to move, and whose parts are getting on from here
   std::vector<CheckpointId> accepted;  // earlier jobs', from which its ranks go on
   std::vector<CheckpointId> given_up;  // a rank's part cannot be had, so it wants the checkpoint before
   std::vector<CheckpointId> renamed;   // earlier jobs', whose work is on the disks further on under another name
@@ -203,8 +204,8 @@ struct StoreReport {
   std::vector<Token> unresponsive;  // holders that have long taken nothing from it
   bool is_stuck = false;            // there are such, or a part that it fetches has long stood still
   bool is_stalled = false;          // its own disk does not answer, and the rest of this report is old
-  HALYARD_FIELDS(searching, search_error, least_run, asked, findings, tenants, spread, accepted, given_up, renamed,
-                 wishes, same_work, destroyed, drain_error, unresponsive, is_stuck, is_stalled)
+  HALYARD_FIELDS(searching, search_error, least_run, asked, findings, tenants, spread, moving, accepted, given_up,
+                 renamed, wishes, same_work, destroyed, drain_error, unresponsive, is_stuck, is_stalled)
 };
 
 struct CatalogChange {

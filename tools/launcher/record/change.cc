@@ -26,8 +26,10 @@ void carry_out(Record& record, const Departure& departure) {
     record.departures.erase(record.departures.begin());
   record.departures.push_back(departure);
   if (departure.lost) return;
-  for (auto& [id, world] : record.worlds)
+  for (auto& [id, world] : record.worlds) {
     std::erase_if(world.stragglers, [&](const Straggler& each) { return each.host == departure.host; });
+    if (world.uses(departure.host)) world.finished.push_back(departure.host);
+  }
 }
 
 void carry_out(Record& record, const Refusal& refusal) { add_to_latest(record.refusals, refusal); }
@@ -48,7 +50,8 @@ void carry_out(Record& record, const Close& change) {
   const std::vector<Token> hosts = world.hosts();
   const std::set<Token> used(hosts.begin(), hosts.end());
   std::erase_if(world.stragglers, [&](const Straggler& each) { return used.contains(each.host); });
-  for (const Token host : hosts) world.stragglers.push_back({host, change.after_closing});
+  for (const Token host : hosts)
+    if (std::ranges::count(world.finished, host) == 0) world.stragglers.push_back({host, change.after_closing});
 }
 
 void carry_out(Record& record, const Open& change) {
@@ -108,6 +111,9 @@ void reopen(World& world, const Open& change) {
   HALYARD_ASSERT(world.closed);
   world.closed = false;
   world.cause = change.cause;
+  if (world.is_failed_start(change.cause)) add_to_latest(world.failed_starts, change.cause.host);
+  world.losses_in_a_row += change.counts && change.cause.kind == Cause::Kind::kHostLost;
+  world.finished.clear();
   world.incarnation += 1;
   world.shown += change.met;
   world.failures += change.counts;

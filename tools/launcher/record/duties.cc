@@ -29,7 +29,8 @@ Duties::Order Duties::advance(const Record& record, const World* world, const Fa
     state_ = State::kEnding;
     return Order::kEnd;
   }
-  const bool may_outlive_lease = facts.notices_silence && (facts.watched || facts.has_just_finalized) &&
+  const bool may_outlive_lease = facts.notices_silence &&
+                                 (facts.watched || facts.has_just_finalized || facts.is_hearing_of_cut) &&
                                  !(record.has_tasks() && facts.is_long_unleased);
   // Once the job has ended, no incarnation can follow that these processes might disturb.
   const bool needs_lease = record.outlives_failures() && !record.ending && facts.has_processes &&
@@ -59,6 +60,8 @@ void Duties::note_failure(const Cause& cause) {
   if (report_.incarnation == started_ && (!report_.failure || cause.kind > report_.failure->kind))
     report_.failure = cause;
 }
+
+void Duties::note_overdue() { report_.is_overdue |= report_.incarnation == started_ && state_ == State::kRunning; }
 
 void Duties::note_silent(Token host) {
   if (report_.incarnation == started_ && std::ranges::count(report_.silent, host) == 0) report_.silent.push_back(host);

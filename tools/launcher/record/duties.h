@@ -28,6 +28,7 @@ class Duties {
     bool watched = false;             // as in WorldReport
     bool notices_silence = true;      // their detector does, unless HALYARD_FAILURE_TIMEOUT is off
     bool has_just_finalized = false;  // they were watched until then, and that is less than a lease ago
+    bool is_hearing_of_cut = false;   // they were until one exited at that news, a moment ago
     bool congested = false;
     bool waits_in_init = false;
     bool can_start = true;
@@ -45,6 +46,7 @@ class Duties {
   // These are about the incarnation that was last started, and do nothing once another has been placed here.
   void note_phase(WorldReport::Phase phase);
   void note_failure(const Cause& cause);
+  void note_overdue();
   void note_silent(Token host);
 
   State state() const { return state_; }

@@ -23,13 +23,22 @@ bool has_room(const Situation& situation) {
   return situation.record.has_tasks() ? fits_a_task(situation.record) : lay_out(situation).has_value();
 }
 
+// A host whose ranks have all finished may go while the others run on. With notice it first waits for the job's status.
+bool has_ranks(const Situation& situation, Token host) {
+  const Observation* seen = situation.survey.of(host);
+  const bool may_go = situation.hears(host) && (!seen->report.notice || seen->report.cannot_wait);
+  return std::ranges::any_of(situation.record.worlds, [&](const auto& each) {
+    return each.second.uses(host) && !(may_go && !each.second.closed && situation.has_finished(host, each.first));
+  });
+}
+
 // For anything but its vote.
 bool is_needed(const Situation& situation, Token host) {
   const Record& record = situation.record;
   for (const auto& [id, world] : record.worlds)
     if (std::ranges::count(world.stragglers, host, &Straggler::host) > 0 && !has_cleared(situation, host, id))
       return true;
-  return record.is_placed(host) || store_needs(record, host) || input_needs(record, host);
+  return has_ranks(situation, host) || store_needs(record, host) || input_needs(record, host);
 }
 
 // No world misses such a host, so it stays a member.
@@ -184,7 +193,7 @@ Entry plan_departures(const Situation& situation) {
   Entry entry;
   for (const auto& [host, member] : record.members) {
     const bool lost = situation.silence_of(host) > situation.periods.spare_silence;
-    if ((member.stays() && !lost) || record.is_placed(host)) continue;
+    if ((member.stays() && !lost) || has_ranks(situation, host)) continue;
     const bool leaves = !member.stays() && !record.is_keeper(host) && !is_needed(situation, host);
     // One that has yet to find this leader would not be told, and may know no launcher that stays.
     if (lost || (leaves && situation.hears(host)))

@@ -47,7 +47,9 @@ bool Record::has_drain() const {
 
 void Record::note_progress(WorldId id) {
   World& world = worlds.at(id);
-  world.restarts_in_a_row = 0;
+  world.restarts_in_a_row = world.losses_in_a_row = 0;
+  world.progressed_in = world.incarnation;
+  world.failed_starts.clear();
   for (const Share& share : world.placement)
     if (const auto found = members.find(share.host); found != members.end()) found->second.blames = 0;
 }

@@ -62,14 +62,22 @@ struct World {
   // Of the latest closing, which may be that of the incarnation before. The cause is provisional while `closed`.
   Version closed_in = 0;
   Cause cause;
-  uint32_t failures = 0;           // the restarts so far, without the moves
-  uint32_t restarts_in_a_row = 0;  // those since the latest progress
+  uint32_t failures = 0;                     // the restarts so far, without the moves
+  uint32_t restarts_in_a_row = 0;            // those since the latest progress
+  uint32_t losses_in_a_row = 0;              // of those, the ones for a lost host
+  std::optional<Incarnation> progressed_in;  // most recently
+  std::vector<Token> failed_starts;  // where the latest restarts have failed, one after another, with no progress
+  std::vector<Token> finished;       // hosts of the placement that have left the job after their ranks had finished
   HALYARD_FIELDS(ranks, incarnation, shown, placement, former, stragglers, move, closed, closed_in, cause, failures,
-                 restarts_in_a_row)
+                 restarts_in_a_row, losses_in_a_row, progressed_in, failed_starts, finished)
 
   bool is_open(Incarnation which) const { return !closed && which == incarnation; }
   bool uses(Token host) const { return std::ranges::count(placement, host, &Share::host) > 0; }
   bool waits() const { return placement.empty(); }
+  // Whether a restart that ends for that reason has failed on `why.host`, before it had saved anything.
+  bool is_failed_start(const Cause& why) const {
+    return why.kind == Cause::Kind::kExit && incarnation > 0 && progressed_in != incarnation;
+  }
   const Share& share_of(Rank rank) const;
   bool runs_on(Rank rank, Token host) const { return !waits() && share_of(rank).host == host; }
   std::vector<Rank> ranks_on(Token host) const;

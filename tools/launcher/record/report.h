@@ -22,6 +22,7 @@ struct WorldReport {
   // How far its ranks have come. It never goes back, and stays when they have failed.
   enum class Phase : uint8_t {
     kStarting,
+    kArrived,   // all have called halyard_init
     kMet,       // they have been given the table of endpoints
     kFinished,  // all have exited with 0, and their output is written
   };
@@ -41,13 +42,14 @@ struct WorldReport {
   bool watched = false;
   bool congested = false;      // they are watched, and know of a full link somewhere in the world
   bool waits_in_init = false;  // some rank here is inside halyard_init, and must hear of a lost host within 3 s
+  bool is_overdue = false;     // one has given up waiting there for the others
   Version move = 0;            // World::move, as this host has seen it
   Readiness readiness = Readiness::kIdle;
   std::optional<Cause> failure;  // the best account that this host has
   std::vector<Token> silent;     // the hosts of ranks that have a verdict of HALYARD_CAUSE_SILENT
   bool works_apart = false;      // without restarts: a rank lives here whose group could outlive another's failure
-  HALYARD_FIELDS(world, incarnation, oldest_process, phase, watched, congested, waits_in_init, move, readiness, failure,
-                 silent, works_apart)
+  HALYARD_FIELDS(world, incarnation, oldest_process, phase, watched, congested, waits_in_init, is_overdue, move,
+                 readiness, failure, silent, works_apart)
 
   bool is_busy() const { return readiness == Readiness::kBusy || readiness == Readiness::kHeldUp; }
   bool stands() const { return readiness == Readiness::kStanding || readiness == Readiness::kHeldUp; }

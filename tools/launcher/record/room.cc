@@ -2,10 +2,10 @@
 
 namespace halyard::launcher::record {
 
-bool fits_a_task(const Record& record, Token without) {
+bool fits_a_task(const Record& record, const std::set<Token>& without) {
   Rank slots = 0;
   for (const auto& [host, member] : record.members) {
-    if (member.stays() && !member.stalled && host != without) slots += slots_of(record, member.index);
+    if (member.stays() && !member.stalled && !without.contains(host)) slots += slots_of(record, member.index);
     if (slots >= record.tasks.ranks) return true;
   }
   return false;
@@ -31,9 +31,9 @@ void Room::give_back(std::span<const Share> placement) {
   }
 }
 
-std::vector<Share> Room::take(std::span<const Share> former, Token avoided) {
+std::vector<Share> Room::take(std::span<const Share> former, const std::set<Token>& avoided) {
   FreeByIndex allowed = free_;
-  std::erase_if(allowed, [&](const auto& each) { return each.second.host == avoided; });
+  std::erase_if(allowed, [&](const auto& each) { return avoided.contains(each.second.host); });
   World best{.placement = place(allowed, {})};
   if (!former.empty())
     if (World near{.placement = place(allowed, former)}; near.hosts().size() <= best.hosts().size())

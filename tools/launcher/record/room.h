@@ -1,6 +1,8 @@
 // The slots of a pool that no task holds. A slot is room for one rank.
 #pragma once
 
+#include <set>
+
 #include "launcher/record/record.h"
 
 namespace halyard::launcher::record {
@@ -11,7 +13,7 @@ inline Rank slots_of(const Record& record, HostIndex index) {
 }
 
 // Whether the members that stay, but for `without`, could run a task if they ran nothing else.
-bool fits_a_task(const Record& record, Token without = kNoToken);
+bool fits_a_task(const Record& record, const std::set<Token>& without = {});
 
 class Room {
  public:
@@ -21,7 +23,7 @@ class Room {
   void give_back(std::span<const Share> placement);
   // Places one task on as few hosts as the free slots allow, and none of it on `avoided`. If the hosts of `former` will
   // do as well, its ranks stay with their checkpoints. The result is empty if there is no room.
-  std::vector<Share> take(std::span<const Share> former = {}, Token avoided = kNoToken);
+  std::vector<Share> take(std::span<const Share> former = {}, const std::set<Token>& avoided = {});
 
  private:
   struct Free {

@@ -40,7 +40,8 @@ struct Situation {
 
   bool has_finished(Token host, WorldId world) const {
     const WorldReport* report = report_of(host, world);
-    return report && report->phase == WorldReport::Phase::kFinished;
+    return (report && report->phase == WorldReport::Phase::kFinished) ||
+           std::ranges::count(record.worlds.at(world).finished, host) > 0;
   }
 
   const std::string* objection() const {

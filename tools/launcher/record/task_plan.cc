@@ -25,11 +25,23 @@ Cause outcome_of_tasks(const Record& record) {
   return {.text = fmt::format("{} of {} tasks failed: {}", tasks.failed.size(), tasks.count, tasks.failed.text())};
 }
 
-// Only another host can show whether it is the task that fails, or the host.
-Token host_to_avoid(const Record& record, const World& world) {
+// Only another host can show whether it is the task that fails, or the host. Its last try is not spent where
+// another task has just failed.
+std::set<Token> hosts_to_avoid(const Record& record, const World& world) {
   const bool keeps_failing =
       world.cause.kind != Cause::Kind::kMove && world.restarts_in_a_row >= std::min(record.restarts, 2u);
-  return keeps_failing && fits_a_task(record, world.cause.host) ? world.cause.host : kNoToken;
+  std::set<Token> avoided;
+  if (!keeps_failing) return avoided;
+  for (const auto& [host, member] : record.members)
+    if (member.sick) avoided.insert(host);  // it is given no tasks, and so is no way out
+  const auto avoid = [&](Token host) {
+    if (avoided.insert(host).second && !fits_a_task(record, avoided)) avoided.erase(host);
+  };
+  avoid(world.cause.host);
+  std::for_each(world.failed_starts.rbegin(), world.failed_starts.rend(), avoid);
+  for (const auto& [host, member] : record.members)
+    if (member.blames > 0 && world.restarts_in_a_row >= record.restarts) avoid(host);
+  return avoided;
 }
 
 }  // namespace
@@ -106,7 +118,7 @@ void TaskPlan::complete(const Situation& situation, Entry& entry) {
   }
   for (const auto& [id, world] : waiting) {
     if (std::ranges::any_of(world.stragglers, &Straggler::may_be_watched)) continue;  // it would hold idle slots
-    std::vector<Share> placement = room.take(world.former, host_to_avoid(record, world));
+    std::vector<Share> placement = room.take(world.former, hosts_to_avoid(record, world));
     if (placement.empty()) return;
     entry.push_back(Place{id, std::move(placement)});
   }

@@ -48,6 +48,10 @@ constexpr Duration kToBatchMoves = 1s;        // spares tend to come together, a
 constexpr Duration kLongestStandstill = 10s;  // of some ranks, while others that may be waiting for them have not saved
 constexpr Duration kFirstBackOff = 100ms;     // before the third restart in a row; it then doubles
 constexpr Duration kLongestBackOff = 1s;
+// A host gives up its ranks after so many failed starts in a row. One that began the job gets more before they crowd
+// the others.
+constexpr size_t kFailedStartsToYield = 2;
+constexpr size_t kFailedStartsToCrowd = 5;
 
 // A task that is cut off whole notices nothing, and must stop all the same. So with tasks a full link may starve a
 // lease only for this long, and a task that has lost all its hosts waits as much longer for its restart.

@@ -36,7 +36,7 @@ std::optional<Cause> WorldPlan::ending() const {
   if (world_.waits()) return std::nullopt;
   if (record_.failure) return may_work_apart() ? std::nullopt : record_.failure;
   if (best_account_.is_final()) return best_account_;
-  const size_t finished = std::ranges::count(reports_, WorldReport::Phase::kFinished, &WorldReport::phase);
+  const size_t finished = std::ranges::count_if(hosts_, [&](Token host) { return situation_.has_finished(host, id_); });
   if (!world_.closed && best_account_.kind == Cause::Kind::kNone && finished == hosts_.size())
     return Cause{.exit_status = record_.flaw.empty() || record_.has_tasks() ? 0 : 1, .text = record_.flaw};
   return std::nullopt;
@@ -87,8 +87,7 @@ std::optional<Token> WorldPlan::unheard_host() const {
     const Duration patience = may_be_cold ? limit + situation_.periods.spare_silence : limit;
     if (situation_.whole_silence_of(host) <= patience && record_.member(host))
       continue;  // another task may have missed it
-    const WorldReport* report = situation_.report_of(host, id_);
-    if (!report || report->phase != WorldReport::Phase::kFinished) return host;
+    if (!situation_.has_finished(host, id_)) return host;
   }
   return std::nullopt;
 }
@@ -125,7 +124,7 @@ std::optional<Cause> WorldPlan::reason_to_leave() const {
   std::optional<Cause> reason;
   for (const Token host : hosts_) {
     const Member* member = record_.member(host);
-    if (!member || member->stays()) continue;
+    if (!member || member->stays() || (!world_.closed && situation_.has_finished(host, id_))) continue;
     const Observation* seen = situation_.survey.of(host);
     const bool has_notice = seen && seen->report.notice;
     reason = has_notice ? *seen->report.notice : Cause{.text = fmt::format("host {} is being drained", member->index)};
@@ -160,12 +159,13 @@ Entry WorldPlan::plan_move() {
   const std::optional<Cause> leaver = reason_to_leave();
   std::optional<Cause> reason = leaver ? leaver : reason_to_move();
   if (!reason) {
-    times_.move_wanted = times_.first_stood = kNever;
+    times_.move_wanted = times_.first_stood = times_.move_planned = kNever;
     if (world_.move != 0 && situation_.is_settled()) return {AskToMove{id_, false}};
     return {};
   }
   times_.move_wanted = std::min(times_.move_wanted, situation_.survey.now);
   if (world_.move != 0) {
+    stop_clocks_while_saving();
     // A move for speed is not worth unsaved work, so its time runs only while some loop stands still for it.
     if (!leaver && std::ranges::none_of(reports_, &WorldReport::stands)) times_.move_wanted = situation_.survey.now;
     if (!is_ready_to_move()) return {};
@@ -174,6 +174,19 @@ Entry WorldPlan::plan_move() {
   }
   if (leaver || situation_.since(times_.move_wanted) >= kToBatchMoves) return {AskToMove{id_, true}};
   return {};
+}
+
+// The deadlines are for ranks that never come to their save, and not for a save that takes long.
+void WorldPlan::stop_clocks_while_saving() {
+  const Time now = situation_.survey.now;
+  const Duration passed = now - std::min(now, std::exchange(times_.move_planned, now));
+  const auto is_sending = [&](const auto& each) {
+    return std::ranges::count(each.second.report.store.moving, id_) > 0 &&
+           situation_.silence_of(each.first) < situation_.periods.long_silence;
+  };
+  if (std::ranges::none_of(situation_.survey.hosts, is_sending)) return;
+  times_.move_wanted += passed;
+  if (times_.first_stood != kNever) times_.first_stood += passed;
 }
 
 bool WorldPlan::is_ready_to_move() {
@@ -186,7 +199,7 @@ bool WorldPlan::is_ready_to_move() {
   }
   const auto cannot_wait = [&](Token host) {
     const Observation* seen = situation_.survey.of(host);
-    return seen && seen->report.cannot_wait;
+    return seen && seen->report.cannot_wait && !situation_.has_finished(host, id_);
   };
   // Such a host has a deadline of its own, and says when that comes.
   const auto has_notice = [&](Token host) {
@@ -218,12 +231,21 @@ Entry WorldPlan::while_closed() {
 
   Record next = record_;
   const bool counts = cause.kind != Cause::Kind::kMove && !lay_blame(cause, next);
-  if (counts && world_.restarts_in_a_row >= record_.restarts) return give_up(cause, ", and no restarts are left");
+  if (counts && restarts_left(cause) == 0) return give_up(cause, ", and no restarts are left");
+  avoid_failed_starts(cause, next);
   if ((counts && backs_off()) || situation_.awaits_a_spare()) return {};
   if (const std::optional<Layout> layout = lay_out({next, situation_.survey, situation_.periods}))
     return open(std::move(next), *layout, cause, counts);
   if (waited < situation_.periods.startup) return {};
   return give_up(cause, ", and no host had room for its ranks within HALYARD_STARTUP_TIMEOUT");
+}
+
+// A large job can lose several machines between two saves, which says nothing against a program that has shown that it
+// saves. But one that brings its machines down must still come to an end.
+uint32_t WorldPlan::restarts_left(const Cause& cause) const {
+  const uint64_t losses = world_.losses_in_a_row + (cause.kind == Cause::Kind::kHostLost);
+  const uint64_t allowed = record_.restarts + (world_.progressed_in ? std::min<uint64_t>(losses, world_.ranks) : 0);
+  return std::min<uint64_t>(allowed - std::min<uint64_t>(allowed, world_.restarts_in_a_row), UINT32_MAX);
 }
 
 Entry WorldPlan::give_up(Cause cause, std::string_view why) const {
@@ -259,7 +281,7 @@ bool WorldPlan::backs_off() const {
 Entry WorldPlan::reopen_task(const Cause& cause) const {
   const bool counts = cause.kind != Cause::Kind::kMove;
   if (record_.restarts == 0) return give_up(cause, "");
-  if (counts && world_.restarts_in_a_row >= record_.restarts) return give_up(cause, ", and no restarts are left");
+  if (counts && restarts_left(cause) == 0) return give_up(cause, ", and no restarts are left");
   if (counts && backs_off()) return {};
   return {Open{id_, {}, cause, have_met(), counts, sooner_stragglers()}};
 }
@@ -279,11 +301,34 @@ std::optional<Entry> WorldPlan::call_the_roll() const {
   return losses;
 }
 
+// One for whose ranks another host's have waited in vain in halyard_init.
+std::optional<Token> WorldPlan::absent_host() const {
+  const auto has_waited = [](const WorldReport* each) {
+    return each->is_overdue && each->phase == WorldReport::Phase::kArrived;
+  };
+  if (!record_.outlives_failures() || std::ranges::none_of(reports_, has_waited)) return std::nullopt;
+  for (const Token host : hosts_)
+    if (const WorldReport* report = situation_.report_of(host, id_);
+        report && report->phase == WorldReport::Phase::kStarting)
+      return host;
+  return std::nullopt;
+}
+
 // What befalls a host that is leaving is part of its move.
 Cause WorldPlan::final_cause() const {
   Cause cause = best_account_;
+  if (const std::optional<Token> host = absent_host(); host && cause.kind <= Cause::Kind::kExit) {
+    const Share& share = *std::ranges::find(world_.placement, *host, &Share::host);
+    cause = {.kind = Cause::Kind::kExit,
+             .rank = share.ranks.first,
+             .host = *host,
+             .exit_status = cause.exit_status,
+             .text = fmt::format("some rank on host {} did not call halyard_init within HALYARD_STARTUP_TIMEOUT",
+                                 share.index)};
+  }
   for (const Token host : hosts_)
-    if (!record_.member(host) && cause.kind < Cause::Kind::kExit && cause.kind != Cause::Kind::kHostLost)
+    if (!record_.member(host) && std::ranges::count(world_.finished, host) == 0 && cause.kind < Cause::Kind::kExit &&
+        cause.kind != Cause::Kind::kHostLost)
       cause = loss_of(host);
   if (record_.restarts == 0 && cause.kind == Cause::Kind::kHostLost && best_account_.kind == Cause::Kind::kVerdict)
     cause.text += ": " + best_account_.text;
@@ -323,6 +368,27 @@ bool WorldPlan::lay_blame(const Cause& cause, Record& next) const {
   const bool may_be_at_fault = !culprit.proven || cause.kind != Cause::Kind::kExit || situation_.has_free_spare();
   culprit.shunned |= (is_cut && situation_.has_free_spare()) || (culprit.blames >= 2 && may_be_at_fault);
   return is_excused;
+}
+
+// Only another host can show whether it is the program that fails, or the host. So the last restart is made elsewhere.
+void WorldPlan::avoid_failed_starts(const Cause& cause, Record& next) const {
+  if (!world_.is_failed_start(cause) || !next.member(cause.host)) return;
+  Member& culprit = next.members.at(cause.host);
+  const size_t failures = std::ranges::count(world_.failed_starts, cause.host) + 1;
+  const bool is_last = restarts_left(cause) == 1;
+  const bool was_spare = culprit.applicant.asked_index == kNoHost;
+  const RankRange own = block_of(culprit.index, record_.ranks, record_.hosts);
+  const bool is_guest = cause.rank != kNoRank && (cause.rank < own.first || cause.rank >= own.end());
+  const bool fails_anywhere = std::ranges::any_of(
+      world_.failed_starts, [&](Token host) { return host != cause.host && (is_guest || world_.uses(host)); });
+  if (situation_.has_free_spare() || (was_spare && !fails_anywhere)) {
+    culprit.shunned |= failures >= kFailedStartsToYield || is_last;
+  } else if (!fails_anywhere) {
+    culprit.shunned |= failures >= (is_last ? kFailedStartsToYield : kFailedStartsToCrowd);
+  } else if (!is_last) {
+    for (const Token host : world_.failed_starts)  // they were not to blame
+      if (next.member(host) && next.member(host)->proven) next.members.at(host).shunned = false;
+  }
 }
 
 // Ranks are watched only once every host's have met. And those that the others have found silent are about to find

@@ -17,6 +17,7 @@ struct WorldTimes {
   Time congested = kLongAgo;  // most recently
   Time move_wanted = kNever;
   Time first_stood = kNever;
+  Time move_planned = kNever;  // most recently
   Version closed_in = 0;
   Time closed = kNever;
 };
@@ -43,11 +44,13 @@ class WorldPlan {
   std::optional<Cause> reason_to_leave() const;
   std::optional<Cause> reason_to_move() const;
   Entry plan_move();
+  void stop_clocks_while_saving();
   bool is_ready_to_move();
 
   Entry while_closed();
   // Returns nothing once every host has answered or is lost.
   std::optional<Entry> call_the_roll() const;
+  std::optional<Token> absent_host() const;
   Cause final_cause() const;
   Entry give_up(Cause cause, std::string_view why) const;
   bool may_work_apart() const;
@@ -58,6 +61,8 @@ class WorldPlan {
   bool was_short_lived() const;
   // Returns whether the failure is excused, as that of a host which has never worked.
   bool lay_blame(const Cause& cause, Record& next) const;
+  void avoid_failed_starts(const Cause& cause, Record& next) const;
+  uint32_t restarts_left(const Cause& cause) const;
   std::vector<Straggler> sooner_stragglers() const;
   Entry open(Record next, const Layout& layout, const Cause& cause, bool counts) const;
 

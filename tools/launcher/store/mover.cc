@@ -183,6 +183,19 @@ void Mover::add_complaints(record::StoreReport& report) const {
   report.unresponsive.assign(silent.begin(), silent.end());
   const auto stands_still = [&](const auto& each) { return context_.now - each.second.progress_at() >= patience; };
   report.is_stuck = !silent.empty() || std::ranges::any_of(fetches_, stands_still);
+  if (!report.is_stuck) report.moving = moving_worlds();
+}
+
+std::vector<record::WorldId> Mover::moving_worlds() const {
+  std::set<record::WorldId> moving;
+  for (const auto& [part, duty] : duties_) {
+    const auto world = context_.record->worlds.find(part.checkpoint.world);
+    const bool is_under_way = duty.spread ? !duty.spread->is_done() : duty.is_repair;
+    if (world != context_.record->worlds.end() && world->second.move != 0 && is_under_way && duty.error.empty() &&
+        duty.retry_at == kLongAgo)
+      moving.insert(world->first);
+  }
+  return {moving.begin(), moving.end()};
 }
 
 // A checkpoint of which some part is still on its way from here cannot be committed, so the leader is spared the news.

@@ -53,6 +53,7 @@ class Mover {
     Time retry_at = kLongAgo;
   };
 
+  std::vector<record::WorldId> moving_worlds() const;  // as in StoreReport
   void take_on_repair(const record::Saved& saved, record::Serial layout);
   void note_hand_over(const record::Saved& saved);
   bool awaits_other_parts(const Checkpoint& checkpoint) const;
