@@ -25,6 +25,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A second job got into a shared directory if it saw no lock](second-job-that-sees-no-lock.md)
 - [A line of over 4 MiB can be split](long-lines.md)
 - [An ending does not cross a cut](endings-behind-a-cut.md)
+- [Destroying a checkpoint object waits for a stalled disk](destroy-on-a-stalled-disk.md)
 
 ## Closed as limits
 
@@ -167,6 +168,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A fetch kept to the first host that had offered a copy](fetch-keeps-its-first-source.md)
 - [A repair that could not end hung a drain, or hid a loss](repairs-that-cannot-end.md)
 - [Two hosts and a spare ended if a host died before the spare had its vote](host-lost-before-the-spares-vote.md)
+- [One stalled disk failed a resumption, or hung a launcher](stalled-disk-fails-a-resumption.md)
 - [Leads and known gaps of local disks](leads-on-local-disks.md)
 - [Departures evicted each other, and cached files counted as used memory](small-counts-in-the-launcher.md)
 - [A drain during a cut let a needed disk go](leaver-beside-a-cut.md)

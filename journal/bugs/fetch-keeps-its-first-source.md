@@ -1,6 +1,6 @@
 # A fetch kept to the first host that had offered a copy
 
-**Found by** a model tester of 3db911ab, who once saw three notices lose a checkpoint, and by a developer who followed that lead in the simulator.
+**Found by** a model tester of 3db911ab, who once saw three notices lose a checkpoint, and by a developer who followed that lead in the simulator. Another model tester then showed the stall on a real job: `stalled-spare-fails-a-resumption-from-copies`.
 
 **How it showed.** Three hosts each had a copy of every part, and all got notice. One of them sent all 48 MiB to the spares, and the others nothing.
 Worse, if the first source's disk stalled during a restore, the checkpoint was called lost, though a healthy host kept offering its copy.

@@ -10,6 +10,7 @@
 | An inner loop that resumed from format 3 kept two old checkpoints for ever. | It saves under a new name, so nothing overtook them. | They go once the ranks that accepted them have that work on the disks further on. | `History.TheFilesOfAFormerName...` |
 | A done task was not noted after a full disk had room again, and so ran again in the next job. | Only the next task's end caused another write. | A failed write is repeated at each of the ledger's intervals. | `archive.later.FullDisks` |
 | Another user's folder `job.123` made the launcher refuse the directory. | It has the form of a folder of 0.1. | The launcher passes over it. The tools, which must read all, still fail. | `archive.later.Strangers` |
+| The record took some 40 bytes for each rank of each object that was being resumed or handed on. With 4,096 ranks, a hundred objects would pass the 16 MiB that a launcher can send, and crash the leader. | It listed the sources of each part. | Ranks with the same sources share an entry. | `LargeResumption.*` |
 
 **Cost.** On a single host, each save under `--checkpoint-dir` also reads the state from the disk once.
 
@@ -24,6 +25,8 @@
 
 ## Limits
 
+- By calculation, some hundreds of objects on the disks of some hundreds of hosts still pass those 16 MiB, in the hosts' reports. Inner loops do not count, since [their files go](disks-that-stayed-full.md). That size has not been run.
+- One stalled disk of two hosts with no spare fails the other's saves too, as the loss of that host would end the job. [Only a minority can be routed round](sick-holder-fails-every-save.md), or the stalled disk alone could later resume an old step.
 - A file whose trailer cannot be read at the launcher's start is not tried again in that job. Nothing is lost: the job warns, and rebuilds it, goes back or fails, and the file stays for the next.
 - A done task runs again if the only disk that has noted it is lost within seconds, and the whole pool with it. A task can run twice anyway, as the manual says, and its checkpoint goes only from disks that have the note.
 - Inner loops that had *finished* under format 3 keep their files, which do not say what loop was around them.

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import time
 import unittest
+import unittest.mock
 
 from cases import SPARE
 from faults_test import LONGEST
@@ -392,6 +393,22 @@ class StalledDisk(Test):
             run = job.start(0, None, [*command, "stall"])
             self.assertEqual(run.wait(LONGEST), 0, run)
             self.assertRegex(run.out, r"\b([5-9]|\d\d) calls stalled")
+
+
+class Destruction(Test):
+    def assert_returns_after_a_failure(self, stall_seconds: int) -> None:
+        result = halyard("run", "-n", 2, "--", test_program("archive_stalled_destroy"), self.folder, stall_seconds)
+        self.assertIn("destroyed in time", result.stdout)
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.enterContext(unittest.mock.patch.dict(os.environ, HALYARD_GRACE="60s"))
+
+    def test_on_a_stalled_disk(self) -> None:
+        self.assert_returns_after_a_failure(5)
+
+    def test_on_a_healthy_disk(self) -> None:
+        self.assert_returns_after_a_failure(0)
 
 
 if __name__ == "__main__":

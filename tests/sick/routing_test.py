@@ -1,7 +1,9 @@
 """Hosts that the keepers hear, but whose disk or link passes no data."""
 import signal
+import tempfile
 import time
 import unittest
+from pathlib import Path
 
 from harness import Job, enter_private_namespaces, test_program
 from patient import SickTest
@@ -26,6 +28,15 @@ class StalledOnlyDisk(SickTest):
         self.begin_save(2)
         self.assertEqual(launcher.wait(), 1)
         self.assertIn("host 0 has had no answer from its --checkpoint-dir", launcher.out)
+
+    def test_so_does_a_launcher_whose_disk_is_stalled_from_the_start(self) -> None:
+        disk = Path(self.enterContext(tempfile.TemporaryDirectory())).resolve() / "disk"
+        disk.with_suffix(".stall").touch()
+        job = self.enterContext(Job(1, 1, environment={"HALYARD_STARTUP_TIMEOUT": "3s", "SLOW_DISK": str(disk),
+                                                       "LD_PRELOAD": test_program("../../lib/libsick_slow_disk.so")}))
+        launcher = job.launch(0, "run", "--checkpoint-dir", disk, program=["true"])
+        self.assertEqual(launcher.wait(30), 1)
+        self.assertIn("does not answer", str(launcher))
 
 
 class StalledDiskInAPool(SickTest):

@@ -1,10 +1,11 @@
 /* Preloaded, it slows the reads and writes of files under $SLOW_DISK. The length of the file $SLOW_DISK.pace is the
- * milliseconds that each MiB takes. While $SLOW_DISK.stall exists, none returns. */
+ * milliseconds that each MiB takes. While $SLOW_DISK.stall exists, none returns, and no lock is given. */
 #define _GNU_SOURCE
 #include <limits.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -35,3 +36,5 @@ INTERPOSED ssize_t pread(int file, void* into, size_t bytes, off_t offset) {
 INTERPOSED ssize_t pwrite(int file, const void* from, size_t bytes, off_t offset) {
   return delay(file, bytes), syscall(SYS_pwrite64, file, from, bytes, offset);
 }
+
+INTERPOSED int flock(int file, int operation) { return delay(file, 0), (int)syscall(SYS_flock, file, operation); }

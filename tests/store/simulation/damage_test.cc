@@ -82,6 +82,36 @@ TEST_F(Damage, AFetchTurnsToAnotherCopyIfItsSourceFallsSilent) {
   }
 }
 
+TEST_F(Damage, AResumptionFindsTheShardsOfAPartWhoseHolderIsSilent) {
+  disks = empty_disks(20);
+  Group all = Group::of_all(20);
+  for (const bool resumes : {false, true}) {
+    Job twenty(1 + resumes, {20, 20, disks});
+    twenty.run_for(3s);
+    twenty.hosts[6].store_is_deaf = resumes;
+    if (!resumes) all.save(twenty);
+    const Ticket ticket = twenty.ask(0, 0, {.kind = Group::Kind::kRestore, .members = 20, .object = 1});
+    ASSERT_TRUE(twenty.run_until([&] { return ticket->has_value(); }));
+    EXPECT_TRUE(ticket->value().part == all.state_of(0, 1)) << ticket->value().reason.data();
+    twenty.run_for(1s);
+    twenty.chance.shuffle(disks);
+  }
+}
+
+TEST_F(Damage, AResumptionThatHasFailedIsTriedAgainOnOtherHosts) {
+  run(on({0, 1, 2}), {}, {30});
+  disks[3]->is_full = start(on({0, 1, 3})).hosts[2].memory.is_full = true;
+  EXPECT_EQ(group.restore(*job).status, HALYARD_NO_RESOURCES);
+  job->hosts[2].crash();
+  job->hosts[0].store_is_deaf = true;  // so that the ranks ask before the repair has ended
+  await_restart();
+  group.begin(*job, Group::Kind::kRestore);
+  job->run_until([&] { return group.advance(*job); }, 2s);
+  job->hosts[0].store_is_deaf = false;
+  ASSERT_TRUE(job->run_until([&] { return group.advance(*job); }));
+  EXPECT_EQ(group.worst_reply().found, Found::kPart);
+}
+
 TEST_F(Damage, HostsWithNoticeEachHandOverTheirOwnParts) {
   Job three(1, {3, 3});
   Group large = Group::of_all(3, 16 * kMiB);

@@ -267,5 +267,24 @@ TEST_F(Resumption, ADrainWaitsUntilAFullDiskHasTakenItsShare) {
   EXPECT_EQ(resume(disks).found, Found::kPart);
 }
 
+TEST(LargeResumption, TakesNoRoomInTheRecordForEachRank) {
+  const Disks disks = empty_disks(3);
+  Group group = Group::of_all(210, 8);
+  std::optional<Job> job(std::in_place, 1, Job::Shape{3, 210, disks});
+  group.save(*job), group.save(*job);
+  job->run_for(1s);
+  group.note_end_of_job();
+  group.begin(job.emplace(2, Job::Shape{3, 210, disks}), Group::Kind::kRestore);
+  size_t largest = 0;
+  record::Version measured = 0;
+  ASSERT_TRUE(job->run_until([&] {
+    if (std::exchange(measured, job->record().version) != job->record().version)
+      largest = std::max(largest, encoding::encode(job->record()).size());
+    return group.advance(*job);
+  }));
+  EXPECT_EQ(group.worst_reply().found, Found::kPart);
+  EXPECT_LT(largest, 3000U);
+}
+
 }  // namespace
 }  // namespace halyard::launcher::store

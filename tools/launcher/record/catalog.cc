@@ -171,6 +171,10 @@ struct CatalogEditor {
     catalog.shelves[world].layouts[++catalog.last_serial] = {
         catalog.rings.rbegin()->first, seats_in(record, world, ring),
         record.has_tasks() ? record.tasks.ranks : record.ranks, heirs_in(record, ring)};
+    // Other hosts may succeed with a resumption that has failed.
+    for (auto& [id, object] : catalog.shelves[world].objects)
+      if (object.saved && object.failed && object.failed->stamp == object.saved->checkpoint.id.stamp)
+        object.failed.reset();
   }
 
   void operator()(const CatalogChange::Commit& change) const {

@@ -31,7 +31,8 @@ struct Saved {
   std::vector<RankRange> ranks;
   bool on_disk = false;
   std::string remark;  // for the ranks: why it is not on disk, or what its resumption had to do without
-  // Without a layout, the hosts that have each part on their disks. It is empty if too few have been found.
+  // Without a layout, the hosts that have each part on their disks; an entry holds up to the next one's rank. It is
+  // empty if too few have been found.
   std::map<Rank, std::vector<Token>> sources;
   HALYARD_FIELDS(checkpoint, layout, digest, ranks, on_disk, remark, sources)
 

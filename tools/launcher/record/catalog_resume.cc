@@ -181,6 +181,13 @@ Claim claim_on(const StoredObject& choice, Circumstances job) {
   return is_asked_for ? Claim::kCopying : Claim::kNone;
 }
 
+void drop_repeated_sources(Saved& saved) {
+  std::map<Rank, std::vector<Token>> kept;
+  for (auto& [rank, hosts] : saved.sources)
+    if (kept.empty() || kept.rbegin()->second != hosts) kept.emplace(rank, std::move(hosts));
+  saved.sources = std::move(kept);
+}
+
 StoredObject choose(const StoredObject& earlier, const Evidence& evidence, Circumstances job) {
   StoredObject choice = choose_lineage(evidence, job.has_waited);
   allow_for_unreadable(evidence.unreadable, choice);
@@ -202,6 +209,8 @@ StoredObject choose(const StoredObject& earlier, const Evidence& evidence, Circu
   // Every launcher has a copy of the record, and the disks may have hundreds of objects for which no rank will ask.
   if (choice.claim == Claim::kNone && !saved.is_missing()) saved.sources = {{saved.ranks[0].first, {}}};
   if (choice.claim == Claim::kNone) choice.before.reset(), choice.leftovers.clear();
+  drop_repeated_sources(saved);
+  if (choice.before) drop_repeated_sources(*choice.before);
   return choice;
 }
 

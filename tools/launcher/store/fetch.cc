@@ -15,8 +15,8 @@ void Fetch::search(const record::Saved& saved) {
   constexpr size_t kMostHostsAsked = 128;
   const record::Catalog& catalog = context_.catalog();
   std::set<Token> hosts{context_.config.self};
-  if (const auto found = saved.sources.find(part_.rank); found != saved.sources.end())
-    hosts.insert(found->second.begin(), found->second.end());
+  if (const auto next = saved.sources.upper_bound(part_.rank); next != saved.sources.begin())
+    hosts.insert(std::prev(next)->second.begin(), std::prev(next)->second.end());
   for (const record::Serial layout : {saved.layout, catalog.shelf(part_.checkpoint.world).current_layout()})
     if (layout != record::kNoSerial)
       for (const record::Holder& holder : catalog.holders(saved.checkpoint, layout, part_.rank))
@@ -29,6 +29,16 @@ void Fetch::search(const record::Saved& saved) {
     for (const auto& [host, member] : context_.record->members)
       if (hosts.size() < kMostHostsAsked && !known.contains(host)) hosts.insert(host);
   }
+  // The record names only enough of the disks that have an earlier job's part. If those are silent, any may have
+  // shards.
+  if (saved.layout == record::kNoSerial && context_.now - progress_at_ >= context_.config.timeout / 8) {
+    const auto& members = context_.record->members;
+    for (size_t left = std::min(members.size(), kMostHostsAsked); left > 0; --left) {
+      const auto next = members.upper_bound(searched_up_to_);
+      hosts.insert(searched_up_to_ = (next == members.end() ? members.begin() : next)->first);
+    }
+  }
+  for (const auto& [shard, source] : sources_) hosts.insert(source.host);
   for (const Token host : hosts) {
     if (!context_.record->member(host)) continue;
     context_.send(host, Search{part_});

@@ -65,6 +65,7 @@ class Fetch {
   int data_ = 1;                        // the code that is being read
   std::map<uint64_t, Batch> batches_;   // by their first stripe
   std::shared_ptr<Blob> blob_;
+  Token searched_up_to_ = kNoToken;  // among all the members
   Time began_at_;
   Time progress_at_;
   Time searched_at_ = kLongAgo;

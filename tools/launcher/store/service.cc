@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include <condition_variable>
+#include <future>
 #include <list>
 #include <mutex>
 
@@ -166,6 +167,20 @@ class StoreThread {
   std::list<Answer> answers_;  // whose callers are away
 };
 
+// Making one tries the disk out, which may never return.
+static std::shared_ptr<StoreThread> make_store_thread(const Options& options) {
+  const auto make = [options] { return std::make_shared<StoreThread>(options); };
+  if (options.directory.empty()) return make();
+  const auto task = std::make_shared<std::packaged_task<std::shared_ptr<StoreThread>()>>(make);
+  std::future<std::shared_ptr<StoreThread>> made = task->get_future();
+  std::jthread thread = start_thread("halyard-store", [task] { (*task)(); });
+  if (made.wait_for(options.timing.startup_timeout) == std::future_status::ready) return made.get();
+  thread.detach();
+  fail(HALYARD_NO_RESOURCES,
+       "cannot use {} as --checkpoint-dir: it does not answer within HALYARD_STARTUP_TIMEOUT; check its disk",
+       options.directory);
+}
+
 // The loop's side of the mailboxes.
 class Service::Worker {
  public:
@@ -177,7 +192,7 @@ class Service::Worker {
         clock_(now(), timeout_ / kLoopStepsInTimeout),
         has_disk_(!options.directory.empty()),
         report_{.searching = has_disk_},
-        store_(std::make_shared<StoreThread>(options)),
+        store_(make_store_thread(options)),
         mail_(store_->mail()),
         watch_(loop, mail_.wake_loop.get(), [this] { collect(); }) {
     for (const Channel channel : {Channel::kStore, Channel::kShards})
