@@ -2,14 +2,14 @@
 
 **Found by** a tester of the fixes.
 
-**Open.** A job of five hosts with two ranks each, and two spares, ran a plain checkpoint loop. Hosts 1 and 2 lost TCP to all the others but kept it to each other, and heartbeats passed.
+**Fixed** in most cases; see the end. A job of five hosts with two ranks each, and two spares, ran a plain checkpoint loop. Hosts 1 and 2 lost TCP to all the others but kept it to each other, and heartbeats passed.
 In 12 of 34 runs the job did not run within 12 s of the cut (P45, P113). In those that were looked at, only host 0's ranks were evicted, up to three times, and once they were moved to each spare in turn.
 The job went on when the cut healed, and no data was lost. It is no regression: an earlier build stood in 10 of 34 runs.
 
 **Cause.** Host 0 has the root of the tree, so it is in two broken pairs, and hosts 1 and 2 are in one each. `PartitionReports::choose` therefore takes host 0.
 [The pings to witnesses](host-that-passes-no-data.md) should overrule that, but they count only if all are lost, and each of the two hosts is a witness of the other.
 
-**Test.** `known_bug.two_hosts_lose_tcp_together` shows the first wrong eviction in the simulator, on every run. The simulator has no TCP, so the test stands in for the pings of `src/detector/data_witnesses.cc`.
+**Test.** `CutOfData.TwoHostsThatLoseTheirDataTogetherAreTheOnesToGo` showed the first wrong eviction in the simulator, on every run. The simulator has no TCP, so the test stands in for the pings of `src/detector/data_witnesses.cc`.
 
 **Two attempts,** both built and run, and neither kept.
 
@@ -46,7 +46,7 @@ more broken pairs and lost witnesses together went. The table counts the runs th
 | Each lose about two thirds of the hosts | 591 | 124 | 98 (0) | 84 (2) | 63 (0) | 43 (0) |
 
 Of the last column's 48, 41 had twelve hosts, where the observers are not the whole job. It is the best rule so far, and [the patch](../trials/counting-data-witnesses.patch) has it with the comparison: set `NEW=1`, and `W` to the number of witnesses.
-It was not kept, because one lost witness then decides, and the stand-in's pings are never late or lost by chance. On real processes, two ends whose counts are changing could each evict the other.
+It was not kept at first, because one lost witness then decides, and the stand-in's pings are never late or lost by chance. On real processes, two ends whose counts are changing could each evict the other.
 
 **On real processes** that rule, with 7 witnesses, was run against the tester's cut: five hosts of two ranks in a loop of barriers, and several jobs on two cores.
 The table counts the runs in which a healthy rank was evicted first, or within 0.5 s of the first.
@@ -56,4 +56,9 @@ The table counts the runs in which a healthy rank was evicted first, or within 0
 | None | 10 of 10 | 0 of 10 |
 | 3% | 10 of 10 | 0 of 10 |
 
-**Left to do:** take the patch's switches out, and run the simulators and the fault tests with it, above all those of full links. There was no time for that.
+**Fix.** That rule is now the one for jobs of up to 32 hosts. It passed 19,000 seeds of the simulators, and the tests of full links and short pauses. `faults.two_hosts_lose_data` has the tester's cut.
+It decides only which end of a stall goes, and never whether one does. The loser's other ranks go with it, if its host has lost most hosts and the winner's has not.
+
+**Cost.** Each end of a stall pings seven hosts in place of three, ten times a second. It pings none while a link is full.
+
+**What is left.** The witnesses are a rank's observers, which in a job of over eight hosts can be mostly on the side that is cut. `known_bug.hosts_lose_tcp_together` shows such a case. It costs a restart.

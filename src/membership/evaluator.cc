@@ -230,9 +230,12 @@ Evaluator::Decision Evaluator::decide(Time now) {
       if (loser == own_rank_ && !heartbeats_pass && peer.suspicion && awaits_winner(rank, *peer.suspicion, now))
         continue;
       verdicts.push_back({{loser}, HALYARD_CAUSE_UNREACHABLE});
-      // A machine that passes data to nobody goes whole, or each of its ranks would stall somebody in turn.
-      if (heartbeats_pass && reports_.lacks_quorum(view_.host_of(loser), now) &&
-          !reports_.lacks_quorum(view_.host_of(loser == rank ? own_rank_ : rank), now))
+      // A machine that passes data to few others goes whole, or each of its ranks would stall somebody in turn.
+      const HostIndex losing = view_.host_of(loser);
+      const HostIndex winning = view_.host_of(loser == rank ? own_rank_ : rank);
+      const bool is_in_minority = reports_.has_lost_most_hosts(losing) && !reports_.has_lost_most_hosts(winning);
+      if (heartbeats_pass && (is_in_minority || reports_.lacks_quorum(losing, now)) &&
+          !reports_.lacks_quorum(winning, now))
         fail_machine_of(loser, HALYARD_CAUSE_UNREACHABLE);
       evictions.push_back({.peer = rank, .loser = loser, .heartbeats_passed = heartbeats_pass});
     }
@@ -326,7 +329,10 @@ Identity Evaluator::least_in_touch() const {
 std::optional<Identity> Evaluator::missing_from_quorum(Duration span, Time now) const {
   // A caller that passes a shorter span already has other evidence, so the poll is shortened by the same amount.
   const Duration quorum_poll = timing_.quorum_poll - (timing_.no_quorum_after - span);
-  if (vector_.listened(now) < quorum_poll || vector_.quorum_since(now - span)) return std::nullopt;
+  // With no voters, the rest stay until some trouble has outlasted a short pause. Nobody can say whose it is, so all
+  // go.
+  const Duration polled = vector_.does_without_voters() ? vector_.raised_for(now) : vector_.listened(now);
+  if (polled < quorum_poll || vector_.quorum_since(now - span)) return std::nullopt;
   const auto missed = [&](Rank rank, Duration within) {
     return view_.living(rank) && vector_.is_missed_since(view_.host_of(rank), now - within, now);
   };

@@ -23,6 +23,11 @@ class HeartbeatVector {
   void raise_alert(Duration until, Time now);
   // For how long this process has been running during the present alert, and so collecting the vector.
   Duration listened(Time now) const { return alerted(now) ? now - listening_since_ : Duration::zero(); }
+  // The part of that time until anybody last raised the alert.
+  Duration raised_for(Time now) const { return listened(now) - (clock_.stamp(now) + timing_.alert - alert_until_); }
+  // From now on the observers stand for the majority during an alert too, and an alert that lasts ends this process.
+  void do_without_voters(Time now) { does_without_voters_ = true, listening_since_ = now; }
+  bool does_without_voters() const { return does_without_voters_; }
   // Takes `gap` off that time, because this process did not run or its job clock jumped.
   void discount(Duration gap, Time now) { listening_since_ = std::min(listening_since_ + gap, now); }
 
@@ -118,6 +123,7 @@ class HeartbeatVector {
   Duration congested_until_{};
   Time congestion_found_at_ = kLongAgo;  // when this process last heard of a new sign
   Time listening_since_;
+  bool does_without_voters_ = false;
   std::vector<Tick> hosts_;
   std::vector<Tick> in_touch_;  // in the order of the voters
   std::map<Rank, ProbedRank> probed_;

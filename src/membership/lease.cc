@@ -27,14 +27,16 @@ void Lease::renew(bool formed, Time now) {
     excused_observers = std::min(excused_observers, std::max(peer.in_touch_at, peer.counts_from));
   }
   const bool stale = std::min(excused_observers, std::max(since_, began_at_)) <= now - timing_.recent;
-  if (!view_.unstopped().empty() || (timing_.enforced && (stale || is_in_question())))
+  // Without voters, an alert that lasts ends every process, so none is kept up for the sake of the failed.
+  const bool has_voters = !vector_.does_without_voters();
+  if ((!view_.unstopped().empty() && has_voters) || (timing_.enforced && (stale || is_in_question())))
     vector_.raise_alert(clock_.stamp(now) + timing_.alert, now);
 
   // They also stand for a majority that has yet to start, but not for one that has been in touch and is now lost.
   const auto awaits_majority = [&] {
     return !formed && view_.only_exits() && !vector_.quorum_in_touch_since(std::max(began_at_, now - timing_.linger));
   };
-  Time evidence = !vector_.alerted(now) || awaits_majority() ? observers : kLongAgo;
+  Time evidence = !vector_.alerted(now) || !has_voters || awaits_majority() ? observers : kLongAgo;
   if (vector_.alerted(now) && since_ < now - timing_.fast_heartbeat)
     evidence = std::max(evidence, vector_.in_touch_with_quorum(std::max(since_, now - timing_.lease), now));
   if (evidence <= since_) return;

@@ -189,6 +189,13 @@ std::vector<Rank> Membership::data_witnesses(Time now) const {
   return witnesses.size() > 1 ? witnesses : std::vector<Rank>();
 }
 
+// On a large network the count that is reported is that of the witnesses to heartbeats. See witnesses.h.
+void Membership::lost_data_witnesses(size_t lost, size_t pinged, Time now) {
+  if (pinged == 0) return;
+  if (lost == pinged) reports_.report_no_quorum(self_.rank, now);
+  if (!timing_.large_network) reports_.report_missed_witnesses(self_.rank, static_cast<int>(lost), now);
+}
+
 // The addresses tell machines apart where there is no launcher id.
 bool Membership::shares_machine(Rank rank) const {
   const Endpoint& endpoint = view_.endpoint(rank);
@@ -278,6 +285,9 @@ void Membership::finish_starting(Time now) {
 
 void Membership::keep_lease(Time now) {
   vector_.note_in_touch(mine_.host, clock_.stamp(now));
+  // A side that was cut off may have no voters only by its own verdicts, which no majority has confirmed.
+  if (!vector_.does_without_voters() && view_.has_no_voters() && unconfirmed_.empty() && !lease_.in_doubt(now))
+    vector_.do_without_voters(now);
   lease_.renew(formed_, now);
   if (timing_.enforced && phase_ == Phase::kRunning && now >= lease_.until())
     return exclude_self({evaluator_.least_in_touch(), HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);

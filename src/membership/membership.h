@@ -86,7 +86,7 @@ class Membership {
   }
   // This process's library has been blocked since then, or kNever.
   void blocked_since(Time since) { blocked_since_ = since; }
-  void found_no_data_route(Time now) { reports_.report_no_quorum(self_.rank, now); }
+  void lost_data_witnesses(size_t lost, size_t pinged, Time now);
   void broadcast_epoch(const EpochBroadcast& broadcast) { view_.add(broadcast); }
   void enter_finalize(Time now) { evaluator_.enter_finalize(now); }
   void leave(Time now);
@@ -107,8 +107,8 @@ class Membership {
   // Local peers that this process has just begun to observe. They may have stopped together with their previous
   // observers, so the owner should report when each last ran.
   std::vector<Identity> liveness_stamps_to_read(Time now) const;
-  // While this process is one end of a stall, ranks on a few other hosts. If data reaches none of them either, the
-  // owner should say so with `found_no_data_route`.
+  // While this process is one end of a stall, ranks on a few other hosts. The owner should tell
+  // `lost_data_witnesses` how many of them data does not reach either.
   std::vector<Rank> data_witnesses(Time now) const;
   // Whether nobody seems to have heard from the rank's host for as long as a pause. Pings that are lost meanwhile show
   // no cut on a congested network.

@@ -2,6 +2,7 @@
 
 #include <set>
 #include <tuple>
+#include <utility>
 
 #include "base/assert.h"
 
@@ -31,7 +32,6 @@ void PartitionReports::note_witnesses(const MissedWitnesses& missed) {
 // Whether one host has missed over `times` as many witnesses as the other, and more by over a standard deviation of
 // such counts. Random loss and slow routes affect both alike.
 bool PartitionReports::misses_clearly_more(HostIndex one, HostIndex other, int times) const {
-  const auto missed_by = [&](HostIndex host) { return witnesses_.contains(host) ? witnesses_.at(host).count : 0; };
   const int lead = missed_by(one) - missed_by(other);
   return missed_by(one) > times * missed_by(other) && lead * lead > missed_by(one) + missed_by(other);
 }
@@ -53,6 +53,13 @@ bool PartitionReports::both_alive(Rank one, Rank other, Time since) const {
 bool PartitionReports::lacks_quorum(HostIndex host, Time now) const {
   const auto found = reports_.find({true, host, host});
   return found != reports_.end() && clock_.start_of(found->second.made) >= now - timing_.suspect_after;
+}
+
+bool PartitionReports::has_lost_most_hosts(HostIndex host) const {
+  const auto pairs = std::ranges::count_if(reports_, [&](const auto& entry) {
+    return entry.first.are_hosts && (entry.first.lower == host) != (entry.first.higher == host);
+  });
+  return !timing_.large_network && std::cmp_greater(2 * (pairs + missed_by(host)), view_.host_count());
 }
 
 // Evicting a set of parties ends every partial partition if the set is a vertex cover of the broken pairs. The smallest
@@ -81,7 +88,10 @@ Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
   const auto overrules = [&](Rank second, Rank first) {
     const size_t most = broken.at(party_of(first)).size();
     const size_t fewer = broken.at(party_of(second)).size();
-    return among_hosts && !lacks_quorum(party_of(first), now) && most < fewer + thresholds::kClearLeadInPairs &&
+    if (!among_hosts || lacks_quorum(party_of(first), now)) return false;
+    // On a small network no route is slow to open, so a lost witness is as good as a broken pair.
+    if (!timing_.large_network) return fewer + missed_by(party_of(second)) > most + missed_by(party_of(first));
+    return most < fewer + thresholds::kClearLeadInPairs &&
            misses_clearly_more(party_of(second), party_of(first),
                                most > fewer ? thresholds::kWitnessRatioOverAPair : 1);
   };

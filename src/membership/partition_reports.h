@@ -29,6 +29,8 @@ class PartitionReports {
   }
   // Whether the host has lately reported that it hears no majority, or that its data reaches nobody.
   bool lacks_quorum(HostIndex host, Time now) const;
+  // In broken pairs, or as witnesses to a cut of data.
+  bool has_lost_most_hosts(HostIndex host) const;
   // The ranks of other hosts that have lately reported this one.
   std::vector<Rank> accusers_of(Rank rank) const;
   // Of the hosts that are in a broken pair with this one, the one that has been heard most lately.
@@ -65,6 +67,7 @@ class PartitionReports {
 
   void note(Rank reporter, Rank target, Tick made);
   void note_witnesses(const MissedWitnesses& missed);
+  int missed_by(HostIndex host) const { return witnesses_.contains(host) ? witnesses_.at(host).count : 0; }
   bool misses_clearly_more(HostIndex one, HostIndex other, int times) const;
   uint32_t evictions_on(const Parties& parties) const;
   void settle(const Parties& parties, const Report& report);

@@ -48,7 +48,7 @@ constexpr size_t kMostRoutesInQuestion = 32;
 // about once in 3,000 times.
 constexpr size_t kWitnesses = 32;
 // Hosts that each end of a cut of data pings.
-constexpr size_t kDataWitnesses = 3;
+constexpr size_t kDataWitnesses = 7;
 // Broken pairs by which one end must lead the other for witnesses not to matter. They are the weaker evidence, because
 // a route that is slow to open looks like a cut.
 constexpr size_t kClearLeadInPairs = 2;

@@ -3,6 +3,7 @@
 // Updates only accumulate, and give the same view in any order, so a duplicate or late update is harmless.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <optional>
@@ -36,6 +37,10 @@ class View {
   std::span<const HostIndex> voters() const { return voters_; }
   bool all_vote() const { return voters_.size() == host_count(); }
   bool votes(HostIndex host) const { return place_of_[host] != kNoPlace; }
+  // No rank of the sample is left, so no side can show a majority, and none can give a verdict.
+  bool has_no_voters() const {
+    return !all_vote() && std::ranges::none_of(voters_, [&](HostIndex host) { return living_on(host) > 0; });
+  }
   size_t place_of(HostIndex voter) const { return place_of_[voter]; }
 
   bool living(Rank rank) const { return living_[rank]; }

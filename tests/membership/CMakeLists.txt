@@ -44,7 +44,14 @@ set_tests_properties(membership_scale membership_sampled PROPERTIES LABELS unsan
 set_tests_properties(membership_sim membership_spares membership_splits membership_scale membership_sampled
                      membership_exits membership_few_voters PROPERTIES TIMEOUT 600)
 
+foreach(seed 437 1145) # the last voter goes while verdicts are unconfirmed
+  add_test(NAME membership_few_voters.${seed} COMMAND membership_sim few-voters ${seed} 1)
+endforeach()
+
 set(open_bug $<TARGET_FILE:membership_test> --gtest_also_run_disabled_tests)
 halyard_known_bug(healthy_end_is_evicted SHOWS "the majority did not go on" COMMAND ${open_bug} --gtest_filter=OpenBug.*TheMajorityGoesOn*)
 halyard_known_bug(second_cut_under_congestion SHOWS "the answer is late" COMMAND ${open_bug} --gtest_filter=OpenBug.*ASecondCut*)
-halyard_known_bug(two_hosts_lose_tcp_together SHOWS "a rank of the majority was evicted" COMMAND ${open_bug} --gtest_filter=OpenBug.*LoseTheirDataTogether*)
+halyard_known_bug(loss_with_no_voters SHOWS "the rest did not go on" COMMAND ${open_bug}
+                  TRIGGER --gtest_filter=OpenBug.*WithNoVoters* CONTROL --gtest_filter=Control.WithNoVoters*)
+halyard_known_bug(hosts_lose_tcp_together SHOWS "a rank of the majority was evicted" COMMAND ${open_bug}
+                  TRIGGER --gtest_filter=OpenBug.*FourOfTwelve* CONTROL --gtest_filter=Control.*ThreeOfTwelve*)

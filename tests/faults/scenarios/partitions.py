@@ -202,3 +202,18 @@ def host_loses_data(setting, cut="data"):
     expect(evicted <= {"0", "1"}, f"a healthy rank was evicted:\n{job.output()}")
     job.close()
     return {}
+
+
+@scenario()
+def two_hosts_lose_data(setting) -> dict:
+    """Hosts 1 and 2 pass data only to each other. They must go, though host 0, the root of the tree, is in more broken pairs."""
+    network = Network(5)
+    with NetworkJob(setting, network, 5, 10) as job:
+        job.launch_all("run", program=[setting.halyard.parents[1] / "tests/bin/faults_shots", 1, job.folder / "stop"])
+        job.await_matches("steps as", job.ranks, START_SECONDS)
+        time.sleep(1)
+        cut = [network[1], network[2]]
+        network.drop(*(f"{network.between(*ends)} ip protocol tcp" for ends in ((cut, None), (None, cut))))
+        evicted = set(job.await_matches(r"so rank (\d+) is evicted", 1))
+        expect(evicted <= set("2345"), f"a healthy rank was evicted:{job}")
+    return {}
