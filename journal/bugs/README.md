@@ -5,7 +5,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
-- [Fixes that are written, but have not been through the whole suite](fixes-that-await-testing.md)
 - [In a job of over 127 hosts, the last voter's exit ended the other groups](no-voters-left.md)
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
