@@ -73,6 +73,13 @@ void Connection::require_answer(Time now) {
   if (!link_.in_flight()) give_to_link(kMessageStream, {.header = {.kind = FrameKind::kWrite}}, now);
 }
 
+// To the peer, whose own TCP is content, this process only looks busy. So this end must be the one to find the cut.
+bool Connection::follow_lost_answers(Time now) {
+  const bool are_lost = !link_.in_flight() && last_heard() > now - 2 * thresholds::kReviewPeriod && timing_out();
+  if (are_lost) require_answer(now);
+  return are_lost;
+}
+
 void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
   const bool relayed = is_through_relay(hello.purpose);
   const bool own_call = hello.from.rank == shared_.self;
@@ -81,6 +88,7 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
     relay_opened_at_ = now;
   } else {
     failed_connects_ = 0;
+    if (paths_.count() != 0 && lacks_path()) replaced_at_ = now;
     if (own_call) connect_at_ = now;
   }
   opening_ = wants_untuned_path_ = false;
@@ -186,7 +194,8 @@ void Connection::service(Time now) {
   wants_path_ = wants_path(now);
   if (wants_path_ && connect_at_ <= now) start_connect(now);
   // A relay is no way round this host's own full link.
-  relay_connect_at_ = lacks_path() && !throttled_ ? std::min(relay_connect_at_, now + thresholds::kRelayAfter) : kNever;
+  const bool wants_relay = !throttled_ && (lacks_path() || new_paths_are_in_vain());
+  relay_connect_at_ = wants_relay ? std::min(relay_connect_at_, now + thresholds::kRelayAfter) : kNever;
   if (relay_connect_at_ <= now) start_relayed_connect(now);
 }
 
@@ -225,6 +234,11 @@ bool Connection::lacks_path() const {
   return paths_.count() == 0 ? opening_ || link_.in_flight() : link_.in_flight() && link_.recovery().needs_new_path();
 }
 
+// A route that drops only large packets answers every call.
+bool Connection::new_paths_are_in_vain() const {
+  return stuck_since() < replaced_at_ && direct_paths() == paths_.open();
+}
+
 // A closed path is replaced only when there is something to send, so either end may close idle ones. Only the lower
 // rank opens spare paths, or both ends would.
 bool Connection::wants_path(Time now) const {
@@ -257,7 +271,7 @@ void Connection::start_connect(Time now) {
 
 void Connection::start_relayed_connect(Time now) {
   relay_connect_at_ = now + thresholds::kRelayAfter;
-  if (failed_connects_ == 0 || relay_connecting_ >= thresholds::kMaxConnecting) return;
+  if ((failed_connects_ == 0 && !new_paths_are_in_vain()) || relay_connecting_ >= thresholds::kMaxConnecting) return;
   relay_connecting_ += shared_.owner.start_relayed_connect(*this, relay_connects_++);
 }
 

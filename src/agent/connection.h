@@ -62,6 +62,8 @@ class Connection final : private Poller::Handler, private Target {
   void open() { opening_ = true; }
   // The same, but a peer that does not answer is reported to the failure detector, as for any unacknowledged write.
   void require_answer(Time now);
+  // Does that if the peer keeps asking, and TCP cannot deliver the acknowledgements. Returns whether it did.
+  bool follow_lost_answers(Time now);
 
   void on_path(const Hello& hello, Fd socket, bool tcp, Time now);
   void on_connect_failed(const Hello& hello, Time now);
@@ -117,6 +119,7 @@ class Connection final : private Poller::Handler, private Target {
   void leave_relays(Time now);
   PathMask direct_paths() const;
   bool lacks_path() const;
+  bool new_paths_are_in_vain() const;
   bool wants_path(Time now) const;
   void start_connect(Time now);
   void start_relayed_connect(Time now);
@@ -150,6 +153,7 @@ class Connection final : private Poller::Handler, private Target {
   uint16_t relay_connects_ = 0;
   Time relay_connect_at_ = kNever;
   Time relay_opened_at_ = kLongAgo;  // the latest such path
+  Time replaced_at_ = kLongAgo;      // when a direct path last opened because none delivered
   uint64_t relayed_at_review_ = 0;   // PathSet::bytes_read_from_relays
   uint64_t relayed_when_stuck_ = 0;
   Time reviewed_at_ = kLongAgo;

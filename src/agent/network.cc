@@ -163,7 +163,8 @@ void Network::review(Time now) {
     report(*entry, backlogs, now);
     const size_t paths = entry->connection.path_count();
     entry->connection.review_paths(now);
-    if (entry->connection.path_count() != paths) needs_service(entry->connection);
+    if (entry->connection.follow_lost_answers(now) || entry->connection.path_count() != paths)
+      needs_service(entry->connection);
   }
   throttle_if_overloaded(now);
   if (now < overloaded_until_) setup_.detector.found_congestion(overloaded_until_);

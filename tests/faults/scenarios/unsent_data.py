@@ -110,3 +110,14 @@ def relay_on_a_second_network(setting) -> dict:
         time.sleep(PAST_A_VERDICT)
         _await_rounds(job, 2)
     return {}
+
+
+@scenario()
+def long_packets_are_cut(setting, longest: int = 1400, sender: int = 0) -> dict:
+    """One of two hosts can send the other only short TCP packets, which cuts host 0's puts, or host 1's acknowledgements. Nobody may fail."""
+    network = Network(3)
+    with _start_stream(setting, network, 3, 4096, 0.01, "alone") as job:
+        network.drop(f"{network.between([network[sender]], [network[1 - sender]])} ip protocol tcp ip length > {longest}")
+        time.sleep(PAST_A_VERDICT)
+        _await_rounds(job, 2)
+    return {}
