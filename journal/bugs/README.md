@@ -32,6 +32,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 What is left of these is a program's own mistake, a platform's fault, or the price of a promise. See [the limits](../../docs/limits.md).
 
+- [Suspicions about the core that have no fix, or are no fault](core-cases-with-no-fix.md)
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Time levels that swap were restored into the wrong roles](swapped-levels.md)
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)

@@ -55,3 +55,5 @@ halyard_known_bug(loss_with_no_voters SHOWS "the rest did not go on" COMMAND ${o
                   TRIGGER --gtest_filter=OpenBug.*WithNoVoters* CONTROL --gtest_filter=Control.WithNoVoters*)
 halyard_known_bug(hosts_lose_tcp_together SHOWS "a rank of the majority was evicted" COMMAND ${open_bug}
                   TRIGGER --gtest_filter=OpenBug.*FourOfTwelve* CONTROL --gtest_filter=Control.*ThreeOfTwelve*)
+halyard_known_bug(two_pauses_in_turn SHOWS "a rank was lost" COMMAND ${open_bug}
+                  TRIGGER --gtest_filter=OpenBug.*TwoPauses* CONTROL --gtest_filter=Control.TwoPauses*)

@@ -76,6 +76,12 @@ TEST(Waking, TwoPausesInTurnCostARankOnlyWhenACutThatLooksTheSameIsDueItsAnswer)
   }
 }
 
+TEST(Control, TwoPausesThatOverlapWellCostNoRank) { EXPECT_FALSE(first_loss_after_a_pause(false, 250ms, 100ms)); }
+TEST(OpenBug, DISABLED_TwoPausesInTurnCostNoRank) {
+  for (Duration phase = 0ms; phase < 200ms; phase += 25ms)
+    EXPECT_FALSE(first_loss_after_a_pause(false, 20ms, phase)) << "a rank was lost";
+}
+
 TEST(Waking, AMachineThatSleptDoesNotActUnlessItHearsTheMajorityAgain) {
   Waking job(3, 2);
   job.cut_off_host_0();
