@@ -81,6 +81,12 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [`SIGUSR1` killed a rank's wrapper](sigusr1-kills-a-wrapper.md)
 - [The event log dropped lines in silence](event-log-drops-lines.md)
 - [A lone Open MPI rank's `MPI_Abort` with 256 gave status 0](lone-abort-with-256.md)
+- [A refusal caused a restart, which then let the mistake through](refusal-undone-by-a-restart.md)
+- [Three more ways in which two commands passed for one](more-holes-in-a-command.md)
+- [A step was saved while its output still waited on the host](saved-before-its-output-arrived.md)
+- [Inputs that ended oddly, and machines that `--hostfile` gave up](inputs-that-end-oddly.md)
+- [One host's stalled mount of the shared directory hung the job](stalled-shared-directory.md)
+- [Ranks that had resigned and never exited held the job](resigned-ranks-never-exit.md)
 - [A sum had other bits on other hosts](sum-follows-the-hosts.md)
 - [A stopped PMIx server hung the job, and one that died in the first start ended it](pmix-server-stopped-or-killed.md)
 - [A group's creation timed out at once, after one that had timed out](creation-times-out-at-once.md)

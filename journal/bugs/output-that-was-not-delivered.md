@@ -11,4 +11,4 @@ A task during which output was lost has failed. A leaver keeps to its notice. Th
 
 **Test.** `hostfile.Delivery`, `launch.Delivery` and `launch.Families`.
 
-**Cost.** One round trip over ssh before a job or a task that prints has ended. The standard error has no receipts. A last line that has no newline gets its receipt when it arrives.
+**Cost.** One round trip over ssh before a job or a task that prints has ended. The standard error has no receipts.

@@ -1,6 +1,6 @@
 # Under cProfile every script was one program
 
-**Found by** a model that read [the fix for commands](another-commands-state.md). There is no script.
+**Found by** a model that read [the fix for commands](another-commands-state.md). A model tester's script is `python-scripts-under-a-profiler-share-a-checkpoint`.
 
 **How it showed.** Under `python -m cProfile` or `-m trace`, a script resumed another's checkpoint that had the same `description`. Without the tool it was refused its own.
 

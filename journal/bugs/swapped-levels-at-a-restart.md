@@ -10,8 +10,11 @@
 
 In Python, a field that was made inside `run`'s function escaped the rule that a binding ends at the next step. That was a lead from reading. Each field now counts from the first call that sees it.
 
+Model testers of that fix found two faults. In `entries-in-another-order-are-taken-for-swapped-levels` an array was known by its entry's position, and now it is by its name.
+In `swapped-levels-pass-after-a-drain`, with `HOW=kill`, a failure came before the step had ended. The store is now also told at the first exchange of a field that has several levels.
+
 **Test.** `checkpoint.SwappedLevels`.
 
 **Cost.** In that one step each exchange takes a lock. Each save then sends one more message to the store.
 
-**What is left.** It sees nothing in a new job, with no grid, if any entry follows a pointer, if the steps go back, or if no rank had completed the step after the save. A rehearsal finds those.
+**What is left.** It sees nothing in a new job, with no grid, if any entry follows a pointer, if the steps go back, if every rank has moved, or if no rank had exchanged anything after the save. A drain is such a case, for [the same reason as a new job](mistakes-that-a-restore-cannot-see.md#what-has-no-fix). A rehearsal finds those.

@@ -4,12 +4,21 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
+
 namespace halyard::archive {
 namespace {
 
+constexpr size_t kLongestTransfer = 32 * kMiB;
+std::atomic<uint64_t> file_progress = 0;
+
+// Only two pieces are on their way to the disk at once, so that no one call takes long while the disk gets on.
 void write_all(const Fd& file, ByteView bytes) {
-  while (!bytes.empty()) {
-    const ssize_t written = ::write(file.get(), bytes.data(), bytes.size());
+  for (bool is_first = true; !bytes.empty(); is_first = false, ++file_progress) {
+    if (!is_first && sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) != 0 &&
+        errno != ENOSYS)
+      require_success(-1);  // the kernel reports a failed write only once
+    const ssize_t written = ::write(file.get(), bytes.data(), std::min(bytes.size(), kLongestTransfer));
     if (written < 0 && errno != EINTR) require_success(-1);
     bytes = bytes.subspan(std::max<ssize_t>(written, 0));
   }
@@ -32,6 +41,7 @@ void write_new_file(const Folder& folder, const std::filesystem::path& name, std
 }
 
 void remove_file(const Folder& folder, const std::filesystem::path& name) {
+  ++file_progress;
   if (unlinkat(folder.get(), name.c_str(), 0) != 0 && errno != ENOENT) require_success(-1);
 }
 
@@ -47,6 +57,7 @@ bool has_name(const Folder& folder, const std::filesystem::path& name) {
 }
 
 Fd open_if_there(const std::filesystem::path& file) try {
+  ++file_progress;
   return open_privately(file, O_RDONLY);
 } catch (const std::system_error& error) {
   if (shows_absence(error)) return {};
@@ -61,7 +72,9 @@ size_t size_of(const Fd& file) {
 
 bool read_at(const Fd& file, size_t offset, ByteSpan bytes) {
   while (!bytes.empty()) {
-    const ssize_t count = pread(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    const ssize_t count =
+        pread(file.get(), bytes.data(), std::min(bytes.size(), kLongestTransfer), static_cast<off_t>(offset));
+    ++file_progress;
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) require_success(-1);
     if (count == 0) return false;
@@ -70,6 +83,8 @@ bool read_at(const Fd& file, size_t offset, ByteSpan bytes) {
   }
   return true;
 }
+
+uint64_t progress_with_files() { return file_progress; }
 
 Bytes read_whole(const Fd& file) {
   Bytes bytes(size_of(file));

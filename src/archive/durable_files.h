@@ -2,6 +2,7 @@
 // function throws std::system_error if the system refuses.
 #pragma once
 
+#include <cstdint>
 #include <initializer_list>
 
 #include "base/private_files.h"
@@ -23,5 +24,8 @@ size_t size_of(const Fd& file);
 // Returns false if the file ends too soon.
 bool read_at(const Fd& file, size_t offset, ByteSpan bytes);
 Bytes read_whole(const Fd& file);
+
+// It rises whenever one of these functions, in any thread, has got on by a file or by some MiB.
+uint64_t progress_with_files();
 
 }  // namespace halyard::archive

@@ -270,7 +270,8 @@ std::optional<Manifest> SharedDirectory::Protocol::next_manifest(size_t& index) 
         Owner owner = manifest->owner;
         // A spare may have another build. But in one incarnation, a job's script may run several commands in turn.
         const bool is_own_restart = manifest->job == options_.job && id.incarnation < options_.incarnation;
-        if (is_own_restart) owner.program = options_.owner.program;
+        // A program that has finished has given up its claim, and the hosts have nothing of one that was refused.
+        if (is_own_restart && options_.was_used && id.run >= held_since_) owner.program = options_.owner.program;
         refuse_if_differs(file, difference(owner, options_.owner, options_.may_resize));
         if (manifest->outer != 0 && manifest->outer != options_.outer)
           refuse_if_differs(file, "was saved inside a loop that has another name or description");

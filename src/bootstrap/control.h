@@ -30,20 +30,23 @@ struct Report {
     kExiting,        // it has called exit with `exit_status`, which a wrapper might not pass on
     kCheckpointing,  // it has begun a checkpoint loop or a restore, so a move is to wait for its kStanding
     kMilestone,
-    kAlone,         // it has found this socket, but none of the launcher's variables, and so runs as a job of one
-    kResilient,     // it leaves SIGTERM to its launcher
-    kInitialized,   // halyard_init is about to return HALYARD_OK
-    kWillRejoin,    // before each kEndpoint: after a failure it calls halyard_rejoin, and is to be waited for
-    kRejoining,     // nothing of its incarnation is left in the process; kStarting and kEndpoint follow, for the next
-    kStoreRequest,  // carries the socket that holds it; see store_protocol.h
-    kStanding,      // every checkpoint loop of the process has saved for the move in `step`, and stands still
-    kCongested,     // its detector knows of a full link somewhere in the job; repeated while that lasts
-    kMtuMismatch,   // small packets reach `rank`, and large ones do not; sent once
-    kHeldUp,        // some loop has begun to stand still for the move in `step`
-    kGoingOn,       // a wait or a collective call has succeeded in a job that has failed; repeated while they do
-    kApart,         // it is making its first group that could outlive the failure of another rank
-    kLoaded,        // a wrapped process has loaded the library, and may be going to join; carries its pidfd
-    kUnloaded,      // that process has called exit
+    kAlone,           // it has found this socket, but none of the launcher's variables, and so runs as a job of one
+    kResilient,       // it leaves SIGTERM to its launcher
+    kInitialized,     // halyard_init is about to return HALYARD_OK
+    kWillRejoin,      // before each kEndpoint: after a failure it calls halyard_rejoin, and is to be waited for
+    kRejoining,       // nothing of its incarnation is left in the process; kStarting and kEndpoint follow, for the next
+    kStoreRequest,    // carries the socket that holds it; see store_protocol.h
+    kStanding,        // every checkpoint loop of the process has saved for the move in `step`, and stands still
+    kCongested,       // its detector knows of a full link somewhere in the job; repeated while that lasts
+    kMtuMismatch,     // small packets reach `rank`, and large ones do not; sent once
+    kHeldUp,          // some loop has begun to stand still for the move in `step`
+    kGoingOn,         // a wait or a collective call has succeeded in a job that has failed; repeated while they do
+    kApart,           // it is making its first group that could outlive the failure of another rank
+    kLoaded,          // a wrapped process has loaded the library, and may be going to join; carries its pidfd
+    kUnloaded,        // that process has called exit
+    kAwaitsOutput,    // see LauncherPage
+    kMustNotRestart,  // it is being told of a mistake that a restart could hide, so its exit with an error is final
+    kDirectoryStalled,  // a shared directory does not answer it, and does answer another member
   };
 
   Kind kind{};

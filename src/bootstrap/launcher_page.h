@@ -13,6 +13,11 @@ struct LauncherPage {
   std::atomic<uint32_t> closed = 0;     // the incarnation is over, and its processes will be ended
   std::atomic<uint32_t> suspended = 0;  // the launcher has stopped every rank of the job, or has just continued them
   std::atomic<uint32_t> cut_off = 0;    // the keepers cannot be reached, so a wait for the store is to fail
+  // Output may be waiting on this machine. A rank that is to save reports kAwaitsOutput, and waits until a round is
+  // done that had not begun before.
+  std::atomic<uint32_t> holds_output = 0;
+  std::atomic<uint64_t> output_rounds_begun = 0;
+  std::atomic<uint64_t> output_rounds_done = 0;
 };
 
 // With this a process ends quietly because its incarnation has failed elsewhere. It is EX_TEMPFAIL.

@@ -69,7 +69,7 @@ uint64_t Checkpoint::restore(Use use) {
         if (!rehearsal_ && !session_.agent().settings().rehearsal.empty())
           rehearsal_ = std::make_unique<Rehearsal>(session_, memory_, options_.full_name());
         task_ = std::make_unique<BackgroundTask>(messenger_, "halyard-disk", [this] { loaded_ = storage_->load(); });
-        task_->wait();
+        task_->wait([&] { storage_->watch_directory(); });
       }))
     session_.fail(*error);
   session_.check();
@@ -179,7 +179,11 @@ Checkpoint::Start Checkpoint::begin(Use use) {
     words.is_symmetric = group().members().size() > 1 && is_symmetric(memory_, agent.regions());
     if (storage_) return;
     memory_.require_whole_marks();
-    registry_.identities.claim(options_, members);
+    if (const std::optional<Error> error = error_of([&] { registry_.identities.claim(options_, members); })) {
+      if (error->status() == HALYARD_INVALID_ARGUMENT)
+        agent.bootstrap().report({.kind = Report::Kind::kMustNotRestart}, {});
+      throw Error(*error);
+    }
     // The blocks count as a part of the layout, since memory that is added by its address may be a grid's.
     std::vector<archive::Entry> entries = memory_.entries();
     for (const std::string& block : describe_blocks_()) entries.push_back({.name = block});
@@ -316,6 +320,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
     uint64_t flush_error;
   } vote{Unanimous(position), Unanimous(siblings), meets ? barrier_->meet() : SnapshotBarrier::Outcome(),
          static_cast<uint64_t>(outcome_.flush_error)};
+  await_delivery_of_output(session_);
   messenger_.maximum(vote);
   if (!vote.position.holds())
     fail(HALYARD_MISMATCH, "the members are out of step: each must make the same checkpoint calls, for the same steps");
@@ -331,7 +336,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
     outcome_.saved.error = failed_flush(outcome_.step, outcome_.flush_error);
   else if (!outcome_.has_missed_barrier || !is_symmetric_)
     outcome_.saved = storage_->save(outcome_.step, outcome_.reason == Reason::kInitialState);
-  else if (vote.barrier.wasted != 0 && outcome_.reason == Reason::kUsual &&
+  else if (vote.barrier.wasted != 0 && vote.barrier.is_hopeless != 0 && outcome_.reason == Reason::kUsual &&
            vote.barrier.earlier_misses + 1 >= kMostMissedBarriers)
     outcome_.saved.error =
         Error(HALYARD_TIMED_OUT, fmt::format("{}; the {} tries before it failed likewise", describe_skip(outcome_.step),
@@ -352,7 +357,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
 
 void Checkpoint::finish_save() {
   if (!is_saving_) return;
-  task_->wait();
+  task_->wait([&] { storage_->watch_directory(); });
   is_saving_ = false;
   const Storage::Saved& saved = outcome_.saved;
   if (saved.error) save_error_ = saved.error, is_error_of_flush_ = outcome_.flush_error != 0;

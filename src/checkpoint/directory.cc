@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "archive/durable_files.h"
 #include "checkpoint/thresholds.h"
+#include "collective/gossip.h"
 
 namespace halyard::checkpoint {
 
@@ -68,10 +70,40 @@ void MessengerTeam::broadcast(ByteSpan bytes, int root) {
 
 // An error here is not one that every member has, so the session must break.
 void MessengerTeam::communicate(FunctionRef<void()> body) {
-  if (const std::optional<Error> error = error_of([&] { messenger_.session().check(), body(); })) {
-    messenger_.session().fail(*error);
-    throw Error(*error);
-  }
+  const Phase before = phase_;
+  if (before != Phase::kIdle) phase_ = Phase::kInMessage, ++messages_;
+  const std::optional<Error> error = error_of([&] { messenger_.session().check(), body(); });
+  phase_ = before;
+  if (!error) return;
+  messenger_.session().fail(*error);
+  throw Error(*error);
+}
+
+void MessengerTeam::use(FunctionRef<void()> call) try {
+  phase_ = Phase::kOnDisk;
+  call();
+  phase_ = Phase::kIdle;
+} catch (...) {
+  phase_ = Phase::kIdle;
+  throw;
+}
+
+// A file system that answers nobody is waited for, since no other host would do better.
+void MessengerTeam::watch() {
+  const Session& session = messenger_.session();
+  if (!session.launch().restarts || session.launch().hosts == 1) return;
+  const std::tuple present(phase_.load(), messages_.load(), archive::progress_with_files());
+  const Duration passed = std::min(now() - seen_at_, kFailureCheckPeriod);  // this process may have been paused
+  seen_at_ = now();
+  unchanged_for_ = std::exchange(seen_, present) == present ? unchanged_for_ + passed : Duration();
+  const auto [phase, messages, progress] = present;
+  const Duration timeout = session.agent().settings().startup_timeout;
+  if (phase == Phase::kIdle || unchanged_for_ < timeout / 2) return;
+  const GossipTopic awaited(session.agent(), Gossip::kDirectoryIsAwaited, session.identity());
+  if (phase == Phase::kInMessage) return awaited.raise_to(messages);
+  if (unchanged_for_ < timeout || awaited.number() <= messages) return;
+  unchanged_for_ = {};
+  session.agent().bootstrap().report({.kind = Report::Kind::kDirectoryStalled}, {});
 }
 
 }  // namespace halyard::checkpoint

@@ -3,6 +3,16 @@
 #include <bit>
 
 namespace halyard::checkpoint {
+namespace {
+
+std::vector<uint64_t> of_each_member(Agreement& agreement, const Session& session, uint64_t own) {
+  std::vector<uint64_t> each(session.group().members().size());
+  each.at(session.group().members().self()) = own;
+  agreement.maximum_of_each(each);
+  return each;
+}
+
+}  // namespace
 
 IdentityVote::IdentityVote(const Session& session, const Options& options)
     : outer_object_(options.place.outer_object),
@@ -21,9 +31,7 @@ IdentityVote::IdentityVote(const Session& session, const Options& options)
 // A folder that a wrapper has chosen for a rank is no machine's, and may say what that rank is to do.
 void IdentityVote::combine_folders(Agreement& agreement, const Session& session, const Options& options) {
   if (folders_.holds() || has_left_launchers_folder_) return;
-  std::vector<uint64_t> each(session.group().members().size());
-  each.at(session.group().members().self()) = options.command.folder;
-  agreement.maximum_of_each(each);
+  const std::vector<uint64_t> each = of_each_member(agreement, session, options.command.folder);
   auto all = std::bit_cast<CommandIdentity>(command_);
   for (const uint64_t folder : std::set(each.begin(), each.end())) all.folders = mix(all.folders, folder);
   command_ = std::bit_cast<CommandWords>(all);
@@ -32,11 +40,15 @@ void IdentityVote::combine_folders(Agreement& agreement, const Session& session,
 void IdentityVote::combine_commands(Agreement& agreement, const Session& session, const Options& options) {
   combine_folders(agreement, session, options);
   if (commands_.holds()) return;
-  std::vector<uint64_t> each(session.group().members().size());
-  each.at(session.group().members().self()) = options.command_digest();
-  agreement.maximum_of_each(each);
+  const std::vector<uint64_t> each = of_each_member(agreement, session, options.command_digest());
   auto all = std::bit_cast<CommandIdentity>(command_);
   all.arguments = digest(std::as_bytes(std::span(each)));
+  if (!programs_.holds()) {  // a description excuses only the arguments
+    std::vector<uint64_t> names = of_each_member(agreement, session, options.program_digest());
+    names.erase(std::unique(names.begin(), names.end()), names.end());
+    for (uint64_t* word : {&all.program, &all.contents})
+      if (*word != 0) *word = mix(*word, digest(std::as_bytes(std::span(names))));
+  }
   const std::string text = fmt::format("members with different commands, the first being {}", all.text.data());
   text.copy(all.text.data(), all.text.size() - 1);
   command_ = std::bit_cast<CommandWords>(all);

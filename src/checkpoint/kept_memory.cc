@@ -112,11 +112,14 @@ void KeptMemory::fill_gaps(ByteSpan state, const archive::Layout& layout, const 
 }
 
 std::vector<ByteView> KeptMemory::fixed_arrays() const {
-  std::vector<ByteView> arrays;
+  std::multimap<std::string_view, ByteView> by_name;  // since a restart may add them in another order
   for (const Kept& kept : kept_) {
     if (kept.pointer) return {};
-    if (!kept.spans.empty()) arrays.emplace_back(kept.spans[0]);
+    if (!kept.spans.empty()) by_name.emplace(kept.entry.name, kept.spans[0]);
   }
+  std::vector<ByteView> arrays;
+  arrays.reserve(by_name.size());
+  for (const auto& [name, array] : by_name) arrays.push_back(array);
   return arrays;
 }
 

@@ -17,7 +17,7 @@ void LevelWatch::on_call(uint64_t step, bool saves) {
   if (step < before) {
     do_steps_repeat_ = true;
     on_restored({});
-    return tell_store();
+    return tell_store(notes_);
   }
   if (step != before) end_step();
   if (saves || !before || (step != before && steps_learnt_ < kMostTimeLevels)) watch(step, saves || !before);
@@ -28,6 +28,7 @@ void LevelWatch::watch(uint64_t step, bool is_noted) {
   watch_.reset();
   seen_ = {step};
   is_noted_ = is_noted;
+  is_untold_ = is_noted && std::ranges::count(notes_, step, &ExchangeNote::step) == 0;
   has_carried_again_.reset();
   if (is_noted) unkept_.look();
   watch_.emplace([this, kept = memory_.fixed_arrays()](size_t index, const Field& field) {
@@ -41,6 +42,13 @@ void LevelWatch::watch(uint64_t step, bool is_noted) {
     seen_.arrays[index % seen_.arrays.size()] |= bits;
     if (steps_learnt_ < kMostTimeLevels) unkept_.learn(field, bits);
     if (bits == 0 && is_noted_) on_unkept(index, field);
+    // A failure may come before the step ends.
+    if (bits != 0 && is_untold_ && unkept_.has_other_levels(field, bits)) {
+      is_untold_ = false;
+      ExchangeNotes notes = with_seen();
+      notes[0].carried = 0;
+      tell_store(notes);
+    }
   });
 }
 
@@ -62,23 +70,26 @@ void LevelWatch::end_step() {
   if (std::ranges::any_of(seen_.arrays, [&](uint64_t bits) { return (bits & partners_) != 0; })) seen_.carried = 0;
   if (!is_noted_ || (seen_.arrays == ExchangeNote().arrays && seen_.carried == 0)) return;
   if (has_carried_again_ == false)
-    fail(HALYARD_INVALID_ARGUMENT,
-         "step {} has exchanged an array that the checkpoint does not keep, and that has lost what the step before "
-         "wrote there; add every time level",
-         seen_.step);
+    refuse(
+        "an array that the checkpoint does not keep, and that has lost what the step before "
+        "wrote there; add every time level");
   for (const ExchangeNote& note : notes_)
     for (size_t field = 0; note.step == seen_.step && field < note.arrays.size(); ++field)
       if (note.arrays[field] != 0 && seen_.arrays[field] != 0 && (note.arrays[field] & seen_.arrays[field]) == 0)
-        fail(HALYARD_INVALID_ARGUMENT,
-             "step {} has exchanged other arrays than it did before the restart, so the time levels have changed "
-             "places; choose each by the step's number, or add it with halyard_checkpoint_add_pointer",
-             seen_.step);
-  notes_ = {seen_, notes_[notes_[0].step == seen_.step ? 1 : 0]};
-  tell_store();
+        refuse(
+            "other arrays than it did before the restart, so the time levels have changed "
+            "places; choose each by the step's number, or add it with halyard_checkpoint_add_pointer");
+  tell_store(notes_ = with_seen());
 }
 
-void LevelWatch::tell_store() const {
-  error_of([&] { const StoreCall unawaited(session_, {.kind = StoreRequest::Kind::kExchanges, .exchanges = notes_}); });
+// The next restart might be on a host that has no notes.
+void LevelWatch::refuse(std::string_view what) const {
+  session_.agent().bootstrap().report({.kind = Report::Kind::kMustNotRestart}, {});
+  fail(HALYARD_INVALID_ARGUMENT, "step {} has exchanged {}", seen_.step, what);
+}
+
+void LevelWatch::tell_store(const ExchangeNotes& notes) const {
+  error_of([&] { const StoreCall unawaited(session_, {.kind = StoreRequest::Kind::kExchanges, .exchanges = notes}); });
 }
 
 }  // namespace halyard::checkpoint

@@ -28,8 +28,10 @@ class LevelWatch {
 
  private:
   void watch(uint64_t step, bool is_noted);
+  [[noreturn]] void refuse(std::string_view what) const;
   void on_unkept(size_t index, const Field& field);
-  void tell_store() const;
+  ExchangeNotes with_seen() const { return {seen_, notes_[notes_[0].step == seen_.step ? 1 : 0]}; }
+  void tell_store(const ExchangeNotes& notes) const;
 
   const Session& session_;
   const KeptMemory& memory_;
@@ -38,6 +40,7 @@ class LevelWatch {
   bool do_steps_repeat_ = false;  // a number then stands for no one state
   ExchangeNote seen_;             // the watch's, while there is one
   bool is_noted_ = false;         // that step follows a save or a restore
+  bool is_untold_ = false;        // the store has no note of it
   size_t steps_learnt_ = 0;
   UnkeptLevels unkept_;
   uint64_t partners_ = 0;                  // of the array that `seen_` has as carried

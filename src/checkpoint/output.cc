@@ -18,7 +18,7 @@
 #include "base/proc.h"
 #include "base/program_threads.h"
 #include "base/threads.h"
-#include "checkpoint/session.h"
+#include "checkpoint/store_call.h"
 #include "checkpoint/thresholds.h"
 
 // glibc exports the list of its streams, but no header declares it any more.
@@ -160,6 +160,18 @@ int flush_output() {
   const std::vector<int> descriptors = written_files();
   for (FileFlusher* flusher : flushers) note_flush(flusher(descriptors.data(), descriptors.size()));
   return untold_flush_error;
+}
+
+void await_delivery_of_output(const Session& session) {
+  const LauncherPage* page = session.launch().page;
+  if (!page || page->holds_output == 0) return;
+  const uint64_t begun = page->output_rounds_begun;
+  session.agent().bootstrap().report({.kind = Report::Kind::kAwaitsOutput}, {});
+  for (Duration pause = kHeldStreamCheckPeriod; page->output_rounds_done <= begun;
+       pause = std::min(2 * pause, kPromptCheckPeriod)) {
+    check_wait_for_launcher(session);
+    std::this_thread::sleep_for(pause);
+  }
 }
 
 void forget_failed_flush() { untold_flush_error = 0; }

@@ -23,4 +23,8 @@ int flush_c_streams();
 int flush_output();
 void forget_failed_flush();
 
+class Session;
+// Waits until the standard output that has been flushed cannot be lost with this machine. Throws if the session breaks.
+void await_delivery_of_output(const Session& session);
+
 }  // namespace halyard::checkpoint

@@ -150,9 +150,9 @@ BackgroundTask::BackgroundTask(Messenger& messenger, const char* name, std::func
   });
 }
 
-void BackgroundTask::wait() {
+void BackgroundTask::wait(FunctionRef<void()> meanwhile) {
   if (!done_.is_set()) messenger_.set_urgent(true);
-  while (!done_.wait_for(kPromptCheckPeriod)) messenger_.session().check();
+  while (!done_.wait_for(kPromptCheckPeriod)) messenger_.session().check(), meanwhile();
   if (error_) std::rethrow_exception(error_);
 }
 

@@ -118,7 +118,7 @@ class BackgroundTask {
 
   bool has_succeeded() const { return done_.is_set() && !error_; }
   // Throws as soon as the session breaks, though the thread may still be running.
-  void wait();
+  void wait(FunctionRef<void()> meanwhile = [] {});
   // Waits for the thread, as the destructor does.
   void join();
 

@@ -55,7 +55,8 @@ void SnapshotBarrier::around(bool may_rest, FunctionRef<void(bool)> copy) {
   lock.unlock();
   const Time began = now();
   const bool rests = may_rest && began < misses.rests_until;
-  const Duration patience = misses.patience(messenger_.session().agent().settings().startup_timeout);
+  const Duration timeout = messenger_.session().agent().settings().startup_timeout;
+  const Duration patience = misses.patience(timeout);
 
   messenger_.set_urgent(true);
   const std::optional<Error> error = error_of([&] {
@@ -64,7 +65,7 @@ void SnapshotBarrier::around(bool may_rest, FunctionRef<void(bool)> copy) {
     meeting_->copied.set();
     const bool is_met = have_all_come && await(meeting_->all_copied, patience);
     meeting_->outcome = {!is_met, is_met || rests ? 0 : static_cast<uint64_t>((now() - began).count()),
-                         static_cast<uint64_t>(misses.in_a_row)};
+                         static_cast<uint64_t>(misses.in_a_row), meeting_->has_stood_still || now() - began >= timeout};
   });
   // The other thread is let go only once it can no longer vote for a copy that has failed.
   if (error) capture_error([&] { messenger_.session().fail(*error); });
@@ -86,6 +87,7 @@ bool SnapshotBarrier::await(Event& event, Duration patience) {
     next_look = now() + kLongSnapshotWait;
     awaited_.raise_to(number_);
     if (standstill.includes(Standstill::Wait::kInCreation, began, deadline) || now() >= deadline) {
+      meeting_->has_stood_still = now() < deadline;
       given_up_.raise_to(number_);
       return false;
     }

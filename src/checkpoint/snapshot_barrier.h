@@ -48,6 +48,7 @@ class SnapshotBarrier {
     uint64_t is_missed = 0;
     uint64_t wasted = 0;          // in nanoseconds
     uint64_t earlier_misses = 0;  // in a row
+    uint64_t is_hopeless = 0;     // the job stood still, or no member can be merely so slow
   };
 
   // `is_due_next` says whether the object's next call is known to save.
@@ -73,6 +74,7 @@ class SnapshotBarrier {
     Event copied;
     Event all_copied;
     Event left;
+    bool has_stood_still = false;
     Outcome outcome{.is_missed = 1};
   };
 

@@ -115,7 +115,7 @@ void Storage::open_directory(bool was_used, bool has_state) {
       notify({.kind = StoreRequest::Kind::kClaim, .count = mount}, &envelope);
     };
   }
-  directory_ = std::make_unique<archive::SharedDirectory>(std::move(files), team_);
+  team_.use([&] { directory_ = std::make_unique<archive::SharedDirectory>(std::move(files), team_); });
   if (const auto latest = directory_->latest()) count_ = std::max(count_, latest->count);
 }
 
@@ -250,7 +250,7 @@ void Storage::prefer_directory(Loaded& loaded) {
   if (const std::optional<Error> error = error_of([&] { state = snapshots_.spare().room(); })) session_.fail(*error);
   session_.check();
   std::optional<archive::CheckpointId> read;
-  const std::optional<Error> error = shared_error_of([&] { read = directory_->restore(state); });
+  const std::optional<Error> error = shared_error_of([&] { team_.use([&] { read = directory_->restore(state); }); });
   if (error && error->status() != HALYARD_NO_CHECKPOINT) throw Error(*error);
 
   if (read && (!loaded.state || read->count > loaded.count)) {
@@ -302,7 +302,8 @@ Storage::Saved Storage::save(uint64_t step, bool is_initial) {
                  &snapshot.file());
   if (std::exchange(expects_two_snapshots_, false))
     error_of([&] { snapshots_.make_second(std::exchange(restored_file_, {})); });
-  if (directory_) saved.error = shared_error_of([&] { directory_->save(count_, step, snapshot.part()); });
+  if (directory_)
+    saved.error = shared_error_of([&] { team_.use([&] { directory_->save(count_, step, snapshot.part()); }); });
   if (saved.error) session_.check();
   saved.in_directory = directory_ && !saved.error;
 

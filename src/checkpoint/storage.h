@@ -66,6 +66,9 @@ class Storage {
   // Saves the spare snapshot. An initial state is given back by `load` as HALYARD_ORIGIN_START.
   Saved save(uint64_t step, bool is_initial);
 
+  // For the thread that waits for one of those.
+  void watch_directory() { team_.watch(); }
+
   // The store carries these over a restart.
   SavePace earlier_pace() const { return earlier_pace_; }
   const ExchangeNotes& earlier_exchanges() const { return earlier_exchanges_; }

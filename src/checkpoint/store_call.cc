@@ -41,10 +41,14 @@ void StoreCall::send(const StoreRequest& request, const Fd* part) {
   session_.agent().bootstrap().report({.kind = Report::Kind::kStoreRequest}, theirs);
 }
 
-void StoreCall::check(Time deadline) const {
-  session_.check();
-  if (session_.launch().page->cut_off != 0)
+void check_wait_for_launcher(const Session& session) {
+  session.check();
+  if (session.launch().page->cut_off != 0)
     fail(HALYARD_PEER_FAILED, "this host is cut off from most of the job's hosts, so it cannot save or restore");
+}
+
+void StoreCall::check(Time deadline) const {
+  check_wait_for_launcher(session_);
   if (now() >= deadline) fail(HALYARD_TIMED_OUT, "this host's store of checkpoints does not answer");
 }
 

@@ -9,6 +9,9 @@ namespace halyard::checkpoint {
 // A new socket in which that packet lies unread.
 Fd socket_with(ByteView packet, const Fd* attachment, Fd& other_end);
 
+// Throws if the session has broken, or the launcher is cut off.
+void check_wait_for_launcher(const Session& session);
+
 class StoreCall {
  public:
   // Fills in which object and member the request is about, and sends it.

@@ -17,6 +17,11 @@ class UnkeptLevels {
  public:
   // `kept` has the array's bits, as in ExchangeNote, or is 0 if it is not kept.
   void learn(const Field& field, uint64_t kept);
+  // Whether the field has been seen with other kept arrays than those.
+  bool has_other_levels(const Field& field, uint64_t kept) const {
+    const auto turns = fields_.find(&field);
+    return turns != fields_.end() && (turns->second.kept & ~kept) != 0;
+  }
   // Reads those arrays, as a step begins.
   void look();
 

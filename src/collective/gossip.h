@@ -21,6 +21,7 @@ enum class Gossip : uint64_t {
   kExchangesInOrder,                   // an exchange in which a member waits, and one that it has yet to start: 1
   kSnapshotIsNotAwaited,               // a checkpoint object's session: the snapshot
   kSnapshotIsAwaited,                  // the same
+  kDirectoryIsAwaited,                 // a checkpoint object's session: the message, among those about its directory
 };
 
 class GossipTopic {

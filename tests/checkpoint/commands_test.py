@@ -112,6 +112,35 @@ class HiddenCommands(Test):
             self.assert_fails(self.shell(line.format(gain)), "with other arguments: by 'members with different commands")
         self.assertEqual(self.lines(self.shell(line.format(1))), ["from 10", "result 12"])
 
+    def test_so_is_another_program_of_such_a_member_despite_a_description(self) -> None:
+        line = "[ $HALYARD_RANK = 0 ] && exec $PYTHON main.py 1; exec $PYTHON {}"
+        for name in "air.py", "ice.py":
+            self.write(COUNT, name)
+        self.lines(self.start("-c", line.format("air.py 1"), program="sh", DESCRIPTION="grid"))
+        self.assert_fails(self.start("-c", line.format("ice.py 1"), program="sh", DESCRIPTION="grid"), "by another program")
+        self.assertIn("from 10", self.lines(self.start("-c", line.format("air.py -v 1"), program="sh", DESCRIPTION="grid")))
+
+    def test_so_is_a_scripts_next_program_even_after_a_restart(self) -> None:
+        self.write(COUNT, "wave.py")
+        job = self.start("-c", "$PYTHON main.py 1 && $PYTHON wave.py 100", program="sh", options="--restarts 1", ranks=1)
+        self.assert_fails(job, "by the program 'main.py'")
+
+    def test_so_is_other_code_in_a_stream_that_has_a_path(self) -> None:
+        self.write(COUNT.replace("+=", "-="), "other.py")
+        for number, path in enumerate(("/dev/stdin", "/dev/fd/0")):
+            line = f"cp {{}} given.py; DIRECTORY={number} $PYTHON {path} 1 <given.py"
+            self.lines(self.start("-c", line.format("main.py"), program="sh", ranks=1))
+            self.assert_fails(self.start("-c", line.format("other.py"), program="sh", ranks=1), "by another program")
+
+    def test_so_is_another_folder_whose_local_disk_is_a_link_to_the_same(self) -> None:
+        for name in "disk", "north", "south":
+            (self.folder / name).mkdir()
+        for name in "north", "south":
+            (self.folder / name / "link").symlink_to("../disk")
+        place: dict[str, Any] = {"options": "--checkpoint-dir link/own", "DIRECTORY": ""}
+        self.lines(self.start("../main.py", 1, within="north", **place))
+        self.assert_fails(self.start("../main.py", 1, within="south", **place), "another working directory")
+
     def test_so_is_other_code_on_standard_input(self) -> None:
         self.write(COUNT + "assert 'a' in {'a', 'b', 'c', 'd'}")
         self.write(COUNT.replace("+=", "-="), "other.py")
@@ -192,6 +221,13 @@ class OtherSurveys(Test):
         first.close()
         self.assert_fails(self.start("main.py", 3, options=self.options(), DIRECTORY=""), "records the tasks of another command")
         self.assertRegex(" ".join(self.lines(self.start("main.py", 2, options=self.options(), DIRECTORY=""))), "from 5 .*result 24")
+
+    def test_one_whose_disk_lies_in_its_working_directory_may_be_moved(self) -> None:
+        options = "--tasks 1 --ranks-per-task 1 --checkpoint-dir disk"
+        (self.folder / "north").mkdir()
+        self.assertEqual(self.lines(self.start("done", program="echo", options=options, within="north")), ["[task 0] done"])
+        (self.folder / "north").rename(self.folder / "south")
+        self.assertEqual(self.lines(self.start("done", program="echo", options=options, within="south")), [])
 
     def test_a_mistyped_command_that_has_left_nothing_does_not_hold_the_directory(self) -> None:
         self.write(COUNT)

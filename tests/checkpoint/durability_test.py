@@ -10,7 +10,7 @@ import unittest
 from pathlib import Path
 from typing import Any
 
-from harness import Job, enter_private_namespaces
+from harness import Job, enter_private_namespaces, program
 from scripts import COUNT, PYTHON, Test
 
 # The write of step 5 fails, and a rank dies before any call has reported that.
@@ -107,6 +107,32 @@ class FailedFlush(Test):
             checkpoint.run(work)
             halyard.finalize()""")
         self.assertEqual(self.lines(self.start(ranks=3)), ["True 0 True 0 ok ok 3"] * 3)
+
+
+class StalledMount(Test):
+    def stalled_job(self, launchers: str) -> Job:
+        """The writes of those launchers' ranks stall after step 5."""
+        self.write(COUNT)
+        job = self.enterContext(Job(3, cwd=self.folder, environment={
+            "HOLD": "5", "HALYARD_STARTUP_TIMEOUT": "10s", "SLOW_FOLDER": f"{self.folder}/saved", "OMP_NUM_THREADS": "1"}))
+        for host in range(3):
+            job.environment["STALL_FILE"] = "go" if str(host) in launchers else "never"
+            job.start(host, None, ["run", "-n", 3, *job.host_arguments(host), "--restarts", 3, "--",
+                                   "env", f"LD_PRELOAD={program('../lib/libslow_disk.so')}", PYTHON, "main.py", 1])
+        job.await_matches("holding", 1)
+        (self.folder / "go").touch()
+        return job
+
+    def test_the_ranks_of_one_host_restart_elsewhere(self) -> None:
+        status, lines, errors = self.outcome(self.stalled_job("1"))
+        self.assertEqual((status, lines[-1]), (0, "result 12"), errors)
+        self.assertIn("host 1 has had no answer from the shared directory", errors)
+
+    def test_a_directory_that_answers_nobody_is_waited_for(self) -> None:
+        job = self.stalled_job("012")
+        time.sleep(13)
+        (self.folder / "go").unlink()
+        self.assertEqual(self.lines(job), ["from 0", "holding go", "result 12"])
 
 
 class BindMount(Test):

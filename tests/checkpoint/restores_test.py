@@ -1,5 +1,6 @@
 """A restore gives each rank the state that it had, in the roles that it had, or an error."""
 import unittest
+from typing import Any
 
 from harness import Job
 from scripts import COUNT, Test
@@ -115,6 +116,15 @@ class SwappedLevels(Test):
         self.write(LEVELS)
         self.assert_fails(self.start(options="--restarts 2", SWAP="yes", DIE=8), "step 5 has exchanged other arrays")
 
+    def test_so_does_one_after_a_failure_in_the_saved_step_and_a_task_is_not_tried_elsewhere(self) -> None:
+        self.write(LEVELS.replace("grid.exchange()", "grid.exchange(), step == 5 and die_once(), halyard.world.barrier()"))
+        job = self.start(options="--restarts 5 --tasks 1 --ranks-per-task 2", ranks=6, hosts=3, SWAP="yes", DIE=-1)
+        self.assert_fails(job, "step 5 has exchanged other arrays")
+
+    def test_entries_in_another_order_are_not_taken_for_them(self) -> None:
+        self.write(LEVELS.replace('{"a": levels[0], "b": levels[1]}', 'dict([*zip("ab", levels)][::1 - 2 * halyard.incarnation()])'))
+        self.assertEqual(self.lines(self.start(options="--restarts 1", SWAP="", DIE=8)), ["from 0", "from 5"])
+
     def test_those_that_are_chosen_by_the_step_or_happen_to_be_right_go_on(self) -> None:
         self.write(LEVELS)
         self.assertEqual(self.lines(self.start(options="--restarts 1", SWAP="", DIE=8)), ["from 0", "from 5"])
@@ -200,9 +210,19 @@ class MemoryOnOtherRanks(Test):
 
 class NeverMeeting(Test):
     def test_members_that_keep_missing_each_other_at_a_save_get_an_error(self) -> None:
+        self.assert_fails(self.lagging_job(HALYARD_STARTUP_TIMEOUT="3s"), "TimedOut.*the 2 tries before it failed likewise")
+
+    def test_but_not_while_one_may_be_merely_slow(self) -> None:
+        job = self.lagging_job()
+        job.launchers[0].wait_for("saves are tried ever more seldom", 3)
+
+    def lagging_job(self, **variables: Any) -> Job:
         """Rank 1 comes to each step only once rank 0 has passed it."""
         self.write("""
             import contextlib, itertools
+            os.mkdir("loaded-" + os.environ["HALYARD_RANK"])
+            while not (os.path.exists("loaded-0") and os.path.exists("loaded-1")):
+                time.sleep(0.01)
             halyard.init(resilient=True)
             never = halyard.signals()
             checkpoint = halyard.Checkpoint({"u": halyard.zeros(1)}, interval_steps=1)
@@ -216,7 +236,7 @@ class NeverMeeting(Test):
                     finally:
                         open(f"passed-{step}", "w").close()
             checkpoint.run(work)""")
-        self.assert_fails(self.start(), "TimedOut.*the 2 tries before it failed likewise")
+        return self.start(**variables)
 
 
 class RejoinedStart(Test):
@@ -307,6 +327,15 @@ class OwnRestarts(Test):
             loop(halyard.Checkpoint({"total": np.zeros(1)}, interval_steps=1), shot, 2)
             halyard.finalize()""")
         self.assertEqual(self.lines(self.start(options="--restarts 1"))[-1], "from 5")
+
+    def test_a_second_object_that_was_refused_does_not_become_the_first(self) -> None:
+        self.write("""
+            halyard.init(resilient=True)
+            for shot in [shot for shot in "ab" if not os.path.exists(shot)]:
+                loop(halyard.Checkpoint({"u": np.zeros(1)}, interval_steps=5), lambda step: None)
+                os.makedirs(shot, exist_ok=True)
+            halyard.finalize()""")
+        self.assert_fails(self.start(options="--restarts 3", ranks=3, hosts=3), "a mistake with a checkpoint that a restart could hide")
 
     def test_one_byte_of_a_tracked_array_that_changes_unnamed_fails_the_save(self) -> None:
         self.write("""

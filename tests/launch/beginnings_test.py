@@ -85,7 +85,7 @@ class EveryHostLost(OnSparesTest):
 
 
 class NotesOnLoopback(OnSparesTest):
-    def test_hold_no_job_back_once_nothing_listens_where_the_earlier_one_did(self):
+    def test_hold_no_job_back_once_nothing_listens_where_the_earlier_one_did(self) -> None:
         for spare in self.spares:
             spare.signal_all(signal.SIGSTOP)
         again = self.hosts(*self.job, options=RESTARTS)

@@ -1,6 +1,8 @@
 """Each incarnation reads its own copy of the same input, or the job fails. Status 0 means that the output was delivered."""
 import os
 import re
+import socket
+import struct
 import subprocess
 import unittest
 
@@ -23,6 +25,26 @@ class SameInput(InputTest):
                            streams={"stdin": self.enterContext(open(self.folder / "model")), "cwd": self.folder})
         self.expect(job, 0)
         self.assertEqual(job.out, "the model\n")
+
+    def test_a_named_pipes_second_writer_reaches_every_incarnation_or_none(self) -> None:
+        os.mkfifo(self.folder / "in")
+        given = self.enterContext(open(os.open(self.folder / "in", os.O_RDONLY | os.O_NONBLOCK)))
+        (self.folder / "in").write_text("head\n")
+        script = "[ -e once ] || { sleep 0.5; echo body >in; }; echo $(cat); ! mkdir once 2>/dev/null"
+        job = self.run_job(1, "sh", "-c", script, options=RESTARTS, streams={"stdin": given, "cwd": self.folder})
+        self.expect(job, 0)
+        self.assertEqual(*job.out.splitlines())
+
+    def test_a_connection_that_is_reset_has_not_ended(self) -> None:
+        server = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        for before in "", "read line;":
+            given, sender = self.enterContext(socket.create_connection(server.getsockname())), server.accept()[0]
+            sender.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            sender.send(b"half\n")
+            job = self.run_job(1, "sh", "-c", f"{before} echo ready; sleep 0.5; cat", options=RESTARTS, streams={"stdin": given})
+            job.wait_for("ready")
+            sender.close()
+            self.expect(job, 1, NEEDS_INPUT)
 
     def test_a_device_fails_only_a_restart_that_reads_it(self) -> None:
         for reader, status in ("head -c 4 >/dev/null", 1), ("true", 0):

@@ -76,6 +76,12 @@ class BeforeInit(EndingsTest):
             self.expect(self.run_job(2, *inside(f"{FINISHER} early {number}; {MEMBER}")), 0)
 
 
+class Resigned(EndingsTest):
+    def test_ranks_that_never_exit_do_not_hold_the_job(self) -> None:
+        self.expect(self.run_job(2, FINISHER, "resign", options=RESTARTS, GRACE="1s"), 0)
+        self.assertNotEqual(self.run_job(2, FINISHER, "resign", GRACE="1s").wait(), 0)
+
+
 class Helpers(EndingsTest):
     def test_one_that_keeps_nothing_of_its_rank_goes_when_that_fails(self) -> None:
         start = "subprocess.Popen(['/bin/sleep', '200'], env={}, stdout=-3, stderr=-3, start_new_session=True)"

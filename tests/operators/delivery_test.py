@@ -1,10 +1,13 @@
 """Under --hostfile, the input and the output are as safe as without it."""
 import fcntl
 import os
+import subprocess
 import sys
+import time
 import unittest
+from pathlib import Path
 
-from harness import Network, enter_private_namespaces, test_program
+from harness import Network, enter_private_namespaces, test_program, until
 from hostfile_test import HostFileCase
 from operating import WALKER
 
@@ -33,11 +36,64 @@ class Delivery(HostFileCase):
         job = self.run_on(2, *survey)
         self.assertEqual((job.wait(), job.out.count("result")), (0, 4), job)
 
+    def test_so_do_those_whose_last_line_has_no_end(self) -> None:
+        survey = "-n", 1, "--tasks", 3, "--ranks-per-task", 1, "--checkpoint-dir", self.folder / "survey", "printf", "result"
+        with open(os.memfd_create("full", os.MFD_ALLOW_SEALING), "wb") as full:
+            fcntl.fcntl(full, fcntl.F_ADD_SEALS, fcntl.F_SEAL_GROW)
+            self.assertEqual(self.run_on(1, *survey, stdout=full).wait(), 1)
+        job = self.run_on(1, *survey)
+        self.assertEqual((job.wait(), job.out.count("result")), (0, 3), job)
+
+    def test_a_step_is_not_saved_until_the_output_before_it_has_arrived(self) -> None:
+        self.script("127.0.0.1", 'shift; sh -c "exec $*" | { until [ -e go ]; do sleep 0.05; done; cat; }; exit')
+        events = self.folder / "events"
+        events.touch()
+        job = self.run_on(2, "-n", 2, "--restarts", 1, "--event-log", events,
+                          test_program("checkpoint_workload"), "stop=stop", "every=10", "step_us=2000")
+        until(lambda: " stepping 0 " in events.read_text(), "a step")
+        time.sleep(1)
+        self.assertNotIn(" saved ", events.read_text())
+        (self.folder / "go").touch()
+        until(lambda: " saved " in events.read_text(), "a save")
+        (self.folder / "stop").touch()
+        self.assertEqual(job.wait(), 0, job)
+
+    def test_the_input_goes_on_after_a_notice(self) -> None:
+        job = self.run_on(1, "-n", 1, "sh", "-c", "trap 'echo told; exec cat' TERM; echo ready; while :; do sleep 0.05; done", stdin=subprocess.PIPE)
+        job.wait_for("ready")
+        job.process.terminate()
+        job.wait_for("told")
+        with job.process.stdin as pipe:
+            os.write(pipe.fileno(), b"more\n")
+        self.assertEqual((job.wait(), job.out), (143, "ready\ntold\nmore\n"), job)
+
+    def test_a_file_may_be_shorter_than_it_says(self) -> None:
+        with open("/sys/devices/system/cpu/possible") as file:
+            job = self.run_on(1, "-n", 1, "--restarts", 1, "cat", stdin=file)
+        self.assertEqual((job.wait(), job.out), (0, Path(file.name).read_text()), job)
+
+    def test_machines_that_a_busy_sshd_turns_away_are_called_again(self) -> None:
+        for number in 1, 2:
+            self.script(f"127.0.0.{number}", f"! mkdir busy{number} 2>/dev/null || {{ echo 'kex_exchange_identification: closed' >&2; exit 255; }}")
+        job = self.run_on(2, "-n", 2, "true")
+        self.assertEqual((job.wait(), job.err), (0, ""), job)
+
     def test_a_file_is_read_again_after_a_restart(self) -> None:
         with open(self.folder / "input", "w+b") as file:
             file.truncate(70 << 20)
             job = self.run_on(2, "-n", 2, "--restarts", 1, "sh", "-c", "[ $HALYARD_RANK = 1 ] || { wc -c; ! mkdir once; }", stdin=file)
         self.assertEqual((job.wait(), job.out.split()), (0, [str(70 << 20)] * 2), job)
+
+
+class SlowInput(HostFileCase):
+    def test_the_other_machines_wait_for_as_long_as_it_moves(self) -> None:
+        pieces = "for each in $(seq 48); do dd bs=64k count=1 status=none; sleep 0.25; done"
+        self.script("127.0.0.1", f'shift; {{ {pieces}; cat; }} | sh -c "exec $*"; exit')
+        self.environment |= {"HALYARD_STARTUP_TIMEOUT": "8s", "HALYARD_REJOIN_TIMEOUT": "2s"}
+        with open(self.folder / "input", "w+b") as file:
+            file.truncate(8 << 20)
+            job = self.run_on(2, "-n", 2, "--restarts", 1, "wc", "-c", stdin=file)
+        self.assertEqual((job.wait(), sorted(job.out.split())), (0, ["0", str(8 << 20)]), job)
 
 
 class Ports(HostFileCase):

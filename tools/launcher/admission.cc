@@ -1,7 +1,5 @@
 #include "launcher/admission.h"
 
-#include <filesystem>
-
 #include "base/command.h"
 #include "base/digest.h"
 #include "bootstrap/bootstrap.h"
@@ -12,11 +10,6 @@
 
 namespace halyard::launcher {
 namespace {
-
-uint64_t folder_around(const std::filesystem::path& disk) {
-  if (disk.empty() || disk.is_absolute() || *disk.lexically_normal().begin() == "..") return 0;
-  return CommandIdentity::of("", {}).folder;
-}
 
 bool is_waiting(const RankProcess& process) {
   return process.stage() == RankProcess::Stage::kWaiting && process.rejoin() != RankProcess::Rejoin::kBetween;
@@ -130,10 +123,11 @@ void Admission::welcome() {
   began_ = std::min(began_, now() - seconds_run_ * 1s);
   if (!has_mpi_) host_.relay.add_job(job(), table_);
   const Fd table = sealed_table(table_);
+  const uint64_t folder = CommandIdentity::of("", {}).folder;
   Welcome welcome{.job = job(),
                   .lasting_job = start_.lasting_job,
-                  .folder = CommandIdentity::of("", {}).folder,
-                  .folder_around_disk = folder_around(host_.options.checkpoint_dir),
+                  .folder = folder,
+                  .folder_around_disk = host_.has_disk_in_folder ? folder : 0,
                   .host = number_,
                   .launcher_id = launcher_id_of(host_.token),
                   .restarts = start_.can_restart,

@@ -1,6 +1,8 @@
 // What the worlds on one host share, and what stays the same throughout one of their incarnations.
 #pragma once
 
+#include <filesystem>
+
 #include "launcher/mesh/gather.h"
 #include "launcher/process/failure_trace.h"
 #include "launcher/process/local_ranks.h"
@@ -14,6 +16,14 @@ namespace halyard::launcher {
 using record::Cause;
 using record::Record;
 
+// A link there may lead to a folder that other working directories share.
+inline bool lies_in_working_directory(const std::filesystem::path& path) {
+  if (path.empty() || path.is_absolute()) return false;
+  std::error_code error;
+  const std::filesystem::path found = std::filesystem::relative(std::filesystem::absolute(path, error), error);
+  return !found.empty() && *found.begin() != "..";
+}
+
 struct Host {
   const JobOptions& options;
   const Settings& settings;
@@ -26,6 +36,7 @@ struct Host {
   mesh::Gathers& gathers;
   store::Service& store;
   relay::Relay& relay;
+  const bool has_disk_in_folder = lies_in_working_directory(options.checkpoint_dir);
 };
 
 // One incarnation, as the record had it when this host started its ranks.

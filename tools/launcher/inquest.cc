@@ -71,6 +71,14 @@ void Inquest::on_report(RankProcess& process, const Report& report) {
       return;
     case Report::Kind::kRejoining:
       return judge(blame(Cause::Kind::kConsequence, process, {"called halyard_rejoin"}), false);
+    case Report::Kind::kMustNotRestart:
+      refused_.insert(process.rank());
+      return;
+    case Report::Kind::kDirectoryStalled:  // a cut from the storage moves a host as any other does
+      return find({.kind = Cause::Kind::kCut,
+                   .host = host_.token,
+                   .text = name_of_host(start_.index) +
+                           " has had no answer from the shared directory within HALYARD_STARTUP_TIMEOUT"});
     case Report::Kind::kAbort:
       return on_abort(process.rank(), report.exit_status);
     default:
@@ -123,11 +131,24 @@ void Inquest::on_eviction(Rank witness, const Eviction& eviction) {
 }
 
 void Inquest::on_evicted(RankProcess& process, const Verdict& reason) {
-  if (reason.cause == HALYARD_CAUSE_EXITED || is_closed_) return;  // if it resigned, its exit status will explain why
+  if (is_closed_) return;
+  if (reason.cause == HALYARD_CAUSE_EXITED) return on_resigned(process);
   host_.output.events().record("evicted {} rank {} {}", process.rank(), reason.process.rank, describe(reason.cause));
   put_out(process, reason.process.rank == process.rank()
                        ? blame(Cause::Kind::kVerdict, process, {std::string(describe(reason.cause))})
                        : blame(Cause::Kind::kConsequence, process, {"lost touch with the job"}));
+}
+
+// Its exit status will explain why, unless it never exits. Nor may the rank for want of which it has failed.
+void Inquest::on_resigned(const RankProcess& process) {
+  if (host_.settings.failure_timeout == 0s) return;
+  Timer& timer = resigned_.try_emplace(process.rank(), host_.loop).first->second;
+  timer.set(std::max(host_.settings.grace, kForExitStatus), [this, rank = process.rank(), pid = process.member_pid()] {
+    const RankProcess* same = ranks_.find(rank);
+    if (same && same->member_pid() == pid && same->stage() != RankProcess::Stage::kOutside && heard_by(rank) &&
+        !is_closed_)
+      judge(blame(Cause::Kind::kConsequence, *same, {"has resigned"}), false);
+  });
 }
 
 void Inquest::put_out(RankProcess& process, const Cause& fault) {
@@ -195,6 +216,11 @@ bool Inquest::on_exit(RankProcess& process, int wait_status, PmiServer::Use pmi)
     find({Cause::Kind::kMove, rank, host_.token, kNoToken, notice_->exit_status, notice_->text});
   } else if (is_at_fault(rank) || rank == mpi_aborter_) {
     return false;
+  } else if (account && start_.can_restart && refused_.contains(rank) && (!was_killed || process.killed()) &&
+             account->exit_status != kRestartExitStatus) {
+    find(blame(
+        Cause::Kind::kAbort, process,
+        {account->words + ", after a mistake with a checkpoint that a restart could hide", account->exit_status}));
   } else if (account) {
     // A restart would only repeat work that was finished, and end in the same way.
     const std::optional<RankProcess::MemberFailure>& hidden = process.member_failure();

@@ -60,6 +60,7 @@ class Inquest {
   void on_verdict(RankProcess& witness, const Verdict& verdict);
   void on_eviction(Rank witness, const Eviction& eviction);
   void on_evicted(RankProcess& process, const Verdict& reason);
+  void on_resigned(const RankProcess& process);
   void judge(Cause own, bool was_killed);
   void put_out(RankProcess& process, const Cause& fault);
   Cause blame(Cause::Kind kind, Rank rank, const Account& account, std::string_view location = {}) const;
@@ -75,6 +76,8 @@ class Inquest {
   const Admission& admission_;
   record::Duties& duties_;
   std::map<Rank, Witness> witnesses_;
+  std::set<Rank> refused_;  // they have reported kMustNotRestart
+  std::map<Rank, Timer> resigned_;
   std::optional<Cause> notice_;
   std::optional<Cause> held_back_;
   Timer hold_{host_.loop};

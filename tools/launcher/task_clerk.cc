@@ -30,9 +30,10 @@ TaskClerk::TaskClerk(const Host& host, const std::vector<std::string>& command) 
   board().secret_digest = digest(std::as_bytes(std::span(host.settings.secret)));
   if (host.options.checkpoint_dir.empty()) return;
   const std::string program = name_of_program(host.processes.spawner.program());
-  const store::TaskLedger::Survey survey{host.options.ranks_per_task, command,
-                                         CommandIdentity::of(program, std::span(command).subspan(1)),
-                                         host.settings.same_work};
+  store::TaskLedger::Survey survey{host.options.ranks_per_task, command,
+                                   CommandIdentity::of(program, std::span(command).subspan(1)),
+                                   host.settings.same_work};
+  survey.command.has_disk_in_folder = host.has_disk_in_folder;
   ledger_.emplace(host.options.checkpoint_dir, host.token, survey);
 }
 

@@ -65,6 +65,7 @@ WorldPart::Run::Run(WorldPart& part, Start its_start)
     : start(std::move(its_start)),
       admission(part.host_, start, part.ranks_, part.began_, std::move(part.baseline_)),
       inquest(part.host_, start, part.ranks_, admission, part.duties_),
+      output_rounds(part.host_, start, part.ranks_, admission.page()),
       rejoining(part.host_.loop),
       start_of_output(part.host_.output.bytes_queued()) {}
 
@@ -196,6 +197,7 @@ void WorldPart::advance(const record::World& world) {
   if (run_->admission.have_arrived()) duties_.note_phase(WorldReport::Phase::kArrived);
   if (run_->admission.have_met()) duties_.note_phase(WorldReport::Phase::kMet);
   if (const std::optional<Rank> absent = run_->admission.awaited_in_vain()) run_->inquest.on_awaited_in_vain(*absent);
+  run_->output_rounds.update();
   if (is_watched()) run_->watched_at = now();
   time_rejoining(world);
   if (run_->ended_well < run_->start.ranks.size()) return;
@@ -346,6 +348,8 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
     case Report::Kind::kGoingOn:
       run_->went_on_at[rank] = now();
       return;
+    case Report::Kind::kAwaitsOutput:
+      return run_->output_rounds.on_wanted();
     case Report::Kind::kCongested:
       run_->congested_at = now();
       return;

@@ -4,6 +4,7 @@
 #include "bootstrap/abort_notice.h"
 #include "launcher/inquest.h"
 #include "launcher/mpi_watch.h"
+#include "launcher/output_rounds.h"
 
 namespace halyard::launcher {
 
@@ -60,6 +61,7 @@ class WorldPart final : LocalRanks::Listener {
     Admission admission;
     Inquest inquest;
     std::optional<MpiWatch> mpi_watch;
+    OutputRounds output_rounds;
     Timer rejoining;  // a process that rejoins has no deadline of its own
     bool times_rejoining = false;
     size_t ended_well = 0;

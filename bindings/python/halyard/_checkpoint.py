@@ -268,9 +268,13 @@ def _main() -> dict[str, Any]:
                 getattr(sys.modules.get("__main__"), "__dict__", {}))
 
 
+def _is_stream(path: str) -> bool:
+    return re.fullmatch(r"-|<stdin>|/dev/stdin|/(dev|proc/\w+)/fd/\d+", path) is not None
+
+
 def _path_of(variables: dict[str, Any]) -> str | None:
     path = variables.get("__file__")
-    return _resolved(os.fspath(path)) if path and path != "<stdin>" else None
+    return _resolved(os.fspath(path)) if path and not _is_stream(os.fspath(path)) else None
 
 
 @functools.lru_cache(maxsize=None)  # the program may change its working directory later
@@ -280,7 +284,7 @@ def _resolved(path: str) -> str:
 
 def _script() -> str | None:
     """The one that the interpreter was given."""
-    if _WORDS[0] != "-":
+    if not _is_stream(_WORDS[0]):
         return _path_of(getattr(sys.modules.get("__main__"), "__dict__", {}))
     *_, frame = _frames()  # standard input has been read, and only the compiled code is left
     return f"<stdin {hashlib.sha256(marshal.dumps(frame.f_code, 2)).hexdigest()[:16]}>"

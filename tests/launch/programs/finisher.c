@@ -6,6 +6,7 @@
  *   finisher late FILE     the same, but finalizes only once FILE exists
  *   finisher early N       before halyard_init raises the signal N, or exits with 3 if N is 0
  *   finisher quit FILE     once FILE exists, rank 2 of the first incarnation aborts with status 7
+ *   finisher resign        in the first incarnation rank 1 resigns, the others do at the error, and none exits
  *   finisher save          at SIGTERM takes a second to save
  *   finisher count FILE    counts SIGUSR1 and SIGTERM until FILE exists
  *   finisher slow FILE N   after halyard_finalize removes FILE, waits until it is back, and exits with N, or is killed
@@ -62,6 +63,9 @@ int main(int argc, char** argv) {
   }
   for (int said = 0; counts && access(argument, F_OK) != 0; usleep(1000))
     while (said < told) printf("signal %d\n", ++said);
+  if (strcmp(mode, "resign") == 0 && rank == 1) usleep(500000); /* for the others to leave the barrier */
+  if (strcmp(mode, "resign") == 0 && incarnation == 0 && (rank == 1 || halyard_barrier(HALYARD_WORLD)))
+    for (told = halyard_resign() == HALYARD_OK; told;) pause();
   if (strcmp(mode, "abort") == 0) step_or_abort(argument);
   const int is_late = strcmp(mode, "late") == 0;
   const int quits = strcmp(mode, "quit") == 0;

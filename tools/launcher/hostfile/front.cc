@@ -18,6 +18,7 @@
 #include "launcher/process/output.h"
 #include "launcher/process/signals.h"
 #include "launcher/process/thresholds.h"
+#include "path/secret.h"
 
 namespace halyard::launcher::hostfile {
 namespace {
@@ -29,6 +30,10 @@ constexpr Duration kSilenceAtEnd = kAfterHangUp + 1s;
 constexpr Duration kFreshMetrics = 2s;
 constexpr Duration kInputCheck = 20ms;  // it is polled, since epoll takes no file
 
+// A machine that hangs up before ssh's greeting is called again, so many times in a row in which no other has answered.
+constexpr int kMostCallsInVain = 4;
+constexpr Duration kLongestPauseBeforeCall = 2s;
+
 constexpr size_t kFilePiece = 512 * kKiB;
 
 // Zero unless the standard input is a file that host 0 would seal.
@@ -37,15 +42,16 @@ uint64_t size_of_kept_input(const JobOptions& options) {
   if (options.restarts == 0 || options.tasks > 0 || fstat(STDIN_FILENO, &facts) != 0 || !S_ISREG(facts.st_mode))
     return 0;
   const uint64_t size = std::max<off_t>(facts.st_size - lseek(STDIN_FILENO, 0, SEEK_CUR), 0);
-  return size <= kMostInputSealed ? size : 0;
+  char last = 0;  // the files of /sys are shorter than they say
+  return size <= kMostInputSealed && pread(STDIN_FILENO, &last, 1, facts.st_size - 1) == 1 ? size : 0;
 }
 
 // The ssh to one machine.
 struct Call {
   enum class Stage : uint8_t { kCalling, kReady, kCommissioned, kMember };
 
-  Call(const Machine& its_machine, HostIndex its_index, Loop& loop, Fd end)
-      : machine(its_machine), index(its_index), orders(loop, std::move(end)) {}
+  Call(const Machine& its_machine, HostIndex its_index, Loop& loop)
+      : machine(its_machine), index(its_index), orders(loop, Fd()) {}
   bool is_live() const { return pid > 0; }
   bool is_founder() const { return index != kNoHost; }
 
@@ -61,6 +67,8 @@ struct Call {
   Running running;
   std::optional<Finished> finished;
   std::string why_dropped;
+  bool was_turned_away = false;  // as sshd does to callers beyond its MaxStartups
+  int retries = 0;
 };
 
 // A receipt that waits for the front's own output to be written, from one count of its bytes to another.
@@ -78,9 +86,13 @@ class Front {
   }
 
   int run() {
-    const rlimit limit = raise_descriptor_limit(kFirstKeptDescriptor + 3 * plan_.machines.size(),
-                                                fmt::format("call {} machines", plan_.machines.size()));
-    for (const Machine& machine : plan_.machines) dial(machine, limit);
+    limit_ = raise_descriptor_limit(kFirstKeptDescriptor + 3 * plan_.machines.size(),
+                                    fmt::format("call {} machines", plan_.machines.size()));
+    for (const Machine& machine : plan_.machines) {
+      const auto number = static_cast<HostIndex>(calls_.size());
+      calls_.emplace_back(machine, number < plan_.options.hosts ? number : kNoHost, loop_);
+      dial(static_cast<Rank>(number));
+    }
     ticker_.set(kTick, [this] { tick(); });
     while (std::ranges::any_of(calls_, &Call::is_live)) {
       queued_before_pass_ = output_.bytes_queued();
@@ -94,25 +106,30 @@ class Front {
  private:
   using enum Call::Stage;
 
-  void dial(const Machine& machine, const rlimit& limit) {
-    const auto number = static_cast<HostIndex>(calls_.size());
+  void dial(Rank number) {
     Pipe orders, out, error;
-    Call& call =
-        calls_.emplace_back(machine, number < plan_.options.hosts ? number : kNoHost, loop_, std::move(orders.write));
+    Call& call = calls_.at(number);
+    const Machine& machine = call.machine;
+    call.orders.open(std::move(orders.write));
     std::vector<std::string> command = plan_.call(machine);
+    if (std::exchange(call.was_turned_away, false)) {
+      const std::string pause =
+          fmt::format("sleep {:.3f}; exec \"$@\"", in_seconds(kLongestPauseBeforeCall * (random_word() % 1000) / 1000));
+      command.insert(command.begin(), {"/bin/sh", "-c", pause, "sh"});
+    }
     const std::vector<char*> arguments = pointers_to(command);
     ExecRequest request{.program = arguments.front(),
                         .arguments = arguments.data(),
                         .environment = environ,
                         .standard = {orders.read.get(), out.write.get(), error.write.get()},
-                        .descriptor_limit = &limit};
+                        .descriptor_limit = &limit_};
     request.first_unwanted = std::ranges::max(request.standard) + 1;
     exec_all({&request, 1});
     if (request.error != 0) errno = request.error, fail_errno("call " + machine.name);
     call.pid = request.pid;
     for (const auto& [stream, pipe] : {std::pair(Stream::kOut, &out), std::pair(Stream::kError, &error)}) {
       fcntl(pipe->read.get(), F_SETFL, O_NONBLOCK);
-      output_.open({static_cast<Rank>(number), stream, call.pid}, std::move(pipe->read), std::nullopt);
+      output_.open({number, stream, call.pid}, std::move(pipe->read), std::nullopt);
     }
   }
 
@@ -120,6 +137,10 @@ class Front {
   bool on_line(Call& call, Stream stream, std::string_view line) {
     call.silence = 0s;
     if (stream == Stream::kOut) return false;
+    const bool is_turned_away =
+        line.starts_with("kex_exchange_identification:") || line.starts_with("ssh_exchange_identification:");
+    call.was_turned_away |= is_turned_away && call.stage == kCalling && call.retries < kMostCallsInVain;
+    if (call.was_turned_away && !bulletin_in(line)) return true;
     const std::optional<Bulletin> bulletin = bulletin_in(line);
     // Before there are ranks, every launcher has the same to say.
     if (!bulletin) return call.stage < kMember && line.starts_with("halyard: ") && !said_.emplace(line).second;
@@ -132,6 +153,8 @@ class Front {
     if (ready.version != HALYARD_VERSION)
       return drop(call, fmt::format("it has Halyard {}, and this is {}", ready.version, HALYARD_VERSION));
     call.stage = std::max(call.stage, kReady);
+    call.was_turned_away = false;
+    for (Call& other : calls_) other.retries = 0;
     commission();
   }
 
@@ -202,7 +225,7 @@ class Front {
         return give_up({.text = "cannot read the standard input: " +
                                 (count < 0 ? std::generic_category().message(errno) : "it has become shorter")});
       first.orders.send(std::string_view(piece).substr(0, count));
-      first.silence = 0s;
+      for (Call& call : calls_) call.silence = 0s;  // the others have nothing to say meanwhile
       file_left_ -= count;
     }
     file_left_ > 0 ? input_check_.set(1ms, [this] { pass_file(); }) : commission();
@@ -210,7 +233,7 @@ class Front {
 
   void pass_input() {
     Call& first = *std::ranges::find(calls_, HostIndex{0}, &Call::index);
-    if (!first.is_live() || is_ending()) return;
+    if (!first.is_live() || outcome_ || has_hung_up_) return;  // rank 0 may need more to come to its last save
     pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
     const pid_t foreground = tcgetpgrp(STDIN_FILENO);  // to read a terminal from the background would stop this process
     while ((foreground <= 0 || foreground == getpgrp()) && input_sent_ < first.running.input_taken + kInputWindow &&
@@ -253,7 +276,9 @@ class Front {
       call->pid = 0;
       call->orders.close();
       output_.close(static_cast<Rank>(call - calls_.begin()), pid);
-      on_end_of(*call, status);
+      const bool calls_again = call->was_turned_away && call->why_dropped.empty() && !is_ending();
+      ++call->retries;
+      calls_again ? dial(static_cast<Rank>(call - calls_.begin())) : on_end_of(*call, status);
     }
     const auto is_of_job = [](const Call& call) {
       return call.is_live() && (call.is_founder() || call.stage == kMember);
@@ -356,6 +381,7 @@ class Front {
   }
 
   Plan& plan_;
+  rlimit limit_{};
   Loop loop_;
   // To the Output, each call is a rank.
   const LaunchHooks hooks_{.on_line = [this](Rank number, Stream stream, std::string_view line) {

@@ -13,7 +13,14 @@ namespace halyard::launcher::hostfile {
 
 class Outbox {
  public:
-  Outbox(Loop& loop, Fd end) : loop_(loop), end_(std::move(end)) { fcntl(end_.get(), F_SETFL, O_NONBLOCK); }
+  Outbox(Loop& loop, Fd end) : loop_(loop) { open(std::move(end)); }
+
+  // Nothing may be waiting for an earlier end.
+  void open(Fd end) {
+    end_ = std::move(end);
+    is_closing_ = false;
+    if (end_) fcntl(end_.get(), F_SETFL, O_NONBLOCK);
+  }
 
   // What the reader is no longer there for is dropped.
   void send(std::string_view bytes) {

@@ -110,7 +110,7 @@ void Input::seal_if_ended() {
     int unread = 0;
     if (is_terminal_ || poll(&ready, 1, 0) < 1 || ioctl(STDIN_FILENO, FIONREAD, &unread) != 0) return;
     rest.resize(unread + 1);
-    if (peek(rest) != unread) return;
+    if ((ready.revents & POLLERR) != 0 || socket_error_ != 0 || peek(rest) != unread) return;
     rest.pop_back();
   }
   const size_t taken = relayed_.size() - peeked_;
@@ -118,6 +118,7 @@ void Input::seal_if_ended() {
   Fd copy = make_memory_file("halyard-input", taken + rest.size());
   for (const ByteView bytes : {ByteView(relayed_).first(taken), ByteView(rest)})
     if (!bytes.empty() && write(copy.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) return;
+  sealed_bytes_ = taken + rest.size();
   seal(std::move(copy));
 }
 
@@ -204,8 +205,10 @@ void Input::read_more() {
     return pause_.set(100ms, [this] { feed(); });
   }
   seal_if_ended();
-  std::array<std::byte, PIPE_BUF> space;
-  const ssize_t count = is_terminal_ ? read(STDIN_FILENO, space.data(), space.size()) : peek(space);
+  // A named pipe may get another writer after it has ended.
+  std::array<std::byte, PIPE_BUF> buffer;
+  const ByteSpan space = ByteSpan(buffer).first(std::min(buffer.size(), sealed_bytes_ - relayed_.size()));
+  const ssize_t count = space.empty() ? 0 : is_terminal_ ? read(STDIN_FILENO, space.data(), space.size()) : peek(space);
   if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
   if (count < 0 && !is_terminal_) {
     dropped_ = true;
@@ -215,7 +218,7 @@ void Input::read_more() {
   const ByteView piece = ByteView(space).first(std::max<ssize_t>(count, 0));
   ended_ = piece.empty();
   if (ended_) seal_if_ended();
-  if (!ended_ && (dropped_ || relayed_.size() + piece.size() > kMostInputCopied)) {
+  if (!ended_ && !sealed_ && (dropped_ || relayed_.size() + piece.size() > kMostInputCopied)) {
     dropped_ = true;
     relayed_ = Bytes();
     fed_ = 0;
@@ -227,6 +230,9 @@ void Input::read_more() {
 
 ssize_t Input::peek(ByteSpan space) {
   const ssize_t received = recv(STDIN_FILENO, space.data(), space.size(), MSG_PEEK | MSG_DONTWAIT);
+  // The kernel reports a reset once, and after that an end.
+  if (received < 0 && errno != EAGAIN && errno != EINTR && errno != ENOTSOCK) socket_error_ = errno;
+  if (received == 0 && socket_error_ != 0) return errno = socket_error_, -1;
   if (received >= 0 || errno != ENOTSOCK) return received;
   const Pipe& window = window_ ? *window_ : window_.emplace();
   const ssize_t count = tee(STDIN_FILENO, window.write.get(), space.size(), SPLICE_F_NONBLOCK);

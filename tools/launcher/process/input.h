@@ -61,13 +61,15 @@ class Input {
   Fd sealed_;
   Fd opened_;  // anew for each process, so that no earlier one can move its offset
 
+  int socket_error_ = 0;
   Bytes relayed_;
-  size_t fed_ = 0;          // how much of it is in the pipe
-  size_t peeked_ = 0;       // how much of its end is still in the launcher's own input
-  bool dropped_ = false;    // it no longer starts at the beginning
-  bool ended_ = false;      // it is all that there is
-  bool was_read_ = false;   // by an earlier incarnation
-  bool was_given_ = false;  // likewise
+  size_t sealed_bytes_ = SIZE_MAX;  // it grows no further
+  size_t fed_ = 0;                  // how much of it is in the pipe
+  size_t peeked_ = 0;               // how much of its end is still in the launcher's own input
+  bool dropped_ = false;            // it no longer starts at the beginning
+  bool ended_ = false;              // it is all that there is
+  bool was_read_ = false;           // by an earlier incarnation
+  bool was_given_ = false;          // likewise
   std::optional<Pipe> pipe_;
   std::optional<Pipe> window_;  // through which a pipe is peeked at
   std::optional<FdWatch> watch_;

@@ -1,5 +1,6 @@
 #include "launcher/process/output.h"
 
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -70,6 +71,13 @@ uint64_t Output::bytes_from(Key key) const {
   return source == sources_.end() ? 0 : source->second.bytes_read;
 }
 
+uint64_t Output::bytes_unread(Key key) const {
+  int bytes = 0;
+  if (const auto source = sources_.find(key); source != sources_.end())
+    ioctl(source->second.pipe.get(), FIONREAD, &bytes);
+  return bytes;
+}
+
 bool Output::full() { return writer_.backlog() > kMostQueued; }
 
 void Output::pump() {
@@ -99,7 +107,11 @@ size_t Output::read(Key key) {
 void Output::finish(Key key) {
   const auto source = sources_.extract(key);
   if (LoneRanks::is_noted_on(source.mapped().pipe)) lone_ranks_.insert(key.pid);
-  forward(source.mapped().author, key.stream, source.mapped().unfinished);
+  const Author& author = source.mapped().author;
+  forward(author, key.stream, source.mapped().unfinished);
+  // A reader may hold back a line that has no end, and the task is about to count as done.
+  if (const auto open = mid_line_.find(key.stream); author.task && open != mid_line_.end() && open->second == author)
+    write(author, key.stream, "\n");
 }
 
 void Output::forward(const Author& author, Stream stream, std::string_view text) {

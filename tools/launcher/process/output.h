@@ -52,6 +52,7 @@ class Output {
   void confirm_results(uint64_t bytes, int error);
   // How much has come from a source, whole lines or not. It is zero once that has ended.
   uint64_t bytes_from(Key key) const;
+  uint64_t bytes_unread(Key key) const;
   // Of the latest write that failed. It is EPIPE when there is nobody to take the output, as after `| head`.
   int error() { return writer_.error(); }
   // Any other error in words, or else nothing.

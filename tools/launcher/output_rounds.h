@@ -1,0 +1,33 @@
+// Tells the ranks when their standard output has left this machine. What they printed before a checkpoint is not
+// printed again, so a save waits for that. Each *round* covers all that they had written when it began.
+#pragma once
+
+#include "bootstrap/launcher_page.h"
+#include "launcher/host.h"
+
+namespace halyard::launcher {
+
+class OutputRounds {
+ public:
+  OutputRounds(const Host& host, const Start& start, LocalRanks& ranks, LauncherPage& page)
+      : host_(host), start_(start), ranks_(ranks), page_(page) {}
+
+  void on_wanted() { is_wanted_ = true; }
+  // To be called after each pass of the loop.
+  void update();
+
+ private:
+  void begin();
+  bool is_delivered();
+
+  const Host& host_;
+  const Start& start_;
+  LocalRanks& ranks_;
+  LauncherPage& page_;
+  bool is_wanted_ = false;
+  std::map<Output::Key, uint64_t> written_;  // as of the latest round
+  std::optional<Output::Mark> end_;          // once all that has been read
+  Timer check_{host_.loop};
+};
+
+}  // namespace halyard::launcher
