@@ -8,6 +8,8 @@
 
 **Fix.** Under a wrapper, `SIGUSR1` and `SIGUSR2` go to the joined process with its descendants, and to the others of the group that have a handler. If none has joined, they go to those with a handler, with their descendants. If there are none, all get them.
 
+A model tester of that fix showed, in `sigusr1-kills-a-wrapper-with-an-exit-trap`, that bash catches every fatal signal for a trap on `EXIT`. So a process that catches them all counts as having no handler.
+
 **Test.** A case of `launch.Signals`.
 
-**Cost.** A reading of `/proc` for each such signal.
+**Cost.** A reading of `/proc` for each such signal. A bash wrapper that traps both `EXIT` and the signal no longer gets it beside its program.

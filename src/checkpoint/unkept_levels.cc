@@ -50,6 +50,8 @@ void UnkeptLevels::learn(const Field& field, uint64_t kept) {
   Turns& turns = fields_[&field];
   turns.kept |= kept;
   if (kept == 0 && turns.others.size() < kMostTimeLevels) turns.others.try_emplace(field.data(), Level{field});
+  for (auto& [array, level] : turns.others)
+    if (turns.kept != 0 && level.first == 0) level.first = digest_of_cells(level.bound);
 }
 
 void UnkeptLevels::look() {
@@ -60,8 +62,9 @@ void UnkeptLevels::look() {
 std::optional<UnkeptLevels::Carried> UnkeptLevels::carried_by(const Field& field) {
   const auto turns = fields_.find(&field);
   if (turns == fields_.end() || !turns->second.others.contains(field.data())) return std::nullopt;
-  const uint64_t before = std::exchange(turns->second.others.at(field.data()).digest, 0);
-  if (before == 0 || before != digest_of_cells(field)) return std::nullopt;
+  Level& level = turns->second.others.at(field.data());
+  const uint64_t before = std::exchange(level.digest, 0);
+  if (before == 0 || before == level.first || before != digest_of_cells(field)) return std::nullopt;
   return Carried{before, turns->second.kept};
 }
 

@@ -35,6 +35,7 @@ class UnkeptLevels {
  private:
   struct Level {
     Field bound;
+    uint64_t first = 0;   // its earliest digest; one that keeps that is a constant, which each start may make otherwise
     uint64_t digest = 0;  // at the latest look, until it is exchanged
   };
   struct Turns {

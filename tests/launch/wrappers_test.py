@@ -114,8 +114,9 @@ class Signals(EndingsTest):
 
     def test_sigusr1_kills_no_wrapper(self) -> None:
         unjoined = "sh", "-c", f"trap 'echo signal 1' USR1; echo is stepping; until [ -e {self.stop_file} ]; do sleep 0.05; done; true"
-        for program, script in itertools.product(((FINISHER, "count", self.stop_file), unjoined), ('exec timeout 1h "$@"', *HIDING[:2])):
-            job = self.run_job(1, *inside(script, *program))
+        scripts = 'exec timeout 1h "$@"', 'trap : EXIT; "$@"', *HIDING[:2]
+        for program, script in itertools.product(((FINISHER, "count", self.stop_file), unjoined), scripts):
+            job = self.run_job(1, "bash", *inside(script, *program)[1:])
             job.wait_for("is stepping")
             job.process.send_signal(signal.SIGUSR1)
             job.wait_for("signal 1")

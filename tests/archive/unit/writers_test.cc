@@ -139,10 +139,20 @@ TEST_P(Submissions, OneThatGetsInBetweenTwoIncarnationsIsPutOutAgain) {
   ASSERT_EQ(job(1)->save(1), "");
   const auto second = job(2), first = job(1, 1);
   ASSERT_EQ(second->save(2), "");
-  EXPECT_EQ(first->restore(), "step 2");
+  first->options.has_own_state = true;
+  EXPECT_EQ(first->open(), "");
+  EXPECT_THAT(first->restore(), Fails(HALYARD_NO_RESOURCES, "another job has saved"));
   EXPECT_THAT(second->save(3), kIsSuperseded);
   EXPECT_THAT(job(2, 1)->open(), kIsInUse);
   EXPECT_EQ(first->save(3), "");
+}
+
+TEST_P(Submissions, ButGoesOnIfTheFirstHasNoStateOfItsOwn) {
+  ASSERT_EQ(job(1)->save(1), "");
+  const auto second = job(2);
+  ASSERT_EQ(second->save(2), "");
+  EXPECT_THAT(job(1, 1)->open(), Fails(HALYARD_NO_RESOURCES, "another job has saved"));
+  EXPECT_EQ(second->save(3), "");
 }
 
 // As with NFS's nolock and Lustre's localflock. The claim's name is changed to that of another machine's.

@@ -17,7 +17,9 @@ bool has_handler(pid_t pid, int signal) {
   for (std::string word; facts >> word && word != "SigCgt:";) continue;
   uint64_t caught = 0;
   facts >> std::hex >> caught;
-  return (caught >> (signal - 1) & 1) != 0;
+  const auto catches = [&](int each) { return (caught >> (each - 1) & 1) != 0; };
+  // With a trap on EXIT, bash catches every fatal signal, only to die of it afterwards.
+  return catches(signal) && !(catches(SIGSYS) && catches(SIGVTALRM) && catches(SIGXCPU));
 }
 
 }  // namespace

@@ -244,7 +244,7 @@ Answer Store::answer_with_nothing(const Request& request) {
 Answer Store::sample(const record::Saved& saved) {
   Answer answer{.answer = answer_about(saved.checkpoint, Found::kSample, "")};
   for (Rank rank = 0; rank < saved.checkpoint.world_ranks && !answer.part; ++rank)
-    answer.part = holdings_.load({saved.checkpoint.id, rank});
+    answer.part = holdings_.find_verified({{saved.checkpoint.id, rank}});
   if (answer.part) answer.answer.bytes = answer.part->label().part_bytes;
   return answer;
 }
@@ -363,7 +363,9 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
   if (std::ranges::any_of(context_.catalog().shelf(request.world).objects, is_being_laid_out) &&
       !has_waited(waiting.since, patience_with_other_objects(context_)))
     return std::nullopt;
-  if (std::shared_ptr<Blob> whole = holdings_.load(part)) {
+  // A rank that cuts parts anew reads their files by windows, since each may be far larger than its own.
+  const bool is_recut = request.asked.other_rank >= 0 || request.asked.members != saved.checkpoint.members;
+  if (std::shared_ptr<Blob> whole = is_recut ? holdings_.find_verified({part}) : holdings_.load(part)) {
     if (request.asked.member == 0 && object.is_of_other_command)
       context_.warn(
           fmt::format("resuming from step {}, which a job with other arguments has saved; if the input has "
