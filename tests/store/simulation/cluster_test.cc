@@ -33,13 +33,15 @@ class Cluster {
     const auto hosts = static_cast<HostIndex>(1 + chance_.below(disks_.size()));
     const size_t program = chance_.percent(25);
     const uint32_t tasks = chance_.percent(10) ? 2 : 0;
-    Job job(split_mix(chance_.state),
-            {.hosts = hosts,
-             .ranks = kRanks,
-             .disks = {disks_.begin(), disks_.begin() + hosts},
-             .command = command_of(program) +
-                        (chance_.percent(10) && furthest_[program] > 0 && hosts == disks_.size() ? " --other" : ""),
-             .tasks = tasks});
+    const uint64_t seed = split_mix(chance_.state);
+    // Other arguments are refused, or begin other work if the program's only disk is lost first.
+    const bool is_other_work = chance_.percent(10) && furthest_[program] > 0 && hosts == disks_.size();
+    uint64_t furthest_of_other = 0;
+    Job job(seed, {.hosts = hosts,
+                   .ranks = kRanks,
+                   .disks = {disks_.begin(), disks_.begin() + hosts},
+                   .command = command_of(program) + (is_other_work ? " --other" : ""),
+                   .tasks = tasks});
     Disks idle(disks_.begin() + hosts, disks_.end());
     if (tasks > 0) return job.end_task(0, true), job.run_for(1s);
 
@@ -49,7 +51,7 @@ class Cluster {
       if (chance_.percent(30)) befall(job, idle);
       if (events == 1)
         for (Host& host : job.hosts) host.disk->writes_left = 1 + chance_.below(40);
-      if (!advance(job, group, program)) return;
+      if (!advance(job, group, is_other_work ? furthest_of_other : furthest_[program])) return;
     }
   }
 
@@ -67,14 +69,14 @@ class Cluster {
   }
 
   // Returns whether the ranks go on.
-  bool advance(Job& job, Group& group, size_t program) {
+  bool advance(Job& job, Group& group, uint64_t& furthest) {
     if (!job.run_until([&] { return job.runs(0); }, 10s)) return false;
     const bool saves = group.incarnation() == job.world().incarnation;
     if (saves) group.step += 1 + chance_.below(50);
     if (!saves) group.saved_step = 0;  // nothing is promised to this job
     group.begin(job, saves ? Group::Kind::kSave : Group::Kind::kRestore);
     const bool is_answered = job.run_until([&] { return group.advance(job); }, 20s);
-    furthest_[program] = std::max(furthest_[program], group.step_on_disk());
+    furthest = std::max(furthest, group.step_on_disk());
     return is_answered && (group.worst_reply().found != StoreAnswer::Found::kLost || group.starts_again_if_lost);
   }
 

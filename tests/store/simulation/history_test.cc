@@ -211,6 +211,30 @@ TEST_F(History, AJobSavesThoughItsCheckpointWasHandedToMachinesWhoseClocksAreBeh
   save(group, {40});
 }
 
+TEST_F(History, ADiskThatHasLeftDoesNotOverruleTheCopiesThatItHandedOn) {
+  for (const int machine : {0, 1, 2}) disks[machine]->calendar *= 100;
+  run(on({0, 1, 2}), {}, {30});
+  start(on({0, 1, 2}), on({3, 4, 5})).run_for(3s);
+  const auto old = std::make_shared<FakeDisk>(*disks[0]);
+  for (int host = 0; host < 3; ++host) {
+    job->drain(job->hosts[host]);
+    ASSERT_TRUE(job->run_until([&] { return !job->hosts[host].is_on(); }));
+  }
+  job->run_for(1s);
+  EXPECT_EQ(group.restore(start({disks[3], disks[4], disks[5], old})).found, Found::kPart);
+}
+
+TEST_F(History, AReceiptThatFoundNoRoomIsWrittenOnceThereIsSome) {
+  run(on({0}), on({1}), {30});
+  disks[1]->is_full = true;
+  job->hosts[0].report.notice.emplace();
+  ASSERT_TRUE(job->run_until([&] { return !job->hosts[0].is_on(); }));
+  job->run_for(10s);
+  disks[1]->is_full = false;
+  job->run_for(10s);
+  EXPECT_EQ(group.restore(start(on({1}))).found, Found::kPart);
+}
+
 TEST_F(History, TheSameCommandHandsOnALaterLoopsCheckpointButMovesNothing) {
   run(on({0, 1, 2}), {}, {30});
   Group first = Group::of_all(6, 100, 2);

@@ -28,8 +28,12 @@ void Judge::check_commit(const record::Record& before, const record::Record& aft
   const bool goes_back = may_go_back && earlier.before && earlier.before->checkpoint.id == id && !saved.remark.empty();
   if (earlier.saved && earlier.saved->layout != record::kNoSerial && !goes_back) {
     EXPECT_TRUE(earlier.saved->checkpoint.id <= id) << "an older checkpoint has replaced a newer one";
-    EXPECT_TRUE(saved.on_disk || after.version > before.version + 1 ||
-                after.catalog.object(0, id.object).on_disk == earlier.on_disk)
+    // One entry may also have brought the checkpoint before onto the disks.
+    std::vector repaired{earlier.saved->checkpoint.id.stamp};
+    if (!earlier.on_disk.empty()) repaired.push_back(earlier.on_disk[0]);
+    const std::vector<record::Stamp>& on_disk = after.catalog.object(0, id.object).on_disk;
+    EXPECT_TRUE(saved.on_disk || after.version > before.version + 1 || on_disk == earlier.on_disk ||
+                (on_disk == repaired && repaired[0] != id.stamp))
         << "a checkpoint in memory has displaced one on the disks";
   }
   if (is_new && id.stamp.run == after.catalog.shelf(0).run) {

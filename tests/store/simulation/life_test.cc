@@ -31,8 +31,11 @@ class Life {
     for (int event = 0; event < kEventsInLife && !testing::Test::HasFailure(); ++event) {
       // The ranks may be in a long set-up, and of no help.
       if (chance_.percent(20)) std::ranges::fill(next_call_, job_->now() + 20s);
+      if (chance_.percent(50)) run_into_traffic();
+      if (has_only_hosts_with_notice()) return;
       befall();
       run(chance_.up_to(chance_.percent(40) ? 5ms : 6s));
+      if (has_only_hosts_with_notice()) return;
     }
     if (!testing::Test::HasFailure()) expect_recovery();
     if (testing::Test::HasFailure()) std::cout << job_->describe();
@@ -88,6 +91,13 @@ class Life {
     return found;
   }
 
+  // A cut has taken the others, so the job is over.
+  bool has_only_hosts_with_notice() const {
+    return std::ranges::all_of(job_->record().members, [](const auto& each) {
+      return each.second.leaving == record::Member::Leaving::kNotice;
+    });
+  }
+
   // How many more hosts may go, by what the store reports of each checkpoint and would of the next.
   int margin() {
     const record::Record& record = job_->record();
@@ -97,6 +107,8 @@ class Life {
     if (record.catalog.shelf(0).run == 0) return 0;
     least = std::min(least, losses_survived(ring_for(record, {}), record::Redundancy{groups_[0].hosts_lost}));
     least = std::min(least, 2);
+    for (const Host* host : members(true))  // a new keeper counts once the others know of it
+      if (host->seen > 0) least = std::min(least, (static_cast<int>(host->node->record()->keepers.size()) - 1) / 2);
     for (const auto& [id, object] : record.catalog.shelf(0).objects)
       if (object.saved) least = std::min(least, object.saved->layout ? hosts_lost_survived(record, *object.saved) : 0);
     return least - static_cast<int>(members(false).size());
@@ -120,7 +132,6 @@ class Life {
   }
 
   void befall() {
-    if (chance_.percent(50)) run_into_traffic();
     std::vector<Host*> hosts = members(true);
     chance_.shuffle(hosts);
     Host& host = *hosts.at(0);
@@ -148,6 +159,12 @@ class Life {
   }
 
   void cut_off(const std::vector<Host*>& hosts) {
+    // Disks that are missing from the start have used up the level, until the checkpoint has been spread again.
+    const auto awaits_repair = [](const auto& each) {
+      return each.second.saved && each.second.saved->layout == record::kNoSerial && !each.second.saved->remark.empty();
+    };
+    const record::Catalog& catalog = job_->record().catalog;
+    if (has_resumed_ && (!catalog.surveyed || std::ranges::any_of(catalog.shelf(0).objects, awaits_repair))) return;
     for (Host* host : hosts) host->is_cut_off = true;
     run(chance_.up_to(16s));
     for (Host* host : hosts) host->is_cut_off = false;
@@ -158,11 +175,12 @@ class Life {
     lacked_memory_ |= !has_disks_;
     run(chance_.up_to(4s));
     is_full = false;
+    has_receipts_at_ = job_->now() + kLongestRetry;
   }
 
   // Each host loses its power at one of its next writes. As many disks as may be lost do not come back.
   void kill_and_resume() {
-    int losses = margin();
+    int losses = job_->now() < std::exchange(has_receipts_at_, {}) ? -1 : margin();
     std::vector<Host*> living;
     for (Host& host : job_->hosts)
       if (host.is_on()) living.push_back(&host), host.disk->writes_left = 1 + chance_.below(30);
@@ -184,6 +202,7 @@ class Life {
     for (int lost = 0; lost < losses; ++lost) disks[lost] = other_disk();
     while (disks.size() < shape_.hosts) disks.push_back(other_disk());
 
+    has_resumed_ = true;
     for (Group& group : groups_) group.note_end_of_job();
     const bool all_found_job = losses < 0 || chance_.percent(30);
     if (all_found_job) shape_.hosts = std::min<HostIndex>(disks.size(), shape_.ranks);
@@ -224,6 +243,8 @@ class Life {
   Chance chance_;
   bool has_disks_;
   bool lacked_memory_ = false;
+  bool has_resumed_ = false;
+  Time has_receipts_at_{};  // after a disk was full
   Job::Shape shape_;
   std::unique_ptr<Job> job_;
   std::vector<Group> groups_;

@@ -119,6 +119,10 @@ struct CatalogEditor {
 
   void operator()(const CatalogChange::Surveyed& /*change*/) const { catalog.surveyed = true; }
 
+  void operator()(const CatalogChange::RaiseRun& change) const {
+    catalog.least_run = std::max(catalog.least_run, change.least);
+  }
+
   void operator()(const CatalogChange::Resume& change) const {
     if (!catalog.may_resume(world, change.object)) return;
     Shelf& shelf = catalog.shelves[world];

@@ -123,11 +123,12 @@ struct Shelf {
 };
 
 struct Catalog {
-  bool surveyed = false;  // the founders have said what their disks hold
+  bool surveyed = false;   // the founders have said what their disks hold
+  uint64_t least_run = 0;  // above that of all files that were found; it orders the receipts of copies
   Serial last_serial = kNoSerial;
   std::map<Serial, Ring> rings;  // those in use
   std::map<WorldId, Shelf> shelves;
-  HALYARD_FIELDS(surveyed, last_serial, rings, shelves)
+  HALYARD_FIELDS(surveyed, least_run, last_serial, rings, shelves)
 
   // Each gives an empty one if there is none.
   const Shelf& shelf(WorldId world) const;
@@ -213,6 +214,10 @@ struct CatalogChange {
   struct Surveyed {
     HALYARD_FIELDS()
   };
+  struct RaiseRun {
+    uint64_t least = 0;
+    HALYARD_FIELDS(least)
+  };
   // Takes up an earlier job's checkpoint.
   struct Resume {
     ObjectId object = 0;
@@ -263,7 +268,8 @@ struct CatalogChange {
   };
 
   WorldId world = 0;
-  std::variant<Surveyed, Resume, Accept, GoBack, BeginRun, NewLayout, Commit, Fail, Forget, DropShelf, Retire> what;
+  std::variant<Surveyed, RaiseRun, Resume, Accept, GoBack, BeginRun, NewLayout, Commit, Fail, Forget, DropShelf, Retire>
+      what;
   HALYARD_FIELDS(world, what)
 };
 

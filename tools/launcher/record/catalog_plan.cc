@@ -24,17 +24,14 @@ bool disks_are_known(const Record& record, const StoreReports& reports, bool has
 
 // A survey that has begun does without a disk that cannot be searched, since it can only be a newcomer's.
 void plan_runs(const Record& record, const StoreReports& reports, Duration waited, CatalogChanges& changes) {
-  CatalogChange::BeginRun begin{.run = 1};
+  // The disks on which a checkpoint was found may have handed it on, and left.
+  CatalogChange::BeginRun begin{.run = std::max<uint64_t>(record.catalog.least_run, 1)};
   std::set<WorldId> asked;
   for (const auto& [member, store] : reports) {
     begin.run = std::max(begin.run, store->least_run);
     if (begin.refusal.empty() && member->index != kNoHost && !record.has_tasks()) begin.refusal = store->search_error;
     asked.insert(store->asked.begin(), store->asked.end());
   }
-  // The disks on which a checkpoint was found may have handed it on, and left.
-  for (const WorldId world : asked)
-    for (const auto& [id, object] : record.catalog.shelf(world).objects)
-      if (object.saved) begin.run = std::max(begin.run, object.saved->checkpoint.id.stamp.run + 1);
   const bool has_disks = begin.run > 1;
   if (has_disks && (record.hosts > 1 || record.restarts > 0) && waited < kEarlySpareTimeout) return;
   begin.run = round_up(begin.run, kRunsPerSecond) + record.job % kRunsPerSecond;
@@ -136,6 +133,10 @@ std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& surv
   const bool has_waited = waited >= kLateDiskTimeout / 2;
   const bool knows_disks = disks_are_known(record, reports, has_waited);
   if (knows_disks || record.catalog.surveyed) changes = plan_resumptions(record, reports, knows_disks, has_waited);
+  uint64_t least_run = 0;
+  for (const auto& [member, store] : reports)
+    if (!store->findings.empty()) least_run = std::max(least_run, store->least_run);
+  if (least_run > record.catalog.least_run) changes.push_back({0, CatalogChange::RaiseRun{least_run}});
   if (knows_disks) {
     if (!record.catalog.surveyed) changes.push_back({0, CatalogChange::Surveyed{}});
     plan_runs(record, reports, waited, changes);

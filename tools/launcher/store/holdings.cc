@@ -39,7 +39,7 @@ void Holdings::open_disk() try {
 
 void Holdings::review() {
   if (disk_ && !std::exchange(opened_, true)) open_disk();
-  if (disk_ && open_error_.empty()) receipts_.write_new(*disk_, least_run_);
+  if (disk_ && open_error_.empty()) receipts_.write_new(*disk_);
   receipts_.drop_old();  // first, so that no receipt promises a file that has gone
   for (auto& [id, held] : held_) {
     const CheckpointId& checkpoint = id.part.checkpoint;
@@ -57,6 +57,11 @@ void Holdings::review() {
 }
 
 Time Holdings::poll() {
+  if (context_.now >= receipts_.retry_at()) receipts_.write_new(*disk_);
+  return std::min(retry_unreadable(), receipts_.retry_at());
+}
+
+Time Holdings::retry_unreadable() {
   if (const Time began = std::exchange(retried_at_, kNever); began != kNever)
     retry_at_ = began + std::max(kLongestRetry, kRestAfterRetry * (context_.now - began));
   const auto is_missed = [&](const auto& each) {

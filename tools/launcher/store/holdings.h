@@ -53,6 +53,7 @@ class Holdings {
   };
 
   void open_disk();
+  Time retry_unreadable();
   Held newly_held(std::shared_ptr<Blob> blob) const;
   bool is_wanted(const Held& held) const;
   bool is_wanted_of_latest(const Held& held, const record::Saved& saved) const;

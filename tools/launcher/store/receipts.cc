@@ -77,11 +77,12 @@ Receipt Receipts::receipt_for(const record::Saved& saved) const {
   return receipt;
 }
 
-void Receipts::write_new(Disk& disk, uint64_t least_run) {
+void Receipts::write_new(Disk& disk) {
+  retry_at_ = kNever;
   for (const auto& [world, shelf] : context_.catalog().shelves)
     for (const auto& [id, object] : shelf.objects)
       if (object.saved && object.saved->on_disk && wants_copies(*context_.record, object.saved->checkpoint.id))
-        write(disk, *object.saved, shelf.run == 0 ? least_run : shelf.run, !object.is_accepted());
+        write(disk, *object.saved, shelf.run == 0 ? context_.catalog().least_run : shelf.run, !object.is_accepted());
 }
 
 // A host that once held the object notes that it went on elsewhere, so that no job takes this disk for the latest.
@@ -123,6 +124,7 @@ void Receipts::write(Disk& disk, const record::Saved& saved, uint64_t run, bool 
   filed_.emplace(std::pair(id.world, id.object), std::move(filed));
 } catch (const std::runtime_error& error) {
   context_.warn(fmt::format("this host {}", error.what()));
+  retry_at_ = context_.now + kLongestRetry;
 }
 
 bool Receipts::has_any_of_lineage(const Checkpoint& checkpoint) const {

@@ -19,10 +19,12 @@ class Receipts {
   std::vector<record::Finding> findings() const;
 
   // These follow each new version of the record.
-  void write_new(Disk& disk, uint64_t least_run);
+  void write_new(Disk& disk);
   void drop_old();
   void remove(const CheckpointId& id);
 
+  // When `write_new` is to be called again, since it has failed.
+  Time retry_at() const { return retry_at_; }
   bool has_any_of_lineage(const Checkpoint& checkpoint) const;
 
  private:
@@ -44,6 +46,7 @@ class Receipts {
 
   Context& context_;
   std::multimap<std::pair<record::WorldId, record::ObjectId>, Filed> filed_;
+  Time retry_at_ = kNever;
 };
 
 }  // namespace halyard::launcher::store
