@@ -57,6 +57,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 ## Fixed
 
 - [A cut of only the longer packets was not relayed, or not noticed](cuts-of-long-packets.md)
+- [A new job refused a whole checkpoint, though it had the right disks](whole-checkpoint-is-refused.md)
 - [A rehearsal passed results that were in a file, or were printed again in a later loop](rehearsal-misses-results.md)
 - [SEG-Y files whose text or grid put their meaning in doubt were read](segy-in-doubt.md)
 - [Small faults of the upgrade, the export, `top` and the examples](small-faults-of-the-tools.md)

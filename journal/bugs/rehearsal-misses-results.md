@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A sum that was left out of the checkpoint, and went only to a file, passed | No file was compared | The files that a run writes in and below the working directory are compared, by the rule for lines | `rehearsal.OtherFindings` |
-| `rehearsal-excuses-a-wrong-result-of-the-first-of-two-loops` | Each new kind of line in the runs with a restart in a loop counted as an announcement. A restart in the second loop prints the first one's result again. | A kind is excused if it comes before the second restart, or differs between the odd and the even run | `rehearsal.OtherWords` |
+| `rehearsal-excuses-a-wrong-result-of-the-first-of-two-loops` | Each new kind of line in the runs with a restart in a loop counted as an announcement. A restart in the second loop prints the first one's result again. | A kind is excused if it comes before the second restart, or differs between the odd and the even run. One that the undisturbed run lacks is excused after the second restart too. | `rehearsal.OtherWords` |
 | A right script of two programs, each with its directory, failed | The scratch folder was named after the object, which both had | It is named after the directory | `rehearsal.CorrectPrograms` |
 
 The files are found by their dates, in a walk before and after each run. `fanotify` would find those elsewhere, but needs root, and `inotify` needs the same walk.

@@ -22,6 +22,8 @@ def work(first: int) -> None:
 
 def more_work(first: int) -> None:
     print("the second loop begins at", first, flush=True)
+    if first > 0:
+        print("resuming the second loop", flush=True)
     for step in range(first, 12):
         second.step(step)
 

@@ -80,6 +80,7 @@ class OtherWords(Test):
         command = os.environ["PYTHON"], str(Path(__file__).with_name("late_sum.py"))
         self.expect_a_pass(*command, "u", "total", restarts=6)
         self.expect(1, 'after each loop.* no longer prints "total 42', *command, "u")
+        self.test_a_result_that_is_printed_again_in_other_words_is_found()
 
 
 class Seismic(Test):
@@ -177,6 +178,8 @@ class Surroundings(Test):
         for end in ends:
             self.addCleanup(os.close, end)
         self.expect(8, "give it a file", RING, "reads", stdin=ends[0])
+        os.write(ends[1], b"x")
+        self.assertIn("input has paused", self.expect(8, "give it a file", RING, "reads", stdin=ends[0]).stderr)
 
     def test_of_a_job_of_tasks_the_first_is_rehearsed(self) -> None:
         run = self.expect_a_pass("--tasks", "9", "--ranks-per-task", "2", "sh", "-c", f"echo task $HALYARD_TASK; exec {RING}")

@@ -105,6 +105,8 @@ class OneHost(TaskTest):
         content = bytearray(ledger.read_bytes())
         content[-12] ^= 4  # the range of done tasks would end at 7
         ledger.write_bytes(content)
+        verify = subprocess.run([program("halyard"), "checkpoint", "verify", ledger.parent], capture_output=True, text=True)
+        self.assertEqual((verify.returncode, f"{ledger.name} is damaged" in verify.stdout), (1, True))
         run = self.run_script(f"{self.LEDGER} 5", self.SCRIPT, "a b")
         self.assertIn(f"{ledger.name} is damaged", run.stderr)
         self.assertEqual((run.returncode, len(run.stdout.splitlines())), (0, 5))

@@ -7,6 +7,7 @@
 #include "archive/inventory.h"
 #include "files/report.h"
 #include "launcher/store/store_file.h"
+#include "launcher/store/task_ledger.h"
 
 namespace halyard::files {
 namespace {
@@ -116,6 +117,8 @@ std::vector<SavedParts> saved_in_stores(const std::filesystem::path& directory) 
 void report_stores(const std::filesystem::path& directory, Depth depth, Tally& tally) {
   StoreFiles found;
   add_store_folder(directory, true, depth, found);
+  for (const std::filesystem::path& path : store::damaged_ledgers_in(directory))
+    found.faults.push_back(path.string() + " is damaged");
   if (found.shares.empty() && found.faults.empty()) return;
   add_missing_files(directory, found);
   fmt::print("the launchers' stores\n");

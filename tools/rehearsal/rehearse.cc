@@ -122,10 +122,12 @@ class Rehearsal {
       const Run run = run_and_compare(disturbance);
       printed = {run.lines.begin(), run.lines.end()};
       missing = repeats_results_ ? changed(missing, run) : select(std::move(missing), run, false);
-      if (repeats_results_)
-        added = unexplained(run.lines);
-      else
+      if (repeats_results_) {
+        added = unexplained(without_later_announcements(run));
+      } else {
         free_forms_.merge(new_forms(std::span(run.lines).first(run.early_lines)));
+        forms_after_restarts_.merge(new_forms(run.lines));
+      }
       files = select(std::move(files), run, false);
       if (missing.empty() && added.empty() && files.empty()) return printed;
     }
@@ -152,6 +154,15 @@ class Rehearsal {
     for (const Line& line : lines)
       if (!first_lines_.contains(line)) forms.insert(form_of(line));
     return forms;
+  }
+
+  // Until the second restart, no loop but the first has anything to announce.
+  std::vector<Line> without_later_announcements(const Run& run) const {
+    std::vector<Line> lines;
+    for (size_t index = 0; index < run.lines.size(); ++index)
+      if (index < run.early_lines || !forms_after_restarts_.contains(form_of(run.lines[index])))
+        lines.push_back(run.lines[index]);
+    return lines;
   }
 
   // Those that the undisturbed run did not print, and that neither show a time nor tell of a restart.
@@ -199,7 +210,8 @@ class Rehearsal {
   Run reference_;  // with the lines that every run without a restart has printed
   const Plan plan_;
   const std::set<Line> first_lines_{reference_.lines.begin(), reference_.lines.end()};
-  std::set<Line> free_forms_;     // of lines that show a time, or say that there has been a restart
+  std::set<Line> free_forms_;  // of lines that show a time, or say that there has been a restart
+  std::set<Line> forms_after_restarts_;
   bool repeats_results_ = false;  // the restarts come after the results have been printed once
 };
 

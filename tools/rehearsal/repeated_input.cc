@@ -37,6 +37,8 @@ RepeatedInput::RepeatedInput() : start_(lseek(STDIN_FILENO, 0, SEEK_CUR)) {
   reserve_standard_descriptors();
   const Fd copy = Fd::checked(memfd_create("halyard-input", MFD_CLOEXEC), "copy the standard input");
   is_cut_short_ = isatty(STDIN_FILENO) || !copy_input(copy);
+  if (is_cut_short_ && lseek(copy.get(), 0, SEEK_CUR) > 0)
+    fmt::print(stderr, "halyard: rehearsal: the standard input has paused, so each run gets only what came before\n");
   if (dup2(copy.get(), STDIN_FILENO) < 0) fail_errno("copy the standard input");
 }
 

@@ -235,6 +235,21 @@ TEST_F(History, AReceiptThatFoundNoRoomIsWrittenOnceThereIsSome) {
   EXPECT_EQ(group.restore(start(on({1}))).found, Found::kPart);
 }
 
+TEST_F(History, ADiskThatHasOnlyTheNextCheckpointIsNotAbsent) {
+  run(on({0, 1, 2}), {}, {30, 40});
+  for (const int machine : {0, 1, 2})
+    std::erase_if(disks[machine]->files, [&](const auto& each) {
+      return each.second->label.checkpoint.step == 40 ? each.second->receipt.has_value() : machine > 0;
+    });
+  EXPECT_EQ(group.restore(start(on({0, 1, 2}))).found, Found::kPart);
+}
+
+TEST_F(History, ASpareThatLeavesAtOnceHandsItsFilesOnFirst) {
+  run(on({0}), {}, {30});
+  start(on({1}), on({0})).hosts[1].report.notice.emplace();
+  EXPECT_EQ(group.restore(*job).found, Found::kPart);
+}
+
 TEST_F(History, TheSameCommandHandsOnALaterLoopsCheckpointButMovesNothing) {
   run(on({0, 1, 2}), {}, {30});
   Group first = Group::of_all(6, 100, 2);

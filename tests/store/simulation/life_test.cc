@@ -159,9 +159,10 @@ class Life {
   }
 
   void cut_off(const std::vector<Host*>& hosts) {
-    // Disks that are missing from the start have used up the level, until the checkpoint has been spread again.
-    const auto awaits_repair = [](const auto& each) {
-      return each.second.saved && each.second.saved->layout == record::kNoSerial && !each.second.saved->remark.empty();
+    // Until a new job has spread its checkpoint, hosts that are cut off count against the level, as missing disks do.
+    const auto awaits_repair = [&](const auto& each) {
+      return each.second.saved && each.second.saved->layout == record::kNoSerial &&
+             (hosts.size() > 1 || !each.second.saved->remark.empty());
     };
     const record::Catalog& catalog = job_->record().catalog;
     if (has_resumed_ && (!catalog.surveyed || std::ranges::any_of(catalog.shelf(0).objects, awaits_repair))) return;

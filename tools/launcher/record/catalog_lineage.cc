@@ -28,12 +28,23 @@ struct Candidate {
   bool has_unreadable_files = false;
 };
 
-// `sightings` are of one checkpoint. A disk that has nothing of it is an old or an empty one, whoever has had it.
-std::optional<Attendance> attendance_of(const Sightings& sightings, bool counts_copies) {
-  Attendance disks;
+// `sightings` are of one checkpoint. A disk that has nothing of it, or of the next, is an old or an empty one, whoever
+// has had it.
+std::set<Token> tenants_of(const Sightings& sightings, const Sightings& lineage) {
   std::set<Token> tenants;
-  for (const Sighting& each : sightings) {
+  const auto add = [&](const Sighting& each) {
     tenants.insert(each.store->tenants.begin(), each.store->tenants.end());
+  };
+  std::ranges::for_each(sightings, add);
+  for (const Sighting& each : lineage)
+    if (each.finding->checkpoint.parent == sightings[0].finding->checkpoint.id.stamp) add(each);
+  return tenants;
+}
+
+std::optional<Attendance> attendance_of(const Sightings& sightings, const std::set<Token>& tenants,
+                                        bool counts_copies) {
+  Attendance disks;
+  for (const Sighting& each : sightings) {
     if (each.finding->flaw != Finding::Flaw::kNone) continue;
     const std::optional<Receipt>& receipt = each.finding->receipt;
     if (receipt && (counts_copies || !receipt->is_of_copy) &&
@@ -99,8 +110,9 @@ std::vector<Candidate> candidates_in(const Sightings& lineage, const Sightings& 
       candidate.has_unreadable_files = true;
       sightings.push_back(each);
     }
-    candidate.disks = attendance_of(sightings, false);
-    if (const auto copy = attendance_of(sightings, true);
+    const std::set<Token> tenants = tenants_of(sightings, lineage);
+    candidate.disks = attendance_of(sightings, tenants, false);
+    if (const auto copy = attendance_of(sightings, tenants, true);
         copy && (!candidate.disks || (copy->is_quorum() && !candidate.disks->is_full())))
       candidate.disks = copy;
     candidates.push_back(std::move(candidate));

@@ -38,6 +38,9 @@ bool is_needed(const Situation& situation, Token host) {
   for (const auto& [id, world] : record.worlds)
     if (std::ranges::count(world.stragglers, host, &Straggler::host) > 0 && !has_cleared(situation, host, id))
       return true;
+  if (const Observation* seen = situation.survey.of(host);
+      seen && seen->report.store.searching && !seen->report.store.is_stalled)
+    return true;
   return has_ranks(situation, host) || store_needs(record, host) || input_needs(record, host);
 }
 

@@ -30,6 +30,10 @@ std::optional<LedgerPage> parse_page(ByteView bytes) {
   return page;
 }
 
+bool is_ledger(const std::string& name) {
+  return name.starts_with(kLedgerPrefix) && !name.ends_with(kUnfinishedEnding);
+}
+
 std::string options_of(const TaskLedger::Survey& survey) {
   return fmt::format("--ranks-per-task {} -- ", survey.ranks_per_task);
 }
@@ -44,6 +48,15 @@ bool has_checkpoints(const std::filesystem::path& directory) {
 }
 
 }  // namespace
+
+std::vector<std::filesystem::path> damaged_ledgers_in(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> damaged;
+  for (const std::string& name : names_in(directory)) {
+    const Fd file = is_ledger(name) ? archive::open_if_there(directory / name) : Fd();
+    if (file && !parse_page(archive::read_whole(file))) damaged.push_back(directory / name);
+  }
+  return damaged;
+}
 
 struct TaskLedger::State {
   std::filesystem::path directory;
@@ -133,7 +146,7 @@ TaskLedger::TaskLedger(const std::filesystem::path& directory, Token self, const
   state_->page.command = survey.command;
   try {
     for (const std::string& name : names_in(state_->directory))
-      if (name.starts_with(kLedgerPrefix) && !name.ends_with(kUnfinishedEnding)) state_->read(name);
+      if (is_ledger(name)) state_->read(name);
   } catch (const std::system_error& error) {
     fail(HALYARD_NO_RESOURCES, "cannot read from {} which tasks are done: {}", directory.string(), error.what());
   }

@@ -12,6 +12,9 @@
 
 namespace halyard::launcher::store {
 
+// The lists of done tasks in that directory that are damaged. Throws std::system_error.
+std::vector<std::filesystem::path> damaged_ledgers_in(const std::filesystem::path& directory);
+
 class TaskLedger {
  public:
   struct Survey {
