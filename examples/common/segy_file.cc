@@ -122,8 +122,8 @@ uint64_t SegyFile::revision_2_field(int byte, int width) const {
 }
 
 bool SegyFile::has_feet_only_in_text() const {
-  const std::regex feet(R"((\b(UNITS?|SYSTEM) *[:=]? *|\bIN +|[(\[])(US |US SURVEY )?(FEET|FOOT|FT)\b|\b(FEET|FT)/S)");
-  return !is_in_feet() && std::regex_search(text(), feet);
+  const std::regex legend(R"(\b2 *[-=:] *FEET)"), feet("(^|[^A-Z])(US)?(FEET|FOOT|FT)(US)?([^A-Z]|$)");
+  return !is_in_feet() && std::regex_search(std::regex_replace(text(), legend, ""), feet);
 }
 
 double SegyFile::interval() const {

@@ -217,8 +217,8 @@ class Models(WithModel):
         self.assertIn("2000 to 4875 m/s", self.outcome(*self.segy(scale=1 / 0.3048), "--speed-unit", "ft/s")[0])
 
     def test_feet_that_only_the_text_names_are_refused(self):
-        for text in b"C 1 Domain: depth. Units: feet", b"C 1 Domain: depth. Depths in feet", b"C 1 Domain: depth. Velocity (ft/s)":
-            model = self.segy(interval=25000, step=(50, 50), text=text)
+        for text in b"Units: feet", b"Velocity (ft/s)", b"dz=25ft", b"Bin size 50 ft", b"ftUS":
+            model = self.segy(interval=25000, step=(50, 50), text=b"C 1 Domain: depth. " + text)
             self.assert_refused("byte 3255", *model)
             self.assert_refused("byte 3255", *model, "--speed-unit", "ft/s")
             self.assertIn("15x15x7 m", self.outcome(*model, "--speed-unit", "m/s", "--spacing", 15, "--depth-spacing", 7)[0])
