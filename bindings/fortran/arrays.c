@@ -107,20 +107,27 @@ void release_contiguous(const Layout* array, char* packed, bool changed) {
   free(packed);
 }
 
+enum Family { OTHER, INTEGER, REAL, COMPLEX };
+
+static enum Family family_of(TypeCode code) {
+  const int type = (int16_t)code;
+  if (type == CFI_type_float || type == CFI_type_double) return REAL;
+  if (type == CFI_type_float_Complex || type == CFI_type_double_Complex) return COMPLEX;
+  const bool is_integer =
+      type == CFI_type_int8_t || type == CFI_type_int16_t || type == CFI_type_int32_t || type == CFI_type_int64_t;
+  return is_integer ? INTEGER : OTHER;
+}
+
+uint8_t number_code(TypeCode code) { return family_of(code) == OTHER ? 0 : family_of(code) << 6 | code >> TYPE_BITS; }
+
 typedef struct {
   char text[64];
 } TypeName;
 
 static TypeName name_of(TypeCode code) {
   if (code == BYTES) return (TypeName){"plain bytes"};
-  const int type = (int16_t)code;
-  const char* family =
-      type == CFI_type_float || type == CFI_type_double                   ? "reals"
-      : type == CFI_type_float_Complex || type == CFI_type_double_Complex ? "complex numbers"
-      : type == CFI_type_int8_t || type == CFI_type_int16_t || type == CFI_type_int32_t || type == CFI_type_int64_t
-          ? "integers"
-      : type == CFI_type_char ? "characters"
-                              : "elements of another type";
+  static const char* const families[] = {"elements of another type", "integers", "reals", "complex numbers"};
+  const char* family = (int16_t)code == CFI_type_char ? "characters" : families[family_of(code)];
   TypeName name;
   snprintf(name.text, sizeof name.text, "%lld-byte %s", (long long)(code >> TYPE_BITS), family);
   return name;

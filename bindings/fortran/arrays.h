@@ -63,6 +63,8 @@ int make_contiguous(const Layout* array, char** packed);
 // Frees such a copy, if there is one. If it was `changed`, it first goes back into the array.
 void release_contiguous(const Layout* array, char* packed, bool changed);
 
+// What another language can compare, as in api/binding_calls.h, or 0 if the type is no number that it has.
+uint8_t number_code(TypeCode code);
 // `found` and `wanted` are described as "an array of FOUND cannot `verb` WANTED".
 int require_type(TypeCode found, const char* verb, TypeCode wanted);
 

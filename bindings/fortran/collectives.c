@@ -21,14 +21,15 @@ static bool is_made(const halyard_group* group, int* stat) {
   return !checked((halyard_group)&not_a_group, !halyard_fortran_is_made(group, stat));
 }
 
-// What the library is to compare. The top byte is the module's compares_types.
-static uint64_t compared(TypeCode type) { return (uint64_t)2 << 56 | (uint64_t)type; }
+// What the library is to compare, as in binding_calls.h.
+static uint64_t compared(TypeCode type) { return (uint32_t)type << 8 | number_code(type); }
 
-// The status of a call that may have found two types to differ.
+// The status of a call that may have found two members' arrays to differ.
 static int status_with(int status, const uint64_t* types) {
-  if (types[0] == types[1]) return status;
-  return require_type((TypeCode)(types[0] - compared(0)), "be exchanged with another member's",
-                      (TypeCode)(types[1] - compared(0)));
+  if (!types[0] && !types[1]) return status;
+  const TypeCode one = (uint32_t)types[0] >> 8, other = (uint32_t)types[1] >> 8;
+  if (one && other && one != other) return require_type(one, "be exchanged with another member's", other);
+  return refuse(BAD_ARRAY, "%s", halyard_last_error()->message);
 }
 
 static int broadcast(halyard_group group, const CFI_cdesc_t* data, const size_t* bytes, int root) {
@@ -78,13 +79,11 @@ static int allreduce(halyard_group group, const CFI_cdesc_t* data, int reduction
   int status = read_layout(data, NULL, &array);
   if (!status) status = make_contiguous(&array, &packed);
   const size_t count = array.bytes / data->elem_len * (is_complex ? 2 : 1);
-  if (!checked(group, status)) {
-    status = halyard_private_allreduce(group, packed, packed, count, type, reduction, compared(array.type), 0);
-    if (status == -1)
-      status =
-          checked(group, refuse(HALYARD_MISMATCH,
-                                "another member made this call through the Python package, and its sum may overflow"));
-  }
+  uint64_t types[2] = {0};
+  if (!checked(group, status))
+    status = status_with(
+        halyard_private_allreduce(group, packed, packed, count, type, reduction, compared(array.type), types, 0),
+        types);
   release_contiguous(&array, packed, true);
   return status;
 }

@@ -2,7 +2,8 @@
 ! intrinsic type, and a program that uses them all sees one generic for each call.
 !
 ! A call that sends or receives may be given a copy of its array. One that keeps an address must not be, so its dummy is a
-! pointer with intent(in). That takes any target or pointer, and anything else does not compile.
+! pointer with intent(in). That takes any target or pointer, and anything else does not compile. gfortran would still copy
+! a section with a vector subscript for it, were it not asynchronous.
   use halyard_arrays_c
   implicit none
   private
@@ -97,7 +98,7 @@ contains
   subroutine typed_checkpoint_add(checkpoint, name, array, stat)
     type(halyard_checkpoint), intent(in) :: checkpoint
     character(*), intent(in) :: name
-    ELEMENT, pointer, intent(in) :: array(..)
+    ELEMENT, pointer, intent(in), asynchronous :: array(..)
     integer, intent(out), optional :: stat
     call c_checkpoint_add(checkpoint, name, array, to_check(array), c_null_ptr, stat)
   end subroutine
@@ -107,7 +108,7 @@ contains
   ! cells needs `lower_bounds`: its lowest index along each axis, counted so that the block's first cell has index 1.
   subroutine typed_grid_add_field(grid, array, ghost, name, fill, lower_bounds, field, stat)
     type(halyard_grid), intent(in) :: grid
-    ELEMENT, pointer, intent(in) :: array(..)
+    ELEMENT, pointer, intent(in), asynchronous :: array(..)
     type(*), intent(in) :: ghost(..)
     character(*), intent(in), optional :: name
     integer, intent(in), optional :: fill
@@ -119,7 +120,7 @@ contains
   subroutine typed_grid_bind(grid, field, array, stat)
     type(halyard_grid), intent(in) :: grid
     integer, intent(in) :: field
-    ELEMENT, pointer, intent(in) :: array(..)
+    ELEMENT, pointer, intent(in), asynchronous :: array(..)
     integer, intent(out), optional :: stat
     call c_bind(grid, field, array, to_check(array), stat)
   end subroutine

@@ -34,10 +34,9 @@ typedef struct halyard_init_options {
    * Turn it on in such a binding, where a late read would crash; that gain has no figure. It is off by default
    * because the pages are held until the process exits. See journal/python.md. */
   uint64_t keep_memory;
-  /* The Python package sets it to 1, and the Fortran module to 2. Ranks with the same value compare their arrays'
-   * types, and Python's check that a sum of integers fits, unless the group has a rank with another value.
-   * That turns mismatched types into an error, a gain with no figure. It is off by default because no other program
-   * takes part in those checks, so leave it off. See journal/bugs/python-with-c.md. */
+  /* The Python package sets it to 1, and the Fortran module to 2. It tells the other ranks which of their checks of
+   * types and sums this one takes part in. That turns mismatched types into an error, a gain with no figure. It is off
+   * by default because no other program makes those checks, so leave it off. See journal/bugs/python-with-c.md. */
   uint64_t compares_types;
   uint32_t call_path[4]; /* ignored */
   /* If it is not 0, the process calls halyard_rejoin after a failure, and its launcher waits for that in place of

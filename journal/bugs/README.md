@@ -66,6 +66,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A checkpoint's error named no rank](closing-names-no-rank.md)
 - [Each stopped rank with a pointer put the answer off by 10 ms](stopped-pointer-holders.md)
 - [Without restarts, a group that had lost nobody was killed, or lost its relay](grace-kills-a-healthy-group.md)
+- [Sums wrapped around in silence, and a mixed group compared only sizes](sums-that-wrap-and-mixed-types.md)
 - [A first put to a rank in a debugger timed out](first-put-to-a-debugged-rank.md)
 - [No relay worked once the first of two networks had died](relay-on-one-network.md)
 - [The answer was late when a host's own firewall rejected its TCP](own-firewall-rejects.md)

@@ -10,7 +10,7 @@
 
 **Tests.** `fortran.Output` and `python.BufferedFiles`.
 
-**Cost.** In Fortran and Python a save lists the open descriptors, and Python searches its objects when those have changed. Neither has been timed. A program with `-static-libgfortran` gains the fix when it is linked again.
+**Cost.** In Fortran and Python a save lists the open descriptors, which has not been timed. A program with `-static-libgfortran` gains the fix when it is linked again.
 
 **The first fix caused two bugs,** which a model tester of it found.
 
@@ -19,4 +19,14 @@
 | `fortran-loop-in-a-printed-function-hangs` | In `print *, solve()`, the flush waited for the unit that its own thread held | Each unit is flushed on a short-lived thread, which is left behind if it waits for a lock after a second. What the held unit has is not flushed. |
 | `save-swallows-a-write-error` | On a full disk C dropped the buffer, and the program's `fclose` then succeeded | The call that saves fails, in every language. So a full disk under a log ends a job that ignored it before. |
 
-**Open.** A C++ stream with a buffer of its own is not flushed, since no list of them exists: `known_bug.streams.OwnBuffer`.
+**It also missed some buffers.** A model tester of the clients wrote the two scripts.
+
+| Script | What was missed | Fix, and its cost |
+|---|---|---|
+| `c-program-loses-its-fortran-kernels-output` | The units of a program that does not load the module | The library asks each shared GNU Fortran runtime in the process. That starts a thread for each file, in Python too, since NumPy loads one. |
+| `python-save-misses-open-files` | `sys.stdout`, a file from before `gc.freeze()`, and a new buffer over a known descriptor | A process that has a file open for writing searches its objects at every save: 1.7 ms for the 29,000 of a small program |
+| None | `cout` and `clog` after `sync_with_stdio(false)`, or with another `rdbuf` | They are flushed. They have no lock, so in a program with threads they get `unitbuf` instead, and its first save may take a second. |
+
+`fortran.Output`, `python.BufferedFiles` and `streams.Standard` show these.
+
+**Open.** Any other C++ stream is not flushed. Its `FILE` is in the C library's list, but has no pointer back to it. And if it were found, it has no lock against the thread that writes to it: `known_bug.streams.OwnBuffer`.

@@ -6,11 +6,11 @@
 |---|---|---|
 | `gather-into-a-component-moves-the-array`, `gather-takes-the-wrong-component` | A call with `cells%p` shifted the program's array for good, or moved other cells. Seven calls were `bind(c)` interfaces, for which [gfortran 12 mangles that argument](fortran-component-moves-the-array.md). | No public call that takes an array is `bind(c)`. Each has a body in Fortran, or reads gfortran's own descriptor. |
 | `put-refuses-a-section-with-one-gap` | Whole dimensions after a gap each counted as a gap | They are merged |
-| `allreduce-mixes-complex-and-real` | A sum compared only the parts' type | It compares the Fortran type, and gives `HALYARD_MISMATCH` |
+| `allreduce-mixes-complex-and-real` | A sum compared only the parts' type | It compares the Fortran type, and gives `HALYARD_BAD_ARRAY`. So does a difference in size, in any collective call. |
 
 **Tests.** `fortran.forms` gives 18 forms of argument to each call, from the tables in `tests/fortran/forms_program.py`. A new call needs one row there. Also `fortran.arguments` and `fortran.summed_types`.
 
 **Cost.** A scatter or gather of a component goes through the compiler's copy, and one of `z%im` needs `associate`, as the other calls do. `halyard_checkpoint_changed` refuses a component.
-A program gains these fixes when it is compiled again. A difference in size, or in a sum's type, gives `HALYARD_MISMATCH`, where the manual had promised `HALYARD_BAD_ARRAY`.
+A program gains these fixes when it is compiled again.
 
 **Open.** An absent allocatable dummy that is passed on to one of assumed rank crashes in the caller's own code, before the module is reached: `known_bug.fortran.AbsentAllocatable`.

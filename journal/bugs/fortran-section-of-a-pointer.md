@@ -21,4 +21,4 @@ After `v => cells%v`, or inside `associate (v => cells%v)`, a broadcast of `v(2:
 **Cost.** As before that cure, a call that sends or receives copies a section such as `cells%p`, refuses one as the remote side of a put or a get, and does not compile with the array `z%re` or `z%im`: gfortran 12 stops with an internal error. A form for each rank would take
 those, but a put cannot have [forms that overlap](fortran-allocatable-component.md). All of them work as fields, through a pointer. A put also refuses a string that is a constant or an expression again, since gfortran misdescribes it.
 
-**Tests.** `fortran.sent_types`, and `fortran.random.1` and `.2`, which now rename half of their arguments. `fortran.random.3` gives every call a renamed `z%re` or `z%im`, which does compile. `known_bug.fortran.FieldOfAPointer` shows what is open, and `.ComplexPart` the cost.
+**Tests.** `fortran.sent_types`, and `fortran.random.1` and `.2`, which now rename half of their arguments. `fortran.random.3` gives every call a renamed `z%re` or `z%im`, which does compile. The expected failures for the compiler's own faults have been [removed](../removed-tests.md).

@@ -16,18 +16,28 @@
 
 **Cost.** `cells%inner` is refused, though it was sent rightly. An assumed rank or type, or over seven dimensions, does not compile. A polymorphic scalar and a scalar `c_ptr`, which were refused, now arrive whole.
 
-## Open
+## Fixed: a vector subscript
 
-| Mistake | Expected failure | The right program that gives the module the same |
-|---|---|---|
-| A vector subscript | `known_bug.fortran.VectorSubscript` | A whole array whose bounds start at 0, as `u(0:n+1)` does |
-| The program's procedure is given `cells%p`, and passes it on | `known_bug.fortran.PassedOnPart` | That procedure, given a whole array. The copy is made in its caller. |
-| A pointer component | `known_bug.fortran.PointerComponent` | An `integer(8)` with the same value. The types' descriptions differ only in a hash of the name. |
+**Cause.** It is no target, but gfortran gives a pointer dummy a copy of it. That copy's descriptor equals that of a whole `u(0:n)`.
 
-A vector subscript is no target, so the compiler should refuse it. These ways to make it do so were tried or weighed:
+**Fix.** The dummy is `pointer, intent(in), asynchronous`, for which the compiler refuses the subscript, and still takes any plain section. A program gains this when it is compiled again.
+
+**Test.** `fortran.Compiling`.
+
+These dummies were tried or weighed first:
 
 | Dummy | Result |
 |---|---|
 | `class(*), target, intent(inout)` | It refuses the subscript. But it takes an array with no `target`, which is the commoner mistake, and as silent. |
 | `pointer, intent(in), volatile` | The two attributes conflict. With the module file edited to have both, the subscript is refused, but so is a plain section. |
 | `pointer, intent(in), contiguous` | By the standard it refuses strided fields, and pointers such as the manual's |
+
+## Open
+
+| Mistake | Expected failure | The right program that gives the module the same |
+|---|---|---|
+| The program's procedure is given `cells%p`, and passes it on | `known_bug.fortran.PassedOnPart` | That procedure, given a whole array. The copy is made in its caller. |
+| A pointer component | `known_bug.fortran.PointerComponent` | An `integer(8)` with the same value. The types' descriptions differ only in a hash of the name. |
+
+A second attempt was to refuse an address that lies in a temporary. But the copy of a passed-on `cells%p` lay among its caller's own local arrays if its size was a constant, and otherwise in a block from `malloc`,
+beside the program's allocatables. Its descriptor was that of a whole array. It is also a right argument for as long as that procedure runs. Only a hook in `free` would see it go, and not on the stack.

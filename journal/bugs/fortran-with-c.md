@@ -10,6 +10,6 @@
 
 **Test.** `fortran.mixed`.
 
-**Cost.** A token has 62 random bits. A broadcast or an allgather looks at each member's endpoint, with no communication. A mixed group compares only sizes.
+**Cost.** A token has 62 random bits. A broadcast or an allgather looks at each member's endpoint, with no communication. A mixed group compared only sizes, until [a later fix](sums-that-wrap-and-mixed-types.md).
 
 **What is left.** A rank that joins from C and then calls the module passes for C. If every member of a group has joined from C, the module still makes its reduction, so they must all use it.

@@ -12,7 +12,7 @@ for a sum to overflow. If one is, the high and low halves are summed apart, and 
 A replacement makes grids and halo objects alone, so those cannot have such a round. Instead an unusual dtype goes into the field's name, and into the edge's tags, which the
 library compares at each recovery too.
 
-**Kept.** Sums of NumPy's unsigned types wrap, as they do in NumPy and C, because checksums rely on that.
+**Kept** until [a later fix](sums-that-wrap-and-mixed-types.md). Sums of NumPy's unsigned types wrap, as they do in NumPy and C, because checksums rely on that.
 
 **Cost.** One more small reduction in each broadcast, allgather and reduction, except a reduction of reals with at most one axis. A group with [members in C](python-with-c.md) leaves
 all of this out.

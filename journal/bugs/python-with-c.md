@@ -10,6 +10,6 @@
 
 **Rejected.** A round that members in C skip would hold a Python member until they made their next collective call, which may be never.
 
-**Cost.** A new option, `compares_types`, and a call to read it. A token has 63 random bits. A mixed group has only C's checks: sizes are compared, and a sum of integers wraps.
+**Cost.** A new option, `compares_types`, and a call to read it. A token has 63 random bits. A mixed group had only C's checks, until [a later fix](sums-that-wrap-and-mixed-types.md).
 
 **Test.** `python.mixed`.

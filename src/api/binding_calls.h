@@ -15,16 +15,19 @@ HALYARD_API halyard_status halyard_private_halo_inbox(halyard_halo halo, size_t 
 HALYARD_API halyard_status halyard_private_grid_move(halyard_grid grid, int field, int call, void* array,
                                                      const char* type, const void* other, size_t bytes, int root);
 
-/* As the public calls, but the members also compare a `type`, in the call's own messages. Its top byte is the binding's
- * compares_types, and types that differ in that are not compared. If two differ, the status is HALYARD_MISMATCH, and
- * they are stored in `differing_types` unless that is NULL. */
+/* As the public calls, but the members also compare a `type`, in the call's own messages. It has three parts, and each
+ * is compared among the members for which it is not 0. The top 32 bits are Python's own, and the next 24 Fortran's. The
+ * low byte describes a number in either: its size, plus 64 for a signed integer, 128 for a real or 192 for a complex.
+ * If two members' types or sizes differ, the status is HALYARD_MISMATCH, and their types are stored in
+ * `differing_types` unless that is NULL. */
 HALYARD_API halyard_status halyard_private_broadcast(halyard_group group, void* data, size_t bytes, int root,
                                                      uint64_t type, uint64_t* differing_types);
 HALYARD_API halyard_status halyard_private_allgather(halyard_group group, const void* mine, void* all, size_t bytes,
                                                      uint64_t type, uint64_t* differing_types);
-/* It returns a status. But if an exact sum of integers might overflow, it reduces nothing and returns -1 everywhere. */
+/* It returns a status. But if an exact sum of integers does not fit, it writes no result and returns -1. */
 HALYARD_API int halyard_private_allreduce(halyard_group group, const void* mine, void* result, size_t count,
-                                          unsigned datatype, unsigned reduction, uint64_t type, int is_exact_sum);
+                                          unsigned datatype, unsigned reduction, uint64_t type,
+                                          uint64_t* differing_types, int is_exact_sum);
 /* As halyard_quiet, but if that might wait for a peer, it does nothing and returns -1. */
 HALYARD_API int halyard_private_quiet_at_once(halyard_context context);
 

@@ -18,6 +18,7 @@ std::span<Byte> buffer(Void* memory, size_t count, size_t item_bytes, const char
   return items(static_cast<Byte*>(memory), bytes, name);
 }
 
+// Returns false if an exact sum does not fit.
 bool reduce(halyard_group handle, const CollectiveCall& call, FunctionRef<Reduction()> checked_reduction,
             const void* mine, void* result, size_t count, bool is_exact_sum = false) {
   Group& group = process().group_for(handle);
@@ -36,12 +37,12 @@ bool reduce(halyard_group handle, const CollectiveCall& call, FunctionRef<Reduct
       given = copy;
     }
   });
-  if (is_exact_sum && sum_may_overflow(call.arguments[1], given, group.members().size()))
+  // A member in Python needs to know of large terms in any language.
+  if ((is_exact_sum || process().has_python_rank()) && call.kind == CollectiveCall::kAllreduce &&
+      call.arguments[2] == HALYARD_SUM && sum_may_overflow(call.arguments[1], given, group.members().size()))
     reduction.notes |= ArgumentCheck::kSumMayOverflow;
-  const bool is_reduced = allreduce(group, call, reduction, given, wanted);
-  if (is_reduced || call.type != 0) return is_reduced;
-  group.state().break_for_mistake();
-  fail(HALYARD_MISMATCH, "another member made this call through the Python package, and its sum may overflow");
+  return allreduce(group, call, reduction, given, wanted) ||
+         sum_in_halves(group, call.arguments[1], given, wanted, !is_exact_sum) || !is_exact_sum;
 }
 
 halyard_status guarded_with_types(uint64_t* differing_types, FunctionRef<void()> body) {
@@ -164,17 +165,18 @@ halyard_status halyard_allreduce_with(halyard_group handle, const void* mine, vo
 
 halyard_status halyard_allreduce(halyard_group handle, const void* mine, void* result, size_t count,
                                  halyard_datatype type, halyard_reduction reduction) {
-  return static_cast<halyard_status>(halyard_private_allreduce(handle, mine, result, count, type, reduction, 0, false));
+  return static_cast<halyard_status>(
+      halyard_private_allreduce(handle, mine, result, count, type, reduction, 0, nullptr, false));
 }
 
 int halyard_private_allreduce(halyard_group handle, const void* mine, void* result, size_t count, unsigned datatype,
-                              unsigned reduction, uint64_t type, int is_exact_sum) {
+                              unsigned reduction, uint64_t type, uint64_t* differing_types, int is_exact_sum) {
   const CollectiveCall call{CollectiveCall::kAllreduce, {count, datatype, reduction}, type};
   const auto checked_reduction = [&] { return built_in_reduction(datatype, reduction); };
-  bool is_reduced = true;
-  const int status =
-      guarded([&] { is_reduced = reduce(handle, call, checked_reduction, mine, result, count, is_exact_sum); });
-  return is_reduced ? status : -1;
+  bool fits = true;
+  const int status = guarded_with_types(
+      differing_types, [&] { fits = reduce(handle, call, checked_reduction, mine, result, count, is_exact_sum); });
+  return fits ? status : -1;
 }
 
 halyard_status halyard_is_out(int* out) {

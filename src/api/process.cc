@@ -150,6 +150,9 @@ Process::Process(Settings settings, Fd heap, const SharedData& shared_data, std:
     : agent_(std::move(settings), std::move(heap), shared_data, std::move(bootstrap)),
       groups_(agent_),
       heap_(groups_.world()) {
+  constexpr int kPython = 1;  // as in halyard_init_options
+  for (Rank rank = 0; rank < agent_.size(); ++rank)
+    has_python_rank_ |= agent_.view().endpoint(rank).compares_types() == kPython;
   if (agent_.self().rank == 0 && world_incarnation == 0 && !finalized) agent_.settings().warn_of_misspellings();
   try {
     // This process has joined by now, so a failure is for its next call to report.

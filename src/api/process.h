@@ -36,6 +36,7 @@ class Process {
   Groups& groups() { return groups_; }
   Heap& heap() { return heap_; }
   checkpoint::Registry& checkpoints() { return checkpoints_; }
+  bool has_python_rank() const { return has_python_rank_; }
   // A null handle is HALYARD_WORLD.
   Group& group(halyard_group handle) { return handle ? object_of<Group>(handle) : groups_.world(); }
   // For the handle of a collective call. One that names nothing may have been meant for any group, and breaks them all.
@@ -82,6 +83,7 @@ class Process {
   Groups groups_;
   Heap heap_;
   Grids grids_;
+  bool has_python_rank_ = false;
   checkpoint::Registry checkpoints_;
   std::mutex owned_mutex_;
   struct Owned {

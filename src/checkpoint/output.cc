@@ -11,6 +11,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <ostream>
 #include <thread>
 #include <vector>
 
@@ -18,6 +19,7 @@
 #include "base/proc.h"
 #include "base/program_threads.h"
 #include "base/threads.h"
+#include "checkpoint/gfortran_units.h"
 #include "checkpoint/store_call.h"
 #include "checkpoint/thresholds.h"
 
@@ -28,6 +30,12 @@ void unlock_stream_list() __asm__("_IO_list_unlock");
 FILE* first_stream() __asm__("_IO_iter_begin");
 FILE* stream_after(FILE*) __asm__("_IO_iter_next");
 }
+
+// <iostream> would construct these as the library is loaded, which is before the C library has started.
+extern std::ostream standard_output __asm__("_ZSt4cout");
+extern std::ostream standard_log __asm__("_ZSt4clog");
+extern std::wostream wide_standard_output __asm__("_ZSt5wcout");
+extern std::wostream wide_standard_log __asm__("_ZSt5wclog");
 
 namespace halyard::checkpoint {
 namespace {
@@ -66,6 +74,30 @@ bool flush_free_streams(int& error) {
   return is_all;
 }
 
+template <typename Letter>
+struct PutArea : std::basic_streambuf<Letter> {
+  static bool holds_output(const std::basic_streambuf<Letter>* buffer) {
+    return buffer && (buffer->*&PutArea::pptr)() != (buffer->*&PutArea::pbase)();
+  }
+};
+
+// A C++ stream that has a buffer of its own has no lock, so it must not be flushed under a thread that is writing to
+// it. If there are other threads, it is made to flush itself from now on, and such a thread gets the time to do so.
+template <typename Letter>
+int flush_cxx_stream(std::basic_ostream<Letter>& stream) {
+  const auto holds_output = [&] { return PutArea<Letter>::holds_output(stream.rdbuf()); };
+  if ((stream.flags() & std::ios_base::unitbuf) || !holds_output()) return 0;
+  if (!has_one_program_thread()) {
+    stream.setf(std::ios_base::unitbuf);
+    for (const Time deadline = now() + kFlushTimeout; now() < deadline;
+         std::this_thread::sleep_for(kHeldStreamCheckPeriod))
+      if (!holds_output()) return 0;
+  }
+  errno = EIO;
+  if (stream.rdbuf()->pubsync() == 0 || errno == EPIPE) return 0;
+  return errno;
+}
+
 std::vector<int> written_files() {
   std::vector<int> descriptors;
   std::error_code error;
@@ -100,6 +132,12 @@ void finish_held_flushes() {
 // A slow disk is waited for, if the kernel tells that from a lock.
 bool waits_for_a_lock(pid_t thread) {
   return thread != 0 && (switches_if_parked(thread) || read_proc_file(thread, "syscall").empty());
+}
+
+int flush_gfortran_units(const int* descriptors, size_t count) {
+  int error = flush_unless_held(flush_gfortran_unit, STDOUT_FILENO);
+  for (size_t at = 0; at < count && error == 0; ++at) error = flush_unless_held(flush_gfortran_unit, descriptors[at]);
+  return error;
 }
 
 std::atomic<int> untold_flush_error = 0;
@@ -153,9 +191,13 @@ int flush_c_streams() {
 
 int flush_output() {
   note_flush(flush_c_streams());
+  [[maybe_unused]] static const std::ios_base::Init standard_streams;
+  for (std::ostream* stream : {&standard_output, &standard_log}) note_flush(flush_cxx_stream(*stream));
+  for (std::wostream* stream : {&wide_standard_output, &wide_standard_log}) note_flush(flush_cxx_stream(*stream));
   std::unique_lock lock(flushers_mutex);
-  const std::vector<FileFlusher*> flushers = file_flushers();
+  std::vector<FileFlusher*> flushers = file_flushers();
   lock.unlock();
+  if (has_gfortran_runtime()) flushers.push_back(flush_gfortran_units);
   if (flushers.empty()) return untold_flush_error;
   const std::vector<int> descriptors = written_files();
   for (FileFlusher* flusher : flushers) note_flush(flusher(descriptors.data(), descriptors.size()));

@@ -18,8 +18,8 @@ int flush_unless_held(int (*flush)(int descriptor), int descriptor);
 // Unlike fflush(NULL), it does not wait for a thread that holds a stream in order to read it.
 // It returns 0, or the errno with which a regular file could not be written.
 int flush_c_streams();
-// The C streams, and the files of each language that has added a flusher. It returns 0, or an errno. C drops what it
-// could not write, so every later call returns that too, until the program has been told.
+// The C streams, C++'s standard ones, and the files of each language that has added a flusher. It returns 0, or an
+// errno. C drops what it could not write, so every later call returns that too, until the program has been told.
 int flush_output();
 void forget_failed_flush();
 

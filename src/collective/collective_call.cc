@@ -1,5 +1,6 @@
 #include "collective/collective_call.h"
 
+#include <algorithm>
 #include <span>
 
 #include "halyard/group.h"
@@ -48,9 +49,16 @@ std::string describe_call(const CollectiveCall& call) {
   return fmt::format(fmt::runtime(kPatterns[call.kind]), call.arguments[0], call.arguments[1], call.arguments[2]);
 }
 
-// The top byte of a type says whose numbering it is in, and only types in the same one can be compared.
+// A part of a type is compared if both calls give it.
 bool types_differ(const CollectiveCall& a, const CollectiveCall& b) {
-  return a.type != b.type && a.type >> 56 == b.type >> 56;
+  return a.type != b.type && std::ranges::any_of(CollectiveCall::kTypeParts, [&](uint64_t part) {
+           return (a.type & part) != 0 && (b.type & part) != 0 && (a.type & part) != (b.type & part);
+         });
+}
+
+bool sizes_differ(const CollectiveCall& a, const CollectiveCall& b) {
+  return a.kind == b.kind && (a.arguments[0] != b.arguments[0] ||
+                              (a.kind == CollectiveCall::kAllreduce && a.arguments[1] != b.arguments[1]));
 }
 
 }  // namespace
@@ -65,6 +73,9 @@ void ArgumentCheck::add(const ArgumentCheck& other) {
              types_differ(theirs, first.call)) {
     first.notes |= kCallsDiffer;
     differing = other.first;
+  } else {  // a member that gives no type must not hide a difference between two that do
+    if (theirs.type > first.call.type) first.rank = other.first.rank;
+    first.call.type |= theirs.type;
   }
 }
 
@@ -76,7 +87,7 @@ void ArgumentCheck::require_match() const {
 }
 
 void ArgumentCheck::require_same_types() const try {
-  if (types_differ(first.call, differing.call)) require_match();
+  if (types_differ(first.call, differing.call) || sizes_differ(first.call, differing.call)) require_match();
 } catch (const Error& error) {
   throw TypeMismatch(error, first.call.type, differing.call.type);
 }

@@ -38,6 +38,8 @@ struct CollectiveCall {
     kFinalize,
   };
 
+  static constexpr std::array<uint64_t, 3> kTypeParts{0xff, 0xffff'ff00, 0xffff'ffff'0000'0000};
+
   Kind kind = kSync;
   std::array<uint64_t, 3> arguments{};
   uint64_t type = 0;  // of the array, as in api/binding_calls.h
@@ -59,7 +61,7 @@ struct ArgumentCheck {
 
   void add(const ArgumentCheck& other);
   bool all_match() const { return !(first.notes & kCallsDiffer); }
-  // These throw HALYARD_MISMATCH if the calls differ. The second throws only a TypeMismatch.
+  // These throw HALYARD_MISMATCH if the calls differ. The second throws a TypeMismatch, and only if their arrays do.
   void require_match() const;
   void require_same_types() const;
 

@@ -28,6 +28,10 @@ struct Reduction {
 // it reduces nothing and returns false.
 bool allreduce(Group& group, const CollectiveCall& call, const Reduction& reduction, ByteView mine, ByteSpan result);
 
+// For a sum of integers that `allreduce` has declined. It returns whether every total fits. If one does not, `result`
+// is written only if it `may_wrap`.
+bool sum_in_halves(Group& group, unsigned type, ByteView mine, ByteSpan result, bool may_wrap);
+
 // Throws unless they are a halyard_datatype and a halyard_reduction.
 Reduction built_in_reduction(unsigned type, unsigned kind);
 // False if the sum cannot overflow when no member's integers are any larger than these.

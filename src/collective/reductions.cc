@@ -105,6 +105,33 @@ bool may_overflow(ByteView bytes, Member members) {
   return bits >= std::numeric_limits<T>::max() / members;
 }
 
+// The high and the low 32 bits are summed apart, which cannot overflow.
+template <typename T>
+bool sum_halves(Group& group, ByteView mine, ByteSpan result, bool may_wrap) {
+  using Wide = std::conditional_t<std::is_signed_v<T>, int64_t, uint64_t>;
+  struct Halves {
+    int64_t high, low;
+    bool operator==(const Halves&) const = default;
+  };
+  constexpr int64_t kLow = 0xffff'ffff;
+  const auto split = [](Wide value) {
+    return Halves{static_cast<int64_t>(value >> 32), static_cast<int64_t>(value & kLow)};
+  };
+  const auto join = [](Halves halves) { return static_cast<T>(static_cast<uint64_t>(halves.high) << 32 | halves.low); };
+
+  const std::span terms(reinterpret_cast<const T*>(mine.data()), mine.size() / sizeof(T));
+  std::vector<Halves> sums;
+  group.check_arguments([&] { sums.resize(terms.size()); });
+  std::ranges::transform(terms, sums.begin(), split);
+  const ByteSpan words = std::as_writable_bytes(std::span(sums));
+  allreduce(group, {CollectiveCall::kAllreduce, {2 * sums.size(), HALYARD_INT64, HALYARD_SUM}},
+            built_in_reduction(HALYARD_INT64, HALYARD_SUM), words, words);
+  for (Halves& sum : sums) sum = {sum.high + (sum.low >> 32), sum.low & kLow};
+  const bool fits = std::ranges::all_of(sums, [&](Halves sum) { return split(join(sum)) == sum; });
+  if (fits || may_wrap) std::ranges::transform(sums, reinterpret_cast<T*>(result.data()), join);
+  return fits;
+}
+
 template <typename T>
 constexpr std::array<Reduction, 3> kOf{{{sizeof(T), combine_quickly<T, add<T>>},
                                         {sizeof(T), combine_quickly<T, minimum<T>>},
@@ -122,6 +149,11 @@ Reduction built_in_reduction(unsigned type, unsigned kind) {
   reduction.rounds = type >= HALYARD_FLOAT && kind == HALYARD_SUM;
   if (reduction.rounds && !adds_as_usual()) reduction.notes = ArgumentCheck::kFoldsItsOwnWay;
   return reduction;
+}
+
+bool sum_in_halves(Group& group, unsigned type, ByteView mine, ByteSpan result, bool may_wrap) {
+  constexpr std::array kSums{sum_halves<int32_t>, sum_halves<uint32_t>, sum_halves<int64_t>, sum_halves<uint64_t>};
+  return kSums.at(type)(group, mine, result, may_wrap);
 }
 
 bool sum_may_overflow(unsigned type, ByteView integers, Member members) {

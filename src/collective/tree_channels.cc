@@ -56,10 +56,12 @@ struct TreeChannels::Round {
   Tally merge(Tally earlier, Tally later) const {
     if (later.branch.begin < earlier.branch.begin) std::swap(earlier, later);
     ArgumentCheck check = earlier.message->check();
-    const uint32_t notes = check.first.notes;
+    const ArgumentCheck::Entry before = check.first;
     check.add(later.message->check());
-    if (check.first.notes != notes) earlier.message->set_check(check);  // a store would take the line from its writer
-    if (carries_payload(check) && check.first.call.kind == call.kind)   // two departures match too
+    // A store would take the line from its writer.
+    if (check.first.notes != before.notes || check.first.call.type != before.call.type)
+      earlier.message->set_check(check);
+    if (carries_payload(check) && check.first.call.kind == call.kind)  // two departures match too
       payload.merge(earlier.branch.begin, earlier.message->payload(room), later.branch, later.message->payload(room));
     return {{earlier.branch.begin, later.branch.end}, earlier.message};
   }

@@ -19,6 +19,7 @@ integer(2) :: short
 real(8) :: doubles(5)
 real, pointer :: v(:)
 real, target :: u(5)
+real, target, asynchronous :: shared(5)
 complex :: z(5)
 type(halyard_grid) :: grid
 type(halyard_block) :: block
@@ -76,7 +77,8 @@ class Compiling(unittest.TestCase):
 
     def test_an_address_is_kept_only_of_a_target(self):
         for call in "grid_add_field(grid, {}, 1)", "grid_bind(grid, 1, {})", "checkpoint_add(checkpoint, 'a', {})":
-            self.assert_only_the_first_compiles(call, "u(2:)", "doubles", "u + 1")
+            self.assert_only_the_first_compiles(call, "u(2:)", "doubles", "u + 1", "u([1, 3])", "v([ierr])")
+            self.assertTrue(compiles(f"call halyard_{call}".format("shared(::2)")))
 
     def test_a_part_is_a_whole_pointer(self):
         for call in "grid_add_part(grid, {}, 1)", "grid_bind_part(grid, 1, {})":

@@ -22,6 +22,11 @@ class Output(unittest.TestCase):
     def test_with_a_static_runtime(self):
         self.keeps_every_sample("static")
 
+    def test_of_a_kernel_whose_program_does_not_use_the_module(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        subprocess.run([test_program("fortran_kernels_caller")], cwd=folder, check=True, timeout=60)
+        self.assertEqual(list((folder / "trace").read_bytes()), [1, 2, 3, 4, 5])
+
     def troubled(self, how):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         return subprocess.run([test_program("fortran_troubled_output"), how], cwd=self.folder, stdout=subprocess.PIPE, text=True,

@@ -19,8 +19,6 @@ program unseen
   call halyard_checkpoint_create(HALYARD_WORLD, checkpoint)
   held%p => cells(1)%p
   select case (mistake)
-  case ('VectorSubscript')
-    call halyard_checkpoint_add(checkpoint, 'p', cells([1, 2])%p, stat)
   case ('PassedOnPart')
     call add(cells%p)
   case ('PointerComponent')

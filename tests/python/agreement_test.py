@@ -112,8 +112,33 @@ class Integers(unittest.TestCase):
         mine = np.array([[[2 ** 31 - 1, -2 ** 31, 3][RANK], -7]], "int32")
         self.assertEqual(world.allreduce(mine, out=mine).tolist(), [[2, -21]])
 
-    def test_numpys_unsigned_integers_wrap_around(self):
-        self.assertEqual(world.allreduce(np.uint64(2 ** 63 + 1)), 2 ** 63 + 3)
+    def test_a_sum_wraps_around_only_if_it_is_asked_to(self):
+        for mine, wrapped in (np.uint64(2 ** 63 + 1), 2 ** 63 + 3), (np.uint32(2 ** 31), 2 ** 31), (np.int32(2 ** 30), -2 ** 30):
+            self.assertRaises(OverflowError, world.allreduce, mine)
+            self.assertEqual(world.allreduce(mine, "wrapping_sum"), wrapped)
+
+    def test_random_sums_of_any_length_are_exact_or_leave_the_array_alone(self):
+        dice = np.random.default_rng(1)
+        for dtype in "int32", "uint32", "int64", "uint64":
+            limits = np.iinfo(dtype)
+            for length, divisor in [(1, 1)] * 30 + [(length, divisor) for length in (700, 100_000) for divisor in (1, 4)]:
+                terms = dice.integers(limits.min // divisor, limits.max // divisor, (SIZE, length), dtype, endpoint=True)
+                terms[:, -1] = terms[:, -1] if length == 1 else np.array([limits.max, 0, limits.min], dtype)
+                sums, mine = terms.astype(object).sum(0), terms[RANK].copy()
+                if limits.min <= sums.min() and sums.max() <= limits.max:
+                    self.assertEqual(world.allreduce(mine, out=mine).tolist(), sums.tolist())
+                else:
+                    self.assertRaises(OverflowError, world.allreduce, mine, out=mine)
+                    np.testing.assert_array_equal(mine, terms[RANK])
+
+    def test_an_atomic_add_that_wraps_around_raises_unless_it_is_asked_to(self):
+        for dtype in "int32", "uint32", "int64", "uint64":
+            word, limits = halyard.zeros(1, dtype), np.iinfo(dtype)
+            halyard.atomic("add", word, NEXT, limits.max)
+            self.assertRaises(OverflowError, halyard.atomic, "add", word, NEXT, 1)
+            self.assertRaises(OverflowError, halyard.atomic, "add", word, NEXT, -1)
+            self.assertEqual(halyard.atomic("wrapping_add", word, NEXT, 1), limits.max)
+            self.assertEqual(halyard.atomic("wrapping_add", word, NEXT, -1), limits.min)
 
     def test_a_value_must_mean_the_same_in_its_words_type(self):
         signed, unsigned = halyard.zeros(1, "int32"), halyard.signals()

@@ -42,6 +42,31 @@ class Mixed(unittest.TestCase):
             c("allreduce", ffi.NULL, array, array, 4, c_type, lib.HALYARD_SUM) if IS_C else world.allreduce(array, out=array)
             self.assertEqual(array.sum(), 12)
 
+    def test_a_sum_that_does_not_fit_raises_in_python_whoever_has_the_large_term(self):
+        for length in 1, 100_000:
+            for terms, total in ((2 ** 63 - 1, 1, 0), None), ((1, 0, 2 ** 63 - 1), None), ((2 ** 63 - 1, 1, -5), 2 ** 63 - 5):
+                array = np.full(length, terms[halyard.rank()])
+                if IS_C:
+                    c("allreduce", ffi.NULL, array, array, length, lib.HALYARD_INT64, lib.HALYARD_SUM)
+                    self.assertEqual(set(array), {total or -2 ** 63})
+                elif total is None:
+                    self.assertRaises(OverflowError, world.allreduce, array)
+                else:
+                    self.assertEqual(set(world.allreduce(array)), {total})
+
+    def test_the_member_in_c_does_not_hide_a_difference_between_the_others(self):
+        for pair in (np.ones(6, "int64"), np.ones(6)), (np.ones((2, 3)), np.ones((3, 2))):
+            group, mine = halyard.Group(range(3)), pair[halyard.rank() == 2]
+            if IS_C:
+                self.assertEqual(lib.halyard_broadcast(group._handle, ffi.from_buffer(mine), 48, 1), lib.HALYARD_MISMATCH)
+            else:
+                self.assertRaisesRegex(halyard.Mismatch, "rank 1 .* rank 2 ", group.broadcast, mine, 1)
+
+    def test_an_edge_between_the_python_members_compares_dtypes(self):
+        group, rank = halyard.Group(range(3)), halyard.rank()
+        edges = [] if IS_C else [halyard.Edge(3 - rank, 4, "int16" if rank == 1 else "float16")]
+        self.assertRaises(halyard.Mismatch, halyard.Halo, edges, group)
+
     def test_edges_with_shapes_and_integers(self):
         left, right = (halyard.rank() - 1) % 3, (halyard.rank() + 1) % 3
         if IS_C:

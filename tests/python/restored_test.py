@@ -46,6 +46,19 @@ class BufferedFiles(Restarted):
                               each_step="file = file.close() or open(file.name, 'ab') if step == 15 else file; "
                                         "file.write(b'%d ' % step)")
 
+    def test_one_that_the_collector_has_frozen(self):
+        self.keeps_every_line(set_up="state, file = {'u': np.zeros(1)}, open(str(halyard.rank()), 'a'); import gc; gc.freeze()",
+                              each_step="print(step, file=file)")
+
+    def test_one_that_gets_its_buffer_after_a_save(self):
+        self.keeps_every_line(set_up="state, file = {'u': np.zeros(1)}, open(str(halyard.rank()), 'ab', 0); import io",
+                              each_step="file = io.BufferedWriter(file) if step == 15 else file; file.write(b'%d ' % step)")
+
+    def test_the_standard_output(self):
+        lines = self.results(set_up="state = {'u': np.zeros(1)}", result="end=''",
+                             each_step="halyard.rank() and sys.stdout.buffer.write(b'%d\\n' % step)")
+        self.assertLessEqual(set(map(str, range(60))), set(lines))
+
     def test_a_save_fails_if_one_cannot_be_flushed(self):
         set_up = "state, file = {'u': np.zeros(1)}, open('log', 'w'); import resource"
         each_step = "resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 40,) * 2); step or file.seek(1 << 40); print(step, file=file)"

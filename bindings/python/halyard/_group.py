@@ -8,17 +8,17 @@ from typing import Any, Iterable, Literal, overload
 import numpy as np
 from numpy.typing import ArrayLike
 
-from ._arrays import Array, contiguous, first_element, signature
+from ._arrays import Array, contiguous, signature
 from ._errors import CollectiveArguments, Mismatch, check, result_of
-from ._job import PYTHON, foreign_ranks
+from ._job import foreign_ranks
 from ._library import choose, ffi, lib
 from ._transfer import default_context
 
-Reduction = Literal["sum", "min", "max"]
+Reduction = Literal["sum", "wrapping_sum", "min", "max"]
 
 _NULL = ffi.NULL
-_MAY_OVERFLOW = -1
-_REDUCTIONS = {"sum": lib.HALYARD_SUM, "min": lib.HALYARD_MIN, "max": lib.HALYARD_MAX}
+_DOES_NOT_FIT = -1
+_REDUCTIONS = {"sum": lib.HALYARD_SUM, "wrapping_sum": lib.HALYARD_SUM, "min": lib.HALYARD_MIN, "max": lib.HALYARD_MAX}
 _TYPES = {np.dtype(name): getattr(lib, f"HALYARD_{c_name}") for name, c_name in {
     "int32": "INT32", "uint32": "UINT32", "int64": "INT64", "uint64": "UINT64", "float32": "FLOAT", "float64": "DOUBLE",
     "complex64": "FLOAT", "complex128": "DOUBLE"}.items()}
@@ -104,22 +104,20 @@ class Group:
     def allreduce(self, mine: Any, op: Reduction = "sum", out: Array | None = None) -> Any:
         """Combines a number or an array, element by element. Every member gets the same bits. ``out`` may be ``mine``.
 
-        A sum of integers that does not fit their dtype, which is int64 for Python's own, raises OverflowError. Only
-        NumPy's unsigned integers wrap around, as a checksum needs.
+        A sum of integers that does not fit their dtype, which is int64 for Python's own, raises OverflowError.
+        A ``"wrapping_sum"`` wraps around instead, as a checksum needs.
         """
         try:
             array, given = _value(mine)
-            count, datatype, reduction, compared, kind = _reduction(array.dtype, array.shape, op)
+            count, datatype, reduction, compared = _reduction(array.dtype, array.shape, op)
             result, wanted = _output(out, array.shape, array.dtype)
         except Exception:
             self._refuse()
             raise
-        is_exact = kind == "i" or (kind == "u" and not isinstance(mine, (np.ndarray, np.generic)))
-        is_exact = is_exact and op == "sum" and not self._is_mixed()
-        if status := lib.halyard_private_allreduce(self._handle, given, wanted, count, datatype, reduction, compared, is_exact):
-            if status != _MAY_OVERFLOW:
-                _fail(status, array)
-            result[...] = self._exact_sum(array)
+        if status := lib.halyard_private_allreduce(self._handle, given, wanted, count, datatype, reduction, compared, _NULL, op == "sum"):
+            if status == _DOES_NOT_FIT:
+                raise OverflowError(f"the sum does not fit in {array.dtype}; use a wider dtype, or 'wrapping_sum'")
+            _fail(status, array)
         return result.item() if out is None and np.isscalar(mine) else result
 
     def _arguments(self) -> CollectiveArguments:
@@ -129,35 +127,28 @@ class Group:
     def _refuse(self) -> None:
         lib.halyard_broadcast(self._handle, _NULL, 0, -1)
 
-    def _is_mixed(self) -> bool:
-        """Whether a member is in another language, where a sum wraps around."""
-        return bool(foreign_ranks) and any(self.rank_of(member) in foreign_ranks for member in range(self.size))
+    def _is_foreign(self, member: int | None) -> bool:
+        """Whether that member is in another language."""
+        return bool(foreign_ranks) and member is not None and 0 <= member < self.size and self.rank_of(member) in foreign_ranks
 
-    def _exact_sum(self, array: Array) -> Array:
-        """Sums the high and the low 32 bits apart, which cannot overflow."""
-        wide = array.reshape(-1).astype(array.dtype.kind + "8")
-        halves = np.array([wide >> 32, wide & 0xFFFFFFFF], np.int64)
-        words = first_element(halves)
-        check(lib.halyard_private_allreduce(self._handle, words, words, halves.size, lib.HALYARD_INT64, lib.HALYARD_SUM, 0, False))
-        sums, limits = (halves[0].astype(object) << 32) + halves[1].astype(object), np.iinfo(array.dtype)
-        for total in sums.min(), sums.max():
-            if not limits.min <= total <= limits.max:
-                raise OverflowError(f"the sum {total} does not fit in {array.dtype}")
-        return np.array(sums, array.dtype).reshape(array.shape)
+    def _is_mixed(self) -> bool:
+        return bool(foreign_ranks) and any(map(self._is_foreign, range(self.size)))
 
 
 @functools.lru_cache(1024)
 def _compared(dtype: np.dtype[Any], shape: tuple[int, ...]) -> int:
-    """What the members compare in a call's own messages."""
-    return PYTHON << 56 | signature(dtype, shape)
+    """What the members compare in a call's own messages: see src/api/binding_calls.h. To Fortran, uint8 is any bytes."""
+    family = {"i": 64, "f": 128, "c": 192}.get(dtype.kind, 0) if dtype.isnative else 0
+    number = family + dtype.itemsize if dtype.kind in "iufc" and dtype != np.uint8 else 0
+    return 1 << 63 | signature(dtype, shape) << 32 | number
 
 
 @functools.lru_cache(1024)
-def _reduction(dtype: np.dtype[Any], shape: tuple[int, ...], op: str) -> tuple[int, int, int, int, str]:
-    if dtype not in _TYPES or (dtype.kind == "c" and op != "sum"):
+def _reduction(dtype: np.dtype[Any], shape: tuple[int, ...], op: str) -> tuple[int, int, int, int]:
+    if dtype not in _TYPES or (dtype.kind == "c" and op in ("min", "max")):
         raise TypeError(f"there is no {op} of {dtype}; use an integer or a float of 32 or 64 bits")
     count = math.prod(shape) * (2 if dtype.kind == "c" else 1)
-    return count, _TYPES[dtype], choose("op", op, _REDUCTIONS), _compared(dtype, shape or (1,)), dtype.kind
+    return count, _TYPES[dtype], choose("op", op, _REDUCTIONS), _compared(dtype, shape or (1,))
 
 
 def _fail(status: int, array: Array) -> None:

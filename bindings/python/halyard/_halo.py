@@ -2,7 +2,6 @@
 from __future__ import annotations
 
 import dataclasses
-import functools
 from typing import Any, Sequence
 
 import numpy as np
@@ -45,10 +44,11 @@ class Halo:
             self._received = [(as_shape(edge.shape if edge.receive_shape is None else edge.receive_shape), np.dtype(edge.dtype))
                               for edge in edges]
             self._has_neighbour = [edge.member not in (None, NO_MEMBER) for edge in edges]
-            tag = functools.partial(_tag, group._is_mixed())
+            mixed = [group._is_foreign(group.member) or group._is_foreign(edge.member) for edge in edges]
             described = ffi.new("halyard_edge[]", [
-                (NO_MEMBER if edge.member is None else edge.member, tag(edge.send_tag, *sent), tag(edge.receive_tag, *received),
-                 bytes_for(*sent), bytes_for(*received)) for edge, sent, received in zip(edges, self._sent, self._received)])
+                (NO_MEMBER if edge.member is None else edge.member, _tag(is_mixed, edge.send_tag, *sent),
+                 _tag(is_mixed, edge.receive_tag, *received), bytes_for(*sent), bytes_for(*received))
+                for edge, is_mixed, sent, received in zip(edges, mixed, self._sent, self._received)])
         try:
             self._handle = result_of("halyard_halo", lib.halyard_halo_create_typed, group._handle, described,
                                      [_strip_type(edge.dtype) for edge in edges], len(edges))

@@ -16,7 +16,7 @@ ffi: Any = cffi.FFI()
 ffi.cdef((_FOLDER / "halyard.cdef").read_text())
 ffi.cdef("int halyard_private_broadcast(halyard_group, void*, size_t, int, uint64_t, uint64_t*);"  # see src/api/binding_calls.h
          "int halyard_private_allgather(halyard_group, void*, void*, size_t, uint64_t, uint64_t*);"
-         "int halyard_private_allreduce(halyard_group, void*, void*, size_t, unsigned, unsigned, uint64_t, int);"
+         "int halyard_private_allreduce(halyard_group, void*, void*, size_t, unsigned, unsigned, uint64_t, uint64_t*, int);"
          "int halyard_private_quiet_at_once(halyard_context);")
 # Both libraries must stay loaded when the interpreter has gone: see at_exit.c.
 _LIBRARY = (_FOLDER / (_FOLDER / "library.path").read_text().strip()).resolve()

@@ -60,7 +60,7 @@ def bits_of(value: int, word: Array, op: str = "set") -> int:
     """An integer as the C API takes it, after checking that it means the same in the word's type."""
     bits, value, is_signed = 8 * word.itemsize, value.__index__(), word.dtype.kind == "i"
     is_mask = op in ("and", "or", "xor")
-    lowest = -(1 << bits - 1) if is_signed or is_mask or op == "add" else 0
+    lowest = -(1 << bits - 1) if is_signed or is_mask or op in ("add", "wrapping_add") else 0
     if not lowest <= value < 1 << bits - (is_signed and not is_mask):
         raise OverflowError(f"{value} does not fit in {word.dtype}")
     return value & (1 << 64) - 1

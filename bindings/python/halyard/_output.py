@@ -5,43 +5,62 @@ import atexit
 import errno
 import gc
 import io
-import os
+import itertools
+import sys
 import weakref
-from typing import Any
+from typing import Any, Iterator
 
 from . import _interrupt, _job
 from ._library import ffi, private
 
-_BUFFERED = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
-
-# Python keeps no list of its files, and a search of all objects is slow. So it is made only when the files have changed.
-_searched: set[tuple[int, int]] = set()  # descriptors, with their inodes
-_streams: list[weakref.ref[Any]] = []
+_streams: list[weakref.ref[Any]] = []  # the collector lists none that it has frozen since
+_frozen = 0  # how many objects it had frozen at the last search
 
 
-def _is_open(stream: Any) -> bool:
-    with _job.despite_a_lost_stream():
-        return bool(stream.writable() and stream.fileno() >= 0)
-    return False
+def _with_subclasses(*kinds: type) -> Iterator[type]:
+    for kind in kinds:
+        yield kind
+        yield from _with_subclasses(*type.__subclasses__(kind))
+
+
+def _objects() -> list[Any]:
+    """Those that the collector lists, and after a gc.freeze() all that the program can reach."""
+    global _frozen
+    objects, before, _frozen = gc.get_objects(), _frozen, gc.get_freeze_count()
+    if _frozen == before:
+        return objects
+    objects.append(sys.modules)
+    frame: Any
+    for frame in sys._current_frames().values():
+        while frame:
+            objects += [] if frame.f_globals is globals() else [frame.f_globals, *frame.f_locals.values()]
+            frame = frame.f_back
+    seen: dict[int, Any] = {}
+    while new := {id(each): each for each in objects if gc.is_tracked(each) and id(each) not in seen}:
+        seen |= new
+        objects = gc.get_referents(*new.values())
+    return list(seen.values())
+
+
+def _buffered_streams() -> list[Any]:
+    """Python keeps no list of them, and nothing shows that one has been made for a file that was open already."""
+    kinds, objects = set(_with_subclasses(io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)), _objects()
+    objects += [stream() for stream in _streams]
+    found = {id(each): each for each in itertools.compress(objects, map(kinds.__contains__, map(type, objects)))}
+    _streams[:] = map(weakref.ref, found.values())
+    return list(found.values())
 
 
 def _flush(descriptors: Any, count: int) -> int:
-    global _searched
-    files = set()
-    for descriptor in descriptors[0:count] if count else []:
+    _job.flush_streams()
+    files = set(descriptors[0:count] if count else [])
+    for stream in _buffered_streams() if files else []:
         with _job.despite_a_lost_stream():
-            files.add((descriptor, os.fstat(descriptor).st_ino))
-    if not files <= _searched or not all(_is_open(stream()) for stream in _streams):
-        _streams[:] = [weakref.ref(each) for each in gc.get_objects() if issubclass(type(each), _BUFFERED) and _is_open(each)]
-    _searched = files
-    for reference in _streams:
-        if (stream := reference()) is not None:
-            with _job.despite_a_lost_stream():
-                if any(stream.fileno() == descriptor for descriptor, _ in files):
-                    try:
-                        stream.flush()
-                    except OSError as error:
-                        return error.errno or errno.EIO
+            if stream.fileno() in files:
+                try:
+                    stream.flush()
+                except OSError as error:
+                    return error.errno or errno.EIO
     return 0
 
 

@@ -13,13 +13,13 @@ from ._library import BYTES, WORDS, choose, ffi, from_buffer, lib
 from ._memory import SIGNAL, bits_of, word_of
 
 SignalOp = Literal["set", "add"]
-AtomicOp = Literal["set", "add", "and", "or", "xor", "compare_swap", "read"]
+AtomicOp = Literal["set", "add", "wrapping_add", "and", "or", "xor", "compare_swap", "read"]
 
 _SIGNAL_OPS = {"set": lib.HALYARD_SIGNAL_SET, "add": lib.HALYARD_SIGNAL_ADD}
 _ARRAY = np.ndarray
 _put, _put_signal, _quiet_at_once = lib.halyard_put, lib.halyard_put_signal, lib.halyard_private_quiet_at_once
 _ATOMIC_OPS = {name: getattr(lib, f"HALYARD_ATOMIC_{name.upper()}")
-               for name in ("set", "add", "and", "or", "xor", "compare_swap", "read")}
+               for name in ("set", "add", "and", "or", "xor", "compare_swap", "read")} | {"wrapping_add": lib.HALYARD_ATOMIC_ADD}
 
 
 def _check_pair(remote: Array, local: Array, local_name: str, writable: bool) -> bool:
@@ -157,13 +157,19 @@ class Context:
     def atomic(self, op: AtomicOp, word: Array, rank: int, operand: int = 0, *, expected: int = 0) -> int:
         """Updates a word of 32 or 64 bits at ``rank`` exactly once, and returns its old value.
 
-        ``"compare_swap"`` sets it to ``operand`` if it equals ``expected``.
+        ``"compare_swap"`` sets it to ``operand`` if it equals ``expected``. An ``"add"`` whose total does not fit raises
+        OverflowError, once the word has wrapped around. A ``"wrapping_add"`` does not raise.
         """
         pointer = word_of(word, "the word", (4, 8))
         old, mask = np.empty(1, word.dtype), (1 << 8 * word.itemsize) - 1
         check(lib.halyard_atomic(self._handle, choose("op", op, _ATOMIC_OPS), pointer, word.itemsize,
                                  bits_of(operand, word, op) & mask, bits_of(expected, word) & mask, first_element(old), rank))
-        return int(old[0])
+        value = int(old[0])
+        lowest = ~(mask >> 1) if word.dtype.kind == "i" else 0
+        if op == "add" and not 0 <= value + int(operand) - lowest <= mask:
+            raise OverflowError(f"{value} + {operand} does not fit in {word.dtype}, so the word at rank {rank} has wrapped around; "
+                                "use a wider dtype, or 'wrapping_add'")
+        return value
 
     def fence(self) -> None:
         """At each target, earlier puts, signals and atomics land before later ones. It does not wait."""

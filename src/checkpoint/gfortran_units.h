@@ -1,0 +1,11 @@
+// The units of GNU Fortran code in a program that need not use Halyard's module, such as a kernel under C or Python.
+#pragma once
+
+namespace halyard::checkpoint {
+
+bool has_gfortran_runtime();
+// Flushes the unit that has this file open, in each such runtime. It waits for the unit's lock, and returns 0 or an
+// errno.
+int flush_gfortran_unit(int descriptor);
+
+}  // namespace halyard::checkpoint
