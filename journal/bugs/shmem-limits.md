@@ -22,5 +22,4 @@
 ## Open
 
 - `shmem_ptr` is NULL for variables that were not moved, since they are in no shared memory, and for a constant that may hold an address: `known_bug.shmem.PointerToUnmovedStatic`.
-- `exec-after-shmem-finalize-fails-the-job`: `known_bug.shmem.ExecAfterFinalize`. The PE stays in the job so that it can initialize again, which another launcher allows only once, and `exec` runs none of our code. Not tried: telling our own launcher at `shmem_finalize` that the PE may vanish.
 - Threads that always have calls under way at once still keep every pSync's group.

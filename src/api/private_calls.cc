@@ -19,6 +19,10 @@ HALYARD_API halyard_status halyard_private_exit_if_restarting() {
   return guarded([] { checkpoint::exit_if_restarting(process().agent()); });
 }
 
+HALYARD_API halyard_status halyard_private_hold_back_failures(bool holds) {
+  return guarded([&] { process().agent().bootstrap().hold_back_failures(holds); });
+}
+
 HALYARD_API bool halyard_private_is_alone() {
   bool is_alone = false;
   guarded([&] { is_alone = has_one_program_thread() && !handles_signals(); });

@@ -195,4 +195,22 @@ std::unique_ptr<Bootstrap> Bootstrap::open(const Settings& settings, const halya
   return open_gathered(settings, std::make_shared<Alone>());
 }
 
+void Bootstrap::report_failure(const Report& failure) {
+  std::unique_lock lock(held_mutex_);
+  if (holds_back_failures_) {
+    if (!first_held_back_) first_held_back_ = failure;
+    return;
+  }
+  lock.unlock();
+  report(failure, {});
+}
+
+void Bootstrap::hold_back_failures(bool holds) {
+  std::unique_lock lock(held_mutex_);
+  holds_back_failures_ = holds;
+  const std::optional<Report> failure = std::exchange(first_held_back_, std::nullopt);
+  lock.unlock();
+  if (failure) report_failure(*failure);
+}
+
 }  // namespace halyard

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
@@ -105,10 +106,12 @@ class Bootstrap {
   }
   void report_page(const Fd& status_page) { report({.kind = Kind::kPage}, status_page); }
   void report_verdict(const Verdict& verdict) {
-    if (verdict.cause != HALYARD_CAUSE_LEFT) report({.kind = Kind::kVerdict, .verdict = verdict}, {});
+    if (verdict.cause != HALYARD_CAUSE_LEFT) report_failure({.kind = Kind::kVerdict, .verdict = verdict});
   }
-  void report_eviction(const Eviction& eviction) { report({.kind = Kind::kEviction, .eviction = eviction}, {}); }
-  void report_evicted(const Verdict& reason) { report({.kind = Kind::kEvicted, .verdict = reason}, {}); }
+  void report_eviction(const Eviction& eviction) { report_failure({.kind = Kind::kEviction, .eviction = eviction}); }
+  void report_evicted(const Verdict& reason) { report_failure({.kind = Kind::kEvicted, .verdict = reason}); }
+  // While the ranks have no more need of each other, one may vanish, and the launcher is to judge it by its exit alone.
+  void hold_back_failures(bool holds);
   void report_finalized() { report({.kind = Kind::kFinalized}, {}); }
   void report_milestone(Milestone milestone, uint64_t step) {
     report({.kind = Kind::kMilestone, .milestone = milestone, .step = step}, {});
@@ -116,6 +119,13 @@ class Bootstrap {
 
  protected:
   Launch launch_;
+
+ private:
+  void report_failure(const Report& failure);
+
+  std::mutex held_mutex_;
+  bool holds_back_failures_ = false;
+  std::optional<Report> first_held_back_;
 };
 
 }  // namespace halyard

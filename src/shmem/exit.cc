@@ -27,16 +27,16 @@ void set_word(uint64_t* word, uint64_t value, int rank) {
   halyard_put_signal(HALYARD_DEFAULT_CONTEXT, nullptr, nullptr, 0, word, value, HALYARD_SIGNAL_SET, rank);
 }
 
-// Whether every PE is exiting. This is a dissemination barrier on words of its own, because a collective call could be
-// matched with an ordinary barrier in a PE that is still running.
-bool exit_barrier(const Pe& pe) {
+// It succeeds if every PE is exiting. This is a dissemination barrier on words of its own, because a collective call
+// could be matched with an ordinary barrier in a PE that is still running.
+halyard_status exit_barrier(const Pe& pe) {
   const halyard_wait_options options{.size = sizeof options, .timeout_ns = kExitBarrierTimeoutNs};
   uint64_t* word = pe.anchor->exit_barrier;
   for (int64_t distance = 1; distance < pe.size; distance *= 2, ++word) {
     set_word(word, 1, static_cast<int>((pe.rank + distance) % pe.size));
-    if (halyard_wait(word, HALYARD_EQ, 1, &options, nullptr) != HALYARD_OK) return false;
+    if (const halyard_status status = halyard_wait(word, HALYARD_EQ, 1, &options, nullptr)) return status;
   }
-  return true;
+  return HALYARD_OK;
 }
 
 bool mpi_says(const char* question) {
@@ -51,11 +51,18 @@ void leave_job(int status) {
   const Pe& pe = this_pe();
   leaving_thread = gettid();
   halyard_private_flush_streams();  // the process may be killed while it waits for the others
-  if (pe.initializations != 0 && (status != 0 || !(pe.finalizes_implicitly || exit_barrier(pe)))) return;
+  if (pe.initializations != 0 && status != 0) return;
   // The others may be waiting for this PE inside MPI.
   if (status != 0 && mpi_says("MPI_Initialized") && !mpi_says("MPI_Finalized")) return;
-  // The launcher reports a peer's failure. Nobody else knows of any other error, such as that of a last save.
-  const halyard_status outcome = halyard_finalize();
+  const bool is_unfinalized = pe.initializations != 0 && !pe.finalizes_implicitly;
+  halyard_status outcome = is_unfinalized ? exit_barrier(pe) : HALYARD_OK;
+  if (outcome == HALYARD_TIMED_OUT) return;  // it is for the later PEs to fail, once they have done their work
+  if (outcome == HALYARD_OK) outcome = halyard_finalize();
+  if (is_unfinalized && outcome == HALYARD_PEER_FAILED && exits_at_a_failure() &&
+      __atomic_load_n(&pe.anchor->global_exit, __ATOMIC_RELAXED) == 0)
+    fatal("%s; every PE must call shmem_finalize, or exit within a second of the others",
+          halyard_last_error()->message);
+  // The launcher reports any other failure of a peer's. Nobody else knows of an error such as that of a last save.
   if (status == 0 && outcome != HALYARD_OK && outcome != HALYARD_PEER_FAILED && outcome != HALYARD_NOT_STARTED)
     fatal("%s: %s", halyard_status_name(outcome), halyard_last_error()->message);
 }

@@ -111,6 +111,7 @@ bool initialize() {
   const std::lock_guard lock(lifecycle_mutex);
   Pe& pe = this_pe();
   if (pe.initializations == 0) {
+    if (pe.anchor) halyard_private_hold_back_failures(false);
     if (pe.anchor ? !ok(halyard_sync(HALYARD_WORLD)) : !start(pe)) return false;
     pe.teams.create_world(pe.rank, pe.size);
     pe.flusher.start(&pe.anchor->global_exit);
@@ -161,6 +162,8 @@ SHMEMI_CALL(void, shmem_finalize, ()) {
     pe.teams.clear();
     free_all_allocations();
     if (pe.program_owns_job) halyard_free(std::exchange(pe.anchor, nullptr));
+    // One that goes on to exec falls silent. The others may hear of that before they have left the next call.
+    if (!pe.program_owns_job) halyard_private_hold_back_failures(true);
     // A PE may end with _exit as soon as it returns, before its last messages have left. So none returns until all have
     // finished the calls above. That PE's exit can fail only this one.
     halyard_sync(HALYARD_WORLD);

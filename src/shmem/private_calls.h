@@ -9,6 +9,8 @@ HALYARD_BEGIN
 HALYARD_API halyard_status halyard_private_break_world();
 // If the launchers are about to start every rank again, exits quietly, as halyard_checkpoint_loop does.
 HALYARD_API halyard_status halyard_private_exit_if_restarting();
+// Keeps the launcher from hearing that a rank has fallen silent, or lets it hear again.
+HALYARD_API halyard_status halyard_private_hold_back_failures(bool holds);
 // As fflush(NULL), but it does not wait for a thread that is reading.
 HALYARD_API void halyard_private_flush_streams();
 // Whether the program has no other thread and no signal handler, and so cannot write while the caller waits.

@@ -29,6 +29,20 @@ class Statics(Case):
         self.ends(Job(2, "opens_the_library"), 0)
 
 
+class Leaving(Case):
+    def test_a_pe_may_exec_after_shmem_finalize(self):
+        for options, variables in ([], {"HALYARD_GRACE": "0", "HALYARD_PATHS": "tcp"}), (["--restarts", 1], {}):
+            job = Job(3, "limits", "exec", options=options, **variables)
+            self.assertEqual((job.status, job.output), (0, "processed\n"))
+
+    def test_it_has_failed_if_the_others_initialize_again(self):
+        self.ends(Job(3, "limits", "exec-alone", HALYARD_GRACE="0"), 1, "rank 0")
+
+    def test_pes_that_exit_apart_without_it_have_failed_but_finish_their_work(self):
+        for ranks in 2, 5:
+            self.ends(Job(ranks, "limits", "apart"), 1, "written", "every PE must call shmem_finalize")
+
+
 class VainWaits(Case):
     def test_a_wait_ends_once_every_other_pe_finalizes(self):
         self.ends(Job(3, "limits", "vain-wait"), 1, "waiting")

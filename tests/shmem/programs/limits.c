@@ -96,10 +96,14 @@ int main(int argc, char** argv) {
   if (is("fork")) status = fork_without_room();
   if (is("put-to-a-constant") && me == 0) shmem_long_p((long*)&constants[5], 3, 1);
   if (is("vain-wait") && me == 0) shmem_long_wait_until(&flag, SHMEM_CMP_EQ, 1);
+  if (is("apart")) return me == 0 ? (sleep(5), puts("written") < 0) : 0;
+  if (is("exec")) shmem_ptr(&flag, !me); /* which the other PE cannot take back */
   shmem_finalize();
   pthread_t thread;
   if (is("thread-exit") && pthread_create(&thread, NULL, outlive_main, NULL) == 0) pthread_exit(NULL);
-  if (is("exec") && me == 0) execlp("sleep", "sleep", "20", NULL);
+  if (is("exec") && me == 0) execlp("sh", "sh", "-c", "sleep 6; echo processed", NULL);
+  if (is("exec-alone") && me == 0) execlp("sleep", "sleep", "600", NULL);
+  if (is("exec-alone")) shmem_init();
   if (is("error") && me == 1) exit(3);
 #ifdef WITH_MPI
   MPI_Finalize();

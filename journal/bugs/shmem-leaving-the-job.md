@@ -1,0 +1,14 @@
+# A PE failed by `exec` after `shmem_finalize`, and did not by leaving that call out
+
+**Found by** a model tester of 3db911ab, whose part was fortran: `exec-after-shmem-finalize-fails-the-job`, and a lead.
+
+| How it showed, and why | Fix |
+|---|---|
+| A PE that became its post-processor "went silent", and the finished work ran again. It stays in the job so that it can initialize again, and `exec` runs none of our code. | From its last `shmem_finalize`, a PE keeps its verdicts from the launcher, which then goes by exit statuses alone. If the PE initializes again, it reports the first. |
+| PEs that left the call out, and exited seconds apart, got status 0. Each expected another to fail. | One that finds at its exit that another has gone says so, and exits with 1. So the last PE still finishes its work. |
+
+**Weighed.** The PE could tell its launcher that it may vanish. But other hosts' launchers hear the verdict too, and might hear it first. Every witness knows without a message that all have finalized.
+
+**Test.** `shmem.Leaving`.
+
+**Cost.** A PE that stays stopped after `shmem_finalize` is left to its own launcher, as a rank is after `halyard_finalize`. Programs whose PEs exit apart now fail, as the manual said that they would.
