@@ -12,7 +12,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Three kinds of move threw work away](moves-that-cost-work.md)
 - [A group on a host that loses the majority is killed with no error](cut-off-group-is-not-told.md)
-- [Bugs of relays, rejoining and the tools that have had no attempt](open-in-the-core-and-the-tools.md)
 - [A library that gets no processor time is waited for](starved-library.md)
 - [A cut of large packets behind a full link is answered late](large-packets-behind-a-full-link.md)
 - [A second cut is answered late on a congested network](late-answers-behind-a-full-link.md)

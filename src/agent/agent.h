@@ -55,7 +55,9 @@ class Agent {
   // that every rank has reached that barrier.
   void leave();
   // Call this when no thread is in a call. Without `leave`, a local peer may still be reading through a pointer.
-  void discard_heap() const {
+  // No block has ever reached beyond `used_bytes`.
+  void discard_heap(size_t used_bytes) {
+    if (settings().keep_memory) core_.segment.keep_heap_forever(used_bytes);
     if (has_left_ && !settings().keep_memory) core_.segment.discard_heap();
   }
   // This process has completed its writes, and is about to wait in the final barrier.

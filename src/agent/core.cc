@@ -13,7 +13,6 @@ Core::Core(Settings given, Fd file, const SharedData& shared_data, std::unique_p
       recorder(job, segment_file, segment.start()),
       self{job.rank, 0},
       own_memory(segment, regions, listeners.endpoint.token) {
-  if (settings.keep_memory) segment.keep_mapped_forever();
   regions.add(segment.region(Address::kHeap));
   regions.add(segment.region(Address::kArena));
   listeners.endpoint = job.locate(listeners.endpoint);

@@ -53,7 +53,7 @@ struct Kept {
 const Kept* kept = nullptr;  // guarded by `lifetime`
 
 void destroy_process(Process* process) {
-  process->agent().discard_heap();
+  process->agent().discard_heap(process->heap().used_bytes());
   process->groups().world().arena().freeze();
   delete process;
 }

@@ -95,7 +95,9 @@ Mapping::Mapping(const Fd& file, Access access, size_t alignment, size_t aligned
 }
 
 Mapping::~Mapping() {
-  if (data_ && !kept_) unmap_pages(data_, size_);
+  const size_t before = kept_.empty() ? size_ : kept_.data() - data_, after = size_ - before - kept_.size();
+  if (before != 0) unmap_pages(data_, before);
+  if (after != 0) unmap_pages(data_ + size_ - after, after);
 }
 
 void Mapping::truncate(size_t bytes) {

@@ -53,7 +53,9 @@ class Mapping {
   // Maps all of `file`, shared, with its byte `aligned_offset` at a multiple of `alignment`.
   Mapping(const Fd& file, Access access, size_t alignment = 0, size_t aligned_offset = 0);
   Mapping(Mapping&& other) noexcept
-      : data_(std::exchange(other.data_, nullptr)), size_(std::exchange(other.size_, 0)), kept_(other.kept_) {}
+      : data_(std::exchange(other.data_, nullptr)),
+        size_(std::exchange(other.size_, 0)),
+        kept_(std::exchange(other.kept_, {})) {}
   Mapping& operator=(Mapping other) noexcept {
     std::swap(data_, other.data_);
     std::swap(size_, other.size_);
@@ -66,13 +68,13 @@ class Mapping {
   size_t size() const { return size_; }
   // Unmaps all but the first `bytes`, a whole number of pages. Other threads may call `data` meanwhile.
   void truncate(size_t bytes);
-  // The destructor will leave the memory mapped.
-  void keep_forever() { kept_ = true; }
+  // The destructor will leave these whole pages of it mapped.
+  void keep_forever(ByteSpan pages) { kept_ = pages; }
 
  private:
   std::byte* data_ = nullptr;
   size_t size_ = 0;
-  bool kept_ = false;
+  ByteSpan kept_;
 };
 
 }  // namespace halyard

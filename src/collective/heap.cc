@@ -48,6 +48,7 @@ std::byte* Heap::allocate(size_t bytes, size_t alignment) {
     fail(HALYARD_HEAP_FULL, "the heap of rank {} has no room for {} more bytes; raise HALYARD_HEAP_SIZE there",
          lacks_room, bytes);
   allocator_.take(*offset, bytes);
+  used_bytes_ = std::max(used_bytes_.load(), *offset + bytes);
   if (world_.agent().settings().dump_heap) include_in_core_dumps(region_.first(*offset + bytes));
   return region_.data() + *offset;
 }

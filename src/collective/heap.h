@@ -15,6 +15,8 @@ class Heap {
   void free(const void* memory);
   size_t size_of(const void* memory) const;
   void add_region(ByteSpan memory);
+  // Up to the end of the furthest block that there has been.
+  size_t used_bytes() const { return used_bytes_; }
 
  private:
   size_t offset_of(const void* memory) const;
@@ -24,6 +26,7 @@ class Heap {
   const ByteSpan region_;
   mutable std::mutex mutex_;  // never held while waiting
   Allocator allocator_;
+  std::atomic<size_t> used_bytes_{0};
 };
 
 }  // namespace halyard

@@ -120,6 +120,10 @@ void Segment::release(uint32_t own_guard) {
   syscall(SYS_mremap, copy, kept, kept, MREMAP_MAYMOVE | MREMAP_FIXED, mapping_.data());
 }
 
+void Segment::keep_heap_forever(size_t bytes) {
+  mapping_.keep_forever(region(Address::kHeap).first(round_up(bytes, getpagesize())));
+}
+
 void Segment::discard_heap() const {
   if (!shared_data_.pages().empty()) madvise(region(Address::kHeap).data(), sizes_.heap, MADV_REMOVE);
 }

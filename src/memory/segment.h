@@ -42,7 +42,8 @@ class Segment {
   bool contains(const void* pointer) const {
     return reinterpret_cast<uintptr_t>(pointer) - reinterpret_cast<uintptr_t>(contents().data()) < sizes_.total();
   }
-  void keep_mapped_forever() { mapping_.keep_forever(); }
+  // The first `bytes` of the heap will outlive this object.
+  void keep_heap_forever(size_t bytes);
   WaitQueue& wait_queue() const { return control().wait_queue; }
   WriterGuard& writer_guard(uint32_t index) const { return control().writer_guards[index]; }
   // The heap or the arena.

@@ -24,7 +24,7 @@ function(python_program_tests file)
 endfunction()
 python_program_tests(state_test.py Restores WithOpenShmem GridsLeftOpen RandomPrograms Mistakes StoredFiles)
 python_program_tests(state_test.py WaitsBesideASave WaitForSeveralWords UntimedWaitBesideASave WaitsBesideARankThatHasEnded)
-python_program_tests(restored_test.py BufferedFiles Masks)
+python_program_tests(restored_test.py BufferedFiles OldHeaps Masks)
 python_program_tests(failing_test.py FailingThreads ExitBesideAThread ExitOfMain FailingBesideMpi LateCalls Values)
 python_program_tests(failing_test.py FailingAgain)
 halyard_known_bug(python.FailingAgainUnderNewNames SHOWS "again and again" ENV PYTHON=${HALYARD_PYTHON}

@@ -67,6 +67,23 @@ class BufferedFiles(Restarted):
             self.assertIn("cannot be flushed (File too large)", str(job))
 
 
+class OldHeaps(unittest.TestCase):
+    def test_each_keeps_only_the_addresses_of_its_arrays(self):
+        program = """
+import resource
+resource.setrlimit(resource.RLIMIT_AS, (64 << 30,) * 2)
+halyard.init(will_rejoin=True, heap_bytes=24 << 30)
+arrays = []
+for number in range(5):
+    arrays.append(halyard.zeros(1 << 20))
+    arrays[-1][...] = number
+    halyard.rejoin()
+print([int(array.mean()) for array in arrays])
+"""
+        with start(1, script(program), restarts=5) as job:
+            self.assertEqual((job.finish(), job.lines), (0, ["[0, 1, 2, 3, 4]"]), job)
+
+
 class Masks(Restarted):
     def test_a_view_of_the_set_up_still_shares_the_mask(self):
         self.assertEqual(self.results(set_up="u = np.ma.array(np.zeros(102), mask=False); inner, state = u[1:-1], {'u': u}",
