@@ -58,7 +58,7 @@ Watching every pair would not scale, and MPI does not say which it uses.
 ## Half a greeting
 
 libpmix reads a greeting with blocking calls, on the thread that serves everybody. A caller of the right user that named the job, and sent less than its header promised, stopped every `MPI_Init`.
-A time limit on the socket cured that, but a whole greeting of random bytes around the name then ended the server. So the launcher checks the greeting's length and beginning itself, and passes on nothing else.
+A time limit on the socket cured that, but a whole greeting of random bytes around the name then ended the server. So the launcher [checks the greeting](bugs/pmix-greetings-and-libraries.md) itself, and passes on nothing else.
 
 ## An ordinary start
 

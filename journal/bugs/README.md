@@ -65,6 +65,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A checkpoint's error named no rank](closing-names-no-rank.md)
 - [Each stopped rank with a pointer put the answer off by 10 ms](stopped-pointer-holders.md)
 - [Without restarts, a group that had lost nobody was killed, or lost its relay](grace-kills-a-healthy-group.md)
+- [A wrong greeting crashed the PMIx server, and a wrong libpmix broke MPI](pmix-greetings-and-libraries.md)
+- [Each rejoin in Python used up a whole heap's addresses](old-heaps-use-up-addresses.md)
+- [A PE failed by `exec` after `shmem_finalize`, and did not by leaving that call out](shmem-leaving-the-job.md)
 - [Sums wrapped around in silence, and a mixed group compared only sizes](sums-that-wrap-and-mixed-types.md)
 - [A first put to a rank in a debugger timed out](first-put-to-a-debugged-rank.md)
 - [No relay worked once the first of two networks had died](relay-on-one-network.md)

@@ -23,7 +23,10 @@ It now remembers a cut until there is a new checkpoint. So one restart gets past
 **Tests.** `pmi.Cuts`. It and `pmi.Mpi4py` were also run with MPICH 5.0.2, for which the latter no longer skips its lasting cut.
 An all-to-all of six ranks on three hosts ran for 30 s with no restart, once each: at 10 Mbit/s with a queue of 8 packets, at 5 Mbit/s with a queue of 1 s, with 10% loss, and with six cuts of 1.5 s.
 
-**What is left.** If the launchers still reach each other, as when MPI has a network of its own, each restart waits for `HALYARD_STARTUP_TIMEOUT`. RDMA has no such sockets, and a call that a firewall rejects leaves none.
-Open MPI 4 then only warns, so the job, or a restart with no spare, hangs. `known_bug.pmi.RejectedCalls` shows that.
+**What is left.** If the launchers still reach each other, as when MPI has a network of its own, each restart waits for `HALYARD_STARTUP_TIMEOUT`. RDMA has no such sockets, and there was no hardware to try it on.
+
+**A call that a firewall rejects** leaves no socket either, and Open MPI 4 only warns, so the job still hung. But the kernel counts failed and reset connections. Whenever that count has risen, the launcher calls every other, eight at a time.
+One whose calls are all rejected for 4 s is cut off. A full link rejects nothing, so that needs no detector. `pmi.RejectedCalls` tries three rules.
+The count does not say whose call it was. So a pair that rejects each other can cost an MPI job its restarts and then that host, though MPI never needs the pair.
 
 **Cost.** Two questions to the kernel twice a second, only in such jobs. A job that meets two cuts with no checkpoint between them gives up a host that had a part in both, however far apart they are.

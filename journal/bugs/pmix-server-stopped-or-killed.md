@@ -9,4 +9,7 @@ A mistake in the installation is now only a server that cannot be run, or that s
 
 **Tests.** Three in `launch.ServingPmix`. Without the fix two hung, and the third's job failed.
 
-**Cost.** A server that the dynamic loader cannot start uses up the restarts before the job ends. One that a debugger or a cgroup's freezer holds is still waited for.
+**Cost.** A server that the dynamic loader cannot start uses up the restarts before the job ends.
+
+**A server that a debugger or a cgroup's freezer held** was still waited for, since its parent hears of neither. The launcher now asks it for an echo each second. It is lost once the launcher has run for `HALYARD_STARTUP_TIMEOUT` without one,
+unless there is no failure timeout. A fourth test in `launch.ServingPmix` shows that.

@@ -8,16 +8,33 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <fstream>
 #include <future>
 
+#include "base/proc.h"
 #include "base/start_up.h"
 
 namespace halyard {
 namespace {
 
+// The file that this process has loaded, or else the nearest of its ancestors. Empty if none shows one.
+std::string pmix_in_use() {
+  for (pid_t pid = getpid(); pid > 0; pid = kernel_status_of(pid).value_or(KernelStatus{}).parent) {
+    std::ifstream mappings(fmt::format("/proc/{}/maps", pid));
+    for (std::string line; std::getline(mappings, line);) {
+      const std::string_view name = std::string_view(line).substr(line.rfind('/') + 1);
+      if (name.starts_with("libpmix.so") || name.starts_with("libpmix-")) return line.substr(line.find('/'));
+    }
+  }
+  return {};
+}
+
+// The launcher's own comes first, since an MPI that is loaded later gets the same library, and may fail with another.
 // Never unloaded, since its threads may outlive a failed call.
 void* load_pmix() {
-  void* library = dlopen("libpmix.so.2", RTLD_NOW | RTLD_GLOBAL);
+  const std::string in_use = pmix_in_use();
+  void* library = in_use.empty() ? nullptr : dlopen(in_use.c_str(), RTLD_NOW | RTLD_GLOBAL);
+  if (!library) library = dlopen("libpmix.so.2", RTLD_NOW | RTLD_GLOBAL);
   if (!library)
     fail(HALYARD_LAUNCH_FAILED,
          "the launcher speaks PMIx, whose library cannot be loaded: {}; add it to LD_LIBRARY_PATH", dlerror());

@@ -1,4 +1,5 @@
 import re
+import shutil
 import subprocess
 import sys
 import unittest
@@ -93,6 +94,13 @@ class OpenMpi(UnderAnotherLauncher, LaunchTest):
         """Two of them at once would race to make one folder in /tmp."""
         return super().mpirun(ranks, "--mca", "orte_tmpdir_base", self.folder, *program, **settings)
 
+    def test_a_rank_loads_the_libpmix_of_its_launcher(self):
+        installed = re.search(r"libpmix.so.2 .*=> (.*)", subprocess.check_output(["/sbin/ldconfig", "-p"], text=True))[1]
+        own = shutil.copy(installed, self.folder)
+        job = self.start(["env", f"LD_PRELOAD={own}", *self.LAUNCHER, "--mca", "orte_tmpdir_base", self.folder, "-n", 1,
+                          "env", "-u", "LD_PRELOAD", "sh", "-c", 'LD_DEBUG=files "$0"; exit $?', MEMBER])
+        self.expect(job, 0, f"calling init: {own}")
+
     def test_the_variables_of_an_outer_launcher_are_passed_over(self):
         job = self.mpirun(2, "env", "PMI_FD=77", "PMI_RANK=0", "PMI_SIZE=1", MEMBER)
         self.expect(job, 0)
@@ -111,6 +119,14 @@ class Mpich(UnderAnotherLauncher, LaunchTest):
 
     def test_a_global_exit_ends_every_pe_though_the_launcher_does_not_hear_of_it(self):
         self.assertEqual(self.mpirun(3, PROGRAMS / "launch_global_exit").wait(), 7)
+
+
+class AbortAfterMpiFinalize(LaunchTest):
+    """Mpich.test_so_it_does_in_a_job_that_was_started_from_a_communicator is its control."""
+
+    def test_it_ends_ranks_that_compute(self):
+        job = self.start([*Mpich.LAUNCHER, "-n", 4, PROGRAMS / Mpich.PROGRAM, "callback", 5, "finalized"])
+        self.assertEqual(job.wait(), 42, job)
 
 
 class GroupsOnLocalDisks(LaunchTest):

@@ -1,5 +1,6 @@
 """`halyard run` serves PMIx, and so starts Open MPI programs. tests/pmi has those that recover."""
 import contextlib
+import ctypes
 import os
 import random
 import re
@@ -79,6 +80,21 @@ class ServingPmix(LaunchTest):
         self.expect(job, 0)
         self.assertCountEqual(results(job), [f"rank {r}: 2 on its host, MPI 1, Halyard 1" for r in range(2)])
 
+    def test_nor_does_a_greeting_with_one_wrong_field(self) -> None:
+        script = 'echo $PMIX_NAMESPACE $PMIX_SERVER_URI41; until [ -e "$0" ]; do sleep 0.05; done; exec "$@"'
+        job = self.run_job(2, "sh", "-c", script, self.stop_file, *PROGRAM, "launcher")
+        job.wait_for("tcp4.*\n", 2)
+        name, port = re.findall(r"(\S+) .*//127.0.0.1:(\d+)", job.out)[0]
+        fields = [b"native\0", struct.pack("!I", 8), struct.pack("I", os.geteuid()), struct.pack("I", os.getegid()), b"\0",
+                  name.encode() + b"\0", bytes(4), b"4.2.2\0", b"v41\0", b"\1", b"hash\0"]
+        for at, field in enumerate(fields):
+            for wrong in b"", b"x\0", b"\xff" * len(field):
+                with socket.create_connection(("127.0.0.1", int(port)), HANG_SECONDS) as call, contextlib.suppress(ConnectionResetError):
+                    call.sendall(with_header(b"".join([*fields[:at], wrong, *fields[at + 1:]])))
+                    self.assertEqual(call.recv(1), b"", (at, wrong))
+        self.stop_file.touch()
+        self.expect(job, 0)
+
     def test_a_script_runs_one_after_another(self) -> None:
         launchers = self.hosts(2, 4, "sh", "-c", '"$@" && "$@"', "sh", *PROGRAM, "never")
         self.expect(launchers, 0)
@@ -151,6 +167,19 @@ class ServingPmix(LaunchTest):
         self.stop_file.touch()
         self.expect(job, 0)
         self.assertCountEqual(results(job), [f"rank {r}: 2 on its host, MPI 1, Halyard -1" for r in range(2)] * 2)
+
+    def test_one_that_a_debugger_holds_costs_a_restart(self) -> None:
+        script = '"$@"; until [ -e "$0" ]; do sleep 0.05; done; exec "$@"'
+        job = self.run_job(2, "sh", "-c", script, self.stop_file, *PROGRAM, "never", options=["--restarts", 1], STARTUP_TIMEOUT="8s")
+        job.wait_for("on its host", 2)
+        [server] = servers_of(job)
+        ptrace, seize, interrupt, detach = ctypes.CDLL(None).ptrace, 0x4206, 0x4207, 17
+        for thread in map(int, os.listdir(f"/proc/{server}/task")):
+            if ptrace(seize, thread, None, None) or ptrace(interrupt, thread, None, None):
+                self.skipTest("ptrace is not allowed")
+            self.addCleanup(ptrace, detach, thread, None, None)
+        self.stop_file.touch()
+        self.expect(job, 0, "halyard-pmix has not answered.*; restarting")
 
     def test_a_server_that_cannot_start_fails_only_a_program_that_needs_it(self) -> None:
         moved = self.launcher_without_server()

@@ -9,6 +9,7 @@
  *   abort      the last rank calls MPI_Abort
  *
  * A second argument makes the last rank call halyard_abort, while the others compute for that many seconds.
+ * With a third, all have called MPI_Finalize by then.
  */
 #include <mpi.h>
 #include <signal.h>
@@ -67,6 +68,7 @@ int main(int argc, char** argv) {
     MPI_Barrier(MPI_COMM_WORLD);
   }
   if (argc > 2) {
+    if (argc > 3) MPI_Finalize();
     if (rank == ranks - 1) halyard_abort(42);
     sleep((unsigned)atoi(argv[2]));
     puts("a rank has gone on");

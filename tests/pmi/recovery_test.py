@@ -131,17 +131,26 @@ class Cuts(Case):
 
 
 class RejectedCalls(Case):
-    """Cuts.test_one_of_tcp is its control."""
+    """They leave no socket that waits."""
     PROGRAM = Mpi4py.PROGRAM
 
-    def test_the_job_gets_past_them(self) -> None:
+    def gets_past(self, chain: str, rule: str, seconds: int = 60) -> None:
         job = self.start()
         for one, other in (1, 2), (2, 1):
             job.machines[one].add_firewall()
-            job.machines[one].filter(incoming=f"ip saddr {job.machines[other].address} tcp flags & rst == 0 reject with tcp reset")
+            job.machines[one].filter(**{chain: rule.format(job.machines[other].address)})
         self.go_on.touch()
-        harness.until(lambda: "total" in job.output(), "the end of a job whose calls are rejected", 25)
+        harness.until(lambda: "total" in job.output(), "the end of a job whose calls are rejected", seconds)
         self.assertIn(self.finish(job), range(10, 51), job)
+
+    def test_by_a_reset(self) -> None:
+        self.gets_past("incoming", "ip saddr {} tcp flags & rst == 0 reject with tcp reset", 25)
+
+    def test_by_icmp(self) -> None:
+        self.gets_past("incoming", "ip saddr {} meta l4proto tcp reject with icmp type admin-prohibited")
+
+    def test_at_the_sender(self) -> None:
+        self.gets_past("outgoing", "ip daddr {} meta l4proto tcp reject")
 
 
 class Abort(Case):

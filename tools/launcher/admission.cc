@@ -43,7 +43,8 @@ Admission::Admission(const Host& host, const Start& start, LocalRanks& ranks, Ti
     layout.push_back({numbers.emplace(share.host, numbers.size()).first->second, share.ranks.count});
   if (host.options.tasks > 0) number_ = numbers.at(host.token);
   ranks.pmi().begin(layout, start.ranks.size());
-  ranks.begin_pmix(start.job, layout, numbers.at(host.token));
+  ranks.begin_pmix(start.job, layout, numbers.at(host.token),
+                   host.settings.failure_timeout == 0s ? Duration() : host.settings.startup_timeout);
 }
 
 JobId Admission::job() const { return jobs_ <= 1 ? start_.job : mix(start_.job, jobs_); }

@@ -25,7 +25,7 @@ Bytes MpiWatch::own_addresses() try {
 }
 
 MpiWatch::MpiWatch(const Host& host, const Start& start, const LocalRanks& ranks, const Record& record,
-                   const std::vector<Bytes>& addresses, std::function<void(Token)> on_cut)
+                   const std::vector<Bytes>& addresses, uint64_t broken_calls, std::function<void(Token)> on_cut)
     : host_(host),
       ranks_(ranks),
       on_cut_(std::move(on_cut)),
@@ -33,10 +33,15 @@ MpiWatch::MpiWatch(const Host& host, const Start& start, const LocalRanks& ranks
       launchers_(hosts_.size()),
       detector_(host.settings, {}, poller_,
                 std::min(kMostPingSockets, descriptor_limit() / thresholds::kDescriptorsPerProbe)),
-      answers_(host.loop, poller_.descriptor().get(), [this] {
-        Poller::Events storage;
-        poller_.dispatch(poller_.collect(storage, Time()));
-      }) {
+      answers_(host.loop, poller_.descriptor().get(),
+               [this] {
+                 Poller::Events storage;
+                 poller_.dispatch(poller_.collect(storage, Time()));
+               }),
+      rejections_(host.loop, launchers_, broken_calls, stall_that_is_a_cut(host.settings.failure_timeout),
+                  [this](size_t place) {
+                    if (hosts_[place] != host_.token) on_cut_(hosts_[place]);
+                  }) {
   std::vector<IpAddress> own;
   for (size_t place = 0; place < std::min(hosts_.size(), addresses.size()); ++place) {
     const record::Member* member = record.member(hosts_[place]);

@@ -4,6 +4,7 @@
 
 #include "detector/stall_detector.h"
 #include "launcher/host.h"
+#include "launcher/rejection_watch.h"
 
 namespace halyard::launcher {
 
@@ -12,9 +13,9 @@ class MpiWatch {
   // This host's part of `addresses`, which has one for each host of the world. MPI may use any of them.
   static Bytes own_addresses();
 
-  // `on_cut` is given the host at the other end.
+  // `on_cut` is given the host at the other end. `broken_calls` is as in RejectionWatch.
   MpiWatch(const Host& host, const Start& start, const LocalRanks& ranks, const Record& record,
-           const std::vector<Bytes>& addresses, std::function<void(Token)> on_cut);
+           const std::vector<Bytes>& addresses, uint64_t broken_calls, std::function<void(Token)> on_cut);
 
  private:
   struct Unanswered {
@@ -39,6 +40,7 @@ class MpiWatch {
   Poller poller_;
   StallDetector detector_;
   FdWatch answers_;
+  RejectionWatch rejections_;
   Timer reader_{host_.loop};
   Timer reviewer_{host_.loop};
   Timer pinger_{host_.loop};

@@ -222,7 +222,7 @@ void WorldPart::time_rejoining(const record::World& world) {
 void WorldPart::watch_mpi(const Record& record) {
   if (!is_running()) return run_->mpi_watch.reset();
   if (!run_->mpi_watch && !run_->admission.addresses().empty() && host_.settings.failure_timeout != 0s)
-    run_->mpi_watch.emplace(host_, run_->start, ranks_, record, run_->admission.addresses(),
+    run_->mpi_watch.emplace(host_, run_->start, ranks_, record, run_->admission.addresses(), run_->broken_calls,
                             std::bind_front(&Inquest::on_mpi_cut, &run_->inquest));
 }
 

@@ -60,6 +60,7 @@ class WorldPart final : LocalRanks::Listener {
     const Start start;
     Admission admission;
     Inquest inquest;
+    const uint64_t broken_calls = start.can_restart ? count_broken_calls() : 0;
     std::optional<MpiWatch> mpi_watch;
     OutputRounds output_rounds;
     Timer rejoining;  // a process that rejoins has no deadline of its own

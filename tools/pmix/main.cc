@@ -150,7 +150,8 @@ void describe(const World& world, const std::filesystem::path& folder) {
     start_library(world, folder);
     describe(world, folder);
     tell(Started{});
-    while (std::optional<Message> message = hear()) finish_fence(std::move(std::get<Fence>(*message).data));
+    while (std::optional<Message> message = hear())
+      std::holds_alternative<Echo>(*message) ? tell(*message) : finish_fence(std::move(std::get<Fence>(*message).data));
   } catch (const std::exception& error) {
     tell(Started{error.what()});
   }

@@ -64,8 +64,8 @@ class LocalRanks {
   }
   PmiServer& pmi() { return pmi_; }
   // Each incarnation has its own, from before its ranks start.
-  void begin_pmix(JobId job, std::span<const PmiServer::Run> layout, size_t own_host) {
-    pmix_.emplace(loop_, listener_, job, layout, own_host);
+  void begin_pmix(JobId job, std::span<const PmiServer::Run> layout, size_t own_host, Duration patience) {
+    pmix_.emplace(loop_, listener_, job, layout, own_host, patience);
   }
   PmixServer& pmix() { return pmix_.value(); }
   bool use_mpi() { return pmi_.is_used() || pmix().is_used(); }

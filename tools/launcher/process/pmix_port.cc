@@ -6,6 +6,9 @@
 #include <netinet/in.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cstdio>
+
 #include "base/error.h"
 #include "path/sockets.h"
 
@@ -39,18 +42,47 @@ bool caller_is_this_user(const sockaddr_in& caller, uint16_t called_port) {
          answer.body.idiag_uid == geteuid();
 }
 
-// libpmix waits for ever for the rest of a greeting that is too short, and a malformed one can crash it. Every version
-// begins with this header, and the name of the security mode.
-bool is_whole_greeting(std::string_view greeting, const std::string& name) {
-  struct {
-    uint32_t index, tag, bytes, padding;
-  } header{};
-  greeting.remove_prefix(greeting.copy(reinterpret_cast<char*>(&header), sizeof header));
-  return greeting.size() == header.bytes && greeting.starts_with(std::string("native") + '\0') &&
-         greeting.find(name + '\0') != std::string_view::npos;
+bool skip_prefix(std::string_view& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return false;
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
+// Empty if no zero ends it.
+std::string_view take_c_string(std::string_view& text) {
+  const size_t end = text.find('\0');
+  return end == text.npos ? std::string_view() : std::exchange(text, text.substr(end + 1)).substr(0, end);
+}
+
+// Version 2.0 greets in another way, and is offered no address.
+bool is_pmix_version(const std::string& text) {
+  unsigned major = 0, minor = 0, release = 0;
+  return std::sscanf(text.c_str(), "%2u.%2u.%2u", &major, &minor, &release) == 3 && major < 100 &&
+         minor < 100 &&  // NOLINT(cert-err34-c)
+         std::pair(major, minor) >= std::pair(2U, 1U);
 }
 
 }  // namespace
+
+bool is_clients_greeting(std::string_view greeting, std::string_view name) {
+  struct {
+    uint32_t index, tag;
+    uint64_t bytes;
+  } header{};
+  greeting.remove_prefix(greeting.copy(reinterpret_cast<char*>(&header), sizeof header));
+  const std::array<uint32_t, 3> credential{htonl(2 * sizeof(uint32_t)), geteuid(), getegid()};
+  constexpr std::string_view kPlainClient("\0", 1);
+  if (greeting.size() != header.bytes || take_c_string(greeting) != "native" ||
+      !skip_prefix(greeting, {reinterpret_cast<const char*>(credential.data()), sizeof credential}) ||
+      !skip_prefix(greeting, kPlainClient) || take_c_string(greeting) != name || greeting.size() < sizeof(Rank))
+    return false;
+  greeting.remove_prefix(sizeof(Rank));  // libpmix turns away one that it does not know, and comes to no harm
+  constexpr std::array<std::string_view, 4> kEncodings{"v21", "v3", "v4", "v41"};  // as in PmixServer::variables
+  // The byte says whether buffers describe their contents. Newer clients add facts about themselves at the end.
+  return is_pmix_version(std::string(take_c_string(greeting))) &&
+         std::ranges::count(kEncodings, take_c_string(greeting)) != 0 &&
+         (skip_prefix(greeting, "\1") || skip_prefix(greeting, "\2")) && take_c_string(greeting) == "hash";
+}
 
 PmixPort::PmixPort(Loop& loop, std::string name, size_t ranks, std::function<void(Fd)> on_client)
     : loop_(loop),
@@ -92,7 +124,7 @@ void PmixPort::read_greeting(std::list<Caller>::iterator caller) {
   silent_.erase(caller);
   char greeting[kKiB];
   const ssize_t count = recv(call.get(), greeting, sizeof greeting, MSG_PEEK | MSG_DONTWAIT);
-  if (count > 0 && is_whole_greeting(std::string_view(greeting, count), name_)) on_client_(std::move(call));
+  if (count > 0 && is_clients_greeting(std::string_view(greeting, count), name_)) on_client_(std::move(call));
 }
 
 }  // namespace halyard::launcher

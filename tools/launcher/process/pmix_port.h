@@ -9,6 +9,10 @@
 
 namespace halyard::launcher {
 
+// libpmix waits for ever for the rest of a greeting that is too short, and a wrong field can crash it. So only what a
+// client of this user's would send, in the world of that `name`, is passed on.
+bool is_clients_greeting(std::string_view greeting, std::string_view name);
+
 class PmixPort {
  public:
   // `on_client` gets each call of this user's whose greeting has the world's `name`, with nothing read from it.

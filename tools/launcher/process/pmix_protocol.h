@@ -46,7 +46,12 @@ struct Aborted {
   int exit_status = 0;
 };
 
-using Message = std::variant<World, Started, Fence, Connected, Finalized, Aborted>;
+// The launcher sends it, and gets it back.
+struct Echo {
+  uint8_t unused = 0;
+};
+
+using Message = std::variant<World, Started, Fence, Connected, Finalized, Aborted, Echo>;
 
 // Neither blocks, however long the message: it goes as a file in memory. As with send_packet and receive_packet, errno
 // says why none went or came.

@@ -10,6 +10,8 @@
 namespace halyard::launcher {
 namespace {
 
+constexpr Duration kPmixEchoPeriod = 1s;
+
 // Children::reap collects it, as it does any child.
 void start_pmix_program(const Fd& messages, const Fd& connections) {
   std::error_code unreadable;
@@ -38,10 +40,11 @@ void start_pmix_program(const Fd& messages, const Fd& connections) {
 }  // namespace
 
 PmixServer::PmixServer(Loop& loop, Listener& listener, JobId job, std::span<const PmiServer::Run> layout,
-                       size_t own_host)
+                       size_t own_host, Duration patience)
     : loop_(loop),
       listener_(listener),
-      world_{.name = fmt::format("{}{:016x}", kOwnPmixPrefix, job), .own_host = static_cast<uint32_t>(own_host)} {
+      world_{.name = fmt::format("{}{:016x}", kOwnPmixPrefix, job), .own_host = static_cast<uint32_t>(own_host)},
+      patience_(patience) {
   Rank ranks = 0;
   for (const PmiServer::Run& run : layout) {
     world_.hosts.resize(std::max(world_.hosts.size(), run.host + 1));
@@ -97,6 +100,14 @@ void PmixServer::start() {
   connections_ = std::move(connections.ours);
   watch_.emplace(loop_, messages_.get(), [this] { read_messages(); });
   state_ = State::kStarting;
+  if (patience_ != 0s) echo_.set(kPmixEchoPeriod, [this] { serve([this] { ask_for_echo(); }); });
+}
+
+// The kernel tells a parent of a stop, but not of a debugger's, nor of a cgroup's freezer.
+void PmixServer::ask_for_echo() {
+  if (silence_ > patience_) fail(HALYARD_LAUNCH_FAILED, "halyard-pmix has not answered within HALYARD_STARTUP_TIMEOUT");
+  if (silence_ != 0s || pmix::send(messages_, pmix::Echo{})) silence_ += kPmixEchoPeriod;
+  echo_.set(kPmixEchoPeriod, [this] { serve([this] { ask_for_echo(); }); });
 }
 
 void PmixServer::hand_over_calls() {

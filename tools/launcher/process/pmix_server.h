@@ -27,8 +27,9 @@ class PmixServer {
     ~Listener() = default;
   };
 
-  // `own_host` is numbered as in `layout`.
-  PmixServer(Loop& loop, Listener& listener, JobId job, std::span<const PmiServer::Run> layout, size_t own_host);
+  // `own_host` is numbered as in `layout`. A server that gives no answer for `patience` is lost, unless that is 0.
+  PmixServer(Loop& loop, Listener& listener, JobId job, std::span<const PmiServer::Run> layout, size_t own_host,
+             Duration patience);
 
   // For the rank's environment.
   std::vector<std::string> variables(Rank rank) const;
@@ -45,6 +46,8 @@ class PmixServer {
   void start();
   void hand_over_calls();
   void read_messages();
+  void ask_for_echo();
+  void on(const pmix::Echo&) { silence_ = 0s; }
   void on(const pmix::World&) {}
   void on(const pmix::Started& started);
   void on(const pmix::Fence& fence);
@@ -57,6 +60,9 @@ class PmixServer {
   Loop& loop_;
   Listener& listener_;
   pmix::World world_;
+  const Duration patience_;
+  Duration silence_{};  // counted in turns of `echo_`, so only while the launcher runs
+  Timer echo_{loop_};
   State state_ = State::kUnused;
   std::optional<PmixPort> port_;
   std::deque<Fd> calls_;  // that halyard-pmix has yet to be given
