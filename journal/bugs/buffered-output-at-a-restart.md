@@ -19,11 +19,12 @@
 | `fortran-loop-in-a-printed-function-hangs` | In `print *, solve()`, the flush waited for the unit that its own thread held | Each unit is flushed on a short-lived thread, which is left behind if it waits for a lock after a second. What the held unit has is not flushed. |
 | `save-swallows-a-write-error` | On a full disk C dropped the buffer, and the program's `fclose` then succeeded | The call that saves fails, in every language. So a full disk under a log ends a job that ignored it before. |
 
-**It also missed some buffers.** A model tester of the clients wrote the two scripts.
+**It also missed some buffers.** A model tester of the clients wrote the scripts.
 
 | Script | What was missed | Fix, and its cost |
 |---|---|---|
 | `c-program-loses-its-fortran-kernels-output` | The units of a program that does not load the module | The library asks each shared GNU Fortran runtime in the process. That starts a thread for each file, in Python too, since NumPy loads one. |
+| `second-fortran-unit-of-a-file-is-not-flushed` | A file's second unit, and one on a pipe | If the unit that is found has another descriptor, the numbers within 10,000 of 0 are tried. That too takes the shared runtime. |
 | `python-save-misses-open-files` | `sys.stdout`, a file from before `gc.freeze()`, and a new buffer over a known descriptor | A process that has a file open for writing searches its objects at every save: 1.7 ms for the 29,000 of a small program |
 | None | `cout` and `clog` after `sync_with_stdio(false)`, or with another `rdbuf` | They are flushed. They have no lock, so in a program with threads they get `unitbuf` instead, and its first save may take a second. |
 

@@ -23,3 +23,5 @@ a built-in class for programs that have no need of it. `known_bug.python.ExitLoo
 **Tests.** `python.FailingThreads`, `.ExitBesideAThread` and `.FailingBesideMpi`. A test in `python.Starting` had expected `Mismatch` after `sys.exit(3)`, which was the bug. It now expects that after `sys.exit()`, and a twin expects `PeerFailed` after `sys.exit(3)`.
 
 **Cost.** A program whose harmless thread raises now ends with 1. The package wraps `Thread.start`, and adds a finder of modules, to see a thread or mpi4py come.
+
+**The first fix missed** a thread that fails after `halyard.finalize()`, as a model tester of the clients found with `thread-that-fails-after-finalize-gives-status-0`. It now counts once the process has ever joined. `python.FailingThreads` shows that.

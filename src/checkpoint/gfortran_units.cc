@@ -46,16 +46,29 @@ const char* gfortran_runtime(size_t index) {
   return search.found;
 }
 
+// INQUIRE gives only one of a file's units. NEWUNIT counts down from -10. The standard ones are passed over, since a
+// statement may be holding them.
+int32_t other_unit_with(int descriptor, int32_t (*descriptor_of)(int32_t*)) {
+  constexpr int32_t kFurthestUnit = 10'000;
+  for (int32_t distance = 1; distance <= kFurthestUnit; ++distance)
+    for (int32_t unit : {distance, -9 - distance})
+      if (unit != 5 && unit != 6 && descriptor_of(&unit) == descriptor) return unit;
+  return -1;
+}
+
 // Fortran has no list of its units, so each is found by its file. Only errno shows that a flush has failed.
 int flush_unit_in(void* runtime, int descriptor) {
   const auto inquire = reinterpret_cast<void (*)(UnitInquiry*)>(dlsym(runtime, "_gfortran_st_inquire"));
   const auto flush = reinterpret_cast<void (*)(int32_t*)>(dlsym(runtime, "_gfortran_flush_i4"));
-  if (!inquire || !flush) return 0;
+  const auto descriptor_of = reinterpret_cast<int32_t (*)(int32_t*)>(dlsym(runtime, "_gfortran_fnum_i4"));
+  if (!inquire || !flush || !descriptor_of) return 0;
   char path[40];
   const size_t length = std::snprintf(path, sizeof path, "/proc/thread-self/fd/%d", descriptor);
   int32_t unit = -1, status = 0, output_unit = 6;
   UnitInquiry inquiry{.status = &status, .number = &unit, .file = path, .file_length = length};
   inquire(&inquiry);
+  if (status == 0 && unit != -1 && descriptor > STDERR_FILENO && descriptor_of(&unit) != descriptor)
+    unit = other_unit_with(descriptor, descriptor_of);
   errno = 0;
   if (descriptor == STDOUT_FILENO) flush(&output_unit);  // which may share its file with the error unit
   if (status == 0 && unit != -1) flush(&unit);

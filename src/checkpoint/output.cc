@@ -55,6 +55,15 @@ bool is_written_file(int descriptor) {
          (fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
 }
 
+// As is a Fortran unit on /dev/stdout. A flush of a unit that reads a pipe would drop what it has read ahead.
+bool is_written_pipe(int descriptor) {
+  struct stat facts {
+  }, output{};
+  return descriptor > STDERR_FILENO && fstat(descriptor, &facts) == 0 && S_ISFIFO(facts.st_mode) &&
+         ((fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_WRONLY ||
+          (fstat(STDOUT_FILENO, &output) == 0 && output.st_ino == facts.st_ino));
+}
+
 // Returns false if another thread holds a stream that has output in its buffer.
 bool flush_free_streams(int& error) {
   bool is_all = true;
@@ -98,14 +107,13 @@ int flush_cxx_stream(std::basic_ostream<Letter>& stream) {
   return errno;
 }
 
-std::vector<int> written_files() {
+std::vector<int> open_descriptors() {
   std::vector<int> descriptors;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/thread-self/fd", error))
     descriptors.push_back(std::stoi(entry.path().filename()));
   if (error == std::errc::too_many_files_open)  // so every number is in use
     for (int descriptor = getdtablesize(); descriptor-- > 0;) descriptors.push_back(descriptor);
-  std::erase_if(descriptors, [](int descriptor) { return !is_written_file(descriptor); });
   return descriptors;
 }
 
@@ -132,12 +140,6 @@ void finish_held_flushes() {
 // A slow disk is waited for, if the kernel tells that from a lock.
 bool waits_for_a_lock(pid_t thread) {
   return thread != 0 && (switches_if_parked(thread) || read_proc_file(thread, "syscall").empty());
-}
-
-int flush_gfortran_units(const int* descriptors, size_t count) {
-  int error = flush_unless_held(flush_gfortran_unit, STDOUT_FILENO);
-  for (size_t at = 0; at < count && error == 0; ++at) error = flush_unless_held(flush_gfortran_unit, descriptors[at]);
-  return error;
 }
 
 std::atomic<int> untold_flush_error = 0;
@@ -195,11 +197,17 @@ int flush_output() {
   for (std::ostream* stream : {&standard_output, &standard_log}) note_flush(flush_cxx_stream(*stream));
   for (std::wostream* stream : {&wide_standard_output, &wide_standard_log}) note_flush(flush_cxx_stream(*stream));
   std::unique_lock lock(flushers_mutex);
-  std::vector<FileFlusher*> flushers = file_flushers();
+  const std::vector<FileFlusher*> flushers = file_flushers();
   lock.unlock();
-  if (has_gfortran_runtime()) flushers.push_back(flush_gfortran_units);
-  if (flushers.empty()) return untold_flush_error;
-  const std::vector<int> descriptors = written_files();
+  const bool has_units = has_gfortran_runtime();
+  if (flushers.empty() && !has_units) return untold_flush_error;
+  std::vector<int> descriptors;
+  for (const int descriptor : open_descriptors()) {
+    const bool is_file = is_written_file(descriptor);
+    if (is_file) descriptors.push_back(descriptor);
+    if (has_units && (is_file || descriptor == STDOUT_FILENO || is_written_pipe(descriptor)))
+      note_flush(flush_unless_held(flush_gfortran_unit, descriptor));
+  }
   for (FileFlusher* flusher : flushers) note_flush(flusher(descriptors.data(), descriptors.size()));
   return untold_flush_error;
 }

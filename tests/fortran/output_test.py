@@ -24,8 +24,9 @@ class Output(unittest.TestCase):
 
     def test_of_a_kernel_whose_program_does_not_use_the_module(self):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        subprocess.run([test_program("fortran_kernels_caller")], cwd=folder, check=True, timeout=60)
-        self.assertEqual(list((folder / "trace").read_bytes()), [1, 2, 3, 4, 5])
+        output = subprocess.check_output([test_program("fortran_kernels_caller")], cwd=folder, timeout=60)
+        self.assertEqual(list(output), [1, 2, 3, 4, 5])
+        self.assertEqual(list((folder / "trace").read_bytes()), list(range(1, 11)))
 
     def troubled(self, how):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))

@@ -1,8 +1,11 @@
 // Datagrams and calls for any rank, to a relay on loopback. It must pass on just those of its job, and unchanged.
+#include <poll.h>
+
 #include "bootstrap/sources.h"
 #include "detector/datagram_seal.h"
 #include "fuzz/script.h"
 #include "launcher/relay/relay.h"
+#include "path/interfaces.h"
 #include "path/socket_address.h"
 #include "path/sockets.h"
 

@@ -47,7 +47,8 @@ halyard_python_tests(launch other_launchers_test.py OpenMpi Mpich ServingPmi)
 halyard_python_tests(launch pmix_test.py ServingPmix PmixPort)
 set_tests_properties(launch.OpenMpi launch.Mpich launch.ServingPmi launch.ServingPmix PROPERTIES LABELS unsanitized)
 halyard_known_bug(abort_after_mpi_finalize SHOWS "a rank has gone on"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/other_launchers_test.py AbortAfterMpiFinalize)
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/other_launchers_test.py TRIGGER AbortAfterMpiFinalize
+                  CONTROL Mpich.test_so_it_does_in_a_job_that_was_started_from_a_communicator)
 halyard_python_tests(launch other_launchers_test.py Reordered)
 set_tests_properties(launch.Reordered PROPERTIES SKIP_RETURN_CODE 77)
 

@@ -42,6 +42,9 @@ class FailingThreads(unittest.TestCase):
             with self.subTest(work=work, ending=ending):
                 self.assertEqual(self.status_after(work, daemon, ending), 1)
 
+    def test_so_does_a_writers_after_the_rank_has_finalized(self):
+        self.assertEqual(self.status_after("pass", ending="halyard.finalize(); threading.Thread(target=open, args=['']).start()"), 1)
+
     def test_a_good_exit_and_a_daemon_that_takes_no_part_fail_nothing(self):
         self.assertEqual(self.status_after("halyard.world.barrier(); sys.exit()"), 0)
         self.assertEqual(self.status_after("raise OSError", daemon=True), 0)

@@ -49,7 +49,7 @@ def _note_death_of_thread(report: Callable[[Any], object], death: Any) -> None:
         error, takes_part = death.exc_value, death.thread in _interrupt.calling_threads
         if isinstance(error, SystemExit) and not (takes_part and error.code) or isinstance(error, NotStarted):
             pass  # it was meant to end, or the job has ended under it
-        elif takes_part or (_job.is_joined() and not death.thread.daemon):
+        elif takes_part or (_job.has_ever_joined and not death.thread.daemon):
             _job.has_lost_a_thread = True
             if takes_part and _job.is_joined() and not isinstance(error, PeerFailed):
                 lib.halyard_resign()  # the others wait for its next call

@@ -14,6 +14,7 @@ from ._library import c_string, ffi, lib, sized
 PYTHON = 1  # as compares_types
 
 _joined_pid: int | None = None  # a forked child inherits it, and must not finalize
+has_ever_joined = False
 failing = False  # the program is known to be exiting with an error
 has_lost_a_thread = False  # to an exception, in this incarnation
 open_grids: list[Any] = []  # the library holds pointers to their arrays until they are closed, or their job ends
@@ -92,8 +93,8 @@ def rejoin() -> None:
 
 
 def _begin_incarnation() -> None:
-    global _joined_pid
-    _joined_pid = os.getpid()
+    global _joined_pid, has_ever_joined
+    _joined_pid, has_ever_joined = os.getpid(), True
     open_checkpoints.clear()
     open_grids.clear()
     _keep_alive.clear()
