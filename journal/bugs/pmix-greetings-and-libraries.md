@@ -7,7 +7,7 @@
 | One wrong field in a greeting from the same user ended `halyard-pmix`, and so the job. The launcher checked only its length, beginning and name. | It checks each field, and passes on only what a client would send | `launch.ServingPmix`, `pmix_greeting_fuzz` |
 | Under another installation's `mpirun`, mpi4py failed to load after `halyard.init()`. Halyard had loaded the system's libpmix, and the loader gives one name only one file. | It loads the file that the process, or else its nearest ancestor, has mapped | `launch.OpenMpi` |
 
-Both were also tried with Open MPI 5.0.11.
+Open MPI 5.0.11's greeting passes. Under its `mpirun` mpi4py now loads, but `MPI_Init` then stops with an error. It does so after any `PMIx_Init`, without Halyard too, so there MPI must start first.
 
 **Cost.** A client with an encoding that is newer than `v41` is turned away. Under another launcher, `halyard_init` reads its ancestors' mappings.
 

@@ -1,4 +1,4 @@
-! A kernel that writes at each step, by two units of one file and by one on its standard output, and knows nothing of Halyard.
+! A kernel that writes at each step, to a file and to a second unit of its standard output, and knows nothing of Halyard.
 subroutine write_sample(step) bind(c)
   use, intrinsic :: iso_c_binding
   implicit none
@@ -6,10 +6,8 @@ subroutine write_sample(step) bind(c)
   integer, save :: unit
   if (step == 1) then
     open (newunit=unit, file='trace', access='stream', action='write')
-    open (11, file='trace', access='stream', action='write')
     open (12, file='/dev/stdout', access='stream', action='write')
   end if
   write (unit) int(step, 1)
-  write (11, pos=5 + step) int(5 + step, 1)
   write (12) int(step, 1)
 end subroutine

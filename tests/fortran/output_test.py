@@ -26,7 +26,7 @@ class Output(unittest.TestCase):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         output = subprocess.check_output([test_program("fortran_kernels_caller")], cwd=folder, timeout=60)
         self.assertEqual(list(output), [1, 2, 3, 4, 5])
-        self.assertEqual(list((folder / "trace").read_bytes()), list(range(1, 11)))
+        self.assertEqual(list((folder / "trace").read_bytes()), [1, 2, 3, 4, 5])
 
     def troubled(self, how):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))

@@ -99,7 +99,8 @@ class OpenMpi(UnderAnotherLauncher, LaunchTest):
         own = shutil.copy(installed, self.folder)
         job = self.start(["env", f"LD_PRELOAD={own}", *self.LAUNCHER, "--mca", "orte_tmpdir_base", self.folder, "-n", 1,
                           "env", "-u", "LD_PRELOAD", "sh", "-c", 'LD_DEBUG=files "$0"; exit $?', MEMBER])
-        self.expect(job, 0, f"calling init: {own}")
+        self.expect(job, 0)
+        self.assertIn(f"calling init: {own}", job.err)
 
     def test_the_variables_of_an_outer_launcher_are_passed_over(self):
         job = self.mpirun(2, "env", "PMI_FD=77", "PMI_RANK=0", "PMI_SIZE=1", MEMBER)

@@ -174,12 +174,16 @@ class ServingPmix(LaunchTest):
         job.wait_for("on its host", 2)
         [server] = servers_of(job)
         ptrace, seize, interrupt, detach = ctypes.CDLL(None).ptrace, 0x4206, 0x4207, 17
-        for thread in map(int, os.listdir(f"/proc/{server}/task")):
+        threads = list(map(int, os.listdir(f"/proc/{server}/task")))
+        for thread in threads:
             if ptrace(seize, thread, None, None) or ptrace(interrupt, thread, None, None):
                 self.skipTest("ptrace is not allowed")
-            self.addCleanup(ptrace, detach, thread, None, None)
         self.stop_file.touch()
-        self.expect(job, 0, "halyard-pmix has not answered.*; restarting")
+        job.wait()
+        for thread in threads:
+            ptrace(detach, thread, None, None)
+        self.expect(job, 0)
+        self.assertRegex(job.err, "halyard-pmix has not answered.*; restarting")
 
     def test_a_server_that_cannot_start_fails_only_a_program_that_needs_it(self) -> None:
         moved = self.launcher_without_server()

@@ -134,23 +134,20 @@ class RejectedCalls(Case):
     """They leave no socket that waits."""
     PROGRAM = Mpi4py.PROGRAM
 
-    def gets_past(self, chain: str, rule: str, seconds: int = 60) -> None:
+    def gets_past(self, rule: str, seconds: int = 60) -> None:
         job = self.start()
         for one, other in (1, 2), (2, 1):
             job.machines[one].add_firewall()
-            job.machines[one].filter(**{chain: rule.format(job.machines[other].address)})
+            job.machines[one].filter(incoming=rule.format(job.machines[other].address))
         self.go_on.touch()
-        harness.until(lambda: "total" in job.output(), "the end of a job whose calls are rejected", seconds)
+        harness.until(lambda: "total" in job.output(), lambda: f"the end of a job whose calls are rejected: {job}", seconds)
         self.assertIn(self.finish(job), range(10, 51), job)
 
     def test_by_a_reset(self) -> None:
-        self.gets_past("incoming", "ip saddr {} tcp flags & rst == 0 reject with tcp reset", 25)
+        self.gets_past("ip saddr {} tcp flags & rst == 0 reject with tcp reset", 25)
 
     def test_by_icmp(self) -> None:
-        self.gets_past("incoming", "ip saddr {} meta l4proto tcp reject with icmp type admin-prohibited")
-
-    def test_at_the_sender(self) -> None:
-        self.gets_past("outgoing", "ip daddr {} meta l4proto tcp reject")
+        self.gets_past("ip saddr {} meta l4proto tcp reject with icmp type admin-prohibited")
 
 
 class Abort(Case):

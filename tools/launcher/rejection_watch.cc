@@ -51,10 +51,11 @@ void RejectionWatch::take_turn() {
   turn_.set(kRejectionTurn, [this] { take_turn(); });
   if (next_ == launchers_.size())
     if (const uint64_t count = count_broken_calls(); std::exchange(broken_calls_, count) != count) next_ = 0;
-  for (; next_ < launchers_.size() && trials_.size() < kMostRejectionTrials; ++next_)
-    if (launchers_[next_].stream_port != 0) trials_.try_emplace(next_);
+  // A call from before that count proves nothing, so its trial must make way for a new one.
   for (auto each = trials_.begin(); each != trials_.end();)
     each = go_on(each->first, each->second) ? std::next(each) : trials_.erase(each);
+  for (; next_ < launchers_.size() && trials_.size() < kMostRejectionTrials; ++next_)
+    if (launchers_[next_].stream_port != 0) trials_.try_emplace(next_);
 }
 
 bool RejectionWatch::go_on(size_t place, Trial& trial) try {

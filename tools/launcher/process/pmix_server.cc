@@ -53,6 +53,7 @@ PmixServer::PmixServer(Loop& loop, Listener& listener, JobId job, std::span<cons
   try {
     port_.emplace(loop, world_.name, world_.hosts.at(own_host).size(), [this](Fd call) {
       serve([&] {
+        is_called_ = true;
         calls_.push_back(std::move(call));
         state_ == State::kUnused ? start() : hand_over_calls();
       });
@@ -87,7 +88,7 @@ void PmixServer::serve(FunctionRef<void()> step) try {
     return listener_.on_start_failed(world_.hosts[world_.own_host].front(),
                                      fmt::format("its MPI needs a PMIx server: {}", error.what()));
   for (const Rank rank : world_.hosts[world_.own_host])
-    if (!uses_.contains(rank) || uses_.at(rank) == PmiServer::Use::kUnfinished)
+    if (is_called_ || !uses_.contains(rank) || uses_.at(rank) == PmiServer::Use::kUnfinished)
       return listener_.on_pmix_lost(rank, error.what());
 }
 
@@ -142,6 +143,7 @@ void PmixServer::on(const pmix::Connected& connected) {
 }
 
 void PmixServer::on(const pmix::Finalized& finalized) {
+  is_called_ = false;
   uses_[finalized.rank] = PmiServer::Use::kFinalized;
   yet_to_fence_.erase(finalized.rank);
 }

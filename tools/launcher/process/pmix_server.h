@@ -47,7 +47,7 @@ class PmixServer {
   void hand_over_calls();
   void read_messages();
   void ask_for_echo();
-  void on(const pmix::Echo&) { silence_ = 0s; }
+  void on(const pmix::Echo&) { silence_ = 0s, is_called_ = false; }
   void on(const pmix::World&) {}
   void on(const pmix::Started& started);
   void on(const pmix::Fence& fence);
@@ -61,7 +61,8 @@ class PmixServer {
   Listener& listener_;
   pmix::World world_;
   const Duration patience_;
-  Duration silence_{};  // counted in turns of `echo_`, so only while the launcher runs
+  Duration silence_{};      // counted in turns of `echo_`, so only while the launcher runs
+  bool is_called_ = false;  // perhaps by a script's next program, which it has yet to report
   Timer echo_{loop_};
   State state_ = State::kUnused;
   std::optional<PmixPort> port_;
