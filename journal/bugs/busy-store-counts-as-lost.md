@@ -15,3 +15,5 @@
 **The first script showed again,** on a loaded machine. The guess that a slow disk was being called sick was wrong here, though [it can happen](backlog-blames-a-healthy-host.md). Nothing was lost: the restore took 84 s of the script's 88 on an idle machine.
 The store read each part to check it, and the rank read it again, which that file system does not cache. The store now checks a part as it copies it into memory, and gives the rank that copy. The restore takes 63 s.
 `sick.BusyDisk` counts the bytes that are read. The cost is that one thread makes the copies, which the ranks made side by side.
+At first every asker got a copy. A model tester showed that 128 MiB, saved on one rank and resumed on eight, then took 1 GiB (`resumption-on-more-ranks-copies-a-part-for-each`).
+Only a part's own rank gets one now. `Resumption.OnOtherRanksNoPartIsCopied...` is the test.

@@ -267,6 +267,19 @@ TEST_F(Resumption, ADrainWaitsUntilAFullDiskHasTakenItsShare) {
   EXPECT_EQ(resume(disks).found, Found::kPart);
 }
 
+TEST_F(Resumption, OnOtherRanksNoPartIsCopiedToMemoryForEachThatAsks) {
+  job = std::make_unique<Job>(job->chance.state, Job::Shape{6, 24, disks});
+  job->run_for(3s);
+  for (const auto& [takes_sample, other_rank] : {std::pair(true, -1), std::pair(false, -1), std::pair(false, 3)}) {
+    StoreRequest request{.kind = Group::Kind::kRestore, .members = 24, .object = 1};
+    request.takes_sample = takes_sample;
+    request.other_rank = other_rank;
+    const Ticket ticket = job->ask(0, 13, request);
+    ASSERT_TRUE(job->run_until([&] { return ticket->has_value(); }));
+    EXPECT_TRUE(ticket->value().is_file);
+  }
+}
+
 TEST(LargeResumption, TakesNoRoomInTheRecordForEachRank) {
   const Disks disks = empty_disks(3);
   Group group = Group::of_all(210, 8);

@@ -173,6 +173,7 @@ void Job::run_launcher(Host& host) {
     if (Bytes buffer; answer.part) {
       const ByteView bytes = answer.part->space().read(0, answer.answer.bytes, buffer);
       reply.part.assign(bytes.begin(), bytes.end());
+      reply.is_file = answer.part->space().on_disk();
     }
   }
   if (host.disk && host.disk->is_unreadable) host.has_files_again_at = now_ + kLongestRetry;

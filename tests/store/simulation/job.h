@@ -28,6 +28,7 @@ void for_each_seed(const std::function<void(uint64_t)>& trial);
 
 struct Reply : StoreAnswer {
   Bytes part;
+  bool is_file = false;  // the part was handed over as it lies on the disk
 };
 // It stays empty until the store answers.
 using Ticket = std::shared_ptr<std::optional<Reply>>;
