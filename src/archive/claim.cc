@@ -85,19 +85,21 @@ std::string Claim::name() const { return ticket_.name(kClaim); }
 // Of two jobs that come at once, at least one sees the other, since each looks after it has made its own claim.
 void Claim::require_right_of_way() {
   const std::vector<Ticket> claims = Ticket::among(folder_.own_names(), kClaim);
-  std::multimap<uint64_t, Ticket> rivals;  // the claims of each holder that did not come after this one
+  std::multimap<uint64_t, Ticket> rivals;  // the copies of the latest claim of each that did not come later
   for (const Ticket& claim : claims) {
     if (claim.is_later_incarnation_of(ticket_)) throw_superseded();
     const bool came_later = follows_an_incarnation() && claim.number > first_number_ && !rivals.contains(claim.holder);
     if (claim.holder == ticket_.holder || came_later) continue;
-    if (has_lasting_lock(claim)) throw InUse();
+    // A launcher that its job has lost may still keep an earlier one.
+    std::erase_if(rivals,
+                  [&](const auto& each) { return each.first == claim.holder && each.second.number < claim.number; });
     rivals.emplace(claim.holder, claim);
   }
   const off_t own = byte_of(ticket_);
   if (!follows_an_incarnation() && (is_locked(lock_, 0, own) || is_locked(lock_, own + 1, 0))) throw InUse();
   std::vector<Ticket> doubtful;
   for (const auto& [holder, claim] : rivals) {
-    if (is_locked(lock_, byte_of(claim), 1)) throw InUse();
+    if (has_lasting_lock(claim) || is_locked(lock_, byte_of(claim), 1)) throw InUse();
     const bool would_see_its_lock = claim.kernel != 0 && claim.kernel == ticket_.kernel;
     if (!would_see_its_lock) doubtful.push_back(claim);
   }

@@ -3,10 +3,32 @@
 #include <algorithm>
 
 #include "archive/durable_files.h"
+#include "archive/patience.h"
+#include "base/threads.h"
 #include "checkpoint/thresholds.h"
 #include "collective/gossip.h"
+#include "path/secret.h"
 
 namespace halyard::checkpoint {
+namespace {
+
+// Whether a file can be written there within that time. One that takes longer may only have outwaited an outage.
+std::future<bool> probe_directory(const std::filesystem::path& directory, Duration limit) {
+  const auto answer = std::make_shared<std::promise<bool>>();
+  std::future<bool> result = answer->get_future();
+  start_thread("halyard-disk", [=, deadline = now() + limit] {
+    const bool is_written = archive::if_possible([&] {
+      const Folder folder = Folder::reach(directory);
+      const std::string name = fmt::format("probe-{:x}", random_word());
+      archive::write_new_file(folder, name, {bytes_of(uint8_t{0})});
+      archive::remove_file(folder, name);
+    });
+    answer->set_value(is_written && now() < deadline);
+  }).detach();
+  return result;
+}
+
+}  // namespace
 
 bool is_claim_keeper(const Session& session) {
   const Members& members = session.group().members();
@@ -89,18 +111,27 @@ void MessengerTeam::use(FunctionRef<void()> call) try {
 }
 
 // A file system that answers nobody is waited for, since no other host would do better.
-void MessengerTeam::watch() {
+void MessengerTeam::watch(const std::filesystem::path& directory) {
   const Session& session = messenger_.session();
   if (!session.launch().restarts || session.launch().hosts == 1) return;
-  const std::tuple present(phase_.load(), messages_.load(), archive::progress_with_files());
+  const Phase phase = phase_;
+  const uint64_t messages = messages_;
+  const std::tuple present(phase, messages, phase == Phase::kOnDisk ? archive::progress_with_files() : 0);
+  if (present != seen_) probe_ = {};
   const Duration passed = std::min(now() - seen_at_, kFailureCheckPeriod);  // this process may have been paused
   seen_at_ = now();
   unchanged_for_ = std::exchange(seen_, present) == present ? unchanged_for_ + passed : Duration();
-  const auto [phase, messages, progress] = present;
   const Duration timeout = session.agent().settings().startup_timeout;
   if (phase == Phase::kIdle || unchanged_for_ < timeout / 2) return;
   const GossipTopic awaited(session.agent(), Gossip::kDirectoryIsAwaited, session.identity());
-  if (phase == Phase::kInMessage) return awaited.raise_to(messages);
+  if (phase == Phase::kInMessage) {
+    if (awaited.number() >= messages) return;
+    if (!probe_.valid()) error_of([&] { probe_ = probe_directory(directory, timeout / 2); });
+    if (!probe_.valid() || probe_.wait_for(0s) != std::future_status::ready) return;
+    if (probe_.get()) awaited.raise_to(messages);
+    unchanged_for_ = {};
+    return;
+  }
   if (unchanged_for_ < timeout || awaited.number() <= messages) return;
   unchanged_for_ = {};
   session.agent().bootstrap().report({.kind = Report::Kind::kDirectoryStalled}, {});

@@ -1,6 +1,8 @@
 // The program's `directory`: archive::SharedDirectory, run over a checkpoint object's own messages.
 #pragma once
 
+#include <future>
+
 #include "archive/shared_directory.h"
 #include "checkpoint/identity.h"
 #include "checkpoint/session.h"
@@ -19,7 +21,7 @@ class MessengerTeam final : public archive::Team {
   void use(FunctionRef<void()> call);
   // For the program's thread, while it waits for such a call. If this member's disk has stood still for the start-up
   // timeout, and another's has not, the launcher is told.
-  void watch();
+  void watch(const std::filesystem::path& directory);
 
  private:
   void communicate(FunctionRef<void()> body);
@@ -33,6 +35,7 @@ class MessengerTeam final : public archive::Team {
   std::tuple<Phase, uint64_t, uint64_t> seen_;
   Time seen_at_{};
   Duration unchanged_for_{};
+  std::future<bool> probe_;
 };
 
 // Whether this member's launcher is one of the few, far apart, that keep the object's claim between incarnations.

@@ -67,7 +67,7 @@ class Storage {
   Saved save(uint64_t step, bool is_initial);
 
   // For the thread that waits for one of those.
-  void watch_directory() { team_.watch(); }
+  void watch_directory() { team_.watch(options_.directory); }
 
   // The store carries these over a restart.
   SavePace earlier_pace() const { return earlier_pace_; }

@@ -110,12 +110,13 @@ class FailedFlush(Test):
 
 
 class StalledMount(Test):
-    def stalled_job(self, launchers: str) -> Job:
+    def stalled_job(self, launchers: str, stalled: str = "saved") -> Job:
         """The writes of those launchers' ranks stall after step 5."""
         self.write(COUNT)
         job = self.enterContext(Job(3, cwd=self.folder, environment={
-            "HOLD": "5", "HALYARD_STARTUP_TIMEOUT": "10s", "SLOW_FOLDER": f"{self.folder}/saved", "OMP_NUM_THREADS": "1"}))
+            "HOLD": "5", "HALYARD_STARTUP_TIMEOUT": "10s", "OMP_NUM_THREADS": "1"}))
         for host in range(3):
+            job.environment["SLOW_FOLDER"] = str(self.folder / ("saved/probe" if host and stalled != "saved" else stalled))
             job.environment["STALL_FILE"] = "go" if str(host) in launchers else "never"
             job.start(host, None, ["run", "-n", 3, *job.host_arguments(host), "--restarts", 3, "--",
                                    "env", f"LD_PRELOAD={program('../lib/libslow_disk.so')}", PYTHON, "main.py", 1])
@@ -129,7 +130,8 @@ class StalledMount(Test):
         self.assertIn("host 1 has had no answer from the shared directory", errors)
 
     def test_a_directory_that_answers_nobody_is_waited_for(self) -> None:
-        job = self.stalled_job("012")
+        """The outage begins when all have written their parts, and the first member is at the manifest."""
+        job = self.stalled_job("012", "saved/group-0.checkpoints/1-")
         time.sleep(13)
         (self.folder / "go").unlink()
         self.assertEqual(self.lines(job), ["from 0", "holding go", "result 12"])
@@ -192,6 +194,26 @@ class SecondJobs(Restarting):
         (self.folder / "go").touch()
         self.assertEqual([first.launchers[host].wait() for host in (1, 2)], [0, 0], first)
         self.assertEqual(self.lines(self.second(ranks=3)), ["from 10", "result 2010"])
+
+    def test_a_launcher_that_the_job_has_lost_keeps_nobody_out_after_its_end(self) -> None:
+        self.write(COUNT)
+        first = self.start("main.py", 1, options="--restarts 1", HOLD=5, ranks=3, hosts=3)
+        first.await_matches("holding", 1)
+        lost, = first.launchers[1].pids_of(1)
+        first.launchers[1].process.send_signal(signal.SIGSTOP)
+        os.kill(lost, signal.SIGKILL)
+        first.await_matches("holding", 2)
+        first.launchers[0].process.send_signal(signal.SIGINT)
+        self.assertEqual([first.launchers[host].wait() for host in (0, 2)], [130, 130], first)
+        self.assertEqual(self.lines(self.start("main.py", 1, ranks=3)), ["from 5", "result 12"])
+
+    def test_nor_does_one_that_is_cut_off(self) -> None:
+        self.mount_twice()
+        first = self.restarting_job(ranks=3, hosts=3, DIRECTORY="one/saved")
+        for host in 0, 1:
+            first.launchers[host].signal_all(signal.SIGSTOP)
+        first.launchers[2].wait_for("cut off from the job")
+        self.assertEqual(self.lines(self.second(ranks=3, DIRECTORY="two/saved"))[0], "from 5")
 
     def test_a_job_with_local_disks_takes_nothing_of_one_that_has_got_in(self) -> None:
         first = self.restarting_job("--checkpoint-dir disk")

@@ -156,6 +156,7 @@ record::HostReport Launcher::follow_record() {
   if (!record) return report;
   if (const auto reason = latecomer_ ? latecomer_->reason_to_leave() : std::nullopt) shutdown_.leave(*reason);
   shutdown_.follow(*node_);
+  if (shutdown_.is_cut_off()) store_.drop_claims();
   rendezvous_.set_cut_off(shutdown_.is_cut_off());
   if (const Token shown = shutdown_.is_cut_off() ? rendezvous_.member_to_try() : kNoToken;
       shown != kNoToken && !record->member(shown))

@@ -20,6 +20,9 @@ class KeptClaims {
   // Answers StoreRequest::Kind::kClaim and kLastMount, and no other.
   std::optional<StoreAnswer> serve(record::WorldId world, Rank rank, const StoreRequest& asked, Fd& envelope);
   void drop_ended(const record::Record& record);
+  void drop_all() {
+    for (auto& [key, kept] : kept_) kept.keeper.reset();
+  }
 
  private:
   // Its thread gives up the claim some time after this has been destroyed.

@@ -256,6 +256,8 @@ class Service::Worker {
     post(std::move(request));
   }
 
+  void drop_claims() { claims_.drop_all(); }
+
   void post(StoreInput input) {
     if (!thread_.joinable()) thread_ = start_thread("halyard-store", [store = store_] { store->run(); });
     {
@@ -357,6 +359,7 @@ std::string_view Service::obstacle_to(record::WorldId world, Incarnation incarna
 }
 
 record::StoreReport Service::report() { return worker_->report(); }
+void Service::drop_claims() { worker_->drop_claims(); }
 bool Service::is_writing() const { return worker_->is_writing(); }
 
 }  // namespace halyard::launcher::store

@@ -47,6 +47,8 @@ class Service {
   std::string_view obstacle_to(record::WorldId world, Incarnation incarnation);
   // This host's disk has yet to be told of the latest record. A launcher that has the time does not exit yet.
   bool is_writing() const;
+  // A launcher that is cut off does not know whether its job lives, and so must keep no other out of a directory.
+  void drop_claims();
 
  private:
   class Worker;
