@@ -21,7 +21,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Two hosts that lose TCP together cost a healthy rank, again and again](two-hosts-lose-tcp-together.md)
 - [A restart could not get past a cut between two hosts](restart-across-a-cut.md)
 - [Some mistakes with time levels are not reported](mistakes-that-a-restore-cannot-see.md)
-- [A job whose checkpoints get new names restarts for ever](new-names-restart-for-ever.md)
 - [A second job got into a shared directory if it saw no lock](second-job-that-sees-no-lock.md)
 - [A line of over 4 MiB can be split](long-lines.md)
 - [An ending does not cross a cut](endings-behind-a-cut.md)
@@ -191,6 +190,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [The save for a notice cost the checkpoint before it](new-save-beside-a-hand-over.md)
 - [Restarts stayed on a host where they kept failing](failed-starts-stay-on-a-host.md)
 - [A rank that could not be killed held everything up](unkillable-rank.md)
+- [A job whose checkpoints get new names restarted for ever](new-names-restart-for-ever.md)
+- [A rank's own child made its host look slow](helpers-look-like-foreign-load.md)
 - [Lost hosts used up the restarts of a healthy job](lost-hosts-use-up-restarts.md)
 - [A task that waited for room killed its healthy ranks](waiting-task-kills-its-ranks.md)
 - [Votes were dropped, or left with hosts that had gone](votes-were-dropped.md)

@@ -11,9 +11,9 @@ A task that saves while all its hosts are cut off is held in the same way.
 A model tester of 3db911ab showed that with `known-cut-off-task-is-not-told`.
 
 **The fix.** The launcher sets a word in its page, and any wait for the store then fails with `HALYARD_PEER_FAILED`. It does so 0.3 s before it would kill the ranks. A task is told as soon as the lease ends, if no launcher at all
-has been heard for 2 s, no link is known to be full, and it has `--restarts`. Otherwise a full link may be all that is wrong, or the error would end the task for good, so it waits the 10 s.
+has been heard for 2 s, no link is known to be full, and it has a restart left. Otherwise a full link may be all that is wrong, or the error would end the task for good, so it waits the 10 s.
 
-**The cost.** A cut of 3 to 10 s now restarts a task that saves during it.
+**The cost.** A cut of 3 to 10 s now restarts a task that saves during it. At first that also ended a task on its last restart, as a model tester showed with `short-cut-gives-up-a-task-on-its-last-restart`.
 
 **Its test** is `sick.CutOffTask`, and `known_bug.cut_off_task_without_restarts` shows what is left. The first case is not in `make test`, and failed in 7 of 7 runs before the fix:
 

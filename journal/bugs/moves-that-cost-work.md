@@ -10,5 +10,23 @@
 
 **Test.** `sick.LongSaveOfADrain`, `sick.FinishedHosts`, and `Moves.*` in `record_rules`.
 
-**Still open:** the spare's arrival, in `known_bug.spare_restarts_a_job_with_no_loop`. We tried moving only once some loop stands still. The guests of a program that saves in its own way then never go home,
-which five fault tests demand, so that was undone. The launcher cannot tell such a program from one that saves nothing.
+## A healthy host that was replaced
+
+`sick.LongSaveOfADrain` once lost a healthy host under load, and its timeout was raised from 8 to 20 s. It is 8 s again, and passed 26 of 26 runs under load, now that a store does not count its own backlog against its peers.
+
+At 4 Mbit/s and a timeout of 9 s, a plain save still lost a host in 10 of 35 runs. We guessed that acknowledgements queue behind the holder's own save, and built a fix. That was wrong, since they have another connection.
+A trace showed one starved TCP connection taking up to 10 s for a single piece. Progress is counted in whole pieces, so a way that carries under 256 KiB in half of `HALYARD_STARTUP_TIMEOUT` counts as broken.
+With the default that is 70 kbit/s, and we left it so.
+
+## A spare's arrival
+
+A later model tester, whose part was the core, showed the lead with `spare-restarts-a-job-that-is-writing-its-result`. Ranks that waited in `halyard_finalize` counted as having saved, so rank 0 was killed in mid-file 10 s later, and the job began again at step 0.
+
+**Fix.** A host now says when a move would lose work that no save is going to keep. A move for speed then waits until some loop stands still. A drain gives a last rank `HALYARD_STARTUP_TIMEOUT`, and not 10 s.
+
+**Test.** `sick.LateSpare`.
+
+**Cost.** A program that saves in its own way keeps its guests, unless the spare comes within a minute.
+
+**Still open:** a program with no loop can lose that first minute, as `known_bug.spare_restarts_a_job_with_no_loop` and the script's `MODE=noloop` show. We tried never moving such a program. The guests of one that saves in its own way
+then never go home, even after a short cut, which five fault tests demand. The launcher cannot tell it from one that saves nothing.

@@ -1,10 +1,14 @@
-# A job whose checkpoints get new names restarts for ever
+# A job whose checkpoints get new names restarted for ever
 
 **Found by** a model tester of 3db911ab's Python package, with `devito-job-with-an-error-restarts-for-ever`.
 
-**How it shows.** A Devito job has an unseeded model, and fails after its run. Under `--restarts 1` it never gives up.
+**How it showed.** A Devito job has an unseeded model, and fails after its run. Under `--restarts 1` it never gives up.
 
 **Cause.** Each incarnation's run has other inputs, and so another name. Its saves count as progress, which starts the count of restarts afresh.
 
-**Open.** No fix was built. A sweep that skips its finished shots, and fails once after each, makes the same calls with the same statuses, and is promised its restarts. Only the program knows which of the two it is.
-`known_bug.python.FailingAgainUnderNewNames` shows it without Devito, and `python.FailingAgain` is its control.
+**Fix.** The record also counts the restarts for the program's own errors, and only a restart that takes up an earlier incarnation's checkpoint starts that count afresh. The job gives up after K + 2, and says why.
+Lost hosts, cuts and `SIGKILL` are left out, since they say nothing about the program. So such a job that the kernel always kills for its memory still restarts for ever.
+
+**Test.** `python.FailingAgainUnderNewNames`. `python.FailingInEveryShot` has the sweeps that must keep their restarts.
+
+**Cost.** A sweep that skips its finished shots, and only ever fails by itself between two of them, makes the same calls. It now ends too, and needs a larger K. For that reason we first left the bug open, but a job that never ends is the worse fault.

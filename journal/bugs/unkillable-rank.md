@@ -11,3 +11,6 @@
 **Test.** `sick.StuckProcesses`.
 
 **Cost.** The one call that it is in can still take effect later, as a lost host's last write can. It keeps its memory until then.
+
+**A bug of the fix.** A model tester showed with `abandoned-rank-keeps-its-port` that it keeps its port too, so under a tight `HALYARD_PORTS` every restart failed at once. Such a host now gets no ranks until the process has gone:
+they move, or wait for room, and no restart is used. That is the second test of `sick.StuckProcesses`.

@@ -10,4 +10,4 @@
 
 **Test.** `sick.WaitingTask`.
 
-**Cost.** None. `halyard_rejoin` still times out if no room comes within `HALYARD_STARTUP_TIMEOUT`.
+**Cost.** None. We suspected that `halyard_rejoin` would time out meanwhile. It does not, since its time counts from the placement, and the test now waits for longer than `HALYARD_STARTUP_TIMEOUT`.

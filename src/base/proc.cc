@@ -10,6 +10,7 @@
 #include <array>
 #include <cstdlib>
 #include <memory>
+#include <sstream>
 
 #include "base/handles.h"
 #include "base/text.h"
@@ -30,6 +31,8 @@ std::optional<KernelStatus> kernel_status_of(pid_t pid) {
     kTerminal = 4,
     kUserTicks = 11,
     kSystemTicks,
+    kReapedUserTicks,
+    kReapedSystemTicks,
     kStartTicks = 19
   };  // counted from the one after the name
   const std::string text = read_proc_file(pid, "stat");
@@ -39,12 +42,24 @@ std::optional<KernelStatus> kernel_status_of(pid_t pid) {
   const auto fields = split(std::string_view(text).substr(close + 2), ' ');
   if (fields.size() <= kStartTicks) return std::nullopt;
   const auto number = [&](Field field) { return std::strtoll(fields[field].data(), nullptr, 10); };
+  const Duration tick = Duration(1s) / sysconf(_SC_CLK_TCK);
   return KernelStatus{text.substr(open + 1, close - open - 1),
                       fields[kState][0],
                       static_cast<pid_t>(number(kParent)),
-                      Duration(1s) / sysconf(_SC_CLK_TCK) * (number(kUserTicks) + number(kSystemTicks)),
+                      tick * (number(kUserTicks) + number(kSystemTicks)),
                       static_cast<uint64_t>(number(kStartTicks)),
-                      number(kTerminal) != 0};
+                      number(kTerminal) != 0,
+                      tick * (number(kReapedUserTicks) + number(kReapedSystemTicks))};
+}
+
+Duration cpu_of_descendants(pid_t pid) {
+  Duration sum = kernel_status_of(pid).value_or(KernelStatus{}).reaped_cpu;
+  for (const pid_t thread : threads_of(pid)) {
+    std::istringstream children(read_proc_file(pid, fmt::format("task/{}/children", thread).c_str()));
+    for (pid_t child = 0; children >> child;)
+      sum += kernel_status_of(child).value_or(KernelStatus{}).cpu + cpu_of_descendants(child);
+  }
+  return sum;
 }
 
 std::vector<int> numbers_in_folder(const char* path) {

@@ -19,6 +19,7 @@ struct KernelStatus {
   Duration cpu{};
   uint64_t start_ticks = 0;  // when it started, in clock ticks since boot
   bool has_terminal = false;
+  Duration reaped_cpu{};  // of the descendants that have been waited for
 };
 
 // The start of /proc/PID/NAME. Empty if the process has gone, or the file cannot be read.
@@ -51,6 +52,9 @@ struct ThreadTimes {
 };
 // Nothing if the thread has gone, or the kernel keeps no such statistics.
 std::optional<ThreadTimes> times_of(pid_t thread);
+
+// The processor time of all that the process has started, whether they still run or have been waited for.
+Duration cpu_of_descendants(pid_t pid);
 
 // The signal that has killed the process, while the kernel is writing its core dump. Otherwise 0.
 int signal_being_dumped(pid_t pid);

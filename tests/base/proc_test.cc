@@ -7,6 +7,8 @@
 
 #include <thread>
 
+#include "base/threads.h"
+
 namespace halyard {
 namespace {
 
@@ -25,6 +27,21 @@ TEST(Proc, AChildWithAnAwkwardNameIsKnownUntilItIsReaped) {
 
   waitpid(child, nullptr, 0);
   EXPECT_FALSE(kernel_status_of(child));
+}
+
+TEST(Proc, AChildsProcessorTimeCountsBeforeAndAfterItIsReaped) {
+  if (access("/proc/thread-self/children", R_OK) != 0) GTEST_SKIP() << "this kernel lists no children";
+  const Duration before = cpu_of_descendants(getpid());
+  const pid_t child = fork();
+  if (child == 0) {
+    while (thread_processor_time() < 100ms) continue;
+    _exit(0);
+  }
+  siginfo_t exit{};
+  ASSERT_EQ(waitid(P_PID, child, &exit, WEXITED | WNOWAIT), 0);
+  EXPECT_GE(cpu_of_descendants(getpid()) - before, 70ms);
+  waitpid(child, nullptr, 0);
+  EXPECT_GE(cpu_of_descendants(getpid()) - before, 70ms);
 }
 
 }  // namespace

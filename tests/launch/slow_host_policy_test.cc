@@ -63,6 +63,12 @@ TEST_F(SlowHostPolicy, MovesAHostAtHalfSpeedWhateverTheCause) {
   }
 }
 
+TEST_F(SlowHostPolicy, LeavesAHostWhoseRanksHaveStartedTheOtherProgram) {
+  HostLoad load = kSharedWithAnotherProgram;
+  std::swap(load.foreign, load.helpers);
+  EXPECT_EQ(run(10min, {{5, load}}), Moves{});
+}
+
 TEST_F(SlowHostPolicy, MovesTheSlowOneOfTwoHosts) {
   hosts_ = 2;
   EXPECT_EQ(run(24s, {{0, kSharedWithAnotherProgram}}), Moves{0});

@@ -26,9 +26,7 @@ python_program_tests(state_test.py Restores WithOpenShmem GridsLeftOpen RandomPr
 python_program_tests(state_test.py WaitsBesideASave WaitForSeveralWords UntimedWaitBesideASave WaitsBesideARankThatHasEnded)
 python_program_tests(restored_test.py BufferedFiles OldHeaps Masks)
 python_program_tests(failing_test.py FailingThreads ExitBesideAThread ExitOfMain FailingBesideMpi LateCalls Values)
-python_program_tests(failing_test.py FailingAgain)
-halyard_known_bug(python.FailingAgainUnderNewNames SHOWS "again and again" ENV PYTHON=${HALYARD_PYTHON}
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/failing_test.py FailingAgainUnderNewNames)
+python_program_tests(failing_test.py FailingAgain FailingAgainUnderNewNames FailingInEveryShot)
 # Python 3.12 and later are free of it.
 halyard_known_bug(python.ExitLookedUpEarly SOMETIMES SHOWS "wait was not ended" ENV PYTHON=${HALYARD_PYTHON}
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/failing_test.py ExitLookedUpEarly)

@@ -182,6 +182,34 @@ class FailingAgainUnderNewNames(FailingAgain):
     NAME = "os.urandom(8).hex()"
 
 
+class FailingInEveryShot(unittest.TestCase):
+    """Each incarnation finishes the shot of the one before, and fails in its own."""
+
+    def expect_to_finish(self, failure: str, at_step: int) -> None:
+        with start(1, script(f"""
+            halyard.init(resilient=True)
+            incarnation = halyard.incarnation()
+            def fail_at(step):
+                if (shot, step) == (incarnation, {at_step}):
+                    {failure}
+            def steps(first):
+                for step in range(first, 3):
+                    checkpoint.step(step), checkpoint.wait(), fail_at(step)
+            for shot in range(max(incarnation - ({at_step} < 3), 0), 6):
+                checkpoint = halyard.Checkpoint(dict(u=np.zeros(1)), name=str(shot), interval_steps=1)
+                checkpoint.run(steps)
+                checkpoint.close()
+                fail_at(3)"""), restarts=1) as job:
+            self.assertEqual(job.finish(), 0, job)
+
+    def test_a_sweep_that_resumes_its_shots_keeps_its_restarts(self) -> None:
+        self.expect_to_finish("os._exit(3)", at_step=1)
+        self.expect_to_finish("os._exit(3)", at_step=2)
+
+    def test_so_does_one_that_is_killed_between_them(self) -> None:
+        self.expect_to_finish("os.kill(os.getpid(), 9)", at_step=3)
+
+
 class Values(unittest.TestCase):
     def test_an_abort_never_looks_like_success(self):
         self.assertEqual(subprocess.run(script("halyard.init(); halyard.abort(256)"), env=os.environ | PACKAGE).returncode, 1)

@@ -13,7 +13,7 @@ endfunction()
 
 sick_host_tests(slow_test.py SlowLink SlowDisks BusyDisk Suspension HandOver SecondDrain NoticesWithoutRestarts EndedHostByHost)
 sick_host_tests(routing_test.py StalledDisk StalledOnlyDisk StalledDiskInAPool LargePacketsInAPool LateVote FewDescriptors)
-sick_host_tests(ranks_test.py UnfitSpares StuckProcesses LongSaveOfADrain FinishedHosts CutOffTask WaitingTask)
+sick_host_tests(ranks_test.py UnfitSpares StuckProcesses LongSaveOfADrain FinishedHosts LateSpare CutOffTask WaitingTask)
 halyard_known_bug(cut_off_task_without_restarts SHOWS "in vain for the save"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/ranks_test.py
                   TRIGGER CutOffTaskWithoutRestarts CONTROL CutOffTask.test_it_is_told_promptly)

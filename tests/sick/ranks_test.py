@@ -6,7 +6,7 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import HANG_SECONDS, Job, Network, enter_private_namespaces, test_program, until
+from harness import HANG_SECONDS, Job, Network, Started, enter_private_namespaces, send_signal, test_program, until
 from hung_mount import hung_mount
 from patient import SickTest
 
@@ -60,10 +60,27 @@ class StuckProcesses(RanksTest):
                 self.assertEqual([each.wait() for each in job.launchers.values()], [status] * 2, job)
                 self.assertIn("is stuck in the kernel", job.output())
 
+    def test_one_that_holds_the_last_port_uses_no_further_restart(self) -> None:
+        for spares in 0, 1:
+            with self.subTest(spares=spares):
+                job = self.start(3, 3, 64, spares, timeout=16, restarts=1, prefix=["env", "HALYARD_PORTS=7100-7102"])
+                linger, stop = self.folder / "linger", self.folder / "stop"
+                with hung_mount(self.folder / "disk") as is_stuck:
+                    linger.symlink_to("disk/file")
+                    stop.touch()
+                    self.assertTrue(is_stuck.wait(HANG_SECONDS), job)
+                    linger.unlink()
+                    stop.unlink()
+                    job.kill(1)
+                    job.launchers[0].wait_for("is stuck in the kernel")
+                    self.assert_restores(1) if spares else time.sleep(2)
+                self.assert_restores(1)
+                self.finish()
+
 
 class LongSaveOfADrain(RanksTest):
     def test_it_is_waited_for_while_it_moves(self) -> None:
-        job = self.start(3, 3, 16 * 1024, spares=1, timeout=20)
+        job = self.start(3, 3, 16 * 1024, spares=1, timeout=8)
         for machine in self.network:
             machine.throttle("24mbit")
         drain = self.begin_drain(2)
@@ -93,6 +110,37 @@ class FinishedHosts(RanksTest):
         self.assertNotIn("restarting", self.said())
 
 
+class LateSpare(RanksTest):
+    def expect_no_restart_for(self, spare: Started, seconds: int) -> None:
+        spare.wait_for("waits as a spare")
+        time.sleep(seconds)
+        self.assertNotIn("a spare has come", self.job.output())
+
+    def test_it_spares_a_rank_that_writes_the_result_while_the_others_finalize(self) -> None:
+        job = self.start(3, 3, 64)
+        self.power_off(2)
+        self.assert_restores(1)
+        (self.folder / "linger").touch()
+        (self.folder / "stop").touch()
+        self.await_lines("stopped\n", 3)
+        self.network[2].plug(True)
+        self.expect_no_restart_for(job.launch_spare(2, self.network[2], "run", "--restarts", 3, program=self.program), 15)
+        (self.folder / "linger").unlink()
+        self.finish()
+
+    def test_it_spares_a_program_with_no_loop_that_has_run_for_a_minute(self) -> None:
+        job = self.prepare(3)
+        program = [*script('echo began; until [ -e "$1/stop" ]; do sleep 0.2; done'), self.folder]
+        job.launch_all("run", "--restarts", 3, program=program)
+        job.await_matches("began", 3)
+        self.power_off(2)
+        job.await_matches("began", 5)
+        self.network[2].plug(True)
+        time.sleep(61)
+        self.expect_no_restart_for(job.launch_spare(2, self.network[2], "run", "--restarts", 3, program=program), 4)
+        self.finish()
+
+
 class CutOffTest(RanksTest):
     def expect_an_error_as_the_lease_ends(self, restarts: int) -> None:
         """That is after 3 s, and the ranks are killed after 10."""
@@ -113,6 +161,18 @@ class CutOffTask(CutOffTest):
     def test_it_is_told_promptly(self) -> None:
         self.expect_an_error_as_the_lease_ends(restarts=1)
 
+    def test_one_with_no_restart_left_waits_out_a_short_cut(self) -> None:
+        job = self.start(3, 3, 64, spares=1, restarts=1, options=["--tasks", 3, "--ranks-per-task", 1])
+        send_signal(job.launchers[2].pids_of(0), signal.SIGKILL)
+        self.await_lines("restored 1", 1)
+        machine = next(self.network[index] for index, each in job.launchers.items() if "restored 1" in each.out)
+        machine.plug(False)
+        self.begin_save(2)
+        time.sleep(4.5)
+        machine.plug(True)
+        self.save(2)
+        self.finish()
+
     def test_its_save_fails_before_its_ranks_are_killed(self) -> None:
         job = self.start(3, 3, 64, options=["--tasks", 3, "--ranks-per-task", 1])
         self.network[2].plug(False)
@@ -125,12 +185,13 @@ class CutOffTask(CutOffTest):
 
 class WaitingTask(RanksTest):
     def test_its_healthy_ranks_rejoin(self) -> None:
-        job = self.prepare(6)
+        """They wait for longer than the start-up timeout."""
+        job = self.prepare(6, HALYARD_STARTUP_TIMEOUT="12s")
         job.launch_all("run", "--restarts", 3, "--tasks", 2, "--ranks-per-task", 3, program=[test_program("sick_rejoiner"), self.folder])
         job.await_matches("joined", 6)
         self.power_off(max(machine for machine, launcher in job.launchers.items() if "0] joined" in launcher.out))
         job.await_matches("restarting", 1)
-        time.sleep(3)
+        time.sleep(15)
         (self.folder / "stop-1").touch()
         job.await_matches("0] joined", 5)
         (self.folder / "stop-0").touch()

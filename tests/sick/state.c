@@ -1,5 +1,6 @@
 /* sick_state FOLDER KIB: saves step N once FOLDER/save-N exists, and ends once FOLDER/stop does. It checks every word
- * that it restores. Each rank prints "restored STEP" and "saved STEP". */
+ * that it restores. Each rank prints "restored STEP" and "saved STEP". Rank 0 does not finalize while FOLDER/linger
+ * exists. */
 #define _DEFAULT_SOURCE
 #include <halyard.h>
 #include <stdio.h>
@@ -41,6 +42,8 @@ int main(int count, char** arguments) {
     must(halyard_checkpoint_wait(checkpoint));
     printf("saved %d\n", (int)step);
   }
+  printf("stopped\n");
+  while (rank == 0 && access("linger", F_OK) == 0) usleep(20000);
   must(halyard_finalize());
   free(state);
 }

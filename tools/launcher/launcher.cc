@@ -162,13 +162,15 @@ record::HostReport Launcher::follow_record() {
       shown != kNoToken && !record->member(shown))
     node_->handle(shown, encoding::encode(record::Envelope{0, record::Redirect{shown}}), now());
   if (record->keepers.size() > 2) awaits_vote_until_ = kLongAgo;
+  report.lacks_ports = station_.lacks_ports(*record);
   const Circumstances circumstances{node_->lease_end(),
                                     now() < node_->lease_end(),
                                     now() - record::kWatchedBeyondLease >= node_->lease_end(),
                                     input_copies_.update(*record),
                                     shutdown_.stop(),
                                     now() < awaits_vote_until_,
-                                    mesh_.heard_at()};
+                                    mesh_.heard_at(),
+                                    report.lacks_ports};
   for (auto& [id, world] : worlds_) world.free_slots();
   for (auto& [id, world] : worlds_) {
     world.update(*record, circumstances);

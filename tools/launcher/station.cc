@@ -83,6 +83,26 @@ void Station::read_abort_notice() {
     for (auto& [id, world] : worlds_) world.on_abort_notice(notice);
 }
 
+size_t Station::own_ranks() const { return host_.options.block_of(index_ < host_.options.hosts ? index_ : 0).count; }
+
+// For ranks, beside the processes that could not be killed. A range that was always too small is the user's mistake.
+size_t Station::ports_left() const {
+  const size_t held = host_.processes.children.count_abandoned();
+  return held == 0 ? SIZE_MAX : std::max(ranks_for_ports(host_.settings.ports), held) - held;
+}
+
+uint32_t Station::most_guests() const {
+  return std::min<size_t>(most_guests_, std::max(ports_left(), own_ranks()) - own_ranks());
+}
+
+bool Station::lacks_ports(const Record& record) const {
+  const size_t left = ports_left();
+  const auto needs_more = [&](const auto& each) {
+    return !each.second.closed && each.second.ranks_on(host_.token).size() > left;
+  };
+  return left != SIZE_MAX && (left < own_ranks() || std::ranges::any_of(record.worlds, needs_more));
+}
+
 // Between incarnations the latest measurement stands. A large number is rounded, so that the report seldom changes.
 void Station::measure_room() {
   constexpr size_t kMostCountedExactly = 32;
@@ -92,7 +112,7 @@ void Station::measure_room() {
     for (const auto& [rank, process] : world.ranks().processes())
       if (process.stage() == RankProcess::Stage::kWorking) running.push_back(process.member_pid());
   if (running.empty() && !worlds_.empty()) return;
-  const size_t own = host_.options.block_of(index_ == kNoHost ? 0 : index_).count;
+  const size_t own = own_ranks();
   size_t room = std::max(room_for_ranks(running, host_.settings.ports), own) - own;
   if (room > kMostCountedExactly) room -= room % (std::bit_floor(room) / 8);
   most_guests_ = std::min<size_t>({room, host_.options.most_guests, static_cast<size_t>(host_.options.ranks)});

@@ -16,7 +16,8 @@ class Station {
   void set_route(const IpAddress& route);
   void set_index(HostIndex index);
   // As in HostReport.
-  uint32_t most_guests() const { return most_guests_; }
+  uint32_t most_guests() const;
+  bool lacks_ports(const Record& record) const;
 
  private:
   void serve_status();
@@ -24,6 +25,8 @@ class Station {
   bool bind_relay(const IpAddress& address);
   void read_abort_notice();
   void measure_room();
+  size_t own_ranks() const;
+  size_t ports_left() const;
 
   const Host& host_;
   Spawner& spawner_ = host_.processes.spawner;

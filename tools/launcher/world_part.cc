@@ -110,8 +110,10 @@ bool WorldPart::is_cut_off(const Record& record, const Circumstances& circumstan
   if (!run_->inquest.is_calm()) return unleased > -kWarningOfCut;
   if (!record.has_tasks()) return false;
   const record::Periods periods({host_.settings.failure_timeout}, record.hosts);
+  const record::World& world = world_in(record, id_);
+  const bool can_restart = world.restarts_in_a_row < record.restarts && !record.saves_in_vain(world);
   return unleased > record::kWatchedBeyondLease - kWarningOfCut ||
-         (unleased > 0s && record.restarts > 0 && circumstances.heard_at < now() - periods.silence &&
+         (unleased > 0s && can_restart && circumstances.heard_at < now() - periods.silence &&
           run_->congested_at < now() - 2 * kCongestionReportPeriod);
 }
 
@@ -141,7 +143,9 @@ WorldReport::Readiness WorldPart::readiness(record::Version move) const {
   const auto is_held_up = [&](const RankProcess& each) { return move != 0 && each.held_up_by() == move; };
   if (is_writing_last_output || ranks_.count(is_busy) > 0)
     return ranks_.count(is_held_up) > 0 ? WorldReport::Readiness::kHeldUp : WorldReport::Readiness::kBusy;
-  return keeps_checkpoints() ? WorldReport::Readiness::kStanding : WorldReport::Readiness::kIdle;
+  if (ranks_.count(is_held_up) > 0) return WorldReport::Readiness::kStanding;
+  const bool has_worked = keeps_checkpoints() || (run_ && now() - run_->started_at > kWorkWorthKeeping);
+  return has_worked ? WorldReport::Readiness::kUnsaved : WorldReport::Readiness::kIdle;
 }
 
 Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& circumstances) const {
@@ -167,8 +171,8 @@ Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& 
                            run_->inquest.is_calm() && run_->watched_at > now() - kWarningOfCut,
       .congested = is_running() &&
                    now() - run_->congested_at<2 * kCongestionReportPeriod, .waits_in_init = ranks_.count(is_in_init)> 0,
-      .can_start =
-          ready == all && !needs_input && !circumstances.awaits_vote && !circumstances.stop && !notice_ && has_slots,
+      .can_start = ready == all && !needs_input && !circumstances.awaits_vote && !circumstances.stop && !notice_ &&
+                   has_slots && !circumstances.lacks_ports,
       .readiness = readiness(world.move),
       .works_apart = ranks_.count(works_apart) > 0};
 }

@@ -24,6 +24,7 @@ struct Circumstances {
   std::optional<Stop> stop;
   bool awaits_vote = false;  // of a spare, without which the job could lose no host
   Time heard_at = kLongAgo;  // from any other launcher
+  bool lacks_ports = false;  // as in HostReport
 };
 
 class WorldPart final : LocalRanks::Listener {
@@ -72,6 +73,7 @@ class WorldPart final : LocalRanks::Listener {
     std::set<Rank> aborting;  // and waiting for an answer
     std::set<Rank> apart;     // these have made groups that are not the whole job
     std::map<Rank, Time> went_on_at;
+    const Time started_at = now();
     Time watched_at = kLongAgo;  // most recently
     Time congested_at = kLongAgo;
     bool has_mtu_mismatch = false;

@@ -28,11 +28,12 @@ TEST(FailedStarts, AHostYieldsToASpareAfterTwo) {
 }
 
 TEST(FailedStarts, AStartThatHasSavedIsNone) {
-  Leader leader(3, 1);
+  Leader leader(3, 1, 9);
   for (int failure = 0; failure < 9; ++failure) {
     leader.record.note_progress(0);
     fail_rank(leader, 2);
   }
+  EXPECT_FALSE(leader.record.ending);
   EXPECT_EQ(host_of(leader, 2), 3U);
 }
 
@@ -76,9 +77,9 @@ TEST(LostHosts, AJobThatBringsItsMachinesDownStillEnds) {
   EXPECT_TRUE(leader.record.ending);
 }
 
-TEST(OpenBug, DISABLED_GuestsWithNoLoopStayWhenASpareComes) {
+void expect_guests_to_stay_until_a_save(WorldReport::Readiness readiness) {
   Leader leader(3, 0);
-  leader.new_ranks.readiness = WorldReport::Readiness::kIdle;
+  leader.new_ranks.readiness = readiness;
   lose_host_of(leader, 2);
   leader.survey.hosts[4] = {.applicant = {{4}, kNoHost, 3}};
   leader.run_for(3s);
@@ -88,6 +89,14 @@ TEST(OpenBug, DISABLED_GuestsWithNoLoopStayWhenASpareComes) {
   leader.report(1).worlds.at(0).readiness = WorldReport::Readiness::kStanding;
   leader.run_for(1s);
   EXPECT_EQ(host_of(leader, 2), 4U);
+}
+
+TEST(OpenBug, DISABLED_GuestsWithNoLoopStayInTheirFirstMinute) {
+  expect_guests_to_stay_until_a_save(WorldReport::Readiness::kIdle);
+}
+
+TEST(Moves, GuestsWithUnsavedWorkStayWhenASpareComes) {
+  expect_guests_to_stay_until_a_save(WorldReport::Readiness::kUnsaved);
 }
 
 TEST(Moves, AFinishedHostLeavesAndRestartsNothing) {

@@ -21,11 +21,13 @@ uint64_t resident_bytes(pid_t pid) {
 
 }  // namespace
 
-size_t room_for_ranks(std::span<const pid_t> running, PortRange ports) {
+size_t ranks_for_ports(PortRange ports) {
   constexpr size_t kLauncherPorts = 2;  // the status server's and the mesh's
-  size_t room = ranks_for_descriptors(descriptor_limit());
-  if (ports.first != 0)
-    room = std::min(room, std::max<size_t>(ports.last - ports.first + 1, kLauncherPorts) - kLauncherPorts);
+  return ports.first == 0 ? SIZE_MAX : std::max<size_t>(ports.last - ports.first + 1, kLauncherPorts) - kLauncherPorts;
+}
+
+size_t room_for_ranks(std::span<const pid_t> running, PortRange ports) {
+  const size_t room = std::min<size_t>(ranks_for_descriptors(descriptor_limit()), ranks_for_ports(ports));
 
   uint64_t largest = 0;
   uint64_t resident = 0;

@@ -27,6 +27,17 @@ void Children::release(const RankProcess& process) {
 
 void Children::abandon(const RankProcess& process) {
   std::erase_if(unreaped_, [&](const auto& each) { return each.second == &process; });
+  if (const auto status = kernel_status_of(process.member_pid()))
+    abandoned_[process.member_pid()] = status->start_ticks;
+}
+
+// A wrapped one is not this process's child. A zombie's other threads may be the ones that are stuck.
+size_t Children::count_abandoned() {
+  std::erase_if(abandoned_, [](const auto& each) {
+    const std::optional<KernelStatus> status = kernel_status_of(each.first);
+    return !status || status->start_ticks != each.second || (status->state == 'Z' && threads_of(each.first).size() < 2);
+  });
+  return abandoned_.size();
 }
 
 // Only this thread's children, so that the caller's other threads can have their own.

@@ -28,6 +28,8 @@ class Children {
   void release(const RankProcess& process);
   // Nobody is to be told when it exits.
   void abandon(const RankProcess& process);
+  // Those that are still there, and so keep their ports.
+  size_t count_abandoned();
   // To be called on SIGCHLD.
   void reap();
   // It is to be forgotten after each pass of the loop.
@@ -41,6 +43,7 @@ class Children {
   std::unordered_map<pid_t, RankProcess*> unreaped_;
   std::unordered_map<const RankProcess*, size_t> slots_;  // of the orphan killer
   std::vector<size_t> freed_slots_;
+  std::unordered_map<pid_t, uint64_t> abandoned_;  // with KernelStatus::start_ticks
 };
 
 }  // namespace halyard::launcher

@@ -51,6 +51,8 @@ constexpr size_t kRanksPerCoreDumpCheck = 128;
 // timeout.
 constexpr int kCoreDumpShareOfStartup = 4;
 constexpr Duration kLeastTimeToDie = 1s;
+// Ranks with no checkpoint loop are started again for speed alone only until they have run so long.
+constexpr Duration kWorkWorthKeeping = 60s;
 
 // Doing without the record.
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/digest.h"
 #include "launcher/record/record.h"
 
 namespace halyard::launcher::record {
@@ -209,7 +210,11 @@ struct CatalogEditor {
     else if (before->checkpoint.id.stamp.incarnation != id.stamp.incarnation)
       object.runs_again = shelf.find_forgotten(id.object) != nullptr;
     const bool repeats_step = change.is_first_step || (before && before->checkpoint.step == saved.checkpoint.step);
-    if (!repeats_step && !object.runs_again) record.note_progress(world);
+    if (!repeats_step && !object.runs_again) {
+      record.note_progress(world);
+      if (saved.checkpoint.lineage != lineage_begun_in(record, id.stamp.incarnation))
+        record.worlds.at(world).errors_in_a_row = 0;
+    }
     forget_what_is_left_behind(shelf, static_cast<Incarnation>(id.stamp.incarnation));
   }
 
@@ -224,7 +229,11 @@ struct CatalogEditor {
   void operator()(const CatalogChange::Forget& change) const {
     if (!is_running(record, world, change.incarnation)) return;
     Shelf& shelf = catalog.shelves[world];
-    if (catalog.object(world, change.object).on_disk.empty()) return forget(shelf, change.object, change.incarnation);
+    const StoredObject& object = catalog.object(world, change.object);
+    const bool was_taken_up = object.saved && !object.is_destroyed && !object.runs_again &&
+                              object.saved->checkpoint.id.stamp < Stamp{shelf.run, change.incarnation};
+    if (was_taken_up) record.worlds.at(world).errors_in_a_row = 0;
+    if (object.on_disk.empty()) return forget(shelf, change.object, change.incarnation);
     shelf.objects[change.object].is_destroyed = true;
     forget_what_is_left_behind(shelf, change.incarnation);
   }
@@ -317,6 +326,8 @@ bool is_left_behind(const Shelf& shelf, const Checkpoint& inner, bool is_on_disk
          sign(inner.outer_step) == sign(outer.parent_step) &&
          (inner.id.stamp.run == shelf.run || !difference(inner.command.identity(), outer.command.identity()));
 }
+
+uint64_t lineage_begun_in(const Record& record, uint64_t incarnation) { return mix(record.job, incarnation); }
 
 bool is_unfinished_task(const Record& record, WorldId world) {
   return record.has_tasks() && !record.tasks.done.contains(world);

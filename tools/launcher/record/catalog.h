@@ -301,4 +301,7 @@ bool needs_layout(const Record& record, WorldId world, const Ring& ring);
 // How many hosts' loss both the checkpoint and the keepers' majority survive.
 int hosts_lost_survived(const Record& record, const Saved& saved);
 
+// Of the checkpoints that an incarnation saves without having restored any.
+uint64_t lineage_begun_in(const Record& record, uint64_t incarnation);
+
 }  // namespace halyard::launcher::record

@@ -1,6 +1,7 @@
 // Why an incarnation is closed, or a job ends.
 #pragma once
 
+#include <csignal>
 #include <string>
 
 #include "launcher/core/contact.h"
@@ -36,6 +37,7 @@ struct Cause {
   HALYARD_FIELDS(kind, rank, host, other_host, exit_status, text, at_checkpoint)
 
   bool is_final() const { return kind >= Kind::kFatal; }
+  bool is_programs_error() const { return kind == Kind::kExit && exit_status != 128 + SIGKILL; }
 };
 
 }  // namespace halyard::launcher::record

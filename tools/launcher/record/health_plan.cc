@@ -54,11 +54,12 @@ Entry HealthPlan::next_step(const Situation& situation) {
     const bool stalled = situation.survey.of(host)->report.store.is_stalled;
     const bool sick = known.sick ? !has_rested(situation, host) || stalled
                                  : (stalled || host == culprit) && can_do_without(record, host);
-    if (sick == known.sick && stalled == known.stalled) continue;
+    const bool takes_no_ranks = stalled || situation.survey.of(host)->report.lacks_ports;
+    if (sick == known.sick && takes_no_ranks == known.stalled) continue;
     if (sick && !known.sick) rests_[host].until = kNever;
     Member member = known;
     member.sick = sick;
-    member.stalled = stalled;
+    member.stalled = takes_no_ranks;
     return {SetMember{member}};
   }
   return {};

@@ -45,6 +45,8 @@ bool Record::has_drain() const {
   return std::ranges::any_of(members, [](const auto& each) { return each.second.leaving == Member::Leaving::kDrain; });
 }
 
+bool Record::saves_in_vain(const World& world) const { return world.errors_in_a_row >= restarts + kRestartsOnTrust; }
+
 void Record::note_progress(WorldId id) {
   World& world = worlds.at(id);
   world.restarts_in_a_row = world.losses_in_a_row = 0;

@@ -25,7 +25,7 @@ struct Member {
   bool silent = false;     // with tasks: it is given no shards, while its own tasks may only be behind a full link
   bool has_input = false;  // a whole copy of rank 0's
   bool sick = false;     // checkpoints do not reach it, so it is given no shards, and ranks only as if it were shunned
-  bool stalled = false;  // its disk does not answer, so it is given no ranks
+  bool stalled = false;  // its disk does not answer, or it lacks ports, so it is given no ranks
   HALYARD_FIELDS(applicant, index, has_input, leaving, shunned, proven, blames, silent, sick, stalled)
 
   Token token() const { return applicant.contact.token; }
@@ -62,14 +62,15 @@ struct World {
   // Of the latest closing, which may be that of the incarnation before. The cause is provisional while `closed`.
   Version closed_in = 0;
   Cause cause;
-  uint32_t failures = 0;                     // the restarts so far, without the moves
-  uint32_t restarts_in_a_row = 0;            // those since the latest progress
-  uint32_t losses_in_a_row = 0;              // of those, the ones for a lost host
+  uint32_t failures = 0;           // the restarts so far, without the moves
+  uint32_t restarts_in_a_row = 0;  // those since the latest progress
+  uint32_t losses_in_a_row = 0;    // of those, the ones for a lost host
+  uint32_t errors_in_a_row = 0;    // restarts for the program's own error, since one last went on from a checkpoint
   std::optional<Incarnation> progressed_in;  // most recently
   std::vector<Token> failed_starts;  // where the latest restarts have failed, one after another, with no progress
   std::vector<Token> finished;       // hosts of the placement that have left the job after their ranks had finished
   HALYARD_FIELDS(ranks, incarnation, shown, placement, former, stragglers, move, closed, closed_in, cause, failures,
-                 restarts_in_a_row, losses_in_a_row, progressed_in, failed_starts, finished)
+                 restarts_in_a_row, losses_in_a_row, errors_in_a_row, progressed_in, failed_starts, finished)
 
   bool is_open(Incarnation which) const { return !closed && which == incarnation; }
   bool uses(Token host) const { return std::ranges::count(placement, host, &Share::host) > 0; }
@@ -131,6 +132,8 @@ struct Record {
   bool is_keeper(Token token) const { return std::ranges::count(keepers, token) > 0; }
   bool is_placed(Token host) const;
   bool has_drain() const;
+  // Its next error of its own is its last, whatever it has saved.
+  bool saves_in_vain(const World& world) const;
   // A world has saved work that no earlier incarnation had.
   void note_progress(WorldId world);
 };

@@ -29,8 +29,9 @@ struct WorldReport {
   enum class Readiness : uint8_t {
     kBusy,      // a move would now lose work
     kHeldUp,    // so it would, but some loop already stands still for it
-    kIdle,      // no rank has begun a checkpoint loop
-    kStanding,  // each that has, has saved for the move `move` and stands still
+    kIdle,      // no rank has begun a checkpoint loop, and they have only just been started
+    kUnsaved,   // a move would lose work, and no save is to come: the ranks have no loop, or wait in halyard_finalize
+    kStanding,  // every loop has saved for the move `move`, and stands still
   };
 
   WorldId world = 0;
@@ -68,6 +69,7 @@ struct HostReport {
   std::optional<Cause> notice;
   bool cannot_wait = false;  // with a notice: there is no more time for the ranks to save
   bool is_slow = false;      // it holds the job back, and would yield to a spare
+  bool lacks_ports = false;  // processes that cannot be killed hold some that its ranks need
   std::vector<DrainRequest> drains;
   std::optional<Cause> ending;  // the whole job is to end, as after Ctrl-C
   std::string flaw;             // why the job cannot succeed, though it may as well finish
@@ -75,8 +77,8 @@ struct HostReport {
   bool has_input = false;       // as in Member
   TaskSet done_earlier;         // what its disk knows of tasks that the record has yet to begin
   StoreReport store;
-  HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, drains, ending, flaw, objection, has_input,
-                 done_earlier, store)
+  HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, lacks_ports, drains, ending, flaw, objection,
+                 has_input, done_earlier, store)
 
   const WorldReport* of(WorldId world) const {
     const auto found = std::ranges::find(worlds, world, &WorldReport::world);

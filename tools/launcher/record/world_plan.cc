@@ -60,6 +60,7 @@ Entry WorldPlan::while_open() {
   if (best_account_.kind != Cause::Kind::kNone) return {close(best_account_)};
   if (const std::optional<Token> host = unheard_host()) return {close(loss_of(*host))};
   if (const std::optional<Cause> stall = stalled_start()) return {close(*stall)};
+  if (const std::optional<Cause> lack = lack_of_ports()) return {close(*lack)};
   if (!world_.stragglers.empty() &&
       std::ranges::all_of(world_.stragglers, [&](const Straggler& each) { return is_gone(each); }))
     return {Release{id_}};
@@ -110,6 +111,20 @@ std::optional<Cause> WorldPlan::stalled_start() {
                .host = suspect->token(),
                .text = fmt::format("the ranks of host {} cannot join the others; a firewall must pass both TCP and UDP",
                                    suspect->index)};
+}
+
+// Such a host starts no rank. Once the record knows, the next placement leaves it out.
+std::optional<Cause> WorldPlan::lack_of_ports() const {
+  for (const Token host : hosts_) {
+    const Member* member = record_.member(host);
+    const WorldReport* report = member && member->stalled ? situation_.report_of(host, id_) : nullptr;
+    if (report && report->phase == WorldReport::Phase::kStarting && situation_.survey.of(host)->report.lacks_ports)
+      return Cause{.kind = Cause::Kind::kMove,
+                   .rank = loss_of(host).rank,
+                   .host = host,
+                   .text = fmt::format("a stuck process on host {} holds one of HALYARD_PORTS", member->index)};
+  }
+  return std::nullopt;
 }
 
 bool WorldPlan::is_gone(const Straggler& straggler) const {
@@ -167,7 +182,10 @@ Entry WorldPlan::plan_move() {
   if (world_.move != 0) {
     stop_clocks_while_saving();
     // A move for speed is not worth unsaved work, so its time runs only while some loop stands still for it.
-    if (!leaver && std::ranges::none_of(reports_, &WorldReport::stands)) times_.move_wanted = situation_.survey.now;
+    if (!leaver && std::ranges::none_of(reports_, &WorldReport::stands)) {
+      times_.move_wanted = situation_.survey.now;
+      if (std::ranges::count(reports_, WorldReport::Readiness::kUnsaved, &WorldReport::readiness) > 0) return {};
+    }
     if (!is_ready_to_move()) return {};
     reason->at_checkpoint = times_.first_stood != kNever && std::ranges::none_of(reports_, &WorldReport::is_busy);
     return {close(*reason)};
@@ -231,13 +249,22 @@ Entry WorldPlan::while_closed() {
 
   Record next = record_;
   const bool counts = cause.kind != Cause::Kind::kMove && !lay_blame(cause, next);
-  if (counts && restarts_left(cause) == 0) return give_up(cause, ", and no restarts are left");
+  if (const std::string_view why = why_not_restart(cause); counts && !why.empty()) return give_up(cause, why);
   avoid_failed_starts(cause, next);
   if ((counts && backs_off()) || situation_.awaits_a_spare()) return {};
   if (const std::optional<Layout> layout = lay_out({next, situation_.survey, situation_.periods}))
     return open(std::move(next), *layout, cause, counts);
   if (waited < situation_.periods.startup) return {};
   return give_up(cause, ", and no host had room for its ranks within HALYARD_STARTUP_TIMEOUT");
+}
+
+// A program that names its checkpoints anew at each start saves for ever, and gets nowhere.
+std::string_view WorldPlan::why_not_restart(const Cause& cause) const {
+  if (restarts_left(cause) == 0) return ", and no restarts are left";
+  if (cause.is_programs_error() && record_.saves_in_vain(world_))
+    return ", and no restarts are left, since the latest ones resumed no checkpoint; raise --restarts if they did get "
+           "further";
+  return "";
 }
 
 // A large job can lose several machines between two saves, which says nothing against a program that has shown that it
@@ -281,7 +308,7 @@ bool WorldPlan::backs_off() const {
 Entry WorldPlan::reopen_task(const Cause& cause) const {
   const bool counts = cause.kind != Cause::Kind::kMove;
   if (record_.restarts == 0) return give_up(cause, "");
-  if (counts && restarts_left(cause) == 0) return give_up(cause, ", and no restarts are left");
+  if (const std::string_view why = why_not_restart(cause); counts && !why.empty()) return give_up(cause, why);
   if (counts && backs_off()) return {};
   return {Open{id_, {}, cause, have_met(), counts, sooner_stragglers()}};
 }

@@ -40,6 +40,7 @@ class WorldPlan {
   std::optional<Token> unheard_host() const;
   const Member* unproven_host() const;
   std::optional<Cause> stalled_start();
+  std::optional<Cause> lack_of_ports() const;
   bool is_gone(const Straggler& straggler) const;
   std::optional<Cause> reason_to_leave() const;
   std::optional<Cause> reason_to_move() const;
@@ -62,6 +63,7 @@ class WorldPlan {
   // Returns whether the failure is excused, as that of a host which has never worked.
   bool lay_blame(const Cause& cause, Record& next) const;
   void avoid_failed_starts(const Cause& cause, Record& next) const;
+  std::string_view why_not_restart(const Cause& cause) const;  // empty if it may
   uint32_t restarts_left(const Cause& cause) const;
   std::vector<Straggler> sooner_stragglers() const;
   Entry open(Record next, const Layout& layout, const Cause& cause, bool counts) const;

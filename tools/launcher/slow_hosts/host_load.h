@@ -14,6 +14,7 @@ struct HostLoad {
   // These are in cores: seconds of processor time in each second.
   float cpu = 0;      // used by the ranks
   float delay = 0;    // for which their compute threads were runnable, and waited for a core
+  float helpers = 0;  // used by the processes that they have started
   float foreign = 0;  // used by other programs, on the cores that the ranks may use
   float steal = 0;    // taken from those cores by a hypervisor
 
@@ -21,10 +22,10 @@ struct HostLoad {
   float speed = 0;       // of the processor, in steps of a fixed calculation in each nanosecond of processor time
   uint32_t cores = 0;    // that the ranks may use
   uint32_t threads = 0;  // that compute
-  HALYARD_FIELDS(busy, cpu, delay, foreign, steal, stopped, speed, cores, threads)
+  HALYARD_FIELDS(busy, cpu, delay, helpers, foreign, steal, stopped, speed, cores, threads)
 
   bool is_plausible() const {
-    return std::isfinite(busy + cpu + delay + foreign + steal + stopped + speed) && speed > 0;
+    return std::isfinite(busy + cpu + delay + helpers + foreign + steal + stopped + speed) && speed > 0;
   }
 };
 

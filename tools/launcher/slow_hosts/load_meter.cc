@@ -61,6 +61,7 @@ LoadMeter::Totals LoadMeter::read_totals() const {
                                   read_proc_file(thread, "comm").starts_with("halyard-") && thread != rank};
     }
   }
+  for (const pid_t rank : ranks_) totals.helpers += cpu_of_descendants(rank);
   read_cores(totals);
   return totals;
 }
@@ -108,7 +109,8 @@ std::optional<HostLoad> LoadMeter::take() {
     load.delay += delay;
     ++load.threads;
   }
-  load.foreign = std::max(share(end.cores_used - start.cores_used) - load.cpu, 0.0F);
+  load.helpers = share(end.helpers - start.helpers);
+  load.foreign = std::max(share(end.cores_used - start.cores_used) - load.cpu - load.helpers, 0.0F);
   return load;
 }
 

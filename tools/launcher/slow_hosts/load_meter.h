@@ -36,6 +36,7 @@ class LoadMeter {
     Time when;
     std::vector<Duration> waited;  // by rank
     std::map<pid_t, ThreadTotals> threads;
+    Duration helpers{};
     Duration cores_used{};  // by any process, on the cores that the ranks may use
     Duration steal{};
   };

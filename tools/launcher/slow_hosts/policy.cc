@@ -29,13 +29,13 @@ bool is_limited_by_machine(const HostLoad& load) {
 
 }  // namespace
 
-// Waiting for a core counts against the machine only as far as the job's own threads do not explain it: when other
-// programs had the cores, or when it is more than those threads would cause on a typical machine. The second covers a
-// CPU quota, and a machine with too few cores.
+// Waiting for a core counts against the machine only as far as the job's own threads and helpers do not explain it:
+// when other programs had the cores, or when it is more than those threads would cause on a typical machine. The second
+// covers a CPU quota, and a machine with too few cores.
 double delivered_speed(const HostLoad& load, uint32_t typical_cores) {
   if (load.cpu <= 0) return load.speed;
   const double cores = std::max<uint32_t>(typical_cores, 1);
-  const double own_delay = load.cpu * std::max(load.threads / cores - 1, 0.0);
+  const double own_delay = (load.cpu + load.helpers) * std::max(load.threads / cores - 1, 0.0) + load.helpers;
   const double denied = std::max<double>(std::min(load.delay, load.foreign), load.delay - own_delay) + load.steal;
   const double wanted = std::min(load.cpu + denied, std::max<double>(cores, load.cpu));
   return load.speed * (1 - load.stopped) * load.cpu / wanted;

@@ -263,7 +263,7 @@ Checkpoint Store::label_for(const Request& request, const CheckpointId& id) cons
                         .world_ranks = record.worlds.at(request.world).ranks,
                         .redundancy = {needs_no_shards ? record::Redundancy::kNone : losses,
                                        asked.redundancy == HALYARD_REDUNDANCY_COPIES},
-                        .lineage = mix(record.job, request.incarnation),
+                        .lineage = lineage_begun_in(record, request.incarnation),
                         .outer = asked.outer_object,
                         .outer_step = asked.outer_step,
                         .name = asked.name,
