@@ -11,6 +11,9 @@ The first attempt kept only the closed world. It ended as soon as a host was sil
 
 An abort that follows the failure ends the record, and leaves every group its `HALYARD_GRACE`. Otherwise the groups on other hosts would now have run to their end.
 
+A model tester of that fix showed, with `notice-after-another-groups-failure-saves-nothing`, that a later `SIGTERM` still killed the groups with no save.
+They now save and stand still, as for a move. Then the ranks of the hosts with notice are ended, and the other groups go on.
+
 **What is left.** Apart needs a majority of the hosts. Without one, a save waits until the grace ends its rank.
 A rank that makes its first group only after the record has ended is warned, and saves only to its `directory`.
 

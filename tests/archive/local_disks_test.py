@@ -366,7 +366,7 @@ class SavesWithoutRestarts(Machines):
     """Three pairs of ranks on five hosts. The last pair loses a rank."""
 
     def start(self, **more: object) -> OnLocalDisks:
-        return self.job(6, hosts("abcde"), groups=3, directory="saved", every=10, step_ms=2, stop=self.stop, **more)
+        return self.job(6, hosts("abcde"), groups=3, directory="saved", step_ms=2, stop=self.stop, **{"every": 10} | more)
 
     def await_later_saves(self, job: OnLocalDisks, *ranks: int) -> None:
         for rank in ranks:
@@ -400,6 +400,24 @@ class SavesWithoutRestarts(Machines):
         self.await_later_saves(job, 0, 2)
         job.launchers["e"].process.send_signal(signal.SIGINT)
         job.await_exit(LONGEST, success=False)
+
+    def test_are_made_at_a_notice_to_one_host_and_then_at_one_to_all(self) -> None:
+        job = self.start(every=10 ** 9, exit_at_once=1)
+        job.first_restores()
+        job.kill(5)
+        job.launchers["a"].wait_for("rank 5 was killed")
+        job.launchers["a"].process.terminate()
+        job.until(lambda: not job.launchers["a"].pids_of(0), "the first group to end")
+        job.until(lambda: job.saved_by(2) > 0, "the second group to go on")
+        time.sleep(0.5)
+        first = job.saved_by(2)
+        for name in "bcde":
+            job.launchers[name].process.terminate()
+        job.await_exit(LONGEST, success=False)
+        self.stop.touch()
+        again = self.start(every=10 ** 9, exit_at_once=1).finish()
+        self.assertGreater(again.restores(0)[0][0], 0)
+        self.assertGreater(again.restores(2)[0][0], first)
 
     def test_end_once_a_survivor_aborts(self) -> None:
         job = self.start(abort_on_error=1, environment={"HALYARD_GRACE": "3s"})

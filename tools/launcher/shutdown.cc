@@ -48,10 +48,16 @@ void Shutdown::on_signal(int signal, const Record* record) {
                     .host = host_.token,
                     .exit_status = 128 + signal,
                     .text = fmt::format("{} was ended by {}", name, signal_name(signal))};
+  const bool can_save = signal == SIGTERM &&
+                        std::ranges::any_of(worlds_, [](const auto& each) { return each.second.keeps_checkpoints(); });
+  // Even a host with nothing to save may be needed for the others' saves.
+  if (signal == SIGTERM && record && record->failure && !record->ending && !leaving_) {
+    leaving_ = leaving_for(cause, signal);
+    leaving_->owes_signal = can_save;
+    if (!can_save) signal_ranks(signal);
+    return;
+  }
   if (record && !stop_ && (signal != SIGINT || !runs_ranks_on(*record, host_.token))) {
-    const bool can_save = signal == SIGTERM && std::ranges::any_of(worlds_, [](const auto& each) {
-                            return each.second.keeps_checkpoints();
-                          });
     if (can_save || can_do_without(*record, host_.token)) {
       if (has_ranks())
         host_.output.say(can_do_without(*record, host_.token)
@@ -91,12 +97,23 @@ void Shutdown::end_job(const Cause& cause) {
   begin_to_stop(cause);
 }
 
+Shutdown::Leaving Shutdown::leaving_for(const Cause& cause, int signal) const {
+  const Duration notice = host_.options.notice;
+  if (signal != SIGTERM) return {cause, now(), now() + kLeavingTimeout};
+  return {cause, now() + notice * kPercentOfNoticeToSave / 100, now() + notice * kPercentOfNoticeToExit / 100};
+}
+
+// In a job that has failed, the keepers call the move off once the groups have saved. Only this host's ranks then end.
+void Shutdown::follow_last_saves(const Record& record) {
+  if (!record.failure || !leaving_) return;
+  const record::Version before = std::exchange(leaving_->move, record.worlds.at(0).move);
+  if (record.ending || (before != 0 && before != leaving_->move)) leaving_->save_by = kLongAgo;
+  if (now() >= leaving_->save_by && std::exchange(leaving_->owes_signal, false)) signal_ranks(SIGTERM);
+}
+
 void Shutdown::leave(const Cause& cause, int signal) {
   if (leaving_) return;
-  const Duration notice = host_.options.notice;
-  leaving_ = signal == SIGTERM ? Leaving{cause, now() + notice * kPercentOfNoticeToSave / 100,
-                                         now() + notice * kPercentOfNoticeToExit / 100}
-                               : Leaving{cause, now(), now() + kLeavingTimeout};
+  leaving_ = leaving_for(cause, signal);
   for (auto& [id, world] : worlds_) world.give_notice(cause, signal);
 }
 
@@ -132,7 +149,8 @@ void Shutdown::stop_within(Duration grace, const Cause& cause) {
   if (stop_->cause.kind < Cause::Kind::kExit && cause.kind > stop_->cause.kind && cause.kind <= Cause::Kind::kExit)
     stop_->cause = cause;
   // Ranks that were going on beyond the first grace are given the new one.
-  const bool is_failure_of_some = cause.kind <= Cause::Kind::kExit && signalled_at_ == kNever && !leaving_;
+  const bool is_failure_of_some =
+      cause.kind <= Cause::Kind::kExit && (leaving_ ? leaving_->owes_signal : signalled_at_ == kNever);
   if (!is_failure_of_some && std::exchange(stop_->spares_groups, false) && stop_->kill_time < now())
     stop_->kill_time = kNever;
   if (now() + grace >= stop_->kill_time) return;
@@ -155,6 +173,7 @@ void Shutdown::follow(const record::Node& node) {
   }
   const Cause* outcome = record.outcome();
   if (!outcome) return;
+  follow_last_saves(record);
   begin_to_stop(*outcome);
   if (stop_) stop_->cause = *outcome;
   if (is_ctrl_c(*outcome)) interrupt_ranks();
@@ -249,7 +268,10 @@ std::optional<Cause> Shutdown::outcome(const record::Node* node, bool is_writing
       stop_ && stop_->spares_groups && stop_->cause.exit_status != 0 && !record.outlives_failures();
   if (others_may_go_on && host_.relay.has_served_since(now() - host_.settings.grace)) return std::nullopt;
   const bool is_out_of_touch = has_lost_touch_ && now() >= node->lease_end();
-  if (record.failure && !record.ending) return others_may_go_on && !is_out_of_touch ? std::nullopt : record.failure;
+  const bool is_handing_over =
+      leaving_ && now() < (record.is_keeper(host_.token) ? leaving_->exit_by : leaving_->save_by);
+  if (record.failure && !record.ending && !has_left)
+    return (others_may_go_on || is_handing_over) && !is_out_of_touch ? std::nullopt : record.failure;
   const Duration waited = time_while(true, ranks_gone_at_);
   const bool must_go = leaving_ ? now() >= leaving_->exit_by : waited > kLeastWaitForEnding && now() >= exit_deadline();
 

@@ -38,9 +38,14 @@ class Shutdown {
     Cause cause;
     Time save_by;
     Time exit_by;
+    // After a failure, in a job without restarts.
+    bool owes_signal = false;  // to its ranks, once they have saved
+    record::Version move = 0;
   };
 
   bool is_repeated_signal();
+  Leaving leaving_for(const Cause& cause, int signal) const;
+  void follow_last_saves(const Record& record);
   void interrupt_ranks();
   void signal_ranks(int signal);
   bool has_ranks() const;

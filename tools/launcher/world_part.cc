@@ -88,6 +88,7 @@ void WorldPart::update(const Record& record, const Circumstances& circumstances)
     tell_of_cut(record, circumstances);
     follow_orders();
   }
+  if (run_ && record.failure) run_->admission.page().move = record.ending ? 0 : world.move;
   if (run_) watch_mpi(record);
   if (run_ && (!is_running() || circumstances.stop)) limit_processes(record, world, circumstances);
   const Leash leash = leash_for(record, circumstances.lease_end);
@@ -289,6 +290,7 @@ void WorldPart::limit_processes(const Record& record, const record::World& world
       process.kill_at(is_ready ? kNever : run_->closed_at + host_.settings.startup_timeout);
       continue;
     }
+    if (world.move != 0 && !record.ending && process.held_up_by() == world.move) run_->went_on_at[rank] = now();
     const bool goes_on = stop && stop->spares_groups && run_->aborted_at == kNever && run_->went_on_at.contains(rank);
     process.kill_at(goes_on ? std::max(deadline, run_->went_on_at.at(rank) + host_.settings.grace) : deadline);
     if (process.stage() != Stage::kWaiting) continue;

@@ -231,7 +231,10 @@ bool WorldPlan::is_ready_to_move() {
 }
 
 Entry WorldPlan::while_closed() {
-  if (record_.failure) return drop_silent_hosts();
+  if (record_.failure) {
+    const Entry losses = drop_silent_hosts();
+    return losses.empty() ? plan_last_saves() : losses;
+  }
   if (std::optional<Entry> losses = call_the_roll()) return *losses;
   const Duration waited = situation_.since(times_.closed);
   const Cause cause = final_cause();
@@ -288,6 +291,30 @@ bool WorldPlan::may_work_apart() const {
     const WorldReport* report = situation_.report_of(host, id_);
     return record_.member(host) && (report ? report->works_apart : !situation_.survey.of(host));
   });
+}
+
+// After a failure, a notice moves nobody. The groups save as if it did, and are then let go.
+Entry WorldPlan::plan_last_saves() {
+  bool is_wanted = false;
+  bool have_saved = true;
+  for (const Token host : hosts_) {
+    const WorldReport* report = situation_.report_of(host, id_);
+    if (!report || !report->works_apart || !record_.member(host)) continue;
+    const Observation& seen = *situation_.survey.of(host);
+    is_wanted |= seen.report.notice && !seen.report.cannot_wait && (world_.move != 0 || report->move == 0);
+    have_saved &= report->move == world_.move && !report->is_busy();
+    if (report->readiness == WorldReport::Readiness::kStanding)
+      times_.first_stood = std::min(times_.first_stood, situation_.survey.now);
+  }
+  if (world_.move == 0) {
+    times_.first_stood = times_.move_planned = kNever;
+    return is_wanted ? Entry{AskToMove{id_, true}} : Entry();
+  }
+  times_.move_wanted = std::min(times_.move_wanted, situation_.survey.now);
+  stop_clocks_while_saving();
+  const bool has_stood_long = times_.first_stood != kNever && situation_.since(times_.first_stood) > kLongestStandstill;
+  const bool is_over = situation_.is_settled() && (!is_wanted || have_saved || has_stood_long);
+  return is_over ? Entry{AskToMove{id_, false}} : Entry();
 }
 
 // The groups that go on then save without them. One that was only behind a full link comes back as a spare.

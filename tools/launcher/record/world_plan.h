@@ -55,6 +55,7 @@ class WorldPlan {
   Cause final_cause() const;
   Entry give_up(Cause cause, std::string_view why) const;
   bool may_work_apart() const;
+  Entry plan_last_saves();
   Entry drop_silent_hosts() const;
   bool backs_off() const;
   Entry reopen_task(const Cause& cause) const;
