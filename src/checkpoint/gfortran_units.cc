@@ -46,13 +46,12 @@ const char* gfortran_runtime(size_t index) {
   return search.found;
 }
 
-// INQUIRE gives only one of a file's units. NEWUNIT counts down from -10. The standard ones are passed over, since a
-// statement may be holding them.
+// INQUIRE gives only one of a file's units. The standard ones are passed over, since a statement may be holding them.
+// So are the negative ones: FNUM crashes on a number that a write to a string has used.
 int32_t other_unit_with(int descriptor, int32_t (*descriptor_of)(int32_t*)) {
   constexpr int32_t kFurthestUnit = 10'000;
-  for (int32_t distance = 1; distance <= kFurthestUnit; ++distance)
-    for (int32_t unit : {distance, -9 - distance})
-      if (unit != 5 && unit != 6 && descriptor_of(&unit) == descriptor) return unit;
+  for (int32_t unit = 1; unit <= kFurthestUnit; ++unit)
+    if (unit != 5 && unit != 6 && descriptor_of(&unit) == descriptor) return unit;
   return -1;
 }
 
