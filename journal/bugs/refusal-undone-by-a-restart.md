@@ -6,7 +6,7 @@
 |---|---|---|
 | `refusals-own-restart-gives-another-programs-state` | A restart took any program's checkpoint of its own job, for the sake of spares with another build | It does so only if the hosts have saved that object too, and its claim was never given up |
 | `refusals-own-restart-gives-another-shots-state` | Only the process knew that it had made a like object before, and the next one skipped that | The rank tells its launcher of the refusal, and its exit with an error then ends the job or task |
-| `swapped-levels-pass-when-a-task-moves` | The task was tried again on a host that had no notes | The same |
+| `swapped-levels-pass-when-a-task-moves` | The task was tried again on a host that had no notes | That refusal ends it at once. Waiting for the rank's exit lost a race with another member's, in 1 of 40 runs. |
 
 **Tests.** Cases of `checkpoint.HiddenCommands`, `.OwnRestarts` and `.SwappedLevels`.
 

@@ -46,6 +46,7 @@ struct Report {
     kUnloaded,        // that process has called exit
     kAwaitsOutput,    // see LauncherPage
     kMustNotRestart,  // it is being told of a mistake that a restart could hide, so its exit with an error is final
+    kWrongLevels,     // its time levels have been refused, which breaks its group; a restart could hide that too
     kDirectoryStalled,  // a shared directory does not answer it, and does answer another member
   };
 

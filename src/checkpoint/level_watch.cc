@@ -84,7 +84,7 @@ void LevelWatch::end_step() {
 
 // The next restart might be on a host that has no notes.
 void LevelWatch::refuse(std::string_view what) const {
-  session_.agent().bootstrap().report({.kind = Report::Kind::kMustNotRestart}, {});
+  session_.agent().bootstrap().report({.kind = Report::Kind::kWrongLevels}, {});
   fail(HALYARD_INVALID_ARGUMENT, "step {} has exchanged {}", seen_.step, what);
 }
 
