@@ -9,6 +9,6 @@ Every later quiet that covered such a rank then failed, since it must not claim 
 
 Failing only one later quiet was rejected. It might be another thread's, and the get's owner would then read stale bytes after `HALYARD_OK`.
 
-**Test.** `collective.Unreplaced.AFailedFreeDoesNotHideThatAReplyWasLost`, which now goes on to repeat the get in part, and then in full.
+**Test.** `collective.Unreplaced.AFailedFreeDoesNotHideThatAReplyWasLost`, which now goes on to repeat the get a byte at a time. The first version of the fix missed such pieces, and strided gets, as a model tester saw by reading.
 
 **Cost.** One load of a flag in each get.

@@ -10,6 +10,7 @@ A launcher stays while it relays a connection that has been used within the grac
 Sparing every member of an intact group was rejected: a rank that is stuck inside MPI, or in a loop of its own, would keep a failed job alive for ever.
 
 **What is left.** A group that computes for longer than the grace between two calls is still killed, since it looks like a stuck one.
+One that repeats its own collective calls until a lost rank sets a flag looks like a working one, and is never killed. It must name that rank in its wait or test, and then gets the error.
 
 **Tests.** `collective.Unreplaced.UnharmedGroupsOutlastTheGrace` and `faults.relayed_group_outlives_the_others`.
 

@@ -26,6 +26,19 @@ bool has_operations(Progress::Locked& locked, const Context& context) {
   return any;
 }
 
+// `spans` do not overlap, and map the start of each to its end.
+void cut_out(std::map<const std::byte*, const std::byte*>& spans, ByteView cut) {
+  const std::byte* end = cut.data() + cut.size();
+  for (const std::byte* edge : {cut.data(), end}) {
+    const auto after = spans.lower_bound(edge);
+    if (after == spans.begin() || std::prev(after)->second <= edge) continue;
+    const std::byte*& its_end = std::prev(after)->second;
+    spans.emplace(edge, its_end);
+    its_end = edge;
+  }
+  spans.erase(spans.lower_bound(cut.data()), spans.lower_bound(end));
+}
+
 }  // namespace
 
 Completion::Completion(Rank ranks, bool restarts, const MembershipView& view, Progress& progress,
@@ -104,14 +117,12 @@ void Completion::require_replies(const Context& context, RankFilter chosen) {
     if (chosen(rank)) throw Error(cancelled.failure);
 }
 
-void Completion::note_refill(Context& context, Rank rank, ByteSpan destination) {
+void Completion::note_refill(Context& context, Rank rank, ByteView destination) {
   const Progress::Guard guard(progress_);
   const auto found = context.cancelled_.find(rank);
   if (found == context.cancelled_.end()) return;
   auto& unfilled = found->second.unfilled;
-  const std::byte* end = destination.data() + destination.size();
-  for (auto each = unfilled.lower_bound(destination.data()); each != unfilled.end() && each->first < end;)
-    each = each->second <= end ? unfilled.erase(each) : std::next(each);
+  cut_out(unfilled, destination);
   if (unfilled.empty()) context.cancelled_.erase(found);
   context.has_cancelled_ = !context.cancelled_.empty();
 }
@@ -247,6 +258,7 @@ void Completion::detach(Context& context, PendingFlush& flush, const Error& fail
       const auto note = [&](CancelTag, ByteSpan destination) {
         auto found = context.cancelled_.find(point.peer);
         if (found == context.cancelled_.end()) found = context.cancelled_.insert({point.peer, {failure, {}}}).first;
+        cut_out(found->second.unfilled, destination);
         found->second.unfilled.emplace(destination.data(), destination.data() + destination.size());
         context.has_cancelled_ = true;
       };

@@ -43,8 +43,8 @@ class Completion {
   // The same for the control messages to the chosen ranks, but only until the deadline.
   void flush_messages(RankFilter chosen, Time deadline);
 
-  // A get or a fetch is about to fill `destination`, which makes up for any cancelled replies that lie within it.
-  void note_refill(Context& context, Rank rank, ByteSpan destination);
+  // A get or a fetch is about to fill `destination`, which makes up for what cancelled replies left unfilled there.
+  void note_refill(Context& context, Rank rank, ByteView destination);
   // The connection to that rank is about to be dropped. Each context with operations on it fails its quiets for good.
   void note_lost(Progress::Locked& locked, Rank rank);
 

@@ -72,7 +72,7 @@ class Context {
   // any thread, until the program has asked it to fill each of those destinations again.
   struct Cancelled {
     Error failure;
-    std::multimap<const std::byte*, const std::byte*> unfilled;  // from the start of each to its end
+    std::map<const std::byte*, const std::byte*> unfilled;  // from the start of each to its end
   };
   std::map<Rank, Cancelled> cancelled_;
   bool destroyed_ = false;  // but its stream cannot be reused until its operations have finished

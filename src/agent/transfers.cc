@@ -296,6 +296,9 @@ void Transfers::get_strided(Context& context, Rank rank, Address target, std::by
                             const halyard_strides& strides) try {
   core_.recorder.note_get(rank, target, strides.block_bytes * strides.count[0] * strides.count[1]);
   LocalPeer* peer = routes_.route(context, rank, target);
+  for (size_t j = 0; context.has_cancelled_replies() && j < strides.count[1]; ++j)
+    for (size_t i = 0; i < strides.count[0]; ++i)
+      completion_.note_refill(context, rank, local_block(destination, strides, i, j));
   if (!peer) return get_strided_as_frames(context, rank, target, destination, strides);
   const std::byte* from = locate_in(*peer, target, remote_extent(strides));
   inside_guard(*peer, [&] {

@@ -59,9 +59,14 @@ TEST(Unreplaced, AFailedFreeDoesNotHideThatAReplyWasLost) {
     for (int turn = 0; turn < 2; ++turn) expect_blame(halyard_quiet_ranks(nullptr, &kSlow, 1), 2);
     // Only filling all of that destination again makes up for it.
     ASSERT_OK(halyard_get(nullptr, &slow, pid, sizeof slow, kSlow));
-    ASSERT_OK(halyard_get(nullptr, &fetched, pid, sizeof fetched - 1, kSlow));
-    expect_blame(halyard_quiet_ranks(nullptr, &kSlow, 1), 2);
-    ASSERT_OK(halyard_get_nbi(nullptr, &fetched, pid, sizeof fetched, kSlow));
+    for (const int byte : {1, 3, 0, 2}) {
+      expect_blame(halyard_quiet_ranks(nullptr, &kSlow, 1), 2);
+      char* to = reinterpret_cast<char*>(&fetched) + byte;
+      const char* from = reinterpret_cast<char*>(pid) + byte;
+      const halyard_strides one{.block_bytes = 1, .count = {1, 1}, .local_stride = {1, 1}, .remote_stride = {1, 1}};
+      ASSERT_OK(byte == 3 ? halyard_get_strided(nullptr, to, from, &one, kSlow)
+                          : halyard_get_nbi(nullptr, to, from, 1, kSlow));
+    }
     ASSERT_OK(halyard_quiet_ranks(nullptr, &kSlow, 1));
     EXPECT_EQ(fetched, slow);
   }
