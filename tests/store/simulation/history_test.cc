@@ -250,6 +250,18 @@ TEST_F(History, ASpareThatLeavesAtOnceHandsItsFilesOnFirst) {
   EXPECT_EQ(group.restore(*job).found, Found::kPart);
 }
 
+TEST_F(History, AStrayCopyDoesNotHideACheckpointThatHasNoReceiptOfItsOwn) {
+  run(on({0}), {}, {30, 40});
+  std::erase_if(disks[0]->files,
+                [](const auto& each) { return each.second->label.checkpoint.step == 40 && each.second->receipt; });
+  const auto original = std::make_shared<FakeDisk>(*disks[0]);
+  group.accepts = false;
+  group.restore(start(six));
+  job->run_for(1s);
+  const Reply reply = group.restore(start({original, disks[1]}));
+  EXPECT_EQ(std::pair(reply.found, reply.step), std::pair(Found::kPart, uint64_t{40}));
+}
+
 TEST_F(History, TheSameCommandHandsOnALaterLoopsCheckpointButMovesNothing) {
   run(on({0, 1, 2}), {}, {30});
   Group first = Group::of_all(6, 100, 2);

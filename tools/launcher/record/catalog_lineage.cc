@@ -100,6 +100,7 @@ std::vector<Candidate> candidates_in(const Sightings& lineage, const Sightings& 
   }
   std::vector<Candidate> candidates;
   uint64_t distance = 0;
+  bool has_quorum = false;  // by the latest receipts so far that are not of copies
   for (auto& [order, sightings] : by_count) {
     Candidate candidate{.checkpoint = sightings[0].finding->checkpoint, .sources = sources_of(sightings)};
     // In format 3 the step stands for the distance, though steps may have counted down.
@@ -112,8 +113,9 @@ std::vector<Candidate> candidates_in(const Sightings& lineage, const Sightings& 
     }
     const std::set<Token> tenants = tenants_of(sightings, lineage);
     candidate.disks = attendance_of(sightings, tenants, false);
+    if (candidate.disks) has_quorum = candidate.disks->is_quorum();
     if (const auto copy = attendance_of(sightings, tenants, true);
-        copy && (!candidate.disks || (copy->is_quorum() && !candidate.disks->is_full())))
+        copy && (candidate.disks ? copy->is_quorum() && !candidate.disks->is_full() : copy->is_quorum() || !has_quorum))
       candidate.disks = copy;
     candidates.push_back(std::move(candidate));
   }
