@@ -7,6 +7,7 @@
 | `devito-run-restores-another-runs-checkpoint` | A `dt` that was an array with no axes was left out of the run's name. | Every symbol's value is part of it. |
 | `devito-resumed-elastic-shot-has-other-traces`, and the first case of `devito-accepts-operators-that-it-resumes-wrongly` | What precedes the time loop, such as a sum or a hoisted exchange, ran on the restored state. | The state is restored from inside the kernel, as the loop begins. |
 | The second case | An `Array` with no time axis carried state, and was not saved. | One that the loop writes is refused if it has a value before the loop. |
+| `devito-array-that-the-loop-fills-is-lost`, from a model tester of that fix | An `Array` that only the loop fills, at every tenth step, passed that rule. | Every `Array` that the program's equations write in the loop is refused. Only Devito's own temporaries are known to be filled anew at each step. |
 | `devito-restart-hangs-on-the-compilers-lock` | The compiler's lock is a file, which outlives a killed rank. | The kernel is compiled under a `flock`. Its holder knows that such a file is stale. |
 | None: a restart began at step 0 | Devito does not initialise padding, or the halos between ranks, which were part of the name. | Both are left out. |
 | None: `norm` raised inside `checkpointed` | Its operator loops over time, and sums into a symbol. | Devito's own functions run without checkpoints. |

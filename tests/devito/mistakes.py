@@ -3,7 +3,7 @@ import unittest
 from typing import Any
 
 import numpy as np
-from devito import Eq, Function, Grid, Inc, Operator, TimeFunction, configuration, norm, switchconfig
+from devito import ConditionalDimension, Eq, Function, Grid, Inc, Operator, TimeFunction, configuration, norm, switchconfig
 from devito.exceptions import InvalidArgument
 from devito.mpi import MPI
 from devito.types import Array, Symbol
@@ -35,6 +35,14 @@ class Mistakes(unittest.TestCase):
         memory = Array(name="memory", dimensions=self.grid.dimensions, dtype=np.float32)
         self.assert_refused(Operator([Eq(memory, 0), Eq(self.u.forward, self.u + 1 + memory), Eq(memory, memory + self.u.forward)]),
                             "carries memory")
+
+    def test_an_array_that_only_the_loop_fills_is_refused(self) -> None:
+        lagged = Array(name="lagged", dimensions=self.grid.dimensions, grid=self.grid, dtype=np.float32).indexify()
+        time = self.grid.time_dim
+        for when in ConditionalDimension("tenth", time, factor=10), ConditionalDimension("early", time, condition=time < 1), time:
+            fill, step = Eq(lagged, self.u, implicit_dims=when), Eq(self.u.forward, self.u + 1 + lagged)
+            for equations, language in ([fill, step], "C"), ([step, fill], "openmp"):
+                self.assert_refused(Operator(equations, language=language), "carries lagged")
 
     def test_a_norm_over_time_runs_as_ever(self) -> None:
         kept = TimeFunction(name="kept", grid=self.grid, save=4)

@@ -13,6 +13,7 @@ import cgen
 from devito.arch import Device
 from devito.ir.iet import Call, CGen, Expression, FindNodes, Iteration, List, Transformer
 from devito.mpi.routines import HaloUpdateCall, HaloWaitCall, MPIMsgEnriched
+from devito.types import TempArray
 
 from ._errors import check
 from ._library import ffi, private
@@ -112,8 +113,9 @@ def _why_not_resumable(operator: Any) -> str | None:
             return f"writes {written.name} outside its time loop; give that equation an operator of its own"
     inside = FindNodes(Expression).visit(loop)
     scalars = {each.write for each in inside if each.write.is_Symbol} - {each.write for each in inside if each.init}
+    # Only Devito's own temporaries are known to be filled anew at each step.
     arrays = [each for each in _written(operator, loop) if each.is_Array and (
-        each in outside or each in operator.parameters or each.initvalue is not None or any(axis.root.is_Time for axis in each.dimensions))]
+        not isinstance(each, TempArray) or each in outside or any(axis.root.is_Time for axis in each.dimensions))]
     if carried := [*scalars, *arrays]:
         return (f"carries {carried[0].name} from step to step, which is no Function and cannot be saved; build it without "
                 "buffering, and sum into a Function")
