@@ -1,6 +1,8 @@
 """Programs that fail, start or finish off the usual path: on a thread, beside MPI, or in a destructor."""
 import os
 import subprocess
+import tempfile
+import textwrap
 import unittest
 
 from programs_test import PACKAGE, PYTHON, script, start
@@ -118,6 +120,82 @@ class FailingBesideMpi(unittest.TestCase):
     def test_ranks_that_all_exit_with_an_error_keep_their_status(self):
         with self.start("print('ran'); return 3", "True") as job:
             self.assertEqual((job.finish(), job.lines), (3, ["ran"] * 2), job)
+
+
+class CleaningUpBesideMpi(unittest.TestCase):
+    setUp = FailingBesideMpi.setUp
+
+    def outcome(self, body, failure="raise OSError", before="pass", restarts=1):
+        """Rank 1 fails once in `solve`, while rank 0 waits for it inside MPI."""
+        with tempfile.NamedTemporaryFile("w", suffix=".py") as file:
+            print(textwrap.dedent(f"""
+                import atexit, contextlib, os, sys, threading, time
+                from mpi4py import MPI
+                {before}
+                import halyard
+                halyard.init(resilient=True)
+                def solve():
+                    if (halyard.rank(), halyard.incarnation()) == (1, 0):
+                        {failure}
+                    print(MPI.COMM_WORLD.allreduce(1))
+                """) + body, file=file, flush=True)
+            with start(2, [PYTHON, "-B", file.name], restarts=restarts, HALYARD_GRACE="1s",
+                       OMPI_MCA_mpi_yield_when_idle="1", OMPI_MCA_btl="self,vader") as job:
+                return job.finish(), job.lines
+
+
+class HandlersThatFinalizeMpi(CleaningUpBesideMpi):
+    HANDLERS = "atexit.register(MPI.Finalize)", "atexit.register(lambda: MPI.Finalize())"
+
+    def test_a_later_one_does_not_keep_back_an_error(self):
+        for handler in self.HANDLERS:
+            for failure, status in ("raise OSError", 1), ("sys.exit(3)", 3):
+                with self.subTest(handler=handler, failure=failure):
+                    self.assertEqual(self.outcome(f"atexit.register(print, 'tidy'); {handler}; solve()", failure, restarts=0),
+                                     (status, ["tidy"]))
+
+    def test_nor_does_an_earlier_one(self):
+        for handler in self.HANDLERS:
+            with self.subTest(handler):
+                self.assertEqual(self.outcome("solve()", before=f"atexit.register(print, 'tidy'); {handler}", restarts=0),
+                                 (1, ["tidy"]))
+
+    def test_they_work_when_all_ranks_end_alike(self):
+        for handler, status in zip(self.HANDLERS * 2, (0, 0, 3, 3)):
+            with self.subTest(handler=handler, status=status):
+                self.assertEqual(self.outcome(f"atexit.register(lambda: print(MPI.Is_finalized())); {handler}; sys.exit({status})"),
+                                 (status, ["True"] * 2))
+
+
+class FinalizingAfterAnError(CleaningUpBesideMpi):
+    def test_it_restarts_ranks_that_wait_inside_mpi(self):
+        for body in ("try: solve()\nfinally: halyard.finalize()",
+                     "try: solve()\nexcept OSError: halyard.finalize(); raise",
+                     "with contextlib.ExitStack() as stack: stack.callback(halyard.finalize); solve()",
+                     "thread = threading.Thread(target=solve); thread.start(); thread.join(); halyard.finalize()"):
+            with self.subTest(body):
+                self.assertEqual(self.outcome(body), (0, ["2"] * 2))
+
+    def test_so_does_a_rank_that_a_writer_keeps_from_exiting(self):
+        self.assertEqual(self.outcome("done = threading.Event(); threading.Thread(target=done.wait).start(); solve(); done.set()"),
+                         (0, ["2"] * 2))
+
+    def test_it_waits_for_a_slow_rank_after_a_caught_error_or_a_good_exit(self):
+        for body in "try: raise OSError\nexcept OSError: halyard.finalize()", "try: sys.exit()\nfinally: halyard.finalize()":
+            with self.subTest(body):
+                self.assertEqual(self.outcome("time.sleep(3 * halyard.rank())\n" + body, restarts=0), (0, []))
+
+
+class FinallyWithSource(CleaningUpBesideMpi):
+    BODY = "try: solve()\nfinally: halyard.finalize()"
+
+    def test_an_error_ends_the_job(self):
+        alarm = "timer = threading.Timer(15, lambda: (print('it hangs'), os._exit(1))); timer.daemon = True; timer.start()\n"
+        self.assertEqual(self.outcome(alarm + self.BODY, restarts=0), (1, []))
+
+
+class FinallyWithoutSource(FinallyWithSource):
+    BODY = f"exec({FinallyWithSource.BODY!r})"
 
 
 class LateCalls(unittest.TestCase):

@@ -11,14 +11,15 @@ except ImportError as _error:
     raise ImportError(f"halyard needs NumPy and cffi, and {_sys.executable} has no {_error.name}. Install it with pip, "
                       "or use Debian's /usr/bin/python3 with python3-numpy and python3-cffi.") from _error
 
-from . import _exit, _output  # noqa: F401, they register the exit handler and the flusher
+from . import _output  # noqa: F401, it registers the flusher
 from ._checkpoint import Checkpoint, CheckpointInfo
 from ._errors import (BadSetting, Cause, Error, HeapFull, InvalidArgument, LaunchFailed, Mismatch, NoCheckpoint,
                       NoResources, NotStarted, PeerFailed, TimedOut)
+from ._exit import finalize
 from ._grid import Block, Field, Grid
 from ._group import Group, world
 from ._halo import Edge, Halo
-from ._job import abort, connect, counter, finalize, host_of, incarnation, init, is_out, rank, rejoin, size
+from ._job import abort, connect, counter, host_of, incarnation, init, is_out, rank, rejoin, size
 from ._levels import Levels
 from ._library import ffi as _ffi, lib as _lib
 from ._memory import free, register, signals, zeros

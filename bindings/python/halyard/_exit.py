@@ -22,15 +22,29 @@ def _has_failed() -> bool:
     return _job.failing or _status.has_uncaught_exception()
 
 
+def _error_status() -> int:
+    return _status.known() or int(_job.has_lost_a_thread)
+
+
 @contextlib.contextmanager
 def _not_for_long_after_an_error() -> Iterator[None]:
     """For a wait that the other ranks may never end, since they are waiting for this one."""
-    if _job.is_joined() and (_status.known() or _job.has_lost_a_thread):
+    if _job.is_joined() and (_error_status() or _mpi_will_wait() and _status.is_cleaning_up_after_an_error()):
         at_exit.halyard_python_begin_grace()
     try:
         yield
     finally:
         at_exit.halyard_python_cancel_grace()
+
+
+def finalize() -> None:
+    """Completes this process's writes, waits for every rank to do the same, and leaves the job.
+
+    It is called at exit, unless an exception ended the program: the other ranks must then see a failure. Arrays from
+    :func:`zeros` can still be read afterwards.
+    """
+    with _not_for_long_after_an_error():
+        _job.finalize()
 
 
 def _resign_before_joining_threads(join_threads: Callable[[], None]) -> None:
@@ -39,6 +53,40 @@ def _resign_before_joining_threads(join_threads: Callable[[], None]) -> None:
         lib.halyard_resign()
     with _not_for_long_after_an_error():
         join_threads()
+    if (_job.is_joined() or _job.has_failed_to_finalize) and _mpi_will_wait():
+        _leave_before_handlers_finalize_mpi(sys.modules["mpi4py.MPI"])
+
+
+def _leave_before_handlers_finalize_mpi(mpi: Any) -> None:
+    """An exit handler may call MPI.Finalize, as Devito's does, or be that very function, and may come before `_leave`."""
+    finalize_mpi = mpi.Finalize
+
+    def leave_first() -> None:
+        _leave()
+        if _may_finalize_mpi:
+            finalize_mpi()
+
+    mpi.Finalize = leave_first
+    if _error_status() and finalize_mpi in _exit_handlers():
+        _leave()
+        if not _may_finalize_mpi:
+            atexit.unregister(finalize_mpi)
+
+
+def _exit_handlers() -> list[object]:
+    """atexit does not list them, but it compares each with the one that it is asked to remove."""
+    handlers: list[object] = []
+
+    class Collector:
+        def __eq__(self, handler: object) -> bool:
+            handlers.append(handler)
+            return False
+
+        def __call__(self) -> None:
+            pass
+
+    atexit.unregister(Collector())
+    return handlers
 
 
 def _note_death_of_thread(report: Callable[[Any], object], death: Any) -> None:
@@ -55,17 +103,20 @@ def _note_death_of_thread(report: Callable[[Any], object], death: Any) -> None:
                 lib.halyard_resign()  # the others wait for its next call
 
 
+@functools.cache  # it runs once
 def _leave() -> None:
     if _job.is_joined():
         if _has_failed():
             lib.halyard_resign()  # so that no write lands in an array that the interpreter is about to free
-            _leave_mpi_unfinished(_status.known() or int(_job.has_lost_a_thread))
+            _leave_mpi_unfinished(_error_status())
         elif _mpi_will_wait():
             _finalize_before_mpi()
         else:
             in_use = _job.open_grids, _job.open_checkpoints, _job._keep_alive, _job.open_contexts
             ctypes.pythonapi.Py_IncRef(ctypes.py_object(in_use))  # their arrays must outlive the interpreter
             at_exit.halyard_python_finalize_at_exit()
+    elif _job.has_failed_to_finalize:
+        _leave_mpi_unfinished(_error_status())
     if _job.has_lost_a_thread and os.getpid() == _pid:
         at_exit.halyard_python_fail_at_exit()
 
@@ -77,16 +128,19 @@ def _mpi_will_wait() -> bool:
 
 def _leave_mpi_unfinished(status: int) -> None:
     """Exits once Python has tidied up, but before mpi4py's MPI_Finalize, which would wait for ranks that wait for this one."""
+    global _may_finalize_mpi
     if status and _mpi_will_wait():
+        _may_finalize_mpi = False
         ctypes.pythonapi.Py_AtExit(ctypes.c_void_p(int(ffi.cast("uintptr_t", at_exit.halyard_python_exit_with(status)))))
 
 
 def _finalize_before_mpi() -> None:
     """mpi4py's MPI_Finalize comes before C's handlers, and waits for ranks that may be waiting for this call."""
+    global _may_finalize_mpi
     try:
-        with _not_for_long_after_an_error():
-            _job.finalize()
+        finalize()
     except Error as error:  # an exception here would leave the exit status at 0
+        _may_finalize_mpi = False
         with _job.despite_a_lost_stream():
             print(f"halyard.finalize: {error}", file=sys.stderr, flush=True)
         at_exit.halyard_python_fail_at_exit()
@@ -101,6 +155,7 @@ def _finalize_before_mpi() -> None:
 
 
 _pid = os.getpid()
+_may_finalize_mpi = True
 at_exit.halyard_python_use_library(lib.halyard_finalize, lib.halyard_resign, lib.halyard_last_error)  # before `init` wraps them
 atexit.register(_leave)
 threading.excepthook = functools.partial(_note_death_of_thread, threading.excepthook)

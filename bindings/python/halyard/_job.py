@@ -17,6 +17,7 @@ _joined_pid: int | None = None  # a forked child inherits it, and must not final
 has_ever_joined = False
 failing = False  # the program is known to be exiting with an error
 has_lost_a_thread = False  # to an exception, in this incarnation
+has_failed_to_finalize = False
 open_grids: list[Any] = []  # the library holds pointers to their arrays until they are closed, or their job ends
 foreign_ranks: set[int] = set()  # those in another language
 _keep_alive: list[Any] = []  # what the library may use until it has finalized
@@ -105,17 +106,14 @@ def _begin_incarnation() -> None:
 
 
 def finalize() -> None:
-    """Completes this process's writes, waits for every rank to do the same, and leaves the job.
-
-    It is called at exit, unless an exception ended the program: the other ranks must then see a failure. Arrays from
-    :func:`zeros` can still be read afterwards.
-    """
-    global _joined_pid
+    global _joined_pid, has_failed_to_finalize
+    has_failed_to_finalize |= is_joined()  # until it returns
     _joined_pid = None
     flush_streams()
     status = lib.halyard_finalize()
     _keep_alive.clear()
     check(status)
+    has_failed_to_finalize = False
 
 
 def abort(exit_status: int = 1) -> None:

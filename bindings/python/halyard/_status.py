@@ -6,9 +6,11 @@ when nothing has caught the exception. An exit that this misses is taken for a g
 """
 from __future__ import annotations
 
+import ast
 import ctypes
 import functools
 import gc
+import linecache
 import os
 import signal
 import sys
@@ -32,6 +34,24 @@ def has_uncaught_exception() -> bool:
     is_at_a_prompt = hasattr(sys, "ps1") and (
         sys.flags.inspect or os.environ.get("PYTHONINSPECT") or sys.argv[:1] in ([], [""], ["-"]))
     return traceback is not None and traceback.tb_frame.f_back is None and not is_at_a_prompt
+
+
+def is_cleaning_up_after_an_error() -> bool:
+    """Whether this thread runs on behalf of a `finally` or a `with` that an error is passing, or of an `except` that raises.
+
+    Python shows the exception there as it does in a clause that has caught it for good. Only the source tells them apart.
+    """
+    _, error, traceback = sys.exc_info()
+    if traceback is None or isinstance(error, GeneratorExit) or isinstance(error, SystemExit) and not error.code:
+        return False
+    frame = traceback.tb_frame
+    try:
+        source = ast.parse("".join(linecache.getlines(frame.f_code.co_filename, frame.f_globals)))
+    except SyntaxError:  # it has been edited since
+        return False
+    return bool(source.body) and all(
+        isinstance(clause.body[-1], ast.Raise) for clause in ast.walk(source)
+        if isinstance(clause, ast.ExceptHandler) and frame.f_lineno in range(clause.lineno, (clause.end_lineno or 0) + 1))
 
 
 def _read_code(leaving: SystemExit) -> Any:
