@@ -17,11 +17,14 @@ constexpr size_t kLaunchersToldOfAbort = 3;  // they tell the rest
 std::vector<Fd> call_next_launchers(Rank rank, std::span<const Endpoint> endpoints) {
   std::vector<Fd> sockets;
   std::set<HostIndex> hosts{endpoints[rank].host};
-  for (size_t distance = 1; distance < endpoints.size() && sockets.size() < kLaunchersToldOfAbort; ++distance) {
+  for (size_t distance = 1, called = 0; distance < endpoints.size() && called < kLaunchersToldOfAbort; ++distance) {
     const Endpoint& other = endpoints[(rank + distance) % endpoints.size()];
     if (other.status_port == 0 || !hosts.insert(other.host).second) continue;
     try {
-      if (Fd socket = connect_tcp(other.addresses[0], other.status_port)) sockets.push_back(std::move(socket));
+      const size_t earlier = sockets.size();
+      for (size_t index = 0; index < other.addresses.size(); ++index)  // any of its networks may be down
+        if (Fd socket = connect_tcp(other.addresses[index], other.status_port)) sockets.push_back(std::move(socket));
+      called += sockets.size() > earlier;
     } catch (const Error&) {
       break;  // no descriptor or port is left
     }
