@@ -371,6 +371,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A pointer's holder that was not killed could still store after the error](pointer-holder-that-is-not-killed.md)
 - [Stores through a pointer landed after the error](pointer-stores-after-the-error.md)
 - [A Python error on or beside a thread, or beside mpi4py, was lost or hung the job](python-errors-beside-threads-and-mpi.md)
+- [Cleaning up after an error hung a Python job that uses MPI](python-clean-up-beside-mpi.md)
 - [Small faults of the Python package](python-small-faults.md)
 - [Devito resumed another run's state, or resumed with other bits](devito-wrong-resumptions.md)
 - [Ctrl-C did not end a blocked call under asyncio](python-ctrl-c-under-asyncio.md)
@@ -404,6 +405,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A SEG-Y model was taken for a regular grid though its headers said otherwise](segy-irregular-grid.md)
 - [A SEG-Y model with no sample interval took the spacing along x in silence](segy-without-an-interval.md)
 - [A cut that only MPI's traffic crossed was not noticed](cut-that-only-mpi-crosses.md)
+- [One reset hung an Open MPI job](reset-of-an-mpi-connection.md)
+- [Each MPI task waited a minute at a cut that was known](tasks-at-a-known-cut.md)
+- [A rank's child process made its host look slow](children-count-as-foreign-load.md)
 - [Halyard ended the PMI session that MPI had begun](pmi-session-of-mpi.md)
 - [The seismic example called valid files of SEG-Y's revision 2 broken](segy-revision-2.md)
 - [The seismic example ignored CDP numbers](seismic-cdp-order.md)
@@ -445,6 +449,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Ranks ran beside the next incarnation](ranks-outlive-the-lease.md)
 - [A rank that was stopped after finalize held the job](stopped-after-finalize.md)
 - [Aborts that ran on, ended too much, or were lost](aborts-that-were-misjudged.md)
+- [A rank sent its abort only to each host's first address](abort-notice-at-one-address.md)
 - [Rank 0 got another input, or none, after a restart](another-input-after-a-restart.md)
 - [Status 0, though output was missing](output-that-was-not-delivered.md)
 - [A firewall's refusal was taken for an exit](refused-calls.md)

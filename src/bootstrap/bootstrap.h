@@ -34,7 +34,7 @@ struct Job {
   std::optional<Machine> machine;  // if empty, as in `endpoints[rank]`
   // If set, it says whether the launcher has just stopped and continued the whole job. Valid while the Bootstrap lives.
   std::function<bool()> was_suspended;
-  bool is_restart = false;  // an earlier incarnation has failed
+  bool is_restart = false;  // an earlier incarnation has failed, or another task at a cut between these hosts
 
   // Returns `mine` with the fields filled in that say where this process runs.
   Endpoint locate(Endpoint mine = {}) const {

@@ -81,6 +81,7 @@ struct Welcome {
   uint32_t restarts_in_a_row = 0;   // since the latest save that was progress
   uint32_t seconds_run = 0;         // since the world's first start
   uint32_t hosts = 0;               // how many the incarnation runs on
+  uint32_t spans_a_cut = 0;         // an earlier task has found two of them cut from each other
   Verdict verdict;                  // with HALYARD_PEER_FAILED
   std::array<char, 248> reason{};   // with any other failure; ends in a zero
 };

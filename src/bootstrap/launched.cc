@@ -123,7 +123,7 @@ class Launched final : public Bootstrap {
     Job job{.id = job_, .rank = rank_, .secret = secret_, .endpoints = endpoints()};
     if (welcome.launcher_id != 0) job.machine = {welcome.host, welcome.launcher_id};
     job.was_suspended = [page = launch_.page] { return page->suspended != 0; };
-    job.is_restart = welcome.failures > 0;
+    job.is_restart = welcome.failures > 0 || welcome.spans_a_cut != 0;
     check_ip_version(job, mine);
     return job;
   }

@@ -5,13 +5,17 @@ import signal
 import socket
 import sys
 import tempfile
+import time
 import unittest
 from pathlib import Path
+from unittest import mock
 
 import harness
 from harness import HANG_SECONDS, Job, Network, enter_private_namespaces
 
 HOSTS, RANKS = 3, 5
+OWN_PORTS = "20000-20100"
+MPI_PORTS = f"tcp sport != {OWN_PORTS} tcp dport != {OWN_PORTS}"
 RING = Path(__file__).with_name("ring.py")
 SETTINGS = {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,vader,tcp", "OMPI_MCA_mpi_yield_when_idle": "1", "UCX_TLS": "tcp,self",
             "PYTHONPATH": str(Path(os.environ["BINARIES"]).parent / "python")}
@@ -27,12 +31,12 @@ def right_total() -> int:
 class Case(unittest.TestCase):
     PROGRAM: list[str | Path]
 
-    def start(self, *arguments: str) -> Job:
+    def start(self, *arguments: str, options: tuple[object, ...] = ("--restarts", 5)) -> Job:
         self.go_on = Path(self.enterContext(tempfile.TemporaryDirectory())) / "go-on"
         self.network = Network(HOSTS)
         job = self.enterContext(Job(HOSTS, RANKS, self.network, environment=SETTINGS | {"TMPDIR": str(self.go_on.parent)}))
         for host in range(HOSTS):
-            job.launch(host, "run", "--restarts", 5, program=[*self.PROGRAM, self.go_on, *arguments])
+            job.launch(host, "run", *options, program=[*self.PROGRAM, self.go_on, *arguments])
         job.await_matches("half way", 1)
         return job
 
@@ -148,6 +152,59 @@ class RejectedCalls(Case):
 
     def test_by_icmp(self) -> None:
         self.gets_past("ip saddr {} meta l4proto tcp reject with icmp type admin-prohibited")
+
+
+class Resets(Case):
+    PROGRAM = Mpi4py.PROGRAM
+
+    def reset(self, ports: str) -> Job:
+        """Host 2 answers one such packet of data from host 1 with a reset."""
+        self.enterContext(mock.patch.dict(SETTINGS, HALYARD_PORTS=OWN_PORTS))
+        job = self.start("late", "connect")
+        time.sleep(3)  # for the launchers to see the connections
+        job.machines[2].add_firewall()
+        job.machines[2].filter(incoming=f"ip saddr {job.machines[1].address} {ports} tcp flags & psh != 0 "
+                                        "limit rate 1/day burst 1 packets reject with tcp reset")
+        self.go_on.touch()
+        harness.until(lambda: "total" in job.output(), "the end of a job with a connection that was reset", 60)
+        return job
+
+    def test_one_of_mpis_restarts_the_job(self) -> None:
+        self.assertIn(self.finish(self.reset(MPI_PORTS)), range(10, 51))
+
+    def test_one_of_the_librarys_restarts_nothing(self) -> None:
+        self.assertEqual(self.finish(self.reset(f"tcp dport {OWN_PORTS}")), 0)
+
+
+class EarlyDrop(Case):
+    ANSWER = "drop"
+
+    def test_a_connections_first_message(self) -> None:
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        job = self.enterContext(Job(HOSTS, RANKS, Network(HOSTS), environment=SETTINGS | {"TMPDIR": folder, "HALYARD_PORTS": OWN_PORTS}))
+        job.machines[2].add_firewall()
+        job.machines[2].filter(incoming=f"ip saddr {job.machines[1].address} {MPI_PORTS} meta length > 80 "
+                                        f"limit rate 1/day burst 1 packets {self.ANSWER}")
+        job.launch_all("run", "--restarts", 5, program=[*Mpi4py.PROGRAM, folder])
+        harness.until(lambda: "total" in job.output(), "the end of a job that has lost a first message", 30)
+        self.finish(job)
+
+
+class EarlyReset(EarlyDrop):
+    ANSWER = "reject with tcp reset"
+
+
+class TasksAtACut(Case):
+    PROGRAM = Mpi4py.PROGRAM
+
+    def test_a_later_one_that_must_span_it_does_not_wait_for_the_startup_timeout(self) -> None:
+        job = self.start(options=("--tasks", 2, "--ranks-per-task", RANKS, "--restarts", 1))
+        first, second = [job.machines[1]], [job.machines[2]]
+        self.network.drop(Network.between(first, second), Network.between(second, first))
+        self.go_on.touch()
+        harness.until(lambda: re.search("task 1: .*restarting", str(job)), "the second task's restart", 150)
+        self.assertRegex(str(job), "task 1: .*not pass.*restarting")
+        self.network.heal()
 
 
 class Abort(Case):

@@ -68,6 +68,12 @@ void Admission::on_start_of_mpi() {
     gather_.contribute(mesh::Topic::kAddresses, MpiWatch::own_addresses());
 }
 
+void Admission::enter_fence(Bytes data) {
+  if (!std::exchange(has_fenced_, true) && start_.can_restart && std::ssize(start_.ranks) < start_.world.ranks)
+    gather_.contribute(mesh::Topic::kMpiPorts, ResetWatch::own_ports(ranks_));
+  gather_.contribute(mesh::Topic::kPmix, std::move(data));
+}
+
 void Admission::contribute() {
   own_.clear();
   for (const auto& [rank, process] : ranks_.processes()) {
@@ -88,8 +94,8 @@ void Admission::contribute() {
 void Admission::on_gathered(mesh::Topic topic, const std::vector<Bytes>& parts) {
   if (topic == mesh::Topic::kPmi) return ranks_.pmi().release(parts);
   if (topic == mesh::Topic::kPmix) return ranks_.pmix().release(parts);
-  if (topic == mesh::Topic::kAddresses) {
-    addresses_ = parts;
+  if (topic == mesh::Topic::kAddresses || topic == mesh::Topic::kMpiPorts) {
+    (topic == mesh::Topic::kAddresses ? addresses_ : mpi_ports_) = parts;
     return;
   }
   host_.output.events().record("endpoints");
@@ -136,7 +142,8 @@ void Admission::welcome() {
                   .failures = start_.world.failures,
                   .restarts_in_a_row = start_.world.restarts_in_a_row,
                   .seconds_run = seconds_run_,
-                  .hosts = static_cast<uint32_t>(start_.world.hosts().size())};
+                  .hosts = static_cast<uint32_t>(start_.world.hosts().size()),
+                  .spans_a_cut = start_.spans_a_cut};
   for (const Rank rank : start_.ranks) {
     welcome.rank = rank;
     RankProcess* process = ranks_.find(rank);

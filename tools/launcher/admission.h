@@ -19,7 +19,7 @@ class Admission {
   void update(bool may_admit);
   void refuse_as_overdue(RankProcess& process);
   void enter_barrier(Bytes puts) { gather_.contribute(mesh::Topic::kPmi, std::move(puts)); }
-  void enter_fence(Bytes data) { gather_.contribute(mesh::Topic::kPmix, std::move(data)); }
+  void enter_fence(Bytes data);
 
   // The member has exited. If it was in the job, those who observe it are told.
   void announce_exit(const RankProcess& process, const std::optional<Verdict>& heard);
@@ -38,6 +38,8 @@ class Admission {
   const Endpoint& endpoint(Rank rank) const { return table_.at(rank); }
   // As MpiWatch takes them. Empty unless the ranks of a world that can restart have started MPI on several hosts.
   const std::vector<Bytes>& addresses() const { return addresses_; }
+  // Likewise, as ResetWatch takes them, if MPI has started through PMIx.
+  const std::vector<Bytes>& mpi_ports() const { return mpi_ports_; }
   mesh::SharedBaseline baseline() const { return gather_.baseline(); }
   LauncherPage& page() { return *reinterpret_cast<LauncherPage*>(page_.data()); }
 
@@ -62,7 +64,9 @@ class Admission {
   LocalRanks& ranks_;
   Time& began_;
   bool has_mpi_ = false;
+  bool has_fenced_ = false;
   std::vector<Bytes> addresses_;
+  std::vector<Bytes> mpi_ports_;
   HostIndex number_;  // by which the ranks know this host; a task counts its own from 0, as a small job does
   mesh::Gather gather_;
   Fd page_file_ = make_memory_file("halyard-flags", sizeof(LauncherPage));

@@ -48,6 +48,7 @@ struct Start {
   std::vector<Rank> ranks;   // likewise
   bool can_restart = false;  // or is a task, which its first failure ends as well
   bool keeps_ports = false;  // for the next incarnation, so that its table of endpoints is mostly the same
+  bool spans_a_cut = false;  // that a task has met before
 
   bool is_rank(Rank rank) const { return rank >= 0 && rank < world.ranks; }
 };

@@ -24,8 +24,9 @@ Bytes MpiWatch::own_addresses() try {
   return {};  // the others know those of its launcher
 }
 
-MpiWatch::MpiWatch(const Host& host, const Start& start, const LocalRanks& ranks, const Record& record,
-                   const std::vector<Bytes>& addresses, uint64_t broken_calls, std::function<void(Token)> on_cut)
+MpiWatch::MpiWatch(const Host& host, const Start& start, LocalRanks& ranks, const Record& record,
+                   const std::vector<Bytes>& addresses, const std::vector<Bytes>& ports, uint64_t broken_calls,
+                   std::function<void(Token)> on_cut)
     : host_(host),
       ranks_(ranks),
       on_cut_(std::move(on_cut)),
@@ -41,7 +42,8 @@ MpiWatch::MpiWatch(const Host& host, const Start& start, const LocalRanks& ranks
       rejections_(host.loop, launchers_, broken_calls, stall_that_is_a_cut(host.settings.failure_timeout),
                   [this](size_t place) {
                     if (hosts_[place] != host_.token) on_cut_(hosts_[place]);
-                  }) {
+                  }),
+      resets_(ports, places_, std::ranges::find(hosts_, host.token) - hosts_.begin()) {
   std::vector<IpAddress> own;
   for (size_t place = 0; place < std::min(hosts_.size(), addresses.size()); ++place) {
     const record::Member* member = record.member(hosts_[place]);
@@ -66,16 +68,18 @@ void MpiWatch::read_sockets() {
   const Time time = now();
   std::optional<std::set<ino_t>> ranks_sockets;
   const auto is_a_ranks = [&](ino_t inode) {
-    if (ranks_sockets) return ranks_sockets->contains(inode);
-    std::vector<pid_t> processes;
-    for (const auto& [rank, process] : ranks_.processes()) processes.push_back(process.pid());
-    return ranks_sockets.emplace(sockets_of(std::move(processes))).contains(inode);
+    if (!ranks_sockets) ranks_sockets = ranks_.sockets();
+    return ranks_sockets->contains(inode);
   };
 
   const auto earlier = std::exchange(unanswered_, {});
   const auto earlier_backlogs = std::exchange(backlogs_, {});
   std::map<IpAddress, Time> heard;
+  const uint64_t broken_calls = count_broken_calls();
   const std::vector<TcpSocket> sockets = list_tcp_sockets();
+  // The launcher has sockets of its own, so if there are none, the kernel has not told.
+  if (const auto place = sockets.empty() ? std::nullopt : resets_.find_loss(sockets, broken_calls))
+    on_lost_connection(*place);
   for (const TcpSocket& socket : sockets)
     if (socket.is_connected) heard[socket.peer] = std::max(heard[socket.peer], time - socket.since_heard);
   for (const TcpSocket& socket : sockets) {
@@ -93,6 +97,14 @@ void MpiWatch::read_sockets() {
   for (const auto& [place, backlog] : earlier_backlogs)
     if (!backlogs_.contains(place)) detector_.forget(place);
   review();
+}
+
+// A rank that has died, or is in MPI_Finalize, closes its connections too. Either shows meanwhile.
+void MpiWatch::on_lost_connection(Rank place) {
+  if (loss_.pending()) return;
+  loss_.set(stall_that_is_a_cut(host_.settings.failure_timeout), [this, place] {
+    if (ranks_.pmix().is_unfinished()) on_cut_(hosts_[place]);
+  });
 }
 
 void MpiWatch::review() {

@@ -5,6 +5,7 @@
 #include "detector/stall_detector.h"
 #include "launcher/host.h"
 #include "launcher/rejection_watch.h"
+#include "launcher/reset_watch.h"
 
 namespace halyard::launcher {
 
@@ -13,9 +14,10 @@ class MpiWatch {
   // This host's part of `addresses`, which has one for each host of the world. MPI may use any of them.
   static Bytes own_addresses();
 
-  // `on_cut` is given the host at the other end. `broken_calls` is as in RejectionWatch.
-  MpiWatch(const Host& host, const Start& start, const LocalRanks& ranks, const Record& record,
-           const std::vector<Bytes>& addresses, uint64_t broken_calls, std::function<void(Token)> on_cut);
+  // `on_cut` is given the host at the other end. `ports` is as in ResetWatch, and `broken_calls` as in RejectionWatch.
+  MpiWatch(const Host& host, const Start& start, LocalRanks& ranks, const Record& record,
+           const std::vector<Bytes>& addresses, const std::vector<Bytes>& ports, uint64_t broken_calls,
+           std::function<void(Token)> on_cut);
 
  private:
   struct Unanswered {
@@ -25,11 +27,12 @@ class MpiWatch {
   };
 
   void read_sockets();
+  void on_lost_connection(Rank place);
   void review();
   void ping();
 
   const Host& host_;
-  const LocalRanks& ranks_;
+  LocalRanks& ranks_;
   const std::function<void(Token)> on_cut_;
   // To the detector, each host is a peer whose rank is its place here. It pings the host's launcher.
   const std::vector<Token> hosts_;
@@ -41,6 +44,8 @@ class MpiWatch {
   StallDetector detector_;
   FdWatch answers_;
   RejectionWatch rejections_;
+  ResetWatch resets_;
+  Timer loss_{host_.loop};
   Timer reader_{host_.loop};
   Timer reviewer_{host_.loop};
   Timer pinger_{host_.loop};

@@ -186,7 +186,8 @@ void WorldPart::start(const Record& record) {
   run_.reset();
   run_ = std::make_unique<Run>(
       *this, Start{world, record.job, job_id_of(record, id_), index, std::move(ranks), record.outlives_failures(),
-                   record.restarts > 0 && record.hosts > 1 && !record.has_tasks()});
+                   record.restarts > 0 && record.hosts > 1 && !record.has_tasks(),
+                   std::ranges::any_of(record.cuts, [&](const record::Cut& cut) { return cut.divides(world); })});
   if (run_->start.keeps_ports) host_.processes.spawner.reserve_ports(run_->start.ranks, host_.settings.ports);
   ranks_.seat(run_->start.ranks);
   for (const Rank rank : run_->start.ranks) {
@@ -227,7 +228,8 @@ void WorldPart::time_rejoining(const record::World& world) {
 void WorldPart::watch_mpi(const Record& record) {
   if (!is_running()) return run_->mpi_watch.reset();
   if (!run_->mpi_watch && !run_->admission.addresses().empty() && host_.settings.failure_timeout != 0s)
-    run_->mpi_watch.emplace(host_, run_->start, ranks_, record, run_->admission.addresses(), run_->broken_calls,
+    run_->mpi_watch.emplace(host_, run_->start, ranks_, record, run_->admission.addresses(),
+                            run_->admission.mpi_ports(), run_->broken_calls,
                             std::bind_front(&Inquest::on_mpi_cut, &run_->inquest));
 }
 

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "launcher/process/tcp_sockets.h"
 #include "launcher/process/thresholds.h"
 
 namespace halyard::launcher {
@@ -110,6 +111,12 @@ void LocalRanks::cut_core_dumps_short() {
 RankProcess* LocalRanks::find(Rank rank) {
   const auto found = processes_.find(rank);
   return found == processes_.end() ? nullptr : &found->second;
+}
+
+std::set<ino_t> LocalRanks::sockets() const {
+  std::vector<pid_t> pids;
+  for (const auto& [rank, process] : processes()) pids.push_back(process.pid());
+  return sockets_of(std::move(pids));
 }
 
 }  // namespace halyard::launcher

@@ -68,6 +68,8 @@ class LocalRanks {
     pmix_.emplace(loop_, listener_, job, layout, own_host, patience);
   }
   PmixServer& pmix() { return pmix_.value(); }
+  // The inodes of those that the ranks, and their descendants, have open. It is slow.
+  std::set<ino_t> sockets() const;
   bool use_mpi() { return pmi_.is_used() || pmix().is_used(); }
   // Nothing is running or dumping core, and nothing is about to start.
   bool empty() const { return processes_.empty() && dumping_.empty() && queue_.empty(); }

@@ -37,6 +37,10 @@ class PmixServer {
   PmiServer::Use close(Rank rank);
 
   bool is_used() const { return state_ != State::kUnused; }
+  // Every rank that has started MPI still runs it.
+  bool is_unfinished() const {
+    return std::ranges::all_of(uses_, [](const auto& each) { return each.second == PmiServer::Use::kUnfinished; });
+  }
   // libpmix does not say when one rank enters a fence, but MPI_Init goes from connecting to one.
   bool fence_in_progress() const { return !fences_.empty() || !yet_to_fence_.empty(); }
   void release(std::span<const Bytes> data);

@@ -19,6 +19,7 @@ namespace {
 
 constexpr unsigned kTcpEstablished = 1;
 constexpr unsigned kTcpSynSent = 2;
+constexpr unsigned kTcpListening = 10;
 constexpr size_t kLongestDiagnosis = 32 * kKiB;
 
 // An older kernel's structure may be shorter.
@@ -38,6 +39,8 @@ TcpSocket socket_from(ByteView message) {
   TcpSocket socket{.inode = facts.idiag_inode,
                    .peer = facts.idiag_family == AF_INET ? IpAddress::from_v4(facts.id.idiag_dst[0])
                                                          : IpAddress{std::to_array(facts.id.idiag_dst)},
+                   .port = ntohs(facts.id.idiag_sport),
+                   .peer_port = ntohs(facts.id.idiag_dport),
                    .is_connected = facts.idiag_state == kTcpEstablished};
   for (ByteView rest = after_item(message, sizeof facts); rest.size() > sizeof(nlattr);) {
     const auto attribute = leading<nlattr>(rest);
@@ -45,6 +48,7 @@ TcpSocket socket_from(ByteView message) {
       const auto info = leading<tcp_info>(rest.subspan(sizeof attribute));
       socket.is_unanswered = info.tcpi_retransmits != 0 || info.tcpi_probes != 0;
       socket.bytes_acknowledged = info.tcpi_bytes_acked;
+      socket.bytes_received = info.tcpi_bytes_received;
       socket.since_heard = info.tcpi_last_ack_recv * 1ms;
     }
     rest = after_item(rest, std::max<size_t>(attribute.nla_len, sizeof attribute));
@@ -52,7 +56,7 @@ TcpSocket socket_from(ByteView message) {
   return socket;
 }
 
-void add_sockets(uint8_t family, std::vector<TcpSocket>& sockets) {
+void add_sockets(uint8_t family, unsigned states, std::vector<TcpSocket>& sockets) {
   struct {
     nlmsghdr header;
     inet_diag_req_v2 body;
@@ -61,7 +65,7 @@ void add_sockets(uint8_t family, std::vector<TcpSocket>& sockets) {
       {.sdiag_family = family,
        .sdiag_protocol = IPPROTO_TCP,
        .idiag_ext = 1 << (INET_DIAG_INFO - 1),
-       .idiag_states = 1 << kTcpEstablished | 1 << kTcpSynSent}};
+       .idiag_states = states}};
   const Fd kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_SOCK_DIAG));
   if (send(kernel.get(), &question, sizeof question, 0) != sizeof question) return;
   Bytes answer(kLongestDiagnosis);
@@ -74,14 +78,18 @@ void add_sockets(uint8_t family, std::vector<TcpSocket>& sockets) {
     }
 }
 
-}  // namespace
-
-std::vector<TcpSocket> list_tcp_sockets() {
+std::vector<TcpSocket> sockets_in(unsigned states) {
   std::vector<TcpSocket> sockets;
-  add_sockets(AF_INET, sockets);
-  add_sockets(AF_INET6, sockets);
+  add_sockets(AF_INET, states, sockets);
+  add_sockets(AF_INET6, states, sockets);
   return sockets;
 }
+
+}  // namespace
+
+std::vector<TcpSocket> list_tcp_sockets() { return sockets_in(1 << kTcpEstablished | 1 << kTcpSynSent); }
+
+std::vector<TcpSocket> list_tcp_listeners() { return sockets_in(1 << kTcpListening); }
 
 std::set<ino_t> sockets_of(std::vector<pid_t> processes) {
   std::multimap<pid_t, pid_t> children;

@@ -14,14 +14,18 @@ namespace halyard::launcher {
 struct TcpSocket {
   ino_t inode = 0;
   IpAddress peer;
+  uint16_t port = 0;
+  uint16_t peer_port = 0;
   bool is_connected = false;
-  bool is_unanswered = false;  // TCP has sent something again, or has probed, and has had no answer yet
-  uint64_t bytes_acknowledged = 0;
+  bool is_unanswered = false;       // TCP has sent something again, or has probed, and has had no answer yet
+  uint64_t bytes_acknowledged = 0;  // a call counts as one
+  uint64_t bytes_received = 0;
   Duration since_heard{};  // if it is connected
 };
 
 // Those that are connected or connecting. None if the kernel does not tell.
 std::vector<TcpSocket> list_tcp_sockets();
+std::vector<TcpSocket> list_tcp_listeners();
 
 // The inodes of the sockets that these processes, and their descendants, have open.
 std::set<ino_t> sockets_of(std::vector<pid_t> processes);

@@ -57,7 +57,7 @@ void carry_out(Record& record, const Close& change) {
 void carry_out(Record& record, const Open& change) {
   World& world = record.worlds.at(change.world);
   reopen(world, change);
-  if (record.has_tasks()) return;
+  if (record.has_tasks()) return note_cut(record.cuts, change.cause);
   world.former.clear();
   world.placement = change.guests;
   for (const auto& [host, member] : record.members)
@@ -86,6 +86,7 @@ void carry_out(Record& record, const TaskEnding& ending) {
   } else {
     record.tasks.failed.add(ending.task);
     add_to_latest(record.tasks.failures, ending);
+    note_cut(record.cuts, ending.cause);
   }
   record.worlds.erase(ending.task);
 }
@@ -106,6 +107,14 @@ void carry_out(Record& record, const End& change) { record.ending = change.cause
 void carry_out(Record& record, const CatalogChange& change) { record::apply(record, change); }
 
 }  // namespace
+
+void note_cut(std::vector<Cut>& cuts, const Cause& cause) {
+  if (cause.kind != Cause::Kind::kCut || cause.host == cause.other_host) return;
+  std::erase_if(cuts, [&](const Cut& each) {
+    return std::minmax(each.host, each.other_host) == std::minmax(cause.host, cause.other_host);
+  });
+  add_to_latest(cuts, {cause.host, cause.other_host});
+}
 
 void reopen(World& world, const Open& change) {
   HALYARD_ASSERT(world.closed);

@@ -83,4 +83,7 @@ void advance(Record& record, const Entry& entry);
 // What Open does to any world. It leaves it waiting.
 void reopen(World& world, const Open& change);
 
+// Makes it the latest of `cuts`, if the cause is one.
+void note_cut(std::vector<Cut>& cuts, const Cause& cause);
+
 }  // namespace halyard::launcher::record

@@ -100,6 +100,15 @@ struct Refusal {
   HALYARD_FIELDS(drain, reason)
 };
 
+// Two hosts that could not reach each other. Nothing says when that has healed.
+struct Cut {
+  Token host = kNoToken;  // whose rank was evicted
+  Token other_host = kNoToken;
+  HALYARD_FIELDS(host, other_host)
+
+  bool divides(const World& world) const { return world.uses(host) && world.uses(other_host); }
+};
+
 struct Record {
   JobId job = 0;
   Version version = 0;
@@ -114,6 +123,7 @@ struct Record {
   std::map<WorldId, World> worlds;
   std::vector<Departure> departures;  // the latest ones
   std::vector<Refusal> refusals;      // likewise
+  std::vector<Cut> cuts;              // likewise, of those that a task has met
   Tasks tasks;
   Catalog catalog;
   std::string flaw;  // the first HostReport::flaw, which outlives its host
@@ -121,7 +131,7 @@ struct Record {
   std::optional<Cause> failure;
   std::optional<Cause> ending;  // with the status of every launcher; no version follows it
   HALYARD_FIELDS(job, version, ranks, hosts, restarts, commands, input_host, input, members, keepers, worlds,
-                 departures, refusals, tasks, catalog, flaw, failure, ending)
+                 departures, refusals, cuts, tasks, catalog, flaw, failure, ending)
 
   bool has_tasks() const { return tasks.count > 0; }
   // The job goes on after a failure, by a restart or with its other tasks.

@@ -11,7 +11,8 @@ bool fits_a_task(const Record& record, const std::set<Token>& without) {
   return false;
 }
 
-Room::Room(const Record& record, std::span<const Member* const> usable) : ranks_(record.tasks.ranks) {
+Room::Room(const Record& record, std::span<const Member* const> usable)
+    : ranks_(record.tasks.ranks), cuts_(record.cuts) {
   std::map<Token, Rank> held;
   for (const auto& [id, world] : record.worlds)
     for (const Share& share : world.placement) held[share.host] += share.ranks.count;
@@ -34,13 +35,30 @@ void Room::give_back(std::span<const Share> placement) {
 std::vector<Share> Room::take(std::span<const Share> former, const std::set<Token>& avoided) {
   FreeByIndex allowed = free_;
   std::erase_if(allowed, [&](const auto& each) { return avoided.contains(each.second.host); });
-  World best{.placement = place(allowed, {})};
-  if (!former.empty())
-    if (World near{.placement = place(allowed, former)}; near.hosts().size() <= best.hosts().size())
-      best = std::move(near);
+  World best{.placement = place_near(allowed, former)};
+  const auto do_without = [&](Token host) {
+    FreeByIndex others = allowed;
+    others.erase(usable_.at(host));
+    std::vector<Share> placement = place_near(others, former);
+    if (placement.empty()) return false;
+    best.placement = std::move(placement);
+    allowed = std::move(others);
+    return true;
+  };
+  const auto get_round = [&](const Cut& cut) {
+    return cut.divides(best) && (do_without(cut.host) || do_without(cut.other_host));
+  };
+  while (std::any_of(cuts_.rbegin(), cuts_.rend(), get_round)) continue;
   for (const Share& share : best.placement)
     if ((free_.at(share.index).slots -= share.ranks.count) == 0) free_.erase(share.index);
   return best.placement;
+}
+
+std::vector<Share> Room::place_near(const FreeByIndex& free, std::span<const Share> former) const {
+  const World fewest{.placement = place(free, {})};
+  if (former.empty()) return fewest.placement;
+  const World near{.placement = place(free, former)};
+  return near.hosts().size() <= fewest.hosts().size() ? near.placement : fewest.placement;
 }
 
 // The ranks that are not kept go to the fullest host that takes them all, and until there is one, to the emptiest.

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "launcher/record/record.h"
+#include "launcher/record/change.h"
 
 namespace halyard::launcher::record {
 
@@ -21,8 +21,10 @@ class Room {
   Room(const Record& record, std::span<const Member* const> usable);
 
   void give_back(std::span<const Share> placement);
+  void note_failure(const Cause& cause) { note_cut(cuts_, cause); }  // that the record is about to have
   // Places one task on as few hosts as the free slots allow, and none of it on `avoided`. If the hosts of `former` will
-  // do as well, its ranks stay with their checkpoints. The result is empty if there is no room.
+  // do as well, its ranks stay with their checkpoints. It spans a known cut only for want of other room. The result is
+  // empty if there is none.
   std::vector<Share> take(std::span<const Share> former = {}, const std::set<Token>& avoided = {});
 
  private:
@@ -32,9 +34,11 @@ class Room {
   };
   using FreeByIndex = std::map<HostIndex, Free>;
 
+  std::vector<Share> place_near(const FreeByIndex& free, std::span<const Share> former) const;
   std::vector<Share> place(FreeByIndex free, std::span<const Share> kept) const;
 
   Rank ranks_;
+  std::vector<Cut> cuts_;
   std::map<Token, HostIndex> usable_;
   FreeByIndex free_;  // no host is in it with none
 };

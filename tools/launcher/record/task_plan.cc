@@ -109,10 +109,14 @@ void TaskPlan::complete(const Situation& situation, Entry& entry) {
   for (const auto& [id, world] : record.worlds)
     if (world.waits()) waiting.emplace(id, world);
   for (const Change& change : entry) {
-    if (const auto* ending = std::get_if<TaskEnding>(&change)) room.give_back(record.worlds.at(ending->task).placement);
+    if (const auto* ending = std::get_if<TaskEnding>(&change)) {
+      room.give_back(record.worlds.at(ending->task).placement);
+      room.note_failure(ending->cause);
+    }
     if (const auto* open = std::get_if<Open>(&change)) {
       World& world = waiting[open->world] = record.worlds.at(open->world);
       room.give_back(world.placement);
+      room.note_failure(open->cause);
       reopen(world, *open);
     }
   }

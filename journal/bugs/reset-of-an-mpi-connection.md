@@ -1,0 +1,23 @@
+# One reset hung an Open MPI job
+
+**Found by** a model tester of [the watch on MPI's sockets](cut-that-only-mpi-crosses.md): `one-reset-hangs-an-open-mpi-job`.
+
+**How it showed.** A router answered one packet with a reset. Open MPI 4.1 printed a warning and waited for ever, though the job had restarts and a spare.
+
+**Cause.** The launcher looked for sockets that go unanswered, and for calls that are rejected. Here the socket had gone, and the network was whole.
+
+| Option | |
+|---|---|
+| Look for the warning in the output | It depends on the version, and a program may redirect it. |
+| Restart when the kernel counts a reset | The count does not say whose it was. |
+| Restart when any socket of a rank vanishes | The library's own do, and so do a program's calls to a server. |
+| **Follow the connections to MPI's ports** | Chosen |
+
+**Fix.** At `MPI_Init`'s fence the launchers exchange the ports at which their ranks listen, but for the library's. `ResetWatch` follows the connections to those that have carried data both ways at two readings.
+One that vanishes while the kernel counts a reset is a cut, unless within 4 s a rank has finalized MPI or a failure has shown. The script's job ends 9 s after the reset.
+
+**What is left.** A reset in a connection's first second is missed: it cannot be told from the closing of a duplicate call. MPICH has no such fence, and is not watched, but with 5.0.2 the same test restarts and passes.
+
+**Tests.** `pmi.Resets`, which also resets the library's connections and expects no restart.
+
+**Cost.** One more gather and one reading of `/proc` at MPI's start. A reset of an idle connection restarts the job too.
