@@ -142,13 +142,14 @@ void Inquest::on_evicted(RankProcess& process, const Verdict& reason) {
 }
 
 // Its exit status will explain why, unless it never exits. Nor may the rank for want of which it has failed.
+// Ranks that wait for it inside MPI never fail in their turn.
 void Inquest::on_resigned(const RankProcess& process) {
   if (host_.settings.failure_timeout == 0s) return;
   Timer& timer = resigned_.try_emplace(process.rank(), host_.loop).first->second;
   timer.set(std::max(host_.settings.grace, kForExitStatus), [this, rank = process.rank(), pid = process.member_pid()] {
     const RankProcess* same = ranks_.find(rank);
-    if (same && same->member_pid() == pid && same->stage() != RankProcess::Stage::kOutside && heard_by(rank) &&
-        !is_closed_)
+    if (same && same->member_pid() == pid && same->stage() != RankProcess::Stage::kOutside &&
+        (heard_by(rank) || ranks_.use_mpi()) && !is_closed_)
       judge(blame(Cause::Kind::kConsequence, *same, {"has resigned"}), false);
   });
 }
