@@ -43,7 +43,7 @@ def finalize() -> None:
     It is called at exit, unless an exception ended the program: the other ranks must then see a failure. Arrays from
     :func:`zeros` can still be read afterwards.
     """
-    with _not_for_long_after_an_error():
+    with contextlib.nullcontext() if sys.is_finalizing() else _not_for_long_after_an_error():  # a late __del__ finds `sys` emptied
         _job.finalize()
 
 
