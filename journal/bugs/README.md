@@ -407,7 +407,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A cut that only MPI's traffic crossed was not noticed](cut-that-only-mpi-crosses.md)
 - [One reset hung an Open MPI job](reset-of-an-mpi-connection.md)
 - [Each MPI task waited a minute at a cut that was known](tasks-at-a-known-cut.md)
-- [A rank's child process made its host look slow](children-count-as-foreign-load.md)
 - [Halyard ended the PMI session that MPI had begun](pmi-session-of-mpi.md)
 - [The seismic example called valid files of SEG-Y's revision 2 broken](segy-revision-2.md)
 - [The seismic example ignored CDP numbers](seismic-cdp-order.md)
