@@ -12,6 +12,6 @@ Sparing every member of an intact group was rejected: a rank that is stuck insid
 **What is left.** A group that computes for longer than the grace between two calls is still killed, since it looks like a stuck one.
 One that repeats its own collective calls until a lost rank sets a flag looks like a working one, and is never killed. It must name that rank in its wait or test, and then gets the error.
 
-**Tests.** `collective.Unreplaced.UnharmedGroupsOutlastTheGrace` and `faults.relayed_group_outlives_the_others`.
+**Tests.** `collective.Unreplaced.UnharmedGroupsOutlastTheGrace` and `faults.relayed_group_outlives_the_others`. `known_bug.step_outlasts_the_grace` has the long step.
 
 **Cost.** One load of a word in each wait. A failed job now lasts as long as its healthy groups work. A program that wants it to end within the grace calls `halyard_abort`.

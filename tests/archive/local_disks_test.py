@@ -427,6 +427,23 @@ class SavesWithoutRestarts(Machines):
         self.assertEqual({each.process.returncode for each in job.launchers.values()}, {128 + signal.SIGKILL})
 
 
+class LongSteps(Test):
+    """An open bug, and its control. One group's steps take 3 s, and the other loses its rank."""
+
+    def finish_with_a_grace_of(self, grace: str) -> None:
+        job = self.job(2, groups=2, steps=3, step_ms=3000, environment={"HALYARD_GRACE": grace})
+        job.first_restores()
+        job.kill(1)
+        job.await_exit(LONGEST, success=False)
+        self.assertTrue(job.events("done"), "the healthy group was killed")
+
+    def test_beyond_the_grace(self) -> None:
+        self.finish_with_a_grace_of("1s")
+
+    def test_within_the_grace(self) -> None:
+        self.finish_with_a_grace_of("60s")
+
+
 class BackupOnASpare(Machines):
     def test_is_not_hidden_by_damaged_files_on_another_host(self):
         self.job(2, hosts("ab"), groups=2, **SHORT).finish()
