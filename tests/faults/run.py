@@ -29,6 +29,7 @@ class Setting:
     rng: random.Random
     folder: Path  # for logs and checkpoints; kept if the scenario fails
     records: Path  # of `halyard check`; moved into the folder at the end
+    relays: bool
 
 
 def place_for_records(folder):
@@ -39,6 +40,7 @@ def place_for_records(folder):
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--halyard", type=Path, default=DEFAULT_HALYARD, help="the command to test")
+    parser.add_argument("--relays", action="store_true", help="even in the scenarios that switch them off")
     scenarios = parser.add_subparsers(dest="scenario", required=True)
     for name, function in SCENARIOS.items():
         scenario = scenarios.add_parser(name, help=function.__doc__, description=function.__doc__)
@@ -54,12 +56,13 @@ def main():
     halyard, name, seed = (options.pop(key) for key in ("halyard", "scenario", "seed"))
     if SCENARIOS[name].isolated:
         enter_private_namespaces()
-    if not SCENARIOS[name].relays:
+    relays = options.pop("relays") or SCENARIOS[name].relays
+    if not relays:
         os.environ["HALYARD_RELAY"] = "off"
     folder = Path(tempfile.mkdtemp(prefix=f"halyard-{name}-"))
     records = Path(tempfile.mkdtemp(prefix="records-of-check-", dir=place_for_records(folder)))
     try:
-        report = SCENARIOS[name](Setting(halyard.resolve(), seed, random.Random(seed), folder, records), **options)
+        report = SCENARIOS[name](Setting(halyard.resolve(), seed, random.Random(seed), folder, records, relays), **options)
     except Failed as failure:
         sys.exit(f"FAILED: {failure}\nThe records and logs are in {folder}")
     finally:

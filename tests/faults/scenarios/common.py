@@ -13,6 +13,7 @@ from harness.job import RENDEZVOUS_PORT
 SCENARIOS = {}
 
 START_SECONDS = 70  # longer than the start-up deadline, so that the library gives up first
+PAST_A_VERDICT = 3.5  # seconds
 # Light enough that a dozen jobs can run side by side.
 PACED = {"rate": 40, "bytes": "2MiB"}
 # A queue so short that it drops heartbeats along with data.
@@ -20,7 +21,10 @@ FULL_QUEUE = {"megabits": 30, "packets": 100}
 
 
 def scenario(isolated=True, relays=True):
-    """Without `relays` no launcher answers the ranks that call it as one, so a cut between two hosts is a failure."""
+    """Without `relays` no launcher answers the ranks that call it as one, so a cut between two hosts is a failure.
+
+    `run.py --relays` overrules that. The scenario then finds `setting.relays` set.
+    """
     def register(function):
         function.isolated, function.relays = isolated, relays
         SCENARIOS[function.__name__.replace("_", "-")] = function

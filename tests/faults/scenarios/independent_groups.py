@@ -9,7 +9,7 @@ from collections import Counter
 from check_job import NetworkJob, expect_clean
 from harness import Network, expect, until
 from moving_job import MovingJob
-from scenarios.common import START_SECONDS, scenario
+from scenarios.common import PAST_A_VERDICT, START_SECONDS, scenario
 
 
 @scenario(relays=False)
@@ -113,10 +113,19 @@ def _await_steps_and_finish(job, least_incarnation, seconds):
     job.await_exit(deadline - time.monotonic())
 
 
+def _finish_with_no_restart(job: NetworkJob) -> dict:
+    time.sleep(PAST_A_VERDICT)
+    _await_steps_and_finish(job, 0, 30)
+    expect("restarting" not in job.output(), f"the cut restarted the job:\n{job.output()}")
+    return {}
+
+
 @scenario(relays=False)
 def group_stays_cut(setting, way="both", startup_seconds=12):
     """A group's two hosts stay cut from each other. The job must not restart for ever, but move one end, and finish."""
     _, job = _cut_last_group(setting, way, 1000, startup_seconds)
+    if setting.relays:
+        return _finish_with_no_restart(job)
     cut = time.monotonic()
     job.await_matches("is evicted", 1, 10)
     _await_steps_and_finish(job, 1, startup_seconds + 15)
@@ -137,6 +146,8 @@ def group_cut_heals(setting):
 def only_group_cut_for_long(setting):
     """Two hosts of the job's only group stay cut from each other, and the start-up timeout is short. It must finish."""
     _, job = _cut_last_group(setting, "both", 1000, 8, groups=1)
+    if setting.relays:
+        return _finish_with_no_restart(job)
     _await_steps_and_finish(job, 1, 60)
     return {}
 

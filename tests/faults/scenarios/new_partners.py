@@ -44,7 +44,7 @@ def first_contact_across_a_cut(setting, stage="group", hosts=4, partner=2, lose=
     network, job = start(setting, stage, hosts=hosts, partner=partner)
     cut(network, {"tcp": " meta l4proto tcp", "all": ""}[lose], (1, partner))
     began = time.monotonic()
-    answer = "ok" if stage == "save" else "peer failed"  # the hosts' store can fail no rank
+    answer = "ok" if stage == "save" or setting.relays else "peer failed"  # the hosts' store can fail no rank
     expect(play(job, stage, partner) == [answer] * 2, job.output())
     return {"answer_seconds": round(time.monotonic() - began, 2)}
 
@@ -76,14 +76,14 @@ def cut_between_saves(setting):
     return {}
 
 
-@scenario()
+@scenario(relays=False)
 def recovery_across_a_cut(setting, hosts=4, stage="rejoin"):
     """TCP does not pass between rank 1 and its parent in the world's tree, when the ranks `rejoin` or `finalize`."""
-    network, job = start(setting, stage, hosts=hosts, restarts=1, HALYARD_RELAY="on" if stage == "finalize" else "off")
+    network, job = start(setting, stage, hosts=hosts, restarts=1)
     launchers = "{ " + ", ".join(job.launcher_ports()) + " }"
     cut(network, f" tcp dport != {launchers} tcp sport != {launchers}", (0, 1))
     release(job, stage)
     began = time.monotonic()
     until(lambda: f"rank 0 after {stage}" in job.output(), f"an answer to halyard_{stage}", 20)
-    expect(stage != "finalize" or ("rank 0 after finalize: ok" in job.output() and "evicted" not in job.output()), job.output())
+    expect(not setting.relays or (f"rank 0 after {stage}: ok" in job.output() and "evicted" not in job.output()), job.output())
     return {"answer_seconds": round(time.monotonic() - began, 2)}

@@ -10,7 +10,7 @@ import host_faults
 from check_job import CheckJob, NetworkJob
 from harness import Network, expect, until
 from harness.network import feed
-from scenarios.common import FULL_QUEUE, PACED, START_SECONDS, saturated, scenario
+from scenarios.common import FULL_QUEUE, PACED, PAST_A_VERDICT, START_SECONDS, saturated, scenario
 
 
 @scenario()
@@ -28,17 +28,30 @@ def even_split(setting, rounds=1, hosts=8, ranks=16):
     return {"puts": sum(report["puts"] for report in answers), "answers": [report["answers"][0] for report in answers]}
 
 
-def _start_ping_pong(setting, network, host, other, *strip_bytes):
+def _start_ping_pong(setting, network, host, other, strip_bytes=65536):
     """Starts ping_pong.c with four ranks on each host, and returns a reader of the times at which they said a word."""
     job = NetworkJob(setting, network, len(network), 4 * len(network))
     for each in range(job.hosts):
-        job.launch(each, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_ping_pong", 8, host, other, *strip_bytes])
+        job.launch(each, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_ping_pong", 8, host, other, strip_bytes])
     return job, lambda word: list(map(float, job.await_matches(rf"{word} \d+ ([\d.]+)", job.ranks, START_SECONDS)))
 
 
+def _strips_come(job: NetworkJob, host: int, after: float) -> bool:
+    """Waits until each rank of that host has had a strip after that time, or a rank has been told of a failure."""
+    def waiting() -> list[int]:
+        going = {int(rank) for rank, at in re.findall(r"going (\d+) ([\d.]+)", job.output()) if float(at) > after}
+        return sorted(set(range(4 * host, 4 * host + 4)) - going)
+    until(lambda: not waiting() or "told " in job.output(), lambda: f"the puts to ranks {waiting()}:\n{job.output()[-2000:]}",
+          50, interval=0.2)
+    return "told " not in job.output()
+
+
 @scenario(relays=False)
-def cut_pair(setting, cut="all", full=1, rounds=1):
-    """One of 8 hosts, whose link is full, is cut from one other: for `all` packets, for `data`, or for `large` ones."""
+def cut_pair(setting, cut="all", full=1, rounds=1, must_go_round=0):
+    """One of 8 hosts, whose link is full, is cut from one other: for `all` packets, for `data`, or for `large` ones.
+
+    Unless a relay goes round the cut, every rank is answered in 3 s.
+    """
     match = {"all": "", "data": "ip protocol tcp", "large": "ip length > 1400"}[cut]
     network = Network(8)
     host = setting.rng.randrange(len(network))
@@ -51,6 +64,11 @@ def cut_pair(setting, cut="all", full=1, rounds=1):
             time.sleep(setting.rng.uniform(2, 3))
             at = time.time()
             network.drop(*(f"{network.between([network[one]], [network[two]])} {match}" for one, two in ((host, other), (other, host))))
+            if setting.relays and _strips_come(job, other, at + PAST_A_VERDICT):
+                network.heal()
+                job.close()
+                continue
+            expect(not must_go_round, "no relay went round the cut")
             delays = [told - at for told in await_all("told")]
             expect(0 < min(delays) and max(delays) <= 3, f"the answers took {min(delays):.3f} to {max(delays):.3f} s")
             network.heal()
@@ -73,7 +91,9 @@ def large_packets_behind_a_full_link(setting, seconds=3):
         time.sleep(2)
         network.drop(*(f"{network.between([network[one]], [network[2 - one]])} ip length > 1400" for one in (0, 2)))
         at = time.time()
-        until(lambda: job.output().count("told ") == job.ranks, "them: the answers are late", seconds)
+        if setting.relays and _strips_come(job, 2, at + PAST_A_VERDICT):
+            return {}
+        until(lambda: job.output().count("told ") == job.ranks, "them: the answers are late", at + seconds - time.time())
     return {"slowest_s": round(max(await_all("told")) - at, 2)}
 
 
@@ -100,13 +120,8 @@ def put_behind_a_long_queue(setting, bytes=200_000):
     await_all("started")
     flood = _fill_a_long_queue(network)
     began = time.time()
-
-    def waiting():
-        going = {int(rank) for rank, at in re.findall(r"going (\d+) ([\d.]+)", job.output()) if float(at) > began + 3}
-        return sorted({8, 9, 10, 11} - going)
-    until(lambda: not waiting(), lambda: f"the puts to ranks {waiting()}:\n{job.output()[-2000:]}", 50, interval=0.2)
+    expect(_strips_come(job, 2, began + 3), f"the queue cost a rank:\n{job.output()}")
     flood.kill()
-    expect("told " not in job.output(), f"the queue cost a rank:\n{job.output()}")
     return {"seconds": round(time.time() - began, 1)}
 
 
@@ -121,6 +136,9 @@ def large_packets_behind_a_long_queue(setting):
     expect("told " not in job.output(), f"the queue alone cost a rank:\n{job.output()}")
     at = time.time()
     network.drop(f"{network.between([network[0]], [network[2]])} ip length > 1000")
+    if setting.relays and _strips_come(job, 2, at + PAST_A_VERDICT):
+        flood.kill()
+        return {}
     slowest = max(await_all("told")) - at
     flood.kill()
     expect(slowest < 20, f"the answers took {slowest:.1f} s, as if the queue explained the losses")

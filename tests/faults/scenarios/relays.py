@@ -7,10 +7,8 @@ import host_faults
 from check_job import CheckJob, NetworkJob
 from harness import Network, expect, send_signal, until
 from harness.network import feed
-from scenarios.common import PACED, START_SECONDS, repeat, scenario
+from scenarios.common import PACED, PAST_A_VERDICT, START_SECONDS, repeat, scenario
 from scenarios.new_partners import both_ways
-
-PAST_A_VERDICT = 3.5  # seconds
 
 
 def _relayed_bytes(job: NetworkJob) -> dict[int, int]:

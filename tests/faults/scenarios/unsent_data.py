@@ -5,9 +5,8 @@ import time
 
 from check_job import NetworkJob
 from harness import Network, expect, send_signal, until
-from scenarios.common import START_SECONDS, scenario
+from scenarios.common import PAST_A_VERDICT, START_SECONDS, scenario
 from scenarios.new_partners import both_ways
-from scenarios.relays import PAST_A_VERDICT
 
 
 def _start_stream(setting, network: Network, ranks: int, size: int, pause: float, *words: str, **environment: str) -> NetworkJob:
@@ -89,6 +88,10 @@ def own_firewall_rejects(setting) -> dict:
     with _start_stream(setting, network, 3, 65536, 0.001) as job:
         rule = f"ip daddr {network[1].address} ip protocol tcp reject"
         network[0].output("nft", f"table ip own {{ chain out {{ type filter hook output priority 0; {rule}; }}; }}")
+        if setting.relays:
+            time.sleep(PAST_A_VERDICT)
+            _await_rounds(job, 2)
+            return {}
         began = time.monotonic()
         until(lambda: "told " in job.launchers[0].out, lambda: f"an answer:{job}", 20, interval=0.01)
         seconds = time.monotonic() - began
