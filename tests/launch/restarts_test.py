@@ -17,6 +17,19 @@ def lives(*launchers: Started) -> dict[int, list[str]]:
     return found
 
 
+class BrieflyStopped(EndingsTest):
+    def test_a_rank_that_wakes_just_after_anothers_death_is_told_of_it(self) -> None:
+        job = self.stepping([self.run_job(3, MEMBER, "steps", self.stop_file, options=RESTARTS)], 3)[0]
+        victim, stopped = job.pids_of(1), job.pids_of(2)
+        send_signal(stopped, signal.SIGSTOP)
+        time.sleep(0.1)
+        send_signal(victim, signal.SIGKILL)
+        time.sleep(0.4)
+        send_signal(stopped, signal.SIGCONT)
+        self.stepping([job], 6)
+        self.assertRegex(job.err, "rank 2: .*rank 1")
+
+
 class Rejoining(EndingsTest):
     def finish(self, launchers: list[Started], started_again: set[int]) -> None:
         self.stop_file.touch()

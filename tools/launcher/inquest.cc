@@ -338,8 +338,9 @@ void Inquest::on_awaited_in_vain(Rank rank) {
 void Inquest::on_closed(const Cause& cause) {
   if (cause.exit_status != 0 && cause.kind != Cause::Kind::kMove) write_trace();
   is_closed_ = true;
+  const bool is_explained = cause.kind > Cause::Kind::kConsequence && cause.kind <= Cause::Kind::kExit;
   const auto is_waited_for = [&](const RankProcess& process) {  // until its stop is a long one
-    return process.rejoin() != RankProcess::Rejoin::kNever &&
+    return (is_explained || process.rejoin() != RankProcess::Rejoin::kNever) &&
            (cause.kind != Cause::Kind::kVerdict || cause.rank != process.rank());
   };
   for (auto& [rank, process] : ranks_.processes())
