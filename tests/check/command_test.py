@@ -2,6 +2,7 @@
 import json
 import signal
 import subprocess
+import time
 import unittest
 from pathlib import Path
 
@@ -76,11 +77,29 @@ class Limits(LaunchTest):
         self.assertGreater(report["restores_that_had_to_succeed"], 0)
 
     def test_restarts_run_out(self):
-        """All groups share the restarts, and a save gives them back."""
+        """All groups share the restarts."""
         for arguments in "-n 8 --load stencil", "-n 4 --load stencil", "-n 8 --load puts --bytes 64KiB":
             report = self.passes(f"{arguments} --checkpoint-every 100000 --restarts 1 --faults kill --seconds 7")
             self.assertEqual(report["faults"], 2)
-        self.assertGreater(self.passes("-n 4 --load stencil --restarts 1 --faults kill --seconds 7")["faults"], 2)
+
+    def has_saved(self, incarnation: int) -> bool:
+        logs = [[json.loads(line) for line in file.read_text().split("\n")[:-1]] for file in self.folder.glob("1-*.events")]
+        return any(any(event["kind"] == "joined" and event["process"]["incarnation"] == incarnation for event in log)
+                   and any(event["kind"] == "saved" for event in log) for log in logs)
+
+    def test_a_save_gives_the_restarts_back(self) -> None:
+        """Each kill waits for a save, which the command's own faults would not: they go by the clock."""
+        job = self.start([HALYARD, *"check -n 4 --load stencil --state-bytes 100KiB --strip-bytes 4KiB --restarts 1".split(),
+                          "--faults", "outside", "--seconds", 1000, "--records", self.folder])
+        for incarnation in range(3):
+            until(lambda: self.has_saved(incarnation), lambda: f"a save: {job}")
+            with open(self.folder / "kills.faults", "a") as file:
+                print(json.dumps({"kind": "kill", "at": time.time(), "process": {"rank": 1, "incarnation": incarnation, "host": 0}}), file=file)
+            send_signal(job.pids_of(1), signal.SIGKILL)
+        until(lambda: self.has_saved(3), lambda: f"a save: {job}")
+        (self.folder / "stop").touch()
+        self.expect(job, 0)
+        self.expect(self.start([HALYARD, "check", "--judge", self.folder]), 0)
 
 
 if __name__ == "__main__":

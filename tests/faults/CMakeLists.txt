@@ -103,12 +103,12 @@ set_tests_properties(faults.own_namespaces PROPERTIES LABELS unsanitized) # a sa
 halyard_fault_test(stranger stranger)
 set_tests_properties(faults.rate_limited PROPERTIES LABELS unsanitized) # a peer slowed by a sanitizer is rightly probed
 
-# Their controls are faults.connect_across_a_cut and faults.large_packets_cut.
+set(run python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command>)
 halyard_known_bug(first_contact_across_a_whole_cut SHOWS "in vain for .rank.*after connect"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command> first-contact-across-a-cut
-                          --stage connect --hosts 12 --partner 3 --lose all)
+                  COMMAND ${run} first-contact-across-a-cut --stage connect --hosts 12 --partner 3 TRIGGER --lose all)
 halyard_known_bug(large_packets_behind_a_full_link SOMETIMES SHOWS "the answers are late"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command> large-packets-behind-a-full-link)
-set(go_round python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command> --relays cut-pair --must-go-round 1 --full 0)
-halyard_known_bug(no_relay_behind_a_full_link SOMETIMES SHOWS "no relay went round" COMMAND ${go_round} TRIGGER --full 1)
-halyard_known_bug(no_relay_for_large_packets SHOWS "no relay went round" COMMAND ${go_round} TRIGGER --cut large)
+                  COMMAND ${run} TRIGGER large-packets-behind-a-full-link CONTROL cut-pair --cut large --full 0)
+halyard_known_bug(no_relay_behind_a_full_link SOMETIMES SHOWS "no relay went round"
+                  COMMAND ${run} --relays cut-pair --must-go-round 1 CONTROL --full 0)
+halyard_known_bug(no_relay_for_a_restart SHOWS "stepped again after|restarted more than once"
+                  COMMAND ${run} apart --one 0 --other 7 TRIGGER --relay off)

@@ -138,4 +138,7 @@ class CheckJob(NetworkJob):
         except Failed as failure:
             send_signal(self.network.processes(self.machines), signal.SIGKILL)
             raise Failed("\n".join([str(failure), *self.judge()["complaints"]])) from None
+        # The records cannot tell a crash from the launcher's ending a process that has not joined.
+        crash = re.search(r".*\bSIG(SEGV|BUS|ABRT|ILL|FPE)\b.*", self.output())
+        expect(not crash, f"a rank crashed: {crash and crash[0]}")
         return expect_clean(self.judge())

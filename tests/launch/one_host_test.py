@@ -382,6 +382,14 @@ class Restarting(LaunchTest):
         job.wait_for("is stepping", 8)
         self.finishes(job)
 
+    def test_each_start_that_fails_uses_just_one_restart(self) -> None:
+        script = f'echo >>{self.folder}/$HALYARD_RANK; [ $(wc -l <{self.folder}/$HALYARD_RANK) = 2 ] && export HALYARD_INTERFACES=nothing0'
+        job = self.stepping(2, "sh", "-c", f'[ $HALYARD_RANK != 1 ] || {{ {script}; }}; exec "$@"', "wrapper")
+        job.signal_rank(1, signal.SIGKILL)
+        job.wait_for("is stepping", 8)
+        self.finishes(job)
+        self.assertIn("(2 of 2)", job.err)
+
     def test_a_program_that_can_no_longer_start_ends_the_job_and_the_first_failure_is_named(self):
         broken = self.folder / "broken"
         job = self.run_job(2, "sh", "-c", f'[ -e {broken} ] && exit 5; exec {MEMBER} steps {self.stop_file}',

@@ -30,11 +30,11 @@ class InInitTest(EndingsTest):
         spares = [self.waiting_spare(*job, **keywords)] if options else []
         pids = until(lambda: has_mapped("memfd:halyard", launchers[lost].pids_of(lost)), "the rank to enter halyard_init")
         time.sleep(0.5)  # nothing shows that it has given its endpoint; the tests hold either way
-        self.stopped_at = time.monotonic()
         send_signal(pids, signal.SIGSTOP)
         gate.touch()
         with contextlib.suppress(TimedOut):
             until(lambda: has_mapped("halyard-flags", launchers[1].pids_of(1)), "the table", 2)
+        self.silent_at = time.monotonic()  # until rank 1 had started, the others were waiting for that
         launchers.pop(lost).signal_all(signal.SIGSTOP)
         return launchers + spares
 
@@ -63,7 +63,8 @@ class LateInInit(InInitTest):
     def test_the_ranks_are_told_within_3_s(self):
         launchers = self.lose_once_the_table_is_out(2, [])
         until(lambda: launchers[0].err, "the answer")
-        self.assertLess(time.monotonic() - self.stopped_at, 3, "the answer was late")
+        self.assertLess(time.monotonic() - self.silent_at, 3, "the answer was late")
+        self.assertRegex(launchers[0].err, "(rank|host) 2")
 
 
 class Wrapped(EndingsTest):

@@ -489,7 +489,10 @@ class SlowHosts(ClusterTest):
 
 class SlowHostsBehindARelay(ClusterTest):
     def test_one_end_of_a_cut_is_moved_if_its_relays_slow_the_job(self):
-        job = self.cluster(spares=[4], hosts=4, ranks=4)
+        job = self.cluster(running=False, hosts=4, ranks=4)
+        # A step is mostly sleep. If the cores set the pace, other work on them could slow the job before the cut as much as the relays do.
+        job.program = [job.program[0], f"stop={job.stop_file}", "every=10", "step_us=20000", "start_again=1"]
+        job.start_all(spares=[4]).await_stepping()
         time.sleep(10)  # the launchers measure the job's pace in windows of 3 s
         network.drop(network.between([network[0]], [network[1]]), network.between([network[1]], [network[0]]))
         slow_down([job.launchers[relay].process.pid for relay in (2, 3)], lambda: self.takers_of(1), job)
