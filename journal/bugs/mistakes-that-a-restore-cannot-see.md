@@ -28,4 +28,4 @@ Each of these has a right program that makes the same calls, with the same bytes
 A job that ends at a save has never made the step after it, so no record of that step could help the third. [Keeping one where it exists](swapped-levels.md) was built, and refused right programs.
 0.1 told [the second](forgotten-bind.md) by reference counts, and only warned of [the first](array-left-out.md). A rehearsal finds the first and the third, and `grid.exchange(u)` avoids the second.
 
-**Tests.** `known_bug.checkpoint.LevelLeftOut`, `.NewArrayIsNotExchanged` and `.SwappedInANewJob`, with `checkpoint.ControlsOfOpenBugs`.
+**Tests.** `known_bug.checkpoint.LevelLeftOut`, `.NewArrayIsNotExchanged` and `.SwappedInANewJob`, with their controls.

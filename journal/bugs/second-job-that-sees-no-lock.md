@@ -17,6 +17,6 @@ So only a job's latest claim counts, and a launcher that has been without a leas
 **Cost.** Under `--restarts`, a thread and a lock on three hosts for each object with a directory.
 
 **What has no fix.** A job whose launchers are all lost or cut off, or are stopped with locks that cannot be seen, leaves just the files that a dead one does. A requeued job must be able to follow a dead one.
-So the second goes on from the first's checkpoint, if it is the same work, and one of the two fails. `known_bug.checkpoint.SuspendedJob` shows it, with `checkpoint.ControlsOfOpenBugs`.
+So the second goes on from the first's checkpoint, if it is the same work, and one of the two fails. `known_bug.checkpoint.SuspendedJob` shows it, and its control is a second job that sees the lock.
 
 Nor can a job tell that someone has renamed a folder above its directory: that is a user's own way to start afresh, or to put a backup in place. Another command's files are refused there as anywhere.

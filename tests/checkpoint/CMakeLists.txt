@@ -37,9 +37,8 @@ checkpoint_script_tests(commands_test.py OtherCommands HiddenCommands UnderTools
 checkpoint_script_tests(durability_test.py FailedWrites FailedFlush SecondJobs StalledMount BindMount TwoMounts BetweenIncarnations AbsentNames)
 checkpoint_script_tests(format_3_test.py Format3)
 checkpoint_script_tests(restores_test.py OtherHosts OtherGrids SwappedLevels LevelLeftOut MemoryOnOtherRanks NeverMeeting RejoinedStart OwnRestarts)
-checkpoint_script_tests(open_bugs_test.py ControlsOfOpenBugs)
 foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob)
   halyard_known_bug(checkpoint.${bug} SHOWS "is not the right outcome"
                     ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
-                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py ${bug})
+                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER ${bug} CONTROL ${bug}.control)
 endforeach()

@@ -1,6 +1,6 @@
 """The open bugs of journal/bugs/mistakes-that-a-restore-cannot-see.md and second-job-that-sees-no-lock.md.
 
-Each class but the last is expected to fail.
+Each class's test is expected to fail, and its control to pass.
 """
 import signal
 import unittest
@@ -76,32 +76,32 @@ class SwappedInANewJob(OpenBug):
     def test_is_reported(self) -> None:
         self.assert_swapped_levels_resume(5)
 
+    def control(self) -> None:
+        self.assert_swapped_levels_resume(4)
+
 
 class SuspendedJob(OpenBug):
     def test_keeps_out_one_that_cannot_see_its_lock(self) -> None:
         self.assert_suspended_job_keeps_its_directory("two")
+
+    def control(self) -> None:
+        self.assert_suspended_job_keeps_its_directory("one")
 
 
 class LevelLeftOut(OpenBug):
     def test_is_reported(self) -> None:
         self.assert_right(LEVEL_LEFT_OUT, may_refuse=True)
 
+    def control(self) -> None:
+        self.assert_right(LEVEL_LEFT_OUT, has_mistake=False)
+
 
 class NewArrayIsNotExchanged(OpenBug):
     def test_is_reported(self) -> None:
         self.assert_right(NEW_ARRAY, may_refuse=True)
 
-
-class ControlsOfOpenBugs(OpenBug):
-    def test_each_program_is_right_without_its_trigger(self) -> None:
-        for text in LEVEL_LEFT_OUT, NEW_ARRAY:
-            self.assert_right(text, has_mistake=False)
-
-    def test_swapped_levels_are_right_after_an_even_step(self) -> None:
-        self.assert_swapped_levels_resume(4)
-
-    def test_a_suspended_job_keeps_out_one_that_sees_its_lock(self) -> None:
-        self.assert_suspended_job_keeps_its_directory("one")
+    def control(self) -> None:
+        self.assert_right(NEW_ARRAY, has_mistake=False)
 
 
 if __name__ == "__main__":

@@ -57,10 +57,14 @@ set_tests_properties(launch.StalledEventLog PROPERTIES LABELS unsanitized) # a s
 
 halyard_python_tests(launch open_bugs_test.py Controls)
 halyard_known_bug(lone_mpich_abort SHOWS "the abort was taken for a crash"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py LoneMpichAbort)
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
+                  TRIGGER LoneMpichAbort CONTROL LoneMpichAbort.control)
 halyard_known_bug(mixed_programs SHOWS "two different programs were let into one job"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py MixedPrograms)
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
+                  TRIGGER MixedPrograms CONTROL Controls.test_a_script_that_stops_at_a_failure_starts_again)
 halyard_known_bug(long_line SHOWS "the line was split"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py LongLine)
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
+                  TRIGGER LongLine CONTROL Controls.test_a_line_of_4_mib_is_forwarded_whole)
 halyard_known_bug(first_hosts_return SHOWS "they did not get the job's status"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/beginnings_test.py FirstHostsReturn)
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/beginnings_test.py
+                  TRIGGER FirstHostsReturn CONTROL EveryHostLost.test_one_host_that_comes_back_does)

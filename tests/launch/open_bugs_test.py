@@ -31,11 +31,12 @@ class LongLine(Cases):
 
 
 class LoneMpichAbort(Cases):
-    """launch.AbortsBesideMpi is its control."""
-
-    def test_it_ends_the_job(self) -> None:
-        job = self.run_job(1, PROGRAMS / "launch_aborter_mpich", self.stop_file, options=RESTARTS)
+    def test_it_ends_the_job(self, ranks: int = 1) -> None:
+        job = self.run_job(ranks, PROGRAMS / "launch_aborter_mpich", self.stop_file, options=RESTARTS)
         self.assertEqual(job.wait(), 7, "the abort was taken for a crash")
+
+    def control(self) -> None:
+        self.test_it_ends_the_job(2)
 
 
 class MixedPrograms(Cases):

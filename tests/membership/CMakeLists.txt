@@ -49,8 +49,10 @@ foreach(seed 437 1145) # the last voter goes while verdicts are unconfirmed
 endforeach()
 
 set(open_bug $<TARGET_FILE:membership_test> --gtest_also_run_disabled_tests)
-halyard_known_bug(healthy_end_is_evicted SHOWS "the majority did not go on" COMMAND ${open_bug} --gtest_filter=OpenBug.*TheMajorityGoesOn*)
-halyard_known_bug(second_cut_under_congestion SHOWS "the answer is late" COMMAND ${open_bug} --gtest_filter=OpenBug.*ASecondCut*)
+halyard_known_bug(healthy_end_is_evicted SHOWS "the majority did not go on" COMMAND ${open_bug}
+                  TRIGGER --gtest_filter=OpenBug.*TheMajorityGoesOn* CONTROL --gtest_filter=Control.ACutThatIsCompletedSoon*)
+halyard_known_bug(second_cut_under_congestion SHOWS "the answer is late" COMMAND ${open_bug}
+                  TRIGGER --gtest_filter=OpenBug.*ASecondCut* CONTROL --gtest_filter=Control.ASecondCut*)
 halyard_known_bug(loss_with_no_voters SHOWS "the rest did not go on" COMMAND ${open_bug}
                   TRIGGER --gtest_filter=OpenBug.*WithNoVoters* CONTROL --gtest_filter=Control.WithNoVoters*)
 halyard_known_bug(hosts_lose_tcp_together SHOWS "a rank of the majority was evicted" COMMAND ${open_bug}

@@ -11,11 +11,9 @@ set_tests_properties(spares.Seismic PROPERTIES LABELS unsanitized)  # the solver
 
 namespace_tests(spares lasting_cuts_test.py RejectingCut CutWithNoFailureTimeout ReturningSpare)
 namespace_tests(spares second_job_test.py Notes NotesOfCrashedHosts Healing Rejoining)
-namespace_tests(spares cut_endings_test.py AbortWithNoCut EndWithNoCut)
-set_tests_properties(spares.AbortWithNoCut spares.EndWithNoCut PROPERTIES LABELS unsanitized)
-foreach(bug LateAbort CutOffAtTheEnd)
-  halyard_known_bug(spares.${bug} SHOWS "the ending was not shared" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/cut_endings_test.py ${bug})
-endforeach()
+set(ending SHOWS "the ending was not shared" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/cut_endings_test.py)
+halyard_known_bug(spares.LateAbort ${ending} TRIGGER LateAbort CONTROL AbortWithNoCut)
+halyard_known_bug(spares.CutOffAtTheEnd ${ending} TRIGGER CutOffAtTheEnd CONTROL EndWithNoCut)
 
 namespace_tests(moves moves_test.py GuestsGoHome SlowGroups Notices NoticesOfTheLastHosts NoticeAfterFinalize UnfitSpares
                 HalfOfTheJobOnASpareThatIsDeafForAWhile HalfOfTheJobOnADeafSpare SparesWhoseRanksCannotJoin GroupsOnOneHost

@@ -210,6 +210,16 @@ TEST_F(PingsOfAMachineThatHasJustBooted, FindNoCongestionInACut) {
   EXPECT_FALSE(is_congested());
 }
 
+TEST_F(Pings, OfAProcessThatRunsMakeAStallInTime) {
+  add_peers(8);
+  EXPECT_TRUE(stalls_within(2800ms));
+}
+
+TEST_F(Pings, BehindALinkThatPassesOneInFortyFiveMakeNoStall) {
+  add_peers(1);
+  EXPECT_FALSE(stalls_within(10s, {.room_every = 45}));
+}
+
 // These are open bugs: journal/bugs/pings-behind-a-full-link.md.
 TEST_F(Pings, DISABLED_OfAStarvedProcessMakeAStallInTime) {
   add_peers(8);
