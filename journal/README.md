@@ -16,6 +16,8 @@ describe the old one, which commit d20d084 has.
 | [restarts](restarts.md) | How does a host restart its ranks, and what does that cost? |
 | [deleting-recovery-in-place](deleting-recovery-in-place.md) | What went from the library? |
 | [removed-tests](removed-tests.md) | Which tests went, and are their ports as strict? |
+| [weakened-tests](weakened-tests.md) | What did an independent review make of the tests that were weakened? |
+| [pages-that-disagreed](pages-that-disagreed.md) | Where two pages contradicted each other, which was right? |
 | [mesh](mesh.md) | Why do launchers talk to each other directly? |
 | [slow-is-not-lost](slow-is-not-lost.md) | How does a store tell a slow link or disk from a lost one? |
 | [the-store](the-store.md) | How do the hosts keep, repair and find the checkpoints? |

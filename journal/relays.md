@@ -90,7 +90,7 @@ A mesh relay that is behind the cut too costs another half second, so a host tha
 
 A cut between two hosts is no longer a failure, so the tests that need it to be one run with `HALYARD_RELAY=off`. Their ranks still call the relays, in vain, and their faults and limits are as before.
 They are the scenarios marked `relays=False` in `tests/faults`, `faults.cuts`, `faults.apart`, the two `recovery_across_a_cut`, two cases of `spares.YieldingToSpare`, one of `moves.UnaskedMoves`, and the audit's runs that have partial cuts.
-The default is tested by `faults.relay_*`, the four `faults.apart_*`, `audit.Detours` and `spares.SlowHostsBehindARelay`. `run_ring.py --relays` leaves relays on in any campaign.
+The default is tested by `faults.relay_*`, the four `faults.apart_*`, `audit.Detours` and `spares.SlowHostsBehindARelay`. `run_ring.py --relays` leaves relays on in any campaign. Most of those scenarios [now run both ways](weakened-tests.md).
 
 ## Other faults of the network
 

@@ -21,6 +21,8 @@ The disk is three times as large, so it again holds three.
 
 ## What is still weaker
 
+[A later review](weakened-tests.md) went through these.
+
 | Test | Change | Why |
 |---|---|---|
 | `faults.finalize_across_a_cut` | It needs a relay | Without one, a restart [cannot cross the cut](bugs/restart-across-a-cut.md) |

@@ -19,6 +19,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A patient first contact waits for 60 s across a cut](recovery-across-a-cut.md)
 - [A cut in stages can cost the healthy end, and with it the majority](healthy-end-is-evicted.md)
 - [Two hosts that lose TCP together cost a healthy rank, again and again](two-hosts-lose-tcp-together.md)
+- [No relay goes round a cut behind a full link](no-relay-behind-a-full-link.md)
 - [A restart could not get past a cut between two hosts](restart-across-a-cut.md)
 - [Some mistakes with time levels are not reported](mistakes-that-a-restore-cannot-see.md)
 - [A second job got into a shared directory if it saw no lock](second-job-that-sees-no-lock.md)
@@ -276,6 +277,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A file that was away, or one failed read, cost the good files](files-taken-for-absent.md)
 - [A first contact across a cut took 60 s, and idle shard holders were evicted](first-contact-in-set-up-and-saves.md)
 - [`NewGroup.ThatTimesOutGivesItsAddressesBack` failed now and then](flaky-addresses-back.md)
+- [A briefly stopped rank was killed with no error, which failed `audit.Trials`](briefly-stopped-rank-is-not-told.md)
+- [Tests that depended on the speed of their cores](flaky-on-starved-cores.md)
 - [`bench.Failures` counted the harness's own delay as a late answer](flaky-bench-failures.md)
 - [`Unreplaced.NoReplacementComes` failed now and then](flaky-no-replacement-comes.md)
 - [The audit failed a rank that was making no call when its host was cut off](flaky-passive-rank.md)

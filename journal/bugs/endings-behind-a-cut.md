@@ -14,4 +14,4 @@
 Keepers that lingered would cover only a cut that heals within their wait, and would add that wait to every job that has lost a host for good. The restarted rank repeats its work, so a lasting reason to abort makes it abort again.
 Ranks could pass an abort on as well as launchers, but they lie behind the same cut.
 
-**Tests.** `known_bug.spares.CutOffAtTheEnd` and `.LateAbort`, with `spares.EndWithNoCut` and `.AbortWithNoCut`.
+**Tests.** `known_bug.spares.CutOffAtTheEnd` and `.LateAbort`, with controls that have no cut.

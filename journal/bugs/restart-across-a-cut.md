@@ -15,5 +15,5 @@ a move that nobody asked for would use up two restarts, and could end the job. S
 **Fix.** In the restart of a small job, an observer whose host only others have heard for 1 s is behind a cut, and holds up no start. In any restart, a first contact is patient only while datagrams do not pass either.
 Ending the grace for every observer was considered, by reading. It would fail a rank that starts 2.3 s after the others on a busy machine.
 
-**Tests.** `faults.apart`, `faults.group_stays_cut`, `faults.only_group_cut_for_long` and `faults.recovery_across_a_cut` failed without it. The four `faults.apart_*` need the relay.
+**Tests.** `faults.apart`, `faults.group_stays_cut`, `faults.only_group_cut_for_long` and `faults.recovery_across_a_cut` failed without it. The four `faults.apart_*` need the relay, and `known_bug.no_relay_for_a_restart` is one of them without it.
 A job of over 32 hosts [still waits](recovery-across-a-cut.md) across a cut of everything, if it has none.

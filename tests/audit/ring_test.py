@@ -48,6 +48,9 @@ class Trials(unittest.TestCase):
                     pool.submit(violations_of, "short-jobs", 21, 4)]
         self.assertEqual([text for run in runs for text in run.result()], [])
 
+    def test_one_side_goes_on_with_relays_too(self) -> None:
+        self.assertEqual(violations_of("cuts", 1, 2, "--relays", "--kinds", "slow_stages", judged=SAFETY.__contains__), [])
+
     def test_calls_in_trouble_give_no_wrong_answer(self):
         for seed in 1, 6, 7, 10, 20:  # one for each kind of trouble
             self.assertEqual(violations_of("calls", seed, 1, "--kinds", "kill", "pause", "kill"), [])

@@ -36,14 +36,20 @@ def _start_ping_pong(setting, network, host, other, strip_bytes=65536):
     return job, lambda word: list(map(float, job.await_matches(rf"{word} \d+ ([\d.]+)", job.ranks, START_SECONDS)))
 
 
-def _strips_come(job: NetworkJob, host: int, after: float) -> bool:
-    """Waits until each rank of that host has had a strip after that time, or a rank has been told of a failure."""
-    def waiting() -> list[int]:
-        going = {int(rank) for rank, at in re.findall(r"going (\d+) ([\d.]+)", job.output()) if float(at) > after}
-        return sorted(set(range(4 * host, 4 * host + 4)) - going)
-    until(lambda: not waiting() or "told " in job.output(), lambda: f"the puts to ranks {waiting()}:\n{job.output()[-2000:]}",
-          50, interval=0.2)
-    return "told " not in job.output()
+def _ranks_that_said(job: NetworkJob, word: str, after: float = 0) -> dict[int, float]:
+    return {int(rank): float(at) for rank, at in re.findall(rf"{word} (\d+) ([\d.]+)\n", job.output()) if float(at) > after}
+
+
+def _await_answers(setting, job: NetworkJob, ends: tuple[int, int], at: float, seconds: float = START_SECONDS) -> list[float]:
+    """Returns how long after the cut each rank was told. With relays, a rank at its ends may instead go on getting strips."""
+    cut = {rank for rank in range(job.ranks) if rank // 4 in ends}
+
+    def are_all_there() -> bool:
+        told = _ranks_that_said(job, "told").keys()
+        relayed = cut & _ranks_that_said(job, "going", at + PAST_A_VERDICT).keys() if setting.relays else set()
+        return len(told | relayed) == job.ranks if told else relayed == cut
+    until(are_all_there, "them: the answers are late", seconds)
+    return [told - at for told in _ranks_that_said(job, "told").values()]
 
 
 @scenario(relays=False)
@@ -64,12 +70,12 @@ def cut_pair(setting, cut="all", full=1, rounds=1, must_go_round=0):
             time.sleep(setting.rng.uniform(2, 3))
             at = time.time()
             network.drop(*(f"{network.between([network[one]], [network[two]])} {match}" for one, two in ((host, other), (other, host))))
-            if setting.relays and _strips_come(job, other, at + PAST_A_VERDICT):
+            delays = _await_answers(setting, job, (host, other), at)
+            if not delays:
                 network.heal()
                 job.close()
                 continue
             expect(not must_go_round, "no relay went round the cut")
-            delays = [told - at for told in await_all("told")]
             expect(0 < min(delays) and max(delays) <= 3, f"the answers took {min(delays):.3f} to {max(delays):.3f} s")
             network.heal()
             job.await_exit(30, success=False)
@@ -91,10 +97,8 @@ def large_packets_behind_a_full_link(setting, seconds=3):
         time.sleep(2)
         network.drop(*(f"{network.between([network[one]], [network[2 - one]])} ip length > 1400" for one in (0, 2)))
         at = time.time()
-        if setting.relays and _strips_come(job, 2, at + PAST_A_VERDICT):
-            return {}
-        until(lambda: job.output().count("told ") == job.ranks, "them: the answers are late", at + seconds - time.time())
-    return {"slowest_s": round(max(await_all("told")) - at, 2)}
+        delays = _await_answers(setting, job, (0, 2), at, seconds)
+    return {"slowest_s": round(max(delays, default=0), 2)}
 
 
 def _flood(machine, target, size, buffer):
@@ -120,8 +124,12 @@ def put_behind_a_long_queue(setting, bytes=200_000):
     await_all("started")
     flood = _fill_a_long_queue(network)
     began = time.time()
-    expect(_strips_come(job, 2, began + 3), f"the queue cost a rank:\n{job.output()}")
+
+    def waiting():
+        return sorted({8, 9, 10, 11} - _ranks_that_said(job, "going", began + 3).keys())
+    until(lambda: not waiting(), lambda: f"the puts to ranks {waiting()}:\n{job.output()[-2000:]}", 50, interval=0.2)
     flood.kill()
+    expect("told " not in job.output(), f"the queue cost a rank:\n{job.output()}")
     return {"seconds": round(time.time() - began, 1)}
 
 
@@ -136,10 +144,7 @@ def large_packets_behind_a_long_queue(setting):
     expect("told " not in job.output(), f"the queue alone cost a rank:\n{job.output()}")
     at = time.time()
     network.drop(f"{network.between([network[0]], [network[2]])} ip length > 1000")
-    if setting.relays and _strips_come(job, 2, at + PAST_A_VERDICT):
-        flood.kill()
-        return {}
-    slowest = max(await_all("told")) - at
+    slowest = max(_await_answers(setting, job, (0, 2), at), default=0)
     flood.kill()
     expect(slowest < 20, f"the answers took {slowest:.1f} s, as if the queue explained the losses")
     return {"slowest_s": round(slowest, 2)}

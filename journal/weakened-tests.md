@@ -1,0 +1,42 @@
+# A review of the weakened tests
+
+A model that had written none of these tests read each, and for those that were [ported](removed-tests.md), its form at d20d084 too. The verdicts are model-labelled.
+
+## Tests of cuts that ran only with relays off
+
+`tests/faults/run.py --relays` leaves relays on, and 20 tests now run both ways. The second is named `faults.NAME.relayed`, and runs in the plain build alone. Together they take about 140 s, on two cores each.
+
+| Tests | With relays on |
+|---|---|
+| First contacts, set-ups, saves and recoveries across a cut, the slow route, groups that stay cut, a host's own firewall, `apart` | Nobody may fail. All passed at once. |
+| `groups_apart` | The same demands |
+| Cuts of large packets, and cuts behind a full link | Either the strips go on, or every rank is answered within the limit that holds without relays. All five lost a rank at first, which the manual had denied. What is left is [an open bug](bugs/no-relay-behind-a-full-link.md). |
+
+These still run only without relays.
+
+| Tests | Why that is enough |
+|---|---|
+| `faults.group_cut_heals`, `faults.unheard_verdict`, two of `spares.YieldingToSpare`, one of `moves.UnaskedMoves` | Their subject is what follows an eviction for a cut. With a relay there is none, and they would repeat `faults.group_stays_cut.relayed`. |
+| `faults.cuts`, `faults.cut_in_stages` | Their faults meet the default in `faults.relay_saves_no_lone_host`, `.relay_round_cuts`, `.relay_cut_in_stages` and `audit.Detours`. |
+| The audit's campaigns with partial cuts | Their judges need the cut to be a fault. `audit.Trials` now judges the safety of its cuts in stages with relays on too. |
+
+## The others
+
+| Test | Verdict | Why |
+|---|---|---|
+| `faults.stranger` | Tightened | The judge cannot tell a guest that crashed before joining from one that was sent home. Every job of `halyard check` in these tests now fails if a launcher reports a crash. |
+| `faults.own_faults` | As strict | The excuse needs a recorded kill of the same rank, in the incarnation just before, within 3 s. Its unit test shows that each of those is demanded. |
+| `launch.Restarting` | Tightened | With 100 restarts, nothing counted them. A new case has one kill, one failed start and just two restarts. |
+| `launch.StartUp` | As strict | The wait for a spare is the documented one. The job must still name the lost host, which a bare timeout would not. |
+| `collective.Outsider`, `faults.groups_apart` | As strict, for today's promise | The calls' outcomes are the same, and the judge must make nine checks where it made five. What went is the recovery of a single group, which no longer exists. |
+| `seismic.Outputs` | As strict, for today's promise | A restart ends the writer too, and a pipe cannot be rewound, so a failure is the only right outcome. It is demanded, with its message, and with no more bytes than one copy has. |
+| `faults.finalize_across_a_cut`, and the wait that lets a rank stay a guest | **Weaker** | Both give way to [an open bug](bugs/restart-across-a-cut.md), which had no expected failure. Now it has `known_bug.no_relay_for_a_restart`. The wait excuses only a rank that two cuts have evicted. |
+| `spares.Draining` | As strict | Before it waits for the drained launcher, it demands that none of its ranks runs. The launcher must then exit with 0, which is new. |
+| `tasks.campaign` | As strict | The mark must come during a pause of its own machine or within 1 s of it, from a process that never joined. |
+| The thread sanitizer | **Weaker,** and accepted | A leaked thread needs a lost owner, which the address sanitizer finds. A test shows that a race on a ring is still seen. Races between a program's own threads and a grid's copy, a hash or a long put are missed. Those would be the program's, and the bytes are still compared in every build. |
+| The audit's judges | **Weaker** on time, as strict on data | Each [allowance](audit-record.md#what-the-judges-allow) for data is a documented outcome, and an earlier checkpoint needs its warning. But a late answer in a drain or a storm, or one under 6 s in a wait on living ranks, would pass the short trials. |
+
+## Expected failures
+
+`halyard_known_bug` now takes one command and two endings for it, `TRIGGER` and `CONTROL`. The control runs first, and must pass. A filter that matches no test counts as no pass.
+Naming another test as the control was considered. That would cost no time, but nothing would tie the two together when one is run alone.
