@@ -4,7 +4,7 @@ A model that had written none of these tests read each, and for those that were 
 
 ## Tests of cuts that ran only with relays off
 
-`tests/faults/run.py --relays` leaves relays on, and 20 tests now run both ways. The second is named `faults.NAME.relayed`, and runs in the plain build alone. Together they take about 140 s, on two cores each.
+`tests/faults/run.py --relays` leaves relays on, and 17 tests now run both ways. The second is named `faults.NAME.relayed`, and runs in the plain build alone. Together they take about 100 s, on two cores each.
 
 | Tests | With relays on |
 |---|---|
