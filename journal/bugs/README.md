@@ -5,6 +5,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
+- [A new job refused a whole checkpoint, though it had the right disks](whole-checkpoint-is-refused.md)
 - [In a job of over 127 hosts, the last voter's exit ended the other groups](no-voters-left.md)
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
@@ -56,7 +57,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 ## Fixed
 
 - [A cut of only the longer packets was not relayed, or not noticed](cuts-of-long-packets.md)
-- [A new job refused a whole checkpoint, though it had the right disks](whole-checkpoint-is-refused.md)
 - [A rehearsal passed results that were in a file, or were printed again in a later loop](rehearsal-misses-results.md)
 - [SEG-Y files whose text or grid put their meaning in doubt were read](segy-in-doubt.md)
 - [Small faults of the upgrade, the export, `top` and the examples](small-faults-of-the-tools.md)

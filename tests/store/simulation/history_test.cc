@@ -262,6 +262,18 @@ TEST_F(History, AStrayCopyDoesNotHideACheckpointThatHasNoReceiptOfItsOwn) {
   EXPECT_EQ(std::pair(reply.found, reply.step), std::pair(Found::kPart, uint64_t{40}));
 }
 
+TEST_F(History, ANewJobWaitsForHostsThatAreCutOffBeforeItGoesBack) {
+  run(on({0}), {}, {30});
+  const auto old = std::make_shared<FakeDisk>(*disks[0]);
+  const Disks seven = on({0, 1, 2, 3, 4, 5, 6});
+  run(seven, {}, {40});
+  start(seven, {old});
+  for (const int host : {1, 2, 3}) job->hosts[host].is_cut_off = true;
+  job->run_for(20s);
+  for (Host& host : job->hosts) host.is_cut_off = false;
+  EXPECT_EQ(group.restore(*job).step, 40U);
+}
+
 TEST_F(History, TheSameCommandHandsOnALaterLoopsCheckpointButMovesNothing) {
   run(on({0, 1, 2}), {}, {30});
   Group first = Group::of_all(6, 100, 2);

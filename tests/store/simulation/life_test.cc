@@ -32,10 +32,10 @@ class Life {
       // The ranks may be in a long set-up, and of no help.
       if (chance_.percent(20)) std::ranges::fill(next_call_, job_->now() + 20s);
       if (chance_.percent(50)) run_into_traffic();
-      if (has_only_hosts_with_notice()) return;
+      if (has_only_hosts_with_notice() || has_met_open_bug_) return;
       befall();
       run(chance_.up_to(chance_.percent(40) ? 5ms : 6s));
-      if (has_only_hosts_with_notice()) return;
+      if (has_only_hosts_with_notice() || has_met_open_bug_) return;
     }
     if (!testing::Test::HasFailure()) expect_recovery();
     if (testing::Test::HasFailure()) std::cout << job_->describe();
@@ -58,6 +58,8 @@ class Life {
         group.begin(*job_, Kind::kRestore, 20ms);
       } else if (is_idle && group.kind() != Kind::kForget) {
         const Reply reply = group.worst_reply();
+        has_met_open_bug_ |= may_lack_receipts_ && reply.found == Found::kLost;
+        if (has_met_open_bug_) return;
         EXPECT_NE(reply.found, Found::kLost) << reply.reason.data();
         EXPECT_TRUE(reply.status == HALYARD_OK || lacked_memory_) << reply.reason.data();
         const bool goes_on = group.kind() == Kind::kSave || reply.status == HALYARD_OK;
@@ -74,7 +76,8 @@ class Life {
 
   bool run(
       Duration time, const std::function<bool()>& until = [] { return false; }) {
-    return job_->run_until([&] { return step_ranks(), testing::Test::HasFailure() || until(); }, time);
+    return job_->run_until([&] { return step_ranks(), testing::Test::HasFailure() || has_met_open_bug_ || until(); },
+                           time);
   }
 
   // Runs on to some message of a save or a repair.
@@ -159,13 +162,6 @@ class Life {
   }
 
   void cut_off(const std::vector<Host*>& hosts) {
-    // Until a new job has spread its checkpoint, hosts that are cut off count against the level, as missing disks do.
-    const auto awaits_repair = [&](const auto& each) {
-      return each.second.saved && each.second.saved->layout == record::kNoSerial &&
-             (hosts.size() > 1 || !each.second.saved->remark.empty());
-    };
-    const record::Catalog& catalog = job_->record().catalog;
-    if (has_resumed_ && (!catalog.surveyed || std::ranges::any_of(catalog.shelf(0).objects, awaits_repair))) return;
     for (Host* host : hosts) host->is_cut_off = true;
     run(chance_.up_to(16s));
     for (Host* host : hosts) host->is_cut_off = false;
@@ -174,14 +170,16 @@ class Life {
   void fill(bool& is_full) {
     is_full = true;
     lacked_memory_ |= !has_disks_;
+    const size_t departures = job_->record().departures.size();
     run(chance_.up_to(4s));
     is_full = false;
-    has_receipts_at_ = job_->now() + kLongestRetry;
+    if (job_->record().departures.size() != departures) has_receipts_at_ = job_->now() + kLongestRetry;
   }
 
   // Each host loses its power at one of its next writes. As many disks as may be lost do not come back.
   void kill_and_resume() {
-    int losses = job_->now() < std::exchange(has_receipts_at_, {}) ? -1 : margin();
+    may_lack_receipts_ |= job_->now() < std::exchange(has_receipts_at_, {});
+    int losses = margin();
     std::vector<Host*> living;
     for (Host& host : job_->hosts)
       if (host.is_on()) living.push_back(&host), host.disk->writes_left = 1 + chance_.below(30);
@@ -203,7 +201,6 @@ class Life {
     for (int lost = 0; lost < losses; ++lost) disks[lost] = other_disk();
     while (disks.size() < shape_.hosts) disks.push_back(other_disk());
 
-    has_resumed_ = true;
     for (Group& group : groups_) group.note_end_of_job();
     const bool all_found_job = losses < 0 || chance_.percent(30);
     if (all_found_job) shape_.hosts = std::min<HostIndex>(disks.size(), shape_.ranks);
@@ -219,6 +216,7 @@ class Life {
     job_->percent_lost = 0;
     const uint64_t goal = groups_[0].step + 8;
     ASSERT_TRUE(run(120s, [&] { return groups_[0].saved_step >= goal && job_->is_settled(); }));
+    if (has_met_open_bug_) return;
     std::ranges::fill(next_call_, kNever);
     run(10s);
     ASSERT_TRUE(job_->is_settled() && !testing::Test::HasFailure());
@@ -244,7 +242,9 @@ class Life {
   Chance chance_;
   bool has_disks_;
   bool lacked_memory_ = false;
-  bool has_resumed_ = false;
+  // A life ends if the fault of open_bug_test.cc has come, and a new job is then refused.
+  bool may_lack_receipts_ = false;
+  bool has_met_open_bug_ = false;
   Time has_receipts_at_{};  // after a disk was full
   Job::Shape shape_;
   std::unique_ptr<Job> job_;

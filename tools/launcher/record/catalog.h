@@ -276,7 +276,8 @@ struct CatalogChange {
 // Every launcher applies each change, with the same result. One that no longer fits the record does nothing.
 void apply(Record& record, const CatalogChange& change);
 // The leader asks for these whenever the record or a report has changed, and some times a second.
-std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& survey);
+// While it `awaits_lost_hosts`, no new job goes back to an earlier checkpoint for lack of disks.
+std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& survey, bool awaits_lost_hosts);
 // Whether its checkpoint is missing, but a lost host's disk may make it whole again.
 bool awaits_lost_disks(const Record& record, const StoredObject& object);
 // Whether a live checkpoint still counts on that host, so that it may not leave.

@@ -126,13 +126,14 @@ void plan_forgetting(const Record& record, const StoreReports& reports, CatalogC
 
 }  // namespace
 
-std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& survey) {
+std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& survey, bool awaits_lost_hosts) {
   CatalogChanges changes;
   const StoreReports reports = reports_of_members(record, survey);
   const Duration waited = survey.now - survey.leading_since;
   const bool has_waited = waited >= kLateDiskTimeout / 2;
   const bool knows_disks = disks_are_known(record, reports, has_waited);
-  if (knows_disks || record.catalog.surveyed) changes = plan_resumptions(record, reports, knows_disks, has_waited);
+  if (knows_disks || record.catalog.surveyed)
+    changes = plan_resumptions(record, reports, knows_disks, has_waited && !awaits_lost_hosts);
   uint64_t least_run = 0;
   for (const auto& [member, store] : reports)
     if (!store->findings.empty()) least_run = std::max(least_run, store->least_run);

@@ -7,9 +7,13 @@ namespace halyard::launcher::record {
 Entry Planner::plan(const Record& record, const Survey& survey, const Periods& periods) {
   Entry entry;
   const bool is_due = survey.now >= next_task_entry_;
+  for (const Departure& each : record.departures)
+    if (each.lost && each.version > last_loss_)
+      last_loss_ = each.version, lost_hosts_due_ = survey.now + periods.startup / 2;
   Entry step = next_step({record, survey, periods});
   if (is_due || !step.empty())
-    for (CatalogChange& change : plan_catalog(record, survey)) entry.emplace_back(std::move(change));
+    for (CatalogChange& change : plan_catalog(record, survey, survey.now < lost_hosts_due_))
+      entry.emplace_back(std::move(change));
   const bool catalog_changes = !entry.empty();
   if (is_due && catalog_changes && record.has_tasks())
     next_task_entry_ = survey.now + (record.hosts - 1) * kTaskEntryGapPerHost;

@@ -22,6 +22,8 @@ class Planner {
   HealthPlan health_;
   Time drains_blocked_since_ = kNever;
   TaskPlan tasks_;
+  Version last_loss_ = 0;
+  Time lost_hosts_due_{};  // the ranks wait for twice as long
   Time next_task_entry_ = kLongAgo;
 };
 
