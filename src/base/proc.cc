@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <link.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -109,11 +110,12 @@ int signal_being_dumped(pid_t pid) {
   return signal != 0 ? signal : SIGABRT;  // Linux before 5.17 does not show it yet
 }
 
+// The library's constructors run before the C library's, and so cannot read the environment.
 bool is_under_valgrind() {
-  static const bool preloaded = [] {
-    const char* libraries = std::getenv("LD_PRELOAD");
-    return libraries && std::string_view(libraries).find("vgpreload_core") != std::string_view::npos;
-  }();
+  const auto is_valgrinds = [](dl_phdr_info* library, size_t, void*) -> int {
+    return std::string_view(library->dlpi_name).find("vgpreload_core") != std::string_view::npos;
+  };
+  static const bool preloaded = dl_iterate_phdr(is_valgrinds, nullptr) != 0;
   return preloaded;
 }
 
