@@ -265,10 +265,9 @@ TEST_F(History, AStrayCopyDoesNotHideACheckpointThatHasNoReceiptOfItsOwn) {
 TEST_F(History, ANewJobWaitsForHostsThatAreCutOffBeforeItGoesBack) {
   run(on({0}), {}, {30});
   const auto old = std::make_shared<FakeDisk>(*disks[0]);
-  const Disks seven = on({0, 1, 2, 3, 4, 5, 6});
-  run(seven, {}, {40});
-  start(seven, {old});
-  for (const int host : {1, 2, 3}) job->hosts[host].is_cut_off = true;
+  run(six, {}, {40});
+  start(on({0, 1, 2, 3, 4}), {old});
+  for (const int host : {1, 2}) job->hosts[host].is_cut_off = true;
   job->run_for(20s);
   for (Host& host : job->hosts) host.is_cut_off = false;
   EXPECT_EQ(group.restore(*job).step, 40U);
