@@ -64,6 +64,8 @@ set_tests_properties(collective.Restart.WakesACallThatSleepsInAGroupWhichHasLost
 foreach(call RANGE 3)
   fault_test(Restart/Closing.EndsACallThatWaitsForALivingRank/${call} tcp 3 1 HALYARD_FAILURE_TIMEOUT=off)
 endforeach()
+fault_test(Restart/Closing.EndsACallThatWaitsForALivingRank/4 tcp 3 1 HALYARD_FAILURE_TIMEOUT=off HALYARD_HEAP_SIZE=512MiB)
+set_tests_properties(collective.Restart/Closing.EndsACallThatWaitsForALivingRank/4.tcp PROPERTIES LABELS unsanitized)
 fault_test(Restart.NamesTheFailedRankToACheckpointThatSeesTheClosingFirst shm 6 5)
 set_tests_properties(collective.Restart.NamesTheFailedRankToACheckpointThatSeesTheClosingFirst.shm PROPERTIES LABELS unsanitized)
 fault_test(Restart.NeedsNoSurvivor shm 4 4)

@@ -27,7 +27,7 @@ class Closing : public testing::TestWithParam<int> {};
 // Rank 0 calls on rank 1, which neither answers nor is ever said to have failed, and rank 2 crashes.
 TEST_P(Closing, EndsACallThatWaitsForALivingRank) {
   if (join(&kWillRejoin) == 0) {
-    std::vector<uint64_t> local(1 << 21);
+    std::vector<uint64_t> local(GetParam() == 4 ? 28 << 20 : 1 << 21);
     const size_t bytes = local.size() * sizeof local[0];
     void* remote = nullptr;
     ASSERT_OK(halyard_alloc(bytes, 0, &remote));
@@ -39,7 +39,7 @@ TEST_P(Closing, EndsACallThatWaitsForALivingRank) {
       if (GetParam() == 1) return halyard_get(nullptr, local.data(), remote, bytes, 1);
       if (GetParam() == 2) return halyard_put(nullptr, remote, local.data(), bytes, 1);
       EXPECT_OK(halyard_put_nbi(nullptr, remote, local.data(), bytes, 1));
-      return halyard_quiet(nullptr);
+      return GetParam() == 3 ? halyard_quiet(nullptr) : halyard_barrier(HALYARD_WORLD);
     };
     if (my_rank() == 0) {
       ASSERT_OK(halyard_wait(static_cast<uint64_t*>(remote), HALYARD_EQ, 2, nullptr, nullptr));
@@ -51,6 +51,10 @@ TEST_P(Closing, EndsACallThatWaitsForALivingRank) {
       alarm(0);
       EXPECT_EQ(status, HALYARD_PEER_FAILED);
       EXPECT_EQ(halyard_last_error()->rank, 2);
+      if (int is_out = 0; GetParam() == 4) {
+        EXPECT_OK(halyard_is_out(&is_out));
+        EXPECT_TRUE(is_out) << "224 MiB were copied, though the job restarts";
+      }
       kill(pids[1], SIGCONT);
     } else {
       ASSERT_OK(halyard_atomic(nullptr, HALYARD_ATOMIC_ADD, remote, 8, 1, 0, nullptr, 0));
@@ -63,7 +67,7 @@ TEST_P(Closing, EndsACallThatWaitsForALivingRank) {
   EXPECT_OK(halyard_finalize());
 }
 
-INSTANTIATE_TEST_SUITE_P(Restart, Closing, testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Restart, Closing, testing::Range(0, 5));
 
 // The launcher marks a closing in shared memory, so a rank that does nothing but step sees that before any verdict.
 TEST(Restart, NamesTheFailedRankToACheckpointThatSeesTheClosingFirst) {
