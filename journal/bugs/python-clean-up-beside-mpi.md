@@ -4,12 +4,15 @@
 
 | Script | Cause | Fix |
 |---|---|---|
-| `exception-in-a-devito-program-hangs-the-job` | Devito calls `MPI.Finalize` from an exit handler, long before the `Py_AtExit` handler that was to forestall it. | Once the threads are joined, `MPI.Finalize` first leaves the job, and does nothing if the rank has failed. If the function itself is a handler, a rank with an error leaves before all handlers. |
+| `exception-in-a-devito-program-hangs-the-job` | Devito calls `MPI.Finalize` from an exit handler, long before the `Py_AtExit` handler that was to forestall it. | After an error, once the threads are joined, `MPI.Finalize` first leaves the job, and does nothing if the rank has failed. If the function itself is a handler, a rank with an error leaves before all handlers. |
 | `finalize-after-an-error-hangs-beside-mpi4py` | Only the finalize at exit had the 2 s of grace. | `halyard.finalize()` has them after a thread's death, and beside MPI while an error is passing. If it fails, MPI is left unfinished. |
 | `exception-beside-a-writer-thread-hangs-the-job`, with MPI in place of the barrier | The rank resigned, but Python waited for its writer, and the launcher for its exit. | A resignation fails a job that uses MPI once `HALYARD_GRACE` has passed. |
 
 `sys.exc_info()` is the same in a `finally` and in an `except` that has caught the error for good. A grace in both would fail a right program whose other ranks are slow, so the clause is looked up in the source.
 To return at once and wait at the exit would be exact, but a program may rely on `finalize` as a barrier.
+
+A model tester broke two right programs with the first version. It left the job early after a good end too (`exit-handler-after-mpis-finds-no-job`), and took any `raise` for the passing on of an error,
+where now only a bare one counts (`good-exit-from-an-except-fails-beside-mpi4py`).
 
 **What is left.** Code with no source, as under `python -c`, waits as before. So does a program that catches its error and then finalizes, or that calls `MPI.Finalize()` in its own `finally`, as it would without Halyard.
 

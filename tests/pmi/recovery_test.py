@@ -176,6 +176,39 @@ class Resets(Case):
         self.assertEqual(self.finish(self.reset(f"tcp dport {OWN_PORTS}")), 0)
 
 
+class AfterFinalize(Case):
+    """The rank is a script, which goes on for longer than it takes to name a cut."""
+
+    def make_failing_calls(self, job: Job) -> None:
+        for _ in range(30):  # the kernel counts these as it does resets
+            with job.machines[0].inside(), socket.socket() as call:
+                call.connect_ex((job.machines[2].address, 9))
+            time.sleep(0.1)
+
+    def test_closed_connections_are_not_held_against_the_next_program(self) -> None:
+        then = "from mpi4py import MPI; import time; time.sleep(6)"
+        self.PROGRAM = ["sh", "-c", f'"$@" && "$1" -c "{then}"', "sh", *Mpi4py.PROGRAM]
+        job = self.start()
+        time.sleep(2)
+        self.go_on.touch()
+        self.make_failing_calls(job)
+        job.await_exit(HANG_SECONDS)
+        self.assertNotIn("restarting", str(job))
+
+    def test_a_finished_host_may_leave(self) -> None:
+        self.PROGRAM = ["sh", "-c", '"$@" && echo ended && if [ $HALYARD_RANK = 0 ]; then sleep 12; fi', "sh", *Mpi4py.PROGRAM]
+        job = self.start(options=("--restarts", 5, "--notice", "3s"))
+        self.go_on.touch()
+        job.await_matches("ended", RANKS)
+        time.sleep(2)
+        leaver = job.launchers.pop(2)  # its own status is that of the signal
+        self.addCleanup(leaver.close)
+        leaver.process.terminate()
+        self.make_failing_calls(job)
+        job.await_exit(HANG_SECONDS)
+        self.assertNotIn("does not pass", str(job))
+
+
 class EarlyDrop(Case):
     ANSWER = "drop"
 

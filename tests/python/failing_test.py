@@ -160,6 +160,10 @@ class HandlersThatFinalizeMpi(CleaningUpBesideMpi):
                 self.assertEqual(self.outcome("solve()", before=f"atexit.register(print, 'tidy'); {handler}", restarts=0),
                                  (1, ["tidy"]))
 
+    def test_after_a_good_end_the_remaining_handlers_still_have_the_job(self):
+        self.assertEqual(self.outcome(f"atexit.register(lambda: print(halyard.world.allreduce(1))); {self.HANDLERS[1]}"),
+                         (0, ["2"] * 2))
+
     def test_they_work_when_all_ranks_end_alike(self):
         for handler, status in zip(self.HANDLERS * 2, (0, 0, 3, 3)):
             with self.subTest(handler=handler, status=status):
@@ -181,7 +185,8 @@ class FinalizingAfterAnError(CleaningUpBesideMpi):
                          (0, ["2"] * 2))
 
     def test_it_waits_for_a_slow_rank_after_a_caught_error_or_a_good_exit(self):
-        for body in "try: raise OSError\nexcept OSError: halyard.finalize()", "try: sys.exit()\nfinally: halyard.finalize()":
+        for body in ("try: raise OSError\nexcept OSError: halyard.finalize()", "try: sys.exit()\nfinally: halyard.finalize()",
+                     "try: raise OSError\nexcept OSError: halyard.finalize(); raise SystemExit(0)"):
             with self.subTest(body):
                 self.assertEqual(self.outcome("time.sleep(3 * halyard.rank())\n" + body, restarts=0), (0, []))
 

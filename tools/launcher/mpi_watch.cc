@@ -41,7 +41,9 @@ MpiWatch::MpiWatch(const Host& host, const Start& start, LocalRanks& ranks, cons
                }),
       rejections_(host.loop, launchers_, broken_calls, stall_that_is_a_cut(host.settings.failure_timeout),
                   [this](size_t place) {
-                    if (hosts_[place] != host_.token) on_cut_(hosts_[place]);
+                    // Once MPI has ended, a host whose ranks have finished may leave.
+                    const bool runs_mpi = ranks_.pmi().is_used() || ranks_.pmix().is_unfinished();
+                    if (runs_mpi && hosts_[place] != host_.token) on_cut_(hosts_[place]);
                   }),
       resets_(ports, places_, std::ranges::find(hosts_, host.token) - hosts_.begin()) {
   std::vector<IpAddress> own;
@@ -103,7 +105,7 @@ void MpiWatch::read_sockets() {
 void MpiWatch::on_lost_connection(Rank place) {
   if (loss_.pending()) return;
   loss_.set(stall_that_is_a_cut(host_.settings.failure_timeout), [this, place] {
-    if (ranks_.pmix().is_unfinished()) on_cut_(hosts_[place]);
+    if (!ranks_.pmix().has_any_finalized()) on_cut_(hosts_[place]);
   });
 }
 

@@ -53,7 +53,7 @@ def _resign_before_joining_threads(join_threads: Callable[[], None]) -> None:
         lib.halyard_resign()
     with _not_for_long_after_an_error():
         join_threads()
-    if (_job.is_joined() or _job.has_failed_to_finalize) and _mpi_will_wait():
+    if (_job.is_joined() or _job.has_failed_to_finalize) and _error_status() and _mpi_will_wait():
         _leave_before_handlers_finalize_mpi(sys.modules["mpi4py.MPI"])
 
 
@@ -67,7 +67,7 @@ def _leave_before_handlers_finalize_mpi(mpi: Any) -> None:
             finalize_mpi()
 
     mpi.Finalize = leave_first
-    if _error_status() and finalize_mpi in _exit_handlers():
+    if finalize_mpi in _exit_handlers():
         _leave()
         if not _may_finalize_mpi:
             atexit.unregister(finalize_mpi)

@@ -37,7 +37,7 @@ def has_uncaught_exception() -> bool:
 
 
 def is_cleaning_up_after_an_error() -> bool:
-    """Whether this thread runs on behalf of a `finally` or a `with` that an error is passing, or of an `except` that raises.
+    """Whether this thread runs on behalf of a `finally` or a `with` that an error is passing, or of an `except` that passes it on.
 
     Python shows the exception there as it does in a clause that has caught it for good. Only the source tells them apart.
     """
@@ -50,7 +50,7 @@ def is_cleaning_up_after_an_error() -> bool:
     except SyntaxError:  # it has been edited since
         return False
     return bool(source.body) and all(
-        isinstance(clause.body[-1], ast.Raise) for clause in ast.walk(source)
+        isinstance(last := clause.body[-1], ast.Raise) and last.exc is None for clause in ast.walk(source)
         if isinstance(clause, ast.ExceptHandler) and frame.f_lineno in range(clause.lineno, (clause.end_lineno or 0) + 1))
 
 

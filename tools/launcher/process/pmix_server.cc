@@ -144,6 +144,7 @@ void PmixServer::on(const pmix::Connected& connected) {
 
 void PmixServer::on(const pmix::Finalized& finalized) {
   is_called_ = false;
+  has_any_finalized_ = true;
   uses_[finalized.rank] = PmiServer::Use::kFinalized;
   yet_to_fence_.erase(finalized.rank);
 }

@@ -37,9 +37,10 @@ class PmixServer {
   PmiServer::Use close(Rank rank);
 
   bool is_used() const { return state_ != State::kUnused; }
-  // Every rank that has started MPI still runs it.
+  bool has_any_finalized() const { return has_any_finalized_; }
+  // Some rank is between the start of MPI and its end.
   bool is_unfinished() const {
-    return std::ranges::all_of(uses_, [](const auto& each) { return each.second == PmiServer::Use::kUnfinished; });
+    return std::ranges::any_of(uses_, [](const auto& each) { return each.second == PmiServer::Use::kUnfinished; });
   }
   // libpmix does not say when one rank enters a fence, but MPI_Init goes from connecting to one.
   bool fence_in_progress() const { return !fences_.empty() || !yet_to_fence_.empty(); }
@@ -76,6 +77,7 @@ class PmixServer {
   Fd connections_;
   std::optional<FdWatch> watch_;
   std::unordered_map<Rank, PmiServer::Use> uses_;
+  bool has_any_finalized_ = false;
   std::set<Rank> yet_to_fence_;
   std::deque<Bytes> fences_;  // the first is being gathered
 };
