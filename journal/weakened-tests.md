@@ -10,12 +10,13 @@ A model that had written none of these tests read each, and for those that were 
 |---|---|
 | First contacts, set-ups, saves and recoveries across a cut, the slow route, groups that stay cut, a host's own firewall, `apart` | Nobody may fail. All passed at once. |
 | `groups_apart` | The same demands |
-| Cuts of large packets, and cuts behind a full link | Either the strips go on, or every rank is answered within the limit that holds without relays. All five lost a rank at first, which the manual had denied. What is left is [an open bug](bugs/no-relay-behind-a-full-link.md). |
+| Cuts of large packets | Either the strips go on, or every rank is answered within the limit that holds without relays. Both lost a rank at first, which the manual had denied. A relay now goes round such a cut. |
 
 These still run only without relays.
 
-| Tests | Why that is enough |
+| Tests | Why |
 |---|---|
+| The three cuts behind a full link | With relays they meet [an open bug](bugs/no-relay-behind-a-full-link.md). Some pairs are relayed for a while, so the test cannot tell when their 3 s begin. **No test holds that case to the 3 s.** |
 | `faults.group_cut_heals`, `faults.unheard_verdict`, two of `spares.YieldingToSpare`, one of `moves.UnaskedMoves` | Their subject is what follows an eviction for a cut. With a relay there is none, and they would repeat `faults.group_stays_cut.relayed`. |
 | `faults.cuts`, `faults.cut_in_stages` | Their faults meet the default in `faults.relay_saves_no_lone_host`, `.relay_round_cuts`, `.relay_cut_in_stages` and `audit.Detours`. |
 | The audit's campaigns with partial cuts | Their judges need the cut to be a fault. `audit.Trials` now judges the safety of its cuts in stages with relays on too. |

@@ -2,7 +2,7 @@
 
 **Found by** the fault tests, when they were [first run with relays on](../weakened-tests.md).
 
-**Open.** It costs a restart, or a job that has none. The answer comes within 3 s.
+**Open.** It costs a restart, or a job that has none. A pair that was relayed for a while was told 7.1 s after the cut, which was 2.7 s after its last reported strip.
 
 **How it showed.** One of eight hosts had a link of 30 Mbit/s that other streams kept full, and was cut from one other host. A rank was evicted, though six hosts reached both. In one run a relay carried one of the four pairs of ranks.
 

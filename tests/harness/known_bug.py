@@ -23,12 +23,11 @@ def run(command: list[str]) -> tuple[int, str]:
 
 def judge(options: argparse.Namespace) -> tuple[int, str]:
     """Returns this program's exit status, and the outcome in words."""
-    if options.trigger or options.control:
-        status, output = run(options.command + options.control)
-        if status == SKIPPED:
-            return SKIPPED, "skipped"
-        if status != 0 or RAN_NOTHING.search(output):
-            return 1, "its control did not pass"
+    status, output = run(options.command + options.control)
+    if status == SKIPPED:
+        return SKIPPED, "skipped"
+    if status != 0 or RAN_NOTHING.search(output):
+        return 1, "its control did not pass"
     status, output = run(options.command + options.trigger)
     if status == SKIPPED:
         return SKIPPED, "skipped"
