@@ -76,6 +76,7 @@ halyard_fault_test(relay_on_a_second_network relay-on-a-second-network)
 set_tests_properties(faults.own_firewall_rejects faults.relay_on_a_second_network PROPERTIES LABELS unsanitized)
 halyard_fault_test(flows_lost_at_a_closed_window flows-lost-at-a-closed-window)
 halyard_fault_test(relay_for_many_pairs many-pairs-through-a-relay)
+set_tests_properties(faults.relay_for_many_pairs PROPERTIES RUN_SERIAL ON) # 576 pairs must shake hands through one relay within 2 s
 halyard_fault_test(relay_with_a_full_link busy-relay)
 set_tests_properties(faults.flows_lost_at_a_closed_window faults.relay_with_a_full_link faults.relay_for_many_pairs PROPERTIES LABELS unsanitized)
 halyard_fault_test(relay_in_trouble relays-in-trouble)
