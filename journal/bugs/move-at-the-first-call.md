@@ -10,7 +10,7 @@ The table was never called again, so the thread stood still at the loop's next c
 **Fix.** At its first call an object enlists only those that are stepped.
 
 **What is left.** A program that saves a second object by hand at only some steps repeats the work between two calls, if the move's save falls on the call just after such a step. Saving again at the next call would cure that, but members whose
-threads have other groups' objects may disagree on whether to, and a disagreement is an error. That was read in the code, and not tried.
+threads have other groups' objects may disagree on whether to, and a disagreement is an error. That cure was not tried. `known_bug.move_after_a_save_by_hand` shows the bug.
 
 **Test.** `checkpoint.Standing`, `test_such_a_loop_at_its_first_save`.
 

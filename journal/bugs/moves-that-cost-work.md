@@ -30,3 +30,8 @@ A later model tester, whose part was the core, showed the lead with `spare-resta
 
 **Still open:** a program with no loop can lose that first minute, as `known_bug.spare_restarts_a_job_with_no_loop` and the script's `MODE=noloop` show. We tried never moving such a program. The guests of one that saves in its own way
 then never go home, even after a short cut, which five fault tests demand. The launcher cannot tell it from one that saves nothing.
+
+## A group with long steps
+
+**Open,** in `known_bug.move_leaves_a_slow_group_behind`. A group that has not begun its save 10 s after another has saved goes back to its latest checkpoint. It may be waiting for ranks that stand still, so some limit is needed.
+No fix was built. A longer limit would make every such deadlock as much longer, and calling the move off would make those jobs impossible to drain. The launcher would have to tell a rank that computes from one that waits, in MPI too.

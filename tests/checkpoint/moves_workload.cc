@@ -3,6 +3,7 @@
 //
 //   shape=0011     a digit for each rank, which names its group
 //   table=1        a second object, which is saved once and never stepped; it has `table_bytes`
+//   table_every=N  it is saved again at every Nth step
 //   by_hand=1      halyard_checkpoint_save in place of halyard_checkpoint_step
 //   slow=FILE      while it exists, the steps of group 1 take `slow_ms`
 //   hold=FILE      while it exists, group 1 makes no steps
@@ -158,6 +159,8 @@ class Workload {
       status = halyard_checkpoint_step(checkpoint_, step_);
     else if (step_ % number("every", 10) == 0)
       status = halyard_checkpoint_save(checkpoint_, step_);
+    if (const uint64_t every = number("table_every"); status == HALYARD_OK && every != 0 && step_ % every == 0)
+      status = halyard_checkpoint_save(table_, step_ + 2);
     if (status == HALYARD_NO_RESOURCES && number("ignore_full_disk") != 0) status = HALYARD_OK;
     if (const halyard_checkpoint_info info = info_of(checkpoint_); std::exchange(saves_, info.saves) != info.saves)
       std::printf("%d saved %lu %d %d %d\n", rank, info.saved_step, info.hosts_lost, info.ranks_lost,

@@ -9,7 +9,7 @@ from faults_test import LONGEST, Test, Workload
 PATIENT = {"HALYARD_STARTUP_TIMEOUT": "1000s", "HALYARD_MOVE_SLOW_HOSTS": "off"}
 
 
-class Standing(Test):
+class MoveTest(Test):
     def move(self, ranks: range = range(6), after: float = 0, **arguments: object) -> tuple[Workload, int]:
         """Gives one of three hosts notice. Returns the step at which those ranks stood, and from which they go on."""
         job = self.start(6, 3, restarts=1, environment=PATIENT, options=["--notice", "1000s"], stop=self.stop, **arguments)
@@ -21,10 +21,12 @@ class Standing(Test):
         del job.launchers[1]
         job.until(lambda: all(len(job.restores(rank)) == 2 for rank in ranks), "a restore")
         stood = {int(step) for rank, step in job.events("interrupted") if rank in ranks}
-        self.assertEqual({job.restores(rank)[1] for rank in ranks}, {(step, "memory") for step in stood}, job)
+        self.assertEqual({job.restores(rank)[1] for rank in ranks}, {(step, "memory") for step in stood}, f"steps were repeated{job}")
         self.finish(job)
         return job, stood.pop()
 
+
+class Standing(MoveTest):
     def test_a_loop_whose_next_save_is_far_off(self) -> None:
         self.move(every=10**9, step_us=1000)
 
@@ -50,6 +52,30 @@ class Standing(Test):
 
     def test_a_group_that_is_finalizing_is_not_waited_for(self) -> None:
         self.move(range(4), workload="checkpoint_moves_workload", shape="000011", finish=self.folder)
+
+
+class SlowGroup(MoveTest):
+    """The first test shows an open bug, and the second is its control."""
+
+    def move_with_steps_of(self, milliseconds: int) -> None:
+        self.move(range(4, 6), after=1.1 * milliseconds / 1000, workload="checkpoint_moves_workload", shape="000011", slow=self.folder,
+                  slow_ms=milliseconds)
+
+    def test_long_steps(self) -> None:
+        self.move_with_steps_of(14_000)
+
+    def test_short_steps(self) -> None:
+        self.move_with_steps_of(500)
+
+
+class SecondObjectByHand(MoveTest):
+    """Likewise."""
+
+    def test_at_every_other_step(self) -> None:
+        self.move(after=0.5, workload="checkpoint_moves_workload", table=1, table_every=2)
+
+    def test_at_every_step(self) -> None:
+        self.move(after=0.5, workload="checkpoint_moves_workload", table=1, table_every=1)
 
 
 if __name__ == "__main__":
