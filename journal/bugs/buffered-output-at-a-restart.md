@@ -24,7 +24,7 @@
 | Script | What was missed | Fix, and its cost |
 |---|---|---|
 | `c-program-loses-its-fortran-kernels-output` | The units of a program that does not load the module | The library asks each shared GNU Fortran runtime in the process. That starts a thread for each file, in Python too, since NumPy loads one. |
-| `second-fortran-unit-of-a-file-is-not-flushed` | A file's second unit, and one on a pipe | If the unit that is found has another descriptor, the numbers from 1 to 10,000 are tried. Trying those of `newunit=` too crashed the runtime. That too takes the shared runtime. |
+| `second-fortran-unit-of-a-file-is-not-flushed` | A file's second unit, and one on a pipe | If the unit that is found has another descriptor, the numbers within 10,000 of 0 are tried. At first that crashed the runtime, on a number that a write to a string had used. That too takes the shared runtime. |
 | `python-save-misses-open-files` | `sys.stdout`, a file from before `gc.freeze()`, and a new buffer over a known descriptor | A process that has a file open for writing searches its objects at every save: 1.7 ms for the 29,000 of a small program |
 | None | `cout` and `clog` after `sync_with_stdio(false)`, or with another `rdbuf` | They are flushed. They have no lock, so in a program with threads they get `unitbuf` instead, and its first save may take a second. |
 

@@ -13,9 +13,10 @@
 namespace halyard::checkpoint {
 namespace {
 
-// What the compiler passes to version 5 of its runtime for `inquire (file=, number=, iostat=)`.
+// What the compiler passes to version 5 of its runtime for an INQUIRE.
 struct UnitInquiry {
-  static constexpr int32_t kHasStatus = 1 << 5, kHasNumber = 1 << 9, kHasFile = 1 << 14;
+  static constexpr int32_t kHasStatus = 1 << 5, kHasNumber = 1 << 9, kHasFile = 1 << 14, kHasAccess = 1 << 15,
+                           kHasForm = 1 << 16;
 
   int32_t flags = kHasStatus | kHasNumber | kHasFile;
   int32_t unit = 0;
@@ -26,6 +27,10 @@ struct UnitInquiry {
   std::array<void*, 4> later_answers{};
   const char* file = nullptr;
   size_t file_length = 0;
+  size_t access_length = 0;
+  char* access = nullptr;
+  char* form = nullptr;
+  size_t form_length = 0;
   std::array<void*, 96> rest{};
 };
 
@@ -46,12 +51,33 @@ const char* gfortran_runtime(size_t index) {
   return search.found;
 }
 
-// INQUIRE gives only one of a file's units. The standard ones are passed over, since a statement may be holding them.
-// So are the negative ones: FNUM crashes on a number that a write to a string has used.
-int32_t other_unit_with(int descriptor, int32_t (*descriptor_of)(int32_t*)) {
+// FNUM crashes on the number that a write to a string has left behind, which looks like a unit for sequential text.
+// A real one of those needs no search: on a pipe it has no buffer, and on a file it would overwrite the other's lines.
+bool is_binary_or_positioned(int32_t unit, void (*inquire)(UnitInquiry*)) {
+  std::array<char, 3> access{}, form{};
+  int32_t status = 0;
+  UnitInquiry inquiry{.flags = UnitInquiry::kHasStatus | UnitInquiry::kHasAccess | UnitInquiry::kHasForm,
+                      .unit = unit,
+                      .status = &status,
+                      .access_length = access.size(),
+                      .access = access.data(),
+                      .form = form.data(),
+                      .form_length = form.size()};
+  inquire(&inquiry);
+  const auto is = [](const std::array<char, 3>& answer, std::string_view word) {
+    return word.starts_with(std::string_view(answer.data(), answer.size()));
+  };
+  return status == 0 && (is(access, "STREAM") || is(access, "DIRECT") || is(form, "UNFORMATTED"));
+}
+
+// INQUIRE gives only one of a file's units. NEWUNIT counts down from -10. The standard ones are passed over, since a
+// statement may be holding them.
+int32_t other_unit_with(int descriptor, int32_t (*descriptor_of)(int32_t*), void (*inquire)(UnitInquiry*)) {
   constexpr int32_t kFurthestUnit = 10'000;
   for (int32_t unit = 1; unit <= kFurthestUnit; ++unit)
     if (unit != 5 && unit != 6 && descriptor_of(&unit) == descriptor) return unit;
+  for (int32_t unit = -10; unit >= -kFurthestUnit; --unit)
+    if (is_binary_or_positioned(unit, inquire) && descriptor_of(&unit) == descriptor) return unit;
   return -1;
 }
 
@@ -67,7 +93,7 @@ int flush_unit_in(void* runtime, int descriptor) {
   UnitInquiry inquiry{.status = &status, .number = &unit, .file = path, .file_length = length};
   inquire(&inquiry);
   if (status == 0 && unit != -1 && descriptor > STDERR_FILENO && descriptor_of(&unit) != descriptor)
-    unit = other_unit_with(descriptor, descriptor_of);
+    unit = other_unit_with(descriptor, descriptor_of, inquire);
   errno = 0;
   if (descriptor == STDOUT_FILENO) flush(&output_unit);  // which may share its file with the error unit
   if (status == 0 && unit != -1) flush(&unit);

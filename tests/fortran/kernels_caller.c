@@ -12,6 +12,7 @@ int main(void) {
       halyard_checkpoint_add(checkpoint, "state", &state, sizeof state) ||
       halyard_checkpoint_restore(checkpoint, &first) != HALYARD_NO_CHECKPOINT)
     return 2;
+  if (dup(STDOUT_FILENO) < 0) return 2;  // no unit has it, so every number is tried
   for (int step = 1; step <= 5; step++) {
     write_sample(step);
     if (halyard_checkpoint_save(checkpoint, step)) return 3;

@@ -25,7 +25,7 @@ class Output(unittest.TestCase):
     def test_of_a_kernel_whose_program_does_not_use_the_module(self):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         output = subprocess.check_output([test_program("fortran_kernels_caller")], cwd=folder, timeout=60)
-        self.assertEqual(list(output), [1, 2, 3, 4, 5])
+        self.assertEqual(list(output), sorted([1, 2, 3, 4, 5] * 2))
         self.assertEqual(list((folder / "trace").read_bytes()), [1, 2, 3, 4, 5])
 
     def troubled(self, how):

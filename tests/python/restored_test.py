@@ -55,7 +55,8 @@ class BufferedFiles(Restarted):
                               each_step="file = io.BufferedWriter(file) if step == 15 else file; file.write(b'%d ' % step)")
 
     def test_the_standard_output(self):
-        lines = self.results(set_up="state = {'u': np.zeros(1)}", result="end=''",
+        lines = self.results(set_up="state, sys.stdout = {'u': np.zeros(1)}, open(1, 'w')  # whatever PYTHONUNBUFFERED is",
+                             result="end=''",
                              each_step="halyard.rank() and sys.stdout.buffer.write(b'%d\\n' % step)")
         self.assertLessEqual(set(map(str, range(60))), set(lines))
 
