@@ -25,9 +25,13 @@
 |---|---|---|
 | `c-program-loses-its-fortran-kernels-output` | The units of a program that does not load the module | The library asks each shared GNU Fortran runtime in the process. That starts a thread for each file, in Python too, since NumPy loads one. |
 | `second-fortran-unit-of-a-file-is-not-flushed` | A file's second unit, and one on a pipe | If the unit that is found has another descriptor, the numbers within 10,000 of 0 are tried. At first that crashed the runtime, on a number that a write to a string had used. That too takes the shared runtime. |
-| `python-save-misses-open-files` | `sys.stdout`, a file from before `gc.freeze()`, and a new buffer over a known descriptor | A process that has a file open for writing searches its objects at every save: 1.7 ms for the 29,000 of a small program |
+| `python-save-misses-open-files` | `sys.stdout`, a file from before `gc.freeze()`, and a new buffer over a known descriptor | Python searches its objects at every save: 1.7 ms for the 29,000 of a small program |
+| `buffers-over-pipes-are-not-flushed` | A buffer of the program's own over the standard output | It is flushed too |
 | None | `cout` and `clog` after `sync_with_stdio(false)`, or with another `rdbuf` | They are flushed. They have no lock, so in a program with threads they get `unitbuf` instead, and its first save may take a second. |
 
 `fortran.Output`, `python.BufferedFiles` and `streams.Standard` show these.
+
+That search first let other threads run while it held every object, which broke one that was building a tuple (`save-breaks-another-python-threads-tuple`). It now runs in one call.
+And an early flush of `sys.stdout` swallowed a full disk's error (`python-stdout-file-loses-output-on-a-full-disk`), so that comes last.
 
 **Open.** Any other C++ stream is not flushed. Its `FILE` is in the C library's list, but has no pointer back to it. And if it were found, it has no lock against the thread that writes to it: `known_bug.streams.OwnBuffer`.

@@ -11,4 +11,6 @@
 
 **Test.** `shmem.Leaving`.
 
-**Cost.** A PE that stays stopped after `shmem_finalize` is left to its own launcher, as a rank is after `halyard_finalize`. Programs whose PEs exit apart now fail, as the manual said that they would.
+**That fix hung a job** whose PE stayed stopped after `shmem_finalize`, as a model tester of it found with `pe-stopped-after-shmem-finalize-hangs-the-job`. The PE now tells its launcher to time its stops.
+
+**Cost.** Programs whose PEs exit apart now fail, as the manual said that they would.

@@ -24,4 +24,4 @@
 - `shmem_ptr` is NULL for variables that were not moved, since they are in no shared memory, and for a constant that may hold an address: `known_bug.shmem.PointerToUnmovedStatic`.
   That is the half of the script that still shows. A pointer needs the page to be shared, and then a child of `syscall(SYS_fork)`, which runs no handler, [crashes](shmem-forks.md) or writes to its parent's variables.
   The script's program and `shmem.Forks`'s import the same `syscall`, and differ in a number at run time. NULL is the answer that harms neither.
-- Threads that always have calls under way at once still keep every pSync's group.
+- Threads that always have calls under way at once still keep every pSync's group: `known_bug.shmem.SyncsBesideACall`.

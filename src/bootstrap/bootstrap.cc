@@ -210,6 +210,7 @@ void Bootstrap::hold_back_failures(bool holds) {
   holds_back_failures_ = holds;
   const std::optional<Report> failure = std::exchange(first_held_back_, std::nullopt);
   lock.unlock();
+  if (holds) report({.kind = Kind::kUnwatched}, {});
   if (failure) report_failure(*failure);
 }
 

@@ -44,6 +44,7 @@ struct Report {
     kApart,           // it is making its first group that could outlive the failure of another rank
     kLoaded,          // a wrapped process has loaded the library, and may be going to join; carries its pidfd
     kUnloaded,        // that process has called exit
+    kUnwatched,       // the other ranks will no longer report its silence
     kAwaitsOutput,    // see LauncherPage
     kMustNotRestart,  // it is being told of a mistake that a restart could hide, so its exit with an error is final
     kWrongLevels,     // its time levels have been refused, which breaks its group; a restart could hide that too

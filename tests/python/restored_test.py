@@ -60,6 +60,24 @@ class BufferedFiles(Restarted):
                              each_step="halyard.rank() and sys.stdout.buffer.write(b'%d\\n' % step)")
         self.assertLessEqual(set(map(str, range(60))), set(lines))
 
+    def test_a_buffer_of_the_programs_own_over_it(self):
+        lines = self.results(set_up="state, file = {'u': np.zeros(1)}, open('/dev/stdout', 'wb')", result="file.close()",
+                             each_step="halyard.rank() and file.write(b'%d\\n' % step)")
+        self.assertLessEqual(set(map(str, range(60))), set(lines))
+
+    def test_the_search_does_not_disturb_a_thread_that_builds_tuples(self):
+        set_up = """
+import threading
+state, ballast = {'u': np.zeros(1)}, [[each] for each in range(100_000)]
+file = open('log', 'w')
+sys.setswitchinterval(1e-4)
+def build():
+    while True:
+        tuple(os.stat('.') for _ in range(25))
+builder = threading.Thread(target=build, daemon=True)
+builder.start()"""
+        self.assertEqual(self.results(set_up=set_up, each_step="pass", result="builder.is_alive()"), ["True"] * 2)
+
     def test_a_save_fails_if_one_cannot_be_flushed(self):
         set_up = "state, file = {'u': np.zeros(1)}, open('log', 'w'); import resource"
         each_step = "resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 40,) * 2); step or file.seek(1 << 40); print(step, file=file)"

@@ -38,6 +38,9 @@ class Leaving(Case):
     def test_it_has_failed_if_the_others_initialize_again(self):
         self.ends(Job(3, "limits", "exec-alone", HALYARD_GRACE="0"), 1, "rank 0")
 
+    def test_so_has_one_that_stays_stopped(self):
+        self.ends(Job(3, "limits", "stop", HALYARD_GRACE="0"), 1, "rank 0")
+
     def test_pes_that_exit_apart_without_it_have_failed_but_finish_their_work(self):
         for ranks in 2, 5:
             self.ends(Job(ranks, "limits", "apart"), 1, "written", "every PE must call shmem_finalize")

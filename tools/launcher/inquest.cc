@@ -69,6 +69,9 @@ void Inquest::on_report(RankProcess& process, const Report& report) {
     case Report::Kind::kFinalized:
       if (!is_at_fault(process.rank())) witnesses_.erase(process.rank());
       return;
+    case Report::Kind::kUnwatched:
+      unwatched_.insert(process.rank());
+      return process.time_stops_until_joined(host_.settings.failure_timeout);
     case Report::Kind::kRejoining:
       return judge(blame(Cause::Kind::kConsequence, process, {"called halyard_rejoin"}), false);
     case Report::Kind::kWrongLevels:  // at once, since another member may exit before it does
@@ -171,7 +174,7 @@ bool Inquest::must_go(const RankProcess& process) const {
 void Inquest::on_long_stop(RankProcess& process) {
   if (is_closed_ && start_.can_restart) return process.kill();
   const bool is_in_job = process.stage() >= RankProcess::Stage::kWelcomed;
-  if (start_.can_restart || (is_in_job && host_.options.hosts > 1))
+  if (start_.can_restart || (is_in_job && (host_.options.hosts > 1 || unwatched_.contains(process.rank()))))
     on_evicted(process, {{process.rank(), 0}, HALYARD_CAUSE_PAUSED});
 }
 

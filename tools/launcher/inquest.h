@@ -1,6 +1,8 @@
 // Works out, from what this host's ranks of one incarnation report and how they end, whether it has failed, and why.
 #pragma once
 
+#include <set>
+
 #include "launcher/admission.h"
 #include "launcher/record/duties.h"
 
@@ -78,6 +80,7 @@ class Inquest {
   std::map<Rank, Witness> witnesses_;
   std::set<Rank> refused_;  // they have reported kMustNotRestart
   std::map<Rank, Timer> resigned_;
+  std::set<Rank> unwatched_;  // by the other ranks
   std::optional<Cause> notice_;
   std::optional<Cause> held_back_;
   Timer hold_{host_.loop};

@@ -6,6 +6,7 @@ import errno
 import gc
 import io
 import itertools
+import os
 import sys
 import weakref
 from typing import Any, Iterator
@@ -23,13 +24,13 @@ def _with_subclasses(*kinds: type) -> Iterator[type]:
         yield from _with_subclasses(*type.__subclasses__(kind))
 
 
-def _objects() -> list[Any]:
-    """Those that the collector lists, and after a gc.freeze() all that the program can reach."""
+def _reachable_after_a_freeze() -> list[Any]:
+    """The collector lists nothing that it has frozen."""
     global _frozen
-    objects, before, _frozen = gc.get_objects(), _frozen, gc.get_freeze_count()
+    before, _frozen = _frozen, gc.get_freeze_count()
     if _frozen == before:
-        return objects
-    objects.append(sys.modules)
+        return []
+    objects: list[Any] = [sys.modules]
     frame: Any
     for frame in sys._current_frames().values():
         while frame:
@@ -44,23 +45,31 @@ def _objects() -> list[Any]:
 
 def _buffered_streams() -> list[Any]:
     """Python keeps no list of them, and nothing shows that one has been made for a file that was open already."""
-    kinds, objects = set(_with_subclasses(io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)), _objects()
-    objects += [stream() for stream in _streams]
-    found = {id(each): each for each in itertools.compress(objects, map(kinds.__contains__, map(type, objects)))}
+    kinds = set(_with_subclasses(io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom))
+    objects = _reachable_after_a_freeze() + [stream() for stream in _streams]
+    # A thread that is building a tuple fails if another refers to that. So the list is filled, searched and emptied
+    # within one call into C, which keeps the GIL.
+    steps = itertools.chain(map(objects.extend, itertools.starmap(gc.get_objects, [()])),
+                            itertools.compress(objects, map(kinds.__contains__, map(type, objects))),
+                            itertools.starmap(objects.clear, [()]))
+    streams: list[Any] = list(steps)[1:-1]
+    found = {id(each): each for each in streams}
     _streams[:] = map(weakref.ref, found.values())
     return list(found.values())
 
 
 def _flush(descriptors: Any, count: int) -> int:
-    _job.flush_streams()
     files = set(descriptors[0:count] if count else [])
-    for stream in _buffered_streams() if files else []:
+    for stream in _buffered_streams():
         with _job.despite_a_lost_stream():
             if stream.fileno() in files:
                 try:
                     stream.flush()
                 except OSError as error:
                     return error.errno or errno.EIO
+            elif stream.writable() and os.path.sameopenfile(stream.fileno(), 1):
+                stream.flush()
+    _job.flush_streams()
     return 0
 
 

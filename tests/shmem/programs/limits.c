@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <pthread.h>
 #include <shmem.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -56,6 +57,21 @@ static void sum_on_threads(int count) {
   for (int i = 0; i < count; ++i) pthread_join(threads[i], NULL);
 }
 
+static void* meet(void* unused) {
+  static long sync[SHMEM_BARRIER_SYNC_SIZE];
+  shmem_barrier(0, 0, shmem_n_pes(), sync);
+  return unused;
+}
+
+/* A thread of PE 0 waits in a call on the same set throughout. */
+static void sum_beside_a_call(int me) {
+  pthread_t thread;
+  meet(NULL);
+  if (me == 0) pthread_create(&thread, NULL, meet, NULL);
+  sum_on_threads(1);
+  me == 0 ? (void)pthread_join(thread, NULL) : (void)meet(NULL);
+}
+
 static void* outlive_main(void* unused) {
   usleep(500000);
   printf("the last thread ended");
@@ -91,6 +107,7 @@ int main(int argc, char** argv) {
   int status = 0;
   if (is("splits")) status = split_until_refused();
   if (is("syncs") || is("threads-syncs")) sum_on_threads(is("syncs") ? 1 : 2);
+  if (is("held-syncs")) sum_beside_a_call(me);
   if (is("pointer") && !shmem_ptr(&flag, 1 - me)) status = puts("there is no pointer");
   if (is("segments")) status = reach_every_segment(1 - me);
   if (is("fork")) status = fork_without_room();
@@ -104,6 +121,7 @@ int main(int argc, char** argv) {
   if (is("exec") && me == 0) execlp("sh", "sh", "-c", "sleep 6; echo processed", NULL);
   if (is("exec-alone") && me == 0) execlp("sleep", "sleep", "600", NULL);
   if (is("exec-alone")) shmem_init();
+  if (is("stop") && me == 0) raise(SIGSTOP);
   if (is("error") && me == 1) exit(3);
 #ifdef WITH_MPI
   MPI_Finalize();
