@@ -10,6 +10,7 @@ Scratch is written in the step that exchanges it. That script's array is exchang
 **Fix.** Under `--restarts`, a loop's first four steps show which arrays that are not kept take turns with kept ones in a field. If the step after a save exchanges one unchanged, and none of its kept partners, the store is told its digest.
 A restart that exchanges other cells there fails. That holds in every language. A program that derives the array again passes.
 The check at first refused an array of random constants, as `python.Mistakes` showed. So the array must also have changed since it was first seen.
+And only the restored step is compared, since a model tester's `random-program-with-a-derived-level-is-ended` met the digest of a save that never counted.
 
 **Test.** `checkpoint.LevelLeftOut`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A job's own restart knew an object only by its first member's program.
 
-**Fix.** Each host remembers the program with which each of its ranks accepted an object. A rank that comes back there with another is refused the checkpoint. So is one that comes back with the arguments that another member had then.
+**Fix.** Each host remembers the program with which each of its ranks accepted an object. A rank that comes back there with another is refused the checkpoint. So is one that comes back with the arguments that another member had then, unless there is a `description`: a model tester's `ranks-that-take-other-devices-are-refused` showed that need.
 One that has moved is not, since [a spare may have another build](first-member-with-another-build.md).
 
 **Test.** Two cases of `checkpoint.OwnRestarts`.

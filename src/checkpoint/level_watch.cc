@@ -19,6 +19,9 @@ void LevelWatch::on_call(uint64_t step, bool saves) {
     on_restored({});
     return tell_store(notes_);
   }
+  // A later step may have other values this time.
+  for (ExchangeNote& note : notes_)
+    if (!before && note.step != step && std::exchange(note.carried, 0) != 0) tell_store(notes_);
   if (step != before) end_step();
   if (saves || !before || (step != before && steps_learnt_ < kMostTimeLevels)) watch(step, saves || !before);
 }

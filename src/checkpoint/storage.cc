@@ -15,10 +15,11 @@ uint64_t count_after(uint64_t count, bool is_initial) { return is_initial ? (cou
 bool is_initial_state(const Storage::Loaded& loaded) { return loaded.step == 0 && loaded.count % 2 == 1; }
 
 // Only a move to a host with another build is a good reason for another name. Arguments may change from one start to
-// the next, but not to those that another member had.
+// the next, but with no description not to those that another member had.
 bool has_changed_roles(const OwnProgram& earlier, const Options& options) {
-  return earlier.name != 0 && (earlier.name != options.program_digest() ||
-                               std::ranges::count(earlier.other_commands, options.command_digest()) != 0);
+  return earlier.name != 0 &&
+         (earlier.name != options.program_digest() ||
+          (!options.command.is_described && std::ranges::count(earlier.other_commands, options.command_digest()) != 0));
 }
 
 // Of a file that is to be cut anew, only the preamble is kept in memory.

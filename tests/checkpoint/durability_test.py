@@ -10,7 +10,7 @@ import unittest
 from pathlib import Path
 from typing import Any
 
-from harness import Job, enter_private_namespaces, program
+from harness import Job, enter_private_namespaces, program, until
 from scripts import COUNT, PYTHON, Test
 
 # The write of step 5 fails, and a rank dies before any call has reported that.
@@ -135,6 +135,37 @@ class StalledMount(Test):
         time.sleep(13)
         (self.folder / "go").unlink()
         self.assertEqual(self.lines(job), ["from 0", "holding go", "result 12"])
+
+
+class StalledReader(Test):
+    def test_the_first_save_after_it_stalls_waits_too(self) -> None:
+        """The launcher is stopped while the rank prints and begins to save."""
+        self.write("""
+            halyard.init(resilient=True)
+            checkpoint = halyard.Checkpoint({"u": np.ones(1)}, interval_steps=100)
+            def work(first):
+                if halyard.rank() == 0:
+                    os.kill(os.getppid(), signal.SIGSTOP)
+                    say("a line")
+                checkpoint.save(1)
+                time.sleep(0.2)
+                os.kill(os.getppid(), signal.SIGCONT)
+                open("begun", "w").close()
+                checkpoint.wait()
+                open("done", "w").close()
+            checkpoint.run(work)
+            halyard.finalize()""")
+        reader, writer = (self.enterContext(open(end, mode, 0)) for end, mode in zip(os.pipe2(os.O_NONBLOCK), ("rb", "wb")))
+        while writer.write(bytes(4096)):
+            continue
+        job = self.enterContext(Job(2, cwd=self.folder, stdout=writer))
+        for host in range(2):
+            job.start(host, None, ["run", "-n", 2, *job.host_arguments(host), "--restarts", 1, "--", PYTHON, "main.py"])
+        until((self.folder / "begun").exists, "a save to begin")
+        time.sleep(1)
+        self.assertFalse((self.folder / "done").exists())
+        reader.read()
+        self.assertEqual([launcher.wait() for launcher in job.launchers.values()], [0, 0])
 
 
 class BindMount(Test):

@@ -174,6 +174,33 @@ class LevelLeftOut(Test):
     def test_a_restart_that_has_lost_its_cells_fails(self) -> None:
         self.assert_fails(self.restarted(), "step 5 has exchanged an array that the checkpoint does not keep")
 
+    def test_a_step_whose_save_never_counted_is_not_compared(self) -> None:
+        """The save of step 9 fails at a flush, so the restart is at step 6, and goes on with other random values."""
+        self.write("""
+            import resource
+            halyard.init(resilient=True)
+            resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 40,) * 2)
+            grid, log = halyard.Grid(10, periodic=True), open("log", "w")
+            kept, derived = levels = [grid.zeros(ghost=1), grid.zeros(ghost=1)]
+            field = grid.add_field(kept, ghost=1)
+            grid.commit()
+            checkpoint = halyard.Checkpoint(dict(kept=kept), interval_steps=3)
+            def work(first):
+                say("from", first)
+                for step in range(first, STEPS):
+                    derived[...] = 2 * kept
+                    if (step, halyard.incarnation()) == (9, 0):
+                        log.seek(1 << 40), log.write("lost")
+                    checkpoint.step(step)
+                    if step == 10:
+                        die_once()
+                    field.bind(levels[step % 2])
+                    grid.exchange()
+                    kept[...] += np.random.random()
+            checkpoint.run(work)
+            halyard.finalize()""")
+        self.assertEqual(self.lines(self.start(options="--restarts 1")), ["from 0", "from 6"])
+
     def test_one_that_is_derived_again_or_is_scratch_or_is_exchanged_blindly_is_no_mistake(self) -> None:
         self.lines(self.restarted(at_start="odd[...] = even + 1"))
         self.lines(self.restarted(before_exchange="odd[...] = np.random.random()"))
@@ -297,6 +324,12 @@ class OwnRestarts(Test):
         choice = '[ $HALYARD_RANK = 1 ] && mkdir skipped && exec $PYTHON main.py 100; exec $PYTHON main.py 1'
         self.assert_fails(self.start("-c", choice, program="sh", options="--restarts 1", HOLD=5), "but ran another command")
         job = self.start("-c", "exec $PYTHON main.py $$ 1", program="sh", options="--restarts 1", HOLD=5, DIRECTORY="")
+        self.assertEqual(self.lines(job), ["from 0", "from 5", "result 12"])
+
+    def test_with_a_description_members_may_trade_their_arguments(self) -> None:
+        self.write(COUNT.replace('hold("go")', 'open("again", "w"), die_once()'))
+        choice = "[ -e again ]; exec $PYTHON main.py device-$(($? ^ HALYARD_RANK)) 1"
+        job = self.start("-c", choice, program="sh", options="--restarts 1", HOLD=5, DESCRIPTION="any device")
         self.assertEqual(self.lines(job), ["from 0", "from 5", "result 12"])
 
     def test_entries_that_are_added_in_another_order_get_their_own_bytes(self) -> None:

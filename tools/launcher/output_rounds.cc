@@ -4,8 +4,7 @@ namespace halyard::launcher {
 
 // A job that cannot go on without this host will not claim success without its output.
 void OutputRounds::update() {
-  page_.holds_output =
-      host_.options.tethered || (start_.can_restart && host_.options.hosts > 1 && !host_.output.flushed());
+  page_.holds_output = host_.options.tethered || (start_.can_restart && host_.options.hosts > 1);
   while (page_.output_rounds_done != page_.output_rounds_begun || is_wanted_) {
     if (page_.output_rounds_done == page_.output_rounds_begun) begin();
     if (!is_delivered()) return check_.set(2ms, [] {});
