@@ -8,7 +8,9 @@
 
 **Fix.** A wrapped process sends its launcher a pidfd as it loads the library. If a signal other than `SIGPIPE` ends it before the rank's next program joins, the rank has failed.
 
-**Test.** `launch.BeforeInit`.
+A model tester of that fix showed, in `pool-before-init-fails-the-rank`, that a pool's workers failed their rank. So a child that has not called `exec` reports nothing.
+
+**Tests.** `launch.BeforeInit`, and a case of `checkpoint.UnderTools`.
 
 **Cost.** A script cannot itself kill such a program, as with `timeout`, and then run one that joins. Before Linux 6.15, one that ends by `_exit` or `exec` counts as killed.
 

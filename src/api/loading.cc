@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <cstdlib>
 
+#include "base/proc.h"
 #include "bootstrap/control.h"
 #include "bootstrap/sources.h"
 
@@ -20,6 +21,15 @@ Fd copy_of_control() {
   return is_control_socket(loaders_control) ? Fd(fcntl(loaders_control, F_DUPFD_CLOEXEC, 0)) : Fd();
 }
 
+// A child that has been forked and has not called exec, as a pool's worker, is no program of a script.
+bool is_bare_fork() {
+  constexpr unsigned kForkedWithoutExec = 0x40;  // the kernel's PF_FORKNOEXEC
+  const std::string line = read_proc_file(getpid(), "stat");
+  size_t space = line.rfind(')');
+  for (int field = 3; field <= 9 && space != std::string::npos; ++field) space = line.find(' ', space + 1);
+  return space != std::string::npos && (std::strtoul(line.c_str() + space + 1, nullptr, 10) & kForkedWithoutExec) != 0;
+}
+
 void report_loading(int /*count*/, char** /*arguments*/, char** variable) {
   constexpr std::string_view kName = "HALYARD_LAUNCHER_FD=";
   while (variable && *variable && !std::string_view(*variable).starts_with(kName)) ++variable;
@@ -27,7 +37,7 @@ void report_loading(int /*count*/, char** /*arguments*/, char** variable) {
   const int before = errno;
   loaders_control = std::atoi(*variable + kName.size());
   const Fd control = copy_of_control();
-  if (const Fd pidfd = control ? pidfd_if_wrapped(control) : Fd())
+  if (const Fd pidfd = control && !is_bare_fork() ? pidfd_if_wrapped(control) : Fd())
     if (send_packet(control, bytes_of(Report{.kind = Report::Kind::kLoaded}), &pidfd)) loader = getpid();
   errno = before;
 }

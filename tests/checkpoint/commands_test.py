@@ -159,6 +159,10 @@ class HiddenCommands(Test):
 
 
 class UnderTools(Test):
+    def test_a_killed_worker_that_has_imported_the_package_is_no_earlier_program(self) -> None:
+        worker = "import os\nif os.fork() == 0:\n import halyard; os.kill(os.getpid(), 15)\nos.wait()\n"
+        self.assertEqual(self.lines(self.start("-c", worker + HEAD + COUNT, 1)), ["from 0", "result 12"])
+
     def test_scripts_are_told_apart_under_a_profiler(self) -> None:
         for name in "main.py", "wave/main.py", "other.py":
             self.write(COUNT + f"# {name}", name)
