@@ -12,7 +12,7 @@
 To return at once and wait at the exit would be exact, but a program may rely on `finalize` as a barrier.
 
 A model tester broke two right programs with the first version. It left the job early after a good end too (`exit-handler-after-mpis-finds-no-job`), and took any `raise` for the passing on of an error,
-where now only a bare one counts (`good-exit-from-an-except-fails-beside-mpi4py`).
+where now only a bare one counts (`good-exit-from-an-except-fails-beside-mpi4py`). It also took an error that was raised inside an `except` for caught (`finally-inside-an-except-hangs-beside-mpi4py`).
 
 **What is left.** Code with no source, as under `python -c`, waits as before. So does a program that catches its error and then finalizes, or that calls `MPI.Finalize()` in its own `finally`, as it would without Halyard.
 

@@ -51,7 +51,8 @@ def is_cleaning_up_after_an_error() -> bool:
         return False
     return bool(source.body) and all(
         isinstance(last := clause.body[-1], ast.Raise) and last.exc is None for clause in ast.walk(source)
-        if isinstance(clause, ast.ExceptHandler) and frame.f_lineno in range(clause.lineno, (clause.end_lineno or 0) + 1))
+        if isinstance(clause, ast.ExceptHandler) and frame.f_lineno in (lines := range(clause.lineno, (clause.end_lineno or 0) + 1))
+        and traceback.tb_lineno not in lines)  # a clause has not caught what was raised inside it
 
 
 def _read_code(leaving: SystemExit) -> Any:
