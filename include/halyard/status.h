@@ -20,7 +20,7 @@ typedef enum halyard_status {
   HALYARD_OK = 0,
   HALYARD_PEER_FAILED,      /* a rank that the call involves has failed; it is never cleared */
   HALYARD_TIMED_OUT,        /* the caller's timeout, or the start-up deadline, passed */
-  HALYARD_INVALID_ARGUMENT, /* the call changed nothing */
+  HALYARD_INVALID_ARGUMENT, /* the call changed nothing, but a refused collective call can break its group */
   HALYARD_HEAP_FULL,        /* the symmetric heap has no room; raise HALYARD_HEAP_SIZE */
   HALYARD_NO_RESOURCES,     /* the system ran out of memory, descriptors or ports */
   HALYARD_MISMATCH,         /* ranks disagree about a collective call */
