@@ -440,6 +440,17 @@ The code was that of 06bce93e, on four cores of a machine whose others ran the t
 
 Apart and Drain held in this run. Their rows now say that they are broken, because known defects break them.
 
+## The same seed after the fixes to 0.2.0
+
+The code was that of e9c3f474, on four cores of an overloaded machine. **Of 37 parts, 32 passed.** No judge saw a wrong byte, a wrong state or a false success.
+
+| Part | What failed | Class |
+|---|---|---|
+| `puts` | A survivor that waited for a stopped rank was told, and was then out | A cost of [a fix](bugs/call-outlasts-its-incarnation.md), which the judge does not allow |
+| `scripted` | In three cases of `silence_at_the_last_barrier`, the launcher that was cut off as the job ended went on trying for 900 s | [Open](bugs/endings-behind-a-cut.md) |
+| `cuts` | In 1130350007 one launcher exited with 1 after a good job | Probably the same; not examined |
+| `shared directory`, `local directories` | The resumptions were refused, since each job had other arguments and no description. So these parts checked nothing. | The audit's mistake. Its jobs now have a description. |
+
 ## What the judges can see
 
 `tests/audit/plant_bugs.py` puts these bugs into a copy of the launcher and the library. The same trials raised no such objection without the bug.

@@ -66,7 +66,7 @@ class Cases:
         options = copy.copy(self.options)
         vars(options).update(changes, restarts=restarts, records=self.root / f"job{self.seen['jobs']}", disks=self.disks, spares=0,
                              arguments=[f"seed={options.seed}", *["directory=checkpoints"] * options.shared, "interval=20",
-                                        *arguments])
+                                        "description=audit", *arguments])  # each job has its own folder of records
         options.records.mkdir()
         (options.records / "case.txt").write_text(name)
         self.seen["jobs"] += 1
