@@ -17,9 +17,6 @@
 |---|---|---|
 | The whole job is killed after a drain, while the other disks have no room for a receipt. The next job asks for the drained machine. | A drain waits for the receipts | `known_bug.drain_with_no_receipt` |
 
-After the fixes, 2 of 38,000 new seeds failed, at e9c3f474: 5034396 and 5038586. In one a new job went back with a warning, and in the other it started afresh in silence.
-The host with the latest checkpoint seems to have been cut off as the job began, in the second case before it had reported its disk. Neither has been examined, or has an expected failure.
-
 **The simulator's own faults:**
 
 | Fault | Change |

@@ -118,7 +118,10 @@ struct CatalogEditor {
   Catalog& catalog;
   WorldId world;
 
-  void operator()(const CatalogChange::Surveyed& /*change*/) const { catalog.surveyed = true; }
+  void operator()(const CatalogChange::Surveyed& change) const {
+    catalog.surveyed = true;
+    catalog.has_missed_disks |= change.has_missed_disks;
+  }
 
   void operator()(const CatalogChange::RaiseRun& change) const {
     catalog.least_run = std::max(catalog.least_run, change.least);
@@ -278,7 +281,7 @@ void apply(Record& record, const CatalogChange& change) {
 
 bool awaits_lost_disks(const Record& record, const StoredObject& object) {
   return object.saved && object.saved->is_missing() && object.claim != Claim::kNone && !object.was_never_whole &&
-         std::ranges::any_of(record.departures, &Departure::lost);
+         record.has_lost_host();
 }
 
 bool store_needs(const Record& record, Token host) {

@@ -123,12 +123,13 @@ struct Shelf {
 };
 
 struct Catalog {
-  bool surveyed = false;   // the founders have said what their disks hold
-  uint64_t least_run = 0;  // above that of all files that were found; it orders the receipts of copies
+  bool surveyed = false;          // the founders have said what their disks hold
+  bool has_missed_disks = false;  // some were lost first
+  uint64_t least_run = 0;         // above that of all files that were found; it orders the receipts of copies
   Serial last_serial = kNoSerial;
   std::map<Serial, Ring> rings;  // those in use
   std::map<WorldId, Shelf> shelves;
-  HALYARD_FIELDS(surveyed, least_run, last_serial, rings, shelves)
+  HALYARD_FIELDS(surveyed, has_missed_disks, least_run, last_serial, rings, shelves)
 
   // Each gives an empty one if there is none.
   const Shelf& shelf(WorldId world) const;
@@ -212,7 +213,8 @@ struct StoreReport {
 
 struct CatalogChange {
   struct Surveyed {
-    HALYARD_FIELDS()
+    bool has_missed_disks;
+    HALYARD_FIELDS(has_missed_disks)
   };
   struct RaiseRun {
     uint64_t least = 0;
@@ -276,7 +278,7 @@ struct CatalogChange {
 // Every launcher applies each change, with the same result. One that no longer fits the record does nothing.
 void apply(Record& record, const CatalogChange& change);
 // The leader asks for these whenever the record or a report has changed, and some times a second.
-// While it `awaits_lost_hosts`, no new job goes back to an earlier checkpoint for lack of disks.
+// While it `awaits_lost_hosts`, no new job goes back to an earlier checkpoint, or to the start, for lack of disks.
 std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& survey, bool awaits_lost_hosts);
 // Whether its checkpoint is missing, but a lost host's disk may make it whole again.
 bool awaits_lost_disks(const Record& record, const StoredObject& object);

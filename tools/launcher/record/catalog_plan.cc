@@ -16,10 +16,17 @@ StoreReports reports_of_members(const Record& record, const Survey& survey) {
   return reports;
 }
 
-// "Nothing was saved" takes the word of every member, or in the end that of a majority.
-bool disks_are_known(const Record& record, const StoreReports& reports, bool has_waited) {
+// "Nothing was saved" takes the word of every member, or in the end that of a majority. By then the rest are lost.
+bool disks_are_known(const Record& record, const StoreReports& reports, Duration waited) {
+  const bool has_waited = waited >= (record.catalog.surveyed ? kLateDiskTimeout / 2 : kLateDiskTimeout);
   if (std::ranges::any_of(reports, [](const StoreOf& each) { return each.store->searching; })) return false;
   return reports.size() == record.members.size() || (has_waited && 2 * reports.size() > record.members.size());
+}
+
+bool would_miss_disks(const Record& record, const StoreReports& reports) {
+  const auto has_disk = [](const StoreOf& each) { return each.store->least_run > 0; };
+  return !record.catalog.surveyed && (record.has_lost_host() || reports.size() < record.members.size()) &&
+         std::ranges::any_of(reports, has_disk);
 }
 
 // A survey that has begun does without a disk that cannot be searched, since it can only be a newcomer's.
@@ -131,7 +138,8 @@ std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& surv
   const StoreReports reports = reports_of_members(record, survey);
   const Duration waited = survey.now - survey.leading_since;
   const bool has_waited = waited >= kLateDiskTimeout / 2;
-  const bool knows_disks = disks_are_known(record, reports, has_waited);
+  const bool misses_disks = would_miss_disks(record, reports);
+  const bool knows_disks = disks_are_known(record, reports, waited) && !(misses_disks && awaits_lost_hosts);
   if (knows_disks || record.catalog.surveyed)
     changes = plan_resumptions(record, reports, knows_disks, has_waited && !awaits_lost_hosts);
   uint64_t least_run = 0;
@@ -139,7 +147,7 @@ std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& surv
     if (!store->findings.empty()) least_run = std::max(least_run, store->least_run);
   if (least_run > record.catalog.least_run) changes.push_back({0, CatalogChange::RaiseRun{least_run}});
   if (knows_disks) {
-    if (!record.catalog.surveyed) changes.push_back({0, CatalogChange::Surveyed{}});
+    if (!record.catalog.surveyed) changes.push_back({0, CatalogChange::Surveyed{misses_disks}});
     plan_runs(record, reports, waited, changes);
   }
   if (record.catalog.shelves.empty()) return changes;

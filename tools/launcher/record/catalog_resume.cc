@@ -104,14 +104,18 @@ void allow_for_unreadable(const Sightings& unreadable, StoredObject& choice) {
 }
 
 // A host that is lost takes its findings with it, but not the knowledge that the checkpoint was saved.
-void allow_for_earlier_choice(const StoredObject& earlier, const Evidence& evidence, StoredObject& choice) {
+void allow_for_earlier_choice(const StoredObject& earlier, const Evidence& evidence, bool awaits_lost_hosts,
+                              StoredObject& choice) {
   if (!earlier.saved || objection_to(earlier.saved->checkpoint, !earlier.is_of_other_command, evidence.asker)) return;
   const Checkpoint& known = earlier.saved->checkpoint;
   const bool is_further =
       choice.saved && !choice.saved->is_missing() && !choice.is_of_other_command && known.progress() < choice.reached;
+  const bool is_worse = choice.saved && !choice.saved->is_missing() &&
+                        std::pair(!choice.is_of_other_command, choice.reached) <
+                            std::pair(!earlier.is_of_other_command, known.progress());
   if (earlier.saved->layout != kNoSerial && !is_further) {
     choice = earlier;  // it has been spread, so what the disks held at first no longer matters
-  } else if (!choice.saved) {
+  } else if (!choice.saved || (is_worse && awaits_lost_hosts && !earlier.was_never_whole)) {
     choice = {.saved = Saved{.checkpoint = known}, .is_of_other_command = earlier.is_of_other_command};
     choice.saved->remark = fmt::format(
         "the machines that held step {} are no longer in this job; add them, or empty --checkpoint-dir to start afresh",
@@ -193,7 +197,7 @@ StoredObject choose(const StoredObject& earlier, const Evidence& evidence, Circu
   allow_for_unreadable(evidence.unreadable, choice);
   if (earlier.claim != Claim::kKeeping || evidence.asker || !earlier.saved || !earlier.is_of_other_command ||
       !is_replaced(earlier.saved->checkpoint, job.record))
-    allow_for_earlier_choice(earlier, evidence, choice);
+    allow_for_earlier_choice(earlier, evidence, job.record.has_lost_host() && !job.has_waited, choice);
   choice.asker = evidence.asker;
   choice.failed = earlier.failed;
   const bool is_laid_out = choice.saved && choice.saved->layout != kNoSerial;
@@ -201,8 +205,8 @@ StoredObject choose(const StoredObject& earlier, const Evidence& evidence, Circu
   if (!choice.saved || is_laid_out) return choice;
 
   Saved& saved = *choice.saved;
-  const bool has_lost_none = std::ranges::none_of(job.record.departures, &Departure::lost);
-  choice.was_never_whole = saved.is_missing() && (earlier.saved ? earlier.was_never_whole : has_lost_none);
+  choice.was_never_whole =
+      saved.is_missing() && (earlier.saved ? earlier.was_never_whole : !job.record.has_lost_host());
   if (saved.remark.empty() && choice.reached.distance < choice.furthest.distance)
     saved.remark = fmt::format("step {} cannot be read from the disks in this job, so the job goes back to step {}",
                                choice.furthest.step, saved.checkpoint.step);

@@ -12,7 +12,7 @@ Entry Planner::plan(const Record& record, const Survey& survey, const Periods& p
       last_loss_ = each.version, lost_hosts_due_ = survey.now + periods.startup / 2;
   Entry step = next_step({record, survey, periods});
   if (is_due || !step.empty())
-    for (CatalogChange& change : plan_catalog(record, survey, survey.now < lost_hosts_due_))
+    for (CatalogChange& change : plan_catalog(record, survey, record.has_lost_host() && survey.now < lost_hosts_due_))
       entry.emplace_back(std::move(change));
   const bool catalog_changes = !entry.empty();
   if (is_due && catalog_changes && record.has_tasks())

@@ -142,6 +142,7 @@ struct Record {
   bool is_keeper(Token token) const { return std::ranges::count(keepers, token) > 0; }
   bool is_placed(Token host) const;
   bool has_drain() const;
+  bool has_lost_host() const { return std::ranges::any_of(departures, &Departure::lost); }
   // Its next error of its own is its last, whatever it has saved.
   bool saves_in_vain(const World& world) const;
   // A world has saved work that no earlier incarnation had.

@@ -237,6 +237,10 @@ Answer Store::answer_with_nothing(const Request& request) {
     context_.warn(
         "--checkpoint-dir holds checkpoints, but none of this program, name, description and group; so this work "
         "starts afresh, and those files stay");
+  if (request.asked.member == 0 && !has_restored_ && context_.catalog().has_missed_disks)
+    context_.warn(
+        "a host was lost before it had said what its --checkpoint-dir holds, and this work starts afresh; if it was "
+        "to resume, stop it, and start it again with that machine");
   return Answer{.answer = {.found = Found::kNothing}};
 }
 
@@ -343,7 +347,7 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
       waiting.since = context_.now;
       return std::nullopt;
     }
-    const bool may_come_back = std::ranges::any_of(context_.record->departures, &record::Departure::lost);
+    const bool may_come_back = context_.record->has_lost_host();
     const Duration most = std::min(may_come_back ? Duration::max() : record::kLateDiskTimeout, context_.config.timeout);
     if (!has_waited(std::max(waiting.since, members_changed_at_), most)) return std::nullopt;
     if (object.is_unreadable && !has_other_copy) return Answer{.answer = refusal(HALYARD_NO_RESOURCES, saved.remark)};
