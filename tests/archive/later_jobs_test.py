@@ -87,6 +87,20 @@ class Backups(Test):
         result = halyard("checkpoint", "verify", self.folder / "b")
         self.assertEqual((result.returncode, "lacks 1 of this disk's files" in result.stdout), (1, True), result)
 
+    def test_and_one_of_several_machines_whichever_lacks_a_file(self) -> None:
+        self.leave_unfinished("abc")
+        backup = self.folder / "backup"
+        for disk in "abc":
+            shutil.copytree(self.folder / disk, backup, dirs_exist_ok=True)
+        self.assertEqual(halyard("checkpoint", "verify", backup).returncode, 0)
+        copies = list(backup.glob("*/*-step-1.rank-2.part"))
+        self.assertGreater(len(copies), 1)
+        for copy in copies:
+            away = copy.rename(self.folder / "away")
+            result = halyard("checkpoint", "verify", backup)
+            self.assertEqual((result.returncode, f"files in {copy.parent}" in result.stdout), (1, True), result)
+            away.rename(copy)
+
     def test_and_one_that_was_cut_short_before_any_receipt(self) -> None:
         self.leave_unfinished("a")
         for path in set(self.folder.glob("a/*/*-step-*")) - set(self.folder.glob("a/*/*.rank-0.part")):

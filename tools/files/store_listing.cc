@@ -67,16 +67,19 @@ void add_store_folder(const std::filesystem::path& folder, bool is_top, Depth de
   }
 }
 
+// Each machine's folder answers for its own receipts, though a backup may have several in one directory.
 // A running job writes a receipt after its files, and removes it before them. So a second look tells a file that is
 // missing from one that came or went during the first.
-void add_missing_files(const std::filesystem::path& directory, StoreFiles& found) {
-  if (std::ranges::all_of(found.shares, [](const auto& each) { return each.second.files_missing() == 0; })) return;
+void add_missing_files(const std::filesystem::path& folder, StoreFiles& found) {
+  StoreFiles first;
+  add_store_folder(folder, false, Depth::kLabels, first);
+  if (std::ranges::all_of(first.shares, [](const auto& each) { return each.second.files_missing() == 0; })) return;
   StoreFiles again;
-  add_store_folder(directory, true, Depth::kLabels, again);
-  for (const auto& [id, share] : found.shares)
+  add_store_folder(folder, false, Depth::kLabels, again);
+  for (const auto& [id, share] : first.shares)
     if (const size_t missing = std::min(share.files_missing(), again.shares[id].files_missing()))
-      found.faults.push_back(fmt::format("step {} of task {}, object {:016x}, lacks {} of this disk's files",
-                                         share.checkpoint.step, id.world, id.object, missing));
+      found.faults.push_back(fmt::format("step {} of task {}, object {:016x}, lacks {} of this disk's files in {}",
+                                         share.checkpoint.step, id.world, id.object, missing, folder.c_str()));
 }
 
 std::optional<archive::Layout> read_stored_part(const std::filesystem::path& path, Bytes* state) {
@@ -120,7 +123,8 @@ void report_stores(const std::filesystem::path& directory, Depth depth, Tally& t
   for (const std::filesystem::path& path : store::damaged_ledgers_in(directory))
     found.faults.push_back(path.string() + " is damaged");
   if (found.shares.empty() && found.faults.empty()) return;
-  add_missing_files(directory, found);
+  for (const std::string& name : names_in(directory))
+    if (name.starts_with(store::kFolderPrefix)) add_missing_files(directory / name, found);
   fmt::print("the launchers' stores\n");
   for (const auto& [id, share] : found.shares)
     fmt::print("  step {}: {}; task {}, object {:016x}; {} of {} parts, and {} shards\n", share.checkpoint.step,
