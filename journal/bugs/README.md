@@ -56,6 +56,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [A save's flush raced with other threads, or missed their output](flushes-beside-threads.md)
 - [A new job that lost hosts as it began started afresh in silence, or went back](hosts-lost-as-a-job-begins.md)
 - [A cut of only the longer packets was not relayed, or not noticed](cuts-of-long-packets.md)
 - [A rehearsal passed results that were in a file, or were printed again in a later loop](rehearsal-misses-results.md)

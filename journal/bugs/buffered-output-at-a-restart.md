@@ -36,7 +36,4 @@ And an early flush of `sys.stdout` swallowed a full disk's error (`python-stdout
 
 **Open.** Any other C++ stream is not flushed. Its `FILE` is in the C library's list, but has no pointer back to it. And if it were found, it has no lock against the thread that writes to it: `known_bug.streams.OwnBuffer`.
 
-Two more finds by a model tester have had no attempt, and have no expected failure yet:
-
-- `save-crashes-beside-a-fortran-writer-thread`. Another thread closes a `newunit=` unit between the inquiry and the flush, and a write to a string takes its number. The runtime then crashes.
-- In a program with threads, what is written straight to `cout`'s buffer, as by an `ostreambuf_iterator`, is not flushed once the stream has `unitbuf`.
+[A later page](flushes-beside-threads.md) has what went wrong beside threads, and with named pipes.

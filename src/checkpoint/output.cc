@@ -11,7 +11,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <ostream>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -19,7 +19,9 @@
 #include "base/proc.h"
 #include "base/program_threads.h"
 #include "base/threads.h"
+#include "checkpoint/cxx_streams.h"
 #include "checkpoint/gfortran_units.h"
+#include "checkpoint/other_writers.h"
 #include "checkpoint/store_call.h"
 #include "checkpoint/thresholds.h"
 
@@ -30,12 +32,6 @@ void unlock_stream_list() __asm__("_IO_list_unlock");
 FILE* first_stream() __asm__("_IO_iter_begin");
 FILE* stream_after(FILE*) __asm__("_IO_iter_next");
 }
-
-// <iostream> would construct these as the library is loaded, which is before the C library has started.
-extern std::ostream standard_output __asm__("_ZSt4cout");
-extern std::ostream standard_log __asm__("_ZSt4clog");
-extern std::wostream wide_standard_output __asm__("_ZSt5wcout");
-extern std::wostream wide_standard_log __asm__("_ZSt5wclog");
 
 namespace halyard::checkpoint {
 namespace {
@@ -55,13 +51,64 @@ bool is_written_file(int descriptor) {
          (fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
 }
 
-// As is a Fortran unit on /dev/stdout. A flush of a unit that reads a pipe would drop what it has read ahead.
+// The descriptors of a file, or of a pipe, all give the same.
+std::pair<dev_t, ino_t> file_behind(int descriptor) {
+  struct stat facts {};
+  fstat(descriptor, &facts);
+  return {facts.st_dev, facts.st_ino};
+}
+
+std::filesystem::path target_of(const std::string& link) {
+  std::error_code closed;
+  return std::filesystem::read_symlink(link, closed);
+}
+
+// Empty for a pipe that has none.
+std::filesystem::path name_of_pipe(int descriptor) {
+  const std::filesystem::path name = target_of(fmt::format("/proc/thread-self/fd/{}", descriptor));
+  return name.is_absolute() ? name : "";
+}
+
+bool is_ancestor(pid_t process) {
+  pid_t each = getppid();
+  while (each != 0 && each != process) each = kernel_status_of(each).value_or(KernelStatus()).parent;
+  return each != 0;
+}
+
+// The mode of a descriptor's link in /proc says what it is open for. A shell above this process may hold an end only
+// to keep the pipe open.
+bool is_read_by_another_process(const std::filesystem::path& pipe) {
+  bool has_reader = false, has_writer = false, is_kept_open = false;
+  for (const pid_t process : numbers_in_folder("/proc")) {
+    const std::string folder = fmt::format("/proc/{}/fd/", process);
+    for (const int descriptor : numbers_in_folder(folder.c_str())) {
+      const std::string link = folder + std::to_string(descriptor);
+      struct stat facts {};
+      if (process == getpid() || target_of(link) != pipe || lstat(link.c_str(), &facts) != 0) continue;
+      const bool writes = (facts.st_mode & S_IWUSR) != 0;
+      (writes ? has_writer : has_reader) = true;
+      is_kept_open |= !writes && is_ancestor(process);
+    }
+  }
+  return has_reader && !(has_writer && is_kept_open);
+}
+
+// Fortran opens for both directions unless it is told which, and a flush of a unit that reads a pipe would drop what
+// it has read ahead. So the other end must show that this one writes.
 bool is_written_pipe(int descriptor) {
-  struct stat facts {
-  }, output{};
-  return descriptor > STDERR_FILENO && fstat(descriptor, &facts) == 0 && S_ISFIFO(facts.st_mode) &&
-         ((fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_WRONLY ||
-          (fstat(STDOUT_FILENO, &output) == 0 && output.st_ino == facts.st_ino));
+  struct stat facts {};
+  if (descriptor <= STDERR_FILENO || fstat(descriptor, &facts) != 0 || !S_ISFIFO(facts.st_mode)) return false;
+  const int access = fcntl(descriptor, F_GETFL) & O_ACCMODE;
+  if (access != O_RDWR) return access == O_WRONLY;
+  if (file_behind(descriptor) == file_behind(STDOUT_FILENO)) return true;
+  const std::filesystem::path name = name_of_pipe(descriptor);
+  return !name.empty() && is_read_by_another_process(name);
+}
+
+void flush_held_stream(FILE* stream, int& error) {
+  if (const int failure = fflush_unlocked(stream) == 0 ? 0 : errno;
+      failure != 0 && is_written_file(fileno_unlocked(stream)))
+    error = failure;
 }
 
 // Returns false if another thread holds a stream that has output in its buffer.
@@ -74,37 +121,55 @@ bool flush_free_streams(int& error) {
       is_all = false;
       continue;
     }
-    if (const int failure = fflush_unlocked(stream) == 0 ? 0 : errno;
-        failure != 0 && is_written_file(fileno_unlocked(stream)))
-      error = failure;
+    flush_held_stream(stream, error);
     funlockfile(stream);
   }
   unlock_stream_list();
   return is_all;
 }
 
-template <typename Letter>
-struct PutArea : std::basic_streambuf<Letter> {
-  static bool holds_output(const std::basic_streambuf<Letter>* buffer) {
-    return buffer && (buffer->*&PutArea::pptr)() != (buffer->*&PutArea::pbase)();
+// The same, for a program that goes on. One of its threads may write to a stream of its own by putc_unlocked, and take
+// no lock. So a stream that changes under its lock is left to that thread.
+bool flush_streams_that_stand_still(int& error) {
+  using Hold = std::unique_ptr<FILE, void (*)(FILE*)>;
+  // A pipe has no offset, and a busy writer's buffer is mostly found full.
+  const auto state_of = [](FILE* stream) {
+    const size_t pending = __fpending(stream);
+    const size_t sampled = fwide(stream, 0) > 0 ? 0 : std::min<size_t>(pending, 64);
+    return std::tuple(lseek(fileno_unlocked(stream), 0, SEEK_CUR), pending, std::string(stream->_IO_buf_base, sampled));
+  };
+  lock_stream_list();
+  const Hold list(stdin, [](FILE*) { unlock_stream_list(); });
+  std::map<Hold, std::tuple<off_t, size_t, std::string>> held;
+  std::set<int> descriptors;
+  bool is_all = true;
+  for (FILE* stream = first_stream(); stream; stream = stream_after(stream)) {
+    if (__fpending(stream) == 0) continue;
+    if (ftrylockfile(stream) != 0) {
+      is_all = false;
+      continue;
+    }
+    held.emplace(Hold(stream, funlockfile), state_of(stream));
+    descriptors.insert(fileno_unlocked(stream));
   }
-};
+  if (held.empty()) return is_all;
+  PossibleWriters writers(std::move(descriptors));
+  for (const Time deadline = now() + kFlushTimeout;; std::this_thread::sleep_for(kHeldStreamCheckPeriod)) {
+    const bool is_last_look = writers.are_ruled_out() || now() > deadline;
+    std::erase_if(held, [&](const auto& each) {
+      return writers.is_being_written(fileno_unlocked(each.first.get())) || state_of(each.first.get()) != each.second;
+    });
+    if (is_last_look || held.empty()) break;
+  }
+  for (const auto& [stream, state] : held) flush_held_stream(stream.get(), error);
+  return is_all;
+}
 
-// A C++ stream that has a buffer of its own has no lock, so it must not be flushed under a thread that is writing to
-// it. If there are other threads, it is made to flush itself from now on, and such a thread gets the time to do so.
-template <typename Letter>
-int flush_cxx_stream(std::basic_ostream<Letter>& stream) {
-  const auto holds_output = [&] { return PutArea<Letter>::holds_output(stream.rdbuf()); };
-  if ((stream.flags() & std::ios_base::unitbuf) || !holds_output()) return 0;
-  if (!has_one_program_thread()) {
-    stream.setf(std::ios_base::unitbuf);
-    for (const Time deadline = now() + kFlushTimeout; now() < deadline;
-         std::this_thread::sleep_for(kHeldStreamCheckPeriod))
-      if (!holds_output()) return 0;
-  }
-  errno = EIO;
-  if (stream.rdbuf()->pubsync() == 0 || errno == EPIPE) return 0;
-  return errno;
+int repeat_while_held(bool (*flush_streams)(int& error)) {
+  int error = 0;
+  for (const Time deadline = now() + kFlushTimeout; !flush_streams(error) && now() < deadline;)
+    std::this_thread::sleep_for(kHeldStreamCheckPeriod);
+  return error;
 }
 
 std::vector<int> open_descriptors() {
@@ -184,29 +249,28 @@ void remove_file_flusher(FileFlusher* flusher) {
   std::erase(file_flushers(), flusher);
 }
 
-int flush_c_streams() {
-  int error = 0;
-  for (const Time deadline = now() + kFlushTimeout; !flush_free_streams(error) && now() < deadline;)
-    std::this_thread::sleep_for(kHeldStreamCheckPeriod);
-  return error;
-}
+int flush_c_streams() { return repeat_while_held(flush_free_streams); }
 
 int flush_output() {
-  note_flush(flush_c_streams());
-  [[maybe_unused]] static const std::ios_base::Init standard_streams;
-  for (std::ostream* stream : {&standard_output, &standard_log}) note_flush(flush_cxx_stream(*stream));
-  for (std::wostream* stream : {&wide_standard_output, &wide_standard_log}) note_flush(flush_cxx_stream(*stream));
+  note_flush(
+      repeat_while_held(count_program_threads(getpid()) == 1 ? flush_free_streams : flush_streams_that_stand_still));
+  note_flush(flush_cxx_streams());
   std::unique_lock lock(flushers_mutex);
   const std::vector<FileFlusher*> flushers = file_flushers();
   lock.unlock();
   const bool has_units = has_gfortran_runtime();
   if (flushers.empty() && !has_units) return untold_flush_error;
   std::vector<int> descriptors;
-  for (const int descriptor : open_descriptors()) {
+  const std::vector<int> all = open_descriptors();
+  std::map<std::pair<dev_t, ino_t>, int> times_open;
+  for (const int descriptor : all) ++times_open[file_behind(descriptor)];
+  for (const int descriptor : all) {
     const bool is_file = is_written_file(descriptor);
-    if (is_file) descriptors.push_back(descriptor);
-    if (has_units && (is_file || descriptor == STDOUT_FILENO || is_written_pipe(descriptor)))
-      note_flush(flush_unless_held(flush_gfortran_unit, descriptor));
+    const bool is_pipe = !is_file && is_written_pipe(descriptor);
+    if (is_file || (is_pipe && !name_of_pipe(descriptor).empty())) descriptors.push_back(descriptor);
+    if (!has_units || !(is_file || is_pipe || descriptor == STDOUT_FILENO)) continue;
+    const bool is_shared = descriptor > STDERR_FILENO && times_open[file_behind(descriptor)] > 1;
+    note_flush(flush_unless_held(is_shared ? flush_gfortran_unit_of_shared_file : flush_gfortran_unit, descriptor));
   }
   for (FileFlusher* flusher : flushers) note_flush(flusher(descriptors.data(), descriptors.size()));
   return untold_flush_error;

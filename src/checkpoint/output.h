@@ -6,7 +6,7 @@
 
 namespace halyard::checkpoint {
 
-// Flushes whatever a language's runtime holds for these descriptors, which are the files that are open for writing.
+// Flushes whatever a language's runtime holds for these descriptors, the files and named pipes that are written.
 // It returns 0, or the errno of a write that failed.
 using FileFlusher = int(const int* descriptors, size_t count);
 void add_file_flusher(FileFlusher* flusher);

@@ -1,4 +1,5 @@
 """What a program wrote before a checkpoint is in its files after a restart."""
+import os
 import subprocess
 import tempfile
 import unittest
@@ -28,10 +29,26 @@ class Output(unittest.TestCase):
         self.assertEqual(list(output), sorted([1, 2, 3, 4, 5] * 2))
         self.assertEqual(list((folder / "trace").read_bytes()), [1, 2, 3, 4, 5])
 
+    def test_beside_a_thread_that_opens_and_closes_units(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        subprocess.run([test_program("fortran_writer_thread")], cwd=folder, stdout=subprocess.PIPE, check=True, timeout=240)
+        self.assertEqual([(folder / name).read_text().count("x") for name in ("log", "asynchronous")], [1000] * 2)
+
     def troubled(self, how):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         return subprocess.run([test_program("fortran_troubled_output"), how], cwd=self.folder, stdout=subprocess.PIPE, text=True,
                               timeout=60).stdout
+
+    def test_a_named_pipe_is_flushed_only_if_the_program_writes_it(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        ends = []
+        for name, access in ("input", os.O_RDWR), ("output", os.O_RDONLY):
+            os.mkfifo(folder / name)
+            ends.append(os.open(folder / name, access | os.O_NONBLOCK))
+            self.addCleanup(os.close, ends[-1])
+        os.write(ends[0], b"abcd")
+        ended = subprocess.run([test_program("fortran_troubled_output"), "pipes"], cwd=folder, stdout=subprocess.PIPE, timeout=60)
+        self.assertEqual((ended.stdout, os.read(ends[1], 9)), (b"abcd\n", b"ab"))
 
     def test_a_save_may_come_inside_a_print_statement(self):
         self.assertEqual(self.troubled("printed"), "0\n")

@@ -22,6 +22,7 @@ program troubled_output
   integer, parameter :: RLIMIT_FSIZE = 1, SIGXFSZ = 25, SIG_IGN = 1
   integer, target :: state = 0
   character(20) :: how
+  character(4) :: word
 
   call get_command_argument(1, how)
   call halyard_init_resilient()
@@ -33,6 +34,16 @@ program troubled_output
   case ('written')
     write (11) 'early'
     write (10) saves()
+    call kill(getpid(), 9)
+  case ('pipes')
+    open (12, file='input', access='stream')
+    open (13, file='output', access='stream')
+    read (12) word(:2)
+    write (13) word(:2)
+    state = saves()
+    read (12) word(3:)
+    print '(a)', word
+    flush (6)
     call kill(getpid(), 9)
   case default
     state = saves()

@@ -1,4 +1,5 @@
 """What a restart must keep besides the arrays' values: the program's output, and its masks."""
+import os
 import unittest
 
 from programs_test import WithFolder, script, start
@@ -54,6 +55,16 @@ class BufferedFiles(Restarted):
         self.keeps_every_line(set_up="state, file = {'u': np.zeros(1)}, open(str(halyard.rank()), 'ab', 0); import io",
                               each_step="file = io.BufferedWriter(file) if step == 15 else file; file.write(b'%d ' % step)")
 
+    def test_a_named_pipe(self):
+        readers = []
+        for rank in "01":
+            os.mkfifo(self.folder / rank)
+            readers.append(self.enterContext(open(self.folder / rank, "r+b", 0)))
+            os.set_blocking(readers[-1].fileno(), False)
+        self.results(set_up="state, file = {'u': np.zeros(1)}, open(str(halyard.rank()), 'wb')",
+                     each_step="file.write(bytes([step]))", result="file.close()")
+        self.assertEqual([set(reader.read()) for reader in readers], [set(range(60))] * 2)
+
     def test_the_standard_output(self):
         lines = self.results(set_up="state, sys.stdout = {'u': np.zeros(1)}, open(1, 'w')  # whatever PYTHONUNBUFFERED is",
                              result="end=''",
@@ -77,6 +88,18 @@ def build():
 builder = threading.Thread(target=build, daemon=True)
 builder.start()"""
         self.assertEqual(self.results(set_up=set_up, each_step="pass", result="builder.is_alive()"), ["True"] * 2)
+
+    def test_a_compressed_file_is_left_to_the_thread_that_writes_it(self):
+        set_up = """
+import gzip, threading
+state, lines = {'u': np.zeros(1)}, [f'{each}\\n' for each in range(1_000_000)]
+def dump():
+    with gzip.open(str(halyard.rank()), 'wt') as file:
+        file.writelines(lines)
+writer = threading.Thread(target=dump)
+writer.start()"""
+        result = "writer.join() or gzip.open(str(halyard.rank()), 'rt').readlines() == lines"
+        self.assertEqual(self.results(set_up=set_up, each_step="time.sleep(0.002)", result=result), ["True"] * 2)
 
     def test_a_save_fails_if_one_cannot_be_flushed(self):
         set_up = "state, file = {'u': np.zeros(1)}, open('log', 'w'); import resource"

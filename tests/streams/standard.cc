@@ -2,11 +2,23 @@
 #include <halyard.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
+#include <cstdio>
 #include <fstream>
 #include <iostream>
+#include <iterator>
+#include <mutex>
+#include <string>
 #include <string_view>
 #include <thread>
+
+namespace {
+
+// This passes by the stream, and so by its `unitbuf`.
+void write_to_buffer(int line) { std::ranges::copy(std::to_string(line) + '\n', std::ostreambuf_iterator(std::cout)); }
+
+}  // namespace
 
 int main(int, char** argv) {
   const std::string_view way = argv[1];
@@ -24,7 +36,25 @@ int main(int, char** argv) {
 
   std::atomic<bool> is_done = false;
   std::thread other;
-  if (way == "idle thread") std::thread(pause).detach();
+  std::mutex held;
+  held.lock();
+  if (way.ends_with("unitbuf")) std::cout << std::unitbuf;
+  if (way.ends_with("idle thread")) std::thread(pause).detach();
+  if (way.ends_with("parked thread")) std::thread([&] { held.lock(); }).detach();
+  if (way.ends_with("spinning thread"))
+    std::thread([&] {
+      while (!is_done) continue;
+    }).detach();
+  if (way == "thread that writes to the buffer")
+    other = std::thread([&] {
+      for (int line = 0; line < 50 || !is_done; ++line) write_to_buffer(line);
+    });
+  if (way == "thread that takes no lock")
+    other = std::thread([&] {
+      for (int line = 0; line < 50 || !is_done; ++line)
+        for (const char letter : std::to_string(line) + '\n') putc_unlocked(letter, stdout);
+      std::fflush(stdout);
+    });
   if (way == "writing thread")
     other = std::thread([&] {
       for (int line = 0; line < 50 || !is_done; ++line) std::cout << line << '\n';
@@ -32,6 +62,8 @@ int main(int, char** argv) {
   for (int line = 0; line < 50; ++line) {
     if (way == "wcout")
       std::wcout << line << '\n';
+    else if (way.starts_with("buffer"))
+      write_to_buffer(line);
     else if (!other.joinable())
       (way == "clog" ? std::clog : std::cout) << line << '\n';
     if (halyard_checkpoint_save(checkpoint, line + 1)) _exit(3);

@@ -6,12 +6,26 @@ import harness
 
 
 class Standard(unittest.TestCase):
-    def test_lines_from_before_a_save_outlive_the_process(self) -> None:
-        for way in "cout", "clog", "wcout", "redirected", "idle thread", "writing thread":
+    def expect_every_line(self, *ways: str, reader: str = "cat") -> None:
+        for way in ways:
             with self.subTest(way):
-                ended = subprocess.run([harness.test_program("streams_standard"), way], capture_output=True, check=True, timeout=120)
+                command = ["bash", "-o", "pipefail", "-c", f'"$0" "$1" | ({reader})', harness.test_program("streams_standard"), way]
+                ended = subprocess.run(command, capture_output=True, check=True, timeout=120)
                 lines = [line for line in (ended.stderr if way == "clog" else ended.stdout).splitlines() if not line.startswith(b"halyard")]
                 self.assertTrue(lines == [b"%d" % number for number in range(max(50, len(lines)))], lines[-60:])
+
+    def test_lines_from_before_a_save_outlive_the_process(self) -> None:
+        self.expect_every_line("cout", "clog", "wcout", "redirected", "idle thread", "writing thread")
+
+    def test_so_do_those_that_were_written_straight_to_the_buffer(self) -> None:
+        self.expect_every_line("buffer with unitbuf", "buffer, idle thread", "buffer, parked thread", "buffer, spinning thread",
+                               "thread that writes to the buffer")
+
+    def test_a_c_stream_is_left_to_a_thread_that_uses_it_with_no_lock(self) -> None:
+        self.expect_every_line("thread that takes no lock")
+
+    def test_a_thread_that_waits_for_a_full_pipe_is_left_to_finish_its_write(self) -> None:
+        self.expect_every_line("writing thread", "thread that writes to the buffer", reader="sleep 3; cat")
 
 
 if __name__ == "__main__":

@@ -8,6 +8,8 @@ import io
 import itertools
 import os
 import sys
+import threading
+import types
 import weakref
 from typing import Any, Iterator
 
@@ -58,13 +60,26 @@ def _buffered_streams() -> list[Any]:
     return list(found.values())
 
 
+def _is_safe_beside_threads(stream: Any) -> bool:
+    """Python's own layers have locks. One that is written in Python, such as a `GzipFile`, has none."""
+    below = stream.buffer if isinstance(stream, io.TextIOWrapper) else stream.raw
+    if isinstance(type(stream).flush, types.FunctionType) or isinstance(type(below).write, types.FunctionType):
+        return False
+    return isinstance(below, io.FileIO) or isinstance(below, (io.BufferedWriter, io.BufferedRandom)) and _is_safe_beside_threads(below)
+
+
 def _flush(descriptors: Any, count: int) -> int:
     files = set(descriptors[0:count] if count else [])
+    is_alone = sum(each.name != "halyard-interrupt" for each in threading.enumerate()) == 1
     for stream in _buffered_streams():
         with _job.despite_a_lost_stream():
+            if not is_alone and not _is_safe_beside_threads(stream):
+                continue
             if stream.fileno() in files:
                 try:
                     stream.flush()
+                except BrokenPipeError:
+                    pass  # nobody wants it any more
                 except OSError as error:
                     return error.errno or errno.EIO
             elif stream.writable() and os.path.sameopenfile(stream.fileno(), 1):

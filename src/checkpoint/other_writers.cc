@@ -1,0 +1,62 @@
+#include "checkpoint/other_writers.h"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <ctime>
+
+#include "base/program_threads.h"
+#include "checkpoint/thresholds.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+// The thread's own clock, as Linux numbers it, is exact. /proc is up to a tick behind.
+Duration time_run_by(pid_t thread) {
+  timespec time{};
+  clock_gettime(static_cast<clockid_t>(~static_cast<unsigned>(thread) << 3 | 6), &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+bool do_other_threads_rest() {
+  if (has_one_program_thread()) return true;
+  const auto look = [] {
+    std::map<pid_t, uint64_t> parked;
+    for (const pid_t thread : program_threads().value_or(std::vector<pid_t>())) {
+      const std::optional<uint64_t> switches = thread == gettid() ? 0 : switches_if_parked(thread);
+      if (!switches) return decltype(parked)();
+      parked[thread] = *switches;
+    }
+    return parked;
+  };
+  const auto first = look();
+  return !first.empty() && look() == first;
+}
+
+PossibleWriters::PossibleWriters(std::set<int> descriptors) : descriptors_(std::move(descriptors)) {
+  for (const pid_t thread : program_threads_among(getpid(), threads_of(getpid())))
+    if (thread != gettid()) ran_at_first_[thread] = time_run_by(thread);
+}
+
+bool PossibleWriters::are_ruled_out() {
+  std::erase_if(ran_at_first_, [this](const auto& each) { return is_ruled_out(each.first, each.second); });
+  return ran_at_first_.empty();
+}
+
+// The file has the number of the call in which the thread is blocked, or -1 in a page fault, and then its arguments.
+bool PossibleWriters::is_ruled_out(pid_t thread, Duration ran_before) {
+  const std::string call = read_proc_file(thread, "syscall");
+  if (call.starts_with("running")) return time_run_by(thread) - ran_before >= kLongestBufferedWrite;
+  char* arguments = nullptr;
+  const long number = std::strtol(call.c_str(), &arguments, 10);
+  if (number != SYS_write && number != SYS_writev) return number >= 0;
+  const auto descriptor = static_cast<int>(std::strtol(arguments, nullptr, 0));
+  being_written_.insert(descriptor);
+  return !descriptors_.empty() && !descriptors_.contains(descriptor);
+}
+
+}  // namespace halyard::checkpoint

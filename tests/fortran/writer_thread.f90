@@ -1,0 +1,55 @@
+! Saves at every step, while another thread opens, writes and closes files, whose names it writes to a string.
+program writer_thread
+  use, intrinsic :: iso_c_binding
+  use halyard
+  implicit none
+  interface
+    integer(c_int) function start_thread(thread, attributes, body, argument) bind(c, name='pthread_create')
+      import
+      integer(c_long), intent(out) :: thread
+      type(c_ptr), value :: attributes, argument
+      type(c_funptr), value :: body
+    end function
+    integer(c_int) function duplicate(descriptor) bind(c, name='dup')
+      import
+      integer(c_int), value :: descriptor
+    end function
+    subroutine exit_at_once(status) bind(c, name='_exit')
+      import
+      integer(c_int), value :: status
+    end subroutine
+    subroutine write_snapshots() bind(c)
+    end subroutine
+  end interface
+  type(halyard_checkpoint) :: checkpoint
+  integer, target :: state = 0
+  integer(c_long) :: thread
+  integer :: stat, step, log, late
+
+  call halyard_init()
+  if (duplicate(1) < 0) error stop  ! so that each save searches for a second unit
+  open (newunit=log, file='log')
+  open (newunit=late, file='asynchronous', asynchronous='yes')
+  call halyard_checkpoint_create(HALYARD_WORLD, checkpoint)
+  call halyard_checkpoint_add(checkpoint, 'state', state)
+  call halyard_checkpoint_restore(checkpoint, step, stat)
+  if (start_thread(thread, c_null_ptr, c_funloc(write_snapshots), c_null_ptr) /= 0) error stop
+  do step = 1, 1000
+    write (log, '(a)', advance='no') 'x'
+    write (late, '(a)', asynchronous='yes') 'x'
+    call halyard_checkpoint_save(checkpoint, step)
+  end do
+  call exit_at_once(0)
+end program
+
+subroutine write_snapshots() bind(c)
+  implicit none
+  character(20) :: name
+  integer :: unit
+  do
+    write (name, '(a, i0)') 'snapshot', 1
+    open (newunit=unit, file=name, access='stream')
+    write (unit) name
+    close (unit)
+  end do
+end subroutine
