@@ -16,11 +16,12 @@
 **Fix.** At `MPI_Init`'s fence the launchers exchange the ports at which their ranks listen, but for the library's. `ResetWatch` follows the connections to those that have carried data both ways at two readings.
 One that vanishes while the kernel counts a reset is a cut, unless within 4 s a rank has finalized MPI or a failure has shown. The script's job ends 9 s after the reset.
 
-A model tester of the fix found two false cuts. In `next-mpi-program-of-a-script-is-taken-for-a-cut` the next program had started MPI within those 4 s, so now the first `MPI_Finalize` ends this watch.
+A model tester of the fix found two false cuts. In `next-mpi-program-of-a-script-is-taken-for-a-cut` the next program had started MPI within those 4 s, so now `MPI_Finalize` ends this watch.
+That left the next program unwatched (`reset-hangs-a-scripts-second-mpi-program`). Each `MPI_Init` now begins the watch anew, and its fence carries the ports.
 In `finished-host-of-an-mpi-job-is-taken-for-a-cut` a host that had left refused calls, so rejections now count only while a rank runs MPI. `pmi.AfterFinalize` has both.
 
-**What is left.** Only a script's first MPI program is watched for resets. A reset in a connection's first second is missed: it cannot be told from the closing of a duplicate call. MPICH has no such fence, and is not watched, but with 5.0.2 the same test restarts and passes.
+**What is left.** A reset in a connection's first second is missed: it cannot be told from the closing of a duplicate call. MPICH has no such fence, and is not watched, but with 5.0.2 the same test restarts and passes.
 
 **Tests.** `pmi.Resets`, which also resets the library's connections and expects no restart.
 
-**Cost.** One more gather and one reading of `/proc` at MPI's start. A reset of an idle connection restarts the job too.
+**Cost.** One reading of `/proc` at MPI's start. A reset of an idle connection restarts the job too.

@@ -172,6 +172,10 @@ class Resets(Case):
     def test_one_of_mpis_restarts_the_job(self) -> None:
         self.assertIn(self.finish(self.reset(MPI_PORTS)), range(10, 51))
 
+    def test_so_does_one_in_a_scripts_second_program(self) -> None:
+        self.PROGRAM = ["sh", "-c", '"$1" -c "from mpi4py import MPI" && "$@"', "sh", *Mpi4py.PROGRAM]
+        self.assertIn(self.finish(self.reset(MPI_PORTS)), range(10, 51))
+
     def test_one_of_the_librarys_restarts_nothing(self) -> None:
         self.assertEqual(self.finish(self.reset(f"tcp dport {OWN_PORTS}")), 0)
 

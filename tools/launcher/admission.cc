@@ -69,9 +69,21 @@ void Admission::on_start_of_mpi() {
 }
 
 void Admission::enter_fence(Bytes data) {
-  if (!std::exchange(has_fenced_, true) && start_.can_restart && std::ssize(start_.ranks) < start_.world.ranks)
-    gather_.contribute(mesh::Topic::kMpiPorts, ResetWatch::own_ports(ranks_));
-  gather_.contribute(mesh::Topic::kPmix, std::move(data));
+  FencePart part{.data = std::move(data)};
+  if (ranks_.pmix().is_beginning_a_program() && start_.can_restart && std::ssize(start_.ranks) < start_.world.ranks)
+    part.mpi_ports = ResetWatch::own_ports(ranks_);
+  gather_.contribute(mesh::Topic::kPmix, encoding::encode(part));
+}
+
+void Admission::leave_fence(const std::vector<Bytes>& parts) {
+  std::vector<Bytes> data, ports;
+  for (const Bytes& encoded : parts) {
+    auto part = encoding::decode<FencePart>(encoded);
+    data.push_back(std::move(part.data));
+    ports.push_back(std::move(part.mpi_ports));
+  }
+  if (ranks_.pmix().is_beginning_a_program()) mpi_ports_ = std::move(ports);
+  ranks_.pmix().release(data);
 }
 
 void Admission::contribute() {
@@ -93,9 +105,9 @@ void Admission::contribute() {
 
 void Admission::on_gathered(mesh::Topic topic, const std::vector<Bytes>& parts) {
   if (topic == mesh::Topic::kPmi) return ranks_.pmi().release(parts);
-  if (topic == mesh::Topic::kPmix) return ranks_.pmix().release(parts);
-  if (topic == mesh::Topic::kAddresses || topic == mesh::Topic::kMpiPorts) {
-    (topic == mesh::Topic::kAddresses ? addresses_ : mpi_ports_) = parts;
+  if (topic == mesh::Topic::kPmix) return leave_fence(parts);
+  if (topic == mesh::Topic::kAddresses) {
+    addresses_ = parts;
     return;
   }
   host_.output.events().record("endpoints");

@@ -44,6 +44,11 @@ class Admission {
   LauncherPage& page() { return *reinterpret_cast<LauncherPage*>(page_.data()); }
 
  private:
+  struct FencePart {
+    Bytes data;
+    Bytes mpi_ports{};  // at the fence of an MPI_Init
+    HALYARD_FIELDS(data, mpi_ports)
+  };
   enum class State : uint8_t { kAwaitingRanks, kGathering, kGathered };
   // What is gathered for each rank.
   struct Entry {
@@ -54,6 +59,7 @@ class Admission {
 
   void contribute();
   void on_start_of_mpi();
+  void leave_fence(const std::vector<Bytes>& parts);
   void on_gathered(mesh::Topic topic, const std::vector<Bytes>& parts);
   std::optional<Error> find_mismatch() const;
   void welcome();
@@ -64,7 +70,6 @@ class Admission {
   LocalRanks& ranks_;
   Time& began_;
   bool has_mpi_ = false;
-  bool has_fenced_ = false;
   std::vector<Bytes> addresses_;
   std::vector<Bytes> mpi_ports_;
   HostIndex number_;  // by which the ranks know this host; a task counts its own from 0, as a small job does

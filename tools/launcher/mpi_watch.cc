@@ -74,6 +74,11 @@ void MpiWatch::read_sockets() {
     return ranks_sockets->contains(inode);
   };
 
+  if (program_ != ranks_.pmix().programs_begun()) {
+    program_ = ranks_.pmix().programs_begun();
+    resets_.forget_connections();
+    loss_.cancel();
+  }
   const auto earlier = std::exchange(unanswered_, {});
   const auto earlier_backlogs = std::exchange(backlogs_, {});
   std::map<IpAddress, Time> heard;
@@ -105,7 +110,7 @@ void MpiWatch::read_sockets() {
 void MpiWatch::on_lost_connection(Rank place) {
   if (loss_.pending()) return;
   loss_.set(stall_that_is_a_cut(host_.settings.failure_timeout), [this, place] {
-    if (!ranks_.pmix().has_any_finalized()) on_cut_(hosts_[place]);
+    if (program_ == ranks_.pmix().programs_begun() && !ranks_.pmix().has_any_finalized()) on_cut_(hosts_[place]);
   });
 }
 

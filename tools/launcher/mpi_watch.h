@@ -45,6 +45,7 @@ class MpiWatch {
   FdWatch answers_;
   RejectionWatch rejections_;
   ResetWatch resets_;
+  uint64_t program_ = 0;  // of a script's, the one whose connections are followed
   Timer loss_{host_.loop};
   Timer reader_{host_.loop};
   Timer reviewer_{host_.loop};

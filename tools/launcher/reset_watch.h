@@ -11,7 +11,7 @@ namespace halyard::launcher {
 
 class ResetWatch {
  public:
-  // This host's part of `ports`: those at which the ranks listen for MPI. It is to be called at MPI_Init's fence.
+  // This host's part of `ports`: those at which the ranks listen for MPI. It is to be called at each MPI_Init's fence.
   static Bytes own_ports(const LocalRanks& ranks);
 
   // `ports` has a part for each host, or is empty until then. `places` gives the other hosts' places in it.
@@ -21,6 +21,8 @@ class ResetWatch {
   // Returns the place of a host to which a connection has been lost since the previous call.
   // `broken_calls` is what count_broken_calls gave before the sockets were listed.
   std::optional<Rank> find_loss(std::span<const TcpSocket> sockets, uint64_t broken_calls);
+  // For when a program has ended, and may have closed its connections.
+  void forget_connections() { connections_.clear(); }
 
  private:
   using Ends = std::tuple<uint16_t, IpAddress, uint16_t>;

@@ -15,8 +15,8 @@
 namespace halyard::launcher::mesh {
 
 // Each topic counts its own rounds from zero.
-enum class Topic : uint8_t { kEndpoints, kPmi, kPmix, kAddresses, kMpiPorts };
-constexpr size_t kTopics = 5;
+enum class Topic : uint8_t { kEndpoints, kPmi, kPmix, kAddresses };
+constexpr size_t kTopics = 4;
 using Round = uint32_t;
 
 class Gather;

@@ -154,6 +154,10 @@ void PmixServer::release(std::span<const Bytes> data) {
     pmix::Fence whole;
     for (const Bytes& part : data) whole.data.insert(whole.data.end(), part.begin(), part.end());
     if (!pmix::send(messages_, std::move(whole))) fail_errno("write to halyard-pmix");
+    if (is_beginning_a_program()) {
+      ++programs_begun_;
+      has_any_finalized_ = false;
+    }
     yet_to_fence_.clear();
     fences_.pop_front();
     if (!fences_.empty()) listener_.on_fence_full(fences_.front());

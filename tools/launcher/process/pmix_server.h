@@ -37,7 +37,11 @@ class PmixServer {
   PmiServer::Use close(Rank rank);
 
   bool is_used() const { return state_ != State::kUnused; }
+  // A rank's script may run several MPI programs in turn. This counts those that have passed their first fence.
+  uint64_t programs_begun() const { return programs_begun_; }
+  // Whether a rank has finalized the latest of them.
   bool has_any_finalized() const { return has_any_finalized_; }
+  bool is_beginning_a_program() const { return !yet_to_fence_.empty(); }
   // Some rank is between the start of MPI and its end.
   bool is_unfinished() const {
     return std::ranges::any_of(uses_, [](const auto& each) { return each.second == PmiServer::Use::kUnfinished; });
@@ -77,6 +81,7 @@ class PmixServer {
   Fd connections_;
   std::optional<FdWatch> watch_;
   std::unordered_map<Rank, PmiServer::Use> uses_;
+  uint64_t programs_begun_ = 0;
   bool has_any_finalized_ = false;
   std::set<Rank> yet_to_fence_;
   std::deque<Bytes> fences_;  // the first is being gathered
