@@ -39,7 +39,7 @@ class Examples(Case):
 
 class Operators(Case):
     def test_each_resumes_from_its_own_checkpoint(self) -> None:
-        self.assertRegex(self.output(4, "operators.py", restarts=4), "".join(f"case {case} from step [123]0\n" for case in range(4)))
+        self.assertRegex(self.output(4, "operators.py", restarts=6), "".join(f"case {case} from step [123]0\n" for case in range(6)))
 
     def test_what_precedes_the_loop_sees_the_inputs_and_not_the_checkpoint(self) -> None:
         for case in "normalized", "elastic":
@@ -52,6 +52,9 @@ class Operators(Case):
 
     def test_a_rank_may_be_killed_while_it_compiles(self) -> None:
         self.assertIn("right from step 0", self.output(2, "preludes.py", "normalized", "compiling", restarts=1))
+
+    def test_or_while_it_compiles_an_operator_of_the_set_up(self) -> None:
+        self.assertIn("right from step 0", self.output(2, "preludes.py", "normalized", "compiling", "set-up", restarts=1))
 
     def test_mistakes_are_refused(self) -> None:
         self.output(2, "mistakes.py")

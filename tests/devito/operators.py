@@ -39,6 +39,13 @@ def snapshots_of_two_fields() -> Case:
     return [Eq(u.forward, u + 1e-3 * (u + v).laplace), Eq(v.forward, v + 1e-2 * u.forward.dx), Eq(kept, u)], {"time_M": STEPS}
 
 
+def imaging_of_a_given_wavefield(**saved: Any) -> Case:
+    """Each step counts on halos of `u` that the one before has filled."""
+    grid = Grid((16, 17), extent=(15, 16))
+    u, v, image = wave("u", grid, **saved), wave("v", grid), Function(name="image", grid=grid)
+    return [Eq(v.forward, v + 0.1 * v.laplace + u.laplace), Eq(image, image + v.forward.laplace * u.forward.laplace)], {"time_M": STEPS}
+
+
 def run(case: Callable[[], Case], is_checkpointed: bool) -> list[bytes]:
     equations, arguments = case()
     operator = Operator(equations)
@@ -47,7 +54,8 @@ def run(case: Callable[[], Case], is_checkpointed: bool) -> list[bytes]:
     return [np.array(each.data).tobytes() for each in operator.writes if each.is_DiscreteFunction]
 
 
-CASES = [lambda: upwind(0.25), lambda: upwind(0.5), backward_with_a_sum, snapshots_of_two_fields]
+CASES = [lambda: upwind(0.25), lambda: upwind(0.5), backward_with_a_sum, snapshots_of_two_fields,
+         lambda: imaging_of_a_given_wavefield(save=STEPS + 2), imaging_of_a_given_wavefield]
 configuration["log-level"] = "WARNING"
 Grid((4, 4))  # which starts MPI
 halyard.init(resilient=True)

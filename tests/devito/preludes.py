@@ -1,4 +1,4 @@
-"""usage: preludes.py CASE [compiling]
+"""usage: preludes.py CASE [compiling [set-up]]
 
 Run by two ranks, of which one is killed. Each operator reads, before its time loop, a Function that the loop changes.
 """
@@ -52,6 +52,8 @@ devito.configuration["log-level"] = "WARNING"
 halyard.init(resilient=True)
 if halyard.incarnation() == 0 and "compiling" in sys.argv:
     type(devito.configuration["compiler"]).build_extension = die
+if "set-up" in sys.argv:
+    run(False)
 taken = watch_steps(35, die if (halyard.rank(), halyard.incarnation()) == (1, 0) else None)
 assert run(True) == run(False)
 print(f"right from step {taken[0]}")

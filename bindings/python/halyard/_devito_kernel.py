@@ -1,17 +1,20 @@
 """A Devito operator's generated code, changed to call a function before each time step and to exchange on halo objects."""
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import fcntl
 import functools
 import hashlib
 import itertools
+import os
 import shutil
 from typing import Any, Callable, Iterable, Iterator
 
 import cgen
 from devito.arch import Device
-from devito.ir.iet import Call, CGen, Expression, FindNodes, Iteration, List, Transformer
+from devito.arch.compiler import Compiler
+from devito.ir.iet import Call, CGen, Conditional, Expression, FindNodes, Iteration, List, Transformer
 from devito.mpi.routines import HaloUpdateCall, HaloWaitCall, MPIMsgEnriched
 from devito.types import TempArray
 
@@ -39,8 +42,8 @@ struct halyard_link halyard;
 #define HALYARD_INBOX(m, n, i) if (m[i].fromrank != MPI_PROC_NULL) HALYARD_TRY(inbox(m[n].bufg, m[n].sizes[i], &m[i].bufs))
 #define HALYARD_START(m, n) HALYARD_TRY(start(m[n].bufg))
 #define HALYARD_WAIT(m, n) HALYARD_TRY(wait(m[n].bufg))
-#define HALYARD_BEFORE_STEP {{ int next = halyard.status ? {STOP} : halyard.before_step(); \\
-  if (next == {SKIP}) continue; else if (next == {STOP}) break; }}
+#define HALYARD_BEFORE_STEP const int halyard_next = halyard.status ? {STOP} : halyard.before_step(); \\
+  if (halyard_next == {STOP}) break;
 """
 
 
@@ -51,8 +54,10 @@ class Kernel:
         if reason := _why_not_resumable(operator):
             raise ValueError(f"the operator {operator.name} {reason}")
         self.source = _changed_source(operator)
+        self.state = _names_of_state(operator)
         name = hashlib.sha1((operator._soname + self.source).encode()).hexdigest()
-        library = _compiled(operator._compiler, name, self.source)
+        operator._compiler.jit_compile(name, self.source)
+        library = operator._compiler.load(name)
         self._function = library[operator.name]
         self._function.argtypes = [parameter._C_ctype for parameter in operator.parameters]
         self._link = ffi.cast("struct halyard_link*", ctypes.addressof(ctypes.c_int.in_dll(library, "halyard")))
@@ -82,16 +87,26 @@ class Kernel:
         return int(result)
 
 
-def _compiled(compiler: Any, name: str, source: str) -> Any:
-    """The lock that Devito takes outlives a process that is killed. This one does not, so under it Devito's is known to be stale."""
-    with open(compiler.get_jit_dir() / f"{name}.lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        cache = compiler.get_codepy_dir() / name[:7]
-        if (cache / "lock").exists():
-            (compiler.get_jit_dir() / f"{name}{compiler.so_ext}").unlink(missing_ok=True)  # it may be half written
-            shutil.rmtree(cache)
-        compiler.jit_compile(name, source)
-        return compiler.load(name)
+def _compile_under_a_flock(compile: Callable[..., Any]) -> Callable[..., Any]:
+    """The lock that Devito takes outlives a process that is killed. This one does not, and its file says if its holder was."""
+    @functools.wraps(compile)
+    def jit_compile(compiler: Any, soname: str, code: str) -> Any:
+        with open(compiler.get_jit_dir() / f"{soname}.lock", "ab", 0) as lock:
+            with contextlib.suppress(OSError):  # a file system may have no such locks
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                cache = compiler.get_codepy_dir() / soname[:7]
+                if lock.seek(0, os.SEEK_END) and (cache / "lock").exists():
+                    (compiler.get_jit_dir() / f"{soname}{compiler.so_ext}").unlink(missing_ok=True)  # it may be half written
+                    shutil.rmtree(cache)
+                lock.write(b"compiling")
+            result = compile(compiler, soname, code)
+            lock.truncate(0)
+            return result
+
+    return jit_compile
+
+
+Compiler.jit_compile = _compile_under_a_flock(Compiler.jit_compile)  # for every operator, since the set-up has some too
 
 
 def loops_over_time(operator: Any) -> list[Any]:
@@ -129,9 +144,46 @@ def _written(operator: Any, node: Any) -> Iterator[Any]:
             yield from _written(operator, routine.root)
 
 
+def _exchanges(node: Any) -> list[Any]:
+    return list(FindNodes((HaloUpdateCall, HaloWaitCall)).visit(node))
+
+
+def _exchanged(call: Any) -> set[str]:
+    return {each.name for function in call.functions for each in getattr(function, "components", [function]) if each.is_DiscreteFunction}
+
+
+def _replay(operator: Any) -> list[Any]:
+    """What a step that is passed over must still do: fill the halos of Functions that are only read, on which a later step may count."""
+    [loop] = loops_over_time(operator)
+    written = {each.name for each in (*operator.writes, *_written(operator, loop))}
+
+    def is_given(value: Any) -> bool:
+        return not any(getattr(each, "name", None) in written for each in getattr(value, "free_symbols", []))
+
+    def kept(nodes: Any) -> Iterator[Any]:
+        for node in nodes:
+            if isinstance(node, (HaloUpdateCall, HaloWaitCall)):
+                if not _exchanged(node) & written and all(map(is_given, node.arguments)):
+                    yield node
+            elif isinstance(node, List):
+                yield from kept(node.body)
+            elif isinstance(node, Conditional) and is_given(node.condition) and (body := list(kept(node.then_body))):
+                yield Conditional(node.condition, body)
+
+    return list(kept(loop.nodes))
+
+
+def _names_of_state(operator: Any) -> list[str]:
+    """The Functions that the operator writes, and those whose halos it fills in a way that cannot be replayed."""
+    replayed = _exchanges(_replay(operator))
+    filled = {name for call in _exchanges(loops_over_time(operator)) if call not in replayed for name in _exchanged(call)}
+    return list(dict.fromkeys([each.name for each in operator.writes] + sorted(filled)))
+
+
 def _changed_source(operator: Any) -> str:
     [loop] = loops_over_time(operator)
-    body = Transformer({loop: loop._rebuild(nodes=(_line("HALYARD_BEFORE_STEP"), *loop.nodes))}).visit(operator.body)
+    before = _line(f"HALYARD_BEFORE_STEP if (halyard_next == {SKIP}) {{"), *_replay(operator), _line("continue; }")
+    body = Transformer({loop: loop._rebuild(nodes=(*before, *loop.nodes))}).visit(operator.body)
     body = Transformer({call: List(body=[call, _line("if (halyard.status) return 0;")])
                         for call in FindNodes(HaloWaitCall).visit(body)}).visit(body)
     twin = object.__new__(type(operator))

@@ -78,7 +78,7 @@ def _apply(operator: Any, overrides: dict[str, Any], options: dict[str, Any]) ->
     values = {each.name: arguments[each.name] for each in operator.parameters}
     arrays = {each.name: _array_of(each, values[each.name]) for each in operator.parameters if each.is_DiscreteFunction}
     ranks = _job_ranks(arguments.comm)
-    state = {each.name: arrays[each.name] for each in operator.writes if each.name in arrays and arrays[each.name].size}
+    state = {name: arrays[name] for name in kernel.state if name in arrays and arrays[name].size}
     checkpoint = Checkpoint(state, name=_name_of_run(operator, kernel, arrays, values), **options)
     halos = []
     for exchange in operator.parameters:
