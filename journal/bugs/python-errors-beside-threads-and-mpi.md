@@ -17,8 +17,10 @@ The watch had been deleted because it missed some endings. Now it only adds to t
 | Fork, and let the child finish to learn the status | The child would inherit locks that other threads hold. |
 | Give up on threads after any `sys.exit` | It fails a right program that exits with 0 while its solver runs. |
 
-**Still open.** A subclass with its own `code` is missed. So is, before 3.12, a `sys.exit` that was looked up before the watch began. Watching every program from its import would cure most of the latter, but would change
-a built-in class for programs that have no need of it. `known_bug.python.ExitLookedUpEarly` shows it.
+Before 3.12, `sys.exit(main())` looked `sys.exit` up before `main` had started the watch. Wrapping it in every program was tried, but `python.RareEndings` demands that one with no need of it is left alone.
+So it is wrapped at the import if the main module has such a statement. `python.ExitLookedUpEarly` shows it.
+
+**What is left** is [a stated limit](../../docs/limits.md#python-beside-mpi): a subclass with its own `code`, and before 3.12 a `sys.exit` that was looked up before the package was imported. Python runs none of the package's code for either.
 
 **Tests.** `python.FailingThreads`, `.ExitBesideAThread` and `.FailingBesideMpi`. A test in `python.Starting` had expected `Mismatch` after `sys.exit(3)`, which was the bug. It now expects that after `sys.exit()`, and a twin expects `PeerFailed` after `sys.exit(3)`.
 

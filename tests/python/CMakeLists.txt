@@ -28,11 +28,8 @@ python_program_tests(restored_test.py BufferedFiles OldHeaps Masks)
 python_program_tests(failing_test.py FailingThreads ExitBesideAThread ExitOfMain FailingBesideMpi LateCalls Values)
 python_program_tests(failing_test.py FailingAgain FailingAgainUnderNewNames FailingInEveryShot)
 python_program_tests(failing_test.py HandlersThatFinalizeMpi FinalizingAfterAnError)
-halyard_known_bug(python.FinallyWithoutSource SHOWS "it hangs" TRIGGER FinallyWithoutSource CONTROL FinallyWithSource
-                  ENV PYTHON=${HALYARD_PYTHON} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/failing_test.py)
-# Python 3.12 and later are free of it.
-halyard_known_bug(python.ExitLookedUpEarly SOMETIMES SHOWS "wait was not ended" ENV PYTHON=${HALYARD_PYTHON}
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/failing_test.py TRIGGER ExitLookedUpEarly CONTROL ExitOfMain)
+python_program_tests(failing_test.py FinallyWithoutSource FinallyWithSource ExitLookedUpEarly)
+python_program_tests(clauses_test.py Clauses)
 python_program_tests(twins_test.py Twins)
 python_program_tests(levels_test.py LevelsByTheStep LikeFields SymmetricLevelsInTheState ReboundEntries ExchangedArrays)
 python_program_tests(programs_test.py Endings Exits CodeOfAClass EarlierExceptions RareEndings)

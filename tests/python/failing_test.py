@@ -175,6 +175,8 @@ class FinalizingAfterAnError(CleaningUpBesideMpi):
     def test_it_restarts_ranks_that_wait_inside_mpi(self):
         for body in ("try: solve()\nfinally: halyard.finalize()",
                      "try: solve()\nexcept OSError: halyard.finalize(); raise",
+                     "try: solve()\nexcept OSError as error: halyard.finalize(); raise RuntimeError from error",
+                     "try: solve()\nexcept OSError: halyard.finalize(); sys.exit(1)",
                      "try: raise KeyError\nexcept KeyError:\n try: solve()\n finally: halyard.finalize()",
                      "with contextlib.ExitStack() as stack: stack.callback(halyard.finalize); solve()",
                      "thread = threading.Thread(target=solve); thread.start(); thread.join(); halyard.finalize()"):

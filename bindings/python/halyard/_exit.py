@@ -12,7 +12,7 @@ import sys
 import threading
 from typing import Any, Callable, Iterator
 
-from . import _interrupt, _job, _status
+from . import _clauses, _interrupt, _job, _status
 from ._errors import Error, NotStarted, PeerFailed
 from ._library import at_exit, ffi, lib
 
@@ -29,7 +29,7 @@ def _error_status() -> int:
 @contextlib.contextmanager
 def _not_for_long_after_an_error() -> Iterator[None]:
     """For a wait that the other ranks may never end, since they are waiting for this one."""
-    if _job.is_joined() and (_error_status() or _mpi_will_wait() and _status.is_cleaning_up_after_an_error()):
+    if _job.is_joined() and (_error_status() or _mpi_will_wait() and _clauses.is_cleaning_up_after_an_error()):
         at_exit.halyard_python_begin_grace()
     try:
         yield

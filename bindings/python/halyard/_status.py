@@ -6,16 +6,16 @@ when nothing has caught the exception. An exit that this misses is taken for a g
 """
 from __future__ import annotations
 
-import ast
 import ctypes
 import functools
 import gc
-import linecache
 import os
 import signal
 import sys
 import threading
 from typing import Any
+
+from . import _clauses
 
 _CODE: Any = vars(SystemExit)["code"]
 _exit_status = 0  # what Python has read there
@@ -34,25 +34,6 @@ def has_uncaught_exception() -> bool:
     is_at_a_prompt = hasattr(sys, "ps1") and (
         sys.flags.inspect or os.environ.get("PYTHONINSPECT") or sys.argv[:1] in ([], [""], ["-"]))
     return traceback is not None and traceback.tb_frame.f_back is None and not is_at_a_prompt
-
-
-def is_cleaning_up_after_an_error() -> bool:
-    """Whether this thread runs on behalf of a `finally` or a `with` that an error is passing, or of an `except` that passes it on.
-
-    Python shows the exception there as it does in a clause that has caught it for good. Only the source tells them apart.
-    """
-    _, error, traceback = sys.exc_info()
-    if traceback is None or isinstance(error, GeneratorExit) or isinstance(error, SystemExit) and not error.code:
-        return False
-    frame = traceback.tb_frame
-    try:
-        source = ast.parse("".join(linecache.getlines(frame.f_code.co_filename, frame.f_globals)))
-    except SyntaxError:  # it has been edited since
-        return False
-    return bool(source.body) and all(
-        isinstance(last := clause.body[-1], ast.Raise) and last.exc is None for clause in ast.walk(source)
-        if isinstance(clause, ast.ExceptHandler) and frame.f_lineno in (lines := range(clause.lineno, (clause.end_lineno or 0) + 1))
-        and traceback.tb_lineno not in lines)  # a clause has not caught what was raised inside it
 
 
 def _read_code(leaving: SystemExit) -> Any:
@@ -75,6 +56,11 @@ def _exit_with_an_object(exit: Any, *status: object) -> None:
 def _watch_exits() -> None:
     gc.get_referents(vars(SystemExit))[0]["code"] = property(_read_code, _CODE.__set__, _CODE.__delete__)
     ctypes.pythonapi.PyType_Modified(ctypes.py_object(SystemExit))
+    _wrap_exit()
+
+
+@functools.cache
+def _wrap_exit() -> None:
     if sys.version_info < (3, 12):
         setattr(sys, "exit", _Exit(_exit_with_an_object, sys.exit))
 
@@ -105,6 +91,8 @@ def _start_thread(thread: threading.Thread) -> None:
 
 
 setattr(threading.Thread, "start", _start_thread)
+if _clauses.will_exit_with_a_result():  # it looks `sys.exit` up before that call has started a thread
+    _wrap_exit()
 if "mpi4py.MPI" in sys.modules:
     _watch_exits()
 else:
