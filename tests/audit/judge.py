@@ -158,6 +158,13 @@ class Judge(Findings):
     def explains(self, ranks, start, end):
         return any(fault["fails"] == "all" or end <= fault["until"] + ANSWER + self.skew for fault in self.hitting(ranks, start, end))
 
+    def outlasted_the_closing(self, process) -> bool:
+        """A call that still waits half a second after a restart has begun takes its process out of the job."""
+        members = self.by_incarnation[process.joined["incarnation"]]
+        closed = min((told["at"] for each in members for told in each.all("told")), default=math.inf)
+        told = process.first("told")
+        return bool(told) and told["rank"] != process.rank and process.first("out")["at"] + self.skew >= closed + NEXT_CALL
+
     def false_failures(self):
         """Only a fault ends an incarnation. A process is blamed, or is out, only if it was hit or had already been told."""
         for number, members in self.by_incarnation.items():
@@ -171,7 +178,7 @@ class Judge(Findings):
                          f"{process} neither finished nor was replaced")
             blamed = self.named.get((process.rank, process.joined["incarnation"]), math.inf)
             told = (process.first("told") or {"at": math.inf})["at"]
-            if blamed + self.skew < told or process.first("out"):
+            if blamed + self.skew < told or process.first("out") and not self.outlasted_the_closing(process):
                 self.seen["failed processes"] += 1
                 self.require(self.explains([process.rank], process.started, min(blamed, told)), "No false failure",
                              f"{process} failed at {min(blamed, told)} with no fault to explain it")
