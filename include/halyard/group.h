@@ -74,8 +74,9 @@ typedef enum halyard_reduction { HALYARD_SUM = 0, HALYARD_MIN, HALYARD_MAX } hal
 HALYARD_API halyard_status halyard_allreduce(halyard_group group, const void* mine, void* result, size_t count,
                                              halyard_datatype type, halyard_reduction reduction);
 
-/* Whether this process has been evicted from the job, or has left it, as it does when it was paused for too long or
- * cannot reach a majority. Such a process can only exit, or call halyard_rejoin. */
+/* Whether this process has been evicted from the job, or has left it, as it does when it was paused for too long,
+ * cannot reach a majority, or still waits in a call 0.5 s after a restart has begun. Such a process can only exit, or
+ * call halyard_rejoin. */
 HALYARD_API halyard_status halyard_is_out(int* out);
 
 HALYARD_END

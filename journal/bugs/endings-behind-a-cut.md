@@ -14,4 +14,7 @@
 Keepers that lingered would cover only a cut that heals within their wait, and would add that wait to every job that has lost a host for good. The restarted rank repeats its work, so a lasting reason to abort makes it abort again.
 Ranks could pass an abort on as well as launchers, but they lie behind the same cut.
 
+Such a launcher first tries for `HALYARD_REJOIN_TIMEOUT`, even once the cut has healed: the others' machines refuse its calls just as a firewall would.
+Three cases of the audit's `silence_at_the_last_barrier` allow it only 75 s, and fail. They passed while a refusal was taken for the job's end, which ended healthy jobs.
+
 **Tests.** `known_bug.spares.CutOffAtTheEnd` and `.LateAbort`, with controls that have no cut.

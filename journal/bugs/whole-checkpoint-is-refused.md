@@ -21,7 +21,7 @@
 
 | Fault | Change |
 |---|---|
-| It crashed a keeper before the others knew of the third | The margin goes by what every host knows |
+| It crashed a keeper before the others knew of the third, or of a lost one's successor | The margin goes by what every host knows |
 | It went on when only hosts with notice were left | The life ends |
 | The judge forbade one entry to repair a checkpoint onto the disks and commit the next in memory | It allows just that |
 | It credited a program with the steps of other arguments | They count apart |

@@ -163,7 +163,7 @@ class Judge(Findings):
         members = self.by_incarnation[process.joined["incarnation"]]
         closed = min((told["at"] for each in members for told in each.all("told")), default=math.inf)
         told = process.first("told")
-        return bool(told) and told["rank"] != process.rank and process.first("out")["at"] + self.skew >= closed + NEXT_CALL
+        return bool(told) and told["rank"] != process.rank and NEXT_CALL - 0.1 <= told["at"] - closed <= 2 * NEXT_CALL
 
     def false_failures(self):
         """Only a fault ends an incarnation. A process is blamed, or is out, only if it was hit or had already been told."""

@@ -105,13 +105,16 @@ class Life {
   int margin() {
     const record::Record& record = job_->record();
     const auto staying = std::ranges::count_if(members(true), [](const Host* host) { return stays(*host); });
-    const auto gone = std::ranges::count_if(record.keepers, [&](Token keeper) { return !record.member(keeper); });
-    int least = static_cast<int>(std::min((staying - 1) / 2, (std::ssize(record.keepers) - 1) / 2 - gone));
+    const auto votes_to_spare = [&](const std::vector<Token>& keepers) {
+      const auto gone = std::ranges::count_if(keepers, [&](Token keeper) { return !record.member(keeper); });
+      return static_cast<int>((std::ssize(keepers) - 1) / 2 - gone);
+    };
+    int least = std::min(static_cast<int>(staying - 1) / 2, votes_to_spare(record.keepers));
     if (record.catalog.shelf(0).run == 0) return 0;
     least = std::min(least, losses_survived(ring_for(record, {}), record::Redundancy{groups_[0].hosts_lost}));
     least = std::min(least, 2);
     for (const Host* host : members(true))  // a new keeper counts once the others know of it
-      if (host->seen > 0) least = std::min(least, (static_cast<int>(host->node->record()->keepers.size()) - 1) / 2);
+      if (host->seen > 0) least = std::min(least, votes_to_spare(host->node->record()->keepers));
     for (const auto& [id, object] : record.catalog.shelf(0).objects)
       if (object.saved) least = std::min(least, object.saved->layout ? hosts_lost_survived(record, *object.saved) : 0);
     return least - static_cast<int>(members(false).size());
