@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include "agent/thresholds.h"
+#include "base/mpi_progress.h"
 #include "memory/counter_backoff.h"
 #include "memory/words.h"
 
@@ -174,9 +175,12 @@ class Waiter::Wait {
     // The launchers close an incarnation some time after a loss, and that wakes nobody.
     const bool may_be_closed = generation_ != 0 && waiter_.view_.has_lost([](Rank) { return true; });
     if (may_be_closed) deadline = std::min(deadline, now() + thresholds::kLookForClosing);
+    const bool serves_mpi = !may_be_closed && may_call_mpi();  // which may abort once a rank is lost
+    if (serves_mpi) deadline = std::min(deadline, now() + kMpiProgressPeriod);
     looked_ |= leading();
     leading() ? leader_->sleep(deadline) : entry.sleep_on_futex(deadline);
     if (may_be_closed) look_for_closing();
+    if (serves_mpi && waited() >= kMpiProgressPeriod && waiter_.view_.generation() == generation_) give_mpi_a_turn();
     return false;
   }
 

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "api/boundary.h"
+#include "base/mpi_progress.h"
 #include "base/start_up.h"
 #include "collective/finalize_barrier.h"
 #include "collective/grace_period.h"
@@ -208,6 +209,7 @@ halyard_status halyard_init(const halyard_init_options* given) {
     if (running_process) fail(HALYARD_INVALID_ARGUMENT, "halyard_init has already been called");
     const halyard_init_options options = given ? complete(*given) : halyard_init_options{sizeof(options)};
     options_to_rejoin_with = options.will_rejoin != 0 ? std::optional(options) : std::nullopt;
+    look_for_mpi();
     join(options, false);
   });
 }
@@ -258,6 +260,7 @@ halyard_status halyard_finalize() {
     require_no_strip_lent();
     const std::lock_guard lock(lifetime);
     const bool restarts = process().agent().bootstrap().launch().restarts;
+    look_for_mpi();
     finalized = true;
     const std::optional<halyard_init_options> options = std::exchange(options_to_rejoin_with, std::nullopt);
     try {

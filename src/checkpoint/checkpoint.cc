@@ -1,6 +1,7 @@
 #include "checkpoint/checkpoint.h"
 
 #include "base/digest.h"
+#include "base/mpi_progress.h"
 #include "base/threads.h"
 #include "checkpoint/agreement.h"
 #include "checkpoint/identity_vote.h"
@@ -50,6 +51,7 @@ Checkpoint::Checkpoint(Registry& registry, Group& group, Options options, Descri
       options_(std::move(options)),
       describe_blocks_(std::move(describe_blocks)),
       session_(group, options_.identity(group.members().digest())) {
+  look_for_mpi();
   info_.failures = session_.launch().failures;
   info_.interval_seconds = in_seconds(kFirstInterval);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/digest.h"
+#include "base/mpi_progress.h"
 #include "base/threads.h"
 #include "checkpoint/thresholds.h"
 
@@ -104,6 +105,7 @@ void Moves::Seat::stand_if_due() {
   session.agent().bootstrap().report({.kind = Report::Kind::kHeldUp, .step = move}, {});
   for (bool has_reported = false; session.launch().move() == move; std::this_thread::sleep_for(kPromptCheckPeriod)) {
     session.check();
+    give_mpi_a_turn();
     if (has_reported || awaits_a_save() || !moves_.are_all_standing(move)) continue;
     report_standing(session.agent(), move);
     has_reported = true;

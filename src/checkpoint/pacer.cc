@@ -1,4 +1,5 @@
 #include "checkpoint/pacer.h"
+#include "base/mpi_progress.h"
 
 namespace halyard::checkpoint {
 
@@ -104,6 +105,7 @@ std::optional<Pacer::Order> Pacer::count_call() {
   for (; calls_ >= held_after_; changed_.wait_for(lock, kPromptCheckPeriod)) {
     messenger_.set_urgent(true);
     messenger_.session().check();
+    give_mpi_a_turn();
   }
   if (const Limit limit = Limit::unpack(limit_); ++calls_ > limit.calls) fail_past(limit);
   const auto order = orders_.extract(calls_);

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/digest.h"
+#include "base/mpi_progress.h"
 #include "base/threads.h"
 #include "checkpoint/thresholds.h"
 
@@ -152,7 +153,7 @@ BackgroundTask::BackgroundTask(Messenger& messenger, const char* name, std::func
 
 void BackgroundTask::wait(FunctionRef<void()> meanwhile) {
   if (!done_.is_set()) messenger_.set_urgent(true);
-  while (!done_.wait_for(kPromptCheckPeriod)) messenger_.session().check(), meanwhile();
+  while (!done_.wait_for(kPromptCheckPeriod)) messenger_.session().check(), meanwhile(), give_mpi_a_turn();
   if (error_) std::rethrow_exception(error_);
 }
 

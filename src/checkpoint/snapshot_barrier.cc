@@ -1,5 +1,6 @@
 #include "checkpoint/snapshot_barrier.h"
 
+#include "base/mpi_progress.h"
 #include "checkpoint/thresholds.h"
 #include "collective/groups.h"
 
@@ -82,6 +83,7 @@ bool SnapshotBarrier::await(Event& event, Duration patience) {
   const Time deadline = began + patience;
   for (Time next_look = began + kLongSnapshotWait; !event.wait_for(kPromptCheckPeriod);) {
     messenger_.session().check();
+    give_mpi_a_turn();
     if (given_up_.number() >= number_) return false;
     if (now() < next_look) continue;
     next_look = now() + kLongSnapshotWait;

@@ -27,7 +27,7 @@ python_program_tests(state_test.py WaitsBesideASave WaitForSeveralWords UntimedW
 python_program_tests(restored_test.py BufferedFiles OldHeaps Masks)
 python_program_tests(failing_test.py FailingThreads ExitBesideAThread ExitOfMain FailingBesideMpi LateCalls Values)
 python_program_tests(failing_test.py FailingAgain FailingAgainUnderNewNames FailingInEveryShot)
-python_program_tests(failing_test.py HandlersThatFinalizeMpi FinalizingAfterAnError)
+python_program_tests(failing_test.py HandlersThatFinalizeMpi FinalizingAfterAnError WaitingBesideMpi)
 python_program_tests(failing_test.py FinallyWithoutSource FinallyWithSource ExitLookedUpEarly)
 python_program_tests(clauses_test.py Clauses)
 python_program_tests(twins_test.py Twins)

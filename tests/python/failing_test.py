@@ -122,6 +122,27 @@ class FailingBesideMpi(unittest.TestCase):
             self.assertEqual((job.finish(), job.lines), (3, ["ran"] * 2), job)
 
 
+class WaitingBesideMpi(unittest.TestCase):
+    setUp = FailingBesideMpi.setUp
+
+    def test_a_message_that_needs_its_sender_arrives_while_that_waits_for_the_receiver(self):
+        with start(2, script("""
+            from mpi4py import MPI
+            halyard.init(resilient=True)
+            MPI.Attach_buffer(bytearray(1 << 20))
+            def send():
+                message = np.zeros(1 << 14)
+                MPI.COMM_WORLD.Recv(message, 0) if halyard.rank() else MPI.COMM_WORLD.Bsend(message, 1)
+            def work(_):
+                checkpoint.step(0), send(), checkpoint.step(1), checkpoint.wait()
+                send(), halyard.world.barrier(), send()
+            checkpoint = halyard.Checkpoint({"u": np.zeros(1)}, interval_steps=1)
+            checkpoint.run(work)
+            send()
+            halyard.finalize()"""), OMPI_MCA_mpi_yield_when_idle="1", OMPI_MCA_btl="self,vader") as job:
+            self.assertEqual(job.finish(), 0, job)
+
+
 class CleaningUpBesideMpi(unittest.TestCase):
     setUp = FailingBesideMpi.setUp
 

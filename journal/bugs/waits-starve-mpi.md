@@ -1,0 +1,15 @@
+# A wait in Halyard kept MPI's messages from leaving
+
+**Found by** a model tester of the clients: `checkpoint-calls-starve-mpis-progress`.
+
+**How it showed.** With no fault, a loop whose steps end in `MPI_Bcast` hung, over MPICH 5 and libfabric.
+
+**Cause.** The call returned at the root with its message still queued, and only the root's next call to MPI would send it. The root waited for a save, which needed the receiver. Any MPI may do that, and Open MPI does after `MPI_Bsend`.
+
+**Fix.** A wait calls `MPI_Iprobe` every 10 ms, if its thread is MPI's main one and no rank is lost. Moving the waits was no cure, since the loop's end and `halyard_finalize` must wait too.
+
+**Test.** `python.WaitingBesideMpi`.
+
+**Cost.** In a program that runs MPI, that thread wakes every 10 ms while it waits. MPI may meet a peer's death there, and abort the rank before Halyard has reported it.
+
+**What is left.** Under `MPI_THREAD_SERIALIZED` another thread may be inside MPI, so no call is allowed. Nor is one made to an MPI that is linked statically, or has neither Open MPI's nor MPICH's interface.

@@ -1,0 +1,77 @@
+#include "base/mpi_progress.h"
+
+#include <dlfcn.h>
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+
+#include "base/callers.h"
+
+namespace halyard {
+namespace {
+
+// These have the same values in both, but for MPICH's handle, where Open MPI has an address.
+constexpr uintptr_t kMpichWorld = 0x44000000;
+constexpr int kMpiThreadSerialized = 2;
+constexpr int kRareMpiTag = 32'749;  // a probe that finds a message may do nothing else
+
+struct MpiCalls {
+  using Question = int (*)(int*);
+  Question initialized, finalized, is_thread_main, query_thread;
+  int (*probe)(int source, int tag, uintptr_t communicator, int* is_found, void* status);
+  uintptr_t world;
+};
+
+MpiCalls mpi_calls;
+std::atomic<bool> has_mpi_calls = false;
+
+int ask_mpi(MpiCalls::Question question) {
+  int answer = 0;
+  question(&answer);
+  return answer;
+}
+
+}  // namespace
+
+// mpi4py keeps MPI's names out of the global scope. The handle is kept, so that the library stays.
+void look_for_mpi() {
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  for (const char* name : {"libmpi.so.40", "libmpi.so.12", "libmpich.so.12"}) {
+    void* const library = has_mpi_calls ? nullptr : dlopen(name, RTLD_LAZY | RTLD_NOLOAD);
+    if (!library) continue;
+    const auto find = [&]<typename Call>(Call& call, const char* symbol) {
+      return (call = reinterpret_cast<Call>(dlsym(library, symbol))) != nullptr;
+    };
+    // A program that names Open MPI's MPI_COMM_WORLD has the only copy of it that is in use.
+    void* const own_world = dlsym(library, "ompi_mpi_comm_world");
+    void* const programs_world = own_world ? dlsym(RTLD_DEFAULT, "ompi_mpi_comm_world") : nullptr;
+    mpi_calls.world =
+        own_world ? reinterpret_cast<uintptr_t>(programs_world ? programs_world : own_world) : kMpichWorld;
+    has_mpi_calls = (own_world || dlsym(library, "MPIR_Dup_fn")) && find(mpi_calls.initialized, "PMPI_Initialized") &&
+                    find(mpi_calls.finalized, "PMPI_Finalized") &&
+                    find(mpi_calls.is_thread_main, "PMPI_Is_thread_main") &&
+                    find(mpi_calls.query_thread, "PMPI_Query_thread") && find(mpi_calls.probe, "PMPI_Iprobe");
+  }
+  dlerror();  // which the program must not take for its own
+}
+
+// Another thread may finalize MPI between these questions, and the later ones would then abort. So a thread that is
+// not MPI's main one asks only once.
+bool may_call_mpi() {
+  static thread_local bool may_never = false;
+  if (!has_mpi_calls || this_caller.depth == 0 || may_never) return false;
+  if (!ask_mpi(mpi_calls.initialized) || ask_mpi(mpi_calls.finalized)) return false;
+  may_never = !ask_mpi(mpi_calls.is_thread_main) || ask_mpi(mpi_calls.query_thread) == kMpiThreadSerialized;
+  return !may_never;
+}
+
+void give_mpi_a_turn() {
+  int is_found = 0;
+  std::array<uint64_t, 8> status{};
+  if (may_call_mpi()) mpi_calls.probe(0, kRareMpiTag, mpi_calls.world, &is_found, status.data());
+}
+
+}  // namespace halyard
