@@ -5,6 +5,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
+- [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [A new job refused a whole checkpoint, though it had the right disks](whole-checkpoint-is-refused.md)
 - [In a job of over 127 hosts, the last voter's exit ended the other groups](no-voters-left.md)
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
@@ -56,6 +57,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [A wait in Halyard kept MPI's messages from leaving](waits-starve-mpi.md)
 - [A save's flush raced with other threads, or missed their output](flushes-beside-threads.md)
 - [A new job that lost hosts as it began started afresh in silence, or went back](hosts-lost-as-a-job-begins.md)
 - [A cut of only the longer packets was not relayed, or not noticed](cuts-of-long-packets.md)
@@ -423,7 +425,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [shmem_global_exit lost buffered files](shmem-global-exit.md)
 - [OpenSHMEM jobs lost files and errors at their end, and misread constants](shmem-last-words.md)
 - [OpenSHMEM hung or crashed at its limits](shmem-limits.md)
-- [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [A checkpoint cut a masked array off from its views](mask-cut-from-its-views.md)
 - [Fortran's newer calls mangled a component](fortran-forms-of-argument.md)
 - [Fortran kept an address that is not the variable's](fortran-unseen-addresses.md): fixed for allocatable components, and open for three others

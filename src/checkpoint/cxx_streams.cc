@@ -1,7 +1,10 @@
 #include "checkpoint/cxx_streams.h"
 
+#include <dlfcn.h>
+
 #include <algorithm>
 #include <atomic>
+#include <cstring>
 #include <optional>
 #include <ostream>
 #include <thread>
@@ -21,6 +24,7 @@ namespace {
 
 template <typename Letter>
 struct PutArea : std::basic_streambuf<Letter> {
+  static bool exists_in(const std::basic_streambuf<Letter>* buffer) { return (buffer->*&PutArea::pbase)(); }
   static ptrdiff_t letters_in(const std::basic_streambuf<Letter>* buffer) {
     return buffer ? (buffer->*&PutArea::pptr)() - (buffer->*&PutArea::pbase)() : 0;
   }
@@ -54,9 +58,23 @@ bool is_left_to_the_caller() {
   return false;
 }
 
+// A class of the program's, such as a tee, may hold its output anywhere.
+bool is_of_the_cxx_library(const void* buffer) {
+  Dl_info home{};
+  return dladdr(*static_cast<void* const*>(buffer), &home) != 0 && std::strstr(home.dli_fname, "libstdc++");
+}
+
 template <auto& stream, typename Letter>
 int flush_cxx_stream() {
-  if (!is_left_to_the_caller<stream, Letter>()) return 0;
+  if (!stream.rdbuf()) return 0;
+  if (PutArea<Letter>::letters_in(stream.rdbuf()) != 0) {
+    if (!is_left_to_the_caller<stream, Letter>()) return 0;
+  } else if (PutArea<Letter>::exists_in(stream.rdbuf()) || is_of_the_cxx_library(stream.rdbuf())) {
+    return 0;
+  } else if (!do_other_threads_come_to_rest()) {
+    stream.setf(std::ios_base::unitbuf);
+    return 0;
+  }
   errno = EIO;
   return stream.rdbuf()->pubsync() == 0 || errno == EPIPE ? 0 : errno;
 }

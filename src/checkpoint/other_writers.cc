@@ -4,9 +4,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
 #include <ctime>
+#include <thread>
 
+#include "base/callers.h"
 #include "base/program_threads.h"
 #include "checkpoint/thresholds.h"
 
@@ -28,13 +31,27 @@ bool do_other_threads_rest() {
     std::map<pid_t, uint64_t> parked;
     for (const pid_t thread : program_threads().value_or(std::vector<pid_t>())) {
       const std::optional<uint64_t> switches = thread == gettid() ? 0 : switches_if_parked(thread);
-      if (!switches) return decltype(parked)();
+      // The library's threads may wake one that is inside a call.
+      if (!switches || (thread != gettid() && is_inside_a_call(thread))) return decltype(parked)();
       parked[thread] = *switches;
     }
     return parked;
   };
   const auto first = look();
   return !first.empty() && look() == first;
+}
+
+bool do_other_threads_come_to_rest() {
+  static std::atomic<Time> next_wait;
+  const Time deadline = now() + (now() >= next_wait.load() ? kWaitForRest : 0s);
+  while (!do_other_threads_rest()) {
+    if (now() >= deadline) {
+      if (now() >= next_wait.load()) next_wait = now() + 100 * kWaitForRest;
+      return false;
+    }
+    std::this_thread::sleep_for(kLongestBufferedWrite);
+  }
+  return true;
 }
 
 PossibleWriters::PossibleWriters(std::set<int> descriptors) : descriptors_(std::move(descriptors)) {

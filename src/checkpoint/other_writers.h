@@ -12,6 +12,8 @@ namespace halyard::checkpoint {
 
 // There are none, or only the caller could wake them. So none writes until it does.
 bool do_other_threads_rest();
+// The same, but it gives them a moment, as OpenMP's need, unless that has lately been in vain.
+bool do_other_threads_come_to_rest();
 
 // Those that may be half-way through a write, although the buffer has stood still since this object was made.
 class PossibleWriters {

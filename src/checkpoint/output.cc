@@ -15,11 +15,13 @@
 #include <thread>
 #include <vector>
 
+#include "base/digest.h"
 #include "base/error.h"
 #include "base/proc.h"
 #include "base/program_threads.h"
 #include "base/threads.h"
 #include "checkpoint/cxx_streams.h"
+#include "checkpoint/file_buffers.h"
 #include "checkpoint/gfortran_units.h"
 #include "checkpoint/other_writers.h"
 #include "checkpoint/store_call.h"
@@ -105,6 +107,8 @@ bool is_written_pipe(int descriptor) {
   return !name.empty() && is_read_by_another_process(name);
 }
 
+using StreamHold = std::unique_ptr<FILE, void (*)(FILE*)>;
+
 void flush_held_stream(FILE* stream, int& error) {
   if (const int failure = fflush_unlocked(stream) == 0 ? 0 : errno;
       failure != 0 && is_written_file(fileno_unlocked(stream)))
@@ -128,19 +132,21 @@ bool flush_free_streams(int& error) {
   return is_all;
 }
 
+// It changes as the stream is written. A pipe has no offset, and a busy writer's buffer is mostly found full.
+[[gnu::no_sanitize("thread")]] uint64_t state_of_stream(FILE* stream) {
+  const size_t pending = __fpending(stream);
+  uint64_t state = mix(lseek(fileno_unlocked(stream), 0, SEEK_CUR), pending);
+  for (size_t at = 0; stream->_mode < 0 && at < std::min<size_t>(pending, 64); ++at)
+    state = 31 * state + static_cast<unsigned char>(stream->_IO_buf_base[at]);
+  return state;
+}
+
 // The same, for a program that goes on. One of its threads may write to a stream of its own by putc_unlocked, and take
 // no lock. So a stream that changes under its lock is left to that thread.
 bool flush_streams_that_stand_still(int& error) {
-  using Hold = std::unique_ptr<FILE, void (*)(FILE*)>;
-  // A pipe has no offset, and a busy writer's buffer is mostly found full.
-  const auto state_of = [](FILE* stream) {
-    const size_t pending = __fpending(stream);
-    const size_t sampled = fwide(stream, 0) > 0 ? 0 : std::min<size_t>(pending, 64);
-    return std::tuple(lseek(fileno_unlocked(stream), 0, SEEK_CUR), pending, std::string(stream->_IO_buf_base, sampled));
-  };
   lock_stream_list();
-  const Hold list(stdin, [](FILE*) { unlock_stream_list(); });
-  std::map<Hold, std::tuple<off_t, size_t, std::string>> held;
+  const StreamHold list(stdin, [](FILE*) { unlock_stream_list(); });
+  std::map<StreamHold, uint64_t> held;
   std::set<int> descriptors;
   bool is_all = true;
   for (FILE* stream = first_stream(); stream; stream = stream_after(stream)) {
@@ -149,7 +155,7 @@ bool flush_streams_that_stand_still(int& error) {
       is_all = false;
       continue;
     }
-    held.emplace(Hold(stream, funlockfile), state_of(stream));
+    held.emplace(StreamHold(stream, funlockfile), state_of_stream(stream));
     descriptors.insert(fileno_unlocked(stream));
   }
   if (held.empty()) return is_all;
@@ -157,12 +163,30 @@ bool flush_streams_that_stand_still(int& error) {
   for (const Time deadline = now() + kFlushTimeout;; std::this_thread::sleep_for(kHeldStreamCheckPeriod)) {
     const bool is_last_look = writers.are_ruled_out() || now() > deadline;
     std::erase_if(held, [&](const auto& each) {
-      return writers.is_being_written(fileno_unlocked(each.first.get())) || state_of(each.first.get()) != each.second;
+      return writers.is_being_written(fileno_unlocked(each.first.get())) ||
+             state_of_stream(each.first.get()) != each.second;
     });
     if (is_last_look || held.empty()) break;
   }
   for (const auto& [stream, state] : held) flush_held_stream(stream.get(), error);
   return is_all;
+}
+
+// A C++ stream's FILE never gets a buffer.
+std::vector<FILE*> files_of_cxx_streams() {
+  lock_stream_list();
+  const StreamHold list(stdin, [](FILE*) { unlock_stream_list(); });
+  std::vector<FILE*> files;
+  for (FILE* stream = first_stream(); stream; stream = stream_after(stream))
+    if (const int descriptor = stream->_fileno;
+        descriptor > STDERR_FILENO && __fbufsize(stream) == 0 && is_written_file(descriptor))
+      files.push_back(stream);
+  return files;
+}
+
+int flush_cxx_files() {
+  if (files_of_cxx_streams().empty() || !do_other_threads_come_to_rest()) return 0;
+  return flush_buffers_over(files_of_cxx_streams());
 }
 
 int repeat_while_held(bool (*flush_streams)(int& error)) {
@@ -255,6 +279,7 @@ int flush_output() {
   note_flush(
       repeat_while_held(count_program_threads(getpid()) == 1 ? flush_free_streams : flush_streams_that_stand_still));
   note_flush(flush_cxx_streams());
+  note_flush(flush_cxx_files());
   std::unique_lock lock(flushers_mutex);
   const std::vector<FileFlusher*> flushers = file_flushers();
   lock.unlock();

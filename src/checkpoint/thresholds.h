@@ -41,6 +41,8 @@ constexpr Duration kHeldStreamCheckPeriod = 100us;
 constexpr Duration kLongestBufferedWrite = 1ms;
 // How long a save watches a buffer with no lock, if no other thread touched it at the save before.
 constexpr Duration kSilenceOfOwnStream = 5ms;
+// How long it waits for workers to stop spinning, if it cannot watch a buffer.
+constexpr Duration kWaitForRest = 50ms;
 
 // A member that has waited so long for the others at a snapshot says so, and they have heard it after the second time.
 constexpr Duration kLongSnapshotWait = 50ms;

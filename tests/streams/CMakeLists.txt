@@ -1,6 +1,11 @@
 add_executable(streams_own_buffer own_buffer.cc)
-target_link_libraries(streams_own_buffer PRIVATE halyard)
-halyard_known_bug(streams.OwnBuffer SHOWS "the file is empty" COMMAND $<TARGET_FILE:streams_own_buffer> CONTROL flushed)
+target_link_libraries(streams_own_buffer PRIVATE halyard Threads::Threads)
+foreach(way alone parked)
+  halyard_job_test(streams.files.${way} RANKS 1 COMMAND $<TARGET_FILE:streams_own_buffer> ${way})
+  set_tests_properties(streams.files.${way} PROPERTIES LABELS unsanitized) # a sanitizer has a heap of its own
+endforeach()
+halyard_known_bug(streams.OwnBuffer SHOWS "output is missing" COMMAND $<TARGET_FILE:streams_own_buffer>
+                  TRIGGER waking CONTROL waking-flushed)
 
 add_executable(streams_standard standard.cc)
 target_link_libraries(streams_standard PRIVATE halyard Threads::Threads)

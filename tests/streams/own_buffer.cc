@@ -1,21 +1,48 @@
-// What a C++ stream holds at a save should be in its file. With an argument, the program flushes it itself.
+// What a C++ stream holds at a save should be in its file. The argument may name another thread, and say that the
+// program flushes for itself.
 #include <halyard.h>
+#include <unistd.h>
 
 #include <cstdio>
+#include <filesystem>
 #include <fstream>
+#include <future>
 #include <string>
+#include <thread>
+#include <vector>
 
-int main(int argc, char**) {
-  std::FILE* file = std::tmpfile();
-  std::ofstream stream("/proc/self/fd/" + std::to_string(fileno(file)));
-  stream << "early";
-  if (argc > 1) stream.flush();
+int main(int argc, char** argv) {
+  const std::string_view way = argc > 1 ? argv[1] : "";
+  if (way.starts_with("waking"))
+    std::thread([] {
+      while (usleep(1000) == 0) continue;
+    }).detach();
+  if (way == "parked") std::thread([] { std::promise<void>().get_future().wait(); }).detach();
+  std::string name = std::filesystem::temp_directory_path() / "stream-XXXXXX";
+  const int file = mkstemp(name.data());
+  const std::unique_ptr<const char, int (*)(const char*)> remover(name.c_str(), unlink);
+  const auto open = [&] { return std::ofstream(name, std::ios::app); };
   uint64_t state = 0, step = 0;
   halyard_checkpoint checkpoint = nullptr;
   if (halyard_init(nullptr) || halyard_checkpoint_create(HALYARD_WORLD, nullptr, &checkpoint) ||
       halyard_checkpoint_add(checkpoint, "state", &state, sizeof state) ||
-      halyard_checkpoint_restore(checkpoint, &step) != HALYARD_NO_CHECKPOINT ||
-      halyard_checkpoint_save(checkpoint, 1) || halyard_finalize())
+      halyard_checkpoint_restore(checkpoint, &step) != HALYARD_NO_CHECKPOINT)
     return 2;
-  return std::fgetc(file) == EOF && std::puts("the file is empty") >= 0 ? 1 : 0;
+
+  static std::ofstream lasting = open();
+  std::ofstream local = open();
+  std::vector<std::ofstream> moving;
+  for (off_t written = 0; ++step <= 5;) {
+    moving.push_back(open());
+    std::vector<std::ofstream*> streams{&lasting, &local};
+    for (std::ofstream& stream : moving) streams.push_back(&stream);
+    for (std::ofstream* stream : streams) {
+      *stream << 'x';
+      ++written;
+      if (way.ends_with("flushed")) stream->flush();
+    }
+    if (halyard_checkpoint_save(checkpoint, step)) return 2;
+    if (lseek(file, 0, SEEK_END) != written) return std::puts("output is missing"), 1;
+  }
+  return halyard_finalize();
 }

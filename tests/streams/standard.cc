@@ -18,6 +18,13 @@ namespace {
 // This passes by the stream, and so by its `unitbuf`.
 void write_to_buffer(int line) { std::ranges::copy(std::to_string(line) + '\n', std::ostreambuf_iterator(std::cout)); }
 
+// It has no put area of its own.
+struct Forwarder : std::streambuf {
+  std::streambuf* target = std::cout.rdbuf();
+  int overflow(int letter) override { return target->sputc(static_cast<char>(letter)); }
+  int sync() override { return target->pubsync(); }
+};
+
 }  // namespace
 
 int main(int, char** argv) {
@@ -33,6 +40,8 @@ int main(int, char** argv) {
     std::cout.rdbuf(file.rdbuf());
   else
     std::ios::sync_with_stdio(false);
+  Forwarder forwarder;
+  if (way.starts_with("forwarded")) std::cout.rdbuf(&forwarder);
 
   std::atomic<bool> is_done = false;
   std::thread other;

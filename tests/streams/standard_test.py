@@ -21,6 +21,9 @@ class Standard(unittest.TestCase):
         self.expect_every_line("buffer with unitbuf", "buffer, idle thread", "buffer, parked thread", "buffer, spinning thread",
                                "thread that writes to the buffer")
 
+    def test_and_those_that_a_class_of_the_programs_has_passed_on(self) -> None:
+        self.expect_every_line("forwarded", "forwarded, parked thread", "forwarded, idle thread")
+
     def test_a_c_stream_is_left_to_a_thread_that_uses_it_with_no_lock(self) -> None:
         self.expect_every_line("thread that takes no lock")
 

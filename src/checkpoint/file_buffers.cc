@@ -1,0 +1,111 @@
+#include "checkpoint/file_buffers.h"
+
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+#include <map>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+constexpr size_t kMostSearchedOfAMapping = 64 * kMiB;
+constexpr size_t kWordsSearchedAtOnce = 8192;
+
+// An open std::filebuf is known by its first word, which gives its class, and by its FILE. Closing it, or moving from
+// it, clears the latter.
+struct FileBufferShape : std::filebuf {
+  static uintptr_t first_word() {
+    const std::filebuf plain;
+    uintptr_t word = 0;
+    std::memcpy(&word, static_cast<const void*>(&plain), sizeof word);
+    return word;
+  }
+  size_t offset_of_file() const { return reinterpret_cast<uintptr_t>(&_M_file) - reinterpret_cast<uintptr_t>(this); }
+};
+
+// Through the kernel, since the memory may have been freed, or never been given a value. Returns the words that it got.
+std::span<uintptr_t> read_own_words(uintptr_t address, std::span<uintptr_t> words) {
+  const iovec to{words.data(), words.size_bytes()};
+  const iovec from{reinterpret_cast<void*>(address), words.size_bytes()};  // NOLINT(performance-no-int-to-ptr)
+  return words.first(std::max<ssize_t>(process_vm_readv(gettid(), &to, 1, &from, 1, 0), 0) / sizeof(uintptr_t));
+}
+
+bool is_buffer_over(uintptr_t address, FILE* file) {
+  const auto holds = [](uintptr_t place, uintptr_t value) {
+    uintptr_t word = 0;
+    read_own_words(place, {&word, 1});
+    return word == value;
+  };
+  static const uintptr_t kFirstWord = FileBufferShape::first_word();
+  static const size_t kOffset = FileBufferShape().offset_of_file();
+  return holds(address, kFirstWord) && holds(address + kOffset, reinterpret_cast<uintptr_t>(file));
+}
+
+// The caller's stack and the first thread's, the first thread's heap, and the static variables.
+std::vector<std::pair<uintptr_t, uintptr_t>> homes_of_small_objects() {
+  const auto frame = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
+  std::vector<std::pair<uintptr_t, uintptr_t>> ranges;
+  uintptr_t end_of_data = 0;
+  std::ifstream maps("/proc/thread-self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    char* rest = nullptr;
+    uintptr_t begin = std::strtoull(line.c_str(), &rest, 16);
+    const uintptr_t end = std::strtoull(rest + 1, &rest, 16);
+    if (rest[2] != 'w' || rest[4] != 'p') continue;
+    const bool is_own_stack = begin <= frame && frame < end, is_data = line.find('/') != line.npos;
+    if (is_own_stack) begin = frame;
+    if (is_own_stack || is_data || begin == end_of_data || line.ends_with("[heap]") || line.ends_with("[stack]"))
+      ranges.emplace_back(begin, std::min(end, begin + kMostSearchedOfAMapping));
+    if (is_data) end_of_data = end;
+  }
+  std::ranges::sort(ranges, {}, [](const auto& range) { return range.second - range.first; });
+  return ranges;
+}
+
+uintptr_t search_for_buffer_over(FILE* file) {
+  const size_t offset = FileBufferShape().offset_of_file();
+  std::vector<uintptr_t> room(kWordsSearchedAtOnce);
+  for (const auto& [begin, end] : homes_of_small_objects())
+    for (uintptr_t at = begin; at < end; at += kWordsSearchedAtOnce * sizeof at) {
+      const auto words = read_own_words(at, std::span(room).first(std::min(room.size(), (end - at) / sizeof at)));
+      for (size_t index = 0; index < words.size(); ++index)
+        if (const uintptr_t buffer = at + index * sizeof at - offset;
+            words[index] == reinterpret_cast<uintptr_t>(file) && is_buffer_over(buffer, file))
+          return buffer;
+    }
+  return 0;
+}
+
+}  // namespace
+
+int flush_buffers_over(std::span<FILE* const> files) {
+  // A C stream that is yet to be used looks the same, and is searched for only once. An exit handler may save.
+  using Found = std::map<std::pair<FILE*, ino_t>, uintptr_t>;
+  static Found& found = *new Found;
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  const Found earlier = std::exchange(found, {});
+  int error = 0;
+  for (FILE* file : files) {
+    struct stat facts {};
+    fstat(fileno_unlocked(file), &facts);
+    const auto known = earlier.find({file, facts.st_ino});
+    const bool is_known = known != earlier.end() && (known->second == 0 || is_buffer_over(known->second, file));
+    const uintptr_t buffer = found[{file, facts.st_ino}] = is_known ? known->second : search_for_buffer_over(file);
+    errno = EIO;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    if (buffer != 0 && reinterpret_cast<std::filebuf*>(buffer)->pubsync() != 0) error = errno;
+  }
+  return error;
+}
+
+}  // namespace halyard::checkpoint
