@@ -235,6 +235,29 @@ TEST_F(History, AReceiptThatFoundNoRoomIsWrittenOnceThereIsSome) {
   EXPECT_EQ(group.restore(start(on({1}))).found, Found::kPart);
 }
 
+TEST_F(History, ADrainWaitsForTheReceiptsOfTheDisksThatStay) {
+  run(on({0}), on({1}), {30});
+  disks[1]->is_full = true;
+  job->drain(job->hosts[0]);
+  const auto has_left = [&] { return !job->hosts[0].is_on(); };
+  job->run_until(has_left, 20s);
+  disks[1]->is_full = false;
+  ASSERT_TRUE(job->run_until(has_left));
+  EXPECT_EQ(group.restore(start(on({1}))).found, Found::kPart);
+}
+
+TEST_F(History, ADrainIsRefusedIfTheReceiptsNeverFindRoom) {
+  run(on({0}), on({1}), {30});
+  disks[1]->is_full = true;
+  job->drain(job->hosts[0]);
+  ASSERT_TRUE(job->run_until([&] { return !job->record().refusals.empty(); }));
+  EXPECT_THAT(job->record().refusals.back().reason, testing::HasSubstr("keep the machine"));
+  job->run_for(10s);
+  EXPECT_TRUE(job->hosts[0].is_on());
+  disks[1]->is_full = false;
+  EXPECT_EQ(group.restore(start(on({1, 0}))).found, Found::kPart);
+}
+
 TEST_F(History, ADiskThatHasOnlyTheNextCheckpointIsNotAbsent) {
   run(on({0, 1, 2}), {}, {30, 40});
   for (const int machine : {0, 1, 2})

@@ -176,7 +176,10 @@ class Life {
     const size_t departures = job_->record().departures.size();
     run(chance_.up_to(4s));
     is_full = false;
-    if (job_->record().departures.size() != departures) has_receipts_at_ = job_->now() + kLongestRetry;
+    for (size_t each = departures; each < job_->record().departures.size(); ++each)
+      if (const record::Departure& gone = job_->record().departures[each];
+          gone.lost || job_->host(gone.host).report.notice)
+        has_receipts_at_ = job_->now() + kLongestRetry;
   }
 
   // Each host loses its power at one of its next writes. As many disks as may be lost do not come back.
@@ -245,7 +248,7 @@ class Life {
   Chance chance_;
   bool has_disks_;
   bool lacked_memory_ = false;
-  // A life ends if the fault of open_bug_test.cc has come, and a new job is then refused.
+  // A life ends if a host could not wait for a full disk to take its receipt, and a new job then asks for that host.
   bool may_lack_receipts_ = false;
   bool has_met_open_bug_ = false;
   Time has_receipts_at_{};  // after a disk was full

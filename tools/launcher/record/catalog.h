@@ -203,12 +203,14 @@ struct StoreReport {
   };
   std::vector<Destroyed> destroyed;
 
+  // The draining hosts without which its disk has all its receipts. A store that has no disk gives no list.
+  std::optional<std::vector<Token>> released;
   std::string drain_error;          // why the latest try at a repair for a drain failed, or did not reach the disks
   std::vector<Token> unresponsive;  // holders that have long taken nothing from it
   bool is_stuck = false;            // there are such, or a part that it fetches has long stood still
   bool is_stalled = false;          // its own disk does not answer, and the rest of this report is old
   HALYARD_FIELDS(searching, search_error, least_run, asked, findings, tenants, spread, moving, accepted, given_up,
-                 renamed, wishes, same_work, destroyed, drain_error, unresponsive, is_stuck, is_stalled)
+                 renamed, wishes, same_work, destroyed, released, drain_error, unresponsive, is_stuck, is_stalled)
 };
 
 struct CatalogChange {

@@ -32,6 +32,23 @@ bool has_ranks(const Situation& situation, Token host) {
   });
 }
 
+// Until the holders have written their new receipts, a later job would ask for the drained machine.
+bool receipts_need(const Situation& situation, Token host) {
+  if (situation.record.member(host)->leaving != Member::Leaving::kDrain) return false;
+  return std::ranges::any_of(situation.record.catalog.latest_ring(), [&](Token holder) {
+    if (holder == host || !situation.record.member(holder) || situation.silence_of(holder) >= situation.periods.silence)
+      return false;
+    const Observation* seen = situation.survey.of(holder);
+    if (!seen) return true;
+    const StoreReport& store = seen->report.store;
+    return store.released && !store.is_stalled && std::ranges::count(*store.released, host) == 0;
+  });
+}
+
+bool checkpoints_need(const Situation& situation, Token host) {
+  return store_needs(situation.record, host) || receipts_need(situation, host);
+}
+
 // For anything but its vote.
 bool is_needed(const Situation& situation, Token host) {
   const Record& record = situation.record;
@@ -41,7 +58,7 @@ bool is_needed(const Situation& situation, Token host) {
   if (const Observation* seen = situation.survey.of(host);
       seen && seen->report.store.searching && !seen->report.store.is_stalled)
     return true;
-  return has_ranks(situation, host) || store_needs(record, host) || input_needs(record, host);
+  return has_ranks(situation, host) || checkpoints_need(situation, host) || input_needs(record, host);
 }
 
 // No world misses such a host, so it stays a member.
@@ -166,7 +183,7 @@ Entry plan_blocked_drains(const Situation& situation, Time& blocked_since) {
   Entry entry;
   for (const DrainRequest& request : unanswered_drains(situation)) {
     Member stayer = *situation.record.member(request.host);
-    if (stayer.leaving != Member::Leaving::kDrain || !store_needs(situation.record, request.host)) continue;
+    if (stayer.leaving != Member::Leaving::kDrain || !checkpoints_need(situation, request.host)) continue;
     stayer.leaving = Member::Leaving::kNo;
     entry.push_back(SetMember{stayer});
     entry.push_back(Refusal{request.id, obstacle + "; keep the machine until that is put right"});

@@ -40,6 +40,10 @@ void Holdings::open_disk() try {
 void Holdings::review() {
   if (disk_ && !std::exchange(opened_, true)) open_disk();
   if (disk_ && open_error_.empty()) receipts_.write_new(*disk_);
+  released_.clear();
+  for (const auto& [host, member] : context_.record->members)
+    if (disk_ && member.leaving == record::Member::Leaving::kDrain && !store_needs(*context_.record, host))
+      released_.push_back(host);
   receipts_.drop_old();  // first, so that no receipt promises a file that has gone
   for (auto& [id, held] : held_) {
     const CheckpointId& checkpoint = id.part.checkpoint;
@@ -160,6 +164,10 @@ void Holdings::add_to(record::StoreReport& report) const {
   report.searching = disk_ && !opened_;
   report.least_run = least_run_;
   if (!open_error_.empty()) report.search_error = context_.name_of(context_.config.self) + " " + open_error_;
+  const bool has_receipts = receipts_.error().empty();
+  if (disk_) report.released = has_receipts ? released_ : std::vector<Token>();
+  if (!has_receipts && !released_.empty())
+    report.drain_error = context_.name_of(context_.config.self) + " " + receipts_.error();
   report.findings = receipts_.findings();
   std::map<CheckpointId, size_t> places;
   for (size_t place = 0; place < report.findings.size(); ++place)

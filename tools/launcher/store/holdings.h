@@ -70,6 +70,7 @@ class Holdings {
   Disk* disk_;
   bool opened_ = false;
   uint64_t least_run_ = 0;
+  std::vector<Token> released_;  // the draining hosts on which no checkpoint counts any more
   std::string open_error_;
   std::map<CheckpointId, record::Finding> unreadable_;
   std::set<Token> tenants_;

@@ -79,6 +79,7 @@ Receipt Receipts::receipt_for(const record::Saved& saved) const {
 
 void Receipts::write_new(Disk& disk) {
   retry_at_ = kNever;
+  error_.clear();
   for (const auto& [world, shelf] : context_.catalog().shelves)
     for (const auto& [id, object] : shelf.objects)
       if (object.saved && object.saved->on_disk && wants_copies(*context_.record, object.saved->checkpoint.id))
@@ -123,7 +124,8 @@ void Receipts::write(Disk& disk, const record::Saved& saved, uint64_t run, bool 
   }
   filed_.emplace(std::pair(id.world, id.object), std::move(filed));
 } catch (const std::runtime_error& error) {
-  context_.warn(fmt::format("this host {}", error.what()));
+  error_ = error.what();
+  context_.warn("this host " + error_);
   retry_at_ = context_.now + kLongestRetry;
 }
 

@@ -25,6 +25,8 @@ class Receipts {
 
   // When `write_new` is to be called again, since it has failed.
   Time retry_at() const { return retry_at_; }
+  // Why it has.
+  const std::string& error() const { return error_; }
   bool has_any_of_lineage(const Checkpoint& checkpoint) const;
 
  private:
@@ -47,6 +49,7 @@ class Receipts {
   Context& context_;
   std::multimap<std::pair<record::WorldId, record::ObjectId>, Filed> filed_;
   Time retry_at_ = kNever;
+  std::string error_;
 };
 
 }  // namespace halyard::launcher::store
