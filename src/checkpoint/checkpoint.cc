@@ -332,7 +332,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   if (rehearsal_ && meets && is_symmetric_) rehearsal_->note({outcome_.step}, outcome_.has_missed_barrier);
   if (outcome_.reason == Reason::kLook) return;
 
-  const Duration began = thread_processor_time();
+  const Duration began = storage_->processor_time();
   outcome_.flush_error = static_cast<int>(vote.flush_error);
   if (outcome_.flush_error != 0)
     outcome_.saved.error = failed_flush(outcome_.step, outcome_.flush_error);
@@ -347,7 +347,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
     session_.warn(describe_skip(outcome_.step) + "; while that goes on, saves are tried ever more seldom");
   if (rehearsal_) rehearsal_->die_if_due({outcome_.step});
   if (!outcome_.saved.is_saved) return pacer_->on_save_ended(std::nullopt);
-  pacer_->on_save_ended(copy_time_ + thread_processor_time() - began);
+  pacer_->on_save_ended(copy_time_ + storage_->processor_time() - began);
   if (const Timings timings = pacer_->schedule().timings(now()); options_.interval_steps == 0)
     storage_->note_pace({timings.cost, timings.save});
   if (!outcome_.saved.is_where_wanted()) return;

@@ -12,10 +12,10 @@ namespace halyard::checkpoint {
 Snapshot::Snapshot(const archive::Layout& layout, std::atomic<int>& unready, Fd used)
     : layout_(layout),
       file_(used ? std::move(used) : make_memory_file("halyard-checkpoint", layout.part_bytes())),
-      mapping_(file_, Mapping::Access::kReadWrite),
-      state_(mapping_.data() + layout.preamble().size(), layout.state_bytes()) {
-  madvise(mapping_.data(), mapping_.size(), MADV_DONTDUMP);
-  if (mapping_.size() <= kPrefaultSliceBytes) {
+      mapping_(std::make_shared<Mapping>(file_, Mapping::Access::kReadWrite)),
+      state_(mapping_->data() + layout.preamble().size(), layout.state_bytes()) {
+  madvise(mapping_->data(), mapping_->size(), MADV_DONTDUMP);
+  if (mapping_->size() <= kPrefaultSliceBytes) {
     prefault();
     return;
   }
@@ -24,7 +24,7 @@ Snapshot::Snapshot(const archive::Layout& layout, std::atomic<int>& unready, Fd 
 }
 
 bool Snapshot::copy(KeptMemory& memory, bool may_compress, FunctionRef<void()> check) {
-  std::ranges::copy(layout_.preamble(), mapping_.data());
+  std::ranges::copy(layout_.preamble(), mapping_->data());
   const bool was_compressed = used_ < state_.size();
   if (may_compress != was_compressed) generation_ = 0;
   const std::optional<size_t> used = may_compress ? memory.compress_to(state_, generation_, check) : std::nullopt;
@@ -36,8 +36,8 @@ bool Snapshot::copy(KeptMemory& memory, bool may_compress, FunctionRef<void()> c
 
 // On a kernel before 5.14 the call fails, and the first copy makes the pages.
 void Snapshot::prefault() const {
-  for (size_t at = 0; at < mapping_.size() && !is_unwanted_; at += kPrefaultSliceBytes)
-    madvise(mapping_.data() + at, std::min(kPrefaultSliceBytes, mapping_.size() - at), MADV_POPULATE_WRITE);
+  for (size_t at = 0; at < mapping_->size() && !is_unwanted_; at += kPrefaultSliceBytes)
+    madvise(mapping_->data() + at, std::min(kPrefaultSliceBytes, mapping_->size() - at), MADV_POPULATE_WRITE);
 }
 
 Snapshot& Snapshots::spare() {

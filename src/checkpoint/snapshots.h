@@ -20,9 +20,11 @@ class Snapshot {
 
   const Fd& file() const { return file_; }
   // These two end with the latest copy.
-  ByteView part() const { return {mapping_.data(), state_.data() + used_}; }
+  ByteView part() const { return {mapping_->data(), state_.data() + used_}; }
   ByteView state() const { return state_.first(used_); }
   ByteSpan room() const { return state_; }
+  // Those three stay valid for as long as this is held.
+  std::shared_ptr<const Mapping> memory() const { return mapping_; }
   // Returns whether it has compressed, which it does if it may and that gains.
   bool copy(KeptMemory& memory, bool may_compress, FunctionRef<void()> check);
 
@@ -31,7 +33,7 @@ class Snapshot {
 
   const archive::Layout& layout_;
   Fd file_;
-  Mapping mapping_;
+  std::shared_ptr<const Mapping> mapping_;
   ByteSpan state_;
   size_t used_ = state_.size();
   Generation generation_ = 0;

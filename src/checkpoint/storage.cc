@@ -4,11 +4,14 @@
 
 #include "archive/inventory.h"
 #include "archive/patience.h"
+#include "base/threads.h"
 #include "checkpoint/thresholds.h"
 #include "codec/kernels.h"
 
 namespace halyard::checkpoint {
 namespace {
+
+using Files = DirectoryThread::Files;
 
 // A loop's initial state has step 0 and an odd count, and all other checkpoints have even ones.
 uint64_t count_after(uint64_t count, bool is_initial) { return is_initial ? (count + 1) | 1 : (count | 1) + 1; }
@@ -83,15 +86,16 @@ void Storage::find(Loaded& loaded) {
     session_.check();
     if (!was_used || !loaded.state || error->status() != HALYARD_NO_RESOURCES) throw Error(*error);
   }
-  const std::optional<archive::CheckpointId> in_directory = directory_ ? directory_->latest() : std::nullopt;
+  const archive::SharedDirectory* files = directory_.files();
+  const std::optional<archive::CheckpointId> in_directory = files ? files->latest() : std::nullopt;
   const uint64_t its_count = in_directory ? in_directory->count : 0;
   const bool needs_holders = has_directory && loaded.origin == HALYARD_ORIGIN_LOST &&
-                             (its_count < loaded.count || (directory_ && directory_->is_latest_an_intruders()));
+                             (its_count < loaded.count || (files && files->is_latest_an_intruders()));
   if (needs_holders && !agree_on_memory(loaded, true)) return;
 
   // What hosts with no disk have is this job's own. Another job may have got into the directory since it was saved.
-  const bool has_intruder = in_directory && loaded.state &&
-                            (has_disk_ ? directory_->is_latest_an_intruders() : !directory_->is_latest_of_this_job());
+  const bool has_intruder =
+      in_directory && loaded.state && (has_disk_ ? files->is_latest_an_intruders() : !files->is_latest_of_this_job());
   if (in_directory && !has_intruder && (!loaded.state || its_count > loaded.count)) prefer_directory(loaded);
   if (has_directory) loaded.is_unwritten = its_count < loaded.count || has_intruder;
   loaded.is_unwritten &= loaded.state && !is_initial_state(loaded);
@@ -104,20 +108,27 @@ void Storage::find(Loaded& loaded) {
 
 bool Storage::leaves_claim_with_launcher() const { return session_.launch().restarts && is_claim_keeper(session_); }
 
+void Storage::use_directory(DirectoryThread::Call call) {
+  team_.use([&] { directory_.run(std::move(call)); });
+}
+
 void Storage::open_directory(bool was_used, bool has_state) {
-  if (directory_ || options_.directory.empty()) return;
-  archive::SharedDirectory::Options files = options_for_files(session_, options_, layout_, was_used);
-  files.has_own_state = has_state;
-  if (leaves_claim_with_launcher()) {
-    if (was_used && files.member == 0) files.last_mount = notify({.kind = StoreRequest::Kind::kLastMount}).count;
-    files.on_claimed = [this](const archive::LastingClaim& claim, uint64_t mount) {
-      Fd other_end;
-      const Fd envelope = socket_with(std::as_bytes(std::span(claim.file.native())), &claim.lock, other_end);
-      notify({.kind = StoreRequest::Kind::kClaim, .count = mount}, &envelope);
-    };
-  }
-  team_.use([&] { directory_ = std::make_unique<archive::SharedDirectory>(std::move(files), team_); });
-  if (const auto latest = directory_->latest()) count_ = std::max(count_, latest->count);
+  if (directory_.files() || options_.directory.empty()) return;
+  archive::SharedDirectory::Options options = options_for_files(session_, options_, layout_, was_used);
+  options.has_own_state = has_state;
+  const bool leaves_claim = leaves_claim_with_launcher();
+  if (leaves_claim && was_used && options.member == 0)
+    options.last_mount = notify({.kind = StoreRequest::Kind::kLastMount}).count;
+  use_directory([this, leaves_claim, options = std::move(options)](Files& files, DirectoryThread::Link& link) mutable {
+    if (leaves_claim)
+      options.on_claimed = [this, &link](const archive::LastingClaim& claim, uint64_t mount) {
+        Fd other_end;
+        const Fd envelope = socket_with(std::as_bytes(std::span(claim.file.native())), &claim.lock, other_end);
+        link.call_back([&] { notify({.kind = StoreRequest::Kind::kClaim, .count = mount}, &envelope); });
+      };
+    files = std::make_unique<archive::SharedDirectory>(std::move(options), link);
+  });
+  if (const auto latest = directory_.files()->latest()) count_ = std::max(count_, latest->count);
 }
 
 Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank, int bad_reads) {
@@ -251,7 +262,13 @@ void Storage::prefer_directory(Loaded& loaded) {
   if (const std::optional<Error> error = error_of([&] { state = snapshots_.spare().room(); })) session_.fail(*error);
   session_.check();
   std::optional<archive::CheckpointId> read;
-  const std::optional<Error> error = shared_error_of([&] { team_.use([&] { read = directory_->restore(state); }); });
+  const std::optional<Error> error = shared_error_of([&] {
+    const auto result = std::make_shared<std::optional<archive::CheckpointId>>();
+    use_directory([result, state, memory = snapshots_.spare().memory()](Files& files, auto&) {
+      *result = files->restore(state);
+    });
+    read = *result;
+  });
   if (error && error->status() != HALYARD_NO_CHECKPOINT) throw Error(*error);
 
   if (read && (!loaded.state || read->count > loaded.count)) {
@@ -262,9 +279,9 @@ void Storage::prefer_directory(Loaded& loaded) {
               .count = read->count,
               .step = read->step,
               .is_from_files = true};
-    if (directory_->has_recut()) loaded.recut = state;
-    loaded.gaps = directory_->gaps();
-    loaded.layout = directory_->restored_layout();
+    if (directory_.files()->has_recut()) loaded.recut = state;
+    loaded.gaps = directory_.files()->gaps();
+    loaded.layout = directory_.files()->restored_layout();
   } else if (loaded.state) {
     session_.warn(fmt::format("the latest checkpoint in {} is damaged; going back to step {}, which the hosts have",
                               options_.directory.c_str(), loaded.step));
@@ -303,10 +320,12 @@ Storage::Saved Storage::save(uint64_t step, bool is_initial) {
                  &snapshot.file());
   if (std::exchange(expects_two_snapshots_, false))
     error_of([&] { snapshots_.make_second(std::exchange(restored_file_, {})); });
-  if (directory_)
-    saved.error = shared_error_of([&] { team_.use([&] { directory_->save(count_, step, snapshot.part()); }); });
+  const auto write = [count = count_, step, part = snapshot.part(), memory = snapshot.memory()](Files& files, auto&) {
+    files->save(count, step, part);
+  };
+  if (directory_.files()) saved.error = shared_error_of([&] { use_directory(write); });
   if (saved.error) session_.check();
-  saved.in_directory = directory_ && !saved.error;
+  saved.in_directory = directory_.files() && !saved.error;
 
   const StoreAnswer answer = call ? call->await() : StoreAnswer{.on_disk = saved.in_directory};
   if (answer.status == HALYARD_PEER_FAILED && !std::exchange(store_has_closed_, true))
@@ -321,7 +340,7 @@ Storage::Saved Storage::save(uint64_t step, bool is_initial) {
   saved.is_saved = true;
   saved.in_store = call.has_value();
   saved.hosts_lost = answer.hosts_lost;
-  saved.in_directory |= !directory_ && answer.on_disk != 0;
+  saved.in_directory |= !directory_.files() && answer.on_disk != 0;
   if (has_disk_ && options_.directory.empty() && answer.on_disk == 0 && !is_initial)
     saved.missed_disks = Error(
         HALYARD_NO_RESOURCES,
@@ -340,10 +359,12 @@ void Storage::note_pace(SavePace pace) const {
 }
 
 void Storage::release_directory() {
-  if (!directory_) return;
+  if (!directory_.files()) return;
   if (leaves_claim_with_launcher()) notify({.kind = StoreRequest::Kind::kClaim});
-  directory_->release();
+  error_of([&] { directory_.run([](Files& files, auto&) { files->release(); }); });
 }
+
+Duration Storage::processor_time() const { return thread_processor_time() + directory_.processor_time(); }
 
 StoreAnswer Storage::notify(const StoreRequest& request, const Fd* attachment) const {
   StoreAnswer answer;

@@ -1,7 +1,7 @@
 // Where one member's checkpoints go, and come back from: its host's store, and the program's directory.
 #pragma once
 
-#include "checkpoint/directory.h"
+#include "checkpoint/directory_thread.h"
 #include "checkpoint/snapshots.h"
 #include "checkpoint/store_call.h"
 #include "checkpoint/stored_part.h"
@@ -9,7 +9,7 @@
 
 namespace halyard::checkpoint {
 
-// `load` and `save` are collective, may wait for a disk for any time, and run on the messenger's thread.
+// `load` and `save` are collective, may wait for a disk until the session breaks, and run on the messenger's thread.
 class Storage {
  public:
   struct Loaded {
@@ -69,6 +69,9 @@ class Storage {
   // For the thread that waits for one of those.
   void watch_directory() { team_.watch(options_.directory); }
 
+  // Of the calling thread, and of the one that works for it.
+  Duration processor_time() const;
+
   // The store carries these over a restart.
   SavePace earlier_pace() const { return earlier_pace_; }
   const ExchangeNotes& earlier_exchanges() const { return earlier_exchanges_; }
@@ -83,6 +86,7 @@ class Storage {
   Loaded find_in_memory(bool waits_for_holders, Rank other_rank = -1, int bad_reads = 0);
   bool agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_again = false);
   void recut_from_store(Loaded& loaded);
+  void use_directory(DirectoryThread::Call call);
   void open_directory(bool was_used, bool has_state);
   void prefer_directory(Loaded& loaded);
   bool leaves_claim_with_launcher() const;
@@ -95,7 +99,7 @@ class Storage {
   archive::Layout layout_;
   Snapshots snapshots_{layout_};
   MessengerTeam team_{messenger_};
-  std::unique_ptr<archive::SharedDirectory> directory_;
+  DirectoryThread directory_{session_, team_};
   bool expects_two_snapshots_ = false;  // the store keeps parts in memory
   Fd restored_file_;                    // the first save frees it, and its pages need not be made
   bool compresses_ = false;             // parts go to other hosts, and to no file

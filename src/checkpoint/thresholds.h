@@ -33,6 +33,8 @@ constexpr Duration kPromptCheckPeriod = 10ms;
 constexpr Duration kStoreReceiptTimeout = 1s;
 // After this, a closing is reported though no rank is known to have failed, as none has in an abort.
 constexpr Duration kForVerdictAfterClosing = 300ms;
+// After a failure, a call to the shared directory is waited for only so long.
+constexpr Duration kForDiskAfterFailure = 300ms;
 // How long a process that is to start again waits for its streams. Its launcher kills it after 1.5 s.
 constexpr Duration kFlushTimeout = 1s;
 // How often a flush tries again for a stream to which another thread is writing.

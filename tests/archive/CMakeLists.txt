@@ -4,12 +4,11 @@ add_executable(archive_stalled_disk stalled_disk.c)
 target_link_libraries(archive_stalled_disk PRIVATE halyard)
 add_executable(archive_stalled_destroy stalled_destroy.c)
 target_link_libraries(archive_stalled_destroy PRIVATE halyard)
-halyard_known_bug(archive.DestroyOnAStalledDisk SHOWS "the destruction has waited for the disk"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/directory_test.py
-                  TRIGGER Destruction.test_on_a_stalled_disk CONTROL Destruction.test_on_a_healthy_disk)
+add_executable(archive_stalled_rejoin stalled_rejoin.c)
+target_link_libraries(archive_stalled_rejoin PRIVATE halyard)
 add_library(archive_odd_file_system MODULE odd_file_system.c)
 halyard_python_tests(archive directory_test.py OneDirectory UnmountedDirectory RoomForThree StepsThatCountDown NotShared
-                     SparesWithoutTheSharedDirectory OddFileSystems Commands StalledDisk)
+                     SparesWithoutTheSharedDirectory OddFileSystems Commands StalledDisk Destruction)
 # A sanitizer's library must be loaded first.
 set_tests_properties(archive.OddFileSystems PROPERTIES LABELS unsanitized)
 

@@ -410,6 +410,13 @@ class Destruction(Test):
     def test_on_a_healthy_disk(self) -> None:
         self.assert_returns_after_a_failure(0)
 
+    def test_a_rank_rejoins_while_its_write_or_read_is_stalled(self) -> None:
+        self.enterContext(unittest.mock.patch.dict(os.environ, HALYARD_SAME_WORK="on"))
+        for call in ("write", "pread"):
+            result = halyard("run", "-n", 2, "--restarts", 1, "--", test_program("archive_stalled_rejoin"), self.folder, call)
+            self.assertEqual((result.returncode, result.stdout),
+                             (0, f"rejoined with {sum(range(30))}; the late call had its memory\n"), result.stderr)
+
 
 if __name__ == "__main__":
     unittest.main()
