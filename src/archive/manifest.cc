@@ -61,7 +61,7 @@ Bytes Manifest::encode() const {
   }
   writer.put(job);
   writer.put(command);
-  writer.put(outer);
+  for (const uint64_t number : {outer, lineage, distance}) writer.put(number);
   return std::move(writer).seal(kManifestMagic, 1);
 }
 
@@ -82,6 +82,8 @@ std::optional<Manifest> Manifest::decode(ByteView bytes) {
   manifest.job = number();
   manifest.command = values.get<CommandIdentity>();
   manifest.outer = number();
+  manifest.lineage = number();
+  manifest.distance = number();
   return manifest;
 }
 

@@ -57,7 +57,9 @@ struct Manifest {
   // Format 4 has added these at the end. What a manifest lacks there is read as zeros.
   uint64_t job = 0;
   CommandIdentity command{};
-  uint64_t outer = 0;  // a digest of the names and descriptions of the loops around the object, or 0
+  uint64_t outer = 0;     // a digest of the names and descriptions of the loops around the object, or 0
+  uint64_t lineage = 0;   // each start from the initial state begins another
+  uint64_t distance = 0;  // the steps from that start, whichever way they count
 
   Bytes encode() const;
   // Returns nothing if the bytes are torn, damaged or no manifest.

@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "archive/gated_folder.h"
+#include "archive/history.h"
 #include "archive/inventory.h"
 #include "archive/names.h"
 #include "archive/old_files.h"
@@ -122,10 +123,15 @@ class SharedDirectory::Protocol {
   bool may_write() { return parts_.has_gate() && (!leads() || manifests_.has_gate()) && is_open_; }
   void make_room();
   bool write(const CheckpointId& id, ByteView part, bool may_open_again);
-  void commit(const Manifest& manifest);
+  Bytes commit(Manifest manifest);
   void withdraw_manifest(const CheckpointId& id) const;
   bool is_obsolete(const CheckpointId& id, const CheckpointId& newest) const {
     return id < newest && id != previous_ && id.run >= first_run_;
+  }
+  // A manifest that has just gone may still be seen here.
+  bool may_remove_parts(const CheckpointId& id, const CheckpointId& newest) const {
+    return is_obsolete(id, newest) && (std::ranges::count(withdrawn_, id) > 0 ||
+                                       !has_name(Folder::reach_own(object()), file_name(id, kManifestSuffix)));
   }
   std::vector<CheckpointId> own_parts() const { return ids_among(list_privately(parts_.path()), kPartSuffix); }
   void remove_uncommitted_parts() const;
@@ -152,10 +158,11 @@ class SharedDirectory::Protocol {
   uint64_t first_run_ = 0;     // as in Manifest; the checkpoints of earlier runs are other work, and stay
   std::optional<CheckpointId> latest_;
   std::optional<CheckpointId> previous_;  // the one that the next save keeps beside its own
+  std::vector<CheckpointId> withdrawn_;   // by the latest commit
 
   // These are member 0's.
   std::optional<Claim> claim_;
-  std::vector<CheckpointId> committed_;  // the latest first
+  History history_;
 };
 
 void SharedDirectory::Protocol::open() try {
@@ -256,15 +263,20 @@ IdWords SharedDirectory::Protocol::take_inventory(const std::vector<IdWords>& se
     await_file(options_, object() / file_name(id_of(newest), kManifestSuffix));
   const Inventory inventory = Inventory::of(object());
   for (const CheckpointId& id : inventory.torn) withdraw_manifest(id);  // a paused writer could yet finish it
-  committed_ = inventory.committed;
-  return committed_.empty() ? IdWords() : words_of(committed_.front());
+  history_.read(object(), inventory.committed, options_.job, options_.may_resize);
+  if (const auto other = history_.passed_over(); other && !options_.was_used)
+    warn(
+        fmt::format("{} also holds step {} of another job, which this one passes over and leaves; to resume from that, "
+                    "give its files a directory of their own",
+                    options_.directory.c_str(), other->step));
+  return history_.ids().empty() ? IdWords() : words_of(history_.ids().front());
 }
 
-// Collective. Gives the next whole manifest of `committed_`, from `index` on.
+// Collective. Gives the next whole manifest of the history, from `index` on.
 std::optional<Manifest> SharedDirectory::Protocol::next_manifest(size_t& index) {
   const auto find = [&] {
-    while (index < committed_.size()) {
-      const CheckpointId& id = committed_[index++];
+    while (index < history_.ids().size()) {
+      const CheckpointId& id = history_.ids()[index++];
       const std::filesystem::path file = object() / file_name(id, kManifestSuffix);
       if (const std::optional<Manifest> manifest = reading(file, [&] { return read_manifest(object(), id); })) {
         Owner owner = manifest->owner;
@@ -329,6 +341,7 @@ bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan st
 void SharedDirectory::Protocol::go_on_from(const std::optional<Manifest>& manifest) {
   previous_ = manifest ? std::optional(manifest->id) : std::nullopt;
   first_run_ = manifest ? manifest->first_run : run_;
+  manifest ? history_.go_on_from(*manifest) : history_.start_afresh(mix(options_.job, run_));
 }
 
 std::optional<CheckpointId> SharedDirectory::Protocol::restore(ByteSpan state) {
@@ -339,7 +352,10 @@ std::optional<CheckpointId> SharedDirectory::Protocol::restore(ByteSpan state) {
   while (const std::optional<Manifest> manifest = next_manifest(index)) {
     const CheckpointId id = manifest->id;
     if (is_intruders(*manifest)) rounds_.run([] {}, [&]() -> Bytes { yield_to_intruder(); });
-    if (!read_state(*manifest, state)) continue;
+    if (!read_state(*manifest, state)) {
+      history_.note_damage(id);
+      continue;
+    }
     const auto accept = [&] {
       if (id != latest)
         warn(fmt::format(
@@ -382,7 +398,7 @@ void SharedDirectory::Protocol::save(uint64_t count, uint64_t step, ByteView par
   }
   if_possible([&] {
     for (const CheckpointId& older : own_parts())
-      if (is_obsolete(older, id())) parts_.remove(file_name(older, kPartSuffix));
+      if (may_remove_parts(older, id())) parts_.remove(file_name(older, kPartSuffix));
     remove_parts_of_former_members(id());
   });
   latest_ = previous_ = id();
@@ -398,8 +414,10 @@ void SharedDirectory::Protocol::remove_parts_of_former_members(const CheckpointI
   for (size_t member = options_.member + members; member < member_folders_; member += members) {
     const Folder folder = Folder::reach_own(member_folder(object(), member));
     for (const CheckpointId& id : ids_among(list_privately(member_folder(object(), member)), kPartSuffix)) {
-      may_have_former_parts_ |= id == previous_;
-      if (is_obsolete(id, newest)) remove_file(folder, file_name(id, kPartSuffix));
+      if (may_remove_parts(id, newest))
+        remove_file(folder, file_name(id, kPartSuffix));
+      else
+        may_have_former_parts_ |= id.run >= first_run_;
     }
   }
 }
@@ -409,9 +427,10 @@ void SharedDirectory::Protocol::remove_parts_of_former_members(const CheckpointI
 void SharedDirectory::Protocol::make_room() {
   constexpr size_t kKept = 2;
   const auto remove_manifests = [&] {
-    for (size_t index = kKept; index < committed_.size(); ++index)
-      if (previous_ && is_obsolete(committed_[index], *previous_))
-        if_possible([&] { withdraw_manifest(committed_[index]); });
+    const std::vector<CheckpointId>& ids = history_.ids();
+    for (size_t index = kKept; index < ids.size(); ++index)
+      if (previous_ && is_obsolete(ids[index], *previous_) && history_.is_overtaken(ids[index]))
+        if_possible([&] { withdraw_manifest(ids[index]); });
     return Bytes();
   };
   rounds_.run([] {}, remove_manifests);
@@ -430,14 +449,19 @@ bool SharedDirectory::Protocol::write(const CheckpointId& id, ByteView part, boo
   };
   const auto commit_if_whole = [&](const std::vector<PartSummary>& parts) {
     if (std::ranges::count(parts, 0, &PartSummary::bytes) != 0) return Bytes();
-    commit({id, first_run_, options_.owner, parts, options_.job, options_.command, options_.outer});
-    return decision_of(true);
+    return commit({id, first_run_, options_.owner, parts, options_.job, options_.command, options_.outer});
   };
-  return !rounds_.run<PartSummary>(writing(write_part), writing(commit_if_whole)).empty();
+  const Bytes decision = rounds_.run<PartSummary>(writing(write_part), writing(commit_if_whole));
+  ValueReader reader(decision);
+  withdrawn_.resize(decision.size() / sizeof(IdWords));
+  for (CheckpointId& each : withdrawn_) each = id_of(reader.get<IdWords>());
+  return !decision.empty();
 }
 
 // An older checkpoint's manifest goes before any member hears that its part may, so none looks damaged on its way out.
-void SharedDirectory::Protocol::commit(const Manifest& manifest) {
+// Returns the ids of those that have gone, and one byte more.
+Bytes SharedDirectory::Protocol::commit(Manifest manifest) {
+  history_.label(manifest);
   manifests_.write(file_name(manifest.id, kManifestSuffix), manifest.encode());
   try {
     parts_.write(file_name(manifest.id, kMarkSuffix), {});
@@ -445,10 +469,16 @@ void SharedDirectory::Protocol::commit(const Manifest& manifest) {
     if_possible([&] { withdraw_manifest(manifest.id); });
     throw;
   }
-  committed_.insert(committed_.begin(), manifest.id);
-  std::erase_if(committed_, [&](const CheckpointId& id) {
-    return is_obsolete(id, manifest.id) && if_possible([&] { withdraw_manifest(id); });
+  history_.add(manifest);
+  Bytes gone;
+  history_.remove_if([&](const CheckpointId& id) {
+    return is_obsolete(id, manifest.id) && history_.is_overtaken(id) && if_possible([&] {
+             withdraw_manifest(id);
+             std::ranges::copy(decision_of(words_of(id)), std::back_inserter(gone));
+           });
   });
+  gone.emplace_back();
+  return gone;
 }
 
 void SharedDirectory::Protocol::withdraw_manifest(const CheckpointId& id) const {

@@ -8,7 +8,7 @@ add_executable(archive_stalled_rejoin stalled_rejoin.c)
 target_link_libraries(archive_stalled_rejoin PRIVATE halyard)
 add_library(archive_odd_file_system MODULE odd_file_system.c)
 halyard_python_tests(archive directory_test.py OneDirectory UnmountedDirectory RoomForThree StepsThatCountDown NotShared
-                     SparesWithoutTheSharedDirectory OddFileSystems Commands StalledDisk Destruction)
+                     SparesWithoutTheSharedDirectory OddFileSystems Commands StalledDisk ReturnedBackups Destruction)
 # A sanitizer's library must be loaded first.
 set_tests_properties(archive.OddFileSystems PROPERTIES LABELS unsanitized)
 

@@ -6,6 +6,7 @@ import subprocess
 import time
 import unittest
 import unittest.mock
+from pathlib import Path
 
 from cases import SPARE
 from faults_test import LONGEST
@@ -393,6 +394,48 @@ class StalledDisk(Test):
             run = job.start(0, None, [*command, "stall"])
             self.assertEqual(run.wait(LONGEST), 0, run)
             self.assertRegex(run.out, r"\b([5-9]|\d\d) calls stalled")
+
+
+class ReturnedBackups(Test):
+    def put_back_after_two_jobs(self, older_backup: bool = False, **backed_up: object) -> dict[Path, bytes]:
+        """The backup has steps up to 90, and the directory then has 20 under a higher id. Returns the backup's parts."""
+        saved = self.folder / "a/saved"
+        if older_backup:
+            self.job(3, **SHORT | {"steps": 15}).finish()
+            shutil.copytree(saved, self.folder / "older")
+        self.job(3, **SHORT | {"steps": 95} | backed_up).finish()
+        parts = self.files()
+        saved.rename(self.folder / "backup")
+        if older_backup:
+            (self.folder / "older").rename(saved)
+        for steps in 15, 25:
+            self.job(3, **SHORT | {"steps": steps}).finish()
+        shutil.copytree(self.folder / "backup", saved, dirs_exist_ok=True)
+        return parts
+
+    def test_the_furthest_work_is_resumed_and_goes_once_it_is_overtaken(self) -> None:
+        parts = self.put_back_after_two_jobs()
+        for step in 90, 110:
+            self.assertEqual(self.job(3, **SHORT | {"steps": 115}).finish().first_restores(), {(step, "directory")})
+        self.assertFalse(parts.keys() & self.files().keys())
+
+    def test_so_it_is_beside_work_that_went_on_from_an_older_backup(self) -> None:
+        self.put_back_after_two_jobs(older_backup=True)
+        self.assertEqual(self.job(3, **SHORT | {"steps": 115}).finish().first_restores(), {(90, "directory")})
+        self.assertEqual({step_of(path) for path in self.files()}, {100, 110})
+
+    def assert_is_named_and_left(self, parts: dict[Path, bytes]) -> None:
+        job = self.job(3, **SHORT | {"steps": 65}).finish()
+        self.assertEqual(job.first_restores(), {(20, "directory")})
+        self.assertIn("also holds step 90 of another job", job.launchers["a"].err)
+        self.assertLessEqual(parts.items(), self.files().items())
+        self.assertIn("step 90: whole", halyard("checkpoint", "verify", self.folder / "a/saved").stdout)
+
+    def test_other_work_is_named_and_left(self) -> None:
+        self.assert_is_named_and_left(self.put_back_after_two_jobs(description="another model"))
+
+    def test_so_is_further_work_that_was_saved_less_often(self) -> None:
+        self.assert_is_named_and_left(self.put_back_after_two_jobs(every=90))
 
 
 class Destruction(Test):
