@@ -120,9 +120,10 @@ struct StoreAnswer {
   ExchangeNotes exchanges{};  // likewise
   uint64_t checksum = 0;      // of the part: the digest of its blocks' digests
   uint64_t block_bytes = 0;
-  uint64_t ticket = 0;             // if not 0, the request has been taken, and all the rest is yet to be collected
-  OwnProgram own_program{};        // of a restore: as in this rank's latest kAccept on this host
-  std::array<char, 960> reason{};  // ends in a zero
+  uint64_t ticket = 0;       // if not 0, the request has been taken, and all the rest is yet to be collected
+  OwnProgram own_program{};  // of a restore: as in this rank's latest kAccept on this host
+  uint64_t is_of_format_3 = 0;
+  std::array<char, 952> reason{};  // ends in a zero
 };
 
 }  // namespace halyard

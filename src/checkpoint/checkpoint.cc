@@ -95,6 +95,7 @@ uint64_t Checkpoint::restore(Use use) {
   if (loaded.state || starts) storage_->accept(loaded);
   levels_.on_restored(storage_->earlier_exchanges());
   info_.origin = loaded.origin;
+  is_from_format_3_ = loaded.is_of_format_3;
   step_in_hand_ = present_step_ = loaded.state ? loaded.step : 0;
   restored_step_ = loaded.state || starts ? step_in_hand_ : std::nullopt;
   if (is_lost && !starts) agreement.wait_until_all_know();

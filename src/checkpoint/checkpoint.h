@@ -35,6 +35,7 @@ class Checkpoint {
   Group& group() const { return session_.group(); }
   const Options& options() const { return options_; }
   uint64_t stored_object() const { return session_.stored().object; }
+  bool is_from_format_3() const { return is_from_format_3_; }
   // The list to which the program adds memory. Throws once the first restore has fixed the layout.
   KeptMemory& memory_to_add_to();
   void note_change(ByteView range) { memory_.note_change(range); }
@@ -113,6 +114,7 @@ class Checkpoint {
   bool is_saving_ = false;                    // until the program's thread has seen the outcome
   std::atomic<bool> is_task_saving_ = false;
   bool has_reported_break_ = false;
+  bool is_from_format_3_ = false;   // by its latest restore
   bool is_error_of_flush_ = false;  // `save_error_`
 
   // From the first restore on.

@@ -33,6 +33,7 @@ Place Identities::place_here(std::optional<uint64_t> task) const {
     place.text += fmt::format(".step-{}", place.outer_step);
     place.names = mix(place.names, digest_of(outer.name));
     if (!outer.description.empty()) place.descriptions = mix(place.descriptions, digest_of(outer.description));
+    place.has_new_description = !body.is_from_format_3 && (place.has_new_description || !outer.description.empty());
   }
   return place;
 }
@@ -53,9 +54,10 @@ void Identities::claim(const Options& options, uint64_t members) {
   if (has_files) claimed_.insert(files);
 }
 
-void Identities::enter_body(const std::atomic<uint64_t>& step, const Options& options, uint64_t stored_object) {
+void Identities::enter_body(const std::atomic<uint64_t>& step, const Options& options, uint64_t stored_object,
+                            bool is_from_format_3) {
   const std::lock_guard lock(mutex_);
-  bodies_.push_back({std::this_thread::get_id(), &step, &options, stored_object});
+  bodies_.push_back({std::this_thread::get_id(), &step, &options, stored_object, is_from_format_3});
 }
 
 void Identities::leave_body(const std::atomic<uint64_t>& step) {

@@ -35,6 +35,9 @@ struct Place {
   uint64_t descriptions = 0;  // a digest of their descriptions; 0 if none has one
   uint64_t outer_object = 0;  // as in StoreRequest
   uint64_t outer_step = 0;
+  // An inner loop's files of format 3 do not say which descriptions were around it. Only a loop that has resumed from
+  // that format itself shows that they were the present ones, as far in as its own.
+  bool has_new_description = false;
 };
 
 // halyard_checkpoint_options, once they have been checked.
@@ -71,7 +74,8 @@ class Identities {
   // Returns whether a loop had begun before.
   bool begin_loop() { return has_loop_begun_.exchange(true); }
   // `step` is the loop's present one, and stands for the loop.
-  void enter_body(const std::atomic<uint64_t>& step, const Options& options, uint64_t stored_object);
+  void enter_body(const std::atomic<uint64_t>& step, const Options& options, uint64_t stored_object,
+                  bool is_from_format_3);
   void leave_body(const std::atomic<uint64_t>& step);
 
  private:
@@ -80,6 +84,7 @@ class Identities {
     const std::atomic<uint64_t>* step;
     const Options* options;
     uint64_t stored_object;
+    bool is_from_format_3;
   };
 
   mutable std::mutex mutex_;

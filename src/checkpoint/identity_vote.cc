@@ -24,6 +24,7 @@ IdentityVote::IdentityVote(const Session& session, const Options& options)
   if (session.group().members().self() != 0) return;
   program_ = programs_.greatest;
   outer_names_ = options.place.names;
+  has_new_description_ = options.place.has_new_description;
   outer_descriptions_ = options.place.descriptions;
   command_ = std::bit_cast<CommandWords>(options.command);
 }
@@ -69,16 +70,18 @@ StoredIdentity IdentityVote::result(const Session& session, const Options& optio
     return is_inner ? mix(object, outer_names_, outer_descriptions_) : object;
   };
   const bool may_have_moved = world_incarnation > 0 && !programs_.holds();
-  return {.object = in_loops(by_itself),
-          .former_objects = {is_inner ? by_itself : 0,
-                             may_have_moved ? in_loops(as_others) : mix(options.identity(listed), program_)},
-          .is_same_work = is_same_work_ != 0,
-          .outer_object = has_one_outer ? options.place.outer_object : 0,
-          .outer_step = has_one_outer ? options.place.outer_step : 0,
-          .name = mix(members, digest(std::as_bytes(std::span<const char>(options.full_name()))), outer_names_),
-          .command = std::bit_cast<CommandIdentity>(command_),
-          .outer = is_inner ? mix(outer_names_, outer_descriptions_) : 0,
-          .commands = {commands_.least(), commands_.greatest}};
+  const auto in_format_3 = [&](uint64_t object) { return has_new_description_ && !is_same_work_ ? 0 : object; };
+  return {
+      .object = in_loops(by_itself),
+      .former_objects = {is_inner ? in_format_3(by_itself) : 0,
+                         may_have_moved ? in_loops(as_others) : in_format_3(mix(options.identity(listed), program_))},
+      .is_same_work = is_same_work_ != 0,
+      .outer_object = has_one_outer ? options.place.outer_object : 0,
+      .outer_step = has_one_outer ? options.place.outer_step : 0,
+      .name = mix(members, digest(std::as_bytes(std::span<const char>(options.full_name()))), outer_names_),
+      .command = std::bit_cast<CommandIdentity>(command_),
+      .outer = is_inner ? mix(outer_names_, outer_descriptions_) : 0,
+      .commands = {commands_.least(), commands_.greatest}};
 }
 
 }  // namespace halyard::checkpoint

@@ -145,6 +145,7 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
   Loaded loaded{.origin = answer.found == Found::kLost ? HALYARD_ORIGIN_LOST : HALYARD_ORIGIN_START,
                 .count = answer.count,
                 .step = answer.step,
+                .is_of_format_3 = answer.is_of_format_3 != 0,
                 .is_forgotten = answer.found == Found::kForgotten,
                 .loss = answer.reason.data(),
                 .is_sample = answer.found == Found::kSample};

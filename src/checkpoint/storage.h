@@ -18,6 +18,7 @@ class Storage {
     uint64_t count = 0;
     uint64_t step = 0;
     bool is_from_files = false;             // of the program's directory
+    bool is_of_format_3 = false;            // and from the store
     bool is_unwritten = false;              // it is not on the disk where the user wants it; alike at every member
     bool is_forgotten = false;              // an earlier incarnation has destroyed the object
     std::string loss;                       // with HALYARD_ORIGIN_LOST, what is missing

@@ -397,6 +397,10 @@ class StalledDisk(Test):
 
 
 class ReturnedBackups(Test):
+    def setUp(self) -> None:
+        super().setUp()
+        self.enterContext(unittest.mock.patch.dict(os.environ, DESCRIPTION="one model"))
+
     def put_back_after_two_jobs(self, older_backup: bool = False, **backed_up: object) -> dict[Path, bytes]:
         """The backup has steps up to 90, and the directory then has 20 under a higher id. Returns the backup's parts."""
         saved = self.folder / "a/saved"
@@ -431,8 +435,9 @@ class ReturnedBackups(Test):
         self.assertLessEqual(parts.items(), self.files().items())
         self.assertIn("step 90: whole", halyard("checkpoint", "verify", self.folder / "a/saved").stdout)
 
-    def test_other_work_is_named_and_left(self) -> None:
-        self.assert_is_named_and_left(self.put_back_after_two_jobs(description="another model"))
+    def test_the_work_of_other_arguments_is_named_and_left(self) -> None:
+        del os.environ["DESCRIPTION"]
+        self.assert_is_named_and_left(self.put_back_after_two_jobs())
 
     def test_so_is_further_work_that_was_saved_less_often(self) -> None:
         self.assert_is_named_and_left(self.put_back_after_two_jobs(every=90))

@@ -69,6 +69,19 @@ class Format3(Test):
         self.assertIn("other arguments", self.run_job(disks, command="nested 2", success=False))
         self.assert_resumes(self.run_job(disks, command="nested 2", HALYARD_SAME_WORK="on"))
 
+    def run_described(self, description: str, success: bool = True, **settings: str) -> str:
+        if not (self.folder / "described").exists():
+            shutil.unpack_archive(Path(__file__).parent / "old/described-disk-of-format-3.tar.gz", self.folder)
+        return self.run_job(["described"], success=success, DESCRIPTION=description, **settings)
+
+    def test_an_inner_loop_resumes_with_a_described_loop_around_it(self) -> None:
+        self.assert_resumes(self.run_described("one model"))
+
+    def test_it_starts_afresh_inside_a_loop_of_another_description_and_leaves_the_files(self) -> None:
+        self.assertNotIn(" from ", self.run_described("another model", success=False, STOP="1"))
+        self.assert_resumes(self.run_described("another model"))
+        self.assert_resumes(self.run_described("one model"))
+
 
 class Backups(Test):
     def test_one_that_is_put_back_beside_damaged_files_is_used_whichever_is_found_first(self) -> None:

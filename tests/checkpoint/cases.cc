@@ -48,7 +48,7 @@ void must(halyard_status status) {
 
 class Loop {
  public:
-  explicit Loop(halyard_group group = HALYARD_WORLD, const char* description = nullptr) : group_(group) {
+  explicit Loop(halyard_group group = HALYARD_WORLD, const char* description = getenv("DESCRIPTION")) : group_(group) {
     const halyard_checkpoint_options options{.size = sizeof options,
                                              .directory = setting("directory"),
                                              .name = setting("name"),

@@ -1,6 +1,6 @@
 /* usage: nested
  * Each step of a loop has a loop of its own, and only the hosts keep their checkpoints. With STOP set, it fails in the
- * middle of both, unless it is task 0. */
+ * middle of both, unless it is task 0. DESCRIPTION is the outer loop's. */
 #include <halyard.h>
 #include <inttypes.h>
 #include <stdio.h>
@@ -16,7 +16,10 @@ static void must(halyard_status status) {
 
 static uint64_t run_loop(int is_inner, uint64_t sum, int stops) {
   const char* name = is_inner ? "inner" : "outer";
-  const halyard_checkpoint_options options = {.size = sizeof options, .name = name, .interval_steps = is_inner ? 2 : 1};
+  const halyard_checkpoint_options options = {.size = sizeof options,
+                                              .name = name,
+                                              .description = is_inner ? NULL : getenv("DESCRIPTION"),
+                                              .interval_steps = is_inner ? 2 : 1};
   halyard_checkpoint checkpoint;
   must(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint));
   must(halyard_checkpoint_add(checkpoint, "sum", &sum, sizeof sum));

@@ -25,6 +25,7 @@ StoreAnswer answer_about(const Checkpoint& checkpoint, Found found, std::string_
   answer.count = checkpoint.id.stamp.count;
   answer.step = checkpoint.step;
   answer.members = checkpoint.members;
+  answer.is_of_format_3 = !checkpoint.command.is_known();
   return answer;
 }
 
