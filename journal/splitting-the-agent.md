@@ -34,6 +34,7 @@ A direct put follows a few more pointers, and is still flattened into one functi
 | `halyard-agent` | Runs the event loop while the program computes. It takes over 8 ms after the program last sent or waited, 1 ms after if a peer has lately needed an answer, and at once if the program polls its memory with plain loads. |
 | `halyard-detect` | Runs the failure detector on its own UDP socket, so that a heartbeat never queues behind data |
 | `halyard-poll`, `halyard-save`, `halyard-disk` | For a checkpoint object, they agree on when to save, save, and restore. They wait by sleeping, so that they never take the loop from the exchange. |
+| `halyard-files` | It makes an object's calls to its shared directory, and [can be left behind](bugs/destroy-on-a-stalled-disk.md). |
 
 Other work that could block, such as freeing a failed rank's heap or flushing streams, also gets a named thread from `start_thread`. The library's threads block every signal.
 

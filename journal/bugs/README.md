@@ -27,7 +27,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A second job got into a shared directory if it saw no lock](second-job-that-sees-no-lock.md)
 - [A line of over 4 MiB can be split](long-lines.md)
 - [An ending does not cross a cut](endings-behind-a-cut.md)
-- [Destroying a checkpoint object waits for a stalled disk](destroy-on-a-stalled-disk.md)
 
 ## Closed as limits
 
@@ -263,6 +262,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A drain's unfinished save hid the checkpoint before it](drain-save-hides-checkpoint.md)
 - [Root's `halyard drain` wrote to a file that another user chose](drain-writes-any-file.md)
 - [A drain repeated the steps of a slower group](drains-repeat-steps.md)
+- [Destroying a checkpoint object waited for a stalled disk](destroy-on-a-stalled-disk.md)
+- [A shared directory deleted a backup that held more work](further-backup-is-deleted.md)
+- [An inner loop of format 3 was restored inside a loop of another description](old-inner-loop-under-a-new-description.md)
 - [Drains were promised the same room, or moved ranks that cannot be replaced](drains-share-room.md)
 - [One launcher reports the echo of a signal](echo-of-a-signal.md)
 - [The secret could silently be empty](empty-secret.md)

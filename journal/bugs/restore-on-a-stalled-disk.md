@@ -13,5 +13,5 @@ in that wait too. The disk thus sees the same calls in the same order as before,
 
 **Test.** `checkpoint.StalledDisk` stalls each of several kinds of disk call in turn, kills the other rank, and checks the next restore's state. It failed without the fix.
 
-**Cost.** About ten short threads for each restore of an object that has a directory. A restore still cannot succeed until the disk answers, and [a destruction still waits for it](destroy-on-a-stalled-disk.md).
+**Cost.** About ten short threads for each restore of an object that has a directory. A restore still cannot succeed until the disk answers. [A destruction no longer waits for it](destroy-on-a-stalled-disk.md).
 Launchers write [their notes](two-jobs-behind-a-cut.md), and serve files, on their loop. [The event log](stalled-event-log.md) is no longer written there.

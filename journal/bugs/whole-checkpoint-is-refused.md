@@ -10,12 +10,10 @@
 | A crashed host kept a copy, with its receipt, of a checkpoint that had no receipt of its own. The other copies had gone. | The receipts of the checkpoint before still give the quorum | `AStrayCopy...` |
 | Hosts that were cut off from a new job were awaited for only 5 s, and it then went back a step. This was first taken for the simulator's fault; a review of the tests disagreed. | They are awaited for half of `HALYARD_STARTUP_TIMEOUT`, which a real loss now costs too | `ANewJobWaitsForHosts...` |
 | A spare was let go before it had searched its disk | It stays until then | `ASpareThatLeavesAtOnce...` |
+| A drained host left while the other disks had no room for their new receipts. If the job was killed then, the next asked for the drained machine. | A drain waits until every holder says that it has them, which costs a round trip. It fails after `HALYARD_STARTUP_TIMEOUT`, and says to keep the machine. | `ADrainWaitsForTheReceipts...`, `ADrainIsRefusedIf...` |
 
-**Open,** with no attempt yet. The files stay. A life of the simulator ends if it meets this.
-
-| What happens | A possible fix | Expected failure |
-|---|---|---|
-| The whole job is killed after a drain, while the other disks have no room for a receipt. The next job asks for the drained machine. | A drain waits for the receipts | `known_bug.drain_with_no_receipt` |
+**What has no fix.** A host that crashes or has notice cannot wait. If the others can write nothing from then until the job is killed, their disks are what a job leaves in which *they* were lost, and that host went on.
+The next job may then ask for that machine, and the files stay. A life of the simulator ends if it meets this.
 
 **The simulator's own faults:**
 

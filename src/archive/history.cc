@@ -25,7 +25,8 @@ void History::read(const std::filesystem::path& object, std::vector<CheckpointId
         !difference(manifest->owner, latest->owner, may_resize) && !difference(manifest->command, latest->command))
       further.push_back(id);
   }
-  std::ranges::stable_partition(ids_, [&](const CheckpointId& id) { return std::ranges::count(further, id) > 0; });
+  std::stable_partition(ids_.begin(), ids_.end(),
+                        [&](const CheckpointId& id) { return std::ranges::count(further, id) > 0; });
 }
 
 std::optional<CheckpointId> History::passed_over() const {

@@ -70,7 +70,7 @@ StoredIdentity IdentityVote::result(const Session& session, const Options& optio
     return is_inner ? mix(object, outer_names_, outer_descriptions_) : object;
   };
   const bool may_have_moved = world_incarnation > 0 && !programs_.holds();
-  const auto in_format_3 = [&](uint64_t object) { return has_new_description_ && !is_same_work_ ? 0 : object; };
+  const auto in_format_3 = [&](uint64_t object) { return has_new_description_ ? 0 : object; };
   return {
       .object = in_loops(by_itself),
       .former_objects = {is_inner ? in_format_3(by_itself) : 0,

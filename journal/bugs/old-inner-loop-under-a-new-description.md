@@ -1,0 +1,16 @@
+# An inner loop of format 3 was restored inside a loop of another description
+
+**Found by** a model tester of the operator's tools: `upgraded-inner-loops-ignore-the-outer-description`.
+
+**How it showed.** In a `--checkpoint-dir` that 0.2.0 had used, a job with a new outer `description` said that it started afresh. Its inner loops restored the old input's states: 1220 for 2500, with status 0.
+
+**Cause.** [An inner object's name now includes the loops around it](inner-loop-of-another-loop.md), but it always asked for its name of format 3 as well, which does not.
+
+**Fix.** Inside a described loop it asks for that name only if that loop, or one between the two, has itself resumed from format 3 on local disks.
+
+**Test.** `archive.later.Format3`, on files that 3db911ab wrote.
+
+**Cost.** If 0.2.0 was stopped before the described loop's first save, the inner loop begins again.
+
+**What has no fix.** Format 3 does not record the outer description. So inner files that 0.2.0 itself wrote for several inputs cannot be told apart.
+Nor can those in a shared `directory` where the loop around them has saved nothing; if it has, a new description is refused.
