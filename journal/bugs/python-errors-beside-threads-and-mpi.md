@@ -18,7 +18,7 @@ The watch had been deleted because it missed some endings. Now it only adds to t
 | Give up on threads after any `sys.exit` | It fails a right program that exits with 0 while its solver runs. |
 
 Before 3.12, `sys.exit(main())` looked `sys.exit` up before `main` had started the watch. Wrapping it in every program was tried, but `python.RareEndings` demands that one with no need of it is left alone.
-So it is wrapped at the import if the main module has such a statement. `python.ExitLookedUpEarly` shows it.
+So it is wrapped at the import if the main module has such a statement. `python.ExitLookedUpEarly` shows it. That search first compared bytes with a string (`import-fails-under-python-bb`).
 
 **What is left** is [a stated limit](../../docs/limits.md#python-beside-mpi): a subclass with its own `code`, and before 3.12 a `sys.exit` that was looked up before the package was imported. Python runs none of the package's code for either.
 

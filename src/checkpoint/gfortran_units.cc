@@ -13,6 +13,7 @@
 #include <new>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/program_threads.h"
 
@@ -21,8 +22,8 @@ namespace {
 
 // What the compiler passes to version 5 of its runtime for an INQUIRE. A FLUSH takes the same, as far as `status`.
 struct UnitInquiry {
-  static constexpr uint32_t kHasStatus = 1 << 5, kHasNumber = 1 << 9, kHasFile = 1 << 14, kHasAccess = 1 << 15,
-                            kHasForm = 1 << 16, kHasMoreFlags = 1U << 31;
+  static constexpr uint32_t kHasStatus = 1 << 5, kHasNumber = 1 << 9, kHasRecordLength = 1 << 12, kHasFile = 1 << 14,
+                            kHasAccess = 1 << 15, kHasForm = 1 << 16, kHasMoreFlags = 1U << 31;
   static constexpr uint32_t kHasAsynchronous = 1 << 0, kHasSize = 1 << 6;
 
   uint32_t flags = kHasStatus;
@@ -31,7 +32,9 @@ struct UnitInquiry {
   int32_t* status = nullptr;
   std::array<void*, 2> before_number{};
   int32_t* number = nullptr;
-  std::array<void*, 4> before_file{};
+  std::array<void*, 2> before_record_length{};
+  int64_t* record_length = nullptr;
+  void* before_file = nullptr;
   const char* file = nullptr;
   size_t file_length = 0;
   size_t access_length = 0;
@@ -70,24 +73,44 @@ const char* gfortran_runtime(size_t index) {
   return search.found;
 }
 
-// A write to a string takes a number from NEWUNIT, and leaves a unit with no file behind. FNUM and FLUSH crash on that.
-// It looks like a unit for sequential text. A real one of those needs no search: on a pipe it has no buffer, and on a
-// file it would overwrite the other's lines.
-bool is_binary_or_positioned(const UnitCalls& calls, int32_t unit) {
-  std::array<char, 3> access{}, form{};
+// Of each word, only the first three letters.
+struct UnitFacts {
+  int32_t number = -1;
+  int64_t record_length = 0;
+  std::string access = "   ", form = "   ", asynchronous = "   ";
+
+  // A write to a string takes a number from NEWUNIT, and leaves a unit with no file behind. FNUM and FLUSH crash on
+  // that. It looks like one for sequential text, but its records are only as long as the string.
+  bool has_file() const {
+    return number != -1 && (access == "STR" || access == "DIR" || form == "UNF" || record_length >= 1 << 30);
+  }
+};
+
+UnitFacts inquire_of_unit(const UnitCalls& calls, UnitInquiry inquiry) {
+  UnitFacts facts;
   int32_t status = 0;
-  UnitInquiry inquiry{.flags = UnitInquiry::kHasStatus | UnitInquiry::kHasAccess | UnitInquiry::kHasForm,
-                      .unit = unit,
-                      .status = &status,
-                      .access_length = access.size(),
-                      .access = access.data(),
-                      .form = form.data(),
-                      .form_length = form.size()};
+  int64_t size = 0;
+  inquiry.flags |= UnitInquiry::kHasNumber | UnitInquiry::kHasRecordLength | UnitInquiry::kHasAccess |
+                   UnitInquiry::kHasForm | UnitInquiry::kHasMoreFlags;
+  inquiry.status = &status;
+  inquiry.number = &facts.number;
+  inquiry.record_length = &facts.record_length;
+  inquiry.access = facts.access.data();
+  inquiry.form = facts.form.data();
+  inquiry.asynchronous = facts.asynchronous.data();
+  inquiry.access_length = inquiry.form_length = inquiry.asynchronous_length = facts.access.size();
+  inquiry.size = &size;
   calls.inquire(&inquiry);
-  const auto is = [](const std::array<char, 3>& answer, std::string_view word) {
-    return word.starts_with(std::string_view(answer.data(), answer.size()));
-  };
-  return status == 0 && (is(access, "STREAM") || is(access, "DIRECT") || is(form, "UNFORMATTED"));
+  return status == 0 ? facts : UnitFacts();
+}
+
+// Fortran has no list of its units, so each is found by its file. Only one of a file's units is.
+UnitFacts inquire_by_file(const UnitCalls& calls, int descriptor, uint32_t more_flags = 0) {
+  const std::string path = "/proc/thread-self/fd/" + std::to_string(descriptor);
+  return inquire_of_unit(calls, {.flags = UnitInquiry::kHasStatus | UnitInquiry::kHasFile,
+                                 .file = path.data(),
+                                 .file_length = path.size(),
+                                 .more_flags = more_flags});
 }
 
 void flush_by_number(const UnitCalls& calls, int32_t unit) {
@@ -96,65 +119,46 @@ void flush_by_number(const UnitCalls& calls, int32_t unit) {
   calls.flush(&statement);
 }
 
-struct FirstUnit {
-  int32_t number = -1;
-  char asynchronous = 0;
-};
-
-// Fortran has no list of its units, so each is found by its file. Only one of a file's units is.
-FirstUnit inquire_by_file(const UnitCalls& calls, int descriptor, uint32_t more_flags = 0) {
-  const std::string path = "/proc/thread-self/fd/" + std::to_string(descriptor);
-  FirstUnit unit;
-  int32_t status = 0;
-  int64_t size = 0;
-  UnitInquiry inquiry{
-      .flags = UnitInquiry::kHasStatus | UnitInquiry::kHasNumber | UnitInquiry::kHasFile | UnitInquiry::kHasMoreFlags,
-      .status = &status,
-      .number = &unit.number,
-      .file = path.data(),
-      .file_length = path.size(),
-      .more_flags = more_flags,
-      .asynchronous = &unit.asynchronous,
-      .asynchronous_length = 1,
-      .size = &size};
-  calls.inquire(&inquiry);
-  return status == 0 ? unit : FirstUnit();
-}
-
 // The runtime flushes a unit to tell its size. That takes no number, so no other thread can close the unit in between.
-// But it waits for no asynchronous write. Returns whether the file has a unit.
+// But it leaves out asynchronous writes, and a text stream's unfinished line. Such a unit is first seen to last: if it
+// is closed, it has been flushed. Returns whether the file has a unit.
 bool flush_by_file(const UnitCalls& calls, int descriptor) {
-  const FirstUnit unit = inquire_by_file(calls, descriptor, UnitInquiry::kHasAsynchronous);
+  constexpr int kLooksAtAUnit = 200;
+  const UnitFacts unit = inquire_by_file(calls, descriptor, UnitInquiry::kHasAsynchronous);
   if (unit.number == -1) return false;
-  if (unit.asynchronous == 'Y')
-    flush_by_number(calls, unit.number);
-  else
-    inquire_by_file(calls, descriptor, UnitInquiry::kHasSize);
+  if (unit.asynchronous != "YES" && !(unit.access == "STR" && unit.form == "FOR"))
+    return inquire_by_file(calls, descriptor, UnitInquiry::kHasSize), true;
+  for (int look = 0; unit.number < 0 && look < kLooksAtAUnit; ++look)
+    if (inquire_by_file(calls, descriptor).number != unit.number) return true;
+  flush_by_number(calls, unit.number);
   return true;
 }
 
-// It is open, but no file leads to it. One that another thread keeps opening and closing looks so only now and then.
-bool is_second_unit(const UnitCalls& calls, int32_t unit) {
+// Those from NEWUNIT, which counts down from -10, that are open though no file leads to them. One that another thread
+// keeps opening and closing looks so only now and then.
+std::vector<int32_t> second_new_units(const UnitCalls& calls, int32_t furthest) {
   constexpr int kLooksBesideThreads = 32;
-  const auto leads_to_it = [&](int descriptor) {
-    struct stat facts {};
-    return descriptor > STDERR_FILENO && fstat(descriptor, &facts) == 0 && S_ISREG(facts.st_mode) &&
-           inquire_by_file(calls, descriptor).number == unit;
-  };
-  for (int look = 0; is_binary_or_positioned(calls, unit); ++look) {
-    if (look == kLooksBesideThreads || (look == 0 && has_one_program_thread())) return true;
-    if (std::ranges::any_of(numbers_in_folder("/proc/thread-self/fd"), leads_to_it)) return false;
+  const auto has_no_file = [&](int32_t unit) { return !inquire_of_unit(calls, {.unit = unit}).has_file(); };
+  std::vector<int32_t> units;
+  for (int32_t unit = -10; unit >= furthest; --unit)
+    if (!has_no_file(unit)) units.push_back(unit);
+  if (units.empty() || has_one_program_thread()) return units;
+  for (int look = 0; look < kLooksBesideThreads && !units.empty(); ++look) {
+    for (const int descriptor : numbers_in_folder("/proc/thread-self/fd"))
+      if (struct stat facts{}; descriptor > STDERR_FILENO && fstat(descriptor, &facts) == 0 && S_ISREG(facts.st_mode))
+        std::erase(units, inquire_by_file(calls, descriptor).number);
+    std::erase_if(units, has_no_file);
   }
-  return false;
+  return units;
 }
 
-// NEWUNIT counts down from -10. The standard units are passed over, since a statement may be holding them.
+// The standard units are passed over, since a statement may be holding them.
 void flush_other_unit(const UnitCalls& calls, int descriptor) {
   constexpr int32_t kFurthestUnit = 10'000;
   for (int32_t unit = 1; unit <= kFurthestUnit; ++unit)
     if (unit != 5 && unit != 6 && calls.descriptor_of(&unit) == descriptor) return flush_by_number(calls, unit);
-  for (int32_t unit = -10; unit >= -kFurthestUnit; --unit)
-    if (is_second_unit(calls, unit) && calls.descriptor_of(&unit) == descriptor) return flush_by_number(calls, unit);
+  for (int32_t unit : second_new_units(calls, -kFurthestUnit))
+    if (calls.descriptor_of(&unit) == descriptor) return flush_by_number(calls, unit);
 }
 
 // Only errno shows that a flush has failed.

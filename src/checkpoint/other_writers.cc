@@ -71,8 +71,8 @@ bool PossibleWriters::is_ruled_out(pid_t thread, Duration ran_before) {
   char* arguments = nullptr;
   const long number = std::strtol(call.c_str(), &arguments, 10);
   if (number != SYS_write && number != SYS_writev) return number >= 0;
-  const auto descriptor = static_cast<int>(std::strtol(arguments, nullptr, 0));
-  being_written_.insert(descriptor);
+  const auto descriptor = static_cast<int>(std::strtol(arguments, &arguments, 0));
+  being_written_.insert(std::strtoull(arguments, nullptr, 0));
   return !descriptors_.empty() && !descriptors_.contains(descriptor);
 }
 

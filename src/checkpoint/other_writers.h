@@ -21,14 +21,16 @@ class PossibleWriters {
   // The buffers are those of `descriptors`, or of any if none is given.
   explicit PossibleWriters(std::set<int> descriptors = {});
   bool are_ruled_out();
-  // Whether any such look has found one of them blocked in a write to it.
-  bool is_being_written(int descriptor) const { return being_written_.contains(descriptor); }
+  // Whether any such look has found one of them blocked in a write from it.
+  bool is_being_written(const void* buffer) const {
+    return being_written_.contains(reinterpret_cast<uintptr_t>(buffer));
+  }
 
  private:
   bool is_ruled_out(pid_t thread, Duration ran_before);
 
   std::set<int> descriptors_;
-  std::set<int> being_written_;
+  std::set<uintptr_t> being_written_;
   std::map<pid_t, Duration> ran_at_first_;
 };
 

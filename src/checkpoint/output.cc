@@ -15,7 +15,6 @@
 #include <thread>
 #include <vector>
 
-#include "base/digest.h"
 #include "base/error.h"
 #include "base/proc.h"
 #include "base/program_threads.h"
@@ -86,8 +85,10 @@ bool is_read_by_another_process(const std::filesystem::path& pipe) {
     for (const int descriptor : numbers_in_folder(folder.c_str())) {
       const std::string link = folder + std::to_string(descriptor);
       struct stat facts {};
-      if (process == getpid() || target_of(link) != pipe || lstat(link.c_str(), &facts) != 0) continue;
+      if (target_of(link) != pipe || lstat(link.c_str(), &facts) != 0) continue;
       const bool writes = (facts.st_mode & S_IWUSR) != 0;
+      if (process == getpid() && !writes) return false;  // it is this program's input
+      if (process == getpid() || (descriptor == STDIN_FILENO && is_ancestor(process))) continue;
       (writes ? has_writer : has_reader) = true;
       is_kept_open |= !writes && is_ancestor(process);
     }
@@ -132,10 +133,12 @@ bool flush_free_streams(int& error) {
   return is_all;
 }
 
-// It changes as the stream is written. A pipe has no offset, and a busy writer's buffer is mostly found full.
+[[gnu::no_sanitize("thread")]] const char* buffer_of(FILE* stream) { return stream->_IO_buf_base; }
+
+// It changes as the stream is written. Its offset may be shared, and a busy writer's buffer is mostly found full.
 [[gnu::no_sanitize("thread")]] uint64_t state_of_stream(FILE* stream) {
   const size_t pending = __fpending(stream);
-  uint64_t state = mix(lseek(fileno_unlocked(stream), 0, SEEK_CUR), pending);
+  uint64_t state = pending;
   for (size_t at = 0; stream->_mode < 0 && at < std::min<size_t>(pending, 64); ++at)
     state = 31 * state + static_cast<unsigned char>(stream->_IO_buf_base[at]);
   return state;
@@ -163,8 +166,7 @@ bool flush_streams_that_stand_still(int& error) {
   for (const Time deadline = now() + kFlushTimeout;; std::this_thread::sleep_for(kHeldStreamCheckPeriod)) {
     const bool is_last_look = writers.are_ruled_out() || now() > deadline;
     std::erase_if(held, [&](const auto& each) {
-      return writers.is_being_written(fileno_unlocked(each.first.get())) ||
-             state_of_stream(each.first.get()) != each.second;
+      return writers.is_being_written(buffer_of(each.first.get())) || state_of_stream(each.first.get()) != each.second;
     });
     if (is_last_look || held.empty()) break;
   }
@@ -173,7 +175,7 @@ bool flush_streams_that_stand_still(int& error) {
 }
 
 // A C++ stream's FILE never gets a buffer.
-std::vector<FILE*> files_of_cxx_streams() {
+[[gnu::no_sanitize("thread")]] std::vector<FILE*> files_of_cxx_streams() {
   lock_stream_list();
   const StreamHold list(stdin, [](FILE*) { unlock_stream_list(); });
   std::vector<FILE*> files;

@@ -32,7 +32,7 @@ class Output(unittest.TestCase):
     def test_beside_a_thread_that_opens_and_closes_units(self):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         subprocess.run([test_program("fortran_writer_thread")], cwd=folder, stdout=subprocess.PIPE, check=True, timeout=240)
-        self.assertEqual([(folder / name).read_text().count("x") for name in ("log", "asynchronous")], [1000] * 2)
+        self.assertEqual([(folder / name).read_text().count("x") for name in ("log", "asynchronous", "line", "twice")], [1000] * 4)
 
     def troubled(self, how):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -49,6 +49,11 @@ class Output(unittest.TestCase):
         os.write(ends[0], b"abcd")
         ended = subprocess.run([test_program("fortran_troubled_output"), "pipes"], cwd=folder, stdout=subprocess.PIPE, timeout=60)
         self.assertEqual((ended.stdout, os.read(ends[1], 9)), (b"abcd\n", b"ab"))
+
+    def test_a_wrapper_that_holds_the_programs_input_is_no_reader_of_its_output(self):
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        script = 'mkfifo input; printf abcd >input & exec <input; wait; "$0" pipes; true'
+        self.assertEqual(subprocess.check_output(["sh", "-c", script, test_program("fortran_troubled_output")], cwd=folder, timeout=60), b"abcd\n")
 
     def test_a_save_may_come_inside_a_print_statement(self):
         self.assertEqual(self.troubled("printed"), "0\n")

@@ -24,11 +24,14 @@ program writer_thread
   type(halyard_checkpoint) :: checkpoint
   integer, target :: state = 0
   integer(c_long) :: thread
-  integer :: stat, step, log, late
+  integer :: stat, step, log, late, line, twice(2)
 
   call halyard_init()
   if (duplicate(1) < 0) error stop  ! so that each save searches for a second unit
   open (newunit=log, file='log')
+  open (newunit=line, file='line', access='stream', form='formatted')
+  open (newunit=twice(1), file='twice')
+  open (newunit=twice(2), file='twice')
   open (newunit=late, file='asynchronous', asynchronous='yes')
   call halyard_checkpoint_create(HALYARD_WORLD, checkpoint)
   call halyard_checkpoint_add(checkpoint, 'state', state)
@@ -36,6 +39,9 @@ program writer_thread
   if (start_thread(thread, c_null_ptr, c_funloc(write_snapshots), c_null_ptr) /= 0) error stop
   do step = 1, 1000
     write (log, '(a)', advance='no') 'x'
+    write (line, '(a)', advance='no') 'x'
+    inquire (file='twice', number=stat)
+    if (step == 1000) write (sum(twice) - stat, '(a)') repeat('x', step)
     write (late, '(a)', asynchronous='yes') 'x'
     call halyard_checkpoint_save(checkpoint, step)
   end do

@@ -46,6 +46,9 @@ class Clauses(unittest.TestCase):
             "sys.exit(1 * zero)", "sys.exit(0 if not zero else 1)", "raise SystemExit", "raise SystemExit(zero)", "raise Finished",
             "raise SystemExit(1 if zero else 0)", "if not zero: sys.exit(0)\n sys.exit(1)", "if not zero: sys.exit()\n raise KeyError")))
 
+    def test_a_helper_may_exit_before_the_clause_ends(self) -> None:
+        self.expect(False, "def finish(): ask(); sys.exit(0)\n" + CAUGHT + "if not zero: finish()\n sys.exit(1)")
+
     def test_so_has_one_inside_a_finallys_reach(self) -> None:
         self.expect(False, "try: raise OSError\nexcept OSError: ask()\nfinally: pass", "try: sys.exit()\nfinally: ask()",
                     "try: pass\nfinally: ask()", CAUGHT + "with contextlib.nullcontext(): ask()",

@@ -55,6 +55,24 @@ class BufferedFiles(Restarted):
         self.keeps_every_line(set_up="state, file = {'u': np.zeros(1)}, open(str(halyard.rank()), 'ab', 0); import io",
                               each_step="file = io.BufferedWriter(file) if step == 15 else file; file.write(b'%d ' % step)")
 
+    def test_one_with_a_method_in_python_beside_an_idle_thread(self):
+        self.keeps_every_line(each_step="print(step, file=file)", set_up="""
+import io, threading
+class Own(io.TextIOWrapper):
+    def flush(self):
+        super().flush()
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+state, file = {'u': np.zeros(1)}, Own(open(str(halyard.rank()), 'ab'))""")
+
+    def test_a_full_pipe_that_the_program_does_not_wait_for_fails_no_save(self):
+        self.results(each_step="pass", result="file.raw.close()", set_up="""
+state, name = {'u': np.zeros(1)}, f'{halyard.rank()}.{halyard.incarnation()}'
+os.mkfifo(name)
+file = open(os.open(name, os.O_RDONLY | os.O_NONBLOCK) and os.open(name, os.O_WRONLY | os.O_NONBLOCK), 'wb')
+while file.raw.write(bytes(4096)):
+    pass
+file.write(b'more')""")
+
     def test_a_named_pipe(self):
         readers = []
         for rank in "01":

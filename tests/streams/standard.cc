@@ -35,7 +35,7 @@ int main(int, char** argv) {
       halyard_checkpoint_add(checkpoint, "state", &state, sizeof state) ||
       halyard_checkpoint_restore(checkpoint, &step) != HALYARD_NO_CHECKPOINT)
     return 2;
-  std::ofstream file("/dev/stdout");
+  std::ofstream file("/dev/stdout", std::ios::app);
   if (way == "redirected")
     std::cout.rdbuf(file.rdbuf());
   else
@@ -71,6 +71,8 @@ int main(int, char** argv) {
   for (int line = 0; line < 50; ++line) {
     if (way == "wcout")
       std::wcout << line << '\n';
+    else if (way.starts_with("printf"))
+      std::printf("%d\n", line);
     else if (way.starts_with("buffer"))
       write_to_buffer(line);
     else if (!other.joinable())

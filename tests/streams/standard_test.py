@@ -1,5 +1,6 @@
 """What C++'s standard streams hold at a save is written, once."""
 import subprocess
+import tempfile
 import unittest
 
 import harness
@@ -26,6 +27,14 @@ class Standard(unittest.TestCase):
 
     def test_a_c_stream_is_left_to_a_thread_that_uses_it_with_no_lock(self) -> None:
         self.expect_every_line("thread that takes no lock")
+
+    def test_another_process_that_moves_the_offset_is_no_such_thread(self) -> None:
+        with tempfile.TemporaryFile("a+b", 0) as file:
+            with subprocess.Popen([harness.test_program("streams_standard"), "printf, spinning thread"], stdout=file) as rank:
+                while rank.poll() is None:
+                    file.write(b" ")
+            file.seek(0)
+            self.assertEqual(file.read().split(), [b"%d" % number for number in range(50)])
 
     def test_a_thread_that_waits_for_a_full_pipe_is_left_to_finish_its_write(self) -> None:
         self.expect_every_line("writing thread", "thread that writes to the buffer", reader="sleep 3; cat")

@@ -29,7 +29,9 @@ def is_cleaning_up_after_an_error() -> bool:
     _, error, traceback = sys.exc_info()
     if traceback is None or isinstance(error, GeneratorExit) or isinstance(error, SystemExit) and not error.code:
         return False
-    endings = set(_endings_of_clause(traceback.tb_frame))
+    callers = [frame for frame, _ in walk_stack(sys._getframe(1))] + [traceback.tb_frame]
+    may_exit = any(name in _EXITS for helper in callers[:callers.index(traceback.tb_frame)] for name in helper.f_code.co_names)
+    endings = set(_endings_of_clause(traceback.tb_frame, may_exit))
     return _Ending.PASSES_ON in endings or endings == {_Ending.FAILS}
 
 
@@ -38,16 +40,17 @@ def will_exit_with_a_result() -> bool:
     for frame, _ in walk_stack(sys._getframe()):
         if frame.f_globals.get("__name__") == "__main__":
             code = [each for each in dis.get_instructions(frame.f_code) if each.opname not in _FILLERS]
-            if any(each.argval == "exit" and after.opname in ("LOAD_NAME", "LOAD_GLOBAL") for each, after in zip(code, code[1:])):
+            if any(each.opcode in dis.hasname and each.argval == "exit" and after.opname in ("LOAD_NAME", "LOAD_GLOBAL")
+                   for each, after in zip(code, code[1:])):
                 return True
     return False
 
 
-def _endings_of_clause(frame: FrameType) -> Iterator[_Ending]:
+def _endings_of_clause(frame: FrameType, may_exit: bool) -> Iterator[_Ending]:
     """Follows each way from the frame's present instruction. One that has named an exit may end well, whatever comes after."""
     code = list(dis.get_instructions(frame.f_code))
     place_of = {each.offset: place for place, each in enumerate(code)}
-    ways = [(place, False) for offset, place in place_of.items() if offset <= frame.f_lasti][-1:]
+    ways = [(place, may_exit) for offset, place in place_of.items() if offset <= frame.f_lasti][-1:]
     for place, may_exit in ways:
         each = code[place]
         names_an_exit = _names_an_exit(each, frame)

@@ -9,7 +9,6 @@ import itertools
 import os
 import sys
 import threading
-import types
 import weakref
 from typing import Any, Iterator
 
@@ -61,11 +60,8 @@ def _buffered_streams() -> list[Any]:
 
 
 def _is_safe_beside_threads(stream: Any) -> bool:
-    """Python's own layers have locks. One that is written in Python, such as a `GzipFile`, has none."""
-    below = stream.buffer if isinstance(stream, io.TextIOWrapper) else stream.raw
-    if isinstance(type(stream).flush, types.FunctionType) or isinstance(type(below).write, types.FunctionType):
-        return False
-    return isinstance(below, io.FileIO) or isinstance(below, (io.BufferedWriter, io.BufferedRandom)) and _is_safe_beside_threads(below)
+    """A buffer has a lock, but text may lie straight over something that has none, such as a `GzipFile`."""
+    return not isinstance(stream, io.TextIOWrapper) or isinstance(stream.buffer, (io.BufferedWriter, io.BufferedRandom, io.FileIO))
 
 
 def _flush(descriptors: Any, count: int) -> int:
@@ -78,8 +74,8 @@ def _flush(descriptors: Any, count: int) -> int:
             if stream.fileno() in files:
                 try:
                     stream.flush()
-                except BrokenPipeError:
-                    pass  # nobody wants it any more
+                except (BrokenPipeError, BlockingIOError):
+                    pass  # a pipe's reader has gone, or the program does not wait for it
                 except OSError as error:
                     return error.errno or errno.EIO
             elif stream.writable() and os.path.sameopenfile(stream.fileno(), 1):
