@@ -119,6 +119,13 @@ class Machine:
         feed("tc -batch -", *queue(self.port))
         self._feed("tc -batch -", *queue("eth0"))
 
+    def throttle_large_packets(self, rate: str) -> None:
+        """Caps the packets of 1 KiB or more that this machine sends. None is lost, and the others pass them."""
+        self._feed("tc -batch -", "qdisc add dev eth0 root handle 1: htb default 1",
+                   f"class add dev eth0 parent 1: classid 1:1 htb rate {rate} quantum 1500",
+                   "filter add dev eth0 parent 1: protocol ip u32 match u16 0 0xfc00 at 2 flowid 1:0")
+        self._feed("ip -batch -", "link set dev eth0 gso_max_segs 1")
+
     def queue_statistics(self):
         """Those of the throttle on the way to this machine: `packets`, `drops`, `overlimits` and more."""
         return json.loads(subprocess.check_output(f"tc -s -j qdisc show dev {self.port}".split()))[0]

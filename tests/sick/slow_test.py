@@ -21,6 +21,38 @@ class SlowLink(SickTest):
         self.finish()
 
 
+class VerySlowTest(SickTest):
+    """One piece takes longer than a holder may be silent."""
+
+    def expect_a_save_and_no_restart(self) -> None:
+        self.begin_save(2)
+        until(lambda: self.said().count("saved 2") == 3 or "restarting" in self.said(), lambda: f"the save did not succeed{self.job}")
+        self.assertNotIn("restarting", self.said(), "the save did not succeed")
+        self.finish()
+
+
+class VerySlowLink(VerySlowTest):
+    def test_a_save_replaces_no_host(self) -> None:
+        self.start(3, 3, 256, spares=1, timeout=15)
+        self.network[2].throttle("600kbit", burst="16kb")
+        self.expect_a_save_and_no_restart()
+
+
+class LongQueue(VerySlowTest):
+    """The first test shows an open bug, and the second is its control."""
+
+    def save_at(self, rate: str) -> None:
+        self.start(3, 3, 256, spares=1, timeout=9)
+        self.network[2].throttle_large_packets(rate)
+        self.expect_a_save_and_no_restart()
+
+    def test_of_seconds(self) -> None:
+        self.save_at("200kbit")
+
+    def test_of_milliseconds(self) -> None:
+        self.save_at("100mbit")
+
+
 class SlowDisks(SickTest):
     def test_holders_that_are_busy_reading_are_waited_for(self) -> None:
         self.start(3, 3, 64 * 1024, spares=1, disks=True, timeout=8)

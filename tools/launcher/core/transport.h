@@ -23,6 +23,8 @@ class Transport {
   // `to` may be this launcher, one whose contact is known, or one that has sent something here.
   virtual void send(Token to, Channel channel, Bytes message) = 0;
   virtual void subscribe(Channel channel, Handler handler) = 0;
+  // `handler` is called now and then while a message on a bulk channel takes long to arrive, and gets on.
+  virtual void watch_slow_arrivals(const std::function<void(Token from)>& /*handler*/) {}
 
  protected:
   ~Transport() = default;

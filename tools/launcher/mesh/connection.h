@@ -46,6 +46,7 @@ class Connection {
   bool drained() const { return outbox_.empty(); }  // the kernel has all that was sent
   int error() const { return error_; }              // the errno that closed it, if one did
   Time heard_at() const { return heard_at_; }       // or else, when it was made
+  size_t arrived() const { return long_message_.empty() ? inbox_.size() : filled_; }  // of the next message, in bytes
   const Fd& socket() const { return socket_; }
   IpAddress local_address() const { return SocketAddress::local_end(socket_).ip(); }
 

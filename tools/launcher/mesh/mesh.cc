@@ -182,6 +182,10 @@ void Mesh::subscribe(Channel channel, Handler handler) {
   state_->handlers.at(static_cast<size_t>(channel)) = std::move(handler);
 }
 
+void Mesh::watch_slow_arrivals(const std::function<void(Token from)>& handler) {
+  state_->context.on_slow_arrival = handler;
+}
+
 void Mesh::learn(const Contact& contact) {
   if (contact.token != state_->context.self) state_->peer(contact.token).contact = contact;
 }

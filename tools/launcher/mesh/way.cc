@@ -10,6 +10,7 @@ namespace halyard::launcher::mesh {
 namespace {
 
 constexpr Duration kBusyReview = 100ms;  // while the kernel has bytes that are not acknowledged
+constexpr Duration kSlowArrival = 250ms;
 constexpr Duration kRedialGap = 250ms;
 constexpr Duration kCallLife = 1s;  // by then TCP would only repeat its first packet
 // A call that the peer's machine has taken waits for a launcher that is busy, and more calls would make that worse.
@@ -83,6 +84,7 @@ void Way::serve(Lines::iterator line) {
   Connection& connection = *line->connection;
   const bool was_proven = connection.proven();
   std::vector<Bytes> frames = connection.pump();
+  if (lane_ == Lane::kBulk) note_arrivals(connection, frames);
   if (std::erase(frames, Bytes{}) > 0) line->retired_there = true;
   const bool is_current = &connection == current_;
   if (connection.closed() || (line->retired_there && !is_current && connection.drained())) {
@@ -100,6 +102,17 @@ void Way::serve(Lines::iterator line) {
   const Token from = peer_.token;
   const Lane lane = lane_;
   for (Bytes& frame : frames) context.on_frame(from, lane, std::move(frame));
+}
+
+// A way that keeps breaking at the same point of a frame gets nowhere.
+void Way::note_arrivals(const Connection& connection, const std::vector<Bytes>& frames) {
+  for (const Bytes& frame : frames)
+    if (sizeof(encoding::Length) + frame.size() + sizeof(Proof) >= most_arrived_) most_arrived_ = 0;
+  if (connection.arrived() <= most_arrived_) return;
+  if (std::exchange(most_arrived_, connection.arrived()) == 0) arrival_told_at_ = now();
+  if (now() - arrival_told_at_ < kSlowArrival || !context_.on_slow_arrival) return;
+  arrival_told_at_ = now();
+  context_.on_slow_arrival(peer_.token);
 }
 
 void Way::note_failed_call(int error) {

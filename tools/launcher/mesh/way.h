@@ -24,6 +24,7 @@ class Way {
     std::function<void(Token from, Lane, Bytes frame)> on_frame;  // may destroy any way
     // The frame waits for a way that is stuck, so a copy should go by another.
     std::function<void(Token to, Lane, const Bytes& frame)> on_held_up;
+    std::function<void(Token from)> on_slow_arrival{};  // as in Transport
   };
 
   // `peer` may gain its addresses later.
@@ -53,6 +54,7 @@ class Way {
 
   Lines::iterator add(std::unique_ptr<Connection> connection);
   void serve(Lines::iterator line);
+  void note_arrivals(const Connection& connection, const std::vector<Bytes>& frames);
   void note_failed_call(int error);
   void adopt(Connection& connection);
   void get_going();
@@ -76,7 +78,9 @@ class Way {
   size_t queued_bytes_ = 0;
   SharedBytes last_fed_;  // if it is short, and the kernel may still have it
   Time used_at_{};
-  Time well_at_{};  // when it last worked, or had nothing to do
+  Time well_at_{};           // when it last worked, or had nothing to do
+  size_t most_arrived_ = 0;  // of a frame, since one of that length last came whole
+  Time arrival_told_at_{};   // or else, when that frame began to come
   bool stuck_ = false;
   size_t unrefused_calls_ = 0;  // of the latest round
   int refused_rounds_ = 0;      // in a row

@@ -65,7 +65,7 @@ struct Blocks {
 };
 
 // From the launcher of a store that cannot answer yet, because it is busy with a disk that makes progress. Also from a
-// store that is still receiving blocks, behind which pieces may be queued.
+// store that is still receiving a piece, or blocks behind which pieces may be queued.
 struct Working {
   HALYARD_FIELDS()
 };

@@ -30,6 +30,7 @@ class Mover {
   void note_piece(Token from, const Piece& piece) {
     if (piece.changed > 0) links_.note_progress(from);
   }
+  void note_slow_arrival(Token from) { links_.note_blocks(from); }
   // Returns when it should next be called.
   Time poll();
 

@@ -41,7 +41,10 @@ struct PeerMessage {
   Token from;
   std::vector<Body> bodies;
 };
-using StoreInput = std::variant<std::shared_ptr<const record::Record>, Request, CallerIsBack, PeerMessage>;
+struct SlowArrival {
+  Token from;
+};
+using StoreInput = std::variant<std::shared_ptr<const record::Record>, Request, CallerIsBack, PeerMessage, SlowArrival>;
 
 // What the loop and the store's thread hand each other.
 struct Mailboxes {
@@ -118,6 +121,7 @@ class StoreThread {
     return;  // it counts as lost
   }
 
+  void take(const SlowArrival& news) { store_.note_slow_arrival(news.from, turn_began_); }
   void take(Request& request) { store_.serve(std::move(request), turn_began_); }
   void take(const CallerIsBack& /*news*/) {}
 
@@ -200,6 +204,7 @@ class Service::Worker {
         post(PeerMessage{from, unbundle(message)});
         excuse_delay(from);
       });
+    transport.watch_slow_arrivals([this](Token from) { post(SlowArrival{from}); });
   }
   Worker(const Worker&) = delete;
 

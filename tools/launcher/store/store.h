@@ -38,6 +38,8 @@ class Store {
   void serve(Request request, Time now);
   // Throws if the message is malformed.
   void handle(Token from, Body body, Time now);
+  // Part of a long message has come.
+  void note_slow_arrival(Token from, Time now) { context_.now = now, mover_.note_slow_arrival(from); }
   // Returns when it should next be called.
   Time poll(Time now);
 
