@@ -250,7 +250,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
     if (counters.step.get() != step || counters.steps.get() == 0) counters.step.set(step), counters.steps.add();
     if (++calls_ == 2) session_.agent().bootstrap().report_milestone(Milestone::kStepping, step);
     const std::optional<Pacer::Order> order = pacer_->count_call();
-    const uint64_t move = std::max(order ? order->move : 0, seat_->count_call(is_step));
+    const uint64_t move = std::max(order ? order->move : 0, seat_->count_call(step, is_step));
     is_due |= order || move != 0 || (rehearsal_ && rehearsal_->stops_at({step}));
     if (rehearsal_ && !is_symmetric_) rehearsal_->look(), rehearsal_->note({step});
     if (!rehearsal_) levels_.on_call(step, is_due);  // a rehearsal says more about the same mistake
@@ -267,7 +267,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
 }
 
 void Checkpoint::save_for_move(uint64_t step, uint64_t move) {
-  start_save(step, Reason::kMove);
+  start_save(step, Reason::kMove, move);
   const bool has_met = barrier_->has_met();  // otherwise the save may need this member's next steps
   if (has_met) finish_save();
   // The ranks may be ended now, before any call could report it.
@@ -288,7 +288,7 @@ Duration Checkpoint::copy_state() {
 }
 
 // The members meet for a move whatever they keep, since none may stand still while another needs it to go on.
-void Checkpoint::start_save(uint64_t step, Reason reason) {
+void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move) {
   finish_save();
   outcome_ = {.step = step, .reason = reason};
   if (reason != Reason::kLook) {
@@ -301,7 +301,7 @@ void Checkpoint::start_save(uint64_t step, Reason reason) {
   if (meets) barrier_->prepare();
   if (!meets && reason == Reason::kUsual) copy_time_ = copy_state();
   const uint64_t position = mix(calls_, step);
-  const uint64_t siblings = reason == Reason::kMove ? seat_->digest_of_siblings() : 0;
+  const uint64_t siblings = reason == Reason::kMove ? seat_->digest_of_siblings(move) : 0;
   is_task_saving_ = true;
   task_ = std::make_unique<BackgroundTask>(messenger_, "halyard-save", [=, this] {
     complete_save(position, siblings, meets);

@@ -88,7 +88,7 @@ class Checkpoint {
   void make_call(uint64_t step, bool is_step, bool is_due);
   void save_for_move(uint64_t step, uint64_t move);
   Duration copy_state();
-  void start_save(uint64_t step, Reason reason);
+  void start_save(uint64_t step, Reason reason, uint64_t move = 0);
   void complete_save(uint64_t position, uint64_t siblings, bool meets);
   void finish_save();
   void report_failed_save();

@@ -33,12 +33,16 @@ Moves::Seat::~Seat() {
   moves_.objects_.erase(self_);
 }
 
-uint64_t Moves::Seat::count_call(bool is_step) {
+uint64_t Moves::Seat::count_call(uint64_t step, bool is_step) {
   const std::lock_guard lock(moves_.mutex_);
   self_->caller = std::this_thread::get_id();
   self_->previous_call = std::exchange(self_->latest_call, ++moves_.ticks_);
   if (self_->calls++ == 0) self_->first_call = self_->latest_call;
   self_->is_stepped |= is_step;
+  self_->saved_by_hand = is_step ? std::nullopt : std::optional(step);
+  is_new_step_ = std::exchange(step_, step) != step;
+  self_->is_awaited = false;
+  follows_in_ = std::exchange(self_->is_follower, false) ? self_->enlisted_for : 0;
   return std::exchange(self_->enlisted_for, 0);
 }
 
@@ -62,24 +66,38 @@ bool Moves::Seat::leads() const {
   });
 }
 
-uint64_t Moves::Seat::digest_of_siblings() const {
+// Whether the save that this object is making for the move enlists the other.
+bool Moves::Seat::is_to_follow(const Object& other, uint64_t move) const {
+  const int round = self_->saved_for == move ? rounds_ + 1 : 1;
+  if (!is_sibling(other) || follows_in_ == move || round > kMostRoundsOfMove) return false;
+  if (round == 1 && other.saved_for == move) return false;
+  if (other.is_stepped) return true;
+  // A save by hand before the first round is the set-up's.
+  return self_->calls > 1 && round < kMostRoundsOfMove && !(is_new_step_ && other.saved_by_hand == step_);
+}
+
+uint64_t Moves::Seat::digest_of_siblings(uint64_t move) const {
   const std::lock_guard lock(moves_.mutex_);
   uint64_t digest = 0;
   for (const Object& other : moves_.objects_)
-    if (is_sibling(other)) digest = mix(digest, other.session->identity(), other.calls);
+    if (is_sibling(other)) digest = mix(digest, other.session->identity(), other.calls, is_to_follow(other, move));
   return digest;
 }
 
 void Moves::Seat::on_saved(uint64_t move, bool enlists_siblings) {
   const std::lock_guard lock(moves_.mutex_);
-  self_->saved_for = move;
   is_due_ = true;
   have_same_siblings_ = enlists_siblings;
   has_yielded_ = false;
   for (Object& other : moves_.objects_) {
-    const bool recurs = other.is_stepped || self_->calls > 1;  // a save by hand before the first round is the set-up's
-    if (enlists_siblings && recurs && is_sibling(other) && other.saved_for != move) other.enlisted_for = move;
+    if (enlists_siblings && is_to_follow(other, move)) {
+      other.enlisted_for = self_->enlisted_for = move;
+      other.is_follower = other.is_awaited = true;
+    } else if (self_->saved_for == move && follows_in_ != move && is_beside(other)) {
+      other.is_awaited = false;  // it has missed its round
+    }
   }
+  rounds_ = std::exchange(self_->saved_for, move) == move ? rounds_ + 1 : 1;
 }
 
 // If the members have made the same calls, each has begun that save, so it needs none of their programs any more.
@@ -94,7 +112,7 @@ void Moves::Seat::stand_if_due() {
   std::unique_lock lock(moves_.mutex_);
   const uint64_t move = self_->saved_for;
   const auto is_to_save = [&](const Object& other) {
-    return other.caller == self_->caller && other.enlisted_for == move;
+    return other.caller == self_->caller && other.enlisted_for == move && other.is_awaited;
   };
   if (!std::exchange(has_yielded_, true) && std::ranges::any_of(moves_.objects_, is_to_save)) return;
   is_due_ = false;

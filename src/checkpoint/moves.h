@@ -2,7 +2,8 @@
 //
 // A thread that stood still in one object would never reach its others. So of the objects that a thread steps in turn
 // for the same members, its *siblings*, only the first takes an order to move. It enlists the rest, which save in the
-// same round of the program's loop, and the last of them stands still.
+// same round of the program's loop, and the last of them stands still. If one is not called in that round, the first
+// saves again, and so begins another. Who saves at which call depends only on what the members have compared.
 #pragma once
 
 #include <list>
@@ -24,6 +25,9 @@ class Moves {
     uint64_t enlisted_for = 0;  // these three are moves
     uint64_t saved_for = 0;
     uint64_t stands_for = 0;
+    bool is_follower = false;                 // a sibling has enlisted it, and not the object itself
+    bool is_awaited = false;                  // in the present round
+    std::optional<uint64_t> saved_by_hand{};  // the step of its latest call, if that was a save
   };
 
  public:
@@ -35,11 +39,11 @@ class Moves {
     ~Seat();
 
     // At each call, as the Pacer counts them. Returns the move for which the object has been enlisted, or 0.
-    uint64_t count_call(bool is_step);
+    uint64_t count_call(uint64_t step, bool is_step);
     // Any thread may ask.
     bool leads() const;
     // Siblings may be enlisted only if this is the same at every member.
-    uint64_t digest_of_siblings() const;
+    uint64_t digest_of_siblings(uint64_t move) const;
     void on_saved(uint64_t move, bool enlists_siblings);
     // Stands still if the object has saved for a move, and the thread has no other to save first. It returns if the
     // move is called off, and throws when the incarnation ends.
@@ -48,10 +52,15 @@ class Moves {
    private:
     bool is_beside(const Object& other) const;  // with the same thread and members
     bool is_sibling(const Object& other) const;
+    bool is_to_follow(const Object& other, uint64_t move) const;
     bool awaits_a_save() const;
 
     Moves& moves_;
     std::list<Object>::iterator self_;
+    std::optional<uint64_t> step_;  // of the latest call
+    bool is_new_step_ = false;      // the call before it gave another
+    uint64_t follows_in_ = 0;       // the move for which a sibling has made that call save
+    int rounds_ = 0;                // the saves that it has made for `saved_for`
     bool is_due_ = false;
     bool have_same_siblings_ = false;
     bool has_yielded_ = false;  // it has let the thread go on once since that save

@@ -58,6 +58,8 @@ constexpr uint64_t kMostMissedBarriers = 3;
 constexpr Duration kPollPeriod = 250ms;
 // While they agree on the call at which to save, each goes on for as many calls as in the latest period, up to these.
 constexpr uint64_t kMostCallsBeforeSave = 16;
+// So many rounds of a loop may pass until all the objects that one has called are called in the next.
+constexpr int kMostRoundsOfMove = 3;
 // A rank that has been in halyard_finalize for this long is waiting for others that still have work.
 constexpr Duration kLongFinalize = 1s;
 

@@ -4,6 +4,9 @@
 //   shape=0011     a digit for each rank, which names its group
 //   table=1        a second object, which is saved once and never stepped; it has `table_bytes`
 //   table_every=N  it is saved again at every Nth step
+//   table_first=1  that is done before the loop's own call, and for the same step
+//   stepped=1      a third object, which is stepped after those two
+//   coupled=1      each step ends with a barrier of all groups
 //   by_hand=1      halyard_checkpoint_save in place of halyard_checkpoint_step
 //   slow=FILE      while it exists, the steps of group 1 take `slow_ms`
 //   hold=FILE      while it exists, group 1 makes no steps
@@ -94,6 +97,8 @@ class Workload {
       must(halyard_checkpoint_create(group_, &named, &next_));
     }
     if (number("common") != 0 && group_number_ != 0) run_common_loop(shape);
+    const halyard_checkpoint_options stepped{.size = sizeof stepped, .name = "stepped"};
+    if (number("stepped") != 0) must(halyard_checkpoint_create(group_, &stepped, &stepped_));
     if (number("table") == 0) return;
     const halyard_checkpoint_options table{.size = sizeof table, .name = "table"};
     must(halyard_checkpoint_create(group_, &table, &table_));
@@ -108,6 +113,10 @@ class Workload {
       if (arguments.contains("first_step_ms"))
         std::this_thread::sleep_for(std::chrono::milliseconds(number("first_step_ms")));
       if (table_) status = restore_table();
+      if (uint64_t step = 0; stepped_) {
+        halyard_checkpoint_restore(stepped_, &step);
+        std::printf("%d stepped %lu\n", rank, step);
+      }
       for (int32_t stops = 0; status == HALYARD_OK && stops == 0;) status = make_step(stops);
       if (status == HALYARD_PEER_FAILED) std::printf("%d interrupted %lu\n", rank, step_);
     }
@@ -155,12 +164,16 @@ class Workload {
       must(halyard_checkpoint_destroy(std::exchange(later_, nullptr)));
     }
     halyard_status status = HALYARD_OK;
+    const bool is_table_due = number("table_every") != 0 && step_ % number("table_every") == 0;
+    if (is_table_due && number("table_first") != 0) status = halyard_checkpoint_save(table_, step_);
+    if (status != HALYARD_OK) return status;
     if (number("by_hand") == 0)
       status = halyard_checkpoint_step(checkpoint_, step_);
     else if (step_ % number("every", 10) == 0)
       status = halyard_checkpoint_save(checkpoint_, step_);
-    if (const uint64_t every = number("table_every"); status == HALYARD_OK && every != 0 && step_ % every == 0)
+    if (status == HALYARD_OK && is_table_due && number("table_first") == 0)
       status = halyard_checkpoint_save(table_, step_ + 2);
+    if (status == HALYARD_OK && stepped_) status = halyard_checkpoint_step(stepped_, step_);
     if (status == HALYARD_NO_RESOURCES && number("ignore_full_disk") != 0) status = HALYARD_OK;
     if (const halyard_checkpoint_info info = info_of(checkpoint_); std::exchange(saves_, info.saves) != info.saves)
       std::printf("%d saved %lu %d %d %d\n", rank, info.saved_step, info.hosts_lost, info.ranks_lost,
@@ -168,6 +181,7 @@ class Workload {
     if (rank == 1 && exists("quit") && unlink(arguments["quit"].c_str()) == 0) std::exit(0);
     stops = exists("stop") || (group_number_ == 1 && exists("finish"));
     if (status == HALYARD_OK) status = halyard_allreduce(group_, &stops, &stops, 1, HALYARD_INT32, HALYARD_MAX);
+    if (status == HALYARD_OK && number("coupled") != 0) status = halyard_barrier(HALYARD_WORLD);
     if (status != HALYARD_OK) return status;
     const bool is_slow = group_number_ == 1 && exists("slow");
     std::this_thread::sleep_for(std::chrono::milliseconds(is_slow ? number("slow_ms") : 5));
@@ -181,6 +195,7 @@ class Workload {
   halyard_group alone_ = HALYARD_WORLD;
   halyard_checkpoint checkpoint_ = nullptr;
   halyard_checkpoint table_ = nullptr;
+  halyard_checkpoint stepped_ = nullptr;
   halyard_checkpoint later_ = nullptr;
   halyard_checkpoint next_ = nullptr;
   std::vector<uint64_t> state_ = std::vector<uint64_t>(number("bytes", 8000) / 8);
