@@ -43,8 +43,7 @@ foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob)
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER ${bug} CONTROL ${bug}.control)
 endforeach()
 
-set(standing python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/standing_test.py)
-halyard_known_bug(move_leaves_a_slow_group_behind SHOWS "steps were repeated" COMMAND ${standing}
-                  TRIGGER SlowGroup.test_long_steps CONTROL SlowGroup.test_short_steps)
-halyard_known_bug(move_after_a_save_by_hand SOMETIMES SHOWS "steps were repeated" COMMAND ${standing}
-                  TRIGGER SecondObjectByHand.test_at_every_other_step CONTROL SecondObjectByHand.test_at_every_step)
+halyard_python_tests(checkpoint standing_test.py SlowGroup SecondObjectByHand)
+set_tests_properties(checkpoint.SlowGroup checkpoint.SecondObjectByHand PROPERTIES LABELS unsanitized)
+halyard_known_bug(move_repeats_an_ended_loop SHOWS "steps were repeated" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/standing_test.py
+                  TRIGGER EndedLoop.test_after_its_loop CONTROL EndedLoop.test_in_its_loop)

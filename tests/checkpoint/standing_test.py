@@ -55,8 +55,6 @@ class Standing(MoveTest):
 
 
 class SlowGroup(MoveTest):
-    """The first test shows an open bug, and the second is its control."""
-
     def move_with_steps_of(self, milliseconds: int) -> None:
         self.move(range(4, 6), after=1.1 * milliseconds / 1000, workload="checkpoint_moves_workload", shape="000011", slow=self.folder,
                   slow_ms=milliseconds)
@@ -67,15 +65,44 @@ class SlowGroup(MoveTest):
     def test_short_steps(self) -> None:
         self.move_with_steps_of(500)
 
+    def test_one_that_waits_for_ranks_that_stand_still_does_not_hold_the_move_up(self) -> None:
+        job = self.start(6, 3, restarts=1, environment=PATIENT, options=["--notice", "1000s"], stop=self.stop,
+                         workload="checkpoint_moves_workload", shape="000011", coupled=1, by_hand=1, every=lambda host: 10**9 if host == 2 else 10)
+        job.until(lambda: job.newest_saved() > 0, "a save")
+        job.launchers[1].process.send_signal(signal.SIGTERM)
+        self.assertEqual(job.launchers.pop(1).wait(LONGEST), 128 + signal.SIGTERM, job)
+        self.finish(job)
+
 
 class SecondObjectByHand(MoveTest):
-    """Likewise."""
-
     def test_at_every_other_step(self) -> None:
         self.move(after=0.5, workload="checkpoint_moves_workload", table=1, table_every=2)
 
     def test_at_every_step(self) -> None:
         self.move(after=0.5, workload="checkpoint_moves_workload", table=1, table_every=1)
+
+    def test_just_before_the_move(self) -> None:
+        """The notice comes during step 2, so the move's save falls on step 3."""
+        job, step = self.move(after=3.2, workload="checkpoint_moves_workload", table=1, table_every=2, stepped=1, shape="111111",
+                              slow=self.folder, slow_ms=1500)
+        self.assertEqual({int(rest) for _, rest in job.events("stepped")}, {0, step})
+
+    def test_before_the_loops_own_call(self) -> None:
+        self.move(after=0.5, workload="checkpoint_moves_workload", table=1, table_every=1, table_first=1)
+
+
+class EndedLoop(MoveTest):
+    """The first test shows an open bug, and the second is its control."""
+
+    def expect_group_1_to_keep_its_steps(self, **arguments: object) -> None:
+        job, _ = self.move(range(4), after=0.5, workload="checkpoint_moves_workload", shape="000011", **arguments)
+        self.assertGreater(job.restores(4)[1][0], 0, f"steps were repeated{job}")
+
+    def test_after_its_loop(self) -> None:
+        self.expect_group_1_to_keep_its_steps(finish=self.folder)
+
+    def test_in_its_loop(self) -> None:
+        self.expect_group_1_to_keep_its_steps()
 
 
 if __name__ == "__main__":

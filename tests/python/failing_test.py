@@ -288,6 +288,19 @@ class FailingAgain(unittest.TestCase):
 class FailingAgainUnderNewNames(FailingAgain):
     NAME = "os.urandom(8).hex()"
 
+    def test_so_does_one_that_is_always_killed(self) -> None:
+        for name, status in (self.NAME, 137), ("'run'", 0):
+            with self.subTest(name=name), start(1, script(f"""
+                halyard.init(resilient=True)
+                def steps(first):
+                    for step in range(first, first + 3):
+                        checkpoint.step(step), checkpoint.wait()
+                    if halyard.incarnation() < 24:
+                        os.kill(os.getpid(), 9)
+                checkpoint = halyard.Checkpoint(dict(u=np.zeros(1)), name={name}, interval_steps=1)
+                checkpoint.run(steps)"""), restarts=1) as job:
+                self.assertEqual(job.finish(), status, job)
+
 
 class FailingInEveryShot(unittest.TestCase):
     """Each incarnation finishes the shot of the one before, and fails in its own."""

@@ -11,9 +11,12 @@ function(sick_host_tests file)
   set_tests_properties(${tests} PROPERTIES SKIP_RETURN_CODE 77 LABELS unsanitized)
 endfunction()
 
-sick_host_tests(slow_test.py SlowLink SlowDisks BusyDisk Suspension HandOver SecondDrain NoticesWithoutRestarts EndedHostByHost)
+sick_host_tests(slow_test.py SlowLink VerySlowLink SlowDisks BusyDisk Suspension HandOver SecondDrain NoticesWithoutRestarts EndedHostByHost)
 sick_host_tests(routing_test.py StalledDisk StalledOnlyDisk StalledDiskInAPool LargePacketsInAPool LateVote FewDescriptors)
-sick_host_tests(ranks_test.py UnfitSpares StuckProcesses LongSaveOfADrain FinishedHosts LateSpare CutOffTask WaitingTask)
+sick_host_tests(ranks_test.py UnfitSpares LostSpare StuckProcesses LongSaveOfADrain FinishedHosts LateSpare CutOffTask WaitingTask)
 halyard_known_bug(cut_off_task_without_restarts SHOWS "in vain for the save"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/ranks_test.py
                   TRIGGER CutOffTaskWithoutRestarts CONTROL CutOffTask.test_it_is_told_promptly)
+halyard_known_bug(save_behind_a_long_queue SOMETIMES SHOWS "the save did not succeed"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/slow_test.py
+                  TRIGGER LongQueue.test_of_seconds CONTROL LongQueue.test_of_milliseconds)

@@ -45,6 +45,24 @@ class UnfitSpares(RanksTest):
         self.assertIn("on host 2 did not call halyard_init", self.drain_to_a_spare_that_runs("sleep 1000").output())
 
 
+class LostSpare(RanksTest):
+    def test_one_that_dies_as_its_ranks_start_uses_no_restart(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.network = Network(4)
+        self.job = job = self.enterContext(Job(3, 3, self.network, self.folder))
+        wrapper = script('grep -qzx -- --spare /proc/$PPID/cmdline || exec "$@"; echo starting up; sleep 1000')
+        program = [*wrapper, test_program("sick_state"), self.folder, 1]
+        for host in range(3):
+            job.launch(host, "run", "--restarts", 1, program=program)
+        job.await_matches("restored 0", 3)
+        job.launch_spare(3, self.network[3], "run", "--restarts", 1, program=program).wait_for("waits as a spare")
+        self.power_off(2)
+        job.launchers[3].wait_for("starting up")
+        self.power_off(3)
+        job.await_matches("restored 0", 5)
+        self.finish()
+
+
 class StuckProcesses(RanksTest):
     def test_one_does_not_hold_up_a_restart_or_the_next_task(self) -> None:
         for options, status in (["--restarts", 1], 0), (["--tasks", 2, "--ranks-per-task", 2], 1):

@@ -1,7 +1,7 @@
 add_executable(task_shot shot.c)
 target_link_libraries(task_shot PRIVATE halyard)
 
-halyard_python_tests(tasks tasks_test.py OneHost Placing Failing Shrinking DeathOfThePool)
+halyard_python_tests(tasks tasks_test.py OneHost OtherCommands Placing Failing Shrinking DeathOfThePool)
 
 add_test(NAME tasks.campaign COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/campaign.py --hosts 9 --tasks 100 --step-us 25000
                                      --outage 1 6)

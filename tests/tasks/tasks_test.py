@@ -11,7 +11,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Sequence
 
-from harness import HANG_SECONDS, program, test_program, until
+from harness import HANG_SECONDS, Job, program, test_program, until
 from pool import Pool, Shape
 
 
@@ -35,6 +35,17 @@ class OneHost(TaskTest):
         self.assertEqual(run.returncode, 0, run)
         self.assertCountEqual(run.stdout.splitlines(), [f"[task {task}] {task} {rank} 2 30" for task in range(30) for rank in (0, 1)])
         self.assertEqual(run.stderr.splitlines()[-1], "halyard: tasks: 30 done, 0 running, 0 waiting, 0 failed")
+
+    def test_a_survey_that_is_refused_a_directory_in_use_leaves_its_list_of_tasks_alone(self) -> None:
+        pool = self.pool(Shape(1, 1, 1, 1, every=1000), held=[0], disks="disk")
+
+        def lists() -> list[Path]:
+            return list((self.folder / "disk").glob("done-tasks-*-1"))
+        until(lists, pool.__str__)
+        own = lists()
+        run = self.run_script("-n 1 --tasks 1 --ranks-per-task 1 --checkpoint-dir disk")
+        self.assertIn("which another job is using", run.stderr)
+        self.assertEqual(lists(), own)
 
     def test_tags_can_name_the_rank_too(self) -> None:
         run = self.run_script("-n 2 --tasks 1 --ranks-per-task 2 --tag-output", "printf unfinished")
@@ -110,6 +121,31 @@ class OneHost(TaskTest):
         run = self.run_script(f"{self.LEDGER} 5", self.SCRIPT, "a b")
         self.assertIn(f"{ledger.name} is damaged", run.stderr)
         self.assertEqual((run.returncode, len(run.stdout.splitlines())), (0, 5))
+
+
+class OtherCommands(TaskTest):
+    def survey(self, hosts: int, tasks: int, word: str, **settings: str) -> tuple[set[int], str]:
+        with Job(hosts, hosts, environment=settings) as job:
+            for host in range(hosts):
+                job.launch(host, "run", "--tasks", tasks, "--ranks-per-task", 1, "--checkpoint-dir", self.folder / str(host),
+                           program=["echo", word])
+            return {each.wait() for each in job.launchers.values()}, "".join(each.out + each.err for each in job.launchers.values())
+
+    def test_a_machine_that_was_away_learns_from_the_others_which_is_the_same_work(self) -> None:
+        self.assertEqual(self.survey(3, 2, "first")[0], {0})
+        self.assertEqual(self.survey(2, 3, "second", HALYARD_SAME_WORK="on")[0], {0})
+        statuses, said = self.survey(3, 4, "second")
+        self.assertEqual((statuses, re.findall(r"\[task (\d)", said)), ({0}, ["3"]), said)
+
+    def test_one_disk_of_another_is_enough_to_refuse_a_survey_before_any_task(self) -> None:
+        self.assertEqual(self.survey(3, 2, "first")[0], {0})
+        for host in 0, 1:
+            shutil.rmtree(self.folder / str(host))
+        statuses, said = self.survey(3, 3, "second")
+        self.assertEqual((statuses, "[task" in said), ({1}, False), said)
+        self.assertIn("records the tasks of another command", said)
+        statuses, said = self.survey(3, 3, "first")
+        self.assertEqual((statuses, re.findall(r"\[task (\d)", said)), ({0}, ["2"]), said)
 
 
 class Placing(TaskTest):

@@ -89,9 +89,10 @@ void Launcher::on_met(const mesh::Meeting& meeting) {
     awaits_vote_until_ = now() + std::min(record::kLongestWaitForVote, timing_.startup_timeout / 4);
   note_version(*node_->record());
   // An empty first report would say that this host's disk holds nothing.
-  node_->set_report(
-      {.done_earlier = clerk_ ? clerk_->done_earlier(*node_->record()) : record::TaskSet(), .store = store_.report()},
-      0);
+  node_->set_report({.done_earlier = clerk_ ? clerk_->done_earlier(*node_->record()) : record::TaskSet(),
+                     .doubts_ledger = clerk_ && clerk_->doubts_ledger(),
+                     .store = store_.report()},
+                    0);
 }
 
 void Launcher::on_failure(int exit_status, const std::string& text) {
@@ -119,6 +120,12 @@ Time Launcher::poll_node() {
   return next;
 }
 
+// A latecomer's disk says nothing against a survey that is running.
+void Launcher::settle_doubts(const Record& record) try { clerk_->settle_doubts(record); } catch (const Error& refusal) {
+  if (latecomer_) throw;
+  shutdown_.end_job({.kind = Cause::Kind::kAbort, .text = refusal.what()});
+}
+
 void Launcher::note_version(const Record& record) {
   for (const auto& [token, member] : record.members) mesh_.learn(member.applicant.contact);
   // One that has only just left has yet to be told so.
@@ -140,7 +147,7 @@ void Launcher::note_version(const Record& record) {
     if (const record::Member* member = record.member(keeper)) keepers.push_back(member->applicant);
   const Cause* outcome = record.outcome();
   outcome ? rendezvous_.end_job(outcome->exit_status, outcome->text) : rendezvous_.follow(keepers);
-  if (!clerk_) store_.set_record(record);
+  clerk_ ? settle_doubts(record) : store_.set_record(record);
   narrator_.follow(record);
   meter_.follow(record);
   if (latecomer_) latecomer_->follow(record);
@@ -186,6 +193,7 @@ record::HostReport Launcher::follow_record() {
     std::erase_if(worlds_, [](const auto& each) { return each.second.is_over(); });
     clerk_->update(*record);
     report.done_earlier = clerk_->done_earlier(*record);
+    report.doubts_ledger = clerk_->doubts_ledger();
   }
   shutdown_.add_to(report);
   report.has_input = input_copies_.has_copy();

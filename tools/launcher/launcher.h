@@ -39,6 +39,7 @@ class Launcher final : mesh::Rendezvous::Listener {
   const Record* own_record() const { return is_member_ ? node_->record() : nullptr; }
   Time keep_record();
   Time poll_node();
+  void settle_doubts(const Record& record);
   void note_version(const Record& record);
   record::HostReport follow_record();
   int finish(Cause outcome);

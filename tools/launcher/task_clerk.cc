@@ -31,14 +31,18 @@ TaskClerk::TaskClerk(const Host& host, const std::vector<std::string>& command) 
   if (host.options.checkpoint_dir.empty()) return;
   const std::string program = name_of_program(host.processes.spawner.program());
   store::TaskLedger::Survey survey{host.options.ranks_per_task, command,
-                                   CommandIdentity::of(program, std::span(command).subspan(1)),
-                                   host.settings.same_work};
+                                   CommandIdentity::of(program, std::span(command).subspan(1)), host.settings.same_work,
+                                   host.options.hosts > 1 && !host.options.spare};
   survey.command.has_disk_in_folder = host.has_disk_in_folder;
   ledger_.emplace(host.options.checkpoint_dir, host.token, survey);
 }
 
 record::TaskSet TaskClerk::done_earlier(const Record& record) const {
   return ledger_ ? record.tasks.news_in(ledger_->found()) : record::TaskSet();
+}
+
+void TaskClerk::settle_doubts(const Record& record) {
+  if (ledger_ && ledger_->has_doubts() && record.catalog.surveyed) ledger_->settle(record.catalog.same_work);
 }
 
 void TaskClerk::follow(const Record& record) {
@@ -102,8 +106,14 @@ void TaskClerk::follow_task(const Record& record, record::WorldId id, const reco
     host_.output.say(fmt::format("task {}: {}", id, describe_restart(record, world)));
 }
 
+// Until the store has searched the directory, it may be another job's. A task that is done cannot wait for that.
+bool TaskClerk::may_write() const {
+  const record::StoreReport store = host_.store.report();
+  return !doubts_ledger() && store.search_error.empty() && (!store.searching || !unannounced_.empty());
+}
+
 void TaskClerk::update(const Record& record) {
-  if (ledger_ && now() >= next_write_) {
+  if (ledger_ && now() >= next_write_ && may_write()) {
     next_write_ = now() + std::max(kLedgerInterval, record.hosts * kLedgerIntervalPerHost);
     ledger_->write(record.tasks.done);
   }

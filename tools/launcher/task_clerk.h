@@ -21,6 +21,9 @@ class TaskClerk {
   void update(const Record& record);
   // For HostReport.
   record::TaskSet done_earlier(const Record& record) const;
+  bool doubts_ledger() const { return ledger_ && ledger_->has_doubts(); }
+  // Throws once it is known that this host's disk is another command's.
+  void settle_doubts(const Record& record);
   bool is_writing() const {
     return ledger_ && (ledger_->is_writing() || !unannounced_.empty() || told_store_ != followed_);
   }
@@ -38,6 +41,7 @@ class TaskClerk {
   void follow_task(const Record& record, record::WorldId id, const record::World& world);
   void follow_members(const Record& record);
   void tell_store(const Record& record);
+  bool may_write() const;
   void announce_done();
   inspect::TaskProgress progress(const Record& record) const;
   void post(const Record& record);

@@ -112,7 +112,8 @@ bool WorldPart::is_cut_off(const Record& record, const Circumstances& circumstan
   if (!record.has_tasks()) return false;
   const record::Periods periods({host_.settings.failure_timeout}, record.hosts);
   const record::World& world = world_in(record, id_);
-  const bool can_restart = world.restarts_in_a_row < record.restarts && !record.saves_in_vain(world);
+  const bool can_restart =
+      world.restarts_in_a_row < record.restarts && !record.saves_in_vain(world, {.kind = Cause::Kind::kExit});
   return unleased > record::kWatchedBeyondLease - kWarningOfCut ||
          (unleased > 0s && can_restart && circumstances.heard_at < now() - periods.silence &&
           run_->congested_at < now() - 2 * kCongestionReportPeriod);
@@ -175,7 +176,8 @@ Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& 
       .can_start = ready == all && !needs_input && !circumstances.awaits_vote && !circumstances.stop && !notice_ &&
                    has_slots && !circumstances.lacks_ports,
       .readiness = readiness(world.move),
-      .works_apart = ranks_.count(works_apart) > 0};
+      .works_apart = ranks_.count(works_apart) > 0,
+      .computes = run_ && run_->work_watch.computes()};
 }
 
 void WorldPart::start(const Record& record) {
@@ -204,6 +206,7 @@ void WorldPart::advance(const record::World& world) {
   if (run_->admission.have_met()) duties_.note_phase(WorldReport::Phase::kMet);
   if (const std::optional<Rank> absent = run_->admission.awaited_in_vain()) run_->inquest.on_awaited_in_vain(*absent);
   run_->output_rounds.update();
+  run_->work_watch.update(ranks_, world.move);
   if (is_watched()) run_->watched_at = now();
   time_rejoining(world);
   if (run_->ended_well < run_->start.ranks.size()) return;

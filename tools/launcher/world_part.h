@@ -5,6 +5,7 @@
 #include "launcher/inquest.h"
 #include "launcher/mpi_watch.h"
 #include "launcher/output_rounds.h"
+#include "launcher/work_watch.h"
 
 namespace halyard::launcher {
 
@@ -64,6 +65,7 @@ class WorldPart final : LocalRanks::Listener {
     const uint64_t broken_calls = start.can_restart ? count_broken_calls() : 0;
     std::optional<MpiWatch> mpi_watch;
     OutputRounds output_rounds;
+    WorkWatch work_watch;
     Timer rejoining;  // a process that rejoins has no deadline of its own
     bool times_rejoining = false;
     size_t ended_well = 0;

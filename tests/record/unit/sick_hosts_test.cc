@@ -77,6 +77,56 @@ TEST(LostHosts, AJobThatBringsItsMachinesDownStillEnds) {
   EXPECT_TRUE(leader.record.ending);
 }
 
+TEST(LostSpares, OneThatHasJustDiedIsNotChosen) {
+  Leader leader(3, 2, 1);
+  leader.silent.insert(4);
+  leader.report(3).notice = {.kind = Cause::Kind::kInterrupt};
+  leader.report(3).cannot_wait = true;
+  leader.run_for(30s);
+  EXPECT_EQ(host_of(leader, 2), 5U);
+  EXPECT_EQ(leader.world().incarnation, 1U);
+}
+
+TEST(LostSpares, ThoseThatDieAsTheirRanksStartUseNoRestartUpToOneForEachRank) {
+  Leader leader(3, 9, 1);
+  leader.new_ranks = {.phase = WorldReport::Phase::kArrived};
+  for (int loss = 0; loss < 4; ++loss) lose_host_of(leader, 2);
+  ASSERT_FALSE(leader.record.ending);
+  lose_host_of(leader, 2);
+  EXPECT_TRUE(leader.record.ending);
+}
+
+TEST(LostSpares, OneWhoseRanksHaveRunUsesARestart) {
+  Leader leader(3, 2, 1);
+  for (int loss = 0; loss < 2; ++loss) lose_host_of(leader, 2);
+  EXPECT_TRUE(leader.record.ending);
+}
+
+TEST(Moves, ARankThatComputesIsWaitedForButNotForAllOfALongNotice) {
+  Leader leader(3, 1);
+  leader.report(3).notice = {.kind = Cause::Kind::kInterrupt};
+  leader.run_for(1s);
+  for (const Token host : {1, 2, 3}) leader.report(host).worlds.at(0).move = leader.world().move;
+  leader.report(1).worlds.at(0).readiness = WorldReport::Readiness::kStanding;
+  leader.report(2).worlds.at(0).computes = true;
+  leader.run_for(59s);
+  EXPECT_EQ(leader.world().incarnation, 0U);
+  leader.run_for(2s);
+  EXPECT_EQ(leader.world().incarnation, 1U);
+}
+
+TEST(Moves, TheStandstillIsTimedThoughEveryHostHasARankThatWaits) {
+  Leader leader(3, 1);
+  leader.report(1).drains = {{1, 3}};
+  leader.run_for(1s);
+  for (const Token host : {1, 2, 3}) {
+    leader.report(host).worlds.at(0).move = leader.world().move;
+    leader.report(host).worlds.at(0).readiness = WorldReport::Readiness::kHeldUp;
+  }
+  leader.run_for(11s);
+  EXPECT_EQ(host_of(leader, 2), 4U);
+}
+
 void expect_guests_to_stay_until_a_save(WorldReport::Readiness readiness) {
   Leader leader(3, 0);
   leader.new_ranks.readiness = readiness;

@@ -121,6 +121,7 @@ struct CatalogEditor {
   void operator()(const CatalogChange::Surveyed& change) const {
     catalog.surveyed = true;
     catalog.has_missed_disks |= change.has_missed_disks;
+    catalog.same_work = change.same_work;
   }
 
   void operator()(const CatalogChange::RaiseRun& change) const {
@@ -216,7 +217,7 @@ struct CatalogEditor {
     if (!repeats_step && !object.runs_again) {
       record.note_progress(world);
       if (saved.checkpoint.lineage != lineage_begun_in(record, id.stamp.incarnation))
-        record.worlds.at(world).errors_in_a_row = 0;
+        record.worlds.at(world).unresumed = {};
     }
     forget_what_is_left_behind(shelf, static_cast<Incarnation>(id.stamp.incarnation));
   }
@@ -235,7 +236,7 @@ struct CatalogEditor {
     const StoredObject& object = catalog.object(world, change.object);
     const bool was_taken_up = object.saved && !object.is_destroyed && !object.runs_again &&
                               object.saved->checkpoint.id.stamp < Stamp{shelf.run, change.incarnation};
-    if (was_taken_up) record.worlds.at(world).errors_in_a_row = 0;
+    if (was_taken_up) record.worlds.at(world).unresumed = {};
     if (object.on_disk.empty()) return forget(shelf, change.object, change.incarnation);
     shelf.objects[change.object].is_destroyed = true;
     forget_what_is_left_behind(shelf, change.incarnation);

@@ -129,7 +129,8 @@ struct Catalog {
   Serial last_serial = kNoSerial;
   std::map<Serial, Ring> rings;  // those in use
   std::map<WorldId, Shelf> shelves;
-  HALYARD_FIELDS(surveyed, has_missed_disks, least_run, last_serial, rings, shelves)
+  std::vector<SameWork> same_work;  // as the founders' disks had it
+  HALYARD_FIELDS(surveyed, has_missed_disks, least_run, last_serial, rings, shelves, same_work)
 
   // Each gives an empty one if there is none.
   const Shelf& shelf(WorldId world) const;
@@ -216,7 +217,8 @@ struct StoreReport {
 struct CatalogChange {
   struct Surveyed {
     bool has_missed_disks;
-    HALYARD_FIELDS(has_missed_disks)
+    std::vector<SameWork> same_work;
+    HALYARD_FIELDS(has_missed_disks, same_work)
   };
   struct RaiseRun {
     uint64_t least = 0;

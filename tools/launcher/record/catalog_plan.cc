@@ -147,7 +147,7 @@ std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& surv
     if (!store->findings.empty()) least_run = std::max(least_run, store->least_run);
   if (least_run > record.catalog.least_run) changes.push_back({0, CatalogChange::RaiseRun{least_run}});
   if (knows_disks) {
-    if (!record.catalog.surveyed) changes.push_back({0, CatalogChange::Surveyed{misses_disks}});
+    if (!record.catalog.surveyed) changes.push_back({0, CatalogChange::Surveyed{misses_disks, same_work_in(reports)}});
     plan_runs(record, reports, waited, changes);
   }
   if (record.catalog.shelves.empty()) return changes;

@@ -39,9 +39,7 @@ bool is_said_to_be_same(const Checkpoint& saved, const Asker& asker) {
 }
 
 Asker with_former_commands(Asker asker, const StoreReports& reports) {
-  std::vector<SameWork> known;
-  for (const StoreOf& report : reports) std::ranges::copy(report.store->same_work, std::back_inserter(known));
-  asker.former_commands = former_commands(asker.command, known);
+  asker.former_commands = former_commands(asker.command, same_work_in(reports));
   return asker;
 }
 
@@ -219,6 +217,14 @@ StoredObject choose(const StoredObject& earlier, const Evidence& evidence, Circu
 }
 
 }  // namespace
+
+std::vector<SameWork> same_work_in(const StoreReports& reports) {
+  std::vector<SameWork> known;
+  for (const StoreOf& report : reports)
+    for (const SameWork& commands : report.store->same_work)
+      if (std::ranges::count(known, commands) == 0) known.push_back(commands);
+  return known;
+}
 
 std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreReports& reports, bool knows_disks,
                                             bool has_waited) {

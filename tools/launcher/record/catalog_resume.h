@@ -5,6 +5,8 @@
 
 namespace halyard::launcher::record {
 
+std::vector<SameWork> same_work_in(const StoreReports& reports);
+
 // A choice is revised as ranks say who they are, files prove damaged or spares bring more, until a rank may have been
 // told of it. Until the job `has_waited` for absent disks, it does not go back to an older checkpoint. Unless it
 // `knows_disks`, it only takes up what a leaving host must hand on.

@@ -121,8 +121,9 @@ void reopen(World& world, const Open& change) {
   world.closed = false;
   world.cause = change.cause;
   if (world.is_failed_start(change.cause)) add_to_latest(world.failed_starts, change.cause.host);
-  world.losses_in_a_row += change.counts && change.cause.kind == Cause::Kind::kHostLost;
-  world.errors_in_a_row += change.counts && change.cause.is_programs_error();
+  world.losses_in_a_row += change.counts && change.is_extra;
+  world.unresumed.restarts += change.counts && change.cause.kind != Cause::Kind::kHostLost;
+  world.unresumed.errors += change.counts && change.cause.is_programs_error();
   world.finished.clear();
   world.incarnation += 1;
   world.shown += change.met;

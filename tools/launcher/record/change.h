@@ -39,7 +39,8 @@ struct Open {
   bool met = false;
   bool counts = false;            // against --restarts
   std::vector<Straggler> sooner;  // its hosts whose processes are known to end otherwise than Close said
-  HALYARD_FIELDS(world, guests, cause, met, counts, sooner)
+  bool is_extra = false;          // it is for a lost host, and comes on top of --restarts
+  HALYARD_FIELDS(world, guests, cause, met, counts, sooner, is_extra)
 };
 
 // Gives hosts to a task that waits, or begins the next of the queue.

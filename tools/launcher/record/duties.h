@@ -34,6 +34,7 @@ class Duties {
     bool can_start = true;
     WorldReport::Readiness readiness = WorldReport::Readiness::kIdle;  // for the record's World::move
     bool works_apart = false;
+    bool computes = false;
   };
 
   Duties(Token self, WorldId world) : self_(self), report_{.world = world} {}

@@ -22,9 +22,12 @@ Node::Node(const Applicant& self, const Timing& timing, Record first, Time now)
 
 // The first report after a closing is the answer to the roll call.
 void Node::set_report(const HostReport& report, Version acted_on) {
+  const Member* self = log_.record().member(token());
+  const bool is_spare = self && self->index == kNoHost;
   if (acted_on > call_.acted_on)
     for (const auto& [id, world] : log_.record().worlds)
-      if (world.closed_in > call_.acted_on && world.closed_in <= acted_on && (report.of(id) || world.uses(token())))
+      if (world.closed_in > call_.acted_on && world.closed_in <= acted_on &&
+          (is_spare || report.of(id) || world.uses(token())))
         next_call_ = kLongAgo;
   call_.acted_on = acted_on;
   Bytes encoded = encoding::encode(report);

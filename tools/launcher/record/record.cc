@@ -45,7 +45,10 @@ bool Record::has_drain() const {
   return std::ranges::any_of(members, [](const auto& each) { return each.second.leaving == Member::Leaving::kDrain; });
 }
 
-bool Record::saves_in_vain(const World& world) const { return world.errors_in_a_row >= restarts + kRestartsOnTrust; }
+bool Record::saves_in_vain(const World& world, const Cause& cause) const {
+  return (cause.is_programs_error() && world.unresumed.errors >= restarts + kErrorsOnTrust) ||
+         (cause.kind != Cause::Kind::kHostLost && world.unresumed.restarts >= restarts + kRestartsOnTrust);
+}
 
 void Record::note_progress(WorldId id) {
   World& world = worlds.at(id);

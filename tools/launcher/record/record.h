@@ -48,6 +48,13 @@ struct Straggler {
   HALYARD_FIELDS(host, after_closing, may_be_watched)
 };
 
+// The restarts since one last went on from a checkpoint, but for those for a move or a lost host.
+struct Unresumed {
+  uint32_t restarts = 0;
+  uint32_t errors = 0;  // of those, the ones for the program's own error
+  HALYARD_FIELDS(restarts, errors)
+};
+
 struct World {
   Rank ranks = 0;
   Incarnation incarnation = 0;   // counts every start
@@ -64,13 +71,13 @@ struct World {
   Cause cause;
   uint32_t failures = 0;           // the restarts so far, without the moves
   uint32_t restarts_in_a_row = 0;  // those since the latest progress
-  uint32_t losses_in_a_row = 0;    // of those, the ones for a lost host
-  uint32_t errors_in_a_row = 0;    // restarts for the program's own error, since one last went on from a checkpoint
+  uint32_t losses_in_a_row = 0;    // of those, the ones that were Open::is_extra
+  Unresumed unresumed;
   std::optional<Incarnation> progressed_in;  // most recently
   std::vector<Token> failed_starts;  // where the latest restarts have failed, one after another, with no progress
   std::vector<Token> finished;       // hosts of the placement that have left the job after their ranks had finished
   HALYARD_FIELDS(ranks, incarnation, shown, placement, former, stragglers, move, closed, closed_in, cause, failures,
-                 restarts_in_a_row, losses_in_a_row, errors_in_a_row, progressed_in, failed_starts, finished)
+                 restarts_in_a_row, losses_in_a_row, unresumed, progressed_in, failed_starts, finished)
 
   bool is_open(Incarnation which) const { return !closed && which == incarnation; }
   bool uses(Token host) const { return std::ranges::count(placement, host, &Share::host) > 0; }
@@ -143,8 +150,8 @@ struct Record {
   bool is_placed(Token host) const;
   bool has_drain() const;
   bool has_lost_host() const { return std::ranges::any_of(departures, &Departure::lost); }
-  // Its next error of its own is its last, whatever it has saved.
-  bool saves_in_vain(const World& world) const;
+  // That failure is its last, whatever it has saved.
+  bool saves_in_vain(const World& world, const Cause& cause) const;
   // A world has saved work that no earlier incarnation had.
   void note_progress(WorldId world);
 };

@@ -49,8 +49,9 @@ struct WorldReport {
   std::optional<Cause> failure;  // the best account that this host has
   std::vector<Token> silent;     // the hosts of ranks that have a verdict of HALYARD_CAUSE_SILENT
   bool works_apart = false;      // without restarts: a rank lives here whose group could outlive another's failure
+  bool computes = false;         // during a move: some rank here neither stands still nor waits in the library
   HALYARD_FIELDS(world, incarnation, oldest_process, phase, watched, congested, waits_in_init, is_overdue, move,
-                 readiness, failure, silent, works_apart)
+                 readiness, failure, silent, works_apart, computes)
 
   bool is_busy() const { return readiness == Readiness::kBusy || readiness == Readiness::kHeldUp; }
   bool stands() const { return readiness == Readiness::kStanding || readiness == Readiness::kHeldUp; }
@@ -76,9 +77,10 @@ struct HostReport {
   std::string objection;        // why a restart would fail, so that none is to be made by choice
   bool has_input = false;       // as in Member
   TaskSet done_earlier;         // what its disk knows of tasks that the record has yet to begin
+  bool doubts_ledger = false;   // that may be another command's, so no task is to begin
   StoreReport store;
   HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, lacks_ports, drains, ending, flaw, objection,
-                 has_input, done_earlier, store)
+                 has_input, done_earlier, doubts_ledger, store)
 
   const WorldReport* of(WorldId world) const {
     const auto found = std::ranges::find(worlds, world, &WorldReport::world);

@@ -103,6 +103,8 @@ void TaskPlan::complete(const Situation& situation, Entry& entry) {
   for (const auto& [host, seen] : situation.survey.hosts) found.add(seen.report.done_earlier);
   if (TaskSet news = record.tasks.news_in(found); !news.empty()) return entry.push_back(DoneEarlier{std::move(news)});
   if (!record.catalog.surveyed || awaits_spares(situation)) return;
+  const auto doubts = [&](const auto& each) { return each.second.report.doubts_ledger && situation.hears(each.first); };
+  if (std::ranges::any_of(situation.survey.hosts, doubts)) return;
 
   Room room(record, usable_members(situation));
   std::map<WorldId, World> waiting;

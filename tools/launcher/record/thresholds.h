@@ -52,8 +52,10 @@ constexpr Duration kLongestBackOff = 1s;
 // the others.
 constexpr size_t kFailedStartsToYield = 2;
 constexpr size_t kFailedStartsToCrowd = 5;
-// Saves that no restart takes up earn a program that fails by itself only so many restarts beyond --restarts.
-constexpr uint64_t kRestartsOnTrust = 2;
+// Saves that no restart takes up earn a program only so many restarts beyond --restarts, and only so many for its own
+// errors. A kill may be an accident, or the kernel's answer to the same want of memory each time.
+constexpr uint64_t kRestartsOnTrust = 20;
+constexpr uint64_t kErrorsOnTrust = 2;
 
 // A task that is cut off whole notices nothing, and must stop all the same. So with tasks a full link may starve a
 // lease only for this long, and a task that has lost all its hosts waits as much longer for its restart.

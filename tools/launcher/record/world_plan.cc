@@ -207,13 +207,21 @@ void WorldPlan::stop_clocks_while_saving() {
   if (times_.first_stood != kNever) times_.first_stood += passed;
 }
 
+// Ranks that wait may need those that stand still. One that computes is on its way to its save, unless it only polls,
+// or waits inside MPI.
+bool WorldPlan::has_stood_long() const {
+  if (times_.first_stood == kNever || situation_.since(times_.first_stood) <= kLongestStandstill) return false;
+  return times_.computed < situation_.survey.now - kLongestStandstill ||
+         situation_.since(times_.first_stood) > situation_.periods.startup;
+}
+
 bool WorldPlan::is_ready_to_move() {
   size_t ready = 0;
   for (const WorldReport* report : reports_) {
     if (report->move != world_.move) continue;
     ready += !report->is_busy();
-    if (report->readiness == WorldReport::Readiness::kStanding)
-      times_.first_stood = std::min(times_.first_stood, situation_.survey.now);
+    if (report->computes) times_.computed = situation_.survey.now;
+    if (report->stands()) times_.first_stood = std::min(times_.first_stood, situation_.survey.now);
   }
   const auto cannot_wait = [&](Token host) {
     const Observation* seen = situation_.survey.of(host);
@@ -224,8 +232,7 @@ bool WorldPlan::is_ready_to_move() {
     const Observation* seen = situation_.survey.of(host);
     return seen && seen->report.notice && situation_.silence_of(host) < situation_.periods.startup;
   };
-  return ready == hosts_.size() || std::ranges::any_of(hosts_, cannot_wait) ||
-         (times_.first_stood != kNever && situation_.since(times_.first_stood) > kLongestStandstill) ||
+  return ready == hosts_.size() || std::ranges::any_of(hosts_, cannot_wait) || has_stood_long() ||
          (situation_.since(times_.move_wanted) > situation_.periods.startup &&
           std::ranges::none_of(hosts_, has_notice));
 }
@@ -256,7 +263,7 @@ Entry WorldPlan::while_closed() {
   avoid_failed_starts(cause, next);
   if ((counts && backs_off()) || situation_.awaits_a_spare()) return {};
   if (const std::optional<Layout> layout = lay_out({next, situation_.survey, situation_.periods}))
-    return open(std::move(next), *layout, cause, counts);
+    return awaits_answer_of(*layout) ? Entry() : open(std::move(next), *layout, cause, counts);
   if (waited < situation_.periods.startup) return {};
   return give_up(cause, ", and no host had room for its ranks within HALYARD_STARTUP_TIMEOUT");
 }
@@ -264,17 +271,25 @@ Entry WorldPlan::while_closed() {
 // A program that names its checkpoints anew at each start saves for ever, and gets nowhere.
 std::string_view WorldPlan::why_not_restart(const Cause& cause) const {
   if (restarts_left(cause) == 0) return ", and no restarts are left";
-  if (cause.is_programs_error() && record_.saves_in_vain(world_))
+  if (record_.saves_in_vain(world_, cause))
     return ", and no restarts are left, since the latest ones resumed no checkpoint; raise --restarts if they did get "
            "further";
   return "";
 }
 
 // A large job can lose several machines between two saves, which says nothing against a program that has shown that it
-// saves. But one that brings its machines down must still come to an end.
+// saves. Nor does a host that is lost before a restart has got going.
+bool WorldPlan::is_extra(const Cause& cause) const {
+  if (cause.kind != Cause::Kind::kHostLost) return false;
+  if (world_.progressed_in) return true;
+  const bool was_awaited = std::ranges::count(reports_, WorldReport::Phase::kArrived, &WorldReport::phase) > 0;
+  return world_.incarnation > 0 && !have_met() && (was_awaited || !situation_.report_of(cause.host, id_));
+}
+
+// A program that brings its machines down must still come to an end.
 uint32_t WorldPlan::restarts_left(const Cause& cause) const {
-  const uint64_t losses = world_.losses_in_a_row + (cause.kind == Cause::Kind::kHostLost);
-  const uint64_t allowed = record_.restarts + (world_.progressed_in ? std::min<uint64_t>(losses, world_.ranks) : 0);
+  const uint64_t losses = world_.losses_in_a_row + is_extra(cause);
+  const uint64_t allowed = record_.restarts + std::min<uint64_t>(losses, world_.ranks);
   return std::min<uint64_t>(allowed - std::min<uint64_t>(allowed, world_.restarts_in_a_row), UINT32_MAX);
 }
 
@@ -312,8 +327,7 @@ Entry WorldPlan::plan_last_saves() {
   }
   times_.move_wanted = std::min(times_.move_wanted, situation_.survey.now);
   stop_clocks_while_saving();
-  const bool has_stood_long = times_.first_stood != kNever && situation_.since(times_.first_stood) > kLongestStandstill;
-  const bool is_over = situation_.is_settled() && (!is_wanted || have_saved || has_stood_long);
+  const bool is_over = situation_.is_settled() && (!is_wanted || have_saved || has_stood_long());
   return is_over ? Entry{AskToMove{id_, false}} : Entry();
 }
 
@@ -337,7 +351,7 @@ Entry WorldPlan::reopen_task(const Cause& cause) const {
   if (record_.restarts == 0) return give_up(cause, "");
   if (const std::string_view why = why_not_restart(cause); counts && !why.empty()) return give_up(cause, why);
   if (counts && backs_off()) return {};
-  return {Open{id_, {}, cause, have_met(), counts, sooner_stragglers()}};
+  return {Open{id_, {}, cause, have_met(), counts, sooner_stragglers(), is_extra(cause)}};
 }
 
 std::optional<Entry> WorldPlan::call_the_roll() const {
@@ -353,6 +367,15 @@ std::optional<Entry> WorldPlan::call_the_roll() const {
       losses->push_back(Departure{host, member->index, true, record_.version + 1});
   }
   return losses;
+}
+
+// The roll call of the spares that are to get ranks. One that has died is soon not heard, and so not chosen.
+bool WorldPlan::awaits_answer_of(const Layout& layout) const {
+  const auto has_not_answered = [&](Token host) {
+    return situation_.hears(host) && situation_.survey.of(host)->version < world_.closed_in;
+  };
+  return situation_.since(times_.closed) < situation_.periods.silence &&
+         std::ranges::any_of(layout.holders, has_not_answered);
 }
 
 // One for whose ranks another host's have waited in vain in halyard_init.
@@ -479,7 +502,7 @@ Entry WorldPlan::open(Record next, const Layout& layout, const Cause& cause, boo
   Entry entry;
   for (const auto& [host, member] : next.members)
     if (encoding::encode(member) != encoding::encode(*record_.member(host))) entry.push_back(SetMember{member});
-  entry.push_back(Open{id_, layout.guests, cause, have_met(), counts, sooner_stragglers()});
+  entry.push_back(Open{id_, layout.guests, cause, have_met(), counts, sooner_stragglers(), is_extra(cause)});
   return entry;
 }
 

@@ -17,6 +17,7 @@ struct WorldTimes {
   Time congested = kLongAgo;  // most recently
   Time move_wanted = kNever;
   Time first_stood = kNever;
+  Time computed = kLongAgo;    // most recently, by WorldReport::computes
   Time move_planned = kNever;  // most recently
   Version closed_in = 0;
   Time closed = kNever;
@@ -46,11 +47,13 @@ class WorldPlan {
   std::optional<Cause> reason_to_move() const;
   Entry plan_move();
   void stop_clocks_while_saving();
+  bool has_stood_long() const;
   bool is_ready_to_move();
 
   Entry while_closed();
   // Returns nothing once every host has answered or is lost.
   std::optional<Entry> call_the_roll() const;
+  bool awaits_answer_of(const Layout& layout) const;
   std::optional<Token> absent_host() const;
   Cause final_cause() const;
   Entry give_up(Cause cause, std::string_view why) const;
@@ -65,6 +68,7 @@ class WorldPlan {
   bool lay_blame(const Cause& cause, Record& next) const;
   void avoid_failed_starts(const Cause& cause, Record& next) const;
   std::string_view why_not_restart(const Cause& cause) const;  // empty if it may
+  bool is_extra(const Cause& cause) const;                     // as in Open
   uint32_t restarts_left(const Cause& cause) const;
   std::vector<Straggler> sooner_stragglers() const;
   Entry open(Record next, const Layout& layout, const Cause& cause, bool counts) const;

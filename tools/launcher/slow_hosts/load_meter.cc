@@ -28,14 +28,19 @@ Duration time_fixed_calculation() {
 
 }  // namespace
 
+std::optional<inspect::Reader> page_of(pid_t rank) {
+  std::optional<inspect::Reader> found;
+  search_for_page(rank, [&](const std::string&, const Fd& file) {
+    std::optional<inspect::Reader> page = inspect::Reader::open(file, rank);
+    if (page && page->facts().pid == rank) found = std::move(page);
+    return found.has_value();
+  });
+  return found;
+}
+
 LoadMeter::LoadMeter(std::vector<pid_t> ranks) : ranks_(std::move(ranks)) {
   for (const pid_t rank : ranks_) {
-    search_for_page(rank, [&](const std::string&, const Fd& file) {
-      std::optional<inspect::Reader> page = inspect::Reader::open(file, rank);
-      if (!page || page->facts().pid != rank) return false;
-      pages_.push_back(std::move(*page));
-      return true;
-    });
+    if (std::optional<inspect::Reader> page = page_of(rank)) pages_.push_back(std::move(*page));
     for (const pid_t thread : threads_of(rank)) {
       cpu_set_t allowed;
       if (sched_getaffinity(thread, sizeof allowed, &allowed) == 0) CPU_OR(&cores_, &cores_, &allowed);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "archive/durable_files.h"
+#include "archive/same_work.h"
 #include "base/digest.h"
 #include "launcher/store/store_file.h"
 
@@ -63,7 +64,9 @@ struct TaskLedger::State {
   Token self = kNoToken;
   Survey survey;
   LedgerPage page;
-  std::vector<std::string> covered;  // the files that say no more than `page`
+  std::vector<std::string> covered;           // the files that say no more than `page`
+  std::map<std::string, LedgerPage> doubted;  // by their files' names
+  std::vector<SameWork> followed;             // to be noted for the machines that are away
   uint64_t serial = 0;
 
   std::mutex mutex;  // for the rest
@@ -83,9 +86,21 @@ struct TaskLedger::State {
            "{} records the tasks of another command; give each its own --checkpoint-dir, or empty it to start afresh. "
            "That command was: {}",
            directory.string(), earlier.work);
-    if (const auto words = difference(earlier.command, page.command); words && !survey.is_same_work)
-      fail(HALYARD_MISMATCH, "{} records the tasks of another command. It {}", directory.string(),
-           words->substr(0, words->rfind(kCureOfDescribing)));
+  }
+
+  void take_up(const std::string& name, const LedgerPage& earlier) {
+    page.done.add(earlier.done);
+    covered.push_back(name);
+  }
+
+  void settle(std::span<const SameWork> known) {
+    const std::vector<uint64_t> former = former_commands(page.command, known);
+    for (const auto& [name, earlier] : doubted)
+      if (const auto words = difference(earlier.command, page.command);
+          words && !survey.is_same_work && std::ranges::count(former, earlier.command.key()) == 0)
+        fail(HALYARD_MISMATCH, "{} records the tasks of another command. It {}", directory.string(),
+             words->substr(0, words->rfind(kCureOfDescribing)));
+    for (const auto& [name, earlier] : std::exchange(doubted, {})) take_up(name, earlier);
   }
 
   void read(const std::string& name) {
@@ -96,14 +111,17 @@ struct TaskLedger::State {
       return warnings.push_back(
           fmt::format("{} is damaged, so any task that only it records will run again", (directory / name).string()));
     // A command that has left nothing, as a mistyped one does, has no claim on the directory.
-    if (earlier->done != record::TaskSet() || has_checkpoints(directory)) require_same_survey(*earlier);
-    page.done.add(earlier->done);
-    covered.push_back(name);
+    if (earlier->done == record::TaskSet() && !has_checkpoints(directory)) return take_up(name, *earlier);
+    require_same_survey(*earlier);
+    if (!difference(earlier->command, page.command)) return take_up(name, *earlier);
+    doubted.emplace(name, *earlier);
+    if (survey.is_same_work) followed.push_back({earlier->command.key(), page.command.key()});
   }
 
   // Returns what went wrong, if anything.
   std::string write_page() try {
     const Folder folder = Folder::reach(directory);
+    for (; !followed.empty(); followed.pop_back()) archive::note_same_work(directory, followed.back());
     const std::string name = fmt::format("{}{:016x}-{}", kLedgerPrefix, self, ++serial);
     const std::string unfinished = name + std::string(kUnfinishedEnding);
     Bytes body = encoding::encode(page);
@@ -150,6 +168,7 @@ TaskLedger::TaskLedger(const std::filesystem::path& directory, Token self, const
   } catch (const std::system_error& error) {
     fail(HALYARD_NO_RESOURCES, "cannot read from {} which tasks are done: {}", directory.string(), error.what());
   }
+  if (survey.is_same_work || !survey.may_doubt) state_->settle({});
   found_ = state_->synced = state_->page.done;
   thread_ = start_thread("halyard-ledger", [state = state_] { state->run(); });
 }
@@ -159,6 +178,16 @@ TaskLedger::~TaskLedger() {
   state_->closing = true;
   state_->changed.notify_all();
   if (state_->wanted != state_->written) thread_.detach();
+}
+
+bool TaskLedger::has_doubts() const { return !state_->doubted.empty(); }
+
+// The thread has had nothing to write.
+void TaskLedger::settle(std::span<const SameWork> known) {
+  const std::lock_guard lock(state_->mutex);
+  HALYARD_ASSERT(!state_->wanted);
+  state_->settle(known);
+  found_ = state_->synced = state_->page.done;
 }
 
 void TaskLedger::write(const record::TaskSet& done) {

@@ -22,11 +22,17 @@ class TaskLedger {
     std::vector<std::string> words;  // as they were typed
     CommandIdentity command;
     bool is_same_work = false;  // as that of any command whose files it finds
+    bool may_doubt = false;     // other hosts' disks may show that another command was the same work
   };
 
   // Reads what earlier launchers have written. Throws if any of it is for another survey.
   TaskLedger(const std::filesystem::path& directory, Token self, const Survey& survey);
   ~TaskLedger();
+
+  // Some of it is another command's. Nothing of that is `found`, and nothing may be written, until `settle`.
+  bool has_doubts() const;
+  // Throws unless this command has followed those.
+  void settle(std::span<const SameWork> known);
 
   const record::TaskSet& found() const { return found_; }
   // A thread writes it, with all that was found, even if it is empty. One that fails is tried again with the next.
