@@ -83,7 +83,7 @@ So a failure that only the network explains is now laid on a host that has never
 
 ## Not done
 
-A spare that dies just before it is chosen, or while its ranks start, costs a second restart: 5.3 s and 10.8 s in all, against 0.5 s and 3.7 s. A roll call of the spares would cure the first.
+A spare that dies just before it is chosen, or while its ranks start, costs a second restart: 5.3 s and 10.8 s in all, against 0.5 s and 3.7 s. A roll call of the spares [has since cured the first](bugs/dead-spare-uses-a-restart.md).
 
 In a large job the hosts call the leader through the keepers: see [a restart at full size](restart-at-size.md).
 

@@ -8,7 +8,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [A new job refused a whole checkpoint, though it had the right disks](whole-checkpoint-is-refused.md)
 - [In a job of over 127 hosts, the last voter's exit ended the other groups](no-voters-left.md)
-- [A move at a loop's first call repeated steps](move-at-the-first-call.md)
+- [A very slow link gets a healthy host replaced](very-slow-way.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
 - [MPICH 4's abort of a lone rank restarts the job](lone-mpich-abort.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
@@ -33,6 +33,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 What is left of these is a program's own mistake, a platform's fault, or the price of a promise. See [the limits](../../docs/limits.md).
 
 - [Suspicions about the core that have no fix, or are no fault](core-cases-with-no-fix.md)
+- [Leads and known gaps of the planner](leads-on-the-planner.md)
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Time levels that swap were restored into the wrong roles](swapped-levels.md)
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
@@ -57,6 +58,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 ## Fixed
 
 - [A wait in Halyard kept MPI's messages from leaving](waits-starve-mpi.md)
+- [A move at a loop's first call repeated steps](move-at-the-first-call.md)
+- [A spare that died as it was chosen used a second restart](dead-spare-uses-a-restart.md)
+- [A survey wrote, and judged, its list of done tasks too soon](ledger-judged-too-soon.md)
 - [A save's flush raced with other threads, or missed their output](flushes-beside-threads.md)
 - [A new job that lost hosts as it began started afresh in silence, or went back](hosts-lost-as-a-job-begins.md)
 - [A cut of only the longer packets was not relayed, or not noticed](cuts-of-long-packets.md)

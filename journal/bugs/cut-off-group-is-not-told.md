@@ -15,6 +15,8 @@ has been heard for 2 s, no link is known to be full, and it has a restart left. 
 
 **The cost.** A cut of 3 to 10 s now restarts a task that saves during it. At first that also ended a task on its last restart, as a model tester showed with `short-cut-gives-up-a-task-on-its-last-restart`.
 
+**What is left.** Telling a task with no restart left after 3 s is what that first version did, and it was undone. An error cannot be taken back, so it ends for good a task that a cut of 4 s would have left unharmed. An extra restart for such cuts would only move the same choice to the last of those.
+
 **Its test** is `sick.CutOffTask`, and `known_bug.cut_off_task_without_restarts` shows what is left. The first case is not in `make test`, and failed in 7 of 7 runs before the fix:
 
     python3 tests/audit/run_ring.py cuts FOLDER --seed 1230350003

@@ -15,8 +15,7 @@
 `sick.LongSaveOfADrain` once lost a healthy host under load, and its timeout was raised from 8 to 20 s. It is 8 s again, and passed 26 of 26 runs under load, now that a store does not count its own backlog against its peers.
 
 At 4 Mbit/s and a timeout of 9 s, a plain save still lost a host in 10 of 35 runs. We guessed that acknowledgements queue behind the holder's own save, and built a fix. That was wrong, since they have another connection.
-A trace showed one starved TCP connection taking up to 10 s for a single piece. Progress is counted in whole pieces, so a way that carries under 256 KiB in half of `HALYARD_STARTUP_TIMEOUT` counts as broken.
-With the default that is 70 kbit/s, and we left it so.
+A trace showed one starved TCP connection taking up to 10 s for a single piece. See [a very slow way](very-slow-way.md).
 
 ## A spare's arrival
 
@@ -33,5 +32,18 @@ then never go home, even after a short cut, which five fault tests demand. The l
 
 ## A group with long steps
 
-**Open,** in `known_bug.move_leaves_a_slow_group_behind`. A group that has not begun its save 10 s after another has saved goes back to its latest checkpoint. It may be waiting for ranks that stand still, so some limit is needed.
-No fix was built. A longer limit would make every such deadlock as much longer, and calling the move off would make those jobs impossible to drain. The launcher would have to tell a rank that computes from one that waits, in MPI too.
+A group that had not begun its save 10 s after another had saved went back to its latest checkpoint. It may be waiting for ranks that stand still, so some limit is needed.
+
+**Fix.** During a move, each launcher reads its ranks' status pages. The 10 s run only while every rank stands still or waits in the library. Otherwise the limit is `HALYARD_STARTUP_TIMEOUT`, as for a job of one group.
+
+A model tester of the core showed the opposite fault with `drain-stands-a-minute-behind-a-finished-group`. The 10 s began only once all of some host's ranks stood, which never happens if groups share the hosts. They now begin with the first loop that stands.
+
+**Test.** `checkpoint.SlowGroup`, and `Moves.*` in `record_rules`.
+
+**Cost.** A group that waits for another inside MPI, or by polling its own memory, looks as if it computed. Its job stands for 60 s, and not for 10.
+
+## A loop that has ended
+
+**Open,** in `known_bug.move_repeats_an_ended_loop`. A move restarts every rank, so a group whose loop has ended repeats the steps since its last save, or all of them if it has destroyed its object.
+No save can be made when the move comes, since the program may have changed or freed that memory. The same holds for a group that waits for another in mid-step.
+Saving at the end of every loop would cure the first case, at the price of a whole save for each loop, inner ones too. It was not built: a program need not leave a state there from which a step could begin.

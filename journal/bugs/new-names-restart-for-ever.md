@@ -7,7 +7,8 @@
 **Cause.** Each incarnation's run has other inputs, and so another name. Its saves count as progress, which starts the count of restarts afresh.
 
 **Fix.** The record also counts the restarts for the program's own errors, and only a restart that takes up an earlier incarnation's checkpoint starts that count afresh. The job gives up after K + 2, and says why.
-Lost hosts, cuts and `SIGKILL` are left out, since they say nothing about the program. So such a job that the kernel always kills for its memory still restarts for ever.
+At first `SIGKILL` was left out, so such a job that the kernel always killed for its memory still restarted for ever. Now every cause but a lost host counts towards a second limit, of K + 20.
+It is higher because a kill is often an accident, and a sweep that is killed between two shots resumes nothing either.
 
 **Test.** `python.FailingAgainUnderNewNames`. `python.FailingInEveryShot` has the sweeps that must keep their restarts.
 
