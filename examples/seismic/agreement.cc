@@ -17,7 +17,9 @@ std::string describe_rank(int rank) {
 }
 
 [[noreturn]] void disagree(const std::string& who) {
-  throw Disagreement(who + " have read different models, receivers or options; give every host the same files");
+  throw Disagreement(
+      who +
+      " have read different models, receivers or options; give every host the same files, and start the job again");
 }
 
 }  // namespace
@@ -49,13 +51,23 @@ void check_same_as_before(uint64_t digest) {
   must(halyard_checkpoint_add(checkpoint, "digest", &first, sizeof first));
   must(halyard_checkpoint_mark_alike(checkpoint, "digest"));
   uint64_t step = 0;
-  if (const halyard_status status = halyard_checkpoint_restore(checkpoint, &step); status == HALYARD_NO_CHECKPOINT) {
-    must(halyard_checkpoint_save(checkpoint, 0));
-    must(halyard_checkpoint_wait(checkpoint));
-  } else {
+  const halyard_status status = halyard_checkpoint_restore(checkpoint, &step);
+  if (status != HALYARD_NO_CHECKPOINT) {
     must(status);
+    if (first == digest) return;
+    uint32_t incarnation = 0;
+    int rank = 0;
+    must(halyard_incarnation(&incarnation));
+    must(halyard_rank(&rank));
+    if (incarnation > 0) disagree("this start and an earlier one");
+    if (rank == 0)
+      fmt::print(stderr,
+                 "halyard-seismic: warning: the last job on these disks had another model, receivers or options, so "
+                 "this one does not go on from it\n");
+    first = digest;
   }
-  if (first != digest) disagree("this start and an earlier one");
+  must(halyard_checkpoint_save(checkpoint, 0));
+  must(halyard_checkpoint_wait(checkpoint));
 }
 
 }  // namespace seismic

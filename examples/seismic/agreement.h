@@ -21,7 +21,8 @@ Readings compare_readings(bool objects, uint64_t digest);
 void check_same_survey(const Readings& readings, uint64_t digest);
 
 // A restart reads the input files again, and they may have changed. So the first start saves its digest in a checkpoint
-// of its own, and later ones throw Disagreement unless theirs is the same. Collective over the job.
+// of its own, and later ones throw Disagreement unless theirs is the same. A new job replaces the digest that it finds
+// on local disks. Collective over the job.
 void check_same_as_before(uint64_t digest);
 
 }  // namespace seismic

@@ -361,6 +361,14 @@ class DifferingModels(WithModel):
         job = self.assert_job_fails(self.SECOND_TIME, "--crash", "1@30", "--shots", 2, ranks=2, speed=self.one_cell_faster)
         self.assertEqual(job.count("shot 2: checksum"), 0, job)
 
+    def test_the_next_job_on_the_same_disks_may_have_another_and_may_restart(self):
+        for model, is_next in (speed, False), (self.one_cell_faster, True):
+            arguments = *self.segy(speed=model), "--checkpoint-every", 20
+            with Job(["run"], ["-n", 2, "--restarts", 1, "--checkpoint-dir", self.folder / "disk", "--", program("halyard-seismic"),
+                               *STEPS, *arguments, "--crash", "1@30"]) as job:
+                self.assertEqual(checksum_of(job), self.outcome(*arguments)[1])
+                self.assertEqual("does not go on from it" in "\n".join(job.errors), is_next, job)
+
 
 if __name__ == "__main__":
     unittest.main()
