@@ -7,6 +7,7 @@ import re
 import signal
 import struct
 import subprocess
+import tempfile
 import unittest
 from pathlib import Path
 from typing import Any, Iterable, Sequence
@@ -196,6 +197,16 @@ class Kills(unittest.TestCase):
             with start(3, *SMALL, "--crash", *crashes, restarts=2, hosts=hosts) as job:
                 self.assertEqual(checksum_of(job), undisturbed())
                 self.assertEqual(resumptions(job), sum(crashes.values(), []), job)
+
+    def test_a_job_that_resumes_its_first_shot_is_not_said_to_start_afresh(self) -> None:
+        launch = "--checkpoint-dir", self.enterContext(tempfile.TemporaryDirectory())
+        with start(2, *SMALL, "--crash", "1@0:forward:120", launch=launch) as job:
+            self.assertNotEqual(job.finish(), 0, job)
+        for more in ("--frequency", 17), ():
+            with start(2, *SMALL, *more, launch=launch) as job:
+                self.assertEqual(job.finish(), 0, job)
+                self.assertEqual(resumptions(job), [] if more else [("record", 160), ("forward", 100)], job)
+                self.assertEqual("starts afresh" in "".join(job.errors), bool(more), job)
 
     def test_kills_from_outside_change_nothing(self) -> None:
         work = *SMALL[:2], "--shots", 36, *SMALL[4:]

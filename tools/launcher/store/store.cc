@@ -233,8 +233,12 @@ Answer Store::answer_with_nothing(const Request& request) {
                   "by '{}'. If this is that program, give it its former name; if not, give it a directory of its own",
                   other.step, other.command.text))};
   }
-  if (request.asked.member == 0 && request.incarnation == 0 && !has_restored_ &&
-      std::ranges::any_of(shelf.objects, is_earlier_jobs))
+  // The outermost loop speaks for the work. It may have been in its first step while those inside it have saved.
+  const auto is_inside = [&](const auto& each) {
+    return each.second.saved && each.second.saved->checkpoint.outer == request.asked.object;
+  };
+  if (request.asked.member == 0 && request.incarnation == 0 && !has_restored_ && request.asked.outer_object == 0 &&
+      std::ranges::any_of(shelf.objects, is_earlier_jobs) && std::ranges::none_of(shelf.objects, is_inside))
     context_.warn(
         "--checkpoint-dir holds checkpoints, but none of this program, name, description and group; so this work "
         "starts afresh, and those files stay");
