@@ -60,6 +60,39 @@ class Operators(Case):
         self.output(2, "mistakes.py")
 
 
+class Rounding(Case):
+    def test_with_fast_math(self) -> None:
+        self.output(2, "rounding.py", restarts=1)
+
+    def test_with_safe_math(self) -> None:
+        self.output(2, "rounding.py", restarts=1, DEVITO_SAFE_MATH="1")
+
+
+class Survey(Case):
+    def fills_disk(self, mebibytes: int) -> bool:
+        disk = self.enterContext(tempfile.TemporaryDirectory())
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={mebibytes}m,mode=700", "none", disk], check=True)
+        self.addCleanup(subprocess.run, ["umount", disk])
+        words = ["-n", 2, "--restarts", 1, "--checkpoint-dir", disk, "--", *PYTHON, HERE / "survey.py"]
+        with LoopbackJob(["run"], words, **self.settings) as job:
+            self.assertEqual(job.finish(), 0, job)
+            self.assertRegex(job.output(), "the last went on from step [123]0")
+            return "No space left" in "\n".join(job.errors)
+
+
+class FullDisk(Survey):
+    def test_a_survey_goes_on_and_survives_a_restart(self) -> None:
+        self.assertTrue(self.fills_disk(7))
+
+
+class Room(Survey):
+    def test_for_six_checkpoints(self) -> None:
+        self.assertFalse(self.fills_disk(7), "the disk is full")
+
+    def test_for_all(self) -> None:
+        self.assertFalse(self.fills_disk(100))
+
+
 class LostHost(Case):
     def test_the_acoustic_example_gives_the_same_bits(self) -> None:
         shot = ["acoustic", 20, 200]
@@ -77,6 +110,6 @@ if __name__ == "__main__":
     if subprocess.run([*PYTHON, "-c", "import devito, mpi4py"], env=os.environ | SETTINGS, capture_output=True).returncode:
         print(f"skipped: {PYTHON[0]} has no Devito, or no mpi4py")
         sys.exit(SKIPPED)
-    if "LostHost" in sys.argv:
+    if any(word.startswith(("LostHost", "FullDisk", "Room")) for word in sys.argv):
         enter_private_namespaces()
     unittest.main()
