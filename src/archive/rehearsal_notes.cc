@@ -73,6 +73,18 @@ std::optional<Stop> RehearsalFolder::stop(uint64_t object) const {
   return stop;
 }
 
+void RehearsalFolder::set_last_step(uint64_t object, uint64_t step) const {
+  const std::filesystem::path file = place_of("last-steps", object);
+  std::ofstream stream = create_with_folders(file);
+  end_line(stream << step, file);
+}
+
+std::optional<uint64_t> RehearsalFolder::last_step(uint64_t object) const {
+  std::ifstream stream(place_of("last-steps", object));
+  std::string word;
+  return stream >> word ? std::optional<uint64_t>(parse_integer(word, 0, UINT64_MAX)) : std::nullopt;
+}
+
 NoteWriter RehearsalFolder::begin_notes(uint64_t object, Rank rank, const Notes& heading) const {
   return {place_of("notes", object) / std::to_string(rank) / std::to_string(heading.incarnation), heading};
 }

@@ -1,6 +1,7 @@
 // The scratch folder of one run of a rehearsal, through which the launcher and the ranks' checkpoint objects talk:
 //
 //   stops/OBJECT                       where the launcher wants the object to be stopped, until that has happened
+//   last-steps/OBJECT                  the step from which a restarted rank's output is a result
 //   notes/OBJECT/RANK/INCARNATION      what the rank's state was at each step
 //   checkpoints/                       takes the place of every directory that the user has named for them
 #pragma once
@@ -29,6 +30,11 @@ struct Stop {
   bool kills = false;  // otherwise the members only save and pause
   Duration pause{};
 };
+
+// A rank that a rehearsal has restarted ends a line of its standard output with these: when a loop begins or goes on,
+// and when it comes to its last step.
+constexpr std::string_view kMarkOfSteps = "\036halyard: steps";
+constexpr std::string_view kMarkOfResults = "\036halyard: results";
 
 // One rank's account of one object, in one incarnation.
 struct Notes {
@@ -66,6 +72,8 @@ class RehearsalFolder {
   void set_stop(uint64_t object, Stop stop) const;
   std::optional<Stop> stop(uint64_t object) const;
   void remove_stop(uint64_t object) const { std::filesystem::remove(place_of("stops", object)); }
+  void set_last_step(uint64_t object, uint64_t step) const;
+  std::optional<uint64_t> last_step(uint64_t object) const;
 
   NoteWriter begin_notes(uint64_t object, Rank rank, const Notes& heading) const;
   // These three give what has been noted, in rising order of object, rank and incarnation.

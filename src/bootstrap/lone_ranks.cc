@@ -17,6 +17,7 @@ constexpr size_t kLoneRankSlots = 1024;
 
 constexpr mode_t kMarkedPipe = S_IFIFO | S_IRUSR | S_IWUSR | S_ISVTX;
 constexpr mode_t kNotedPipe = kMarkedPipe | S_IXUSR;
+constexpr mode_t kPipeOfOne = kMarkedPipe | S_IXGRP;
 
 mode_t mode_of_stream(int descriptor) {
   struct stat facts {};
@@ -36,11 +37,16 @@ bool LoneRanks::take(pid_t child) {
   return reinterpret_cast<std::atomic<pid_t>*>(mapping_.data() + slot_offset(child))->compare_exchange_strong(child, 0);
 }
 
-void LoneRanks::mark_stream(const Fd& pipe) {
-  if (S_ISFIFO(mode_of_stream(pipe.get()))) fchmod(pipe.get(), kMarkedPipe & ALLPERMS);
+void LoneRanks::mark_stream(const Fd& pipe, bool takes_notes) {
+  if (S_ISFIFO(mode_of_stream(pipe.get()))) fchmod(pipe.get(), (takes_notes ? kMarkedPipe : kPipeOfOne) & ALLPERMS);
 }
 
 bool LoneRanks::is_noted_on(const Fd& pipe) { return mode_of_stream(pipe.get()) == kNotedPipe; }
+
+bool LoneRanks::is_marked(int stream) {
+  const mode_t mode = mode_of_stream(stream);
+  return mode == kMarkedPipe || mode == kPipeOfOne;
+}
 
 void LoneRanks::note_self() {
   bool found = false;

@@ -19,9 +19,11 @@ class LoneRanks {
   // Whether `child`, which has exited, has been noted. It is then forgotten, since its id may be used again.
   bool take(pid_t child);
 
-  // For the launcher's end of a rank's output.
-  static void mark_stream(const Fd& pipe);
+  // For the launcher's end of a rank's output. That of a job of one rank takes no notes.
+  static void mark_stream(const Fd& pipe, bool takes_notes);
   static bool is_noted_on(const Fd& pipe);
+  // For a rank's end: whether it is a pipe that a launcher reads.
+  static bool is_marked(int stream);
 
   // Notes this process with the nearest launcher among its ancestors, or else with the one that takes its output.
   static void note_self();

@@ -260,7 +260,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
       start_save(step, Reason::kUsual);
     else if (rehearsal_ && is_symmetric_)
       start_save(step, Reason::kLook);
-    if (rehearsal_) rehearsal_->pause_if_due({step});
+    if (rehearsal_) rehearsal_->pause_if_due({step}), rehearsal_->mark_output({step});
     seat_->stand_if_due();
   });
   if (is_due) report_failed_save();
@@ -413,7 +413,7 @@ void Checkpoint::finish() {
     stop();
     if (rehearsal_) rehearsal_->look(), rehearsal_->note(kEnd);
     barrier(group());
-    if (rehearsal_) rehearsal_->die_if_due(kEnd), rehearsal_->pause_if_due(kEnd);
+    if (rehearsal_) rehearsal_->die_if_due(kEnd), rehearsal_->pause_if_due(kEnd), rehearsal_->mark_output(kEnd);
   });
   if (!call_of_report_) report_failed_save();
 }

@@ -1,8 +1,14 @@
 #include "checkpoint/rehearsal.h"
 
-#include <csignal>
+#include <unistd.h>
 
+#include <atomic>
+#include <csignal>
+#include <cstdio>
+
+#include "bootstrap/lone_ranks.h"
 #include "checkpoint/exit.h"
+#include "checkpoint/output.h"
 #include "checkpoint/thresholds.h"
 
 namespace halyard::checkpoint {
@@ -14,6 +20,15 @@ std::vector<std::string> names_in(const KeptMemory& memory) {
   return names;
 }
 
+std::atomic<bool> is_at_results = false;
+
+// A file or a filter that takes the program's output gets no mark.
+void mark_results(bool begin) {
+  if (is_at_results.exchange(begin) == begin || !(LoneRanks::is_marked(STDOUT_FILENO) || isatty(STDOUT_FILENO))) return;
+  flush_output();
+  dprintf(STDOUT_FILENO, "%s\n", std::string(begin ? archive::kMarkOfResults : archive::kMarkOfSteps).c_str());
+}
+
 }  // namespace
 
 Rehearsal::Rehearsal(const Session& session, KeptMemory& memory, std::string object_name)
@@ -21,9 +36,18 @@ Rehearsal::Rehearsal(const Session& session, KeptMemory& memory, std::string obj
       memory_(memory),
       folder_(session.agent().settings().rehearsal),
       stop_(folder_.stop(session.stored().object)),
+      last_step_(folder_.last_step(session.stored().object)),
       notes_(folder_.begin_notes(session.stored().object, session.agent().self().rank,
                                  {std::move(object_name), names_in(memory), world_incarnation})),
-      digests_(memory.entries().size()) {}
+      digests_(memory.entries().size()) {
+  mark_results(false);
+}
+
+// A program may tell of a restart during its first step, even if that is the last.
+void Rehearsal::mark_output(archive::Moment moment) {
+  const bool is_first = !std::exchange(has_stepped_, true);
+  mark_results(last_step_ && world_incarnation > 0 && (moment.is_end || (moment.step == last_step_ && !is_first)));
+}
 
 void Rehearsal::note(archive::Moment moment, bool is_spoilt) {
   if (is_spoilt) digests_.assign(digests_.size(), archive::Notes::kUnknown);

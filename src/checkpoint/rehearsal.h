@@ -22,14 +22,18 @@ class Rehearsal {
   void die_if_due(archive::Moment moment) const;
   // Holds the program at a stop, for a limited time since the save may need its next step. Throws when a member dies.
   void pause_if_due(archive::Moment moment) const;
+  // As the program goes on from that moment, tells the launcher whether what it prints next is a result.
+  void mark_output(archive::Moment moment);
 
  private:
   const Session& session_;
   KeptMemory& memory_;
   const archive::RehearsalFolder folder_;
   const std::optional<archive::Stop> stop_;
+  const std::optional<uint64_t> last_step_;
   archive::NoteWriter notes_;
   std::vector<uint64_t> digests_;
+  bool has_stepped_ = false;
 };
 
 }  // namespace halyard::checkpoint

@@ -1,7 +1,7 @@
 add_executable(rehearsal_ring ring.c)
 target_link_libraries(rehearsal_ring PRIVATE halyard)
-halyard_python_tests(rehearsal rehearsal_test.py InC CorrectPrograms OtherFindings Surroundings Seismic InPython OtherWords)
-set_tests_properties(rehearsal.InPython rehearsal.OtherWords PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
+halyard_python_tests(rehearsal rehearsal_test.py InC CorrectPrograms OtherFindings Surroundings Seismic InPython OtherWords Results)
+set_tests_properties(rehearsal.InPython rehearsal.OtherWords rehearsal.Results PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
 
 if(TARGET halyard_fortran)
   add_executable(rehearsal_fibonacci fibonacci.f90)

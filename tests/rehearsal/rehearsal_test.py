@@ -83,6 +83,31 @@ class OtherWords(Test):
         self.test_a_result_that_is_printed_again_in_other_words_is_found()
 
 
+class Results(Test):
+    def test_a_line_that_only_a_restart_prints_after_the_last_step(self) -> None:
+        self.expect(1, 'odd step.* only then does rank . print "too few samples"', RING, "complains", "announces")
+
+    def test_a_sum_beside_a_time(self) -> None:
+        self.expect(1, r'odd step.* only then does rank . print "sum \d+ after 7 steps', RING, "no-sum", "quiet", "summary")
+
+    def test_a_right_program_may_tell_of_a_restart_and_time_its_own_steps(self) -> None:
+        self.expect_a_pass(RING, "announces", "summary", "units")
+
+    def test_a_file_that_takes_the_output_gets_no_mark(self) -> None:
+        self.expect_a_pass("sh", "-c", f"{RING} >printed-$HALYARD_RANK")
+        self.assertRegex((self.folder / "printed-0").read_text(), r"\Asum \d+\n\Z")
+
+    def test_a_sum_that_is_appended_to_a_file(self) -> None:
+        (self.folder / "out").mkdir()
+        self.expect_a_pass(RING, "sum-in-a-file", "appends")
+        self.expect(1, "odd step.* the file out/sum differs", RING, "no-sum", "sum-in-a-file", "appends")
+
+    def test_a_sum_in_a_linked_folder(self) -> None:
+        for name, target in ("out", self.enterContext(tempfile.TemporaryDirectory())), ("out/circle", self.folder), ("root", "/"):
+            (self.folder / name).symlink_to(target)
+        self.expect(1, "odd step.* the file out/sum differs", RING, "no-sum", "sum-in-a-file")
+
+
 class Seismic(Test):
     def test_the_example_passes(self) -> None:
         command = program("halyard-seismic"), "--size", "32x16x16", "--steps", "12"

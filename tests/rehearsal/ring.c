@@ -11,7 +11,7 @@
 enum { STEPS = 12, CELLS = 3, BYTES = CELLS * sizeof(uint64_t) };
 
 static char** arguments;
-static int rank, ranks;
+static int rank, ranks, steps_done;
 static halyard_grid grid;
 static uint64_t *levels[2], *now, *next, sum;
 
@@ -44,6 +44,9 @@ static halyard_status advance(uint64_t step) {
   const halyard_status status = fill_left_ghost();
   next[1] = (is("scratch") ? 0 : next[1]) + now[0] + 3 * now[1];
   sum += next[1];
+  if (is("announces") && steps_done == 0 && step > 0) puts("going on");
+  if (is("announces") && step >= STEPS - 2) fputs(step == STEPS - 2 ? "nearly " : "done\n", stdout);
+  ++steps_done;
   uint64_t* const spare = now;
   now = next, next = spare;
   return status;
@@ -80,13 +83,14 @@ static void run_loop(halyard_checkpoint checkpoint) {
   for (uint64_t step; halyard_checkpoint_loop(checkpoint, &status, &step);) {
     for (; step < STEPS && !status; ++step)
       if (!(status = halyard_checkpoint_step(checkpoint, step))) status = advance(step);
+    if (!status && is("complains") && steps_done < STEPS) puts("too few samples");
     if (!status && is("skips")) fclose(fopen("finished", "w"));
   }
   must(status);
 }
 
 static void write_sum(void) {
-  FILE* const file = fopen("out/sum", "w");
+  FILE* const file = fopen("out/sum", is("appends") ? "a" : "w");
   fprintf(file, "%" PRIu64 "\n", sum);
   fclose(file);
 }
@@ -117,7 +121,9 @@ int main(int argc, char** argv) {
   const int loops = is("no-loop") ? 0 : is("many-loops") ? 17 : is("two-loops") ? 2 : 1;
   for (int loop = incarnation > 0 && access("finished", F_OK) == 0; loop < loops; ++loop)
     (is("by-hand") ? step_by_hand : run_loop)(make_checkpoint(loop));
-  if (rank == 0 && !is("sum-in-a-file")) printf("sum %" PRIu64 "\n", sum);
+  if (rank == 0 && !is("sum-in-a-file") && !is("quiet")) printf("sum %" PRIu64 "\n", sum);
+  if (is("summary")) printf("sum %" PRIu64 " after %d steps in %f s\n", sum, steps_done, seconds() - joined);
+  if (is("units")) printf("%f %s\n", seconds() - joined, incarnation > 0 ? "ms" : "s");
   if (is("sum-in-a-file") && rank == 0) write_sum();
   if (is("timed")) printf("%.0f s\n", difftime(time(NULL), began));
   if (is("cold")) printf("%d s\n", (int)(seconds() - joined));

@@ -8,7 +8,7 @@ namespace {
 struct Choice {
   int64_t began = 0;
   uint64_t object = 0;
-  std::optional<archive::Moment> odd, even, end;
+  std::optional<archive::Moment> odd, even, end, last{};
 };
 
 // By the middle a wave has spread, and half the steps are left for a difference to show. The first step will not do,
@@ -27,8 +27,10 @@ std::optional<Choice> choose(const archive::RehearsalFolder& folder, uint64_t ob
     whole.rows.insert(whole.rows.end(), notes.rows.begin(), notes.rows.end());
   if (whole.rows.empty()) return std::nullopt;
   const archive::Moment last = whole.rows.back().moment;
-  const Choice choice{whole.rows.front().time, object, middle_step(whole, 1), middle_step(whole, 0),
-                      last.is_end ? std::optional(last) : std::nullopt};
+  Choice choice{whole.rows.front().time, object, middle_step(whole, 1), middle_step(whole, 0),
+                last.is_end ? std::optional(last) : std::nullopt};
+  for (const archive::Notes::Row& row : whole.rows)
+    if (!row.moment.is_end) choice.last = row.moment;
   return choice.odd || choice.even || choice.end ? std::optional(choice) : std::nullopt;
 }
 
@@ -46,6 +48,7 @@ Plan make_plan(const archive::RehearsalFolder& undisturbed) {
     if (choice.odd) plan.at_odd_steps[choice.object] = *choice.odd;
     if (choice.even) plan.at_even_steps[choice.object] = *choice.even;
     if (choice.end) plan.after_loops[choice.object] = *choice.end;
+    if (choice.last) plan.last_steps[choice.object] = *choice.last;
   }
   for (const Stops* stops : {&plan.at_odd_steps, &plan.at_even_steps, &plan.after_loops})
     plan.pauses.insert(stops->begin(), stops->end());

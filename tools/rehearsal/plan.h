@@ -17,6 +17,7 @@ struct Plan {
   Stops at_odd_steps;
   Stops at_even_steps;
   Stops after_loops;
+  Stops last_steps;
   Stops pauses;  // one of those for each loop
 };
 

@@ -1,7 +1,6 @@
 #include "rehearsal/rehearse.h"
 
 #include <algorithm>
-#include <cctype>
 #include <cstdlib>
 #include <set>
 #include <span>
@@ -9,6 +8,7 @@
 
 #include "base/error.h"
 #include "rehearsal/comparison.h"
+#include "rehearsal/results.h"
 #include "rehearsal/stage.h"
 
 namespace halyard::rehearsal {
@@ -31,23 +31,6 @@ FileDigests select(FileDigests files, const Run& run, bool is_same) {
     return (found != run.files.end() && found->second == file.second) != is_same;
   });
   return files;
-}
-
-// The line without its numbers, which are the words that have a digit, and "nan" and "inf".
-Line form_of(const Line& line) {
-  std::string form, word;
-  for (const char letter : line.second + ' ') {
-    if (std::isalnum(static_cast<unsigned char>(letter)) || letter == '.' || letter == '-' || letter == '+') {
-      word += letter;
-      continue;
-    }
-    const bool is_number =
-        word.find_first_of("0123456789") != std::string::npos || word.ends_with("nan") || word.ends_with("inf");
-    form += is_number ? "#" : word;
-    if (letter != ' ') form += letter;
-    word.clear();
-  }
-  return {line.first, form};
 }
 
 std::vector<Line> last_of_each_rank(const std::vector<Line>& lines) {
@@ -79,22 +62,29 @@ class Rehearsal {
       reference_.lines = last_of_each_rank(reference_.lines);
     }
     run_control(plan_.pauses);
-    const std::set<Line> at_odd = try_restarts({"with a restart at an odd step", plan_.at_odd_steps, true});
-    const std::set<Line> at_even = try_restarts({"with a restart at an even step", plan_.at_even_steps, true});
+    const std::set<Line> at_odd = try_restarts(restarts("at an odd step", plan_.at_odd_steps));
+    const std::set<Line> at_even = try_restarts(restarts("at an even step", plan_.at_even_steps));
     // A restart in a later loop prints the earlier loops' results again. Those do not depend on its step.
     std::vector<Line> announcements;
     std::ranges::set_symmetric_difference(at_odd, at_even, std::back_inserter(announcements));
     free_forms_.merge(new_forms(announcements));
     repeats_results_ = true;
-    try_restarts({"with a restart after each loop", plan_.after_loops, true});
-    fmt::print(stderr, "halyard: rehearsal: {} file{} of the working directory compared\n", reference_.files.size(),
-               reference_.files.size() == 1 ? "" : "s");
+    try_restarts(restarts("after each loop", plan_.after_loops));
+    if (!reference_.has_restarted)
+      for (auto& [disturbance, run] : restarted_runs_) check_results(disturbance, std::move(run));
+    const size_t files = reference_.files.size();
+    fmt::print(stderr, "halyard: rehearsal: {} file{} of the working directory compared whole\n", files,
+               files == 1 ? "" : "s");
     if (plan_.loops <= kMostLoopsStopped) return "restarts change nothing";
     return fmt::format("restarts in the first {0} and the last {0} of the {1} loops change nothing",
                        kMostLoopsStopped / 2, plan_.loops);
   }
 
  private:
+  Disturbance restarts(const std::string& where, const Stops& stops) const {
+    return {"with a restart " + where, stops, true, plan_.last_steps};
+  }
+
   // The pause makes the lines that show a time differ, and those are compared no further.
   void run_control(const Stops& stops, bool outlasts_reference = false) {
     Disturbance control{"with one more save and a pause, but no restart", stops};
@@ -103,6 +93,11 @@ class Rehearsal {
     free_forms_.merge(new_forms(run.lines));
     reference_.lines = select(std::move(reference_.lines), run, true);
     reference_.files = select(std::move(reference_.files), run, true);
+    std::erase_if(reference_.additions, [&](const auto& file) {
+      const auto found = run.additions.find(file.first);
+      return found == run.additions.end() || found->second != file.second;
+    });
+    results_.learn_times(run);
   }
 
   // State that is left out, and never feeds back into what is saved, shows only in the output. Returns the last run's
@@ -120,6 +115,7 @@ class Rehearsal {
         if (missing.empty() && unexplained(added).empty() && files.empty()) return printed;
       }
       const Run run = run_and_compare(disturbance);
+      if (trial == 0) restarted_runs_.emplace_back(disturbance, run);
       printed = {run.lines.begin(), run.lines.end()};
       missing = repeats_results_ ? changed(missing, run) : select(std::move(missing), run, false);
       if (repeats_results_) {
@@ -127,25 +123,49 @@ class Rehearsal {
       } else {
         free_forms_.merge(new_forms(std::span(run.lines).first(run.early_lines)));
         forms_after_restarts_.merge(new_forms(run.lines));
+        results_.learn_announcements(run);
       }
       files = select(std::move(files), run, false);
       if (missing.empty() && added.empty() && files.empty()) return printed;
     }
-    if (missing.empty() && added.empty())
-      throw Failure{
-          fmt::format("{}, the saved state is the same, but the file {} differs; add to the checkpoint whatever it is "
-                      "computed from, or write it outside the working directory if it is no result",
-                      disturbance.name, files.begin()->first.c_str())};
-    if (missing.empty())
-      throw Failure{fmt::format(
-          "{}, the saved state is the same, but only then does rank {} print \"{}\"; add to the checkpoint whatever "
-          "that line is computed from, or print it to the standard error if it is no result",
-          disturbance.name, added.front().first, added.front().second)};
+    if (missing.empty() && added.empty()) throw other_file(disturbance, files.begin()->first);
+    if (missing.empty()) throw new_line(disturbance, added.front());
     throw Failure{
         fmt::format("{}, the saved state is the same, but rank {} no longer prints \"{}\"; add to the checkpoint "
                     "whatever that line "
                     "is computed from, or print it to the standard error if it is no result",
                     disturbance.name, missing.front().first, missing.front().second)};
+  }
+
+  // A restart may also add a result, change one that stands beside a time, or append another one to a file. A log is
+  // told from such a file by its length, since a restart repeats some of its lines.
+  void check_results(const Disturbance& disturbance, Run run) {
+    for (int trial = 1;; ++trial) {
+      const std::vector<Line> lines = results_.new_in(run);
+      const auto file = std::ranges::find_if(reference_.additions, [&](const auto& expected) {
+        const Addition& found = run.additions[expected.first];
+        return found.length == expected.second.length && found != expected.second;
+      });
+      if (lines.empty() && file == reference_.additions.end()) return;
+      if (trial == kTrialsOfALine)
+        throw lines.empty() ? other_file(disturbance, file->first) : new_line(disturbance, lines.front());
+      run_control(disturbance.stops, trial == 1);
+      run = run_and_compare(disturbance);
+    }
+  }
+
+  static Failure other_file(const Disturbance& disturbance, const std::filesystem::path& file) {
+    return {
+        fmt::format("{}, the saved state is the same, but the file {} differs; add to the checkpoint whatever it is "
+                    "computed from, or write it outside the working directory if it is no result",
+                    disturbance.name, file.c_str())};
+  }
+
+  static Failure new_line(const Disturbance& disturbance, const Line& line) {
+    return {fmt::format(
+        "{}, the saved state is the same, but only then does rank {} print \"{}\"; add to the checkpoint whatever "
+        "that line is computed from, or print it to the standard error if it is no result",
+        disturbance.name, line.first, line.second)};
   }
 
   // The forms of the lines that the undisturbed run did not print.
@@ -209,6 +229,8 @@ class Rehearsal {
   Stage stage_;
   Run reference_;  // with the lines that every run without a restart has printed
   const Plan plan_;
+  Results results_{reference_, plan_};
+  std::vector<std::pair<Disturbance, Run>> restarted_runs_;
   const std::set<Line> first_lines_{reference_.lines.begin(), reference_.lines.end()};
   std::set<Line> free_forms_;  // of lines that show a time, or say that there has been a restart
   std::set<Line> forms_after_restarts_;

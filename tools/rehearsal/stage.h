@@ -1,6 +1,8 @@
 // Runs a program again and again, each time on scratch stores of its own.
 #pragma once
 
+#include <set>
+
 #include "launcher/core/job_options.h"
 #include "rehearsal/plan.h"
 #include "rehearsal/repeated_input.h"
@@ -12,6 +14,7 @@ struct Disturbance {
   std::string name;  // completes "running the program ..."
   Stops stops{};
   bool kills = false;
+  Stops last_steps{};
   Duration pause = 1100ms;  // at each stop; it changes most lines that show whole seconds
 };
 
@@ -20,8 +23,10 @@ using Line = std::pair<Rank, std::string>;  // of the standard output
 struct Run {
   archive::RehearsalFolder folder;
   std::vector<Line> lines{};
-  size_t early_lines = 0;  // how many of those came before the second restart
+  size_t early_lines = 0;      // how many of those came before the second restart
+  std::set<size_t> results{};  // which of them a restart printed from a loop's last step on
   FileDigests files{};
+  Additions additions{};
   bool has_restarted = false;
   Duration took{};
 };

@@ -1,37 +1,67 @@
 #include "rehearsal/written_files.h"
 
+#include <algorithm>
+#include <fstream>
 #include <queue>
+#include <set>
 
 #include "base/command.h"
+#include "base/digest.h"
 
 namespace halyard::rehearsal {
+namespace {
 
 namespace fs = std::filesystem;
 
-// Other programs' files may vanish meanwhile, or be closed to this user.
-WrittenFiles::Dates WrittenFiles::look() const {
-  Dates dates;
-  size_t entries = 0;
-  std::error_code ignored;
-  for (std::queue<fs::path> folders({fs::path(".")}); !folders.empty(); folders.pop()) {
-    if (fs::equivalent(folders.front(), left_out_, ignored)) continue;
-    for (fs::directory_iterator each(folders.front(), ignored); each != end(each); each.increment(ignored)) {
-      if (++entries > kMostEntries) return dates;
-      if (each->is_regular_file(ignored))
-        dates[each->path().lexically_normal()] = each->last_write_time(ignored);
-      else if (each->is_directory(ignored) && !each->is_symlink(ignored))
-        folders.push(each->path());
-    }
+// Ranks may append their lines in any order.
+Addition addition_to(const fs::path& path, uintmax_t from) {
+  std::ifstream file(path, std::ios::binary);
+  file.seekg(static_cast<std::streamoff>(from));
+  uint64_t sum = 0, lines = 0, bytes = 0;
+  bool is_text = true;
+  for (std::string line; std::getline(file, line); ++lines) {
+    sum += digest(std::as_bytes(std::span(line)));
+    bytes += line.size() + !file.eof();
+    is_text &= line.find('\0') == std::string::npos && !file.eof();
   }
-  return dates;
+  return {sum, is_text ? lines : bytes};
 }
 
-FileDigests WrittenFiles::digests() const {
+}  // namespace
+
+// Other programs' files may vanish meanwhile, or be closed to this user. Linked folders come last, since one may be a
+// whole file system.
+WrittenFiles::States WrittenFiles::look() const {
+  States states;
+  size_t entries = 0;
+  std::error_code ignored;
+  std::set<fs::path> seen{fs::canonical(left_out_, ignored)};
+  for (fs::path above = fs::current_path(ignored); above.has_relative_path();) seen.insert(above = above.parent_path());
+  for (std::queue<fs::path> folders({fs::path(".")}), links; !folders.empty() || !links.empty(); folders.pop()) {
+    if (folders.empty()) folders.swap(links);
+    if (!seen.insert(fs::canonical(folders.front(), ignored)).second) continue;
+    for (fs::directory_iterator each(folders.front(), ignored); each != end(each); each.increment(ignored)) {
+      if (++entries > kMostEntries) return states;
+      if (each->is_regular_file(ignored))
+        states[each->path().lexically_normal()] = {each->last_write_time(ignored), each->file_size(ignored)};
+      else if (each->is_directory(ignored))
+        (each->is_symlink(ignored) ? links : folders).push(each->path());
+    }
+  }
+  return states;
+}
+
+std::pair<FileDigests, Additions> WrittenFiles::read() const {
   FileDigests digests;
-  for (const auto& [path, date] : look())
-    if (const auto known = before_.find(path); known == before_.end() || known->second != date)
-      digests[path] = digest_of_file(path.c_str());
-  return digests;
+  Additions additions;
+  for (const auto& [path, state] : look()) {
+    const auto known = before_.find(path);
+    if (known != before_.end() && known->second == state) continue;
+    digests[path] = digest_of_file(path.c_str());
+    if (const uintmax_t size = known == before_.end() ? 0 : known->second.size; state.size > size)
+      additions[path] = addition_to(path, size);
+  }
+  return {digests, additions};
 }
 
 }  // namespace halyard::rehearsal

@@ -8,6 +8,14 @@ namespace halyard::rehearsal {
 
 using FileDigests = std::map<std::filesystem::path, uint64_t>;
 
+// What lies beyond a file's former end.
+struct Addition {
+  uint64_t digest = 0;
+  uint64_t length = 0;  // in lines, if it is text, or else in bytes
+  bool operator==(const Addition&) const = default;
+};
+using Additions = std::map<std::filesystem::path, Addition>;
+
 class WrittenFiles {
  public:
   // A working directory may be a home with millions of files. Those that lie nearest to it are looked at.
@@ -15,14 +23,19 @@ class WrittenFiles {
 
   // Make it before the run. Nothing below `left_out` counts.
   explicit WrittenFiles(std::filesystem::path left_out) : left_out_(std::move(left_out)), before_(look()) {}
-  FileDigests digests() const;
+  std::pair<FileDigests, Additions> read() const;
 
  private:
-  using Dates = std::map<std::filesystem::path, std::filesystem::file_time_type>;
-  Dates look() const;
+  struct State {
+    std::filesystem::file_time_type date;
+    uintmax_t size = 0;
+    bool operator==(const State&) const = default;
+  };
+  using States = std::map<std::filesystem::path, State>;
+  States look() const;
 
   const std::filesystem::path left_out_;
-  const Dates before_;
+  const States before_;
 };
 
 }  // namespace halyard::rehearsal
