@@ -26,6 +26,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Some mistakes with time levels are not reported](mistakes-that-a-restore-cannot-see.md)
 - [A second job got into a shared directory if it saw no lock](second-job-that-sees-no-lock.md)
 - [A line of over 4 MiB can be split](long-lines.md)
+- [A Devito operator's last bits can differ from those with MPI](devito-rounds-otherwise.md)
+- [Devito's finished shots fill the local disk](devito-shots-fill-the-disk.md)
 - [An ending does not cross a cut](endings-behind-a-cut.md)
 
 ## Closed as limits
@@ -65,6 +67,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A new job that lost hosts as it began started afresh in silence, or went back](hosts-lost-as-a-job-begins.md)
 - [A cut of only the longer packets was not relayed, or not noticed](cuts-of-long-packets.md)
 - [A rehearsal passed results that were in a file, or were printed again in a later loop](rehearsal-misses-results.md)
+- [The seismic example refused its next shot on used disks](seismic-refuses-its-next-shot.md)
+- [A migration that resumed was said to start afresh](resumed-migration-is-said-to-start-afresh.md)
 - [SEG-Y files whose text or grid put their meaning in doubt were read](segy-in-doubt.md)
 - [Small faults of the upgrade, the export, `top` and the examples](small-faults-of-the-tools.md)
 - [Without restarts, another group's failure ended a healthy group's saves](apart-without-restarts.md)
