@@ -193,6 +193,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A repair that could not end hung a drain, or hid a loss](repairs-that-cannot-end.md)
 - [Two hosts and a spare ended if a host died before the spare had its vote](host-lost-before-the-spares-vote.md)
 - [One stalled disk failed a resumption, or hung a launcher](stalled-disk-fails-a-resumption.md)
+- [Hundreds of checkpoint objects on local disks crashed a launcher](many-objects-crash-a-launcher.md)
 - [Leads and known gaps of local disks](leads-on-local-disks.md)
 - [Departures evicted each other, and cached files counted as used memory](small-counts-in-the-launcher.md)
 - [A drain during a cut let a needed disk go](leaver-beside-a-cut.md)

@@ -18,5 +18,7 @@ So only a job's latest claim counts, and a launcher that has been without a leas
 
 **What has no fix.** A job whose launchers are all lost or cut off, or are stopped with locks that cannot be seen, leaves just the files that a dead one does. A requeued job must be able to follow a dead one.
 So the second goes on from the first's checkpoint, if it is the same work, and one of the two fails. `known_bug.checkpoint.SuspendedJob` shows it, and its control is a second job that sees the lock.
+Two ways round that were weighed, and not built. Demanding an option to take a directory over would stop every requeued job on such a file system.
+Calling the holder's launcher tells nothing: a stopped one cannot prove who it is, and a port that merely accepts may be any later process's, which would shut the directory for good.
 
 Nor can a job tell that someone has renamed a folder above its directory: that is a user's own way to start afresh, or to put a backup in place. Another command's files are refused there as anywhere.

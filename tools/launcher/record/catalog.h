@@ -169,7 +169,9 @@ struct Finding {
   std::optional<Receipt> receipt;
   std::vector<HeldShards> held;
   Flaw flaw = Flaw::kNone;
-  HALYARD_FIELDS(checkpoint, same_command, receipt, held, flaw)
+  // The witnesses are most of a receipt, and the same for every object. So a report names an earlier finding for them.
+  std::optional<uint32_t> witnesses_as;
+  HALYARD_FIELDS(checkpoint, same_command, receipt, held, flaw, witnesses_as)
 };
 
 // What one host's store repeats to the leader.

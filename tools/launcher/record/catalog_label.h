@@ -91,6 +91,7 @@ struct Witness {
   IpAddress address;
   bool votes = false;
   HALYARD_FIELDS(host, index, address, votes)
+  bool operator==(const Witness&) const = default;
 };
 
 // What a host writes beside its files once their checkpoint is committed.

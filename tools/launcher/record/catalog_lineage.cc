@@ -41,21 +41,27 @@ std::set<Token> tenants_of(const Sightings& sightings, const Sightings& lineage)
   return tenants;
 }
 
+const std::vector<Witness>& witnesses_of(const Sighting& sighting) {
+  const std::vector<Finding>& all = sighting.store->findings;
+  const size_t other = sighting.finding->witnesses_as.value_or(all.size());
+  return (other < all.size() && all[other].receipt ? all[other] : *sighting.finding).receipt.value().witnesses;
+}
+
 std::optional<Attendance> attendance_of(const Sightings& sightings, const std::set<Token>& tenants,
                                         bool counts_copies) {
   Attendance disks;
+  std::span<const Witness> witnesses;
   for (const Sighting& each : sightings) {
     if (each.finding->flaw != Finding::Flaw::kNone) continue;
     const std::optional<Receipt>& receipt = each.finding->receipt;
     if (receipt && (counts_copies || !receipt->is_of_copy) &&
         (!disks.latest || std::tie(receipt->run, receipt->layout) > std::tie(disks.latest->run, disks.latest->layout)))
-      disks.latest = &*receipt;
+      disks.latest = &*receipt, witnesses = witnesses_of(each);
     // A host with files and no receipt was stopped before it heard of the commit.
     disks.holders += !receipt || receipt->role != Receipt::Role::kNone;
     disks.voters += !receipt || receipt->role == Receipt::Role::kVoter;
   }
   if (!disks.latest) return std::nullopt;
-  const std::vector<Witness>& witnesses = disks.latest->witnesses;
   if (witnesses.empty()) return disks;
 
   disks.voters = 0;

@@ -51,17 +51,26 @@ Batch Courier::pack(const Record& own, Time forget_before) {
   Batch batch{.number = ++batches_};
   Sent& sent = sent_.emplace_back(Sent{batch.number, kLongAgo});
   std::map<Bytes, std::vector<Repeat>> by_report;  // in this order, like ones are adjacent
+  size_t bytes = 0;
+  has_more_ = false;
   for (auto& [host, caller] : callers_) {
+    has_more_ = caller.waits && bytes >= kFullBatchBytes;
+    if (has_more_) break;
     if (!std::exchange(caller.waits, false)) continue;
     const Call& call = caller.call;
     sent.at = std::max(sent.at, caller.heard_at);
     sent.stamps.push_back({host, call.stamp});
     const Repeat brief{host, call.sequence, static_cast<int8_t>(own.version - call.acted_on)};
     const bool is_known = std::exchange(caller.passed_on, call.sequence) == call.sequence;
-    if (own.version - brief.behind != call.acted_on || (!is_known && !own.member(host)))
-      batch.calls.push_back(call);
-    else
-      (is_known ? batch.repeats : by_report[encoding::encode(call.report)]).push_back(brief);
+    if (own.version - brief.behind != call.acted_on || (!is_known && !own.member(host))) {
+      bytes += encoding::encode(batch.calls.emplace_back(call)).size();
+    } else if (is_known) {
+      batch.repeats.push_back(brief);
+    } else {
+      Bytes report = encoding::encode(call.report);
+      bytes += report.size();
+      by_report[std::move(report)].push_back(brief);
+    }
   }
   ByteView before;
   for (auto& [report, calls] : by_report)

@@ -28,6 +28,8 @@ class Courier {
   Time due() const { return due_; }
   // Callers and batches from before `forget_before` are dropped.
   Batch pack(const Record& own, Time forget_before);
+  // Whether the latest batch had no room for some call.
+  bool has_more() const { return has_more_; }
   // Those whose reports the leader lacks get none, and are due again at once.
   std::vector<Lease> leases_of(const Grant& grant);
   std::map<Token, Caller>& callers() { return callers_; }
@@ -43,6 +45,7 @@ class Courier {
   std::deque<Sent> sent_;
   uint32_t batches_ = 0;
   Time due_ = kNever;
+  bool has_more_ = false;
 };
 
 // Turns the batch's choruses into calls, or into repeats where `own` lacks the member. `theirs` is the courier's

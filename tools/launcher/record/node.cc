@@ -1,6 +1,20 @@
 #include "launcher/record/node.h"
 
+#include "launcher/core/transport.h"
+
 namespace halyard::launcher::record {
+namespace {
+
+static_assert(kFullBatchBytes + kLongestReportOrEntry < Transport::kLongestMessage);
+
+Cause too_many_objects() {
+  return {.kind = Cause::Kind::kAbort,
+          .text =
+              "--checkpoint-dir holds more checkpoint objects than the launchers can tell each other of; its files "
+              "stay. Give the job another directory, and make such objects inside a loop, which frees them"};
+}
+
+}  // namespace
 
 Node::Node(const Applicant& self, const Timing& timing, std::vector<Token> members, Time now)
     : timing_(timing),
@@ -34,6 +48,10 @@ void Node::set_report(const HostReport& report, Version acted_on) {
   if (encoded == encoded_report_) return;
   encoded_report_ = std::move(encoded);
   call_.report = report;
+  if (encoded_report_.size() > kLongestReportOrEntry) {
+    call_.report.store = {.searching = true};
+    call_.report.ending = too_many_objects();
+  }
   call_.sequence += 1;
   next_call_ = kLongAgo;
 }
@@ -55,8 +73,11 @@ void Node::handle(Token from, ByteView message, Time now) {
   std::visit([&](auto& body) { receive(from, envelope.version, body, now); }, envelope.body);
 }
 
-void Node::send(Token to, Body body) {
-  outbox_.push_back({to, encoding::encode(Envelope{log_.version(), std::move(body)})});
+bool Node::send_if_it_fits(Token to, Body body) {
+  Bytes message = encoding::encode(Envelope{log_.version(), std::move(body)});
+  if (message.size() > Transport::kLongestMessage) return false;
+  outbox_.push_back({to, std::move(message)});
+  return true;
 }
 
 template <typename Message>
@@ -66,7 +87,7 @@ void Node::deliver(Token to, Message message, Time now) {
 
 void Node::bring_up_to_date(Token to, Version theirs, Time now) {
   if (theirs >= log_.version()) return;
-  if (log_.has_news_since(theirs)) return send(to, log_.news_since(theirs));
+  if (log_.has_news_since(theirs) && send_if_it_fits(to, log_.news_since(theirs))) return;
   std::erase_if(copied_at_, [&](const auto& each) { return now - each.second >= kBetweenWholeCopies; });
   if (copied_at_.emplace(to, now).second) send(to, log_.record());
 }
@@ -166,10 +187,12 @@ void Node::receive(Token from, Version theirs, Call& call, Time now) {
 // After the ending nobody is elected, and one that has led is waiting to hear who knows.
 void Node::send_batch(Time now) {
   if (now < courier_.due()) return;
-  Batch batch = courier_.pack(log_.record(), now - periods().lease);
-  const Token leader = leads(now) || !has_couriers() ? token() : keeper_.term().leader;
-  batch.follow = keeper_.follow_to_carry(now);
-  if (leader != kNoToken) deliver(leader, std::move(batch), now);
+  do {
+    Batch batch = courier_.pack(log_.record(), now - periods().lease);
+    const Token leader = leads(now) || !has_couriers() ? token() : keeper_.term().leader;
+    batch.follow = keeper_.follow_to_carry(now);
+    if (leader != kNoToken) deliver(leader, std::move(batch), now);
+  } while (courier_.has_more());
 }
 
 // A lease counts from when the leader last had its majority, which is what a later leader can find a bound for.
@@ -250,8 +273,9 @@ Time Node::plan(Time now) {
     planned_on_ = log_.version();
     survey_changed_ = false;
     survey_.earlier_leases_from = keeper_.others_led_until();
-    if (Entry entry = planner_.plan(log_.record(), survey_, periods()); !entry.empty())
-      keeper_.propose(std::move(entry), now);
+    Entry entry = planner_.plan(log_.record(), survey_, periods());
+    if (encoding::encode(entry).size() > kLongestReportOrEntry) entry = {End{too_many_objects()}};
+    if (!entry.empty()) keeper_.propose(std::move(entry), now);
   }
   return kNever;
 }

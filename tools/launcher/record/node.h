@@ -44,7 +44,8 @@ class Node {
   Periods periods() const { return {timing_, log_.record().hosts}; }
   bool hears_leader(Time now) const { return now - answered_at_ < periods().report + kAnswerOverdue; }
   bool has_couriers() const { return periods().held_back > 0s; }
-  void send(Token to, Body body);
+  bool send_if_it_fits(Token to, Body body);
+  void send(Token to, Body body) { send_if_it_fits(to, std::move(body)); }
   template <typename Message>
   void deliver(Token to, Message message, Time now);  // to this node too
   void bring_up_to_date(Token to, Version theirs, Time now);

@@ -40,9 +40,19 @@ void Receipts::inherit(const Checkpoint& checkpoint, bool same_command, const Re
 
 std::vector<record::Finding> Receipts::findings() const {
   std::vector<record::Finding> found;
-  for (const auto& [object, filed] : filed_)
-    if (filed.inherited && context_.is_news(filed.checkpoint))
-      found.push_back({filed.checkpoint, filed.same_command, filed.receipt});
+  std::vector<uint32_t> with_witnesses;
+  for (const auto& [object, filed] : filed_) {
+    if (!filed.inherited || !context_.is_news(filed.checkpoint)) continue;
+    record::Finding finding{filed.checkpoint, filed.same_command};
+    std::vector<record::Witness>& witnesses = finding.receipt.emplace(filed.receipt).witnesses;
+    const auto alike = std::ranges::find_if(
+        with_witnesses, [&](uint32_t each) { return found[each].receipt.value().witnesses == witnesses; });
+    if (alike == with_witnesses.end())
+      with_witnesses.push_back(found.size());
+    else
+      finding.witnesses_as = *alike, witnesses.clear();
+    found.push_back(std::move(finding));
+  }
   return found;
 }
 
