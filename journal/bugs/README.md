@@ -59,6 +59,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [A checkpoint counted as on the disks, while one holder had moved its files to memory](repair-onto-disks-is-undone.md)
 - [A wait in Halyard kept MPI's messages from leaving](waits-starve-mpi.md)
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A spare that died as it was chosen used a second restart](dead-spare-uses-a-restart.md)

@@ -280,6 +280,26 @@ TEST_F(Resumption, OnOtherRanksNoPartIsCopiedToMemoryForEachThatAsks) {
   }
 }
 
+TEST_F(Resumption, AHolderThatHasYetToHearOfADrainVouchesForNoFiles) {
+  Host& spare = job->add_spare(std::make_shared<FakeDisk>());
+  job->run_for(1s);
+  Host& holder = job->hosts[3];
+  holder.disk->is_full = true;
+  ASSERT_FALSE(group.save(*job).on_disk);
+  job->run_for(100ms);
+  holder.disk->is_full = false;
+  holder.store_lags = true;
+  job->drain(spare);
+  job->run_for(500ms);
+  group.step += 1;
+  group.begin(*job, Group::Kind::kSave);
+  job->hosts[4].store_is_deaf = true;
+  job->run_until([&] { return group.advance(*job); }, 500ms);  // the judge looks at the holder's files
+  holder.store_lags = job->hosts[4].store_is_deaf = false;
+  ASSERT_TRUE(job->run_until([&] { return group.advance(*job) && !spare.is_on(); }));
+  EXPECT_TRUE(group.worst_reply().on_disk);
+}
+
 TEST(LargeResumption, TakesNoRoomInTheRecordForEachRank) {
   const Disks disks = empty_disks(3);
   Group group = Group::of_all(210, 8);

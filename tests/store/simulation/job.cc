@@ -134,6 +134,7 @@ void Job::deliver(const Packet& packet) {
 void Job::follow_record(Host& host) {
   const record::Record* known = host.node->record();
   if (!known || known->version == host.seen || (host.seen == 0 && !known->member(host.token))) return;
+  if (host.store_lags) return;
   host.seen = known->version;
   if (known->version > record_->version) {
     judge_.note_version(*record_, *known);

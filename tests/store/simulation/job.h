@@ -52,6 +52,7 @@ struct Host {
   size_t shards_sent = 0;  // in bytes
   bool is_cut_off = false;
   bool store_is_deaf = false;
+  bool store_lags = false;  // it is given no new version of the record
 
   bool is_on() const { return node != nullptr; }
   void crash() { node.reset(), store.reset(); }

@@ -53,6 +53,9 @@ std::map<CheckpointId, SpreadParts> sum_spread_parts(const Record& record, const
     for (const SpreadParts& parts : store->spread) {
       const CheckpointId& id = parts.checkpoint.id;
       if (parts.layout != record.catalog.shelf(id.world).current_layout()) continue;
+      // Once a save is committed, its files may move to memory. So a late report of it says nothing of a repair.
+      const std::optional<Saved>& saved = record.catalog.object(id.world, id.object).saved;
+      if (parts.is_repair != (saved && saved->checkpoint.id == id)) continue;
       const auto [entry, is_first] = sums.try_emplace(id, parts);
       if (is_first) continue;
       SpreadParts& sum = entry->second;
@@ -71,9 +74,8 @@ std::map<CheckpointId, SpreadParts> sum_spread_parts(const Record& record, const
 void plan_commit(const Record& record, const SpreadParts& sum, CatalogChanges& changes) {
   const CheckpointId& id = sum.checkpoint.id;
   const StoredObject& object = record.catalog.object(id.world, id.object);
-  const bool is_repair = object.saved && object.saved->checkpoint.id == id;
+  const bool is_repair = object.saved && sum.is_repair;
   const bool is_resumption = is_repair && object.saved->layout == kNoSerial;
-  if (is_repair != sum.is_repair) return;
   if (is_repair ? !needs_repair(record, *object.saved) : !may_commit(record, id)) return;
   if (!sum.error.empty()) {
     // No rank waits for any other repair, and the stores try it again.

@@ -289,9 +289,12 @@ void Holdings::handle(Token from, const Piece& piece) {
   const ShardId id = piece.label.id();
   const CheckpointId& checkpoint = id.part.checkpoint;
   if (piece.layout != context_.catalog().shelf(checkpoint.world).current_layout()) return;
-  if (!context_.saved(checkpoint) && !may_commit(*context_.record, checkpoint)) return;
+  const record::Saved* saved = context_.saved(checkpoint);
+  if (!saved && !may_commit(*context_.record, checkpoint)) return;
+  // Until this host knows of the drain that wants it on the disks, the next save may move its files to memory.
+  if (saved && !saved->on_disk && saved->layout == piece.layout && !needs_repair(*context_.record, *saved)) return;
   if (const auto found = held_.find(id); found != held_.end() && !found->second.verified) find_verified(id);
-  if (const std::shared_ptr<Blob> blob = find(id); blob && context_.saved(checkpoint)) try_disk_again(*blob);
+  if (const std::shared_ptr<Blob> blob = find(id); blob && saved) try_disk_again(*blob);
 
   Acknowledgement answer{.id = id, .layout = piece.layout, .round = piece.round};
   try {
