@@ -10,8 +10,8 @@ A launcher stays while it relays a connection that has been used within the grac
 Sparing every member of an intact group was rejected: a rank that is stuck inside MPI, or in a loop of its own, would keep a failed job alive for ever.
 
 **What is left.** A group that computes for longer than the grace between two calls is still killed, since it looks like a stuck one.
-One that repeats its own collective calls until a lost rank sets a flag looks like a working one, and is never killed. It must name that rank in its wait or test, and then gets the error.
+One that polls for a lost rank looks like a working one, so [there is now a limit](group-polls-for-ever.md) on both.
 
 **Tests.** `collective.Unreplaced.UnharmedGroupsOutlastTheGrace` and `faults.relayed_group_outlives_the_others`. `known_bug.step_outlasts_the_grace` has the long step.
 
-**Cost.** One load of a word in each wait. A failed job now lasts as long as its healthy groups work. A program that wants it to end within the grace calls `halyard_abort`.
+**Cost.** One load of a word in each wait. A failed job now lasts as long as its healthy groups work, up to that limit. A program that wants it to end within the grace calls `halyard_abort`.

@@ -116,6 +116,8 @@ constexpr Duration kLookForClosing = 100ms;
 constexpr Duration kWaitAfterClosing = 500ms;
 // How often, in the time of HALYARD_GRACE, a process that works on in a failed job says so.
 constexpr int kReportsPerGrace = 50;
+// After so many graces its calls fail, since it may only be polling for a lost rank. It then has one more to exit.
+constexpr int kGracesToFinish = 5;
 // More bytes than probes and acknowledgements come to between two reviews, and fewer than a full packet holds.
 constexpr uint64_t kLeastBulkBytes = 1000;
 // Once TCP has delivered so many of an overdue fragment, a path may pause for this many of TCP's round trips before
@@ -133,6 +135,8 @@ constexpr size_t kMaxConnecting = 4;
 // A peer that has needed a new path for this long is called through a relay, and then through the next as often. Two
 // direct calls have gone unanswered by then.
 constexpr Duration kRelayAfter = 2 * kReconnectAfterNoAnswer;
+// So is one whose machine has sent nothing for this long while TCP waits for it, however long the round trip is.
+constexpr Duration kRelayAfterSilence = 2 * kRelayAfter;
 // A shortage of descriptors that closing idle paths has not cured in this long is reported as an error.
 constexpr Duration kDescriptorShortageTimeout = 1s;
 // A network link counts as overloaded when this many stuck connections overflow its queue. Fewer may have met random

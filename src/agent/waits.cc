@@ -67,15 +67,28 @@ std::optional<Waits::Met> Waits::test_any(std::span<const halyard_condition> con
   }
   if (!met) wait_recorder.note_unsatisfied();
   progress_.waiter().confirm_membership(abort_check);
-  if (met && reason.activity != Activity::kPoll) note_success();  // a program that is stuck may poll any word
+  note_success();
   return met;
 }
 
-void Waits::report_going_on() {
+bool Waits::is_report_due() const {
   const Launch& launch = core_.bootstrap->launch();
-  if (launch.restarts || !launch.page || launch.page->closed == 0 || now() < next_report_.load()) return;
+  return !launch.restarts && launch.page && launch.page->closed != 0 && now() >= next_report_.load();
+}
+
+void Waits::report_going_on() {
   next_report_ = now() + core_.settings.grace / thresholds::kReportsPerGrace;
-  core_.bootstrap->report({.kind = Report::Kind::kGoingOn}, {});
+  if (first_report_.load() == kNever) first_report_ = now();
+  const Duration spared = now() - first_report_.load();
+  if (spared / thresholds::kGracesToFinish < core_.settings.grace)
+    return core_.bootstrap->report({.kind = Report::Kind::kGoingOn}, {});
+  const std::vector<Verdict> verdicts = view_.verdicts();
+  if (verdicts.empty()) return;
+  const Error reason(verdicts.front(),
+                     fmt::format("{}, and this rank has not finished in the {:.0f}s since; raise HALYARD_GRACE to give "
+                                 "the other groups longer",
+                                 view_.error_for(verdicts.front()).what(), in_seconds(spared)));
+  Progress::Guard(progress_).resign(reason);
 }
 
 void Waits::wait_for(FunctionRef<bool()> done, AbortCheck abort_check, const WaitReason& reason, Time deadline) {

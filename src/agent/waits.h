@@ -30,15 +30,17 @@ class Waits {
   // Throws HALYARD_TIMED_OUT at the deadline.
   void wait_for(FunctionRef<bool()> done, AbortCheck abort_check, const WaitReason& reason, Time deadline = kNever);
 
-  // A wait or a collective call has succeeded. Without restarts, that keeps the launcher of a failed job from ending
-  // this process, so that a group which has lost nobody can finish.
+  // A call has succeeded. Without restarts, that keeps the launcher of a failed job from ending
+  // this process, so that a group which has lost nobody can finish. After kGracesToFinish it resigns instead.
   void note_success() {
-    if (view_.generation() != 0) [[unlikely]]
+    if (wants_a_success()) [[unlikely]]
       report_going_on();
   }
+  bool wants_a_success() const { return view_.generation() != 0 && is_report_due(); }
 
  private:
-  void report_going_on();
+  [[gnu::noinline]] bool is_report_due() const;
+  [[gnu::noinline]] void report_going_on();
   std::optional<Met> first_met(std::span<const halyard_condition> conditions);
 
   Core& core_;
@@ -46,6 +48,7 @@ class Waits {
   Progress& progress_;
   WorkingSet& working_set_;
   std::atomic<Time> next_report_{Time()};
+  std::atomic<Time> first_report_{kNever};
 };
 
 }  // namespace halyard

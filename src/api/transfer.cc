@@ -16,6 +16,12 @@ Context& context_of(Agent& agent, halyard_context handle) {
   return handle ? object_of<Context>(handle) : agent.completion().default_context();
 }
 
+// A transfer does not say on whom its caller depends. With no smaller group, that is the whole job.
+void note_transfer(Agent& agent) {
+  if (agent.waits().wants_a_success() && process().groups().has_made_a_subgroup()) [[unlikely]]
+    agent.waits().note_success();
+}
+
 // A transfer of no bytes ignores both pointers.
 Address checked_target(Agent& agent, const void* target, const void* local, size_t bytes) {
   if (bytes == 0) return {};
@@ -106,6 +112,7 @@ void put_bytes(Agent& agent, halyard_context context, void* target, const void* 
   const ByteView data{static_cast<const std::byte*>(source), bytes};
   if (overtakes_itself(agent, rank, target, source, bytes)) return put_a_copy(agent, stream, address, data, signal);
   agent.transfers().put(stream, rank, address, data, signal, buffer);
+  note_transfer(agent);
 }
 
 [[gnu::noinline]] void get_by_a_copy(Agent& agent, Context& context, void* destination, Address target,
@@ -146,6 +153,7 @@ halyard_status get(halyard_context context, void* destination, const void* targe
     if (overtakes_itself(agent, rank, destination, target, bytes))
       return get_by_a_copy(agent, stream, destination, address, {bytes, {1, 1}, {}, {}});
     agent.transfers().get(stream, rank, address, {static_cast<std::byte*>(destination), bytes}, buffer);
+    note_transfer(agent);
   });
 }
 
@@ -157,6 +165,7 @@ halyard_status get(halyard_context context, void* destination, const void* targe
     const Atomic request{checked_choice(op, HALYARD_ATOMIC_READ, "an atomic operation"),
                          checked_word(agent, word, width), width, operand, expected};
     agent.transfers().atomic(context_of(agent, context), checked_rank(agent, rank), request, fetched, buffer);
+    note_transfer(agent);
   });
 }
 
@@ -215,6 +224,7 @@ halyard_status halyard_put_strided(halyard_context context, void* target, const 
     const auto put_from = [&](const std::byte* blocks, const halyard_strides& shape) {
       agent.transfers().put_strided(context_of(agent, context), checked_rank(agent, rank), address, blocks, shape,
                                     signal ? &checked : nullptr);
+      note_transfer(agent);
     };
     const auto* const first = static_cast<const std::byte*>(source);
     if (!meets_itself(agent, rank, target, extent, source, *strides)) return put_from(first, in_long_rows(*strides));
@@ -246,6 +256,7 @@ halyard_status halyard_get_strided(halyard_context context, void* destination, c
     if (meets_itself(agent, rank, target, extent, destination, *strides))
       return get_by_a_copy(agent, stream, destination, address, *strides);
     agent.transfers().get_strided(stream, rank, address, static_cast<std::byte*>(destination), in_long_rows(*strides));
+    note_transfer(agent);
   });
 }
 
@@ -270,6 +281,7 @@ halyard_status halyard_quiet(halyard_context context) {
   return guarded([&] {
     Agent& agent = process().agent();
     agent.completion().quiet(context_of(agent, context));
+    note_transfer(agent);
   });
 }
 
@@ -287,5 +299,6 @@ halyard_status halyard_quiet_ranks(halyard_context context, const int* ranks, si
     Context& stream = context_of(agent, context);
     agent.completion().quiet_ranks(stream, is_chosen);
     stream.untouch_if(is_chosen);
+    note_transfer(agent);
   });
 }

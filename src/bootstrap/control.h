@@ -40,7 +40,7 @@ struct Report {
     kCongested,       // its detector knows of a full link somewhere in the job; repeated while that lasts
     kMtuMismatch,     // small packets reach `rank`, and large ones do not; sent once
     kHeldUp,          // some loop has begun to stand still for the move in `step`
-    kGoingOn,         // a wait or a collective call has succeeded in a job that has failed; repeated while they do
+    kGoingOn,         // a call has succeeded in a job that has failed; repeated while they do
     kApart,           // it is making its first group that could outlive the failure of another rank
     kLoaded,          // a wrapped process has loaded the library, and may be going to join; carries its pidfd
     kUnloaded,        // that process has called exit

@@ -18,6 +18,7 @@ class Groups {
   Agent& agent() const { return agent_; }
   Group& world() const { return *world_; }
   Standstill& standstill() { return standstill_; }
+  bool has_made_a_subgroup() const { return has_subgroup_; }
 
   // Collective over `ranks`.
   Group& create(std::vector<Rank> ranks, uint64_t tag, const std::shared_ptr<const GroupState>& parent = nullptr);

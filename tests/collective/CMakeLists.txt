@@ -49,7 +49,11 @@ foreach(path shm tcp)
   fault_test(Unreplaced.AButterflyThatLosesAMemberFailsAtEveryOther ${path} 4 0 HALYARD_GRACE=60s)
 endforeach()
 fault_test(Unreplaced.UnharmedGroupsOutlastTheGrace tcp 5 0 HALYARD_GRACE=4s)
-set_tests_properties(collective.Unreplaced.UnharmedGroupsOutlastTheGrace.tcp PROPERTIES LABELS unsanitized)
+fault_test(Unreplaced.GroupsThatPollForALostRankAreToldAndEnded tcp 5 0 HALYARD_GRACE=3s)
+fault_test(Unreplaced.GroupsThatOnlyPollOrTransferOutlastTheGrace tcp 4 0 HALYARD_GRACE=4s)
+set_tests_properties(collective.Unreplaced.UnharmedGroupsOutlastTheGrace.tcp
+                     collective.Unreplaced.GroupsThatOnlyPollOrTransferOutlastTheGrace.tcp
+                     collective.Unreplaced.GroupsThatPollForALostRankAreToldAndEnded.tcp PROPERTIES LABELS unsanitized)
 fault_test(Unreplaced.AFailedFreeDoesNotHideThatAReplyWasLost tcp 4 0 HALYARD_GRACE=60s)
 fault_test(LentMemory.AGatherGivesTheRightCellsOrAnError tcp 4 0 HALYARD_GRACE=60s HALYARD_IMPAIR=delay=100ms)
 fault_test(LentMemory.APutToARankWhoseFinalizeHasFailedIsAnswered shm 4 0 HALYARD_GRACE=60s)

@@ -100,5 +100,40 @@ TEST(Unreplaced, UnharmedGroupsOutlastTheGrace) {
   expect_blame(halyard_finalize(), 4);
 }
 
+// None of them waits, or makes a collective call.
+TEST(Unreplaced, GroupsThatOnlyPollOrTransferOutlastTheGrace) {
+  join();
+  uint64_t* word = nullptr;
+  ASSERT_OK(halyard_alloc(sizeof *word, 0, reinterpret_cast<void**>(&word)));
+  const halyard_wait_options options{.size = sizeof options, .group = make_group({my_rank()})};
+  lose(3, HALYARD_WORLD);
+  for (int step = 0; step < 70; ++step, std::this_thread::sleep_for(100ms)) {
+    int met = 0;
+    uint64_t value = 0;
+    ASSERT_OK(my_rank() == 0   ? halyard_test(word, HALYARD_EQ, 0, &options, &met, nullptr)
+              : my_rank() == 1 ? halyard_put(nullptr, word, &value, sizeof value, 1)
+                               : halyard_atomic(nullptr, HALYARD_ATOMIC_ADD, word, sizeof value, 1, 0, &value, 2));
+  }
+  expect_blame(halyard_finalize(), 3);
+}
+
+// Only rank 4 would have set the flag. Ranks 0 and 1 load it, rank 2 tests it, and rank 3 ignores every error.
+TEST(Unreplaced, GroupsThatPollForALostRankAreToldAndEnded) {
+  join();
+  uint64_t* flag = nullptr;
+  ASSERT_OK(halyard_alloc(sizeof *flag, 0, reinterpret_cast<void**>(&flag)));
+  const halyard_group own = make_group(my_rank() < 2 ? std::vector{0, 1} : std::vector{my_rank()});
+  const halyard_wait_options options{.size = sizeof options, .group = own};
+  lose(4, HALYARD_WORLD);
+  halyard_status status = HALYARD_OK;
+  for (int met = 0; !met && (status == HALYARD_OK || my_rank() == 3); std::this_thread::sleep_for(10ms)) {
+    status = halyard_barrier(own);
+    met = *flag != 0;
+    if (my_rank() == 2 && status == HALYARD_OK) status = halyard_test(flag, HALYARD_NE, 0, &options, &met, nullptr);
+  }
+  expect_blame(status, 4);
+  EXPECT_EQ(halyard_finalize(), HALYARD_PEER_FAILED);
+}
+
 }  // namespace
 }  // namespace halyard::test
