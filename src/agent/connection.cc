@@ -131,6 +131,7 @@ void Connection::review_paths(Time now) {
   }
   follow_relays(now);
   leave_relays(now);
+  if (is_unanswered_behind_a_queue(now)) call_relay();
 
   wants_untuned_path_ = false;
   if (shared_.link_shared.loss.heavy())
@@ -175,6 +176,14 @@ void Connection::leave_relays(Time now) {
   for (const PathId path : direct_paths()) works |= !link_.paths().is_suspect(path) && paths_.last_used(path) >= lately;
   for (const PathId path : paths_.open())
     if (works && link_.paths().is_relayed(path)) paths_.close(path, link_);
+}
+
+// The link asks for a new path after some round trips, which behind a full queue leaves a relay no time before the
+// verdict. A queue alone seldom keeps every packet of the peer's machine away for this long.
+bool Connection::is_unanswered_behind_a_queue(Time now) const {
+  const Time lately = now - thresholds::kRelayAfterSilence;
+  return stuck_since() < lately && !throttled_ && relay_connect_at_ == kNever && direct_paths() == paths_.open() &&
+         (timing_out() || has_waited_for_ack(thresholds::kRelayAfterSilence, now)) && host_last_heard(now) < lately;
 }
 
 PathMask Connection::direct_paths() const {
@@ -271,7 +280,11 @@ void Connection::start_connect(Time now) {
 
 void Connection::start_relayed_connect(Time now) {
   relay_connect_at_ = now + thresholds::kRelayAfter;
-  if ((failed_connects_ == 0 && !new_paths_are_in_vain()) || relay_connecting_ >= thresholds::kMaxConnecting) return;
+  if (failed_connects_ != 0 || new_paths_are_in_vain()) call_relay();
+}
+
+void Connection::call_relay() {
+  if (relay_connecting_ >= thresholds::kMaxConnecting) return;
   relay_connecting_ += shared_.owner.start_relayed_connect(*this, relay_connects_++);
 }
 

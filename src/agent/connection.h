@@ -123,6 +123,8 @@ class Connection final : private Poller::Handler, private Target {
   bool wants_path(Time now) const;
   void start_connect(Time now);
   void start_relayed_connect(Time now);
+  void call_relay();
+  bool is_unanswered_behind_a_queue(Time now) const;
 
   const Shared& shared_;
   Rank rank_;

@@ -12,6 +12,8 @@ from harness import Network, expect, until
 from harness.network import feed
 from scenarios.common import FULL_QUEUE, PACED, PAST_A_VERDICT, START_SECONDS, saturated, scenario
 
+SPARED_SECONDS = 50  # for which a pair that has lost nobody may go on in a failed job
+
 
 @scenario()
 def even_split(setting, rounds=1, hosts=8, ranks=16):
@@ -75,10 +77,10 @@ def cut_pair(setting, cut="all", full=1, rounds=1, must_go_round=0):
                 network.heal()
                 job.close()
                 continue
-            expect(not must_go_round, "no relay went round the cut")
             expect(0 < min(delays) and max(delays) <= 3, f"the answers took {min(delays):.3f} to {max(delays):.3f} s")
+            expect(not must_go_round, "no relay went round the cut")
             network.heal()
-            job.await_exit(30, success=False)
+            job.await_exit(30 if len(delays) == job.ranks else 30 + SPARED_SECONDS, success=False)
             named = re.findall(r"between rank \d+ on host (\d+) and rank \d+ on host (\d+)", job.output())
             expect({frozenset(map(int, pair)) for pair in named} == {frozenset((host, other))},
                    f"the launchers do not name just the two hosts:\n{job.output()[-2000:]}")
@@ -109,9 +111,9 @@ def _flood(machine, target, size, buffer):
     return subprocess.Popen([*machine.enter, sys.executable, "-c", script])
 
 
-def _fill_a_long_queue(network):
+def _fill_a_long_queue(network, buffer: int = 400_000):
     network[0].output(*"tc qdisc add dev eth0 root tbf rate 12mbit burst 16kb latency 2s".split())
-    return _flood(network[0], network[1], 1400, 400_000)
+    return _flood(network[0], network[1], 1400, buffer)
 
 
 @scenario()
@@ -131,6 +133,21 @@ def put_behind_a_long_queue(setting, bytes=200_000):
     flood.kill()
     expect("told " not in job.output(), f"the queue cost a rank:\n{job.output()}")
     return {"seconds": round(time.time() - began, 1)}
+
+
+@scenario()
+def relay_behind_a_queue(setting, queue: int = 250_000, strip: int = 1000) -> dict:
+    """Host 0's link is full, with a queue of about 0.25 s that loses nothing. Then it is cut from host 2. Nobody may fail."""
+    network = Network(4, whole_packets=True)
+    job, await_all = _start_ping_pong(setting, network, 0, 2, strip)
+    await_all("started")
+    flood = _fill_a_long_queue(network, queue)
+    time.sleep(4)
+    at = time.time()
+    network.drop(*(network.between([network[one]], [network[2 - one]]) for one in (0, 2)))
+    expect(not _await_answers(setting, job, (0, 2), at), f"no relay went round the cut:{job}")
+    flood.kill()
+    return {}
 
 
 @scenario(relays=False)
