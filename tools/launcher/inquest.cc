@@ -343,7 +343,7 @@ void Inquest::on_closed(const Cause& cause) {
   is_closed_ = true;
   const bool is_explained = cause.kind > Cause::Kind::kConsequence && cause.kind <= Cause::Kind::kExit;
   const auto is_waited_for = [&](const RankProcess& process) {  // until its stop is a long one
-    return (is_explained || process.rejoin() != RankProcess::Rejoin::kNever) &&
+    return (is_explained || process.is_in_short_stop() || process.rejoin() != RankProcess::Rejoin::kNever) &&
            (cause.kind != Cause::Kind::kVerdict || cause.rank != process.rank());
   };
   for (auto& [rank, process] : ranks_.processes())

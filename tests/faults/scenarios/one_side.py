@@ -1,10 +1,11 @@
 """Cuts that could leave the job running on both of their sides."""
 
 import re
+import signal
 import time
 
 from check_job import NetworkJob
-from harness import Network, expect, until
+from harness import Network, expect, send_signal, until
 from scenarios.common import START_SECONDS, scenario
 
 
@@ -42,3 +43,34 @@ def cut_in_stages(setting, hosts=3, ranks=5, gap=1.75, relay="off"):
                f"rank {rank} of incarnation {incarnation} acted at {last}, after a later one had begun: {began}")
     job.close()
     return {"incarnations": len({incarnation for _, incarnation in began})}
+
+
+@scenario()
+def first_cause(setting, hosts: int = 3, ranks: int = 6, lost: int = 1, restarts: int = 0, fault: str = "cut", step_ms: int = 1000,
+                second: str = "none") -> dict:
+    """The last hosts are `cut` off or `paused`. The survivors exit at their first error, which must name a rank there.
+
+    As a `second` fault, host 0 can be `paused` or `deaf` for 1.4 s, around the verdict.
+    """
+    network = Network(hosts)
+    with NetworkJob(setting, network, hosts, ranks) as job:
+        job.launch_all("run", "--restarts", restarts, program=[setting.halyard.parents[1] / "tests/bin/faults_late_caller", step_ms])
+        job.await_matches("started", ranks, START_SECONDS)
+        time.sleep(setting.rng.uniform(0.5, 1.5))
+        survivors = ranks // hosts * (hosts - lost)
+        cuts = [network.between(network[-lost:], None), network.between(None, network[-lost:])] if fault == "cut" else []
+        network.heal(*cuts)
+        for rank in range(survivors, ranks) if fault == "paused" else ():
+            job.pause(rank)
+        time.sleep(setting.rng.uniform(1.8, 2))
+        pids = [job.pid_of(rank) for rank in range(ranks // hosts)] if second == "paused" else []
+        send_signal(pids, signal.SIGSTOP)
+        if second == "deaf":
+            network.drop(network.between(None, [network[0]]))
+        time.sleep(1.4)
+        send_signal(pids, signal.SIGCONT)
+        network.heal(*cuts)
+        told = [job.await_matches(rf"rank {rank} is told: (.*)\n", 1, 10)[0] for rank in range(survivors)]
+        for error in told:
+            expect(int(re.search(r"rank (\d+)", error)[1]) >= survivors and "majority" not in error, f"a wrong cause: {told}")
+    return {}

@@ -211,6 +211,7 @@ void RankProcess::member_exited() {
 // The two steps give a launcher that was itself stopped one pass of its loop, in which to learn that the child
 // has been continued.
 void RankProcess::time_stop(Duration limit) {
+  short_stop_until_ = now() + limit;
   if (limit == 0s) return stop_.cancel();
   stop_.set(limit, [this] { stop_.set(kVerdictHeadStart, [this] { listener_.on_long_stop(*this); }); });
 }

@@ -90,6 +90,7 @@ class RankProcess {
   // The kernel tells only a wrapper of its member's stops, so they are polled for, until a failure detector takes over.
   void time_stops_until_joined(Duration limit);
   bool is_stopped() const;
+  bool is_in_short_stop() const { return now() < short_stop_until_; }
   void limit_wait_for_wrapper();
   // Tells the listener, once, if the member is dumping core.
   void check_for_core_dump();
@@ -162,6 +163,7 @@ class RankProcess {
   Timer group_poller_{loop_};
   Time deadline_ = kNever;
   Duration stop_excused_{};
+  Time short_stop_until_ = kLongAgo;
   Time killed_at_ = kNever;
   bool expects_sigterm_ = false;
   bool was_asked_to_end_ = false;
