@@ -1,7 +1,7 @@
 # A small share of campaign.py. These hold real processes to the 3 s, so each claims more cores than its load needs.
 find_package(Python3 3.10 REQUIRED COMPONENTS Interpreter)
 
-foreach(program first_contact new_partners ping_pong shots sides stream)
+foreach(program first_contact late_caller new_partners ping_pong shots sides stream)
   add_executable(faults_${program} ${program}.c)
   target_link_libraries(faults_${program} PRIVATE halyard)
 endforeach()
@@ -79,6 +79,9 @@ halyard_fault_test(relay_for_many_pairs many-pairs-through-a-relay)
 set_tests_properties(faults.relay_for_many_pairs PROPERTIES RUN_SERIAL ON) # 576 pairs must shake hands through one relay within 2 s
 halyard_fault_test(relay_with_a_full_link busy-relay)
 set_tests_properties(faults.flows_lost_at_a_closed_window faults.relay_with_a_full_link faults.relay_for_many_pairs PROPERTIES LABELS unsanitized)
+halyard_fault_test(relay_behind_a_queue relay-behind-a-queue)
+halyard_fault_test(paused_survivor_is_told first-cause --restarts 1 --fault paused --second paused --step-ms 1)
+set_tests_properties(faults.relay_behind_a_queue faults.paused_survivor_is_told PROPERTIES LABELS unsanitized)
 halyard_fault_test(relay_in_trouble relays-in-trouble)
 halyard_fault_test(relay_cut_too relays-cut-too)
 halyard_fault_test(relay_kept_warm relays-kept-warm)
@@ -109,7 +112,10 @@ halyard_known_bug(first_contact_across_a_whole_cut SHOWS "in vain for .rank.*aft
                   COMMAND ${run} first-contact-across-a-cut --stage connect --hosts 12 --partner 3 TRIGGER --lose all)
 halyard_known_bug(large_packets_behind_a_full_link SOMETIMES SHOWS "the answers are late"
                   COMMAND ${run} TRIGGER large-packets-behind-a-full-link CONTROL cut-pair --cut large --full 0)
-halyard_known_bug(no_relay_behind_a_full_link SOMETIMES SHOWS "no relay went round"
+halyard_known_bug(no_relay_behind_a_full_link SOMETIMES SHOWS "no relay went round|the answers took"
                   COMMAND ${run} --relays cut-pair --must-go-round 1 CONTROL --full 0)
 halyard_known_bug(no_relay_for_a_restart SHOWS "stepped again after|restarted more than once"
                   COMMAND ${run} apart --one 0 --other 7 TRIGGER --relay off)
+halyard_known_bug(first_contact_across_a_slow_route SHOWS "after group: peer failed"
+                  COMMAND ${run} first-contact-on-a-slow-route TRIGGER --stage group)
+halyard_known_bug(late_answer_to_a_save SOMETIMES SHOWS "the answer is late" COMMAND ${run} save-across-cuts-in-turn CONTROL --gap 0)

@@ -59,3 +59,9 @@ halyard_known_bug(hosts_lose_tcp_together SHOWS "a rank of the majority was evic
                   TRIGGER --gtest_filter=OpenBug.*FourOfTwelve* CONTROL --gtest_filter=Control.*ThreeOfTwelve*)
 halyard_known_bug(two_pauses_in_turn SHOWS "a rank was lost" COMMAND ${open_bug}
                   TRIGGER --gtest_filter=OpenBug.*TwoPauses* CONTROL --gtest_filter=Control.TwoPauses*)
+halyard_known_bug(survivor_misses_the_cause SHOWS "not told the cause" COMMAND ${open_bug}
+                  TRIGGER --gtest_filter=OpenBug.*ASurvivorThatWakes* CONTROL --gtest_filter=Control.ASurvivorThatWakes*)
+halyard_known_bug(pause_behind_a_link_that_has_just_filled SHOWS "a rank was lost" COMMAND ${open_bug}
+                  TRIGGER --gtest_filter=OpenBug.*APauseBehindALink* CONTROL --gtest_filter=Control.APauseBehindALink*)
+halyard_known_bug(crowded_cores SHOWS "the answer is late" COMMAND ${open_bug}
+                  TRIGGER --gtest_filter=OpenBug.*CoresThatAre* CONTROL --gtest_filter=Control.CoresThatAre*)

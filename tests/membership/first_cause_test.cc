@@ -29,5 +29,21 @@ TEST(FirstCause, ReachesEverySurvivorBeforeTheExitsThatFollowIt) {
   }
 }
 
+// The last host is lost, and then host 0 freezes for 1.5 s, so that what is sent to it is lost too.
+void expect_first_cause_after_a_freeze_at(Duration delay) {
+  Trial trial(1, even_placement(5, 1));
+  World& world = trial.world;
+  trial.start_job();
+  world.exit_within = 5ms;
+  world.pause(world.processes[4], 1h, false);
+  world.run_for(delay);
+  world.pause(world.processes[0], 1500ms, false);
+  world.run_for(6s);
+  EXPECT_EQ(world.processes[0].first_blamed, 4) << "a survivor was not told the cause";
+}
+
+TEST(Control, ASurvivorThatWakesBeforeTheExits) { expect_first_cause_after_a_freeze_at(200ms); }
+TEST(OpenBug, DISABLED_ASurvivorThatWakesAfterTheExits) { expect_first_cause_after_a_freeze_at(1700ms); }
+
 }  // namespace
 }  // namespace halyard::sim

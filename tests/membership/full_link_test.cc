@@ -194,6 +194,26 @@ TEST(FullLink, MakesNoStallOfPingsThatAreLostWhileAMachinePauses) {
   }
 }
 
+// The same, but the link may have given no sign of being full before it lost every ping.
+void expect_a_pause_to_cost_nobody_behind_a_link_that_is_full_for(Duration full) {
+  Crowded job(0);
+  if (full > 0s) job.lose(0.5, 0.5);
+  job.world.run_for(full);
+  job.stall();
+  job.world.run_for(1400ms);
+  job.pause_machine(job.far().endpoint.host);
+  job.world.black_holes.clear();
+  job.world.run_for(3s);
+  EXPECT_TRUE(job.near().in_job() && job.far().in_job()) << "a rank was lost";
+}
+
+TEST(Control, APauseBehindALinkThatIsKnownToBeFull) {
+  expect_a_pause_to_cost_nobody_behind_a_link_that_is_full_for(1s);
+}
+TEST(OpenBug, DISABLED_APauseBehindALinkThatHasJustFilled) {
+  expect_a_pause_to_cost_nobody_behind_a_link_that_is_full_for(0s);
+}
+
 TEST(FullLink, SeesNoPartialPartitionInProbesThatAreLostWhileAMachinePauses) {
   for (const Duration before : {900ms, 1400ms}) {
     for_each_seed([&](Crowded& job) {

@@ -42,5 +42,27 @@ void expect_answer_to_a_second_cut(bool is_congested) {
 TEST(Control, ASecondCutOnAnIdleNetworkIsAnsweredInTime) { expect_answer_to_a_second_cut(false); }
 TEST(OpenBug, DISABLED_ASecondCutOnACongestedNetworkIsAnsweredInTime) { expect_answer_to_a_second_cut(true); }
 
+// A tenth of the hosts are lost, and each process waits up to `lag` whenever it wants a core.
+void expect_answers_on_cores_that_lag_by(Duration lag) {
+  Trial trial(1, even_placement(100, 1));
+  World& world = trial.world;
+  trial.start_job();
+  world.conditions.lag = world.conditions.fencing = lag;
+  world.run_for(1s);
+  for (Rank rank = 0; rank < 100; rank += 10) world.pause(world.processes[rank], 1h, false);
+  const Time lost_at = world.now();
+  world.run_for(6s);
+  Time slowest = lost_at;
+  for (const Process& process : world.processes) {
+    if (process.rank % 10 == 0) continue;
+    ASSERT_TRUE(process.in_job()) << "rank " << process.rank << " was lost";
+    slowest = std::max(slowest, process.told_of({0}));
+  }
+  EXPECT_LE(in_seconds(slowest - lost_at), 3) << "the answer is late";
+}
+
+TEST(Control, CoresThatAreFreeAnswerInTime) { expect_answers_on_cores_that_lag_by(1ms); }
+TEST(OpenBug, DISABLED_CoresThatAreCrowdedAnswerInTime) { expect_answers_on_cores_that_lag_by(400ms); }
+
 }  // namespace
 }  // namespace halyard::sim

@@ -63,6 +63,22 @@ def first_contact_on_a_slow_route(setting, stage="connect", hosts=12, partner=3)
     return {}
 
 
+@scenario()
+def save_across_cuts_in_turn(setting, gap: float = 1.3) -> dict:
+    """A save waits for host 0, which is cut off for `gap` seconds, and then for host 3, which stays so."""
+    network, job = start(setting, "save")
+    began = time.monotonic()
+    if gap:
+        network.isolate([network[0]])
+        release(job, "save")
+        time.sleep(gap)
+    network.heal(network.between([network[3]], None), network.between(None, [network[3]]))
+    expect((answers if gap else play)(job, "save") == ["peer failed"] * 2, job.output())
+    seconds = time.monotonic() - began
+    expect(seconds <= 3, f"the answer is late: {seconds:.2f} s")
+    return {"answer_seconds": round(seconds, 2)}
+
+
 @scenario(relays=False)
 def cut_between_saves(setting):
     """The two hold each other's shards, and are cut apart for a while long after the save. Nobody may fail."""
