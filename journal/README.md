@@ -17,6 +17,7 @@ describe the old one, which commit d20d084 has.
 | [deleting-recovery-in-place](deleting-recovery-in-place.md) | What went from the library? |
 | [removed-tests](removed-tests.md) | Which tests went, and are their ports as strict? |
 | [weakened-tests](weakened-tests.md) | What did an independent review make of the tests that were weakened? |
+| [narrowed-promises](narrowed-promises.md) | Could the stronger words of three promises be made true? |
 | [pages-that-disagreed](pages-that-disagreed.md) | Where two pages contradicted each other, which was right? |
 | [mesh](mesh.md) | Why do launchers talk to each other directly? |
 | [slow-is-not-lost](slow-is-not-lost.md) | How does a store tell a slow link or disk from a lost one? |

@@ -1,7 +1,7 @@
 # Pages that disagreed
 
 A model tester of 3db911ab listed 14 places where two documents contradicted each other. Each was checked against the pages and the code after the fixes that followed.
-The stronger promise stayed wherever it had become true.
+The stronger promise stayed wherever it had become true. [Another page](narrowed-promises.md) shows why it cannot for whom an error names, old ranks and a refused call.
 
 | Subject | Outcome |
 |---|---|

@@ -14,6 +14,12 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Three kinds of move threw work away](moves-that-cost-work.md)
 - [A group on a host that loses the majority is killed with no error](cut-off-group-is-not-told.md)
+- [Without restarts, a group that polled for a lost rank ran for ever](group-polls-for-ever.md)
+- [A survivor was killed with no error, or is not told the first cause](survivor-misses-the-cause.md)
+- [On crowded cores, the answer takes over 3 s](crowded-cores.md)
+- [A short pause behind a link that has just filled costs a rank](pause-behind-a-link-that-has-just-filled.md)
+- [A call that two faults hold up in turn is answered late](late-answer-after-a-cut-in-a-pause.md)
+- [Two short pauses in turn cost healthy ranks](two-pauses-in-turn.md)
 - [A library that gets no processor time is waited for](starved-library.md)
 - [A cut of large packets behind a full link is answered late](large-packets-behind-a-full-link.md)
 - [A second cut is answered late on a congested network](late-answers-behind-a-full-link.md)
@@ -49,8 +55,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Forks that crashed once the static variables had moved](shmem-forks.md)
 - [A wrapped rank that called `_exit(0)` counted as dead](wrapped-quick-exit.md)
 - [An error named a rank that lived on](error-names-a-healthy-rank.md)
-- [A call that two faults hold up in turn is answered late](late-answer-after-a-cut-in-a-pause.md)
-- [Two short pauses in turn cost healthy ranks](two-pauses-in-turn.md)
 - [A replacement can start after an abort](late-abort.md)
 - [A process whose clock stood still acts after its lease has run out](pause-that-stops-the-clock.md)
 - [Under a launcher that leaves no sign, each process is a job of one](unknown-launcher-makes-jobs-of-one.md)

@@ -2,7 +2,7 @@
 
 **Found by** the outside check of the promises.
 
-**Open until `d20d084`.** A partition heals before its verdicts and gives way to another, or a pause to a partition. A call that both hold up is answered up to 3 s after the second began, and so up to 6 s after the first. No link is full, and no data is wrong.
+**Open.** A partition heals before its verdicts and gives way to another, or a pause to a partition. A call that both hold up is answered up to 3 s after the second began, and so up to 6 s after the first. No link is full, and no data is wrong.
 
 **Fixed** where the same peer stays silent throughout: [the call is answered without a verdict](late-answer-to-a-second-fault.md).
 
@@ -28,6 +28,6 @@ silence had outlasted a short pause. Five simulated hosts exchanged data. One wa
 Wherever the answer came in time, the run that looks the same until then lost every rank that had been waiting, since each had fenced a peer that came back. That is the worse bug, so neither was kept. Evicting the second host
 in their place would evict a rank for one pause of 1.5 s (P40). The answer that does come is within 3 s of the only fault that lasts.
 
-`known_bug.late_answer_after_a_cut_in_a_pause` shows it.
+`known_bug.late_answer_to_a_save` shows it on real processes: a save that two cuts hold up in turn is answered after 3.5 s.
 
-**Closed** as a [limit](../../docs/limits.md): the 3 s count from the fault that lasts.
+It is also listed as a [limit](../../docs/limits.md): the 3 s count from the fault that lasts.

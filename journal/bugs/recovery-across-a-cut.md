@@ -21,3 +21,7 @@ So `halyard_connect` no longer outlasts 5 s of blocked TCP. Two of the audit's c
 
 **What is left.** If nothing at all passes between the two hosts, and neither observes the other, the wait is as long as before. For its first 4 s `known_bug.first_contact_across_a_whole_cut` is the same run as
 `faults.slow_route`, packet for packet, and that one may evict nobody. So no rule passes both. The long grace stays, since such routes have been met on real networks, and an eviction during a recovery can cost the checkpoint.
+
+**An attempt** ended that grace once `halyard_init` had returned. The cut was then answered after 2.6 s in 3 of 3 runs, and `faults.slow_route` lost a healthy rank in 3 of 3. With relays on it passed in its one run,
+but there the relay's routes were open, and a cold network can be as slow to open those. It was not kept.
+`known_bug.first_contact_across_a_slow_route` shows the same loss in `halyard_group_create`, which has no such grace in a small job.

@@ -16,3 +16,6 @@ starved for 4 s survives, and for its first 3 s it cannot be told from one that 
 
 **Weighed again** with restarts: an agent that has not run for 2 s could count as paused. That fails the test above of a rank that is starved for 4 s, and a false verdict now restarts every rank. So it was not done.
 The control is `Stall.OfAPeerThatStaysStarvedIsAnsweredAtTheStartUpTimeout`.
+
+**An attempt.** With no sign of congestion, an acknowledgement that was overdue counted as a stall even if the peer's kernel answered its pings. The known bug's test then passed, and so did the tests of cuts.
+The test of a rank that is starved for 4 s failed, as foreseen. It was not kept.

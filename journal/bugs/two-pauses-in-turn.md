@@ -2,7 +2,7 @@
 
 **Found by** the outside check of the promises.
 
-**Open until `d20d084`.** A cure would break the 3 s, and those win.
+**Open.** A cure would break the 3 s, and those win.
 
 **How it showed.** Some hosts are stopped for 1.5 s, and all the others are stopped for 1.5 s just before those wake. No rank has failed (P40), but the two sides do not meet for nearly 3 s.
 In the cases that were read, ranks of the side that woke first found no majority and went out, just as the other side woke. They were replaced, and no data was wrong.
@@ -36,4 +36,4 @@ Neither cures it, since the lease still runs out. The second passed the membersh
 **Tests.** `known_bug.two_pauses_in_turn`, in the simulator. `Waking.TwoPausesInTurnCostARankOnlyWhenACutThatLooksTheSameIsDueItsAnswer` plays both runs, and fails with the longer lease.
 The audit's parts of *puts* each have one such round.
 
-**Closed** as a [limit](../../docs/limits.md). It costs one restart. A model tester of 3db911ab showed it again, with `known-two-short-pauses-fail-ranks`, so its expected failure is back.
+It is also listed as a [limit](../../docs/limits.md). It costs one restart. A model tester of 3db911ab showed it again, with `known-two-short-pauses-fail-ranks`, so its expected failure is back.
