@@ -1,20 +1,22 @@
 # Without restarts, a group that polled for a lost rank ran for ever
 
-**Found by** a model tester of [the fix that spares healthy groups](grace-kills-a-healthy-group.md), which caused it. The hang is **fixed.** What that costs Apart is **open.**
+**Found by** a model tester of [the fix that spares healthy groups](grace-kills-a-healthy-group.md), which caused it. **Open** in part.
 
-**Cause.** Every call that succeeded began a rank's grace again. So a group that repeated its own barrier until a lost rank set a flag was never ended.
-Nor was a pair in `run.py --relays cut-pair` that a relay had saved, since that program has no last step.
+**Cause.** Every wait or collective call that succeeded began a rank's grace again. So a group that repeated its own barrier until a lost rank set a flag was never ended.
 
-**Fix.** Five graces after a process has first seen that its job has failed, it leaves the job. Its calls fail, name the lost rank, and say to raise `HALYARD_GRACE`. If it ignores that, it is killed one grace later.
+**Fix.** In a failed job, a process leaves once a test or a timed wait that lists no other rank has been repeated in vain for five graces, with no change to its words.
+Its calls fail, name the lost rank, and say what to do. If it ignores that, it is killed one grace later.
 
-**Why no rule ends only the groups that poll.** The flag can be read by a plain load, or be a counter that is fetched from a living rank. A group that will stop at step *n* and one that waits for that flag make the same calls
-with the same results for *n* steps, for any *n*. Whatever ends the second ends the first for some *n*, and no hang ranks above keeping a healthy rank.
+**The other half.** A model tester showed with `polling-group-is-killed` that a healthy group was killed after one grace if it used only tests, or only transfers. A test that finds news now counts as a wait does.
+Other tests, and transfers, keep a process for five graces. A transfer counts only if the process has made a smaller group, so a job of one group that spins on a lost rank's lock still ends after one grace.
 
-**The other half.** A model tester showed with `polling-group-is-killed` that a healthy group was killed after one grace if it used only tests, or only transfers. Those had been left out for fear of the hang.
-With a limit they can count. A transfer counts only in a process that has made a smaller group, so a job of one group that spins on a lost rank's lock still ends after one grace.
+**An attempt** ended every process five graces after the failure. That ended a group which polls by plain loads too. But it ended every healthy group with over 50 s of work left, so it was not kept.
 
-**What is left.** With the default grace, a healthy group has 50 s to finish. It goes on saving, so a new job resumes from there. A step of over one grace is still killed.
+**What is left.** No rule ends just the groups that poll. One that will stop at step *n* and one that waits for a lost rank's flag make the same calls with the same results for *n* steps, for any *n*.
 
-**Tests.** `collective.Unreplaced.GroupsThatPollForALostRankAreToldAndEnded` and `.GroupsThatOnlyPollOrTransferOutlastTheGrace`. `known_bug.group_outlasts_five_graces` and `.step_outlasts_the_grace` show what is left.
+- A group that reads the flag by a plain load or a get, between waits or collective calls that succeed, runs for ever. So does a program with no last step, such as a pair in `run.py --relays cut-pair` that a relay has saved.
+- A healthy group is ended if for five graces it makes only transfers, or tests a flag that nobody sets. To list the flag's writers in the test avoids the second.
 
-**Cost.** One load of a word in each transfer, quiet and test. It was not measured.
+**Tests.** `collective.Unreplaced.GroupsThat*`. `known_bug.group_polls_by_plain_loads` and `.transfers_outlast_five_graces` show what is left.
+
+**Cost.** One load of a word in each transfer, quiet and test, which was not measured. In a failed job they also take a lock.

@@ -116,8 +116,8 @@ constexpr Duration kLookForClosing = 100ms;
 constexpr Duration kWaitAfterClosing = 500ms;
 // How often, in the time of HALYARD_GRACE, a process that works on in a failed job says so.
 constexpr int kReportsPerGrace = 50;
-// After so many graces its calls fail, since it may only be polling for a lost rank. It then has one more to exit.
-constexpr int kGracesToFinish = 5;
+// Its calls fail once it has polled in vain, or only made transfers, for so many. It then has one more to exit.
+constexpr int kGracesInVain = 5;
 // More bytes than probes and acknowledgements come to between two reviews, and fewer than a full packet holds.
 constexpr uint64_t kLeastBulkBytes = 1000;
 // Once TCP has delivered so many of an overdue fragment, a path may pause for this many of TCP's round trips before

@@ -1,5 +1,6 @@
 #include "agent/waits.h"
 
+#include "base/digest.h"
 #include "base/sanitizer.h"
 
 namespace halyard {
@@ -48,8 +49,10 @@ Waits::Met Waits::wait_any(std::span<const halyard_condition> conditions, AbortC
   std::optional<Met> met;
   const auto done = [&] { return (met = first_met(conditions)).has_value(); };
   WaitRecorder wait_recorder(core_.recorder, core_.regions, reason, conditions);
-  if (!progress_.waiter().wait(wake, done, abort_check, wait_recorder, deadline))
-    fail(HALYARD_TIMED_OUT, "the wait timed out");
+  const bool is_met = progress_.waiter().wait(wake, done, abort_check, wait_recorder, deadline);
+  if (is_in_failed_job()) [[unlikely]]
+    note_poll(conditions, is_met, reason);
+  if (!is_met) fail(HALYARD_TIMED_OUT, "the wait timed out");
   note_success();
   return *met;
 }
@@ -67,28 +70,52 @@ std::optional<Waits::Met> Waits::test_any(std::span<const halyard_condition> con
   }
   if (!met) wait_recorder.note_unsatisfied();
   progress_.waiter().confirm_membership(abort_check);
-  note_success();
+  if (is_in_failed_job()) [[unlikely]] {
+    note_poll(conditions, met.has_value(), reason);
+    report_going_on();
+  }
   return met;
 }
 
-bool Waits::is_report_due() const {
+bool Waits::has_job_failed() const {
   const Launch& launch = core_.bootstrap->launch();
-  return !launch.restarts && launch.page && launch.page->closed != 0 && now() >= next_report_.load();
+  return !launch.restarts && launch.page && launch.page->closed != 0;
+}
+
+// A poll that lists another rank has said who is to write, and that rank lives.
+void Waits::note_poll(std::span<const halyard_condition> conditions, bool is_met, const WaitReason& reason) {
+  GoingOn::Poll poll{};
+  for (const halyard_condition& each : conditions) {
+    poll.conditions = mix(poll.conditions, mix(reinterpret_cast<uintptr_t>(each.word), each.value, each.compare));
+    poll.values = mix(poll.values, peek_word(each.word, each.type));
+  }
+  if (is_met)
+    going_on_.note_satisfied(poll, now());
+  else if (std::ranges::all_of(reason.ranks, [&](Rank rank) { return rank == core_.self.rank; }))
+    resigns_after(going_on_.note_unsatisfied(poll, core_.settings.grace, now()));
+}
+
+void Waits::report_work() {
+  going_on_.note_work(now());
+  report_going_on();
 }
 
 void Waits::report_going_on() {
+  if (now() < next_report_.load() || resigns_after(going_on_.without_work(now()))) return;
   next_report_ = now() + core_.settings.grace / thresholds::kReportsPerGrace;
-  if (first_report_.load() == kNever) first_report_ = now();
-  const Duration spared = now() - first_report_.load();
-  if (spared / thresholds::kGracesToFinish < core_.settings.grace)
-    return core_.bootstrap->report({.kind = Report::Kind::kGoingOn}, {});
+  core_.bootstrap->report({.kind = Report::Kind::kGoingOn}, {});
+}
+
+bool Waits::resigns_after(Duration in_vain) {
+  if (in_vain / thresholds::kGracesInVain <= core_.settings.grace) return false;
   const std::vector<Verdict> verdicts = view_.verdicts();
-  if (verdicts.empty()) return;
+  if (verdicts.empty()) return true;
   const Error reason(verdicts.front(),
-                     fmt::format("{}, and this rank has not finished in the {:.0f}s since; raise HALYARD_GRACE to give "
-                                 "the other groups longer",
-                                 view_.error_for(verdicts.front()).what(), in_seconds(spared)));
+                     fmt::format("{}, and this rank may have been polling for it for {:.0f}s; if not, list the ranks "
+                                 "that it waits for, or raise HALYARD_GRACE",
+                                 view_.error_for(verdicts.front()).what(), in_seconds(in_vain)));
   Progress::Guard(progress_).resign(reason);
+  return true;
 }
 
 void Waits::wait_for(FunctionRef<bool()> done, AbortCheck abort_check, const WaitReason& reason, Time deadline) {

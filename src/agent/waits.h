@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 
+#include "agent/going_on.h"
 #include "agent/progress.h"
 #include "halyard/wait.h"
 #include "memory/working_set.h"
@@ -30,17 +31,21 @@ class Waits {
   // Throws HALYARD_TIMED_OUT at the deadline.
   void wait_for(FunctionRef<bool()> done, AbortCheck abort_check, const WaitReason& reason, Time deadline = kNever);
 
-  // A call has succeeded. Without restarts, that keeps the launcher of a failed job from ending
-  // this process, so that a group which has lost nobody can finish. After kGracesToFinish it resigns instead.
+  // A wait or a collective call has succeeded. Without restarts, that keeps the launcher of a failed job from ending
+  // this process, so that a group which has lost nobody can finish.
   void note_success() {
-    if (wants_a_success()) [[unlikely]]
-      report_going_on();
+    if (is_in_failed_job()) [[unlikely]]
+      report_work();
   }
-  bool wants_a_success() const { return view_.generation() != 0 && is_report_due(); }
+  bool is_in_failed_job() const { return view_.generation() != 0 && has_job_failed(); }
+  // The same for any other call in such a job, but only for kGracesInVain. The process then resigns.
+  [[gnu::noinline]] void report_going_on();
 
  private:
-  [[gnu::noinline]] bool is_report_due() const;
-  [[gnu::noinline]] void report_going_on();
+  [[gnu::noinline]] bool has_job_failed() const;
+  [[gnu::noinline]] void report_work();
+  void note_poll(std::span<const halyard_condition> conditions, bool is_met, const WaitReason& reason);
+  bool resigns_after(Duration in_vain);
   std::optional<Met> first_met(std::span<const halyard_condition> conditions);
 
   Core& core_;
@@ -48,7 +53,7 @@ class Waits {
   Progress& progress_;
   WorkingSet& working_set_;
   std::atomic<Time> next_report_{Time()};
-  std::atomic<Time> first_report_{kNever};
+  GoingOn going_on_;
 };
 
 }  // namespace halyard

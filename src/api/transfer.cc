@@ -18,8 +18,8 @@ Context& context_of(Agent& agent, halyard_context handle) {
 
 // A transfer does not say on whom its caller depends. With no smaller group, that is the whole job.
 void note_transfer(Agent& agent) {
-  if (agent.waits().wants_a_success() && process().groups().has_made_a_subgroup()) [[unlikely]]
-    agent.waits().note_success();
+  if (agent.waits().is_in_failed_job() && process().groups().has_made_a_subgroup()) [[unlikely]]
+    agent.waits().report_going_on();
 }
 
 // A transfer of no bytes ignores both pointers.

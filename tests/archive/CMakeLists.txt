@@ -27,8 +27,6 @@ set_tests_properties(archive.upgrade.FromPython PROPERTIES LABELS unsanitized EN
                      "PYTHON=set:${HALYARD_PYTHON};PYTHONPATH=path_list_append:${PROJECT_BINARY_DIR}/python")
 halyard_known_bug(step_outlasts_the_grace SHOWS "the healthy group was killed" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/local_disks_test.py
                   TRIGGER LongSteps.test_beyond_the_grace CONTROL LongSteps.test_within_the_grace)
-halyard_known_bug(group_outlasts_five_graces SHOWS "the healthy group was killed" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/local_disks_test.py
-                  TRIGGER LongSteps.test_beyond_five_graces CONTROL LongSteps.test_within_five_graces)
 
 # They run the program and the helpers of tests/checkpoint.
 get_directory_property(tests TESTS)

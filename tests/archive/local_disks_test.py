@@ -428,10 +428,10 @@ class SavesWithoutRestarts(Machines):
 
 
 class LongSteps(Test):
-    """Two open bugs, and their controls. One group's steps take 9 s in all, and the other loses its rank."""
+    """An open bug, and its control. One group's steps take 3 s, and the other loses its rank."""
 
-    def finish_with_a_grace_of(self, grace: str, steps: int = 3) -> None:
-        job = self.job(2, groups=2, steps=steps, step_ms=9000 // steps, environment={"HALYARD_GRACE": grace})
+    def finish_with_a_grace_of(self, grace: str) -> None:
+        job = self.job(2, groups=2, steps=3, step_ms=3000, environment={"HALYARD_GRACE": grace})
         job.first_restores()
         job.kill(1)
         job.await_exit(LONGEST, success=False)
@@ -442,12 +442,6 @@ class LongSteps(Test):
 
     def test_within_the_grace(self) -> None:
         self.finish_with_a_grace_of("60s")
-
-    def test_beyond_five_graces(self) -> None:
-        self.finish_with_a_grace_of("1s", steps=60)
-
-    def test_within_five_graces(self) -> None:
-        self.finish_with_a_grace_of("7s", steps=60)
 
 
 class BackupOnASpare(Machines):

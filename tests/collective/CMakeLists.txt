@@ -51,7 +51,16 @@ endforeach()
 fault_test(Unreplaced.UnharmedGroupsOutlastTheGrace tcp 5 0 HALYARD_GRACE=4s)
 fault_test(Unreplaced.GroupsThatPollForALostRankAreToldAndEnded tcp 5 0 HALYARD_GRACE=3s)
 fault_test(Unreplaced.GroupsThatOnlyPollOrTransferOutlastTheGrace tcp 4 0 HALYARD_GRACE=4s)
+fault_test(Unreplaced.GroupsThatGetSomewhereOutlastFiveGraces tcp 4 0 HALYARD_GRACE=3s)
+# The job ends in failure either way, so its survivor's word decides.
+set(open_bug sh -c "said=$(\"$@\" 2>&1) || echo \"$said\" && echo \"$said\" | grep -q 'rank 0 passed'" sh
+    ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 -- $<TARGET_FILE:collective_fault_test>)
+halyard_known_bug(group_polls_by_plain_loads SHOWS "it still polls" ENV HALYARD_GRACE=2s COMMAND ${open_bug}
+                  TRIGGER --gtest_filter=*ByPlainLoadsIsEnded/0 CONTROL --gtest_filter=*ByPlainLoadsIsEnded/1)
+halyard_known_bug(transfers_outlast_five_graces SHOWS "the healthy group was ended" ENV HALYARD_GRACE=2s COMMAND ${open_bug}
+                  TRIGGER --gtest_filter=*OnlyTransfersFinishes/0 CONTROL --gtest_filter=*OnlyTransfersFinishes/1)
 set_tests_properties(collective.Unreplaced.UnharmedGroupsOutlastTheGrace.tcp
+                     collective.Unreplaced.GroupsThatGetSomewhereOutlastFiveGraces.tcp
                      collective.Unreplaced.GroupsThatOnlyPollOrTransferOutlastTheGrace.tcp
                      collective.Unreplaced.GroupsThatPollForALostRankAreToldAndEnded.tcp PROPERTIES LABELS unsanitized)
 fault_test(Unreplaced.AFailedFreeDoesNotHideThatAReplyWasLost tcp 4 0 HALYARD_GRACE=60s)

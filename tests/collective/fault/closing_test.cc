@@ -100,40 +100,85 @@ TEST(Unreplaced, UnharmedGroupsOutlastTheGrace) {
   expect_blame(halyard_finalize(), 4);
 }
 
-// None of them waits, or makes a collective call.
-TEST(Unreplaced, GroupsThatOnlyPollOrTransferOutlastTheGrace) {
-  join();
-  uint64_t* word = nullptr;
-  ASSERT_OK(halyard_alloc(sizeof *word, 0, reinterpret_cast<void**>(&word)));
-  const halyard_wait_options options{.size = sizeof options, .group = make_group({my_rank()})};
-  lose(3, HALYARD_WORLD);
-  for (int step = 0; step < 70; ++step, std::this_thread::sleep_for(100ms)) {
-    int met = 0;
-    uint64_t value = 0;
-    ASSERT_OK(my_rank() == 0   ? halyard_test(word, HALYARD_EQ, 0, &options, &met, nullptr)
-              : my_rank() == 1 ? halyard_put(nullptr, word, &value, sizeof value, 1)
-                               : halyard_atomic(nullptr, HALYARD_ATOMIC_ADD, word, sizeof value, 1, 0, &value, 2));
+// The last rank is lost, and each of the others has a group of its own.
+struct Alone {
+  Alone() {
+    join();
+    EXPECT_OK(halyard_alloc(sizeof *word, 0, reinterpret_cast<void**>(&word)));
+    options.group = make_group({my_rank()});
+    EXPECT_OK(halyard_size(&lost));
+    lose(--lost, HALYARD_WORLD);
   }
-  expect_blame(halyard_finalize(), 3);
+
+  halyard_status barrier() const { return halyard_barrier(options.group); }
+  halyard_status test(uint64_t value) const {
+    int met = 0;
+    return halyard_test(word, HALYARD_EQ, value, &options, &met, nullptr);
+  }
+  halyard_status add(uint64_t value) const {
+    return halyard_atomic(nullptr, HALYARD_ATOMIC_ADD, word, sizeof value, value, 0, &value, my_rank());
+  }
+  // Takes ten steps a second, until one fails.
+  static halyard_status repeat(uint64_t steps, const std::function<halyard_status(uint64_t)>& take_step) {
+    for (uint64_t step = 1; step <= steps; ++step, std::this_thread::sleep_for(100ms))
+      if (const halyard_status status = take_step(step); status != HALYARD_OK) return status;
+    return HALYARD_OK;
+  }
+
+  uint64_t* word = nullptr;
+  halyard_wait_options options{.size = sizeof options, .timeout_ns = 1'000'000};
+  int lost = 0;
+};
+
+TEST(Unreplaced, GroupsThatOnlyPollOrTransferOutlastTheGrace) {
+  const Alone job;
+  EXPECT_OK(job.repeat(70, [&](uint64_t step) {
+    return my_rank() == 0 ? job.test(0) : my_rank() == 1 ? job.add(1) : halyard_put(nullptr, job.word, &step, 8, 2);
+  }));
+  expect_blame(halyard_finalize(), job.lost);
 }
 
-// Only rank 4 would have set the flag. Ranks 0 and 1 load it, rank 2 tests it, and rank 3 ignores every error.
+// Rank 1's test holds at every step, and rank 2's counter is still on its way.
+TEST(Unreplaced, GroupsThatGetSomewhereOutlastFiveGraces) {
+  const Alone job;
+  EXPECT_OK(job.repeat(200, [&](uint64_t step) {
+    return my_rank() == 0 ? job.barrier() : (job.add(1), job.test(my_rank() == 1 ? step : 200));
+  }));
+  expect_blame(halyard_finalize(), job.lost);
+}
+
+// Only the lost rank would have set the word. Rank 3 ignores every error.
 TEST(Unreplaced, GroupsThatPollForALostRankAreToldAndEnded) {
-  join();
-  uint64_t* flag = nullptr;
-  ASSERT_OK(halyard_alloc(sizeof *flag, 0, reinterpret_cast<void**>(&flag)));
-  const halyard_group own = make_group(my_rank() < 2 ? std::vector{0, 1} : std::vector{my_rank()});
-  const halyard_wait_options options{.size = sizeof options, .group = own};
-  lose(4, HALYARD_WORLD);
-  halyard_status status = HALYARD_OK;
-  for (int met = 0; !met && (status == HALYARD_OK || my_rank() == 3); std::this_thread::sleep_for(10ms)) {
-    status = halyard_barrier(own);
-    met = *flag != 0;
-    if (my_rank() == 2 && status == HALYARD_OK) status = halyard_test(flag, HALYARD_NE, 0, &options, &met, nullptr);
-  }
-  expect_blame(status, 4);
+  const Alone job;
+  const auto poll = [&](uint64_t) {
+    if (my_rank() == 2) return job.add(0);
+    my_rank() == 1 ? halyard_wait(job.word, HALYARD_EQ, 1, &job.options, nullptr) : job.test(1);
+    const halyard_status status = job.barrier();
+    return my_rank() == 3 ? HALYARD_OK : status;
+  };
+  expect_blame(job.repeat(UINT64_MAX, poll), job.lost);
   EXPECT_EQ(halyard_finalize(), HALYARD_PEER_FAILED);
 }
+
+// Two open bugs. With the parameter set, each is its control.
+class OpenBug : public testing::TestWithParam<bool> {};
+
+TEST_P(OpenBug, AGroupThatPollsByPlainLoadsIsEnded) {
+  const Alone job;
+  const auto poll = [&](uint64_t) {
+    if (GetParam()) job.test(1);
+    return *job.word == 0 ? job.barrier() : HALYARD_INTERNAL_ERROR;
+  };
+  EXPECT_TRUE(job.repeat(150, poll) == HALYARD_PEER_FAILED) << "it still polls";
+}
+
+TEST_P(OpenBug, AGroupThatOnlyTransfersFinishes) {
+  const Alone job;
+  const auto work = [&](uint64_t step) { return GetParam() && step % 10 == 0 ? job.barrier() : job.add(1); };
+  EXPECT_TRUE(job.repeat(130, work) == HALYARD_OK) << "the healthy group was ended";
+}
+
+INSTANTIATE_TEST_SUITE_P(Unreplaced, OpenBug, testing::Bool());
 
 }  // namespace
 }  // namespace halyard::test

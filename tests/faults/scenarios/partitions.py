@@ -2,17 +2,16 @@
 
 import contextlib
 import re
+import signal
 import subprocess
 import sys
 import time
 
 import host_faults
 from check_job import CheckJob, NetworkJob
-from harness import Network, expect, until
+from harness import Network, expect, send_signal, until
 from harness.network import feed
 from scenarios.common import FULL_QUEUE, PACED, PAST_A_VERDICT, START_SECONDS, saturated, scenario
-
-SPARED_SECONDS = 50  # for which a pair that has lost nobody may go on in a failed job
 
 
 @scenario()
@@ -80,7 +79,10 @@ def cut_pair(setting, cut="all", full=1, rounds=1, must_go_round=0):
             expect(0 < min(delays) and max(delays) <= 3, f"the answers took {min(delays):.3f} to {max(delays):.3f} s")
             expect(not must_go_round, "no relay went round the cut")
             network.heal()
-            job.await_exit(30 if len(delays) == job.ranks else 30 + SPARED_SECONDS, success=False)
+            # A pair that a relay has saved has lost nobody, and has no last step.
+            spared = set(range(job.ranks)) - _ranks_that_said(job, "told").keys()
+            send_signal([pid for each in job.launchers.values() for rank in spared for pid in each.pids_of(rank)], signal.SIGKILL)
+            job.await_exit(30, success=False)
             named = re.findall(r"between rank \d+ on host (\d+) and rank \d+ on host (\d+)", job.output())
             expect({frozenset(map(int, pair)) for pair in named} == {frozenset((host, other))},
                    f"the launchers do not name just the two hosts:\n{job.output()[-2000:]}")
