@@ -124,6 +124,11 @@ bool Section::is_sound() const {
 
 Layout::Layout(std::vector<Entry> entries, Order order, std::vector<HostIndex> homes)
     : entries_(std::move(entries)), order_(order), homes_(std::move(homes)) {
+  for (const Entry& entry : entries_) state_bytes_ += entry.bytes;
+  seal();
+}
+
+void Layout::seal() {
   BlockWriter writer;
   writer.put(order_);
   writer.put(static_cast<uint32_t>(entries_.size()));
@@ -134,10 +139,10 @@ Layout::Layout(std::vector<Entry> entries, Order order, std::vector<HostIndex> h
                (entry.marks.empty() ? 0 : kHasMarks));
     if (entry.field) writer.put(*entry.field);
     if (!entry.marks.empty()) put_marks(writer, entry.marks);
-    state_bytes_ += entry.bytes;
   }
-  if (!homes_.empty()) writer.put(static_cast<uint32_t>(homes_.size()));
+  if (!homes_.empty() || turn_) writer.put(static_cast<uint32_t>(homes_.size()));
   for (const HostIndex home : homes_) writer.put(home);
+  if (turn_) writer.put(*turn_);
   preamble_ = std::move(writer).seal(kPartMagic, kPreambleUnit);
 }
 
@@ -164,6 +169,7 @@ std::optional<Layout> Layout::parse(ByteView part) {
     if (reader->has_overrun()) return std::nullopt;
   }
   Layout layout(std::move(entries), order, std::move(homes));
+  if (const auto turn = reader->get<uint64_t>(); !reader->has_overrun()) layout.set_turn(turn);
   if (order > Order::kAsAdded || layout.preamble_.size() != preamble_bytes(part)) return std::nullopt;
   return layout;
 }

@@ -99,6 +99,10 @@ class Layout {
   // By rank, the hosts by which blocks were dealt to the ranks. Format 4 has added them after the entries. What a
   // preamble lacks there is read as zeros, and what is empty is not written.
   const std::vector<HostIndex>& homes() const { return homes_; }
+  // What checkpoint/level_watch.h has to say of the time levels at the saved step, or 0. It follows the homes.
+  uint64_t turn() const { return turn_.value_or(0); }
+  // Only the first call can change the preamble's size.
+  void set_turn(uint64_t turn) { turn_ = turn, seal(); }
   // Whether it has bytes of which only the program knows to which block they belong.
   bool has_unmarked_bytes() const;
   // The names of the entries that begin with kBlockFact, which are in order.
@@ -110,9 +114,12 @@ class Layout {
   uint64_t digest() const;  // of the preamble
 
  private:
+  void seal();
+
   std::vector<Entry> entries_;
   Order order_;
   std::vector<HostIndex> homes_;
+  std::optional<uint64_t> turn_;
   Bytes preamble_;
   size_t state_bytes_ = 0;
 };

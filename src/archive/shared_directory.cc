@@ -333,6 +333,7 @@ bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan st
       rounds_, manifest.parts.size(), options_.layout, state,
       [&](size_t member, UsePart use) {
         const std::optional<PartFile> part = open_part(manifest, member, true);
+        if (part) restored_layout_ = part->layout();
         return part && reading(part_path(object(), manifest.id, member), [&, &file = *part] { return file.show(use); });
       },
       gaps_);

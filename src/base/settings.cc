@@ -135,6 +135,8 @@ constexpr SettingInfo kTable[] = {
     // because another command's state gives a wrong result. Turn it on for one job. See journal/command-identity.md.
     {"HALYARD_SAME_WORK", "off", "resume from what was saved with other arguments, or by the program at another path",
      [](Settings& s, Text text) { s.same_work = parse_switch(text); }},
+    {"HALYARD_TRUST_LEVELS", "off", "let a restored step exchange another time level than was next in turn",
+     [](Settings& s, Text text) { s.trust_levels = parse_switch(text); }},
     {"HALYARD_FAILURE_TIMEOUT", "2s", "how long a process may be silent before it has failed; off for a debugger",
      [](Settings& s, Text text) { s.failure_timeout = text == "off" ? Duration::zero() : parse_duration(text); }},
     // Keeps a healthy rank whose first packet is slow; how many it keeps was not measured. Off because a slow route

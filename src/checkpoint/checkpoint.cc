@@ -85,6 +85,8 @@ uint64_t Checkpoint::restore(Use use) {
   const bool renews = start != Start::kFromTheTop && vouch_for_initial_state(agreement, starts, is_lost) &&
                       start == Start::kBeforeARejoin && loaded.origin == HALYARD_ORIGIN_START;
   const bool saves_start = renews || (starts && start != Start::kFromTheTop);
+  levels_.on_restored(storage_->earlier_exchanges(), loaded.state && loaded.layout ? loaded.layout->turn() : 0,
+                      world_incarnation == 0 && loaded.origin == HALYARD_ORIGIN_DIRECTORY);
   agreement.attempt([&] {
     if (loaded.state && !renews) take_state(loaded);
     storage_->prepare_spare();
@@ -93,7 +95,6 @@ uint64_t Checkpoint::restore(Use use) {
   agreement.maximum_of_each({});
 
   if (loaded.state || starts) storage_->accept(loaded);
-  levels_.on_restored(storage_->earlier_exchanges());
   info_.origin = loaded.origin;
   is_from_format_3_ = loaded.is_of_format_3;
   step_in_hand_ = present_step_ = loaded.state ? loaded.step : 0;
@@ -216,7 +217,7 @@ void Checkpoint::open(Use use) {
   const Hazard hazard{options_.time_between_failures, launch.hosts, launch.failures, launch.began,
                       launch.restarts_in_a_row};
   const auto wishes = [this] {
-    return Pacer::Wishes{options_.interval_steps == 0 && storage_->snapshots().is_ready(), seat_->leads()};
+    return Pacer::Wishes{options_.interval_steps == 0 && storage_->snapshots().is_ready(), seat_->leads(), levels_.calls_per_turn()};
   };
   if (const std::optional<Error> error = error_of([&] {
         seat_ = std::make_unique<Moves::Seat>(registry_.moves, session_, is_task_saving_, use == Use::kInLoop);
@@ -283,7 +284,7 @@ void Checkpoint::save_for_move(uint64_t step, uint64_t move) {
 Duration Checkpoint::copy_state() {
   const Duration began = thread_processor_time();
   for (const auto& check : checks_) check(memory_);
-  storage_->take_snapshot(memory_);
+  storage_->take_snapshot(memory_, levels_.turn_to_save(outcome_.reason == Reason::kMove));
   return thread_processor_time() - began;
 }
 
@@ -406,7 +407,7 @@ halyard_checkpoint_info Checkpoint::info() {
 void Checkpoint::finish() {
   static constexpr archive::Moment kEnd{.is_end = true};
   in_session([&] {
-    levels_.end_step();
+    levels_.finish();
     pacer_->end_calls();
     group().agree({CollectiveCall::kCheckpointLoopEnd});
     finish_save();

@@ -5,19 +5,53 @@
 
 namespace halyard::checkpoint {
 
-void LevelWatch::on_restored(const ExchangeNotes& earlier) {
+void LevelWatch::on_restored(const ExchangeNotes& earlier, uint64_t turn, bool is_of_earlier_job) {
   watch_.reset();
   latest_call_.reset();
   notes_ = earlier;
+  rotation_.stop();
+  calls_per_turn_ = 0;
+  if (std::exchange(turning_step_, std::nullopt)) is_each_call_a_step_ = false;
+  const bool has_no_note = is_of_earlier_job || (turn & kHasNoNote) != 0;
+  refused_turn_ = has_no_note && !session_.agent().settings().trust_levels ? turn & ~kHasNoNote : 0;
+}
+
+uint64_t LevelWatch::turn_to_save(bool is_for_move) const {
+  if (refused_turn_ != 0) return refused_turn_ | kHasNoNote;
+  const uint64_t turn = rotation_.wrong_turn();
+  return turn != 0 && is_for_move ? turn | kHasNoNote : turn;
+}
+
+void LevelWatch::follow_turns(uint64_t step) {
+  if (!turning_step_)
+    rotation_.start(memory_);
+  else if (step < *turning_step_)
+    rotation_.stop(), refused_turn_ = 0;
+  else if (step == *turning_step_)
+    is_each_call_a_step_ = false;
+  else
+    end_turn();
+  turning_step_ = step;
+  const bool may_wait = is_each_call_a_step_ && rotation_.longest_wait_for_turn() <= kLongestWaitForTurn;
+  calls_per_turn_ = may_wait ? rotation_.period() : 0;
+}
+
+void LevelWatch::end_turn() {
+  if (rotation_.has_exchanged(std::exchange(refused_turn_, 0)))
+    refuse(turning_step_.value_or(0),
+           "other arrays than were next in turn when it was saved, so the time levels have changed places; choose each "
+           "by the step's number, or, if the program means to break their turns there, set HALYARD_TRUST_LEVELS=on");
+  rotation_.end_step();
 }
 
 void LevelWatch::on_call(uint64_t step, bool saves) {
+  follow_turns(step);
   if (!session_.launch().restarts || !session_.launch().has_store() || do_steps_repeat_) return;
   const std::optional<uint64_t> before = std::exchange(latest_call_, step);
   if (step < before) {
     do_steps_repeat_ = true;
-    on_restored({});
-    return tell_store(notes_);
+    watch_.reset();
+    return tell_store(notes_ = {});
   }
   // A later step may have other values this time.
   for (ExchangeNote& note : notes_)
@@ -26,7 +60,6 @@ void LevelWatch::on_call(uint64_t step, bool saves) {
   if (saves || !before || (step != before && steps_learnt_ < kMostTimeLevels)) watch(step, saves || !before);
 }
 
-// The levels may also lie one after another in one entry.
 void LevelWatch::watch(uint64_t step, bool is_noted) {
   watch_.reset();
   seen_ = {step};
@@ -35,13 +68,7 @@ void LevelWatch::watch(uint64_t step, bool is_noted) {
   has_carried_again_.reset();
   if (is_noted) unkept_.look();
   watch_.emplace([this, kept = memory_.fixed_arrays()](size_t index, const Field& field) {
-    const size_t bytes = field.array_bytes();
-    uint64_t bits = 0;
-    for (size_t entry = 0; entry < kept.size() && bytes > 0; ++entry) {
-      const uintptr_t offset =
-          reinterpret_cast<uintptr_t>(field.data()) - reinterpret_cast<uintptr_t>(kept[entry].data());
-      if (offset < kept[entry].size()) bits |= uint64_t{1} << (entry + offset / bytes) % 64;
-    }
+    const uint64_t bits = bits_of_array(kept, field);
     seen_.arrays[index % seen_.arrays.size()] |= bits;
     if (steps_learnt_ < kMostTimeLevels) unkept_.learn(field, bits);
     if (bits == 0 && is_noted_) on_unkept(index, field);
@@ -73,22 +100,22 @@ void LevelWatch::end_step() {
   if (std::ranges::any_of(seen_.arrays, [&](uint64_t bits) { return (bits & partners_) != 0; })) seen_.carried = 0;
   if (!is_noted_ || (seen_.arrays == ExchangeNote().arrays && seen_.carried == 0)) return;
   if (has_carried_again_ == false)
-    refuse(
+    refuse(seen_.step,
         "an array that the checkpoint does not keep, and that has lost what the step before "
         "wrote there; add every time level");
   for (const ExchangeNote& note : notes_)
     for (size_t field = 0; note.step == seen_.step && field < note.arrays.size(); ++field)
       if (note.arrays[field] != 0 && seen_.arrays[field] != 0 && (note.arrays[field] & seen_.arrays[field]) == 0)
-        refuse(
+        refuse(seen_.step,
             "other arrays than it did before the restart, so the time levels have changed "
             "places; choose each by the step's number, or add it with halyard_checkpoint_add_pointer");
   tell_store(notes_ = with_seen());
 }
 
 // The next restart might be on a host that has no notes.
-void LevelWatch::refuse(std::string_view what) const {
+void LevelWatch::refuse(uint64_t step, std::string_view what) const {
   session_.agent().bootstrap().report({.kind = Report::Kind::kWrongLevels}, {});
-  fail(HALYARD_INVALID_ARGUMENT, "step {} has exchanged {}", seen_.step, what);
+  fail(HALYARD_INVALID_ARGUMENT, "step {} has exchanged {}", step, what);
 }
 
 void LevelWatch::tell_store(const ExchangeNotes& notes) const {

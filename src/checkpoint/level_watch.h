@@ -6,10 +6,14 @@
 //
 // That step may instead exchange a level that is not kept, with what the step before wrote there. When it is repeated,
 // the program must have made those cells again.
+//
+// Nobody has such a note after a move, or in a new job. So saves that the library chooses wait until the levels are in
+// turn, and any other says in its parts what the next step is not to exchange. See rotation.h.
 #pragma once
 
 #include "bootstrap/store_protocol.h"
 #include "checkpoint/kept_memory.h"
+#include "checkpoint/rotation.h"
 #include "checkpoint/session.h"
 #include "checkpoint/unkept_levels.h"
 #include "halo/exchange_watch.h"
@@ -20,15 +24,26 @@ class LevelWatch {
  public:
   LevelWatch(const Session& session, const KeptMemory& memory) : session_(session), memory_(memory) {}
 
-  void on_restored(const ExchangeNotes& earlier);
+  // `turn` is what `turn_to_save` gave for the restored part.
+  void on_restored(const ExchangeNotes& earlier, uint64_t turn, bool is_of_earlier_job);
   // At each step or save, before its snapshot. Throws if the step before has shown the mistake.
   void on_call(uint64_t step, bool saves);
   // After the last step. It throws likewise.
-  void end_step();
+  void finish() { end_turn(), end_step(); }
+
+  uint64_t turn_to_save(bool is_for_move) const;
+  // The levels are in turn at the first call, and after each so many. It is 0 if no save is to wait for that. Any thread
+  // may ask.
+  uint64_t calls_per_turn() const { return calls_per_turn_; }
 
  private:
+  static constexpr uint64_t kHasNoNote = 1;  // a bit of a saved turn
+
+  void follow_turns(uint64_t step);
+  void end_turn();
+  void end_step();
   void watch(uint64_t step, bool is_noted);
-  [[noreturn]] void refuse(std::string_view what) const;
+  [[noreturn]] void refuse(uint64_t step, std::string_view what) const;
   void on_unkept(size_t index, const Field& field);
   ExchangeNotes with_seen() const { return {seen_, notes_[notes_[0].step == seen_.step ? 1 : 0]}; }
   void tell_store(const ExchangeNotes& notes) const;
@@ -46,6 +61,12 @@ class LevelWatch {
   uint64_t partners_ = 0;                  // of the array that `seen_` has as carried
   std::optional<bool> has_carried_again_;  // nothing until the carrier of an earlier note has exchanged such an array
   std::optional<ExchangeWatch> watch_;
+
+  Rotation rotation_;
+  std::optional<uint64_t> turning_step_;
+  uint64_t refused_turn_ = 0;  // until the restored step has ended
+  bool is_each_call_a_step_ = true;
+  std::atomic<uint64_t> calls_per_turn_ = 0;
 };
 
 }  // namespace halyard::checkpoint

@@ -21,6 +21,7 @@ struct Pacer::Poll {
   uint64_t leads;
   uint64_t is_busy;
   uint64_t calls;
+  uint64_t calls_per_turn;
   uint64_t complement_of_limit;
   uint64_t goes_on;
   uint64_t has_left;
@@ -42,9 +43,9 @@ void Pacer::run() {
     if (poll.has_left || !poll.goes_on) return;
     if (poll.complement_of_limit != 0) continue;
     if (poll.move.holds() && poll.move.greatest != 0 && poll.leads)
-      give_order(poll.move.greatest, 0);
+      give_order(poll.move.greatest, 0, poll.calls_per_turn);
     else if (!poll.is_busy && schedule().is_due(poll.sums.merged_with(poll.timings)))
-      give_order(0, std::min(recent_calls, kMostCallsBeforeSave));
+      give_order(0, std::min(recent_calls, kMostCallsBeforeSave), poll.calls_per_turn);
   }
 }
 
@@ -61,18 +62,19 @@ Pacer::Poll Pacer::own_poll() {
           .leads = wishes.leads,
           .is_busy = !wishes.may_save || is_saving_ || !orders_.empty(),
           .calls = calls_,
+          .calls_per_turn = std::max<uint64_t>(wishes.calls_per_turn, 1),
           .complement_of_limit = has_ended ? ~Limit{calls_, messenger_.session().agent().self().rank}.pack() : 0,
           .goes_on = !has_ended,
           .has_left = ending_ == Ending::kLeft};
 }
 
-void Pacer::give_order(uint64_t move, uint64_t slack) {
+void Pacer::give_order(uint64_t move, uint64_t slack, uint64_t calls_per_turn) {
   std::unique_lock lock(mutex_);
   uint64_t most_calls = held_after_ = calls_ + slack;
   lock.unlock();
   messenger_.maximum(most_calls);
   lock.lock();
-  Order& order = orders_[most_calls + 1];
+  Order& order = orders_[(most_calls + calls_per_turn - 1) / calls_per_turn * calls_per_turn + 1];
   if (move != 0) order.move = ordered_move_ = move;
   held_after_ = UINT64_MAX;
   messenger_.set_urgent(false);

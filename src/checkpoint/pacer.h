@@ -19,6 +19,7 @@ class Pacer {
   struct Wishes {
     bool may_save = false;  // whenever the schedule says so
     bool leads = false;     // the object is not one that another will enlist for a move
+    uint64_t calls_per_turn = 0;  // if not zero, an order is for a call that follows a multiple of so many
   };
   // To save at this call.
   struct Order {
@@ -53,7 +54,7 @@ class Pacer {
   void run();
   Poll own_poll();
   // Meanwhile this member may make `slack` more calls.
-  void give_order(uint64_t move, uint64_t slack);
+  void give_order(uint64_t move, uint64_t slack, uint64_t calls_per_turn);
   void check_limit(const Poll& poll);
   [[noreturn]] void fail_past(const Limit& limit) const;
   void end(Ending ending);

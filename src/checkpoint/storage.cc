@@ -185,8 +185,7 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
     archive::refuse_checkpoint("has other blocks, and was compressed by a host with no --checkpoint-dir");
   loaded.state = loaded.needs_recut ? ByteView() : part.first(answer.bytes).subspan(found->preamble().size());
   if (!loaded.needs_recut && answer.has_disk == 0 && cannot_shrink(call.part()) &&
-      part.size() == layout_.part_bytes() &&
-      std::ranges::equal(layout_.preamble(), part.first(layout_.preamble().size()))) {
+      part.size() == layout_.part_bytes() ) {
     restored_file_ = std::move(call.part());
     expects_two_snapshots_ = true;
   }
@@ -299,7 +298,8 @@ void Storage::prepare_spare() {
 }
 
 // Fields that do not compress would be read twice at every save.
-void Storage::take_snapshot(KeptMemory& memory) {
+void Storage::take_snapshot(KeptMemory& memory, uint64_t turn) {
+  if (turn != layout_.turn()) layout_.set_turn(turn);
   compresses_ = snapshots_.spare().copy(memory, compresses_, [&] { session_.check(); });
 }
 

@@ -46,12 +46,15 @@ class Storage {
   };
 
   Storage(Messenger& messenger, const Options& options, archive::Layout layout)
-      : messenger_(messenger), session_(messenger.session()), options_(options), layout_(std::move(layout)) {}
+      : messenger_(messenger), session_(messenger.session()), options_(options), layout_(std::move(layout)) {
+    layout_.set_turn(0);
+  }
 
   const archive::Layout& layout() const { return layout_; }
   // As many as before.
   void set_homes(std::vector<HostIndex> homes) {
     layout_ = archive::Layout(layout_.entries(), layout_.order(), std::move(homes));
+    layout_.set_turn(0);
   }
 
   Snapshots& snapshots() { return snapshots_; }
@@ -63,7 +66,7 @@ class Storage {
   // Tells the store that every member goes on from that, or afresh if it has no state.
   void accept(const Loaded& loaded);
   // Copies the state into the spare snapshot.
-  void take_snapshot(KeptMemory& memory);
+  void take_snapshot(KeptMemory& memory, uint64_t turn);
   // Saves the spare snapshot. An initial state is given back by `load` as HALYARD_ORIGIN_START.
   Saved save(uint64_t step, bool is_initial);
 

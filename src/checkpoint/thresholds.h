@@ -85,6 +85,8 @@ constexpr int kMostBadReads = 3;
 
 // So many of a loop's first steps are watched for the arrays that take turns in a field.
 constexpr size_t kMostTimeLevels = 4;
+// No save is put off for longer until they are back in their first roles, since a notice may be running out.
+constexpr Duration kLongestWaitForTurn = 500ms;
 // So many hosts keep a job's claim on a shared directory. No loss of under two thirds of adjacent hosts takes them all.
 constexpr size_t kClaimKeepers = 3;
 
