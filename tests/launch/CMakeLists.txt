@@ -55,6 +55,9 @@ set_tests_properties(launch.Reordered PROPERTIES SKIP_RETURN_CODE 77)
 halyard_python_tests(launch unwatched_test.py StalledEventLog)
 set_tests_properties(launch.StalledEventLog PROPERTIES LABELS unsanitized) # a sanitizer's library must be loaded first
 
+halyard_python_tests(launch address_limit_test.py OwnAddressLimit)
+set_tests_properties(launch.OwnAddressLimit PROPERTIES LABELS unsanitized)
+
 halyard_python_tests(launch open_bugs_test.py Controls)
 halyard_known_bug(lone_mpich_abort SHOWS "the abort was taken for a crash"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
@@ -62,6 +65,8 @@ halyard_known_bug(lone_mpich_abort SHOWS "the abort was taken for a crash"
 halyard_known_bug(mixed_programs SHOWS "two different programs were let into one job"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
                   TRIGGER MixedPrograms CONTROL Controls.test_a_script_that_stops_at_a_failure_starts_again)
+halyard_known_bug(two_traps SHOWS "the wrapper's trap did not run"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER TwoTraps CONTROL TwoTraps.control)
 halyard_known_bug(long_line SHOWS "the line was split"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
                   TRIGGER LongLine CONTROL Controls.test_a_line_of_4_mib_is_forwarded_whole)

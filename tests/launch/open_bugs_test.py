@@ -1,8 +1,10 @@
 """Bugs of the launcher that are open. Controls has the same cases without their triggers."""
+import signal
 import unittest
 
 from endings_test import RESTARTS, EndingsTest
 from launching import MEMBER, PROGRAMS
+from wrappers_test import FINISHER
 
 
 class Cases(EndingsTest):
@@ -37,6 +39,21 @@ class LoneMpichAbort(Cases):
 
     def control(self) -> None:
         self.test_it_ends_the_job(2)
+
+
+class TwoTraps(Cases):
+    def test_a_bash_wrapper_gets_sigusr1(self, trap: str = "trap : EXIT") -> None:
+        script = f"{trap}; trap 'echo trapped' USR1; {FINISHER} count {self.stop_file}; true"
+        job = self.run_job(1, "bash", "-c", script)
+        job.wait_for("is stepping")
+        job.process.send_signal(signal.SIGUSR1)
+        job.wait_for("signal 1")
+        self.stop_file.touch()
+        self.assertEqual(job.wait(), 0)
+        self.assertIn("trapped", job.out, "the wrapper's trap did not run")
+
+    def control(self) -> None:
+        self.test_a_bash_wrapper_gets_sigusr1(":")
 
 
 class MixedPrograms(Cases):

@@ -1,4 +1,7 @@
 #include <fmt/ranges.h>
+#include <sys/resource.h>
+
+#include <system_error>
 
 #include "base/text.h"
 #include "cli/commands.h"
@@ -18,6 +21,19 @@ std::string explain(const CLI::App* command, const CLI::Error& error) {
   if (words.empty()) return command->help(above);
   return fmt::format("halyard: '{}' is not one of {}{}\n", words.front(), fmt::join(choices, ", "),
                      halyard::suggestion(words.front(), choices));
+}
+
+// A thread that cannot start gives EAGAIN.
+std::string describe_failure(const std::exception& error) {
+  const auto* of_system = dynamic_cast<const std::system_error*>(&error);
+  const bool lacks_thread = of_system && of_system->code() == std::errc::resource_unavailable_try_again;
+  if (!lacks_thread && !dynamic_cast<const std::bad_alloc*>(&error)) return error.what();
+  std::string text = lacks_thread ? fmt::format("out of memory or of threads ({})", error.what()) : "out of memory";
+  if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY)
+    text += fmt::format("; this process may have {} KiB of addresses, so raise ulimit -v", limit.rlim_cur / 1024);
+  else if (lacks_thread)
+    text += "; raise ulimit -u, or the container's limit on processes";
+  return text;
 }
 
 }  // namespace
@@ -46,7 +62,7 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageError;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "halyard: {}\n", error.what());
+    fmt::print(stderr, "halyard: {}\n", describe_failure(error));
     return 1;
   }
   return exit_status;
