@@ -56,6 +56,7 @@ class SharedDirectory::Protocol {
       : options_(std::move(options)), rounds_(team, options_.owner.ranks, options_.member) {}
 
   void open();
+  void accept() const;
   std::optional<CheckpointId> latest() const { return latest_; }
   bool is_latest_of_this_job() const { return is_latest_of_this_job_; }
   bool is_latest_an_intruders() const { return is_latest_an_intruders_; }
@@ -159,6 +160,7 @@ class SharedDirectory::Protocol {
   std::optional<CheckpointId> latest_;
   std::optional<CheckpointId> previous_;  // the one that the next save keeps beside its own
   std::vector<CheckpointId> withdrawn_;   // by the latest commit
+  CommandIdentity previous_command_;
 
   // These are member 0's.
   std::optional<Claim> claim_;
@@ -184,16 +186,17 @@ void SharedDirectory::Protocol::open() try {
   is_latest_of_this_job_ = manifest && manifest->job == options_.job;
   is_latest_an_intruders_ = manifest && is_intruders(*manifest);
   is_open_ = true;
-  if (leads() && manifest && options_.is_same_work && difference(manifest->command, options_.command))
-    if_possible([&, earlier = manifest->command.key()] {
-      note_same_work(options_.directory, {earlier, options_.command.key()});
-    });
   if (!options_.on_claimed) return;
   const std::string name = ValueReader(start).get<Start>().claim.data();
   if_possible([&] { options_.on_claimed(LastingClaim::of(object(), name), nearest_mount(object())); });
 } catch (const AgreedError&) {
   if (claim_) claim_->withdraw();
   throw;
+}
+
+void SharedDirectory::Protocol::accept() const {
+  if (leads() && options_.is_same_work && difference(previous_command_, options_.command))
+    if_possible([&] { note_same_work(options_.directory, {previous_command_.key(), options_.command.key()}); });
 }
 
 bool SharedDirectory::Protocol::has_followed(const CommandIdentity& earlier) const {
@@ -341,6 +344,7 @@ bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan st
 
 void SharedDirectory::Protocol::go_on_from(const std::optional<Manifest>& manifest) {
   previous_ = manifest ? std::optional(manifest->id) : std::nullopt;
+  previous_command_ = manifest ? manifest->command : CommandIdentity();
   first_run_ = manifest ? manifest->first_run : run_;
   manifest ? history_.go_on_from(*manifest) : history_.start_afresh(mix(options_.job, run_));
 }
@@ -512,6 +516,7 @@ bool SharedDirectory::has_recut() const { return protocol_->has_recut(); }
 const GapValues& SharedDirectory::gaps() const { return protocol_->gaps(); }
 const Layout& SharedDirectory::restored_layout() const { return protocol_->restored_layout(); }
 void SharedDirectory::save(uint64_t count, uint64_t step, ByteView part) { protocol_->save(count, step, part); }
+void SharedDirectory::accept() const { protocol_->accept(); }
 void SharedDirectory::release() { protocol_->release(); }
 
 }  // namespace halyard::archive

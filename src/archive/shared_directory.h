@@ -79,8 +79,10 @@ class SharedDirectory {
   // Whether that state has been cut anew, and so has gaps. See recut.h.
   bool has_recut() const;
   const GapValues& gaps() const;
-  // Otherwise, the layout with which it was saved.
+  // The layout with which it was saved, or that of one of the parts from which it was cut.
   const Layout& restored_layout() const;
+  // The members go on from this work, so what HALYARD_SAME_WORK has said of it is kept. It is not collective.
+  void accept() const;
 
   // Writes this member's whole part, commits the checkpoint, and removes all but it and the one before. `count` must
   // grow from call to call. It throws HALYARD_NO_RESOURCES if any member cannot write. The older checkpoints are then

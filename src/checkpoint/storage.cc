@@ -75,6 +75,10 @@ void Storage::accept(const Loaded& loaded) {
   notify(request);
 }
 
+void Storage::note_same_work() const {
+  if (directory_) directory_->accept();
+}
+
 // What this throws, every member has, unless the session has broken.
 void Storage::find(Loaded& loaded) {
   const bool has_directory = !options_.directory.empty();
@@ -185,7 +189,7 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
     archive::refuse_checkpoint("has other blocks, and was compressed by a host with no --checkpoint-dir");
   loaded.state = loaded.needs_recut ? ByteView() : part.first(answer.bytes).subspan(found->preamble().size());
   if (!loaded.needs_recut && answer.has_disk == 0 && cannot_shrink(call.part()) &&
-      part.size() == layout_.part_bytes() ) {
+      part.size() == layout_.part_bytes()) {
     restored_file_ = std::move(call.part());
     expects_two_snapshots_ = true;
   }

@@ -189,6 +189,39 @@ class SameWork(Test):
             self.assert_fails(self.start("main.py", "-vv", 1, LOOP="foreign", **place), "with other arguments")
             self.assert_fails(self.start("main.py", 1000, LOOP="first", **place), "with other arguments")
 
+    def test_a_restore_that_fails_leaves_no_note(self) -> None:
+        self.write(COUNT)
+        self.lines(self.start("main.py", 1))
+        for part in self.folder.glob("saved/*/members/1/*-step-*"):
+            if size := part.stat().st_size:
+                part.write_bytes(part.read_bytes()[:size - 1] + b"x")
+        self.assert_fails(self.start("main.py", 1000, HALYARD_SAME_WORK="on"), "damaged")
+        disk: dict[str, Any] = {"DIRECTORY": "", "options": "--checkpoint-dir disk"}
+        self.lines(self.start("main.py", 1, **disk))
+        self.assert_fails(self.start("main.py", 1000, HALYARD_SAME_WORK="on", CELLS=2, **disk), "Mismatch")
+        self.assertEqual(list(self.folder.rglob("same-work-*")), [])
+
+    def test_it_says_nothing_of_a_task_with_arguments_of_its_own_that_did_not_resume(self) -> None:
+        self.write(COUNT)
+
+        def survey(words: str, last: int, **more: Any) -> tuple[int, list[str], str]:
+            """No task is ever done, and those after `last` never begin their loops."""
+            script = f"[ $HALYARD_TASK -le {last} ] && $PYTHON main.py {words} 1$HALYARD_TASK; false"
+            return self.outcome(self.start("-c", script, program="sh", ranks=1, options="--tasks 2 --ranks-per-task 1", **more))
+        survey("", 1)
+        survey("-v", 0, HALYARD_SAME_WORK="on")
+        _, lines, errors = survey("-v", 1)
+        self.assertEqual(lines, ["[task 0] from 10", "[task 0] result 120"])
+        self.assertRegex(errors, r"\[task 1\].*with other arguments.*HALYARD_SAME_WORK")
+        self.assertEqual(survey("-v", 1, HALYARD_SAME_WORK="on")[1][2:], ["[task 1] from 10", "[task 1] result 132"])
+
+    def test_a_link_of_another_name_is_another_program(self) -> None:
+        """This one goes by its name."""
+        self.write(COUNT.replace("int(sys.argv.pop())", "len(sys.argv[0])"))
+        (self.folder / "adjoint.py").symlink_to("main.py")
+        for name, lines in ("main.py", ["from 0", "result 84"]), ("adjoint.py", ["from 0", "result 120"]), ("main.py", ["from 10", "result 84"]):
+            self.assertEqual(self.lines(self.start(name, DIRECTORY="", options="--checkpoint-dir disk")), lines)
+
 
 class OwnFolders(Test):
     def on_machines(self, folders: str, options: str, directory: str) -> Job:

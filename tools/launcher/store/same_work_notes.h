@@ -23,7 +23,7 @@ class SameWorkNotes {
 
  private:
   void note(const record::StoredObject& object) {
-    if (!object.asker || !object.asker->is_same_work || !object.saved || object.claim == record::Claim::kNone) return;
+    if (!object.asker || !object.asker->is_same_work || !object.is_accepted()) return;
     const CommandIdentity earlier = object.saved->checkpoint.command.identity();
     const SameWork commands{earlier.key(), object.asker->command.key()};
     if (!difference(earlier, object.asker->command) || std::ranges::count(known_, commands) != 0) return;
