@@ -95,6 +95,10 @@ uint64_t Checkpoint::restore(Use use) {
   agreement.maximum_of_each({});
 
   if (loaded.state || starts) storage_->accept(loaded);
+  if (loaded.state && session_.stored().is_same_work) {
+    task_ = std::make_unique<BackgroundTask>(messenger_, "halyard-disk", [this] { storage_->note_same_work(); });
+    task_->wait([] {});
+  }
   info_.origin = loaded.origin;
   is_from_format_3_ = loaded.is_of_format_3;
   step_in_hand_ = present_step_ = loaded.state ? loaded.step : 0;
@@ -217,7 +221,8 @@ void Checkpoint::open(Use use) {
   const Hazard hazard{options_.time_between_failures, launch.hosts, launch.failures, launch.began,
                       launch.restarts_in_a_row};
   const auto wishes = [this] {
-    return Pacer::Wishes{options_.interval_steps == 0 && storage_->snapshots().is_ready(), seat_->leads(), levels_.calls_per_turn()};
+    return Pacer::Wishes{options_.interval_steps == 0 && storage_->snapshots().is_ready(), seat_->leads(),
+                         levels_.calls_per_turn()};
   };
   if (const std::optional<Error> error = error_of([&] {
         seat_ = std::make_unique<Moves::Seat>(registry_.moves, session_, is_task_saving_, use == Use::kInLoop);
@@ -324,7 +329,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
     uint64_t flush_error;
   } vote{Unanimous(position), Unanimous(siblings), meets ? barrier_->meet() : SnapshotBarrier::Outcome(),
          static_cast<uint64_t>(outcome_.flush_error)};
-  await_delivery_of_output(session_);
+  await_delivery_of_output(session_, !options_.directory.empty());
   messenger_.maximum(vote);
   if (!vote.position.holds())
     fail(HALYARD_MISMATCH, "the members are out of step: each must make the same checkpoint calls, for the same steps");

@@ -4,6 +4,15 @@
 #include "checkpoint/thresholds.h"
 
 namespace halyard::checkpoint {
+namespace {
+
+// A step of several sweeps exchanges every level, but not each as often.
+bool are_swapped(const ExchangeNote& one, const ExchangeNote& other, size_t field) {
+  if (one.arrays[field] == other.arrays[field]) return have_traded_places(one.tallies[field], other.tallies[field]);
+  return one.arrays[field] != 0 && other.arrays[field] != 0 && (one.arrays[field] & other.arrays[field]) == 0;
+}
+
+}  // namespace
 
 void LevelWatch::on_restored(const ExchangeNotes& earlier, uint64_t turn, bool is_of_earlier_job) {
   watch_.reset();
@@ -70,6 +79,7 @@ void LevelWatch::watch(uint64_t step, bool is_noted) {
   watch_.emplace([this, kept = memory_.fixed_arrays()](size_t index, const Field& field) {
     const uint64_t bits = bits_of_array(kept, field);
     seen_.arrays[index % seen_.arrays.size()] |= bits;
+    seen_.tallies[index % seen_.tallies.size()] += term_of_tally(bits);
     if (steps_learnt_ < kMostTimeLevels) unkept_.learn(field, bits);
     if (bits == 0 && is_noted_) on_unkept(index, field);
     // A failure may come before the step ends.
@@ -101,14 +111,14 @@ void LevelWatch::end_step() {
   if (!is_noted_ || (seen_.arrays == ExchangeNote().arrays && seen_.carried == 0)) return;
   if (has_carried_again_ == false)
     refuse(seen_.step,
-        "an array that the checkpoint does not keep, and that has lost what the step before "
-        "wrote there; add every time level");
+           "an array that the checkpoint does not keep, and that has lost what the step before "
+           "wrote there; add every time level");
   for (const ExchangeNote& note : notes_)
     for (size_t field = 0; note.step == seen_.step && field < note.arrays.size(); ++field)
-      if (note.arrays[field] != 0 && seen_.arrays[field] != 0 && (note.arrays[field] & seen_.arrays[field]) == 0)
+      if (are_swapped(note, seen_, field))
         refuse(seen_.step,
-            "other arrays than it did before the restart, so the time levels have changed "
-            "places; choose each by the step's number, or add it with halyard_checkpoint_add_pointer");
+               "other arrays than it did before the restart, so the time levels have changed "
+               "places; choose each by the step's number, or add it with halyard_checkpoint_add_pointer");
   tell_store(notes_ = with_seen());
 }
 

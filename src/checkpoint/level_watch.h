@@ -32,8 +32,8 @@ class LevelWatch {
   void finish() { end_turn(), end_step(); }
 
   uint64_t turn_to_save(bool is_for_move) const;
-  // The levels are in turn at the first call, and after each so many. It is 0 if no save is to wait for that. Any thread
-  // may ask.
+  // The levels are in turn at the first call, and after each so many. It is 0 if no save is to wait for that. Any
+  // thread may ask.
   uint64_t calls_per_turn() const { return calls_per_turn_; }
 
  private:

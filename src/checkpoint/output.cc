@@ -303,9 +303,9 @@ int flush_output() {
   return untold_flush_error;
 }
 
-void await_delivery_of_output(const Session& session) {
+void await_delivery_of_output(const Session& session, bool has_directory) {
   const LauncherPage* page = session.launch().page;
-  if (!page || page->holds_output == 0) return;
+  if (!page || (page->holds_output == 0 && !has_directory)) return;
   const uint64_t begun = page->output_rounds_begun;
   session.agent().bootstrap().report({.kind = Report::Kind::kAwaitsOutput}, {});
   for (Duration pause = kHeldStreamCheckPeriod; page->output_rounds_done <= begun;

@@ -25,6 +25,6 @@ void forget_failed_flush();
 
 class Session;
 // Waits until the standard output that has been flushed cannot be lost with this machine. Throws if the session breaks.
-void await_delivery_of_output(const Session& session);
+void await_delivery_of_output(const Session& session, bool has_directory);
 
 }  // namespace halyard::checkpoint

@@ -17,8 +17,8 @@ class Pacer {
  public:
   // What a member brings to a poll. It is asked on the background thread.
   struct Wishes {
-    bool may_save = false;  // whenever the schedule says so
-    bool leads = false;     // the object is not one that another will enlist for a move
+    bool may_save = false;        // whenever the schedule says so
+    bool leads = false;           // the object is not one that another will enlist for a move
     uint64_t calls_per_turn = 0;  // if not zero, an order is for a call that follows a multiple of so many
   };
   // To save at this call.

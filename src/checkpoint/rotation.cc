@@ -6,7 +6,9 @@
 namespace halyard::checkpoint {
 namespace {
 
-uint64_t name_of_turn(size_t field, uint64_t bits) { return mix(bits, field) << 1; }
+constexpr int kBitsOfTallysCount = 24;
+
+uint64_t name_of_turn(size_t field, uint64_t tally) { return mix(tally, field) << 1; }
 
 }  // namespace
 
@@ -22,19 +24,25 @@ uint64_t bits_of_array(std::span<const ByteView> kept, const Field& field) {
   return bits;
 }
 
+uint64_t term_of_tally(uint64_t bits) { return bits == 0 ? 0 : mix(bits, bits) << kBitsOfTallysCount | 1; }
+
+bool have_traded_places(uint64_t tally, uint64_t other_tally) {
+  return tally != other_tally && (tally ^ other_tally) % (uint64_t{1} << kBitsOfTallysCount) == 0;
+}
+
 void Rotation::start(const KeptMemory& memory) {
   stop();
   steps_ = 0;
   began_ = now();
   watch_.emplace([this, kept = memory.fixed_arrays()](size_t index, const Field& field) {
-    present_[index % kFields] |= bits_of_array(kept, field);
+    present_[index % kFields] += term_of_tally(bits_of_array(kept, field));
   });
 }
 
 void Rotation::stop() {
   watch_.reset();
   period_ = 0;
-  for (std::atomic<uint64_t>& bits : present_) bits = 0;
+  for (std::atomic<uint64_t>& tally : present_) tally = 0;
 }
 
 void Rotation::end_step() {
@@ -47,12 +55,11 @@ void Rotation::end_step() {
   ++steps_;
 }
 
-// To exchange merely more or fewer arrays is no turn.
 bool Rotation::keeps_time(const Step& step) {
   const Step& first = first_steps_[0];
   if (steps_ == 1) {
     for (field_ = 0; field_ < kFields; ++field_)
-      if ((step[field_] & ~first[field_]) != 0 && (first[field_] & ~step[field_]) != 0) return true;
+      if (have_traded_places(step[field_], first[field_])) return true;
     return false;
   }
   if (period_ == 0 && step[field_] == first[field_]) period_ = steps_;

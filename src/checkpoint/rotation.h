@@ -14,6 +14,10 @@ namespace halyard::checkpoint {
 
 // A bit for the array that the field is bound to, or 0 if that is not among `kept`.
 uint64_t bits_of_array(std::span<const ByteView> kept, const Field& field);
+// A *tally* says how often a step has exchanged each kept array, in any order. It is the sum of one term for each time.
+uint64_t term_of_tally(uint64_t bits);
+// Whether there were as many exchanges, but not of the same arrays. To exchange merely more or fewer is no turn.
+bool have_traded_places(uint64_t tally, uint64_t other_tally);
 
 class Rotation {
  public:
@@ -32,7 +36,7 @@ class Rotation {
   bool has_exchanged(uint64_t turn) const;
 
  private:
-  static constexpr size_t kFields = 8;  // further ones share their bits
+  static constexpr size_t kFields = 8;  // further ones share their tallies
   using Step = std::array<uint64_t, kFields>;
 
   bool keeps_time(const Step& step);

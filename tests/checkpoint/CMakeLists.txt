@@ -35,6 +35,8 @@ function(checkpoint_script_tests file)
 endfunction()
 checkpoint_script_tests(commands_test.py OtherCommands HiddenCommands UnderTools SameWork OwnFolders OtherSurveys InnerLoops)
 checkpoint_script_tests(durability_test.py FailedWrites FailedFlush SecondJobs StalledMount StalledReader BindMount TwoMounts BetweenIncarnations AbsentNames)
+checkpoint_script_tests(output_test.py BesideAStalledReader UnfinishedLines)
+checkpoint_script_tests(turns_test.py Turns TurnsAtAMove)
 checkpoint_script_tests(format_3_test.py Format3)
 checkpoint_script_tests(restores_test.py OtherHosts OtherGrids SwappedLevels LevelLeftOut MemoryOnOtherRanks NeverMeeting RejoinedStart OwnRestarts)
 foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob)
@@ -42,6 +44,9 @@ foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob)
                     ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER ${bug} CONTROL ${bug}.control)
 endforeach()
+halyard_known_bug(checkpoint.TwoUnfinishedLines SHOWS "saved steps' output was lost"
+                  ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/output_test.py TRIGGER TwoUnfinishedLines CONTROL TwoUnfinishedLines.control)
 
 halyard_python_tests(checkpoint standing_test.py SlowGroup SecondObjectByHand)
 set_tests_properties(checkpoint.SlowGroup checkpoint.SecondObjectByHand PROPERTIES LABELS unsanitized)

@@ -193,10 +193,10 @@ class TwoMounts(Test):
 
 
 class Restarting(Test):
-    def restarting_job(self, options: str = "", dies_at: int = 5, **more: Any) -> Job:
+    def restarting_job(self, options: str = "", dies_at: int = 5, restarts: int = 1, **more: Any) -> Job:
         """It has saved step 5, and its second incarnation is held in its set-up."""
         self.write(COUNT.replace('hold("go")', "die_once()").replace("gain, u =", 'halyard.incarnation() and hold("go")\ngain, u ='))
-        job = self.start("main.py", 1, options=f"--restarts 2 {options}", HOLD=dies_at, DESCRIPTION="any gain", **more)
+        job = self.start("main.py", 1, options=f"--restarts {restarts} {options}", HOLD=dies_at, DESCRIPTION="any gain", **more)
         job.await_matches("holding", 1)
         return job
 
@@ -218,7 +218,7 @@ class SecondJobs(Restarting):
         self.assert_fails(self.second(DIRECTORY="two/saved"), "another job or group is using")
 
     def test_so_is_one_that_comes_when_the_first_members_host_is_lost(self) -> None:
-        first = self.restarting_job(ranks=3, hosts=3)
+        first = self.restarting_job(restarts=2, ranks=3, hosts=3)
         first.launchers[0].process.kill()
         first.await_matches("holding", 2)
         self.assert_fails(self.second(ranks=3), "another job or group is using")
@@ -240,7 +240,7 @@ class SecondJobs(Restarting):
 
     def test_nor_does_one_that_is_cut_off(self) -> None:
         self.mount_twice()
-        first = self.restarting_job(ranks=3, hosts=3, DIRECTORY="one/saved")
+        first = self.restarting_job(restarts=2, ranks=3, hosts=3, DIRECTORY="one/saved")
         for host in 0, 1:
             first.launchers[host].signal_all(signal.SIGSTOP)
         first.launchers[2].wait_for("cut off from the job")

@@ -58,7 +58,7 @@ class OpenBug(Test):
 
     def assert_swapped_levels_resume(self, interval: int) -> None:
         self.write(GRID + SWAPPED)
-        self.lines(self.start(MISTAKE=True, INTERVAL=interval, STEPS=7))
+        self.lines(self.start(MISTAKE=True, INTERVAL=interval, STEPS=interval + 1))
         status, lines, _ = self.outcome(self.start(MISTAKE=True, INTERVAL=interval))
         self.assertTrue(lines[-1] == "result 12" if status == 0 else interval % 2, f"{lines} is not the right outcome")
 
@@ -73,8 +73,10 @@ class OpenBug(Test):
 
 
 class SwappedInANewJob(OpenBug):
+    """The save comes before the levels have gone round once. checkpoint.Turns has the later ones."""
+
     def test_is_reported(self) -> None:
-        self.assert_swapped_levels_resume(5)
+        self.assert_swapped_levels_resume(1)
 
     def control(self) -> None:
         self.assert_swapped_levels_resume(4)

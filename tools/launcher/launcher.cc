@@ -213,6 +213,9 @@ int Launcher::finish(Cause outcome) {
   mesh_.flush(kTimeForLastOutput);
   rendezvous_.leave();
   if (outcome.exit_status == 0 && latecomer_) outcome = latecomer_->disclaimer().value_or(outcome);
+  // A later job may go on from this one, and succeed.
+  if (outcome.exit_status != 0 && !output_.loss().empty() && !outcome.text.ends_with(output_.loss()))
+    output_.say(output_.loss());
   if (outcome.exit_status == 0 && !flush_output()) outcome = {.text = "some output was lost: nothing was reading it"};
   if (outcome.exit_status == 0 && !output_.loss().empty()) outcome = {.text = output_.loss()};
   if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);

@@ -12,6 +12,8 @@ class OutputRounds {
   OutputRounds(const Host& host, const Start& start, LocalRanks& ranks, LauncherPage& page)
       : host_(host), start_(start), ranks_(ranks), page_(page) {}
 
+  // A restart prints again what the rank has printed so far. So that alone holds up no save, but under --hostfile.
+  void on_joining(const RankProcess& process);
   void on_wanted() { is_wanted_ = true; }
   // To be called after each pass of the loop.
   void update();
@@ -19,14 +21,18 @@ class OutputRounds {
  private:
   void begin();
   bool is_delivered();
+  bool pass_unfinished_line();
 
   const Host& host_;
   const Start& start_;
   LocalRanks& ranks_;
   LauncherPage& page_;
   bool is_wanted_ = false;
-  std::map<Output::Key, uint64_t> written_;  // as of the latest round
-  std::optional<Output::Mark> end_;          // once all that has been read
+  bool has_passed_line_ = false;
+  Time begun_at_{};
+  std::map<Output::Key, uint64_t> set_up_;            // bytes from before the rank joined
+  std::map<Output::Key, uint64_t> written_;           // as of the latest round
+  std::optional<Output::Mark> end_ = Output::Mark();  // once all that has been read
   Timer check_{host_.loop};
 };
 

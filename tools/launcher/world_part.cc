@@ -89,6 +89,7 @@ void WorldPart::update(const Record& record, const Circumstances& circumstances)
     follow_orders();
   }
   if (run_ && record.failure) run_->admission.page().move = record.ending ? 0 : world.move;
+  if (run_) run_->output_rounds.update();  // groups that have lost nobody still save
   if (run_) watch_mpi(record);
   if (run_ && (!is_running() || circumstances.stop)) limit_processes(record, world, circumstances);
   const Leash leash = leash_for(record, circumstances.lease_end);
@@ -205,7 +206,6 @@ void WorldPart::advance(const record::World& world) {
   if (run_->admission.have_arrived()) duties_.note_phase(WorldReport::Phase::kArrived);
   if (run_->admission.have_met()) duties_.note_phase(WorldReport::Phase::kMet);
   if (const std::optional<Rank> absent = run_->admission.awaited_in_vain()) run_->inquest.on_awaited_in_vain(*absent);
-  run_->output_rounds.update();
   run_->work_watch.update(ranks_, world.move);
   if (is_watched()) run_->watched_at = now();
   time_rejoining(world);
@@ -340,6 +340,7 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
         process.time_stops_until_joined(process.longest_stop(host_.settings.failure_timeout));
       return;
     case Report::Kind::kEndpoint:
+      run_->output_rounds.on_joining(process);
       return on_endpoint(process, attachment);
     case Report::Kind::kOverdue:
       duties_.note_overdue();

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "bootstrap/lone_ranks.h"
+#include "launcher/process/thresholds.h"
 
 namespace halyard::launcher {
 namespace {
@@ -22,7 +23,8 @@ Output::Output(Loop& loop, const LaunchHooks& hooks, const JobOptions& options)
       tag_lines_(options.tag_output),
       events_(options.event_log),
       watch_(loop, pipes_.descriptor(), [this] { pump(); }),
-      pause_(loop) {}
+      pause_(loop),
+      release_(loop) {}
 
 void Output::open(Key key, Fd pipe, std::optional<uint32_t> task) {
   Source& source = sources_[key];
@@ -109,12 +111,36 @@ void Output::finish(Key key) {
   if (LoneRanks::is_noted_on(source.mapped().pipe)) lone_ranks_.insert(key.pid);
   const Author& author = source.mapped().author;
   forward(author, key.stream, source.mapped().unfinished);
+  if (key.stream == Stream::kOut && begun_by_ == author) release_lines();
   // A reader may hold back a line that has no end, and the task is about to count as done.
   if (const auto open = mid_line_.find(key.stream); author.task && open != mid_line_.end() && open->second == author)
     write(author, key.stream, "\n");
 }
 
+void Output::begin_line(Key key) {
+  if (hooks_.on_line) return;
+  Source& source = sources_.at(key);
+  if (!begun_by_) begun_by_ = source.author;
+  forward(source.author, key.stream, std::exchange(source.unfinished, {}));
+}
+
+void Output::release_lines() {
+  begun_by_.reset();
+  release_.cancel();
+  bytes_held_ = 0;
+  for (const auto& [author, text] : std::exchange(held_, {})) forward(author, Stream::kOut, text);
+}
+
 void Output::forward(const Author& author, Stream stream, std::string_view text) {
+  const bool meets_begun_line = stream == Stream::kOut && begun_by_ && !text.empty();
+  if (meets_begun_line && begun_by_ != author) {
+    if (held_.empty()) release_.set(kForBegunLine, [this] { release_lines(); });
+    held_.emplace_back(author, text);
+    bytes_held_ += text.size();
+    if (bytes_held_ > kMostQueued) release_lines();
+    return;
+  }
+  const bool ends_begun_line = meets_begun_line && text.ends_with('\n');
   const bool by_line = hooks_.on_line || tag_lines_ || author.task;
   while (!text.empty()) {
     const size_t end = by_line ? std::min(text.find('\n'), text.size()) : text.size();
@@ -122,6 +148,7 @@ void Output::forward(const Author& author, Stream stream, std::string_view text)
     if (!hooks_.on_line || !hooks_.on_line(author.rank, stream, text.substr(0, end))) write(author, stream, piece);
     text.remove_prefix(piece.size());
   }
+  if (ends_begun_line) release_lines();
 }
 
 std::string Output::tag_of(const Author& author) const {

@@ -53,6 +53,11 @@ class Output {
   // How much has come from a source, whole lines or not. It is zero once that has ended.
   uint64_t bytes_from(Key key) const;
   uint64_t bytes_unread(Key key) const;
+  uint64_t bytes_given(Key key) const { return bytes_from(key) + bytes_unread(key); }
+  bool has_unfinished_line(Key key) const { return !sources_.at(key).unfinished.empty(); }
+  // Forwards that line as far as it goes. The others' standard output is then held for a while, until it ends.
+  void begin_line(Key key);
+  bool holds_lines() const { return !held_.empty(); }
   // Of the latest write that failed. It is EPIPE when there is nobody to take the output, as after `| head`.
   int error() { return writer_.error(); }
   // Any other error in words, or else nothing.
@@ -82,6 +87,7 @@ class Output {
   size_t read(Key key);
   void finish(Key key);
   void forward(const Author& author, Stream stream, std::string_view text);
+  void release_lines();
   void write(const Author& author, Stream stream, std::string_view text);
   std::string tag_of(const Author& author) const;
 
@@ -92,6 +98,10 @@ class Output {
   Loop pipes_;  // inside the launcher's loop, so that all can be paused at once
   FdWatch watch_;
   Timer pause_;
+  Timer release_;
+  std::optional<Author> begun_by_;
+  std::vector<std::pair<Author, std::string>> held_;
+  size_t bytes_held_ = 0;
   uint64_t bytes_queued_ = 0;
   uint64_t results_queued_ = 0;
   uint64_t results_confirmed_ = UINT64_MAX;

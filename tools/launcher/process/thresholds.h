@@ -118,4 +118,9 @@ constexpr Duration kQuickInputPiece = 100ms;
 // Between questions for an input that has not come.
 constexpr Duration kInputQuestionInterval = 1s;
 
+// A rank counts as the only one on its host that prints, if the others have printed nothing so long after its save.
+constexpr Duration kForOthersToFlush = 100ms;
+// Others' lines wait so long for the end of one that a save has made the launcher begin.
+constexpr Duration kForBegunLine = 1s;
+
 }  // namespace halyard::launcher

@@ -1,0 +1,142 @@
+"""What a saved step has printed is not lost with its host or its job, and a reader that stalls keeps no launcher."""
+import os
+import re
+import subprocess
+import time
+import unittest
+
+from harness import Job, program, until
+from scripts import PYTHON, Test
+
+# The last rank prints a line at each step from PRINTS on.
+SERIES = """
+print("set-up", flush=True)
+halyard.init(resilient=True)
+checkpoint = halyard.Checkpoint({"u": np.ones(1)}, directory=os.environ.get("DIRECTORY"), interval_steps=5)
+def advance(step):
+    if halyard.rank() == halyard.size() - 1 and step >= int(os.environ["PRINTS"]):
+        print("step", step)
+    open(f"at-{step}", "w").close()
+    time.sleep(0.02 if step > 10 and halyard.incarnation() == 0 else 0)
+    halyard.world.barrier()
+loop(checkpoint, advance, int(open("steps").read()))
+halyard.finalize()
+"""
+
+
+class BesideAStalledReader(Test):
+    def stalled_job(self, hosts: int, options: str, prints: int = 7, **variables: str) -> Job:
+        """The last host's reader has stalled. Step 5 is saved, and the ranks have come to the save of step 10."""
+        self.write(SERIES.replace("halyard.init", "say = lambda *words: print(*words, file=sys.stderr)\nhalyard.init"))
+        (self.folder / "steps").write_text("1000000")
+        (self.folder / "at-9").unlink(missing_ok=True)
+        _, writer = (self.enterContext(open(end, mode, 0)) for end, mode in zip(os.pipe2(os.O_NONBLOCK), ("rb", "wb")))
+        while writer.write(bytes(4096)):
+            continue
+        job = self.enterContext(Job(hosts, cwd=self.folder, environment={"PRINTS": str(prints), "OMP_NUM_THREADS": "1", **variables}))
+        for host in range(hosts):
+            if host == hosts - 1:
+                job.prefix = ["sh", "-c", f'exec "$@" >/proc/{os.getpid()}/fd/{writer.fileno()}', "sh"]
+            job.start(host, None, ["run", "-n", hosts, *(job.host_arguments(host) if hosts > 1 else []), "--notice", "3s",
+                                   *options.split(), "--", PYTHON, "main.py"])
+        until((self.folder / "at-9").exists, "step 9")
+        time.sleep(0.3)
+        (self.folder / "steps").write_text("12")
+        return job
+
+    def assert_goes_on_from_step_5(self, job: Job) -> None:
+        self.assertEqual([job.launchers[host].wait() for host in (0, 1)], [0, 0], job)
+        self.assertEqual(re.findall(r"from (\d+)", job.launchers[0].err)[-1], "5")
+        self.assertEqual(re.findall(r"step (\d+)", job.launchers[0].out + job.launchers[1].out), ["7", "8", "9", "10", "11"])
+
+    def test_a_notice_ends_its_launcher(self) -> None:
+        job = self.stalled_job(3, "--restarts 1")
+        job.launchers[2].process.terminate()
+        self.assertEqual(job.launchers[2].wait(), 143)
+        self.assert_goes_on_from_step_5(job)
+
+    def test_a_crash_loses_nothing(self) -> None:
+        job = self.stalled_job(3, "--restarts 1")
+        job.launchers[2].process.kill()
+        self.assert_goes_on_from_step_5(job)
+
+    def test_nor_does_a_drain(self) -> None:
+        job = self.stalled_job(3, "--restarts 1", HALYARD_STARTUP_TIMEOUT="15s")
+        subprocess.run([program("halyard"), "drain", "2", "--pid", str(job.launchers[0].process.pid)], check=True, timeout=100)
+        self.assert_goes_on_from_step_5(job)
+        job.launchers[2].process.terminate()
+        self.assertNotEqual(job.launchers[2].wait(), 0)
+
+    def test_output_that_each_start_prints_holds_up_no_save(self) -> None:
+        self.stalled_job(3, "--restarts 1", prints=10**9)
+        until((self.folder / "at-16").exists, "two more saves")
+
+    def test_the_next_job_prints_what_one_that_was_ended_could_not(self) -> None:
+        for options, directory in ("--checkpoint-dir disk", ""), ("", "saved"):
+            launcher = self.stalled_job(1, options, DIRECTORY=directory).launchers[0]
+            launcher.process.terminate()
+            self.assertEqual(launcher.wait(), 143)
+            status, lines, errors = self.outcome(self.start(ranks=1, options=options, DIRECTORY=directory, PRINTS=7))
+            self.assertEqual((status, lines[1:]), (0, [f"step {step}" for step in range(7, 12)]))
+            self.assertIn("from 5", errors)
+
+    def test_a_job_that_is_ended_says_that_it_could_not_write(self) -> None:
+        job = self.enterContext(Job(1, cwd=self.folder, stdout=self.enterContext(open("/dev/full", "w"))))
+        job.start(0, None, ["run", "-n", 1, "--", "sh", "-c", "echo result; sleep 0.2; echo ready >&2; exec sleep 100"])
+        job.launchers[0].wait_for("ready")
+        job.launchers[0].process.terminate()
+        self.assertEqual(job.launchers[0].wait(), 143)
+        self.assertIn("some output was lost: No space", job.launchers[0].err)
+
+
+class Rows(Test):
+    def row_job(self, printers: int, end: str = ",") -> Job:
+        """So many of one host's two ranks print a value at each step. Step 5 is saved."""
+        self.write(f"""
+            halyard.init(resilient=True)
+            say = lambda *words: print(*words, file=sys.stderr)
+            def advance(step):
+                if step == 5:
+                    hold("go")
+                if halyard.rank() < {printers}:
+                    print(step, end={end!r})
+            loop(halyard.Checkpoint(dict(u=np.ones(1)), directory="saved", interval_steps=5), advance)
+            for rank in 1, 0:
+                if halyard.rank() == rank:
+                    print("end", flush=True)
+                halyard.world.barrier()
+            halyard.finalize()""")
+        job = self.start()
+        job.launchers[0].wait_for("holding", 2)
+        return job
+
+    def output_after_a_crash(self, job: Job) -> str:
+        job.launchers[0].process.kill()
+        job.launchers[0].wait()
+        return job.launchers[0].out
+
+
+class UnfinishedLines(Rows):
+    def test_that_of_the_only_rank_that_prints_is_written_at_a_save(self) -> None:
+        self.assertEqual(self.output_after_a_crash(self.row_job(1)), "0,1,2,3,4,")
+
+    def test_lines_stay_whole(self) -> None:
+        (self.folder / "go").touch()
+        row = "0,1,2,3,4,5,6,7,8,9,10,11,end"
+        self.assertEqual(sorted(self.lines(self.row_job(1))), [row, "end"])
+        os.rename(self.folder / "saved", self.folder / "old")
+        self.assertEqual(self.lines(self.row_job(2)), [row, row])
+
+
+class TwoUnfinishedLines(Rows):
+    """An open bug, and its control."""
+
+    def test_both_are_written_at_a_save(self, end: str = ",") -> None:
+        self.assertEqual(self.output_after_a_crash(self.row_job(2, end)).count("4"), 2, "saved steps' output was lost")
+
+    def control(self) -> None:
+        self.test_both_are_written_at_a_save("\n")
+
+
+if __name__ == "__main__":
+    unittest.main()
