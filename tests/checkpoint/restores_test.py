@@ -299,6 +299,43 @@ class RejoinedStart(Test):
                 self.assertEqual(self.lines(self.start(options=options, DIRECTORY=directory, INPUT=value))[-1], f"result {value}")
 
 
+class RejoinedLoops(Test):
+    def two_loops(self, reset: str = "pass", gain: str = "model", options: str = "interval_steps=5") -> Job:
+        """The second changes the model, and loses a rank."""
+        self.write(f"""
+            halyard.init(resilient=True, will_rejoin=True)
+            model = np.ones(1, int)
+            def update(step):
+                model[...] += data
+                if step == 7:
+                    die_once()
+                halyard.world.barrier()
+            while True:
+                try:
+                    data = np.zeros(1, int)
+                    {reset}
+                    loop(first := halyard.Checkpoint(dict(data=data), name="forward", {options}), lambda step: np.add(data, {gain}, data))
+                    loop(halyard.Checkpoint(dict(model=model), name="update", interval_steps=5), update)
+                    break
+                except halyard.PeerFailed:
+                    halyard.rejoin()
+            say("result", model[0], "in", halyard.incarnation())
+            halyard.finalize()""")
+        return self.start(options="--restarts 2")
+
+    def test_a_finished_one_that_is_repeated_on_a_later_ones_state_starts_from_the_top(self) -> None:
+        self.assertEqual(self.lines(self.two_loops())[-1], "result 145 in 2")
+
+    def test_or_fails_if_it_has_saved_that(self) -> None:
+        job = self.two_loops(options="interval_steps=1 if halyard.incarnation() else 5")
+        self.assert_fails(job, "memory of 'update' held its later steps")
+
+    def test_memory_that_is_set_anew_or_is_not_read_costs_nothing(self) -> None:
+        self.assertEqual(self.lines(self.two_loops(reset="model[...] = 1"))[-1], "result 145 in 1")
+        self.assertEqual(self.lines(self.two_loops(gain="1"))[-1], "result 145 in 1")
+        self.assertRegex(self.lines(self.two_loops("model[...] = 1", "np.random.randint(9999)"))[-1], "in 1$")
+
+
 class OwnRestarts(Test):
     def test_a_first_member_that_moves_to_another_build_goes_on_from_the_checkpoint(self) -> None:
         for name in "build-0.py", "build-1.py":
