@@ -34,6 +34,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A line of over 4 MiB can be split](long-lines.md)
 - [A Devito operator's last bits can differ from those with MPI](devito-rounds-otherwise.md)
 - [Devito's finished shots fill the local disk](devito-shots-fill-the-disk.md)
+- [A saved step's unfinished line is lost with its host](unfinished-line-at-a-save.md)
+- [`SIGUSR1` killed a rank's wrapper, and now misses one that traps `EXIT`](sigusr1-kills-a-wrapper.md)
 - [An ending does not cross a cut](endings-behind-a-cut.md)
 
 ## Closed as limits
@@ -45,6 +47,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Time levels that swap were restored into the wrong roles](swapped-levels.md)
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
+- [A program that is called by a link of another name does not resume](program-called-by-a-link.md)
 - [A forgotten bind exchanged the wrong array](forgotten-bind.md)
 - [A member that never makes a collective call stays one call behind](left-out-collective.md)
 - [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
@@ -98,7 +101,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Under cProfile every script was one program](python-under-a-profiler.md)
 - [Machines with working directories of their own were refused in another order](machines-with-own-folders.md)
 - [A resumption on other ranks held whole parts of the earlier job](recut-holds-whole-parts.md)
-- [`SIGUSR1` killed a rank's wrapper](sigusr1-kills-a-wrapper.md)
+- [Swapped time levels passed after a drain, in a new job, and with several sweeps](swapped-levels-with-no-note.md)
+- [After a rejoin, a finished loop was repeated on a later loop's state](finished-loop-after-a-rejoin.md)
+- [A launcher at its limit of addresses did not say so](launcher-out-of-addresses.md)
 - [The event log dropped lines in silence](event-log-drops-lines.md)
 - [A lone Open MPI rank's `MPI_Abort` with 256 gave status 0](lone-abort-with-256.md)
 - [A refusal caused a restart, which then let the mistake through](refusal-undone-by-a-restart.md)

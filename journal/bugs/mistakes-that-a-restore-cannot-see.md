@@ -24,9 +24,9 @@ Each of these has a right program that makes the same calls, with the same bytes
 |---|---|
 | A level is left out, and is read and overwritten before it is next exchanged: `old = 2 * now - old` | `old = 2 * now - noise`, where the noise happens to be what `old` held |
 | Each step makes a new array, and the field is never bound to it | It exchanges a field of constants at each step, and makes other arrays beside it |
-| Swapped levels are resumed by a new job, or after a drain, at an odd step | It chooses them by the step, and reverses time at that step, which for a leapfrog is to swap them |
+| Swapped levels are resumed by a new job, or after a drain, and had not [taken regular turns](swapped-levels-with-no-note.md), as at a save after one step | It exchanges the same array at every step |
 
-A job that ends at a save has never made the step after it, so no record of that step could help the third. [Keeping one where it exists](swapped-levels.md) was built, and refused right programs.
+A job that ends at a save has never made the step after it, so no record of that step could help the third.
 0.1 told [the second](forgotten-bind.md) by reference counts, and only warned of [the first](array-left-out.md). A rehearsal finds the first and the third, and `grid.exchange(u)` avoids the second.
 
 **Tests.** `known_bug.checkpoint.LevelLeftOut`, `.NewArrayIsNotExchanged` and `.SwappedInANewJob`, with their controls.

@@ -9,6 +9,8 @@
 **Fix.** When the setting lets one command follow another, the directory gets an empty file `same-work-EARLIER-LATER`. It holds for every object there, and such pairs chain.
 Each local disk keeps its own, and the planner goes by those of all. Saving again at the restore was rejected, since it would not reach a task that waits.
 
+The pair was at first noted before the restore, so a mistaken job that was then refused still left it. Now the members must have accepted the checkpoint.
+
 **Test.** `checkpoint.SameWork`.
 
-**Cost.** A file for each pair. Nothing is learnt of a command that did not resume in that job, so tasks whose wrapper gives each its own arguments need the setting until each has begun.
+**Cost.** A file for each pair. Nothing is learnt of a command that did not resume in that job, so tasks whose wrapper gives each its own arguments need the setting until each has begun. A case of that test shows it. To spread one pair's difference over other commands would be a guess, and the refusal names the cure.

@@ -10,7 +10,13 @@
 
 It first waited there only if the launcher knew of a backlog. A model tester showed, in `first-save-after-a-stall-outruns-its-output`, that a rank can look before its launcher has read the line.
 
-**Test.** `checkpoint.StalledReader`. Two cases of `hostfile.Delivery`. The first script now cannot set up, since it waits for a save beyond the stalled output. Its control passes.
+That was too little in one way. In a model tester's `resubmitted-job-loses-saved-steps-output`, a job ended at a notice, and the next resumed beyond lines that nobody had read. So a save to any disk waits too.
+A launcher now also tells of a failed write when its status is not 0 for another reason. Such a write fails no save, since the ranks are promised to run on.
+
+And it was too much in another. `notice-with-a-stalled-reader-never-ends` could no longer save, though only its wrapper had printed. Every start prints again what comes before `halyard_init`, so that alone holds up no save.
+Under `--hostfile` it still does, since no lost launcher's status is seen there.
+
+**Test.** `checkpoint.StalledReader`. `checkpoint.BesideAStalledReader` has a notice, a drain, a crash and a new job: each goes on from the last save, and prints every line. Two cases of `hostfile.Delivery`. The first script now cannot set up, since it waits for a save beyond the stalled output. Its control passes.
 
 **Cost.** In such jobs, a message to the launcher at each save, and under `--hostfile` a round trip over ssh if a rank has printed. A reader that stalls now holds up the saves, and so the job, and a notice then repeats steps.
-The standard error, and a line that is unfinished at the save, are not waited for.
+A drain waits for its deadline first. The standard error is not waited for, and [an unfinished line](unfinished-line-at-a-save.md) not always.

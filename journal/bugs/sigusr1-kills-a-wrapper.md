@@ -12,4 +12,7 @@ A model tester of that fix showed, in `sigusr1-kills-a-wrapper-with-an-exit-trap
 
 **Test.** A case of `launch.Signals`.
 
-**Cost.** A reading of `/proc` for each such signal. A bash wrapper that traps both `EXIT` and the signal no longer gets it beside its program.
+**Cost.** A reading of `/proc` for each such signal.
+
+**What has no fix.** A bash wrapper that traps both `EXIT` and the signal does not get it, though its program does. With `trap : EXIT`, the kernel shows `SigCgt: 43817efb` both with and without a trap on `USR1`.
+So to send it would kill every script that traps only `EXIT`, as the first fix did. `known_bug.two_traps` shows it, and its control has no trap on `EXIT`.
