@@ -46,7 +46,7 @@ bool is_in(uint64_t object, KeptMemory& memory) {
 }
 
 void note_finished(uint64_t object, KeptMemory& memory, bool has_saved) {
-  if (!was_left(object)) return;
+  if (!was_left(object) || !memory.is_readable()) return;
   const std::vector<uint64_t> digests = memory.digests();
   const std::lock_guard lock(mutex);
   Noted& loop = noted->at(object);
@@ -58,7 +58,7 @@ void note_finished(uint64_t object, KeptMemory& memory, bool has_saved) {
 }
 
 void note_interrupted(uint64_t object, KeptMemory& memory) {
-  if (!has_any_finished || !was_left(object)) return;
+  if (!has_any_finished || !was_left(object) || !memory.is_readable()) return;
   std::vector<uint64_t> digests = memory.digests();
   const std::lock_guard lock(mutex);
   noted->at(object).as_left = std::move(digests);
