@@ -75,8 +75,8 @@ void Storage::accept(const Loaded& loaded) {
   notify(request);
 }
 
-void Storage::note_same_work() const {
-  if (directory_) directory_->accept();
+void Storage::note_same_work() {
+  if (directory_.files()) use_directory([](Files& files, auto&) { files->accept(); });
 }
 
 // What this throws, every member has, unless the session has broken.

@@ -66,7 +66,7 @@ class Storage {
   // Tells the store that every member goes on from that, or afresh if it has no state.
   void accept(const Loaded& loaded);
   // After that. It may wait for a disk.
-  void note_same_work() const;
+  void note_same_work();
   // Copies the state into the spare snapshot.
   void take_snapshot(KeptMemory& memory, uint64_t turn);
   // Saves the spare snapshot. An initial state is given back by `load` as HALYARD_ORIGIN_START.
