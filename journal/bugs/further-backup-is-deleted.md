@@ -11,6 +11,10 @@ A writer reads all the manifests when it opens the folder, and removes only thos
 A new job resumes from a checkpoint with a lower id if that is the same work, and has both more steps and more saves behind it. Counts also decide between a directory and the hosts' store, so a checkpoint with fewer saves cannot win.
 Any other that is further on is named in a warning, and stays.
 
-**Test.** `archive.ReturnedBackups`, whose four cases failed without the fix.
+A model tester of that fix showed, in `backups`, that manifests with no lineage all counted as one, and that damage led back to the other start.
+Such a manifest's lineage now comes from its owner, command and first run, and it stays until its step is passed. A restore tries the latest one's own lineage first.
+Format 3 does not record the arguments. So if the backup and the files beside it are both of that format, it counts as the same work, and is not named if it has fewer saves.
+
+**Test.** `archive.ReturnedBackups`, and `OldHistory` in `archive`.
 
 **Cost.** Each opening reads two more manifests. The checkpoints of a start that a backup has outdone stay until the user removes them.

@@ -33,7 +33,7 @@ class History {
 
  private:
   struct Place {
-    static Place of(const Manifest& manifest) { return {manifest.id, manifest.lineage, manifest.distance}; }
+    static Place of(const Manifest& manifest);
     // In format 3 the step stands for the distance, though steps may have counted down.
     uint64_t reach() const { return distance != 0 ? distance : id.step; }
 
@@ -42,11 +42,10 @@ class History {
     uint64_t distance = 0;
   };
 
-  bool overtakes(const Place& place, const CheckpointId& id) const;
-
   std::vector<CheckpointId> ids_;
   std::map<CheckpointId, Place> found_;  // those of earlier writers that have whole manifests
   Place present_;
+  bool counts_down_ = false;  // as the latest save has shown
 };
 
 }  // namespace halyard::archive

@@ -428,6 +428,12 @@ class ReturnedBackups(Test):
         self.assertEqual(self.job(3, **SHORT | {"steps": 115}).finish().first_restores(), {(90, "directory")})
         self.assertEqual({step_of(path) for path in self.files()}, {100, 110})
 
+    def test_damage_to_the_next_save_leads_back_to_the_backup(self) -> None:
+        self.put_back_after_two_jobs()
+        self.job(3, **SHORT | {"steps": 105}).finish()
+        os.truncate(self.file(1, 100), 4096)
+        self.assertEqual(self.job(3, **SHORT | {"steps": 105}).finish().first_restores(), {(90, "directory")})
+
     def assert_is_named_and_left(self, parts: dict[Path, bytes]) -> None:
         job = self.job(3, **SHORT | {"steps": 65}).finish()
         self.assertEqual(job.first_restores(), {(20, "directory")})
