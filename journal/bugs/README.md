@@ -10,7 +10,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [In a job of over 127 hosts, the last voter's exit ended the other groups](no-voters-left.md)
 - [A very slow link gets a healthy host replaced](very-slow-way.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
-- [MPICH 4's abort of a lone rank restarts the job](lone-mpich-abort.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Three kinds of move threw work away](moves-that-cost-work.md)
 - [A group on a host that loses the majority is killed with no error](cut-off-group-is-not-told.md)
@@ -44,6 +43,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 - [Suspicions about the core that have no fix, or are no fault](core-cases-with-no-fix.md)
 - [Leads and known gaps of the planner](leads-on-the-planner.md)
+- [Admitted faults of restores and of the launcher that stay](launcher-cases-that-stay.md)
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Time levels that swap were restored into the wrong roles](swapped-levels.md)
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
@@ -103,6 +103,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A resumption on other ranks held whole parts of the earlier job](recut-holds-whole-parts.md)
 - [Swapped time levels passed after a drain, in a new job, and with several sweeps](swapped-levels-with-no-note.md)
 - [After a rejoin, a finished loop was repeated on a later loop's state](finished-loop-after-a-rejoin.md)
+- [MPICH 4's abort of a lone rank restarted the job](lone-mpich-abort.md)
 - [A launcher at its limit of addresses did not say so](launcher-out-of-addresses.md)
 - [The event log dropped lines in silence](event-log-drops-lines.md)
 - [A lone Open MPI rank's `MPI_Abort` with 256 gave status 0](lone-abort-with-256.md)

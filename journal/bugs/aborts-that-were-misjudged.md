@@ -9,7 +9,7 @@
 **Fix.** The launcher stops the threads of a program that aborts by PMI, with `ptrace`, and serves no later save of that rank. A kill or `SIGSTOP` would have made the others report a failure first, and so a restart. Where tracing is forbidden it does send `SIGSTOP`, and believes the abort after 0.5 s, before they can.
 A caller that has heard of a failure tells only its own launcher. A communicator's job aborts by the launcher's own socket. With `--restarts` a lone rank has a server. Under other launchers a status of 256 becomes 1, and not 0.
 
-MPICH 4 tells no launcher of a lone rank's abort. It makes the same calls as `exit(7)`, so that [still restarts the job](lone-mpich-abort.md).
+MPICH 4 tells no launcher of a lone rank's abort. That has [its own fix](lone-mpich-abort.md).
 
 **Test.** `launch.Aborts` and `launch.AbortsBesideMpi`.
 

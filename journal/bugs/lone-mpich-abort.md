@@ -1,4 +1,4 @@
-# MPICH 4's abort of a lone rank restarts the job
+# MPICH 4's abort of a lone rank restarted the job
 
 **Found by** a model tester of [the other aborts' fixes](aborts-that-were-misjudged.md). Script: `mpich-abort-of-a-lone-rank-restarts-the-job`.
 
@@ -6,6 +6,10 @@
 
 **Cause.** For a communicator of one, MPICH 4 sends its launcher nothing, and calls `exit`.
 
-**Open.** The launcher and the library see just what they see of `exit(7)`, which must restart the job. Only MPICH's wording on the standard error differs, and reading that would be a guess. Call `halyard_abort`.
+**Fix.** This page had said that the library sees just what it sees of `exit(7)`. But its exit handler runs inside that call. If a lone rank's stack then has `MPI_Abort`, it tells the launcher of an abort.
 
-**Test.** `known_bug.lone_mpich_abort`. Its control is `launch.AbortsBesideMpi`.
+**Test.** A case of `launch.AbortsBesideMpi`.
+
+**Cost.** One walk of the stack as such a rank exits.
+
+**What is left.** An abort before `halyard_init`, or in an MPICH that is linked statically and exports no names, still counts as a crash.

@@ -11,6 +11,7 @@
 #include "base/digest.h"
 #include "base/proc.h"
 #include "bootstrap/abort_notice.h"
+#include "bootstrap/lone_abort.h"
 #include "bootstrap/sources.h"
 #include "path/handshake.h"
 #include "path/interfaces.h"
@@ -102,6 +103,7 @@ class Gathered final : public Bootstrap {
     }
     Job job{.id = job_id_of(endpoints_), .rank = allgather_->rank(), .secret = secret, .endpoints = endpoints_};
     check_ip_version(job, mine);
+    if (job.endpoints.size() == 1) take_exit_inside_mpi_abort_for_abort();
     launch_.job = job.id;
     return job;
   }

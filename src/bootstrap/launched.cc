@@ -17,6 +17,7 @@
 #include "bootstrap/abort_notice.h"
 #include "bootstrap/control.h"
 #include "bootstrap/lifeline.h"
+#include "bootstrap/lone_abort.h"
 #include "bootstrap/report_queue.h"
 #include "bootstrap/sources.h"
 #include "path/interfaces.h"
@@ -125,6 +126,7 @@ class Launched final : public Bootstrap {
     job.was_suspended = [page = launch_.page] { return page->suspended != 0; };
     job.is_restart = welcome.failures > 0 || welcome.spans_a_cut != 0;
     check_ip_version(job, mine);
+    if (job.endpoints.size() == 1) take_exit_inside_mpi_abort_for_abort();
     return job;
   }
 

@@ -59,9 +59,6 @@ halyard_python_tests(launch address_limit_test.py OwnAddressLimit)
 set_tests_properties(launch.OwnAddressLimit PROPERTIES LABELS unsanitized)
 
 halyard_python_tests(launch open_bugs_test.py Controls)
-halyard_known_bug(lone_mpich_abort SHOWS "the abort was taken for a crash"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
-                  TRIGGER LoneMpichAbort CONTROL LoneMpichAbort.control)
 halyard_known_bug(mixed_programs SHOWS "two different programs were let into one job"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
                   TRIGGER MixedPrograms CONTROL Controls.test_a_script_that_stops_at_a_failure_starts_again)

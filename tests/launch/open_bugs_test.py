@@ -3,7 +3,7 @@ import signal
 import unittest
 
 from endings_test import RESTARTS, EndingsTest
-from launching import MEMBER, PROGRAMS
+from launching import MEMBER
 from wrappers_test import FINISHER
 
 
@@ -30,15 +30,6 @@ class Cases(EndingsTest):
 class LongLine(Cases):
     def test_it_is_forwarded_whole(self) -> None:
         self.print_line(5)
-
-
-class LoneMpichAbort(Cases):
-    def test_it_ends_the_job(self, ranks: int = 1) -> None:
-        job = self.run_job(ranks, PROGRAMS / "launch_aborter_mpich", self.stop_file, options=RESTARTS)
-        self.assertEqual(job.wait(), 7, "the abort was taken for a crash")
-
-    def control(self) -> None:
-        self.test_it_ends_the_job(2)
 
 
 class TwoTraps(Cases):

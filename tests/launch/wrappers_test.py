@@ -265,7 +265,8 @@ class AbortsBesideMpi(EndingsTest):
 
     def test_of_a_lone_rank(self) -> None:
         """MPICH 4 tells no launcher of that, and simply exits."""
-        self.aborts(1, "launch_aborter_ompi-c")
+        for mpi in "ompi-c", "mpich":
+            self.aborts(1, f"launch_aborter_{mpi}")
 
     def test_with_a_status_whose_low_byte_is_zero(self) -> None:
         for mpi in "ompi-c", "mpich":
