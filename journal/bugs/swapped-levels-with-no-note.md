@@ -13,6 +13,9 @@
 
 To refuse alone was rejected: a right program may begin its turns again at any step, and a drain should not end it. To wait alone could outlast a notice, and cannot move a save whose step the program chose.
 
+A model tester of this fix showed, in `own-loop-with-levels-cannot-resume`, that it refused a right loop which only saves. So nothing is judged unless the first call is for the restored step.
+In that tester's `swapped-sweeps-pass-after-a-kill-in-the-step`, the note had only the step's first exchange. If that differs, the saved turn counts in a restart too.
+
 **Tests.** `checkpoint.Turns` and `.TurnsAtAMove`. The first script can no longer set up, since none of its ten drains comes at an odd step.
 
 **Cost.** While levels take turns, each exchange of a field takes a lock and looks through the entries. A move can come up to three steps later. Format 4 has one more word.

@@ -86,7 +86,8 @@ uint64_t Checkpoint::restore(Use use) {
   const bool renews = start != Start::kFromTheTop && vouch_for_initial_state(agreement, starts, is_lost) &&
                       start == Start::kBeforeARejoin && loaded.origin == HALYARD_ORIGIN_START;
   const bool saves_start = renews || (starts && start != Start::kFromTheTop);
-  levels_.on_restored(storage_->earlier_exchanges(), loaded.state && loaded.layout ? loaded.layout->turn() : 0,
+  levels_.on_restored(storage_->earlier_exchanges(), loaded.step,
+                      loaded.state && loaded.layout ? loaded.layout->turn() : 0,
                       world_incarnation == 0 && loaded.origin == HALYARD_ORIGIN_DIRECTORY);
   agreement.attempt([&] {
     if (loaded.state && !renews) take_state(loaded);

@@ -14,15 +14,17 @@ bool are_swapped(const ExchangeNote& one, const ExchangeNote& other, size_t fiel
 
 }  // namespace
 
-void LevelWatch::on_restored(const ExchangeNotes& earlier, uint64_t turn, bool is_of_earlier_job) {
+void LevelWatch::on_restored(const ExchangeNotes& earlier, uint64_t step, uint64_t turn, bool is_of_earlier_job) {
   watch_.reset();
   latest_call_.reset();
   notes_ = earlier;
   rotation_.stop();
   calls_per_turn_ = 0;
+  restored_step_ = step;
+  doubted_turn_ = session_.agent().settings().trust_levels ? 0 : turn & ~kHasNoNote;
   if (std::exchange(turning_step_, std::nullopt)) is_each_call_a_step_ = false;
   const bool has_no_note = is_of_earlier_job || (turn & kHasNoNote) != 0;
-  refused_turn_ = has_no_note && !session_.agent().settings().trust_levels ? turn & ~kHasNoNote : 0;
+  refused_turn_ = has_no_note ? doubted_turn_ : 0;
 }
 
 uint64_t LevelWatch::turn_to_save(bool is_for_move) const {
@@ -32,6 +34,7 @@ uint64_t LevelWatch::turn_to_save(bool is_for_move) const {
 }
 
 void LevelWatch::follow_turns(uint64_t step) {
+  if (!turning_step_ && step != restored_step_) refused_turn_ = 0;  // a loop that only saves has made steps unseen
   if (!turning_step_)
     rotation_.start(memory_);
   else if (step < *turning_step_)
@@ -45,7 +48,18 @@ void LevelWatch::follow_turns(uint64_t step) {
   calls_per_turn_ = may_wait ? rotation_.period() : 0;
 }
 
+// A note of a step that did not end has only its first exchange.
+bool LevelWatch::has_begun_otherwise() const {
+  for (const ExchangeNote& note : notes_)
+    for (size_t field = 0; note.step == restored_step_ && note.step == seen_.step && field < note.tallies.size();
+         ++field)
+      if (have_traded_places(note.tallies[field], first_terms_[field])) return true;
+  return false;
+}
+
 void LevelWatch::end_turn() {
+  if (const uint64_t turn = std::exchange(doubted_turn_, 0); rotation_.has_exchanged(turn) && has_begun_otherwise())
+    refused_turn_ = turn;
   if (rotation_.has_exchanged(std::exchange(refused_turn_, 0)))
     refuse(turning_step_.value_or(0),
            "other arrays than were next in turn when it was saved, so the time levels have changed places; choose each "
@@ -72,6 +86,7 @@ void LevelWatch::on_call(uint64_t step, bool saves) {
 void LevelWatch::watch(uint64_t step, bool is_noted) {
   watch_.reset();
   seen_ = {step};
+  first_terms_ = {};
   is_noted_ = is_noted;
   is_untold_ = is_noted && std::ranges::count(notes_, step, &ExchangeNote::step) == 0;
   has_carried_again_.reset();
@@ -79,6 +94,7 @@ void LevelWatch::watch(uint64_t step, bool is_noted) {
   watch_.emplace([this, kept = memory_.fixed_arrays()](size_t index, const Field& field) {
     const uint64_t bits = bits_of_array(kept, field);
     seen_.arrays[index % seen_.arrays.size()] |= bits;
+    if (uint64_t& first = first_terms_[index % first_terms_.size()]; first == 0) first = term_of_tally(bits);
     seen_.tallies[index % seen_.tallies.size()] += term_of_tally(bits);
     if (steps_learnt_ < kMostTimeLevels) unkept_.learn(field, bits);
     if (bits == 0 && is_noted_) on_unkept(index, field);

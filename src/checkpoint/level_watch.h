@@ -25,7 +25,7 @@ class LevelWatch {
   LevelWatch(const Session& session, const KeptMemory& memory) : session_(session), memory_(memory) {}
 
   // `turn` is what `turn_to_save` gave for the restored part.
-  void on_restored(const ExchangeNotes& earlier, uint64_t turn, bool is_of_earlier_job);
+  void on_restored(const ExchangeNotes& earlier, uint64_t step, uint64_t turn, bool is_of_earlier_job);
   // At each step or save, before its snapshot. Throws if the step before has shown the mistake.
   void on_call(uint64_t step, bool saves);
   // After the last step. It throws likewise.
@@ -40,6 +40,7 @@ class LevelWatch {
   static constexpr uint64_t kHasNoNote = 1;  // a bit of a saved turn
 
   void follow_turns(uint64_t step);
+  bool has_begun_otherwise() const;
   void end_turn();
   void end_step();
   void watch(uint64_t step, bool is_noted);
@@ -52,10 +53,11 @@ class LevelWatch {
   const KeptMemory& memory_;
   ExchangeNotes notes_{};
   std::optional<uint64_t> latest_call_;
-  bool do_steps_repeat_ = false;  // a number then stands for no one state
-  ExchangeNote seen_;             // the watch's, while there is one
-  bool is_noted_ = false;         // that step follows a save or a restore
-  bool is_untold_ = false;        // the store has no note of it
+  bool do_steps_repeat_ = false;           // a number then stands for no one state
+  ExchangeNote seen_;                      // the watch's, while there is one
+  std::array<uint64_t, 8> first_terms_{};  // of its tallies
+  bool is_noted_ = false;                  // that step follows a save or a restore
+  bool is_untold_ = false;                 // the store has no note of it
   size_t steps_learnt_ = 0;
   UnkeptLevels unkept_;
   uint64_t partners_ = 0;                  // of the array that `seen_` has as carried
@@ -64,6 +66,8 @@ class LevelWatch {
 
   Rotation rotation_;
   std::optional<uint64_t> turning_step_;
+  uint64_t restored_step_ = 0;
+  uint64_t doubted_turn_ = 0;  // as the next, but it needs a note's word too
   uint64_t refused_turn_ = 0;  // until the restored step has ended
   bool is_each_call_a_step_ = true;
   std::atomic<uint64_t> calls_per_turn_ = 0;

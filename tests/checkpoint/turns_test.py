@@ -55,9 +55,30 @@ class Turns(TurnsTest):
         self.assert_fails(self.start(DIRECTORY="saved", options="--restarts 1"), "step 5 has exchanged other arrays than it did")
         self.assert_fails(self.start(DIRECTORY="saved"), "step 5 " + REFUSAL)
 
+    def test_and_its_restart_after_a_kill_between_the_saved_steps_sweeps(self) -> None:
+        sweeps = "lambda step: [advance(step), advance(step), step == 5 and die_once(), advance(step)])"
+        self.write(TURNS.replace("advance)", sweeps))
+        self.assert_fails(self.start(options="--restarts 1"), "step 5 " + REFUSAL)
+
     def test_one_that_is_in_turn_resumes(self) -> None:
         self.lines(self.start(DIRECTORY="saved"))
         self.assertEqual(self.lines(self.start(DIRECTORY="saved")), ["from 10", "result 12"])
+
+    def test_a_loop_that_only_saves_resumes(self) -> None:
+        self.write(TURNS.partition("loop(")[0] + """
+checkpoint = halyard.Checkpoint(state, directory="saved")
+try:
+    first = checkpoint.restore()
+except halyard.NoCheckpoint:
+    first = 0
+for step in range(first, STEPS):
+    advance(step)
+    if step % 5 == 4:
+        checkpoint.save(step + 1)
+checkpoint.wait()
+halyard.finalize()""")
+        for steps in 22, 42, 62:
+            self.assertEqual(self.lines(self.start(CHOICE="step", STEPS=steps)), [f"result {steps}"])
 
     def test_a_program_that_has_broken_the_turns_before_is_not_judged(self) -> None:
         self.lines(self.start(DIRECTORY="saved", CHOICE="step % 3", STEPS=7))
