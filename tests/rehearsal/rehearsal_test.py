@@ -89,9 +89,10 @@ class Results(Test):
 
     def test_a_sum_beside_a_time(self) -> None:
         self.expect(1, r'odd step.* only then does rank . print "sum \d+ after 7 steps', RING, "no-sum", "quiet", "summary")
+        self.expect(1, r'odd step.* print "sum \d+ min 1', RING, "no-sum", "quiet", "rate")
 
     def test_a_right_program_may_tell_of_a_restart_and_time_its_own_steps(self) -> None:
-        self.expect_a_pass(RING, "announces", "summary", "units")
+        self.expect_a_pass(RING, "announces", "summary", "rate", "units")
 
     def test_a_file_that_takes_the_output_gets_no_mark(self) -> None:
         self.expect_a_pass("sh", "-c", f"{RING} >printed-$HALYARD_RANK")

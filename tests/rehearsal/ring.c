@@ -123,6 +123,7 @@ int main(int argc, char** argv) {
     (is("by-hand") ? step_by_hand : run_loop)(make_checkpoint(loop));
   if (rank == 0 && !is("sum-in-a-file") && !is("quiet")) printf("sum %" PRIu64 "\n", sum);
   if (is("summary")) printf("sum %" PRIu64 " after %d steps in %f s\n", sum, steps_done, seconds() - joined);
+  if (is("rate")) printf("sum %" PRIu64 " min 1, %d cells in %f s\n", sum, 1000 * steps_done, seconds() - joined);
   if (is("units")) printf("%f %s\n", seconds() - joined, incarnation > 0 ? "ms" : "s");
   if (is("sum-in-a-file") && rank == 0) write_sum();
   if (is("timed")) printf("%.0f s\n", difftime(time(NULL), began));

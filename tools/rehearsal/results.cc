@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <charconv>
 
 namespace halyard::rehearsal {
 namespace {
@@ -13,8 +14,14 @@ struct SplitLine {
 };
 
 bool is_unit_of_time(std::string_view word) {
-  static constexpr std::string_view kUnits[] = {"us", "ms", "s", "sec", "secs", "second", "seconds", "min", "minutes"};
+  static constexpr std::string_view kUnits[] = {"us", "ms", "s", "sec", "secs", "second", "seconds", "minutes"};
   return std::ranges::count(kUnits, word.substr(0, word.find('.'))) != 0;
+}
+
+std::optional<uint64_t> as_count(std::string_view word) {
+  uint64_t count = 0;
+  const auto [end, error] = std::from_chars(word.data(), word.data() + word.size(), count);
+  return error == std::errc() && end == word.data() + word.size() ? std::optional(count) : std::nullopt;
 }
 
 SplitLine split_line(const Line& line) {
@@ -44,8 +51,7 @@ Line form_of(const Line& line) { return split_line(line).form; }
 
 Results::Results(const Run& undisturbed, const Plan& plan)
     : lines_(undisturbed.lines.begin(), undisturbed.lines.end()), forms_(forms_in(undisturbed)) {
-  for (const auto& [object, last] : plan.last_steps)
-    loop_lengths_.insert({std::to_string(last.step), std::to_string(last.step + 1)});
+  for (const auto& [object, last] : plan.last_steps) loop_lengths_.insert({last.step, last.step + 1});
 }
 
 Results::Forms Results::forms_in(const Run& run) {
@@ -58,7 +64,6 @@ Results::Forms Results::forms_in(const Run& run) {
   return forms;
 }
 
-// A line that gives a time often says how many steps were timed, and a restart has done fewer.
 void Results::learn_times(const Run& control) {
   Forms found = forms_in(control);
   for (const auto& [form, columns] : found)
@@ -66,9 +71,8 @@ void Results::learn_times(const Run& control) {
   for (const auto& [form, expected] : forms_) {
     Columns& columns = found[form];
     if (columns == expected) continue;
-    std::erase_if(timed_.try_emplace(form, expected).first->second, [&](const auto& column) {
-      return column.second != columns[column.first] || std::ranges::includes(loop_lengths_, column.second);
-    });
+    std::erase_if(timed_.try_emplace(form, expected).first->second,
+                  [&](const auto& column) { return column.second != columns[column.first]; });
   }
 }
 
@@ -78,13 +82,25 @@ void Results::learn_announcements(const Run& restarted) {
       announcements_.insert(form_of(restarted.lines[index]));
 }
 
+// A line that gives a time often says how many steps or cells were timed, and a restart has done fewer steps' worth.
+bool Results::counts_fewer_steps(const std::string& number, const std::set<std::string>& expected) const {
+  const uint64_t part = as_count(number).value_or(UINT64_MAX);
+  return std::ranges::any_of(expected, [&](const std::string& word) {
+    const uint64_t whole = as_count(word).value_or(0);
+    return part < whole && std::ranges::any_of(loop_lengths_, [&](uint64_t steps) {
+             return steps != 0 && whole % steps == 0 && part % (whole / steps) == 0;
+           });
+  });
+}
+
 bool Results::is_new(const Line& line) const {
   if (lines_.contains(line)) return false;
   const SplitLine split = split_line(line);
   const auto timed = timed_.find(split.form);
   return timed == timed_.end() || std::ranges::any_of(timed->second, [&](const auto& column) {
            return column.first < split.numbers.size() && !split.times.contains(column.first) &&
-                  !column.second.contains(split.numbers[column.first]);
+                  !column.second.contains(split.numbers[column.first]) &&
+                  !counts_fewer_steps(split.numbers[column.first], column.second);
          });
 }
 

@@ -25,11 +25,12 @@ class Results {
   using Columns = std::map<size_t, std::set<std::string>>;  // the values of each number of a form
   using Forms = std::map<Line, Columns>;
   static Forms forms_in(const Run& run);
+  bool counts_fewer_steps(const std::string& number, const std::set<std::string>& expected) const;
   bool is_new(const Line& line) const;
 
   const std::set<Line> lines_;
   const Forms forms_;
-  std::set<std::string> loop_lengths_;
+  std::set<uint64_t> loop_lengths_;
   Forms timed_;  // the forms that show a time, with the numbers that do not
   std::set<Line> announcements_;
 };
