@@ -38,6 +38,8 @@ A group that had not begun its save 10 s after another had saved went back to it
 
 A model tester of the core showed the opposite fault with `drain-stands-a-minute-behind-a-finished-group`. The 10 s began only once all of some host's ranks stood, which never happens if groups share the hosts. They now begin with the first loop that stands.
 
+At first any thread that stood or waited made its whole process count as waiting, as a model tester showed with `drain-repeats-a-second-threads-steps`. Each wait now names its thread, and every thread that has begun a loop must be accounted for.
+
 **Test.** `checkpoint.SlowGroup`, and `Moves.*` in `record_rules`.
 
 **Cost.** A group that waits for another inside MPI, or by polling its own memory, looks as if it computed. Its job stands for 60 s, and not for 10.

@@ -59,7 +59,7 @@ struct Report {
   int32_t exit_status = 0;
   uint32_t failure_timeout_ms = 0;  // with kEndpoint, since every rank must have the same
   Milestone milestone{};
-  uint64_t step = 0;  // with kMilestone, kStanding and kHeldUp
+  uint64_t step = 0;  // with kMilestone, kStanding and kHeldUp; with kCheckpointing, the thread's id
 
   bool tells_of_failure() const { return kind == Kind::kVerdict || kind == Kind::kEvicted; }
 };

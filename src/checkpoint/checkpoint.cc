@@ -1,5 +1,7 @@
 #include "checkpoint/checkpoint.h"
 
+#include <unistd.h>
+
 #include "base/digest.h"
 #include "base/mpi_progress.h"
 #include "base/threads.h"
@@ -187,7 +189,7 @@ void Checkpoint::take_state(Storage::Loaded& loaded) {
 Checkpoint::Start Checkpoint::begin(Use use) {
   Agent& agent = session_.agent();
   const uint64_t members = group().members().digest();
-  agent.bootstrap().report({.kind = Report::Kind::kCheckpointing}, {});
+  agent.bootstrap().report({.kind = Report::Kind::kCheckpointing, .step = static_cast<uint64_t>(gettid())}, {});
   struct {
     Unanimous options;
     IdentityVote identity;

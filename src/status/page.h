@@ -56,7 +56,7 @@ struct StatusPage {
 
   // Tools and launchers must agree on this with the library. Raise the revision with any change of layout or meaning.
   static constexpr uint64_t layout() {
-    constexpr uint64_t kRevision = 3;
+    constexpr uint64_t kRevision = 4;
     return kRevision << 48 | kCounterTable.size() << 32 | sizeof(StatusPage);
   }
 

@@ -93,6 +93,8 @@ struct WaitRecord {
   uint64_t pointer = 0;  // to `word`, in the process
   uint64_t value = 0;
   uint64_t seen = 0;  // when the record was written
+
+  uint64_t thread = 0;  // its id, as the process sees it
 };
 
 // A peer that owes this process an acknowledgement, and has been silent.

@@ -1,5 +1,7 @@
 #include "status/wait_recorder.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "memory/words.h"
@@ -70,7 +72,8 @@ WaitRecord WaitRecorder::describe() const {
                     .awaited = reason_.awaited,
                     .object = reason_.object,
                     .since = began_,
-                    .began = began_};
+                    .began = began_,
+                    .thread = static_cast<uint64_t>(gettid())};
   if (reason_.ranks.size() <= WaitRecord::kMaxRanks && first_rank() != kNoRank) {
     record.rank_count = reason_.ranks.size();
     std::ranges::copy(reason_.ranks, record.ranks.begin());

@@ -7,6 +7,7 @@
 //   table_first=1  that is done before the loop's own call, and for the same step
 //   stepped=1      a third object, which is stepped after those two
 //   coupled=1      each step ends with a barrier of all groups
+//   listener=1     another thread waits in the library until the first restart
 //   by_hand=1      halyard_checkpoint_save in place of halyard_checkpoint_step
 //   slow=FILE      while it exists, the steps of group 1 take `slow_ms`
 //   hold=FILE      while it exists, group 1 makes no steps
@@ -221,7 +222,14 @@ int main(int argc, char** argv) {
   must(halyard_incarnation(&incarnation));
   std::printf("%d has joined\n", rank);
   if (number("late") == 0) await_gate();
-  must(Workload(ranks).run(incarnation));
+  std::jthread listener;
+  if (void* word = nullptr; number("listener") != 0 && incarnation == 0) {
+    must(halyard_alloc(sizeof(uint64_t), sizeof(uint64_t), &word));
+    listener = std::jthread([word] { halyard_wait(static_cast<uint64_t*>(word), HALYARD_EQ, 1, nullptr, nullptr); });
+  }
+  const halyard_status status = Workload(ranks).run(incarnation);
+  listener = {};
+  must(status);
   std::printf("%d done\n", rank);
   must(halyard_finalize());
 }

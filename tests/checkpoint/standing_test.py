@@ -55,12 +55,15 @@ class Standing(MoveTest):
 
 
 class SlowGroup(MoveTest):
-    def move_with_steps_of(self, milliseconds: int) -> None:
+    def move_with_steps_of(self, milliseconds: int, listener: int = 0) -> None:
         self.move(range(4, 6), after=1.1 * milliseconds / 1000, workload="checkpoint_moves_workload", shape="000011", slow=self.folder,
-                  slow_ms=milliseconds)
+                  slow_ms=milliseconds, listener=listener)
 
     def test_long_steps(self) -> None:
         self.move_with_steps_of(14_000)
+
+    def test_long_steps_beside_a_thread_that_waits(self) -> None:
+        self.move_with_steps_of(14_000, listener=1)
 
     def test_short_steps(self) -> None:
         self.move_with_steps_of(500)

@@ -1,5 +1,6 @@
 #include "launcher/work_watch.h"
 
+#include "base/proc.h"
 #include "launcher/slow_hosts/load_meter.h"
 
 namespace halyard::launcher {
@@ -9,9 +10,19 @@ constexpr Duration kBeforeFirstLookAtWork = 2s;  // most moves are over by then
 constexpr Duration kBetweenLooksAtWork = 200ms;
 constexpr size_t kMostRanksInLook = 32;  // each costs the loop a search in /proc
 
-bool is_computing(const RankProcess& process) try {
+// Only the threads that run its loops count. One that is held up in a save shows as a wait of that save's own thread.
+bool is_computing(const RankProcess& process, bool is_held_up) try {
   const std::optional<inspect::Reader> page = slow_hosts::page_of(process.member_pid());
-  return page && page->read(inspect::Detail::kBrief).waits.empty();
+  if (!page) return false;
+  const std::vector<inspect::SeenWait> waits = page->read(inspect::Detail::kBrief).waits;
+  std::set<uint64_t> unaccounted = process.loop_threads();
+  if (unaccounted.empty()) return waits.empty();
+  if (is_held_up && unaccounted.size() == 1) return true;  // another object's save is under way
+  size_t held = is_held_up;
+  for (const inspect::SeenWait& wait : waits)
+    if (unaccounted.erase(wait.thread) == 0)
+      held += read_proc_file(static_cast<pid_t>(wait.thread), "comm").starts_with("halyard-save");
+  return unaccounted.size() > held;
 } catch (const Error&) {
   return false;  // there may be a descriptor for the next look
 }
@@ -29,10 +40,9 @@ void WorkWatch::update(LocalRanks& ranks, uint64_t move) {
   auto each = ranks.processes().lower_bound(next_rank_);
   for (size_t looks = 0; each != ranks.processes().end() && looks < kMostRanksInLook; ++each) {
     const RankProcess& process = each->second;
-    if (process.stage() != RankProcess::Stage::kWorking || process.held_up_by() == move || process.stands_for() == move)
-      continue;
+    if (process.stage() != RankProcess::Stage::kWorking || process.stands_for() == move) continue;
     ++looks;
-    computes_ = is_computing(process);
+    computes_ = is_computing(process, process.held_up_by() == move);
     if (computes_) break;
   }
   next_rank_ = each == ranks.processes().end() ? 0 : each->first;

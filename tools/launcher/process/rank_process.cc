@@ -103,6 +103,10 @@ void RankProcess::note(const Report& report, pid_t sender) {
       return;
     case Report::Kind::kUnloaded:
       return forerunners_.on_exiting(sender);
+    case Report::Kind::kCheckpointing:
+      keeps_checkpoints_ = true;
+      loop_threads_.insert(report.step);
+      return;
     case Report::Kind::kHeldUp:
       held_up_by_ = report.step;
       return;
@@ -113,7 +117,6 @@ void RankProcess::note(const Report& report, pid_t sender) {
       has_started_alone_ |= report.kind == Report::Kind::kAlone;
       is_resilient_ |= report.kind == Report::Kind::kResilient;
       will_rejoin_ |= report.kind == Report::Kind::kWillRejoin;
-      keeps_checkpoints_ |= report.kind == Report::Kind::kCheckpointing;
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include <set>
 #include <string>
 
 #include "bootstrap/control.h"
@@ -106,6 +107,7 @@ class RankProcess {
   void note_started_alone() { has_started_alone_ = true; }
   bool is_resilient() const { return is_resilient_; }
   bool keeps_checkpoints() const { return keeps_checkpoints_; }
+  const std::set<uint64_t>& loop_threads() const { return loop_threads_; }
   uint64_t stands_for() const { return stands_for_; }  // a move
   uint64_t held_up_by() const { return held_up_by_; }
   // The latest job that it was welcomed to has ended well.
@@ -174,6 +176,7 @@ class RankProcess {
   Rejoin rejoin_ = Rejoin::kNever;
   Report application_;
   pid_t finalized_pid_ = 0;
+  std::set<uint64_t> loop_threads_;
   uint64_t stands_for_ = 0;
   uint64_t held_up_by_ = 0;
   bool reached_init_ = false;
