@@ -17,6 +17,18 @@ TEST_F(EarlyLoss, HostsThatAreCutOffBeforeTheyReportTheirDisksAreAwaited) {
   EXPECT_EQ(group.restore(*job).step, 30U);
 }
 
+TEST_F(EarlyLoss, HostsWithNoticeHandTheirFilesOnMeanwhile) {
+  run(six, {}, {30});
+  start(six, on({6, 7, 8}));
+  job->hosts[5].crash();
+  for (const int host : {3, 4}) job->hosts[host].report.notice.emplace();
+  job->run_for(20s);
+  for (const int host : {3, 4}) job->hosts[host].crash();
+  job->run_for(6s);
+  const Reply reply = group.restore(*job);
+  EXPECT_EQ(reply.found, StoreAnswer::Found::kPart) << reply.reason.data();
+}
+
 TEST_F(EarlyLoss, AJobThatStartsAfreshWithoutSuchHostsSaysSo) {
   start(six);
   job->hosts[5].crash();

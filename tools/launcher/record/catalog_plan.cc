@@ -141,8 +141,9 @@ std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& surv
   const Duration waited = survey.now - survey.leading_since;
   const bool has_waited = waited >= kLateDiskTimeout / 2;
   const bool misses_disks = would_miss_disks(record, reports);
-  const bool knows_disks = disks_are_known(record, reports, waited) && !(misses_disks && awaits_lost_hosts);
-  if (knows_disks || record.catalog.surveyed)
+  const bool has_heard_members = disks_are_known(record, reports, waited);
+  const bool knows_disks = has_heard_members && !(misses_disks && awaits_lost_hosts);
+  if (has_heard_members || record.catalog.surveyed)
     changes = plan_resumptions(record, reports, knows_disks, has_waited && !awaits_lost_hosts);
   uint64_t least_run = 0;
   for (const auto& [member, store] : reports)
