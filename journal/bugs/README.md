@@ -66,6 +66,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [A first put waited for 60 s if the reply to its call was cut](first-reply-is-cut.md)
 - [A checkpoint counted as on the disks, while one holder had moved its files to memory](repair-onto-disks-is-undone.md)
 - [A wait in Halyard kept MPI's messages from leaving](waits-starve-mpi.md)
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)

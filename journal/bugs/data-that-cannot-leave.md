@@ -10,3 +10,7 @@ A relay takes calls up to a quarter of its limit on descriptors, reads less at a
 **Tests.** `faults.cut_at_the_sender` and `faults.relay_for_many_pairs` failed at 3db911ab. `faults.flows_lost_at_a_closed_window` passed in its one run there, so only the script is known to show that half.
 
 **Cost.** One more comparison where TCP's state is read already.
+
+**Why `faults.relay_for_many_pairs` runs alone.** Its 576 pairs must each shake hands twice, through one launcher, in the 2 s before a stall evicts. Its three hosts share one machine's cores.
+On four cores it passed 4 of 4 runs one at a time, 4 of 4 two at a time, and none of 4 with a core for each job. A relay that has not answered by then looks like one that is paused or cut too, for which
+`faults.relay_cut_too` demands an answer in 3 s. So the verdict cannot wait for it, and a smaller job would no longer exceed the old limit of 512 pairs.

@@ -7,7 +7,7 @@
 | `check.Limits` | 2 of 4 | It took for granted a save between two kills that come a second apart. With fewer than 50 steps in that time, the job rightly ran out of restarts. | The test deals three kills itself, each after a save. It also demands status 0 now, and the same judge passes the records. |
 | `launch.LateInInit` | 2 of 24 | Its clock started before it let the last rank start, and so before the host was lost. That gap is under 0.1 s on idle cores, and was up to 0.5 s in ten loaded runs. The answer came 2.4 to 2.9 s after the loss. | The 3 s count from the loss, and the answer must name the lost rank. |
 | `spares.SlowHostsBehindARelay` | 0 of 3 | **Not confirmed.** By reading, and by [the paces that were measured](../quick-ci.md#hunting-rare-failures): the cores set the job's pace. If other work slows it before the cut as much as the relays do afterwards, a move promises no gain, and none is made. | A step sleeps for 20 ms in place of 2. The demands are the same. |
-| `faults.relay_for_many_pairs` | 4 of 4, with 288 ranks and nine busy loops | Starvation: some ranks even went silent. By inference, 576 pairs could not shake hands through one relay before the verdict. One run takes 7 s of processor time. | It gets four cores of its own, where it had two. Its limits are the same. |
+| `faults.relay_for_many_pairs` | 4 of 4, with 288 ranks and nine busy loops | Starvation: some ranks even went silent. By inference, 576 pairs could not shake hands through one relay before the verdict. One run takes 7 s of processor time. | It [runs alone](data-that-cannot-leave.md), with the same limits. |
 
 **Cost.** None.
 

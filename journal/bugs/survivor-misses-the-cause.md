@@ -9,6 +9,9 @@ It takes a second fault: the survivor is paused or deaf while the others get the
 "was paused for too long" after 1 s. It now waits for one that has been stopped for less than the failure timeout. The kernel does not tell it when a rank inside a wrapper stopped, so that one is still killed.
 `faults.paused_survivor_is_told` failed in 6 of 6 runs without the fix. The cost: a restart can wait for that rank, for at most the 1.5 s that every survivor has.
 
+**Fixed: a later cut hid a crash.** The audit had a rank that computed through both, and was then told only that it had no majority. A verdict that is over a second older than that loss is now still the error of the calls that depend on its rank.
+A later one may be on a rank that left because of the same cut. `faults.crash_and_then_a_cut` fails without the fix.
+
 **What is left.** A survivor that loses what is sent to it, because it is deaf or its whole machine is frozen, is told that it cannot reach a majority. On 12 hosts that showed in 4 of 4 runs, and the error named a lost rank.
 No survivor was first told of another's exit, in those runs or in 5,760 simulated pairs of faults.
 

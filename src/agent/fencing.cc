@@ -53,6 +53,9 @@ void Fencing::on_excluded(const Verdict& reason) {
   core_.recorder.note_verdict(reason, true);
   core_.bootstrap->report_evicted(reason);
   guard_table_.revoke_all(reason.process);
+  // A later verdict may be on a rank of this side, which has left because of the same cut.
+  if (reason.cause == HALYARD_CAUSE_NO_MAJORITY)
+    view_.keep_cause_from_before(now() - core_.settings.failure_timeout / 2);
   const FairLock::Priority priority(FailureDetector::carry_on);
   Progress::Guard guard(progress_);
   stop(guard, view_.error_for(reason));

@@ -36,7 +36,7 @@ bool MembershipView::has_lost(FunctionRef<bool(Rank)> chosen) const {
 void MembershipView::check(FunctionRef<bool(Rank)> chosen) const {
   if (generation() == 0) return;
   const std::lock_guard guard(lock_);
-  if (stopped_) throw Error(*stopped_);
+  if (stopped_ && !(first_cause_stands_ && chosen(verdicts_.front().process.rank))) throw Error(*stopped_);
   for (const Verdict& verdict : verdicts_)
     if (chosen(verdict.process.rank)) throw error_for(verdict);
 }
@@ -51,6 +51,7 @@ Error MembershipView::error_for(const Verdict& verdict) const {
 
 void MembershipView::record(const Verdict& verdict) {
   const std::lock_guard guard(lock_);
+  if (verdicts_.empty()) first_verdict_at_ = now();
   verdicts_.push_back(verdict);
   failed_.insert(verdict.process.rank);
   ++generation_;
@@ -66,6 +67,11 @@ void MembershipView::record(const EpochBroadcast& broadcast) {
   EpochBroadcast& known = epochs_.try_emplace(broadcast.topic, broadcast).first->second;
   if (broadcast.round > known.round) known = broadcast;
   ++generation_;
+}
+
+void MembershipView::keep_cause_from_before(Time limit) {
+  const std::lock_guard guard(lock_);
+  first_cause_stands_ = !stopped_ && first_verdict_at_ < limit && verdicts_.front().cause != HALYARD_CAUSE_UNCONFIRMED;
 }
 
 void MembershipView::stop(const Error& reason) {

@@ -50,6 +50,8 @@ class MembershipView {
   // From now on errors give this cause, in place of HALYARD_CAUSE_UNCONFIRMED. Nothing else changes.
   void confirm(const Verdict& verdict);
   void record(const EpochBroadcast& broadcast);
+  // If the first verdict is that old, a check that picks its rank still throws it after `stop`.
+  void keep_cause_from_before(Time limit);
   // From now on every check throws `reason`.
   void stop(const Error& reason);
 
@@ -60,6 +62,8 @@ class MembershipView {
   std::atomic<uint64_t> generation_{0};
   mutable std::mutex lock_;
   std::vector<Verdict> verdicts_;
+  Time first_verdict_at_ = kNever;
+  bool first_cause_stands_ = false;
   std::set<Rank> failed_;
   std::map<uint64_t, EpochBroadcast> epochs_;
   std::optional<Error> stopped_;

@@ -127,6 +127,7 @@ void Network::poll(std::span<const epoll_event> events) {
   const Time present = events.empty() ? poll_began_ : now();
   if (connection_manager_.due() <= present) connection_manager_.on_timer(present);
   if (review_at_ <= present) review(present);
+  if (review_at_ == kNever && connection_manager_.has_callers()) review_at_ = present + kReviewPeriod;
 
   const bool timers = due_ <= present;
   if (timers)
@@ -158,6 +159,7 @@ void Network::review(Time now) {
   connection_manager_.for_each_timing_out(now - kReviewPeriod, [&](Rank rank) {
     if (entries_[rank]) entries_[rank]->connect_timing_out = true;
   });
+  call_back_unanswered(now);
   std::vector<Backlog> backlogs;
   for (Entry* entry : active_) {
     report(*entry, backlogs, now);
@@ -178,6 +180,22 @@ void Network::review(Time now) {
   });
   review_at_ = active_.empty() ? kNever : now + kReviewPeriod;
   record_overdue_acks(now);
+}
+
+// To such a caller this process only looks busy, so this end must be the one to find a relay. It cannot know how
+// patient the caller is, so it allows the whole of a first contact's grace.
+void Network::call_back_unanswered(Time now) {
+  if (now < overloaded_until_) return;
+  const Time late = now + std::max(setup_.settings.startup_timeout, setup_.settings.first_contact_timeout);
+  for (const Identity caller : connection_manager_.unanswered_callers(now - thresholds::kRelayAfterSilence)) {
+    if (caller == setup_.self || !setup_.view.is_current(caller)) continue;
+    Connection* known = find(caller.rank);
+    Connection& back = known ? *known : connection(caller.rank, {late, late});
+    if (back.path_count() != 0) continue;
+    back.require_answer(now);
+    used(back);
+    needs_service(back);
+  }
 }
 
 // Hundreds of paths may share one network link. If all of them keep sending into its full queue, it drops nearly

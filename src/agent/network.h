@@ -119,6 +119,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   bool close_least_used(const Connection* except, bool even_if_busy);
   void review(Time now);
   void report(Entry& entry, std::vector<Backlog>& backlogs, Time now);
+  void call_back_unanswered(Time now);
   void throttle_if_overloaded(Time now);
   void record_overdue_acks(Time now);
 

@@ -82,7 +82,7 @@ bool Waits::has_job_failed() const {
   return !launch.restarts && launch.page && launch.page->closed != 0;
 }
 
-// A poll that lists another rank has said who is to write, and that rank lives.
+// A poll that names a group or another rank has said who is to write, and they live.
 void Waits::note_poll(std::span<const halyard_condition> conditions, bool is_met, const WaitReason& reason) {
   GoingOn::Poll poll{};
   for (const halyard_condition& each : conditions) {
@@ -91,7 +91,7 @@ void Waits::note_poll(std::span<const halyard_condition> conditions, bool is_met
   }
   if (is_met)
     going_on_.note_satisfied(poll, now());
-  else if (std::ranges::all_of(reason.ranks, [&](Rank rank) { return rank == core_.self.rank; }))
+  else if (reason.ranks.data() && std::ranges::all_of(reason.ranks, [&](Rank rank) { return rank == core_.self.rank; }))
     resigns_after(going_on_.note_unsatisfied(poll, core_.settings.grace, now()));
 }
 

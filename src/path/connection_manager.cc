@@ -42,6 +42,15 @@ void ConnectionManager::for_each_timing_out(Time before, FunctionRef<void(Rank)>
       visit(pending.handshake.hello().to.rank);
 }
 
+std::vector<Identity> ConnectionManager::unanswered_callers(Time before) const {
+  std::vector<Identity> callers;
+  for (const auto& [descriptor, pending] : pending_)
+    if (pending.tcp && pending.began < before && pending.handshake.state() == Handshake::State::kWantsProof &&
+        pending.handshake.hello().job == setup_.job && TcpInfo(pending.socket).timing_out())
+      callers.push_back(pending.handshake.hello().from);
+  return callers;
+}
+
 bool ConnectionManager::only_awaits_process(Rank rank, Time before) const {
   bool any = false;
   for (const auto& [descriptor, pending] : pending_) {

@@ -53,6 +53,9 @@ class ConnectionManager final : private Poller::Handler {
   // Visits the target of each outgoing connection that began before `before`, has connected, and whose handshake TCP is
   // now retransmitting.
   void for_each_timing_out(Time before, FunctionRef<void(Rank)> visit) const;
+  bool has_callers() const { return pending_.size() > outgoing_; }
+  // Those that called before then and proved the secret, but to which TCP cannot deliver the reply.
+  std::vector<Identity> unanswered_callers(Time before) const;
   // Whether direct calls to that rank are under way, and the network has delivered all that began before `before`.
   bool only_awaits_process(Rank rank, Time before) const;
 

@@ -110,6 +110,7 @@ struct Alone {
     lose(--lost, HALYARD_WORLD);
   }
 
+  void name_nobody() { options.ranks = &lost, options.rank_count = 0; }
   halyard_status barrier() const { return halyard_barrier(options.group); }
   halyard_status test(uint64_t value) const {
     int met = 0;
@@ -138,18 +139,20 @@ TEST(Unreplaced, GroupsThatOnlyPollOrTransferOutlastTheGrace) {
   expect_blame(halyard_finalize(), job.lost);
 }
 
-// Rank 1's test holds at every step, and rank 2's counter is still on its way.
+// Rank 0 looks at a flag that its group never sets. Rank 1's test holds at every step, and rank 2's counter is still on
+// its way.
 TEST(Unreplaced, GroupsThatGetSomewhereOutlastFiveGraces) {
   const Alone job;
   EXPECT_OK(job.repeat(200, [&](uint64_t step) {
-    return my_rank() == 0 ? job.barrier() : (job.add(1), job.test(my_rank() == 1 ? step : 200));
+    return my_rank() == 0 ? (job.test(1), job.barrier()) : (job.add(1), job.test(my_rank() == 1 ? step : 200));
   }));
   expect_blame(halyard_finalize(), job.lost);
 }
 
 // Only the lost rank would have set the word. Rank 3 ignores every error.
 TEST(Unreplaced, GroupsThatPollForALostRankAreToldAndEnded) {
-  const Alone job;
+  Alone job;
+  job.name_nobody();
   const auto poll = [&](uint64_t) {
     if (my_rank() == 2) return job.add(0);
     my_rank() == 1 ? halyard_wait(job.word, HALYARD_EQ, 1, &job.options, nullptr) : job.test(1);
@@ -164,7 +167,8 @@ TEST(Unreplaced, GroupsThatPollForALostRankAreToldAndEnded) {
 class OpenBug : public testing::TestWithParam<bool> {};
 
 TEST_P(OpenBug, AGroupThatPollsByPlainLoadsIsEnded) {
-  const Alone job;
+  Alone job;
+  job.name_nobody();
   const auto poll = [&](uint64_t) {
     if (GetParam()) job.test(1);
     return *job.word == 0 ? job.barrier() : HALYARD_INTERNAL_ERROR;

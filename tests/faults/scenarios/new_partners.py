@@ -64,6 +64,16 @@ def first_contact_on_a_slow_route(setting, stage="connect", hosts=12, partner=3)
 
 
 @scenario()
+def first_reply_is_cut(setting) -> dict:
+    """Host 2's longer packets do not reach host 1, whose rank then makes its first put there. A relay must carry it."""
+    network, job = start(setting, "put", hosts=3)
+    network.drop(network.between([network[2]], [network[1]]) + " ip protocol tcp meta length > 80")
+    time.sleep(3)  # until both have nothing else to attend to
+    expect(play(job, "put") == ["ok"] * 2, job.output())
+    return {}
+
+
+@scenario()
 def save_across_cuts_in_turn(setting, gap: float = 1.3) -> dict:
     """A save waits for host 0, which is cut off for `gap` seconds, and then for host 3, which stays so."""
     network, job = start(setting, "save")

@@ -74,3 +74,18 @@ def first_cause(setting, hosts: int = 3, ranks: int = 6, lost: int = 1, restarts
         for error in told:
             expect(int(re.search(r"rank (\d+)", error)[1]) >= survivors and "majority" not in error, f"a wrong cause: {told}")
     return {}
+
+
+@scenario()
+def crash_and_then_a_cut(setting) -> dict:
+    """While rank 0 computes, rank 5 crashes and a cut takes the majority of those that are left. It must be told of the crash."""
+    network = Network(3)
+    with NetworkJob(setting, network, 3, 6) as job:
+        job.launch_all("run", program=[setting.halyard.parents[1] / "tests/bin/faults_late_caller", 6000])
+        job.await_matches("started", job.ranks, START_SECONDS)
+        time.sleep(1)
+        network.isolate([network[1]])
+        job.kill(5)
+        [error] = job.await_matches(r"rank 0 is told: (.*)\n", 1, 20)
+        expect("rank 5 (incarnation 0) exited" in error, f"a wrong cause: {error}")
+    return {}
