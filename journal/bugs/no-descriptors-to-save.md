@@ -10,3 +10,6 @@ Counting seven for each rank would have refused jobs that 0.1 ran. A rank also w
 **Test.** `sick.FewDescriptors` saves and restarts the most ranks that are accepted.
 
 **Cost.** Only beyond the budget: a rank hears of its save up to 1 s late, and a restore from memory takes one more copy of the part.
+
+**At size.** `halyard-seismic` on 1,024 ranks of one host, with `--checkpoint-dir` on tmpfs and `HALYARD_FAILURE_TIMEOUT=30s`, recovered from a crash and gave the checksum of 4 ranks. That was on four shared cores, where the first save took about 50 s.
+On a real disk that save was still getting on after 200 s, presumably since the store waits behind 256 ranks a core after each sync. With the default timeout a starved rank was taken to have failed. 4,096 ranks have not been run with that option.
