@@ -1,6 +1,7 @@
 #include "shmem/team.h"
 
 #include <algorithm>
+#include <array>
 #include <initializer_list>
 #include <numeric>
 
@@ -93,29 +94,46 @@ Team& Teams::shared() {
 
 Team& Teams::enter_active_set(int start, int log_stride, int size, uint64_t sync_offset) {
   std::unique_lock lock(active_sets_mutex_);
-  ++calls_on_active_sets_;
+  const auto enter = [](Team& team) -> Team& {
+    ++team.calls_begun;
+    ++team.calls_under_way;
+    return team;
+  };
   TeamsBySync& teams = active_sets_[{start, log_stride, size}];
-  if (const auto found = teams.find(sync_offset); found != teams.end()) return found->second;
+  if (const auto found = teams.find(sync_offset); found != teams.end()) return enter(found->second);
 
   std::vector<int> ranks(size);
   for (int i = 0; i < size; ++i) ranks[i] = start + (i << log_stride);
   Team& team =
       teams.try_emplace(sync_offset, std::move(ranks), world_->me(), mix({kActiveSet, sync_offset})).first->second;
+  enter(team);
   lock.unlock();
   if (team.me() < 0) fatal("this PE is not in the active set (%d, %d, %d) that it named", start, log_stride, size);
   if (ok(team.open())) ok(drop_old_teams(teams, team));
   return team;
 }
 
-// A program may give each call a pSync of its own, so a set's teams cannot all be kept. They go at all its PEs or at
-// none, and only while none has another call under way. Every PE has come to `fresh` and votes without waiting, so the
-// calls that the lock holds back cannot hold up the vote.
+// A program may give each call a pSync of its own, so a set's teams cannot all be kept. One goes at all its PEs or at
+// none, once they have all finished the same calls on it. Every PE has come to `fresh` and votes without waiting, even
+// for the lock, so the calls that this holds back cannot hold up the vote.
 halyard_status Teams::drop_old_teams(TeamsBySync& teams, Team& fresh) {
-  std::unique_lock lock(active_sets_mutex_);
-  int32_t drops = calls_on_active_sets_ == 1 && teams.size() > kMostTeamsOfAnActiveSet;
-  if (!drops) lock.unlock();
-  const halyard_status status = halyard_allreduce(fresh.group(), &drops, &drops, 1, HALYARD_INT32, HALYARD_MIN);
-  if (status == HALYARD_OK && drops) std::erase_if(teams, [&](const auto& each) { return &each.second != &fresh; });
+  std::unique_lock lock(active_sets_mutex_, std::try_to_lock);
+  int32_t drops = lock && teams.size() > kMostTeamsOfAnActiveSet;
+  if (lock && !drops) lock.unlock();
+  halyard_status status = halyard_allreduce(fresh.group(), &drops, &drops, 1, HALYARD_INT32, HALYARD_MIN);
+  if (status != HALYARD_OK || !drops) return status;
+
+  // The PEs' lists may differ, so they compare them by buckets. Each has a digest, and then its complement.
+  constexpr size_t kBuckets = 256;
+  std::array<uint64_t, 2 * kBuckets> most{};
+  const auto bucket_of = [&](uint64_t offset) { return &most[mix({offset}) % kBuckets * 2]; };
+  for (const auto& [offset, team] : teams) bucket_of(offset)[0] += mix({kActiveSet, offset, team.calls_begun});
+  for (size_t at = 0; at < most.size(); at += 2) most[at + 1] = ~most[at];
+  for (const auto& [offset, team] : teams)
+    if (team.calls_under_way != 0) std::fill_n(bucket_of(offset), 2, UINT64_MAX);
+  status = halyard_allreduce(fresh.group(), most.data(), most.data(), most.size(), HALYARD_UINT64, HALYARD_MAX);
+  if (status == HALYARD_OK)
+    std::erase_if(teams, [&](const auto& each) { return bucket_of(each.first)[0] == ~bucket_of(each.first)[1]; });
   return status;
 }
 
@@ -181,7 +199,7 @@ Team& team_of(shmem_team_t handle) {
   return Handle<Team>::find(handle);
 }
 
-ActiveSet::~ActiveSet() { this_pe().teams.leave_active_set(); }
+ActiveSet::~ActiveSet() { --team_.calls_under_way; }
 
 ActiveSet active_set(int start, int log_stride, int size, const long* sync) {
   Pe& pe = initialized_pe();

@@ -47,6 +47,9 @@ class Team {
   static constexpr const char* kKind = "team";
   const Handle<Team> handle{*this};
   int num_contexts = 0;
+  // For an active set's. They rise only under the mutex of those.
+  uint64_t calls_begun = 0;
+  std::atomic<int> calls_under_way{0};
 
  private:
   std::vector<int> ranks_;
@@ -75,9 +78,8 @@ class Teams {
 
   Team& world() { return *world_; }
   Team& shared();
-  // The team lasts at least until the caller leaves.
+  // The team lasts at least until the caller lowers its `calls_under_way`.
   Team& enter_active_set(int start, int log_stride, int size, uint64_t sync_offset);
-  void leave_active_set() { --calls_on_active_sets_; }
 
   Team& add(std::vector<int> ranks, uint64_t tag);
   void remove(const Team& team);
@@ -102,7 +104,6 @@ class Teams {
 
   std::mutex active_sets_mutex_;
   std::map<std::tuple<int, int, int>, TeamsBySync> active_sets_;
-  std::atomic<int> calls_on_active_sets_{0};  // it rises only under the mutex
 };
 
 // Ends the process if the handle is SHMEM_TEAM_INVALID, or names no team.

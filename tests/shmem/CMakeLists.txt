@@ -84,8 +84,8 @@ if(NOT HALYARD_SANITIZE)
   halyard_known_bug(shmem.PointerToUnmovedStatic SHOWS "no pointer" COMMAND env
                     TRIGGER HALYARD_SHARE_VARIABLES=off ${limits} pointer CONTROL ${limits} pointer)
   halyard_job_test(shmem.limits.control RANKS 2 COMMAND $<TARGET_FILE:shmem_limits> pointer)
-  halyard_known_bug(shmem.SyncsBesideACall SHOWS "HALYARD_ARENA_SIZE" ENV HALYARD_ARENA_SIZE=1GiB
-                    COMMAND ${limits} TRIGGER held-syncs CONTROL syncs)
+  halyard_job_test(shmem.SyncsBesideACall RANKS 2 ENV HALYARD_ARENA_SIZE=1GiB COMMAND $<TARGET_FILE:shmem_limits> held-syncs)
+  set_tests_properties(shmem.SyncsBesideACall PROPERTIES LABELS unsanitized)
   halyard_python_tests(shmem limits_test.py Room Statics Leaving VainWaits)
   set_tests_properties(shmem.Room shmem.Statics shmem.Leaving shmem.VainWaits PROPERTIES LABELS unsanitized)
 endif()
