@@ -18,9 +18,12 @@ One that vanishes while the kernel counts a reset is a cut, unless within 4 s a 
 
 A model tester of the fix found two false cuts. In `next-mpi-program-of-a-script-is-taken-for-a-cut` the next program had started MPI within those 4 s, so now `MPI_Finalize` ends this watch.
 That left the next program unwatched (`reset-hangs-a-scripts-second-mpi-program`). Each `MPI_Init` now begins the watch anew, and its fence carries the ports.
-In `finished-host-of-an-mpi-job-is-taken-for-a-cut` a host that had left refused calls, so rejections now count only while a rank runs MPI. `pmi.AfterFinalize` has both.
+In `finished-host-of-an-mpi-job-is-taken-for-a-cut` a host that had left refused calls, so rejections now count only while a rank runs MPI. MPICH 5 says that it has finished only at its exit, so a host that has left after finishing never counts. `pmi.AfterFinalize` has all three.
 
-**What is left.** A reset in a connection's first second is missed: it cannot be told from the closing of a duplicate call. MPICH has no such fence, and is not watched, but with 5.0.2 the same test restarts and passes.
+A reset in a connection's first second was missed, since the readings could not tell it from the closing of a duplicate call. But the kernel reports each socket that it destroys, with its counters.
+One of MPI's counts if it had carried data both ways, and goes with a message unacknowledged: `pmi.EarlyReset`.
+
+**Open.** A reset in that first second is still missed if it takes only Open MPI's greeting, or no message. Its socket has the counters of a duplicate call's: `known_bug.pmi.ResetOfAGreeting`. MPICH has no such fence, and is not watched, but with 5.0.2 the same test restarts and passes.
 
 **Tests.** `pmi.Resets`, which also resets the library's connections and expects no restart.
 

@@ -200,7 +200,14 @@ class AfterFinalize(Case):
         self.assertNotIn("restarting", str(job))
 
     def test_a_finished_host_may_leave(self) -> None:
-        self.PROGRAM = ["sh", "-c", '"$@" && echo ended && if [ $HALYARD_RANK = 0 ]; then sleep 12; fi', "sh", *Mpi4py.PROGRAM]
+        self.leave_during("sleep 12")
+
+    def test_so_it_may_while_a_rank_keeps_its_session_as_mpich_5_does(self) -> None:
+        ask = "echo cmd={} >&$PMI_FD; read answer <&$PMI_FD"
+        self.leave_during(f"{ask.format('init pmi_version=1')}; sleep 12; {ask.format('finalize')}")
+
+    def leave_during(self, last_work: str) -> None:
+        self.PROGRAM = ["bash", "-c", f'"$@" && echo ended && if [ $HALYARD_RANK = 0 ]; then {last_work}; fi', "sh", *Mpi4py.PROGRAM]
         job = self.start(options=("--restarts", 5, "--notice", "3s"))
         self.go_on.touch()
         job.await_matches("ended", RANKS)
@@ -215,12 +222,13 @@ class AfterFinalize(Case):
 
 class EarlyDrop(Case):
     ANSWER = "drop"
+    LENGTH = "> 80"  # Open MPI's greeting has 76 bytes
 
     def test_a_connections_first_message(self) -> None:
         folder = self.enterContext(tempfile.TemporaryDirectory())
         job = self.enterContext(Job(HOSTS, RANKS, Network(HOSTS), environment=SETTINGS | {"TMPDIR": folder, "HALYARD_PORTS": OWN_PORTS}))
         job.machines[2].add_firewall()
-        job.machines[2].filter(incoming=f"ip saddr {job.machines[1].address} {MPI_PORTS} meta length > 80 "
+        job.machines[2].filter(incoming=f"ip saddr {job.machines[1].address} {MPI_PORTS} meta length {self.LENGTH} "
                                         f"limit rate 1/day burst 1 packets {self.ANSWER}")
         job.launch_all("run", "--restarts", 5, program=[*Mpi4py.PROGRAM, folder])
         harness.until(lambda: "total" in job.output(), "the end of a job that has lost a first message", 30)
@@ -229,6 +237,10 @@ class EarlyDrop(Case):
 
 class EarlyReset(EarlyDrop):
     ANSWER = "reject with tcp reset"
+
+
+class ResetOfAGreeting(EarlyReset):
+    LENGTH = "76"
 
 
 class TasksAtACut(Case):

@@ -41,7 +41,9 @@ MpiWatch::MpiWatch(const Host& host, const Start& start, LocalRanks& ranks, cons
                }),
       rejections_(host.loop, launchers_, broken_calls, stall_that_is_a_cut(host.settings.failure_timeout),
                   [this](size_t place) {
-                    // Once MPI has ended, a host whose ranks have finished may leave.
+                    // Once MPI has ended, a host whose ranks have finished may leave. MPICH 5 tells of that end only at
+                    // its exit.
+                    if (std::ranges::count(finished_, hosts_[place]) > 0) return;
                     const bool runs_mpi = ranks_.pmi().is_used() || ranks_.pmix().is_unfinished();
                     if (runs_mpi && hosts_[place] != host_.token) on_cut_(hosts_[place]);
                   }),
@@ -75,8 +77,7 @@ void MpiWatch::read_sockets() {
   };
 
   if (program_ != ranks_.pmix().programs_begun()) {
-    program_ = ranks_.pmix().programs_begun();
-    resets_.forget_connections();
+    if (std::exchange(program_, ranks_.pmix().programs_begun()) != 0) resets_.forget_connections();
     loss_.cancel();
   }
   const auto earlier = std::exchange(unanswered_, {});

@@ -18,6 +18,8 @@ class MpiWatch {
   MpiWatch(const Host& host, const Start& start, LocalRanks& ranks, const Record& record,
            const std::vector<Bytes>& addresses, const std::vector<Bytes>& ports, uint64_t broken_calls,
            std::function<void(Token)> on_cut);
+  // Those that have left the job after their ranks had finished.
+  void set_finished_hosts(const std::vector<Token>& hosts) { finished_ = hosts; }
 
  private:
   struct Unanswered {
@@ -36,6 +38,7 @@ class MpiWatch {
   const std::function<void(Token)> on_cut_;
   // To the detector, each host is a peer whose rank is its place here. It pings the host's launcher.
   const std::vector<Token> hosts_;
+  std::vector<Token> finished_;
   std::vector<Endpoint> launchers_;
   std::map<IpAddress, Rank> places_;
   std::map<ino_t, Unanswered> unanswered_;

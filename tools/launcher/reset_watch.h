@@ -22,7 +22,10 @@ class ResetWatch {
   // `broken_calls` is what count_broken_calls gave before the sockets were listed.
   std::optional<Rank> find_loss(std::span<const TcpSocket> sockets, uint64_t broken_calls);
   // For when a program has ended, and may have closed its connections.
-  void forget_connections() { connections_.clear(); }
+  void forget_connections() {
+    connections_.clear();
+    closed_.take();
+  }
 
  private:
   using Ends = std::tuple<uint16_t, IpAddress, uint16_t>;
@@ -33,11 +36,14 @@ class ResetWatch {
 
   static Ends ends_of(const TcpSocket& socket) { return {socket.port, socket.peer, socket.peer_port}; }
   bool listens(size_t place, uint16_t port) const;
+  // The other end's, if this is one of MPI's connections, and has carried data both ways.
+  std::optional<Rank> place_of_mpis(const TcpSocket& socket) const;
 
   const std::vector<Bytes>& ports_;
   const std::map<IpAddress, Rank>& places_;
   const size_t own_place_;
   std::map<Ends, Connection> connections_;
+  ClosedTcpSockets closed_;
   uint64_t broken_calls_ = 0;
 };
 

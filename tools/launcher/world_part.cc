@@ -234,6 +234,7 @@ void WorldPart::watch_mpi(const Record& record) {
     run_->mpi_watch.emplace(host_, run_->start, ranks_, record, run_->admission.addresses(),
                             run_->admission.mpi_ports(), run_->broken_calls,
                             std::bind_front(&Inquest::on_mpi_cut, &run_->inquest));
+  if (run_->mpi_watch) run_->mpi_watch->set_finished_hosts(world_in(record, id_).finished);
 }
 
 // A rank that has not been let in has no error to see.

@@ -49,11 +49,25 @@ TcpSocket socket_from(ByteView message) {
       socket.is_unanswered = info.tcpi_retransmits != 0 || info.tcpi_probes != 0;
       socket.bytes_acknowledged = info.tcpi_bytes_acked;
       socket.bytes_received = info.tcpi_bytes_received;
+      socket.bytes_sent = info.tcpi_bytes_sent - info.tcpi_bytes_retrans;
       socket.since_heard = info.tcpi_last_ack_recv * 1ms;
     }
     rest = after_item(rest, std::max<size_t>(attribute.nla_len, sizeof attribute));
   }
   return socket;
+}
+
+Fd call_kernel() { return Fd(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_SOCK_DIAG)); }
+
+void read_diagnoses(const Fd& kernel, std::vector<TcpSocket>& sockets) {
+  Bytes answer(kLongestDiagnosis);
+  for (ssize_t count = 0; (count = recv(kernel.get(), answer.data(), answer.size(), 0)) > 0;)
+    for (ByteView rest = ByteView(answer).first(count); !rest.empty();) {
+      const auto header = leading<nlmsghdr>(rest);
+      if (header.nlmsg_type != SOCK_DIAG_BY_FAMILY || header.nlmsg_len > rest.size()) return;
+      sockets.push_back(socket_from(rest.first(header.nlmsg_len).subspan(sizeof header)));
+      rest = after_item(rest, header.nlmsg_len);
+    }
 }
 
 void add_sockets(uint8_t family, unsigned states, std::vector<TcpSocket>& sockets) {
@@ -66,16 +80,9 @@ void add_sockets(uint8_t family, unsigned states, std::vector<TcpSocket>& socket
        .sdiag_protocol = IPPROTO_TCP,
        .idiag_ext = 1 << (INET_DIAG_INFO - 1),
        .idiag_states = states}};
-  const Fd kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_SOCK_DIAG));
+  const Fd kernel = call_kernel();
   if (send(kernel.get(), &question, sizeof question, 0) != sizeof question) return;
-  Bytes answer(kLongestDiagnosis);
-  for (ssize_t count = 0; (count = recv(kernel.get(), answer.data(), answer.size(), 0)) > 0;)
-    for (ByteView rest = ByteView(answer).first(count); !rest.empty();) {
-      const auto header = leading<nlmsghdr>(rest);
-      if (header.nlmsg_type != SOCK_DIAG_BY_FAMILY || header.nlmsg_len > rest.size()) return;
-      sockets.push_back(socket_from(rest.first(header.nlmsg_len).subspan(sizeof header)));
-      rest = after_item(rest, header.nlmsg_len);
-    }
+  read_diagnoses(kernel, sockets);
 }
 
 std::vector<TcpSocket> sockets_in(unsigned states) {
@@ -90,6 +97,18 @@ std::vector<TcpSocket> sockets_in(unsigned states) {
 std::vector<TcpSocket> list_tcp_sockets() { return sockets_in(1 << kTcpEstablished | 1 << kTcpSynSent); }
 
 std::vector<TcpSocket> list_tcp_listeners() { return sockets_in(1 << kTcpListening); }
+
+ClosedTcpSockets::ClosedTcpSockets() : kernel_(call_kernel()) {
+  const sockaddr_nl groups{.nl_family = AF_NETLINK,
+                           .nl_groups = 1 << (SKNLGRP_INET_TCP_DESTROY - 1) | 1 << (SKNLGRP_INET6_TCP_DESTROY - 1)};
+  if (bind(kernel_.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups) != 0) kernel_ = {};
+}
+
+std::vector<TcpSocket> ClosedTcpSockets::take() {
+  std::vector<TcpSocket> sockets;
+  read_diagnoses(kernel_, sockets);
+  return sockets;
+}
 
 std::set<ino_t> sockets_of(std::vector<pid_t> processes) {
   std::multimap<pid_t, pid_t> children;
