@@ -8,6 +8,8 @@
 
 **Fix.** A wait calls `MPI_Iprobe` every 10 ms, if its thread is MPI's main one and no rank is lost. Moving the waits was no cure, since the loop's end and `halyard_finalize` must wait too.
 
+A model tester found that this missed `halyard_init`, and an mpi4py that is imported after it (`init-and-a-later-import-still-starve-mpi`). Both are covered now.
+
 **Test.** `python.WaitingBesideMpi`.
 
 **Cost.** In a program that runs MPI, that thread wakes every 10 ms while it waits. MPI may meet a peer's death there, and abort the rank before Halyard has reported it.

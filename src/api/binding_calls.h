@@ -37,6 +37,8 @@ HALYARD_API halyard_status halyard_private_checkpoint_create(halyard_group group
                                                              const halyard_checkpoint_options* options,
                                                              const char* const* command, size_t count,
                                                              halyard_checkpoint* checkpoint);
+/* MPI is about to be loaded, and waits are to keep its messages moving. */
+HALYARD_API void halyard_private_expect_mpi(void);
 /* Each save first calls the flushers, on the program's thread, with the files that the process has open for writing.
  * Each returns 0 or an errno. */
 HALYARD_API void halyard_private_add_flusher(int (*flusher)(const int* descriptors, size_t count));

@@ -2,6 +2,7 @@
 #include "api/binding_calls.h"
 #include "api/boundary.h"
 #include "api/process.h"
+#include "base/mpi_progress.h"
 #include "base/program_threads.h"
 #include "checkpoint/loop.h"
 #include "checkpoint/output.h"
@@ -36,6 +37,8 @@ HALYARD_API bool halyard_private_has_program_ended() {
 }
 
 HALYARD_API void halyard_private_flush_streams() { checkpoint::flush_c_streams(); }
+
+void halyard_private_expect_mpi() { expect_mpi(); }
 
 void halyard_private_add_flusher(checkpoint::FileFlusher* flusher) { checkpoint::add_file_flusher(flusher); }
 void halyard_private_remove_flusher(checkpoint::FileFlusher* flusher) { checkpoint::remove_file_flusher(flusher); }

@@ -26,6 +26,7 @@ struct MpiCalls {
 
 MpiCalls mpi_calls;
 std::atomic<bool> has_mpi_calls = false;
+std::atomic<int> looks_for_mpi_left = 0;
 
 int ask_mpi(MpiCalls::Question question) {
   int answer = 0;
@@ -58,10 +59,13 @@ void look_for_mpi() {
   dlerror();  // which the program must not take for its own
 }
 
+void expect_mpi() { looks_for_mpi_left = 100; }
+
 // Another thread may finalize MPI between these questions, and the later ones would then abort. So a thread that is
 // not MPI's main one asks only once.
 bool may_call_mpi() {
   static thread_local bool may_never = false;
+  if (!has_mpi_calls && looks_for_mpi_left > 0 && this_caller.depth != 0) --looks_for_mpi_left, look_for_mpi();
   if (!has_mpi_calls || this_caller.depth == 0 || may_never) return false;
   if (!ask_mpi(mpi_calls.initialized) || ask_mpi(mpi_calls.finalized)) return false;
   may_never = !ask_mpi(mpi_calls.is_thread_main) || ask_mpi(mpi_calls.query_thread) == kMpiThreadSerialized;

@@ -10,6 +10,8 @@ constexpr Duration kMpiProgressPeriod = 10ms;
 
 // Until this has found Open MPI or MPICH in the process, the others do nothing.
 void look_for_mpi();
+// For one that is about to be loaded. The next few waits look for it.
+void expect_mpi();
 // MPI runs, and no other thread's use of it can forbid a call on this one.
 bool may_call_mpi();
 void give_mpi_a_turn();

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/error.h"
+#include "base/mpi_progress.h"
 
 namespace halyard {
 namespace {
@@ -21,6 +22,7 @@ bool wait_in_start_up(Time deadline, FunctionRef<bool(Time)> wait_until) {
   for (Duration left = deadline - now(); !is_start_up_abandoned(); left -= kAbandonmentCheckPeriod) {
     if (wait_until(now() + std::min(left, kAbandonmentCheckPeriod))) return true;
     if (left <= kAbandonmentCheckPeriod) return false;
+    give_mpi_a_turn();
   }
   throw Error(Verdict{{}, HALYARD_CAUSE_EXITED}, "this process has resigned from the job");
 }

@@ -128,11 +128,12 @@ class WaitingBesideMpi(unittest.TestCase):
     def test_a_message_that_needs_its_sender_arrives_while_that_waits_for_the_receiver(self):
         with start(2, script("""
             from mpi4py import MPI
-            halyard.init(resilient=True)
             MPI.Attach_buffer(bytearray(1 << 20))
             def send():
                 message = np.zeros(1 << 14)
-                MPI.COMM_WORLD.Recv(message, 0) if halyard.rank() else MPI.COMM_WORLD.Bsend(message, 1)
+                MPI.COMM_WORLD.Recv(message, 0) if MPI.COMM_WORLD.rank else MPI.COMM_WORLD.Bsend(message, 1)
+            send()
+            halyard.init(resilient=True)
             def work(_):
                 checkpoint.step(0), send(), checkpoint.step(1), checkpoint.wait()
                 send(), halyard.world.barrier(), send()
@@ -140,6 +141,15 @@ class WaitingBesideMpi(unittest.TestCase):
             checkpoint.run(work)
             send()
             halyard.finalize()"""), OMPI_MCA_mpi_yield_when_idle="1", OMPI_MCA_btl="self,vader") as job:
+            self.assertEqual(job.finish(), 0, job)
+
+    def test_so_it_does_if_mpi_is_loaded_late(self):
+        with start(2, script("""
+            halyard.init()
+            from mpi4py import MPI
+            MPI.Attach_buffer(bytearray(1 << 20))
+            (MPI.COMM_WORLD.Recv if halyard.rank() else MPI.COMM_WORLD.Bsend)(np.zeros(1 << 14), 1 - halyard.rank())
+            halyard.world.barrier()"""), OMPI_MCA_mpi_yield_when_idle="1", OMPI_MCA_btl="self,vader") as job:
             self.assertEqual(job.finish(), 0, job)
 
 

@@ -25,7 +25,7 @@ lib: Any = SimpleNamespace(**{name: getattr(_opened, name) for name in dir(_open
 ffi.cdef("halyard_status halyard_private_halo_outbox(halyard_halo, size_t, void**);"  # see src/api/binding_calls.h
          "halyard_status halyard_private_halo_inbox(halyard_halo, size_t, const void**);")
 ffi.cdef("halyard_status halyard_private_grid_move(halyard_grid, int, int, void*, const char*, const void*, size_t, int);")
-ffi.cdef("void halyard_private_add_flusher(void*); void halyard_private_remove_flusher(void*);")
+ffi.cdef("void halyard_private_add_flusher(void*); void halyard_private_remove_flusher(void*); void halyard_private_expect_mpi(void);")
 ffi.cdef("halyard_status halyard_private_checkpoint_create(halyard_group, void*, char**, size_t, halyard_checkpoint*);"
          "halyard_status halyard_private_checkpoint_leave_body(halyard_checkpoint);")
 ffi.cdef("halyard_status halyard_private_checkpoint_mark_mask(halyard_checkpoint, const char*, halyard_grid, int);")

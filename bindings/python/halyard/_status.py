@@ -16,6 +16,7 @@ import threading
 from typing import Any
 
 from . import _clauses
+from ._library import private
 
 _CODE: Any = vars(SystemExit)["code"]
 _exit_status = 0  # what Python has read there
@@ -80,6 +81,7 @@ class _MpiFinder:
     @staticmethod
     def find_spec(fullname: str, path: object = None, target: object = None) -> None:
         if fullname == "mpi4py.MPI":
+            private.halyard_private_expect_mpi()
             _watch_exits()
 
 
