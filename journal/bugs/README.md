@@ -5,6 +5,10 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
+- [OpenSHMEM hung or crashed at its limits](shmem-limits.md)
+- [Fortran's newer calls mangled a component](fortran-forms-of-argument.md)
+- [Fortran kept an address that is not the variable's](fortran-unseen-addresses.md)
+- [One reset hung an Open MPI job](reset-of-an-mpi-connection.md)
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [A new job refused a whole checkpoint, though it had the right disks](whole-checkpoint-is-refused.md)
 - [In a job of over 127 hosts, the last voter's exit ended the other groups](no-voters-left.md)
@@ -435,7 +439,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A SEG-Y model was taken for a regular grid though its headers said otherwise](segy-irregular-grid.md)
 - [A SEG-Y model with no sample interval took the spacing along x in silence](segy-without-an-interval.md)
 - [A cut that only MPI's traffic crossed was not noticed](cut-that-only-mpi-crosses.md)
-- [One reset hung an Open MPI job](reset-of-an-mpi-connection.md)
 - [Each MPI task waited a minute at a cut that was known](tasks-at-a-known-cut.md)
 - [Halyard ended the PMI session that MPI had begun](pmi-session-of-mpi.md)
 - [The seismic example called valid files of SEG-Y's revision 2 broken](segy-revision-2.md)
@@ -447,10 +450,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [OpenSHMEM calls in exit handlers](shmem-exit-handlers.md)
 - [shmem_global_exit lost buffered files](shmem-global-exit.md)
 - [OpenSHMEM jobs lost files and errors at their end, and misread constants](shmem-last-words.md)
-- [OpenSHMEM hung or crashed at its limits](shmem-limits.md)
 - [A checkpoint cut a masked array off from its views](mask-cut-from-its-views.md)
-- [Fortran's newer calls mangled a component](fortran-forms-of-argument.md)
-- [Fortran kept an address that is not the variable's](fortran-unseen-addresses.md): fixed for allocatable components, and open for three others
 - [Two hangs in OpenSHMEM's locks](shmem-locks.md)
 - [SHOMS did not end on TCP](shoms-on-tcp.md)
 - [A fenced writer could strand a sleeper](sleeper-stranded-by-a-fenced-writer.md)

@@ -34,11 +34,12 @@
 That search first let other threads run while it held every object, which broke one that was building a tuple (`save-breaks-another-python-threads-tuple`). It now runs in one call.
 And an early flush of `sys.stdout` swallowed a full disk's error (`python-stdout-file-loses-output-on-a-full-disk`), so that comes last.
 
-**C++'s file streams** came last. Each has a `FILE` in the C library's list, with no pointer back. So a save searches the stack, the static variables and the first thread's heap, 64 MiB of each, for a `std::filebuf` that has that `FILE`.
+**C++'s file streams** came last. Each has a `FILE` in the C library's list, with no pointer back. So a save searches the stack, the static variables and the first thread's heap, 64 MiB of each, and then 256 MiB of other memory, for a `std::filebuf` that has that `FILE`.
 It does so once for each file, and again if the stream has moved. `streams.files.*` show it. A buffer of the program's own class behind `cout`, such as a tee, is now flushed too (`cout-with-a-tee-is-not-flushed`).
 
-Neither has a lock, so that is done only while every other thread is parked. A save waits up to 50 ms for OpenMP's to stop spinning, and not again for 5 s if that was in vain. Then `cout` gets `unitbuf`.
+Neither has a lock, so that is done only while every other thread is parked. A save waits up to 50 ms for OpenMP's to stop spinning, and not again for 5 s if that was in vain.
+A model tester of this found that `unitbuf`, which `cout` got otherwise, broke up a logger's lines (`save-garbles-a-logger-behind-cout`). And the search had missed `malloc`'s own mappings (`vector-of-ofstreams-is-not-flushed`) and pipes (`ofstream-on-a-pipe-is-not-flushed`).
 
-**Open.** Beside a thread that can wake by itself, as MPI's can, an `ofstream` is not flushed: `known_bug.streams.OwnBuffer`. Flushing under such a thread is what [garbled files with no fault](flushes-beside-threads.md), which is worse.
+**Open.** Beside a thread that can wake by itself, as MPI's can, or that spins (`ofstream-beside-spinning-workers-is-not-flushed`), neither is flushed: `known_bug.streams.OwnBuffer`. Flushing under such a thread is what [garbled files with no fault](flushes-beside-threads.md), which is worse.
 
 [A later page](flushes-beside-threads.md) has what went wrong beside threads, and with named pipes.

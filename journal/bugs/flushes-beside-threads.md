@@ -18,7 +18,7 @@
 | Script | Cause | Now |
 |---|---|---|
 | `fortran-text-stream-without-advance-is-not-flushed` | `SIZE=` leaves a text stream's unfinished line. | Such a unit gets `FLUSH`, once it has lasted for 200 inquiries. |
-| `ranks-that-share-a-descriptor-lose-output` | A moved offset was taken for a writer with no lock. | Only the buffer counts. |
+| `ranks-that-share-a-descriptor-lose-output` | A moved offset was taken for a writer with no lock. | It counts only if another thread has written meanwhile, and the stream is then tried again. Without it a writer of like records looked still: `save-repeats-a-block-of-an-unlocked-writer`. |
 | `idle-thread-keeps-a-python-file-unflushed` | Any method in Python made a file count as unsafe. | Only a missing buffer does. |
 | `save-drops-fortran-input-from-a-named-pipe` | A wrapper that held the input was taken for a reader. | A pipe that is the program's input, or a wrapper's, is never flushed for that. |
 | `full-non-blocking-pipe-fails-a-python-save` | `EAGAIN` counted as a failed write. | It does not. |

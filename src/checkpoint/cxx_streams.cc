@@ -69,10 +69,8 @@ int flush_cxx_stream() {
   if (!stream.rdbuf()) return 0;
   if (PutArea<Letter>::letters_in(stream.rdbuf()) != 0) {
     if (!is_left_to_the_caller<stream, Letter>()) return 0;
-  } else if (PutArea<Letter>::exists_in(stream.rdbuf()) || is_of_the_cxx_library(stream.rdbuf())) {
-    return 0;
-  } else if (!do_other_threads_come_to_rest()) {
-    stream.setf(std::ios_base::unitbuf);
+  } else if (PutArea<Letter>::exists_in(stream.rdbuf()) || is_of_the_cxx_library(stream.rdbuf()) ||
+             !do_other_threads_come_to_rest()) {
     return 0;
   }
   errno = EIO;

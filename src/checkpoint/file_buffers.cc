@@ -18,6 +18,7 @@ namespace halyard::checkpoint {
 namespace {
 
 constexpr size_t kMostSearchedOfAMapping = 64 * kMiB;
+constexpr size_t kMostSearchedElsewhere = 256 * kMiB;
 constexpr size_t kWordsSearchedAtOnce = 8192;
 
 // An open std::filebuf is known by its first word, which gives its class, and by its FILE. Closing it, or moving from
@@ -39,7 +40,7 @@ std::span<uintptr_t> read_own_words(uintptr_t address, std::span<uintptr_t> word
   return words.first(std::max<ssize_t>(process_vm_readv(gettid(), &to, 1, &from, 1, 0), 0) / sizeof(uintptr_t));
 }
 
-bool is_buffer_over(uintptr_t address, FILE* file) {
+bool is_buffer_over(uintptr_t address, uintptr_t file) {
   const auto holds = [](uintptr_t place, uintptr_t value) {
     uintptr_t word = 0;
     read_own_words(place, {&word, 1});
@@ -47,13 +48,13 @@ bool is_buffer_over(uintptr_t address, FILE* file) {
   };
   static const uintptr_t kFirstWord = FileBufferShape::first_word();
   static const size_t kOffset = FileBufferShape().offset_of_file();
-  return holds(address, kFirstWord) && holds(address + kOffset, reinterpret_cast<uintptr_t>(file));
+  return holds(address, kFirstWord) && holds(address + kOffset, file);
 }
 
-// The caller's stack and the first thread's, the first thread's heap, and the static variables.
+// First the caller's stack, the static variables and the first thread's heap. Then the rest, from the smallest up.
 std::vector<std::pair<uintptr_t, uintptr_t>> homes_of_small_objects() {
   const auto frame = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
-  std::vector<std::pair<uintptr_t, uintptr_t>> ranges;
+  std::vector<std::pair<uintptr_t, uintptr_t>> likely, others;
   uintptr_t end_of_data = 0;
   std::ifstream maps("/proc/thread-self/maps");
   for (std::string line; std::getline(maps, line);) {
@@ -63,26 +64,34 @@ std::vector<std::pair<uintptr_t, uintptr_t>> homes_of_small_objects() {
     if (rest[2] != 'w' || rest[4] != 'p') continue;
     const bool is_own_stack = begin <= frame && frame < end, is_data = line.find('/') != line.npos;
     if (is_own_stack) begin = frame;
-    if (is_own_stack || is_data || begin == end_of_data || line.ends_with("[heap]") || line.ends_with("[stack]"))
-      ranges.emplace_back(begin, std::min(end, begin + kMostSearchedOfAMapping));
+    (is_own_stack || is_data || begin == end_of_data || line.ends_with("[heap]") ? likely : others)
+        .emplace_back(begin, std::min(end, begin + kMostSearchedOfAMapping));
     if (is_data) end_of_data = end;
   }
-  std::ranges::sort(ranges, {}, [](const auto& range) { return range.second - range.first; });
-  return ranges;
+  const auto size_of = [](const auto& range) { return range.second - range.first; };
+  std::ranges::sort(likely, {}, size_of);
+  std::ranges::sort(others, {}, size_of);
+  size_t total = 0;
+  for (const auto& range : others) {
+    total += size_of(range);
+    if (total <= kMostSearchedElsewhere) likely.push_back(range);
+  }
+  return likely;
 }
 
-uintptr_t search_for_buffer_over(FILE* file) {
+// Fills in those that are wanted, by their FILE. No copy of a buffer may outlast its turn, or it would be found too.
+void search_for_buffers(std::map<uintptr_t, uintptr_t*> wanted) {
+  if (wanted.empty()) return;
   const size_t offset = FileBufferShape().offset_of_file();
   std::vector<uintptr_t> room(kWordsSearchedAtOnce);
   for (const auto& [begin, end] : homes_of_small_objects())
-    for (uintptr_t at = begin; at < end; at += kWordsSearchedAtOnce * sizeof at) {
+    for (uintptr_t at = begin; at < end && !wanted.empty(); at += kWordsSearchedAtOnce * sizeof at) {
       const auto words = read_own_words(at, std::span(room).first(std::min(room.size(), (end - at) / sizeof at)));
-      for (size_t index = 0; index < words.size(); ++index)
-        if (const uintptr_t buffer = at + index * sizeof at - offset;
-            words[index] == reinterpret_cast<uintptr_t>(file) && is_buffer_over(buffer, file))
-          return buffer;
+      for (size_t index = 0; index < words.size(); ++index) {
+        const uintptr_t word = std::exchange(words[index], 0), buffer = at + index * sizeof at - offset;
+        if (wanted.contains(word) && is_buffer_over(buffer, word)) *wanted.extract(word).mapped() = buffer;
+      }
     }
-  return 0;
 }
 
 }  // namespace
@@ -93,17 +102,27 @@ int flush_buffers_over(std::span<FILE* const> files) {
   static Found& found = *new Found;
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
-  const Found earlier = std::exchange(found, {});
-  int error = 0;
+  Found buffers;
+  std::map<uintptr_t, uintptr_t*> wanted;
   for (FILE* file : files) {
     struct stat facts {};
     fstat(fileno_unlocked(file), &facts);
-    const auto known = earlier.find({file, facts.st_ino});
-    const bool is_known = known != earlier.end() && (known->second == 0 || is_buffer_over(known->second, file));
-    const uintptr_t buffer = found[{file, facts.st_ino}] = is_known ? known->second : search_for_buffer_over(file);
+    const auto word = reinterpret_cast<uintptr_t>(file);
+    uintptr_t& buffer = buffers[{file, facts.st_ino}];
+    if (const auto known = found.find({file, facts.st_ino});
+        known != found.end() && (known->second == 0 || is_buffer_over(known->second, word)))
+      buffer = known->second;
+    else
+      wanted[word] = &buffer;
+  }
+  search_for_buffers(std::move(wanted));
+  found = std::move(buffers);
+  int error = 0;
+  for (const auto& [file, buffer] : found) {
     errno = EIO;
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    if (buffer != 0 && reinterpret_cast<std::filebuf*>(buffer)->pubsync() != 0) error = errno;
+    const bool has_failed = buffer != 0 && reinterpret_cast<std::filebuf*>(buffer)->pubsync() != 0;
+    if (has_failed && errno != EPIPE) error = errno;
   }
   return error;
 }

@@ -23,9 +23,17 @@ Duration time_run_by(pid_t thread) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
+std::string bytes_written_by(pid_t thread) {
+  const std::string text = read_proc_file(thread, ("task/" + std::to_string(thread) + "/io").c_str());
+  const size_t at = std::min(text.find("wchar"), text.size());
+  return text.substr(at, text.find('\n', at) - at);
+}
+
 }  // namespace
 
 bool do_other_threads_rest() {
+  // The library's own threads come and go.
+  for (int look = 0; look < 10 && !program_threads(); ++look) std::this_thread::yield();
   if (has_one_program_thread()) return true;
   const auto look = [] {
     std::map<pid_t, uint64_t> parked;
@@ -41,22 +49,34 @@ bool do_other_threads_rest() {
   return !first.empty() && look() == first;
 }
 
+// A thread that has had no core may be one of the library's that is yet to be named, or be about to park.
 bool do_other_threads_come_to_rest() {
   static std::atomic<Time> next_wait;
-  const Time deadline = now() + (now() >= next_wait.load() ? kWaitForRest : 0s);
-  while (!do_other_threads_rest()) {
-    if (now() >= deadline) {
-      if (now() >= next_wait.load()) next_wait = now() + 100 * kWaitForRest;
-      return false;
-    }
+  if (do_other_threads_rest()) return true;
+  const Time start = now();
+  const bool waits = start >= next_wait.load();
+  PossibleWriters others;
+  for (bool is_last_look = false; !is_last_look;) {
     std::this_thread::sleep_for(kLongestBufferedWrite);
+    is_last_look =
+        now() - start >= 5 * kFlushTimeout || ((!waits || now() - start >= kWaitForRest) && others.are_ruled_out());
+    if (do_other_threads_rest()) return true;
   }
-  return true;
+  if (waits) next_wait = now() + 100 * kWaitForRest;
+  return false;
 }
 
 PossibleWriters::PossibleWriters(std::set<int> descriptors) : descriptors_(std::move(descriptors)) {
-  for (const pid_t thread : program_threads_among(getpid(), threads_of(getpid())))
-    if (thread != gettid()) ran_at_first_[thread] = time_run_by(thread);
+  for (const pid_t thread : program_threads_among(getpid(), threads_of(getpid()))) {
+    if (thread == gettid()) continue;
+    written_at_first_[thread] = bytes_written_by(thread);
+    ran_at_first_[thread] = time_run_by(thread);
+  }
+}
+
+bool PossibleWriters::has_any_written() const {
+  return std::ranges::any_of(written_at_first_,
+                             [](const auto& each) { return bytes_written_by(each.first) != each.second; });
 }
 
 bool PossibleWriters::are_ruled_out() {

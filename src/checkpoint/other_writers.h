@@ -5,6 +5,7 @@
 
 #include <map>
 #include <set>
+#include <string>
 
 #include "base/time.h"
 
@@ -25,11 +26,14 @@ class PossibleWriters {
   bool is_being_written(const void* buffer) const {
     return being_written_.contains(reinterpret_cast<uintptr_t>(buffer));
   }
+  // Whether any has finished a write, to whatever file.
+  bool has_any_written() const;
 
  private:
   bool is_ruled_out(pid_t thread, Duration ran_before);
 
   std::set<int> descriptors_;
+  std::map<pid_t, std::string> written_at_first_;
   std::set<uintptr_t> being_written_;
   std::map<pid_t, Duration> ran_at_first_;
 };

@@ -136,12 +136,12 @@ bool flush_free_streams(int& error) {
 [[gnu::no_sanitize("thread")]] const char* buffer_of(FILE* stream) { return stream->_IO_buf_base; }
 
 // It changes as the stream is written. Its offset may be shared, and a busy writer's buffer is mostly found full.
-[[gnu::no_sanitize("thread")]] uint64_t state_of_stream(FILE* stream) {
+[[gnu::no_sanitize("thread")]] std::pair<size_t, uint64_t> state_of_stream(FILE* stream) {
   const size_t pending = __fpending(stream);
-  uint64_t state = pending;
+  uint64_t state = 0;
   for (size_t at = 0; stream->_mode < 0 && at < std::min<size_t>(pending, 64); ++at)
     state = 31 * state + static_cast<unsigned char>(stream->_IO_buf_base[at]);
-  return state;
+  return {pending, state};
 }
 
 // The same, for a program that goes on. One of its threads may write to a stream of its own by putc_unlocked, and take
@@ -149,7 +149,7 @@ bool flush_free_streams(int& error) {
 bool flush_streams_that_stand_still(int& error) {
   lock_stream_list();
   const StreamHold list(stdin, [](FILE*) { unlock_stream_list(); });
-  std::map<StreamHold, uint64_t> held;
+  std::map<StreamHold, std::pair<size_t, uint64_t>> held;
   std::set<int> descriptors;
   bool is_all = true;
   for (FILE* stream = first_stream(); stream; stream = stream_after(stream)) {
@@ -162,6 +162,10 @@ bool flush_streams_that_stand_still(int& error) {
     descriptors.insert(fileno_unlocked(stream));
   }
   if (held.empty()) return is_all;
+  // A writer of like records fills its buffer with the same bytes again and again. Only its offset moves.
+  const auto offset_of = [](FILE* stream) { return lseek(fileno_unlocked(stream), 0, SEEK_CUR); };
+  std::map<FILE*, off_t> offsets;
+  for (const auto& [stream, state] : held) offsets[stream.get()] = offset_of(stream.get());
   PossibleWriters writers(std::move(descriptors));
   for (const Time deadline = now() + kFlushTimeout;; std::this_thread::sleep_for(kHeldStreamCheckPeriod)) {
     const bool is_last_look = writers.are_ruled_out() || now() > deadline;
@@ -170,7 +174,12 @@ bool flush_streams_that_stand_still(int& error) {
     });
     if (is_last_look || held.empty()) break;
   }
-  for (const auto& [stream, state] : held) flush_held_stream(stream.get(), error);
+  for (const auto& [stream, state] : held) {
+    if (offsets[stream.get()] != offset_of(stream.get()) && writers.has_any_written())
+      is_all = false;  // another process may have moved it, so it is tried again
+    else
+      flush_held_stream(stream.get(), error);
+  }
   return is_all;
 }
 
@@ -180,8 +189,8 @@ bool flush_streams_that_stand_still(int& error) {
   const StreamHold list(stdin, [](FILE*) { unlock_stream_list(); });
   std::vector<FILE*> files;
   for (FILE* stream = first_stream(); stream; stream = stream_after(stream))
-    if (const int descriptor = stream->_fileno;
-        descriptor > STDERR_FILENO && __fbufsize(stream) == 0 && is_written_file(descriptor))
+    if (const int descriptor = stream->_fileno; descriptor > STDERR_FILENO && __fbufsize(stream) == 0 &&
+                                                (is_written_file(descriptor) || is_written_pipe(descriptor)))
       files.push_back(stream);
   return files;
 }

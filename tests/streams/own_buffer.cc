@@ -33,6 +33,7 @@ int main(int argc, char** argv) {
   std::ofstream local = open();
   std::vector<std::ofstream> moving;
   for (off_t written = 0; ++step <= 5;) {
+    if (step == 4) moving.reserve(1000);  // which malloc gives a mapping of its own
     moving.push_back(open());
     std::vector<std::ofstream*> streams{&lasting, &local};
     for (std::ofstream& stream : moving) streams.push_back(&stream);

@@ -64,6 +64,14 @@ int main(int, char** argv) {
         for (const char letter : std::to_string(line) + '\n') putc_unlocked(letter, stdout);
       std::fflush(stdout);
     });
+  if (way == "thread that writes zeros")
+    other = std::thread([&] {
+      static constexpr char kZeros[1024]{};
+      size_t bytes = 0;
+      while (!is_done && bytes < size_t{1} << 28) bytes += fwrite_unlocked(kZeros, 1, sizeof kZeros, stdout);
+      std::fflush(stdout);
+      std::fprintf(stderr, "%zu\n", bytes);
+    });
   if (way == "writing thread")
     other = std::thread([&] {
       for (int line = 0; line < 50 || !is_done; ++line) std::cout << line << '\n';
@@ -71,6 +79,8 @@ int main(int, char** argv) {
   for (int line = 0; line < 50; ++line) {
     if (way == "wcout")
       std::wcout << line << '\n';
+    else if (way == "ofstream")
+      file << line << '\n';
     else if (way.starts_with("printf"))
       std::printf("%d\n", line);
     else if (way.starts_with("buffer"))

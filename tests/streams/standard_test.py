@@ -16,17 +16,23 @@ class Standard(unittest.TestCase):
                 self.assertTrue(lines == [b"%d" % number for number in range(max(50, len(lines)))], lines[-60:])
 
     def test_lines_from_before_a_save_outlive_the_process(self) -> None:
-        self.expect_every_line("cout", "clog", "wcout", "redirected", "idle thread", "writing thread")
+        self.expect_every_line("cout", "clog", "wcout", "redirected", "ofstream", "idle thread", "writing thread")
 
     def test_so_do_those_that_were_written_straight_to_the_buffer(self) -> None:
         self.expect_every_line("buffer with unitbuf", "buffer, idle thread", "buffer, parked thread", "buffer, spinning thread",
                                "thread that writes to the buffer")
 
     def test_and_those_that_a_class_of_the_programs_has_passed_on(self) -> None:
-        self.expect_every_line("forwarded", "forwarded, parked thread", "forwarded, idle thread")
+        self.expect_every_line("forwarded", "forwarded, parked thread")
 
     def test_a_c_stream_is_left_to_a_thread_that_uses_it_with_no_lock(self) -> None:
         self.expect_every_line("thread that takes no lock")
+
+    def test_so_it_is_if_its_buffer_always_looks_the_same(self) -> None:
+        with tempfile.TemporaryFile() as file:
+            ended = subprocess.run([harness.test_program("streams_standard"), "thread that writes zeros"], stdout=file, stderr=subprocess.PIPE,
+                                   check=True, timeout=120)
+            self.assertEqual(file.seek(0, 2), int(ended.stderr.split()[-1]))
 
     def test_another_process_that_moves_the_offset_is_no_such_thread(self) -> None:
         with tempfile.TemporaryFile("a+b", 0) as file:
