@@ -133,10 +133,10 @@ bool flush_free_streams(int& error) {
   return is_all;
 }
 
-[[gnu::no_sanitize("thread")]] const char* buffer_of(FILE* stream) { return stream->_IO_buf_base; }
+__attribute__((no_sanitize("thread"))) const char* buffer_of(FILE* stream) { return stream->_IO_buf_base; }
 
 // It changes as the stream is written. Its offset may be shared, and a busy writer's buffer is mostly found full.
-[[gnu::no_sanitize("thread")]] std::pair<size_t, uint64_t> state_of_stream(FILE* stream) {
+__attribute__((no_sanitize("thread"))) std::pair<size_t, uint64_t> state_of_stream(FILE* stream) {
   const size_t pending = __fpending(stream);
   uint64_t state = 0;
   for (size_t at = 0; stream->_mode < 0 && at < std::min<size_t>(pending, 64); ++at)
@@ -184,7 +184,7 @@ bool flush_streams_that_stand_still(int& error) {
 }
 
 // A C++ stream's FILE never gets a buffer.
-[[gnu::no_sanitize("thread")]] std::vector<FILE*> files_of_cxx_streams() {
+__attribute__((no_sanitize("thread"))) std::vector<FILE*> files_of_cxx_streams() {
   lock_stream_list();
   const StreamHold list(stdin, [](FILE*) { unlock_stream_list(); });
   std::vector<FILE*> files;
