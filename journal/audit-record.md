@@ -481,6 +481,7 @@ No bug was planted in the data path. Its judges are given doctored records in `m
 | In the short trials, a call that begins over 0.2 s after a fault has 3 s from its own start, and a wait that lists only unharmed neighbours has 6 s. | Those clients do not record which call first involved the failed rank. |
 | A call is not timed during a drain, a notice or a storm of overlapping faults, or if the audit itself was starved for 0.25 s. | Ranks stand still for a move on purpose, and the 3 s are real ones. |
 | A survivor may be out, if it was told half a second after the first. | [A call that outlasts its incarnation](bugs/call-outlasts-its-incarnation.md) is ended so. |
+| A passive rank need not be woken if a member of its team is told of a failure by its first half second. | Any team's failure restarts all. `audit.ShortRun` once failed so, when a rank turned passive 1 ms after a teammate was told. |
 | A put to a living rank behind a full link may take any time. | It involves no failed rank. |
 | A launcher that a fault took out of the job may exit with any status but a false 0. | It may be unable to learn the ending. |
 | A job may take an earlier checkpoint, with a warning that names both steps, if local disks are unreadable or more than `hosts_lost` are gone. | Saved allows that for damaged files. |

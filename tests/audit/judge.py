@@ -197,8 +197,15 @@ class Judge(Findings):
             self.seen["fenced areas"] += 1
             self.require(area["when_told"] == area["now"], "Fencing", f"{process} was written to: {area}")
 
+    def has_lost_its_waker(self, process, spell: dict) -> bool:
+        """Another team's failure restarts this one too, and a member that has been told of it wakes nobody."""
+        return any(told["at"] < spell["began"] + NEXT_CALL for each in self.by_incarnation[process.joined["incarnation"]]
+                   if each.rank in process.joined["ranks"] for told in each.all("told"))
+
     def progress(self):
         for process, spell in self.each("was_passive"):
+            if self.has_lost_its_waker(process, spell):
+                continue
             if not self.hitting(process.joined["ranks"], spell["began"] - ANSWER, spell["at"], self.faults):
                 self.measure("long passive spell", spell["at"] - spell["began"])
                 self.require(spell["woken"], "Progress", f"nothing reached {process} in {spell}")
