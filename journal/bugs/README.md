@@ -39,6 +39,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Devito's finished shots fill the local disk](devito-shots-fill-the-disk.md)
 - [A saved step's unfinished line is lost with its host](unfinished-line-at-a-save.md)
 - [`SIGUSR1` killed a rank's wrapper, and now misses one that traps `EXIT`](sigusr1-kills-a-wrapper.md)
+- [After a rejoin, a finished loop was repeated on a later loop's state](finished-loop-after-a-rejoin.md)
 - [An ending does not cross a cut](endings-behind-a-cut.md)
 
 ## Closed as limits
@@ -107,7 +108,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Machines with working directories of their own were refused in another order](machines-with-own-folders.md)
 - [A resumption on other ranks held whole parts of the earlier job](recut-holds-whole-parts.md)
 - [Swapped time levels passed after a drain, in a new job, and with several sweeps](swapped-levels-with-no-note.md)
-- [After a rejoin, a finished loop was repeated on a later loop's state](finished-loop-after-a-rejoin.md)
 - [MPICH 4's abort of a lone rank restarted the job](lone-mpich-abort.md)
 - [A launcher at its limit of addresses did not say so](launcher-out-of-addresses.md)
 - [The event log dropped lines in silence](event-log-drops-lines.md)

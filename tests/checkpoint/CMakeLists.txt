@@ -39,7 +39,7 @@ checkpoint_script_tests(output_test.py BesideAStalledReader UnfinishedLines)
 checkpoint_script_tests(turns_test.py Turns TurnsAtAMove)
 checkpoint_script_tests(format_3_test.py Format3)
 checkpoint_script_tests(restores_test.py OtherHosts OtherGrids SwappedLevels LevelLeftOut MemoryOnOtherRanks NeverMeeting RejoinedStart RejoinedLoops OwnRestarts)
-foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob)
+foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob FinishedLoopPrints)
   halyard_known_bug(checkpoint.${bug} SHOWS "is not the right outcome"
                     ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER ${bug} CONTROL ${bug}.control)

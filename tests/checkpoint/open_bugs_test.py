@@ -1,4 +1,5 @@
-"""The open bugs of journal/bugs/mistakes-that-a-restore-cannot-see.md and second-job-that-sees-no-lock.md.
+"""The open bugs of journal/bugs/mistakes-that-a-restore-cannot-see.md, finished-loop-after-a-rejoin.md and
+second-job-that-sees-no-lock.md.
 
 Each class's test is expected to fail, and its control to pass.
 """
@@ -80,6 +81,30 @@ class SwappedInANewJob(OpenBug):
 
     def control(self) -> None:
         self.assert_swapped_levels_resume(4)
+
+
+class FinishedLoopPrints(OpenBug):
+    def test_the_same_after_a_rejoin(self, reset: str = "pass") -> None:
+        self.write(f"""
+            halyard.init(resilient=True, will_rejoin=True)
+            model = np.ones(1, int)
+            while True:
+                try:
+                    {reset}
+                    first = halyard.Checkpoint(dict(u=np.ones(1)), name="report", interval_steps=5)
+                    loop(first, lambda step: step == 11 and say("model", model[0]))
+                    loop(halyard.Checkpoint(dict(model=model), interval_steps=5),
+                         lambda step: (np.add(model, 1, model), step == 7 and die_once(), halyard.world.barrier()))
+                    break
+                except halyard.PeerFailed:
+                    halyard.rejoin()
+            halyard.finalize()""")
+        status, lines, _ = self.outcome(self.start(options="--restarts 1"))
+        models = [line for line in lines if "model" in line]
+        self.assertTrue(models == ["model 1"] * 2 if status == 0 else reset == "pass", f"{lines} is not the right outcome")
+
+    def control(self) -> None:
+        self.test_the_same_after_a_rejoin("model[...] = 1")
 
 
 class SuspendedJob(OpenBug):
