@@ -23,6 +23,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A short pause behind a link that has just filled costs a rank](pause-behind-a-link-that-has-just-filled.md)
 - [A call that two faults hold up in turn is answered late](late-answer-after-a-cut-in-a-pause.md)
 - [Two short pauses in turn cost healthy ranks](two-pauses-in-turn.md)
+- [A first put waited for 60 s if the reply to its call was cut](first-reply-is-cut.md)
 - [A library that gets no processor time is waited for](starved-library.md)
 - [A cut of large packets behind a full link is answered late](large-packets-behind-a-full-link.md)
 - [A second cut is answered late on a congested network](late-answers-behind-a-full-link.md)
@@ -71,7 +72,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
-- [A first put waited for 60 s if the reply to its call was cut](first-reply-is-cut.md)
+- [A repeated cut of all but SYNs was not relayed](second-cut-is-not-relayed.md)
 - [A checkpoint counted as on the disks, while one holder had moved its files to memory](repair-onto-disks-is-undone.md)
 - [A wait in Halyard kept MPI's messages from leaving](waits-starve-mpi.md)
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)

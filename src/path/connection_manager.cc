@@ -46,7 +46,7 @@ std::vector<Identity> ConnectionManager::unanswered_callers(Time before) const {
   std::vector<Identity> callers;
   for (const auto& [descriptor, pending] : pending_)
     if (pending.tcp && pending.began < before && pending.handshake.state() == Handshake::State::kWantsProof &&
-        pending.handshake.hello().job == setup_.job && TcpInfo(pending.socket).timing_out())
+        pending.handshake.hello().job == setup_.job && TcpInfo(pending.socket).overdue())
       callers.push_back(pending.handshake.hello().from);
   return callers;
 }
@@ -56,7 +56,7 @@ bool ConnectionManager::only_awaits_process(Rank rank, Time before) const {
   for (const auto& [descriptor, pending] : pending_) {
     if (!pending.calls(rank) || pending.is_relayed()) continue;
     const TcpInfo facts(pending.socket);
-    if (pending.began < before && (facts.connecting() || facts.timing_out())) return false;
+    if (pending.began < before && (facts.connecting() || facts.overdue())) return false;
     any |= facts.established();
   }
   return any;

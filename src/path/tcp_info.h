@@ -27,6 +27,10 @@ struct TcpInfo : tcp_info {
   // The retransmit timer has fired for the oldest bytes, and they have still not been acknowledged. TCP does not start
   // that timer for a packet that this machine drops, as a veth does if its other end has a smaller MTU.
   bool timing_out() const { return established() && (tcpi_retransmits != 0 || (dropped_here() && !has_long_queue())); }
+  // Or it would have by now, if the kernel had not remembered a long round trip from an earlier cut.
+  bool overdue() const {
+    return timing_out() || (established() && tcpi_unacked != 0 && tcpi_last_data_sent * 1ms >= kUsualRto);
+  }
   // The connection's packets wait in a long queue, and some of them are dropped. Random loss shows only the drops, and
   // a machine that stalls or reads slowly shows only the delay.
   bool overflowing() const { return has_long_queue() && (tcpi_sacked != 0 || dropped_here()); }

@@ -43,6 +43,8 @@ constexpr Duration kHandshakeTimeout = 10s;
 // A call that is still unanswered after TCP has repeated it once makes way for another, which has a new port and so
 // may take another route. The oldest to each peer is kept, in case the route is only slow.
 constexpr Duration kUnansweredCallTimeout = 1200ms;
+// The kernel's retransmit timeout on a local network.
+constexpr Duration kUsualRto = 200ms;
 // When there are too many, one that has named the right job keeps its place for this long.
 constexpr Duration kHandshakeGracePeriod = 250ms;
 // When the process is short of descriptors, only so many are accepted at once, which leaves the rest to its paths.

@@ -64,9 +64,9 @@ def first_contact_on_a_slow_route(setting, stage="connect", hosts=12, partner=3)
 
 
 @scenario()
-def first_reply_is_cut(setting) -> dict:
+def first_reply_is_cut(setting, relay: str = "on") -> dict:
     """Host 2's longer packets do not reach host 1, whose rank then makes its first put there. A relay must carry it."""
-    network, job = start(setting, "put", hosts=3)
+    network, job = start(setting, "put", hosts=3, HALYARD_RELAY=relay)
     network.drop(network.between([network[2]], [network[1]]) + " ip protocol tcp meta length > 80")
     time.sleep(3)  # until both have nothing else to attend to
     expect(play(job, "put") == ["ok"] * 2, job.output())

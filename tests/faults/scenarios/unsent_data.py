@@ -124,3 +124,16 @@ def long_packets_are_cut(setting, longest: int = 1400, sender: int = 0) -> dict:
         time.sleep(PAST_A_VERDICT)
         _await_rounds(job, 2)
     return {}
+
+
+@scenario()
+def relay_with_a_slow_timer(setting) -> dict:
+    """Two hosts lose all TCP but SYNs, and their kernels are slow to retransmit, as after an earlier cut. Nobody may fail."""
+    network = Network(3)
+    for one in 0, 1:
+        network[one].output(*f"ip route add {network[1 - one].address} dev eth0 rto_min 5s".split())
+    with _start_stream(setting, network, 3, 4096, 0.01, "alone") as job:
+        network.drop(*both_ways(network, " tcp flags & syn == 0", (0, 1)))
+        time.sleep(PAST_A_VERDICT)
+        _await_rounds(job, 2)
+    return {}
