@@ -12,6 +12,10 @@ It takes a second fault: the survivor is paused or deaf while the others get the
 **Fixed: a later cut hid a crash.** The audit had a rank that computed through both, and was then told only that it had no majority. A verdict that is over a second older than that loss is now still the error of the calls that depend on its rank.
 A later one may be on a rank that left because of the same cut. `faults.crash_and_then_a_cut` fails without the fix.
 
+**Fixed in most cases: `halyard_init` named a survivor that had exited.** CI found that once, in `faults.second_faults`. A connection or a message failed with the name of its own target, though an earlier failure was known.
+The call now names the earliest. In `run.py crash-in-init`, 76 of 360 jobs had a wrong name before, and 1 of about 1,800 after. By inference, that exit outran the news of its cause.
+`faults.crash_in_init` allows 4 in 60, and `known_bug.exit_outruns_its_cause` none.
+
 **What is left.** A survivor that loses what is sent to it, because it is deaf or its whole machine is frozen, is told that it cannot reach a majority. On 12 hosts that showed in 4 of 4 runs, and the error named a lost rank.
 No survivor was first told of another's exit, in those runs or in 5,760 simulated pairs of faults.
 

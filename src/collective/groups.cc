@@ -14,7 +14,13 @@ Groups::Groups(Agent& agent) : agent_(agent), arena_(agent.regions().region(Addr
   std::vector<Rank> everyone(agent.size());
   std::iota(everyone.begin(), everyone.end(), 0);
   // The world has no deadline here: its members cannot disagree about it, and start-up has its own.
-  world_ = &make(intern(std::move(everyone)), 0, nullptr, kNever);
+  try {
+    world_ = &make(intern(std::move(everyone)), 0, nullptr, kNever);
+  } catch (const Error& error) {
+    // A connection or a message names its own target, which may only have left because of an earlier failure.
+    if (error.status() == HALYARD_PEER_FAILED) agent.view().check([](Rank) { return true; });
+    throw;
+  }
 }
 
 Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const std::shared_ptr<const GroupState>& parent) {

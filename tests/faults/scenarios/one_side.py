@@ -89,3 +89,17 @@ def crash_and_then_a_cut(setting) -> dict:
         [error] = job.await_matches(r"rank 0 is told: (.*)\n", 1, 20)
         expect("rank 5 (incarnation 0) exited" in error, f"a wrong cause: {error}")
     return {}
+
+
+@scenario()
+def crash_in_init(setting, jobs: int = 60, allowed: int = 0) -> dict:
+    """Rank 5 crashes inside halyard_init, and others exit on hearing of it. That call may name one of those in `allowed` jobs."""
+    network = Network(1)
+    wrong = 0
+    for _ in range(jobs):
+        with NetworkJob(setting, network, 1, 12) as job:
+            job.launch_all("run", program=[setting.halyard.parents[1] / "tests/bin/faults_dies_in_init", setting.rng.randrange(2000)])
+            job.await_exit(30, success=False)
+            wrong += bool(set(re.findall(r"told peer failed: rank (\d+)", job.output())) - {"5"})
+    expect(wrong <= allowed, f"a wrong cause, in {wrong} jobs")
+    return {"wrong": wrong}
