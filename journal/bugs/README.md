@@ -5,6 +5,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
+- [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
+- [Cleaning up after an error hung a Python job that uses MPI](python-clean-up-beside-mpi.md)
 - [OpenSHMEM hung or crashed at its limits](shmem-limits.md)
 - [Fortran's newer calls mangled a component](fortran-forms-of-argument.md)
 - [Fortran kept an address that is not the variable's](fortran-unseen-addresses.md)
@@ -47,6 +49,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 What is left of these is a program's own mistake, a platform's fault, or the price of a promise. See [the limits](../../docs/limits.md).
 
+- [Admitted cases of MPI, OpenSHMEM and Devito that stay as they are](language-cases-that-stay.md)
 - [Suspicions about the core that have no fix, or are no fault](core-cases-with-no-fix.md)
 - [Leads and known gaps of the planner](leads-on-the-planner.md)
 - [Admitted faults of restores and of the launcher that stay](launcher-cases-that-stay.md)
@@ -56,7 +59,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A program that is called by a link of another name does not resume](program-called-by-a-link.md)
 - [A forgotten bind exchanged the wrong array](forgotten-bind.md)
 - [A member that never makes a collective call stays one call behind](left-out-collective.md)
-- [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
 - [A section of a pointer to a component sent the wrong elements](fortran-section-of-a-pointer.md)
 - [A rank that has no descriptor for a second leaves the job](no-descriptor-for-a-path.md)
 - [Without userfaultfd, a stopped writer costs itself or its target](no-userfaultfd.md)
@@ -406,7 +408,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A pointer's holder that was not killed could still store after the error](pointer-holder-that-is-not-killed.md)
 - [Stores through a pointer landed after the error](pointer-stores-after-the-error.md)
 - [A Python error on or beside a thread, or beside mpi4py, was lost or hung the job](python-errors-beside-threads-and-mpi.md)
-- [Cleaning up after an error hung a Python job that uses MPI](python-clean-up-beside-mpi.md)
 - [Small faults of the Python package](python-small-faults.md)
 - [Devito resumed another run's state, or resumed with other bits](devito-wrong-resumptions.md)
 - [Ctrl-C did not end a blocked call under asyncio](python-ctrl-c-under-asyncio.md)

@@ -17,7 +17,7 @@ even `raise SystemExit(0)` (`good-exit-from-an-except-fails-beside-mpi4py`). It 
 The second version counted only a bare `raise` (`except-that-raises-by-name-hangs-beside-mpi4py`), and read the source, which `python -c` does not have.
 Now an `except` counts if every way through it raises an error, or exits with a constant one, unless a helper may exit first (`good-exit-in-a-helper-fails-beside-mpi4py`). `python.Clauses` has the forms, and was run with Python 3.9 to 3.14.
 
-**What is left.** A rank that has caught its error for good, and finalizes, does just what a right program does, so it waits. So does one that computes its status afterwards, or that calls `MPI.Finalize()` in its own `finally`, as it would without Halyard.
+**Open.** A rank that has caught its error for good, and finalizes, does just what a right program does, so it waits: `known_bug.python.CaughtError`. So does one that computes its status afterwards, or that calls `MPI.Finalize()` in its own `finally`, as it would without Halyard.
 
 **Tests.** `python.HandlersThatFinalizeMpi` and `python.FinalizingAfterAnError`.
 

@@ -237,6 +237,10 @@ class FinallyWithoutSource(FinallyWithSource):
     BODY = f"exec({FinallyWithSource.BODY!r})"
 
 
+class CaughtError(FinallyWithSource):
+    BODY = "try: solve()\nexcept OSError: status = 1\nhalyard.finalize(); sys.exit(status)"
+
+
 class LateCalls(unittest.TestCase):
     def test_a_destructor_may_finalize(self):
         program = script("""
