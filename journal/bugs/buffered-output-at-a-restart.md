@@ -39,6 +39,7 @@ It does so once for each file, and again if the stream has moved. `streams.files
 
 Neither has a lock, so that is done only while every other thread is parked. A save waits up to 50 ms for OpenMP's to stop spinning, and not again for 5 s if that was in vain.
 A model tester of this found that `unitbuf`, which `cout` got otherwise, broke up a logger's lines (`save-garbles-a-logger-behind-cout`). And the search had missed `malloc`'s own mappings (`vector-of-ofstreams-is-not-flushed`) and pipes (`ofstream-on-a-pipe-is-not-flushed`).
+That wait also lasts until each thread has had a core, and at first one that was blocked in a write cost each save 5 s.
 
 **Open.** Beside a thread that can wake by itself, as MPI's can, or that spins (`ofstream-beside-spinning-workers-is-not-flushed`), neither is flushed: `known_bug.streams.OwnBuffer`. Flushing under such a thread is what [garbled files with no fault](flushes-beside-threads.md), which is worse.
 

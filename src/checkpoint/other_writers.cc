@@ -55,7 +55,7 @@ bool do_other_threads_come_to_rest() {
   if (do_other_threads_rest()) return true;
   const Time start = now();
   const bool waits = start >= next_wait.load();
-  PossibleWriters others;
+  PossibleWriters others(std::set{-1});  // one that is blocked in a write has had a core
   for (bool is_last_look = false; !is_last_look;) {
     std::this_thread::sleep_for(kLongestBufferedWrite);
     is_last_look =
@@ -84,13 +84,15 @@ bool PossibleWriters::are_ruled_out() {
   return ran_at_first_.empty();
 }
 
-// The file has the number of the call in which the thread is blocked, or -1 in a page fault, and then its arguments.
+// The file has the number of the call in which the thread is blocked, and then its arguments. It has -1 in a page
+// fault, and for a first thread that has ended.
 bool PossibleWriters::is_ruled_out(pid_t thread, Duration ran_before) {
   const std::string call = read_proc_file(thread, "syscall");
   if (call.starts_with("running")) return time_run_by(thread) - ran_before >= kLongestBufferedWrite;
   char* arguments = nullptr;
   const long number = std::strtol(call.c_str(), &arguments, 10);
-  if (number != SYS_write && number != SYS_writev) return number >= 0;
+  if (number < 0) return read_proc_file(thread, "status").find("\nState:\tZ") != std::string::npos;
+  if (number != SYS_write && number != SYS_writev) return true;
   const auto descriptor = static_cast<int>(std::strtol(arguments, &arguments, 0));
   being_written_.insert(std::strtoull(arguments, nullptr, 0));
   return !descriptors_.empty() && !descriptors_.contains(descriptor);

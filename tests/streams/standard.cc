@@ -49,6 +49,10 @@ int main(int, char** argv) {
   held.lock();
   if (way.ends_with("unitbuf")) std::cout << std::unitbuf;
   if (way.ends_with("idle thread")) std::thread(pause).detach();
+  if (int ends[2]; way.ends_with("blocked thread") && pipe(ends) == 0)
+    std::thread([end = ends[1]] {
+      while (write(end, "full", 4) > 0) continue;
+    }).detach();
   if (way.ends_with("parked thread")) std::thread([&] { held.lock(); }).detach();
   if (way.ends_with("spinning thread"))
     std::thread([&] {

@@ -34,6 +34,9 @@ class Standard(unittest.TestCase):
                                    check=True, timeout=120)
             self.assertEqual(file.seek(0, 2), int(ended.stderr.split()[-1]))
 
+    def test_a_thread_that_is_blocked_on_another_pipe_holds_up_no_save(self) -> None:
+        self.expect_every_line("printf, blocked thread")
+
     def test_another_process_that_moves_the_offset_is_no_such_thread(self) -> None:
         with tempfile.TemporaryFile("a+b", 0) as file:
             with subprocess.Popen([harness.test_program("streams_standard"), "printf, spinning thread"], stdout=file) as rank:

@@ -77,7 +77,8 @@ void MpiWatch::read_sockets() {
   };
 
   if (program_ != ranks_.pmix().programs_begun()) {
-    if (std::exchange(program_, ranks_.pmix().programs_begun()) != 0) resets_.forget_connections();
+    program_ = ranks_.pmix().programs_begun();
+    if (program_ > 1) resets_.forget_connections();
     loss_.cancel();
   }
   const auto earlier = std::exchange(unanswered_, {});
