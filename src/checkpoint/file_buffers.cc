@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "checkpoint/descriptor_facts.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -106,7 +107,7 @@ int flush_buffers_over(std::span<FILE* const> files) {
   std::map<uintptr_t, uintptr_t*> wanted;
   for (FILE* file : files) {
     struct stat facts {};
-    fstat(fileno_unlocked(file), &facts);
+    stat_any_descriptor(fileno_unlocked(file), &facts);
     const auto word = reinterpret_cast<uintptr_t>(file);
     uintptr_t& buffer = buffers[{file, facts.st_ino}];
     if (const auto known = found.find({file, facts.st_ino});

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/program_threads.h"
+#include "checkpoint/descriptor_facts.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -145,7 +146,8 @@ std::vector<int32_t> second_new_units(const UnitCalls& calls, int32_t furthest) 
   if (units.empty() || has_one_program_thread()) return units;
   for (int look = 0; look < kLooksBesideThreads && !units.empty(); ++look) {
     for (const int descriptor : numbers_in_folder("/proc/thread-self/fd"))
-      if (struct stat facts{}; descriptor > STDERR_FILENO && fstat(descriptor, &facts) == 0 && S_ISREG(facts.st_mode))
+      if (struct stat facts{};
+          descriptor > STDERR_FILENO && stat_any_descriptor(descriptor, &facts) == 0 && S_ISREG(facts.st_mode))
         std::erase(units, inquire_by_file(calls, descriptor).number);
     std::erase_if(units, has_no_file);
   }

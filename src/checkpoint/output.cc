@@ -20,6 +20,7 @@
 #include "base/program_threads.h"
 #include "base/threads.h"
 #include "checkpoint/cxx_streams.h"
+#include "checkpoint/descriptor_facts.h"
 #include "checkpoint/file_buffers.h"
 #include "checkpoint/gfortran_units.h"
 #include "checkpoint/other_writers.h"
@@ -48,14 +49,14 @@ std::vector<FileFlusher*>& file_flushers() {
 // The library's memory files have no name.
 bool is_written_file(int descriptor) {
   struct stat facts {};
-  return fstat(descriptor, &facts) == 0 && S_ISREG(facts.st_mode) && facts.st_nlink > 0 &&
+  return stat_any_descriptor(descriptor, &facts) == 0 && S_ISREG(facts.st_mode) && facts.st_nlink > 0 &&
          (fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
 }
 
 // The descriptors of a file, or of a pipe, all give the same.
 std::pair<dev_t, ino_t> file_behind(int descriptor) {
   struct stat facts {};
-  fstat(descriptor, &facts);
+  stat_any_descriptor(descriptor, &facts);
   return {facts.st_dev, facts.st_ino};
 }
 
@@ -100,7 +101,8 @@ bool is_read_by_another_process(const std::filesystem::path& pipe) {
 // it has read ahead. So the other end must show that this one writes.
 bool is_written_pipe(int descriptor) {
   struct stat facts {};
-  if (descriptor <= STDERR_FILENO || fstat(descriptor, &facts) != 0 || !S_ISFIFO(facts.st_mode)) return false;
+  if (descriptor <= STDERR_FILENO || stat_any_descriptor(descriptor, &facts) != 0 || !S_ISFIFO(facts.st_mode))
+    return false;
   const int access = fcntl(descriptor, F_GETFL) & O_ACCMODE;
   if (access != O_RDWR) return access == O_WRONLY;
   if (file_behind(descriptor) == file_behind(STDOUT_FILENO)) return true;
@@ -163,7 +165,7 @@ bool flush_streams_that_stand_still(int& error) {
   }
   if (held.empty()) return is_all;
   // A writer of like records fills its buffer with the same bytes again and again. Only its offset moves.
-  const auto offset_of = [](FILE* stream) { return lseek(fileno_unlocked(stream), 0, SEEK_CUR); };
+  const auto offset_of = [](FILE* stream) { return syscall(SYS_lseek, fileno_unlocked(stream), off_t{0}, SEEK_CUR); };
   std::map<FILE*, off_t> offsets;
   for (const auto& [stream, state] : held) offsets[stream.get()] = offset_of(stream.get());
   PossibleWriters writers(std::move(descriptors));
