@@ -42,5 +42,6 @@ A model tester of this found that `unitbuf`, which `cout` got otherwise, broke u
 That wait also lasts until each thread has had a core, and at first one that was blocked in a write cost each save 5 s.
 
 **Open.** Beside a thread that can wake by itself, as MPI's can, or that spins (`ofstream-beside-spinning-workers-is-not-flushed`), neither is flushed: `known_bug.streams.OwnBuffer`. Flushing under such a thread is what [garbled files with no fault](flushes-beside-threads.md), which is worse.
+The search also leaves out shared memory, and so OpenSHMEM's static variables (`global-ofstream-of-an-openshmem-program-is-not-flushed`). That has had no attempt.
 
 [A later page](flushes-beside-threads.md) has what went wrong beside threads, and with named pipes.

@@ -18,7 +18,7 @@
 | Script | Cause | Now |
 |---|---|---|
 | `fortran-text-stream-without-advance-is-not-flushed` | `SIZE=` leaves a text stream's unfinished line. | Such a unit gets `FLUSH`, once it has lasted for 200 inquiries. |
-| `ranks-that-share-a-descriptor-lose-output` | A moved offset was taken for a writer with no lock. | It counts only if another thread has written meanwhile, and the stream is then tried again. Without it a writer of like records looked still: `save-repeats-a-block-of-an-unlocked-writer`. |
+| `ranks-that-share-a-descriptor-lose-output` | A moved offset was taken for a writer with no lock. | It counts only if another thread has written meanwhile, and the stream is then tried again. Without it a writer of like records looked still: `save-repeats-a-block-of-an-unlocked-writer`. It never counts for the file of `stderr` (`busy-stderr-keeps-stdout-unflushed`). |
 | `idle-thread-keeps-a-python-file-unflushed` | Any method in Python made a file count as unsafe. | Only a missing buffer does. |
 | `save-drops-fortran-input-from-a-named-pipe` | A wrapper that held the input was taken for a reader. | A pipe that is the program's input, or a wrapper's, is never flushed for that. |
 | `full-non-blocking-pipe-fails-a-python-save` | `EAGAIN` counted as a failed write. | It does not. |
@@ -33,5 +33,5 @@ A named pipe that is open for both directions costs each save a search of `/proc
 
 **What is left** has no fix, since these buffers have no lock, and gfortran has no call that both finds and flushes a file's second unit, an asynchronous one or a text stream. [The limits](../../docs/limits.md) name them.
 
-- A buffer that another thread is using with no lock is not flushed. If that thread begins to write within the microseconds of a flush, the two still race.
+- A buffer that another thread is using with no lock is not flushed. If that thread begins to write within the microseconds of a flush, the two still race. So they do if it writes like records to a pipe, which has no offset to show that (`save-repeats-a-block-of-an-unlocked-writer-on-a-pipe`). POSIX demands `flockfile` there.
 - A save can still crash if another thread closes such a unit from `newunit=` at that instant, and then writes to a string.

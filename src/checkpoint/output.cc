@@ -177,7 +177,8 @@ bool flush_streams_that_stand_still(int& error) {
     if (is_last_look || held.empty()) break;
   }
   for (const auto& [stream, state] : held) {
-    if (offsets[stream.get()] != offset_of(stream.get()) && writers.has_any_written())
+    const bool is_shared = file_behind(fileno_unlocked(stream.get())) == file_behind(STDERR_FILENO);  // as by 2>&1
+    if (!is_shared && offsets[stream.get()] != offset_of(stream.get()) && writers.has_any_written())
       is_all = false;  // another process may have moved it, so it is tried again
     else
       flush_held_stream(stream.get(), error);
