@@ -426,7 +426,7 @@ its backed-off timer. Counting a retransmission in flight as unanswered took the
 | `restarts` | In 1230430003 a cut in stages held two ranks for 3.15 s, which was 1.9 s after the last stage. | Known defect |
 | `processors` | Emulated ranks took 6 s for the 16 steps between two records, and saved every 2 s meanwhile. | The audit's mistake: the new parts had been added to the load on their cores. They now follow `scripted`. |
 
-## The latest run
+## The last run of 0.2.0
 
 `campaign.py brief` ran once with `--seed 1130000000`. **Of 37 parts, 34 passed.** It dealt 1,923 faults, and checked 1,075,848 puts,
 9,580 saves, 449 restores within the level, 814 exit statuses and 498 tasks.
@@ -450,6 +450,18 @@ The code was that of e9c3f474, on four cores of an overloaded machine. **Of 37 p
 | `scripted` | In three cases of `silence_at_the_last_barrier`, the launcher that was cut off as the job ended went on trying for 900 s | [Open](bugs/endings-behind-a-cut.md) |
 | `cuts` | In 1130350007 one launcher exited with 1 after a good job | Probably the same; not examined |
 | `shared directory`, `local directories` | The resumptions were refused, since each job had other arguments and no description. So these parts checked nothing. | The audit's mistake. Its jobs now have a description. |
+
+## The latest run
+
+The same seed, at da511983, on twelve cores of a busy machine. **Of 37 parts, 33 passed.** It dealt 1,968 faults, and checked 1,337,248 puts,
+9,453 saves, 443 restores within the level, 745 exit statuses and 498 tasks. It saw no wrong byte, no wrong state, no lost checkpoint and no false success.
+
+| Part | What failed | Class |
+|---|---|---|
+| `scripted` | The three cases of `silence_at_the_last_barrier` | [Open](bugs/endings-behind-a-cut.md) |
+| `cuts` | In 1130350008 a cut in stages held rank 5 for 3.16 s | Known defect |
+| `short jobs` | In 1130370021 a notice ended a job without restarts, and rank 2, which was still at work, got no error | Open. No fix was tried, and it has no expected failure. |
+| `processors` | Emulated ranks were judged to stand still for 7.8 s after a kill | They had restored after 1.5 s, and then took a third of a second for each step. Why they were so slow was not examined. |
 
 ## What the judges can see
 

@@ -12,3 +12,5 @@ The first fix at first held up the handing on of files too, so notices ran out. 
 A refusal after the wait was rejected: every first submission that lost a host in its first moment would end. The lost disks keep their files, and the job stops if they come back with further work.
 
 **Cost.** A job with `--checkpoint-dir` that loses a host before all have reported their disks waits for it, for up to half of `HALYARD_STARTUP_TIMEOUT`.
+
+**Not examined.** By a tester's reading, each further loss begins that wait again, and a spare that is lost while it searches its disk may still go unmentioned.

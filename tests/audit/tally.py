@@ -15,9 +15,7 @@ def counts(seen: collections.Counter) -> dict[str, list[int]]:
     """By row: the numbers in its result, in order."""
     return {name: [seen[f"{name} checks"]] for name in CHECKED} | {
         "Answer": [sum(count for name, count in seen.items() if re.match(r"answer\b", name))],
-        "Exact": [seen["compressible bytes"] // 10 ** 6], "Saved": [seen["saves"], seen["restores within the level"]],
-        "Status": [seen["exit statuses"]], "Apart": [seen["tasks"]],
-        "Recover": [seen["restarts of MPI"], seen["relays found at work"]], "Same result": [seen["resumptions on other ranks"]]}
+        "Exact": [seen["compressible bytes"] // 10 ** 6], "Apart": [seen["tasks"]]}
 
 
 def with_counts(page: str, name: str, numbers: list[int]) -> str:
