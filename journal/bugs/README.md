@@ -5,6 +5,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
+- [A save's flush raced with other threads, or missed their output](flushes-beside-threads.md)
 - [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
 - [Cleaning up after an error hung a Python job that uses MPI](python-clean-up-beside-mpi.md)
 - [OpenSHMEM hung or crashed at its limits](shmem-limits.md)
@@ -80,7 +81,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A spare that died as it was chosen used a second restart](dead-spare-uses-a-restart.md)
 - [A survey wrote, and judged, its list of done tasks too soon](ledger-judged-too-soon.md)
-- [A save's flush raced with other threads, or missed their output](flushes-beside-threads.md)
 - [A new job that lost hosts as it began started afresh in silence, or went back](hosts-lost-as-a-job-begins.md)
 - [A cut of only the longer packets was not relayed, or not noticed](cuts-of-long-packets.md)
 - [A rehearsal passed results that were in a file, or were printed again in a later loop](rehearsal-misses-results.md)
