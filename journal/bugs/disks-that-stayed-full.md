@@ -10,3 +10,6 @@
 | `one-full-disk-stops-a-resumption`, `spare-with-a-full-disk-fails-every-later-task`, `spare-never-uses-its-disk-again` | Having no room for a folder counted, for good, as a disk that cannot be searched. | The launcher takes over an old folder, or makes its own at a later write. | `archive.later.FullDisks` |
 
 **Cost.** A host whose disk has lacked room may hold its share of one more checkpoint in memory during a save.
+
+`killed-save-leaves-no-room-to-resume` can no longer set up: no save begins while two launchers are stopped. By reading, that is because a save to disk first waits for each launcher to write earlier output.
+Its control passes, and `History.ASaveThatWasCutShortLeavesRoomToResume` has its trigger.
