@@ -474,6 +474,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A restore renamed a torn copy over the file that it had read](torn-copy-replaces-a-file.md)
 - [Every rank ran twice](two-jobs-in-place-of-one.md)
 - [A wrapper hid a failure after finalize](failure-after-finalize-in-a-wrapper.md)
+- [The launcher missed the status of a wrapped program that had just ended](status-missed-as-a-process-ends.md)
 - [A program in another process group outlived its rank](ranks-in-other-process-groups.md)
 - [In a new namespace each rank was a job of one](jobs-of-one-in-a-namespace.md)
 - [Ranks ran beside the next incarnation](ranks-outlive-the-lease.md)

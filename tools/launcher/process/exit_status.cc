@@ -1,6 +1,8 @@
 #include "launcher/process/exit_status.h"
 
+#include <poll.h>
 #include <sys/ioctl.h>
+#include <unistd.h>
 
 #include <array>
 #include <cstdint>
@@ -9,6 +11,7 @@
 
 #include "base/proc.h"
 #include "base/text.h"
+#include "bootstrap/sources.h"
 
 namespace halyard::launcher {
 namespace {
@@ -28,14 +31,21 @@ std::optional<int> status_of_reaped(const Fd& pidfd) {
   return is_known ? std::optional(info.wait_status) : std::nullopt;
 }
 
-// The last field of a zombie's stat file is its wait status. It reads as 0 too if the process may not be inspected, and
-// so does the flag in field 35.
+// The kernel shows this link, which a zombie still has, to those who may see all of the stat file.
+bool may_inspect(pid_t pid) {
+  char first = 0;
+  return readlink(("/proc/" + std::to_string(pid) + "/ns/pid").c_str(), &first, 1) == 1;
+}
+
+// The last field of a zombie's stat file is its wait status. It reads as 0 too if the process may not be inspected.
+// The state is X while the parent reaps it.
 std::optional<int> status_of_zombie(pid_t pid) {
+  if (!may_inspect(pid)) return std::nullopt;
   const std::string line = read_proc_file(pid, "stat");
   if (line.empty()) return std::nullopt;
   const std::vector<std::string_view> fields = split(std::string_view(line).substr(line.rfind(')') + 2), ' ');
   const auto field = [&](size_t number) { return std::string(number - 3 < fields.size() ? fields[number - 3] : ""); };
-  if (field(3) != "Z" || field(35) != "1" || field(52).empty()) return std::nullopt;
+  if ((field(3) != "Z" && field(3) != "X") || field(52).empty()) return std::nullopt;
   return std::atoi(field(52).c_str());
 }
 
@@ -50,6 +60,8 @@ pid_t pid_of(const Fd& pidfd) {
 }
 
 std::optional<int> wait_status_of(const Fd& pidfd) {
+  // The first thread can be a zombie while others run.
+  if (!await_socket(pidfd.get(), POLLIN, now())) return std::nullopt;
   const std::optional<int> status = status_of_zombie(pid_of(pidfd));
   return status ? status : status_of_reaped(pidfd);
 }

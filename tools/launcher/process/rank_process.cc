@@ -122,12 +122,12 @@ void RankProcess::note(const Report& report, pid_t sender) {
 
 void RankProcess::note_start(pid_t member) {
   if (wrapped_ && wrapped_->pid != member) {  // the wrapper has gone on to another program
-    ask_kernel_about_member();
     if (member_has_finalized() && member_ && !await_socket(member_.get(), POLLIN, now())) {
       member_exit_.reset();
       overtaken_.push_back({.pid = member_pid_, .exit_status = member_exit_status_, .pidfd = std::move(member_)});
       wrapped_.reset();
     }
+    ask_kernel_about_member();  // only now, since it may end at any moment
     conclude_wrapped_member();
   }
   conclude_overtaken_members(false);
