@@ -38,12 +38,22 @@ checkpoint_script_tests(durability_test.py FailedWrites FailedFlush SecondJobs S
 checkpoint_script_tests(output_test.py BesideAStalledReader UnfinishedLines)
 checkpoint_script_tests(turns_test.py Turns TurnsAtAMove)
 checkpoint_script_tests(format_3_test.py Format3)
+halyard_known_bug(checkpoint.OldInnerLoopOfAnotherModel SHOWS "the old model's state was restored"
+                  ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/format_3_test.py
+                  TRIGGER OldInnerLoopOfAnotherModel CONTROL OldInnerLoopOfAnotherModel.control)
 checkpoint_script_tests(restores_test.py OtherHosts OtherGrids SwappedLevels LevelLeftOut MemoryOnOtherRanks NeverMeeting RejoinedStart RejoinedLoops OwnRestarts)
-foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob FinishedLoopPrints)
-  halyard_known_bug(checkpoint.${bug} SHOWS "is not the right outcome"
+function(checkpoint_known_bug bug shows)
+  halyard_known_bug(checkpoint.${bug} SHOWS "${shows}"
                     ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER ${bug} CONTROL ${bug}.control)
+endfunction()
+foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob FinishedLoopPrints SwappedWithoutAGrid ChangedInput OneOfTwoDisks)
+  checkpoint_known_bug(${bug} "is not the right outcome")
 endforeach()
+checkpoint_known_bug(LoopThatWaitsForAnotherGroup "steps were repeated")
+checkpoint_known_bug(TimerInAFinishedLoop "held its later steps")
+checkpoint_known_bug(TurnsFirstBrokenAtTheSave "other arrays than were next in turn")
 halyard_known_bug(checkpoint.TwoUnfinishedLines SHOWS "saved steps' output was lost"
                   ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/output_test.py TRIGGER TwoUnfinishedLines CONTROL TwoUnfinishedLines.control)

@@ -1,13 +1,13 @@
-"""The open bugs of journal/bugs/mistakes-that-a-restore-cannot-see.md, finished-loop-after-a-rejoin.md and
-second-job-that-sees-no-lock.md.
+"""Open bugs of restores, which journal/bugs/README.md lists.
 
 Each class's test is expected to fail, and its control to pass.
 """
 import signal
 import unittest
 
-from harness import enter_private_namespaces
+from harness import Job, enter_private_namespaces
 from scripts import COUNT, Test
+from turns_test import TurnsTest
 
 GRID = """
 halyard.init(resilient=True)
@@ -129,6 +129,120 @@ class NewArrayIsNotExchanged(OpenBug):
 
     def control(self) -> None:
         self.assert_right(NEW_ARRAY, has_mistake=False)
+
+
+class SwappedWithoutAGrid(Test):
+    def test_is_reported(self, interval: int = 5) -> None:
+        self.write(f"""
+            halyard.init(resilient=True)
+            levels = [np.zeros(1, int), np.zeros(1, int)]
+            def advance(step):
+                if step == 7:
+                    die_once()
+                levels[1][...] = levels[0] + 1
+                levels.reverse()
+            loop(halyard.Checkpoint(dict(zip("ab", levels)), interval_steps={interval}), advance)
+            say("result", levels[0][0])""")
+        status, lines, _ = self.outcome(self.start(options="--restarts 1"))
+        self.assertTrue(lines[-1] == "result 12" if status == 0 else interval % 2, f"{lines} is not the right outcome")
+
+    def control(self) -> None:
+        self.test_is_reported(4)
+
+
+class ChangedInput(Test):
+    def test_is_refused(self, description: str = "None") -> None:
+        self.write(COUNT.replace("sys.argv.pop()", "open('input').read()").replace('os.environ.get("DESCRIPTION")', description))
+        (self.folder / "input").write_text("1")
+        self.lines(self.start(ranks=1))
+        (self.folder / "input").write_text("2")
+        _, lines, errors = self.outcome(self.start(ranks=1))
+        self.assertTrue("result 24" in lines or "Mismatch" in errors, f"{lines} is not the right outcome: {errors}")
+
+    def control(self) -> None:
+        self.test_is_refused("str(gain)")
+
+
+class OneOfTwoDisks(Test):
+    def start_on(self, disks: str, steps: int) -> Job:
+        """Each letter is a host's disk."""
+        for host, disk in enumerate(disks):
+            (self.folder / disk).mkdir(mode=0o700, exist_ok=True)
+            (self.folder / f"{disks}-{host}").symlink_to(disk)
+        return self.start("main.py", 1, hosts=2, options=f"--checkpoint-dir {disks}-{{host}}/disk", DIRECTORY="", STEPS=steps)
+
+    def test_does_not_go_back_behind_the_others_work(self, disk: str = "a") -> None:
+        self.write(COUNT)
+        self.assertEqual(self.lines(self.start_on("ab", 7))[0], "from 0")
+        self.assertEqual(self.lines(self.start_on("cb", 12))[0], "from 5")
+        status, lines, errors = self.outcome(self.start_on(disk + "d", 12))
+        self.assertTrue(lines[0] == "from 10" if status == 0 else disk == "a", f"{lines} is not the right outcome: {errors}")
+
+    def control(self) -> None:
+        self.test_does_not_go_back_behind_the_others_work("b")
+
+
+class TimerInAFinishedLoop(Test):
+    def test_is_not_refused_after_a_rejoin(self, clock: str = "time.monotonic()") -> None:
+        self.write(f"""
+            halyard.init(resilient=True, will_rejoin=True)
+            model = np.zeros(1, int)
+            while True:
+                try:
+                    timer = np.zeros(1)
+                    first = halyard.Checkpoint(dict(timer=timer), name="timed", interval_steps=5)
+                    loop(first, lambda step: timer.fill({clock}))
+                    loop(halyard.Checkpoint(dict(model=model), name="update", interval_steps=5),
+                         lambda step: (np.add(model, 1, model), step == 7 and die_once(), halyard.world.barrier()))
+                    break
+                except halyard.PeerFailed:
+                    halyard.rejoin()
+            say("result", model[0])
+            halyard.finalize()""")
+        status, lines, errors = self.outcome(self.start(options="--restarts 1"))
+        self.assertEqual((status, lines[-1:]), (0, ["result 12"]), errors)
+
+    def control(self) -> None:
+        self.test_is_not_refused_after_a_rejoin("step")
+
+
+class TurnsFirstBrokenAtTheSave(TurnsTest):
+    def test_resume(self, period: int = 5) -> None:
+        """The program goes back to its first level once in each period."""
+        self.lines(self.start(DIRECTORY="saved", CHOICE=f"step % {period}", STEPS=7))
+        self.assertEqual(self.lines(self.start(DIRECTORY="saved", CHOICE=f"step % {period}"))[0], "from 5")
+
+    def control(self) -> None:
+        self.test_resume(3)
+
+
+class LoopThatWaitsForAnotherGroup(Test):
+    def test_repeats_no_step_at_a_move(self, waits: bool = True) -> None:
+        """Each rank is a group. In its step 3, rank 0 waits for a step of rank 1's that is far off."""
+        self.write(f"""
+            halyard.init(resilient=True)
+            word = halyard.signals()
+            def advance(step):
+                if step == 0:
+                    halyard.world.barrier()
+                if (halyard.rank(), step) == (0, 3):
+                    say("holding")
+                    if {waits}:
+                        halyard.wait(word, "==", 1, ranks=[1])
+                if (halyard.rank(), step) == (1, 10**6):
+                    halyard.signal(word, 1, 0)
+                time.sleep(0.01)
+            checkpoint = halyard.Checkpoint(dict(u=np.ones(1)), group=halyard.Group([halyard.rank()]), interval_steps=10**9)
+            loop(checkpoint, advance, 0 if halyard.incarnation() else 10**7)
+            halyard.finalize()""")
+        job = self.start(ranks=3, hosts=3, options="--restarts 1 --notice 1000s")
+        job.await_matches("holding", 1)
+        job.launchers[2].process.terminate()
+        self.assertEqual(job.launchers[0].wait(), 0, job)
+        self.assertGreaterEqual(int(job.launchers[0].out.split()[-1]), 3, "steps were repeated")
+
+    def control(self) -> None:
+        self.test_repeats_no_step_at_a_move(waits=False)
 
 
 if __name__ == "__main__":

@@ -64,6 +64,10 @@ halyard_known_bug(mixed_programs SHOWS "two different programs were let into one
                   TRIGGER MixedPrograms CONTROL Controls.test_a_script_that_stops_at_a_failure_starts_again)
 halyard_known_bug(two_traps SHOWS "the wrapper's trap did not run"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER TwoTraps CONTROL TwoTraps.control)
+if(mpich_VERSION VERSION_LESS 5)
+  halyard_known_bug(early_lone_abort SHOWS "the abort counted as a crash"
+                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER EarlyLoneAbort CONTROL EarlyLoneAbort.control)
+endif()
 halyard_known_bug(long_line SHOWS "the line was split"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
                   TRIGGER LongLine CONTROL Controls.test_a_line_of_4_mib_is_forwarded_whole)

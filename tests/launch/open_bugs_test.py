@@ -3,7 +3,7 @@ import signal
 import unittest
 
 from endings_test import RESTARTS, EndingsTest
-from launching import MEMBER
+from launching import MEMBER, PROGRAMS
 from wrappers_test import FINISHER
 
 
@@ -45,6 +45,19 @@ class TwoTraps(Cases):
 
     def control(self) -> None:
         self.test_a_bash_wrapper_gets_sigusr1(":")
+
+
+class EarlyLoneAbort(Cases):
+    def assert_ends_the_job(self, program: str, *arguments: object) -> None:
+        job = self.run_job(1, "env", "UCX_TLS=sm,self", PROGRAMS / program, *arguments, options=RESTARTS)
+        self.assertEqual(job.wait(), 42, job)
+        self.assertNotIn("restarting", job.err, "the abort counted as a crash")
+
+    def test_before_halyard_init(self) -> None:
+        self.assert_ends_the_job("launch_with_mpich", "abort")
+
+    def control(self) -> None:
+        self.assert_ends_the_job("launch_aborter_mpich", self.stop_file, 42)
 
 
 class MixedPrograms(Cases):

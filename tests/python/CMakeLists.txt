@@ -36,3 +36,13 @@ python_program_tests(twins_test.py Twins)
 python_program_tests(levels_test.py LevelsByTheStep LikeFields SymmetricLevelsInTheState ReboundEntries ExchangedArrays)
 python_program_tests(programs_test.py Endings Exits CodeOfAClass EarlierExceptions RareEndings)
 python_program_tests(programs_test.py Interrupts CtrlCInMpi Recovery Starting Installing)
+
+function(python_known_bug class shows)
+  halyard_known_bug(python.${class} SHOWS "${shows}" TRIGGER ${class} CONTROL ${class}.control
+                    ENV PYTHON=${HALYARD_PYTHON} OMP_NUM_THREADS=1 COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py)
+endfunction()
+foreach(class SerializedMpi ExitWithItsOwnCode ExitFromBeforeTheImport)
+  python_known_bug(${class} "AssertionError: .*the wait was in vain")
+endforeach()
+python_known_bug(HalyardBeforeOpenMpi5 "MPI_Init")
+python_known_bug(SumOnHostsInTurn "AssertionError: .*the bits differ")

@@ -370,5 +370,23 @@ class DifferingModels(WithModel):
                 self.assertEqual("does not go on from it" in "\n".join(job.errors), is_next, job)
 
 
+class EarlyCrashOnUsedDisks(WithModel):
+    """An open bug."""
+
+    def test_restarts_a_job_with_another_model(self, offset: int = 1) -> None:
+        """At the second job's first start each rank's model is a pipe. Rank 0 waits for its own, and rank 1 is killed."""
+        crash_once = f"""pipe={self.folder}/pipe$HALYARD_RANK; if mkfifo $pipe 2>/dev/null; then
+            model=$pipe; [ $HALYARD_RANK = 1 ] && kill -KILL $$ >$pipe & fi"""
+        for first, model in (":", speed), (crash_once, lambda x, y, z: speed(x, y, z) + offset):
+            script = f'model={self.segy(speed=model)[1]}; {first}; exec "$@" --model $model'
+            with Job(["run"], ["-n", 2, "--restarts", 1, "--checkpoint-dir", self.folder / "disk", "--",
+                               "sh", "-c", script, "sh", program("halyard-seismic"), *STEPS]) as job:
+                self.assertEqual(job.finish(), 0, job)
+                self.assertEqual("restarting" in str(job), first == crash_once, job)
+
+    def control(self) -> None:
+        self.test_restarts_a_job_with_another_model(offset=0)
+
+
 if __name__ == "__main__":
     unittest.main()

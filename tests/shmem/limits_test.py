@@ -1,7 +1,7 @@
 """At a limit, or after a mistake, an OpenSHMEM job goes on or ends with its reason. It neither hangs nor crashes."""
 import unittest
 
-from jobs_test import Case, Job
+from jobs_test import RESTARTED, Case, Job
 
 
 class Room(Case):
@@ -44,6 +44,18 @@ class Leaving(Case):
     def test_pes_that_exit_apart_without_it_have_failed_but_finish_their_work(self):
         for ranks in 2, 5:
             self.ends(Job(ranks, "limits", "apart"), 1, "written", "every PE must call shmem_finalize")
+
+
+class ErrorAfterExec(Case):
+    """An open bug."""
+
+    def test_restarts_no_finished_work(self, how: str = "exec-error") -> None:
+        job = Job(2, "limits", how, options=["--restarts", 1])
+        self.ends(job, 3)
+        self.assertNotIn(RESTARTED, job.output, "the finished work ran again")
+
+    def control(self) -> None:
+        self.test_restarts_no_finished_work("error")
 
 
 class VainWaits(Case):

@@ -11,6 +11,8 @@ set_tests_properties(spares.Seismic PROPERTIES LABELS unsanitized)  # the solver
 
 namespace_tests(spares lasting_cuts_test.py RejectingCut CutWithNoFailureTimeout ReturningSpare)
 namespace_tests(spares second_job_test.py Notes NotesOfCrashedHosts Healing Rejoining)
+halyard_known_bug(spares.EmptyDisksBehindACut SHOWS "a second job began" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/second_job_test.py
+                  TRIGGER EmptyDisksBehindACut CONTROL EmptyDisksBehindACut.control)
 set(ending SHOWS "the ending was not shared" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/cut_endings_test.py)
 halyard_known_bug(spares.LateAbort ${ending} TRIGGER LateAbort CONTROL AbortWithNoCut)
 halyard_known_bug(spares.CutOffAtTheEnd ${ending} TRIGGER CutOffAtTheEnd CONTROL EndWithNoCut)

@@ -114,6 +114,19 @@ class Healing(MovedJob):
         self.finishes(self.spares)
 
 
+class EmptyDisksBehindACut(MovedJob):
+    """An open bug."""
+
+    def test_found_no_second_job(self) -> None:
+        self.start_with_empty_disks_behind_a_cut()
+        self.assertFalse(any("is stepping" in each.out for each in self.returned), "a second job began")
+
+    def control(self) -> None:
+        self.cut()
+        self.start_again(HOLDS_BACK)
+        self.stand_by_once_the_cut_heals()
+
+
 class Rejoining(MovedJob):
     def test_as_spares_founds_no_job_even_with_empty_disks_behind_a_cut(self):
         for note in NOTES.iterdir():

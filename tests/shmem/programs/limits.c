@@ -121,6 +121,8 @@ int main(int argc, char** argv) {
   if (is("exec") && me == 0) execlp("sh", "sh", "-c", "sleep 6; echo processed", NULL);
   if (is("exec-alone") && me == 0) execlp("sleep", "sleep", "600", NULL);
   if (is("exec-alone")) shmem_init();
+  if (is("exec-itself")) execl(argv[0], argv[0], "nothing", NULL);
+  if (is("exec-error") && me == 1) execlp("sh", "sh", "-c", "exit 3", NULL);
   if (is("stop") && me == 0) raise(SIGSTOP);
   if (is("error") && me == 1) exit(3);
 #ifdef WITH_MPI
