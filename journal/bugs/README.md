@@ -5,19 +5,42 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 ## Open, in whole or in part
 
+Each page names its expected failures, which `ctest -R known_bug` runs. These can lose data, or give a wrong result:
+
+- [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [A save's flush raced with other threads, or missed their output](flushes-beside-threads.md)
+- [A saved step's unfinished line is lost with its host](unfinished-line-at-a-save.md)
+- [After a rejoin, a finished loop was repeated on a later loop's state](finished-loop-after-a-rejoin.md)
+- [Fortran kept an address that is not the variable's](fortran-unseen-addresses.md)
+- [Some mistakes with time levels are not reported](mistakes-that-a-restore-cannot-see.md)
+- [Swapped time levels pass if no grid exchanges them](swapped-levels-at-a-restart.md)
+- [A job resumes though its input has changed](another-commands-state.md)
+- [An inner loop's files of 0.2.0 can be restored under another description](old-inner-loop-under-a-new-description.md)
+- [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
+- [A job with half of the disks can resume from an old step](one-of-two-disks.md)
+- [Under another launcher, a sum's last bits can follow the hosts](sum-follows-the-hosts.md)
+- [A Devito operator's last bits can differ from those with MPI](devito-rounds-otherwise.md)
+- [Someone on the network's path can read and write a rank's memory](traffic-can-be-changed.md)
+
+These can hang or end a job, or cost time:
+
+- [A message that MPI has only queued can hang a job](waits-starve-mpi.md)
+- [A cut that only MPI's RDMA crosses is not noticed](cut-that-only-mpi-crosses.md)
+- [Two forms of Python's exit hang beside a thread or MPI](python-errors-beside-threads-and-mpi.md)
+- [A right program that first breaks its levels' turns at the resumed step is refused](swapped-levels-with-no-note.md)
+- [One stalled disk of two hosts fails the other's saves](leads-on-local-disks.md)
+- [Hundreds of checkpoint objects resume slowly](many-objects-crash-a-launcher.md)
+- [Without restarts, a healthy group with long steps is ended](grace-kills-a-healthy-group.md)
+- [Hosts that return behind a cut start a second job](two-jobs-behind-a-cut.md)
 - [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
 - [Cleaning up after an error hung a Python job that uses MPI](python-clean-up-beside-mpi.md)
 - [OpenSHMEM hung or crashed at its limits](shmem-limits.md)
 - [Fortran's newer calls mangled a component](fortran-forms-of-argument.md)
-- [Fortran kept an address that is not the variable's](fortran-unseen-addresses.md)
 - [One reset hung an Open MPI job](reset-of-an-mpi-connection.md)
-- [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [A new job refused a whole checkpoint, though it had the right disks](whole-checkpoint-is-refused.md)
 - [In a job of over 127 hosts, the last voter's exit ended the other groups](no-voters-left.md)
 - [A very slow link gets a healthy host replaced](very-slow-way.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
-- [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Three kinds of move threw work away](moves-that-cost-work.md)
 - [A group on a host that loses the majority is killed with no error](cut-off-group-is-not-told.md)
 - [Without restarts, a group that polled for a lost rank ran for ever](group-polls-for-ever.md)
@@ -36,15 +59,15 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Two hosts that lose TCP together cost a healthy rank, again and again](two-hosts-lose-tcp-together.md)
 - [No relay goes round a cut behind a full link](no-relay-behind-a-full-link.md)
 - [A restart could not get past a cut between two hosts](restart-across-a-cut.md)
-- [Some mistakes with time levels are not reported](mistakes-that-a-restore-cannot-see.md)
 - [A second job got into a shared directory if it saw no lock](second-job-that-sees-no-lock.md)
 - [A line of over 4 MiB can be split](long-lines.md)
-- [A Devito operator's last bits can differ from those with MPI](devito-rounds-otherwise.md)
 - [Devito's finished shots fill the local disk](devito-shots-fill-the-disk.md)
-- [A saved step's unfinished line is lost with its host](unfinished-line-at-a-save.md)
 - [`SIGUSR1` killed a rank's wrapper, and now misses one that traps `EXIT`](sigusr1-kills-a-wrapper.md)
-- [After a rejoin, a finished loop was repeated on a later loop's state](finished-loop-after-a-rejoin.md)
 - [An ending does not cross a cut](endings-behind-a-cut.md)
+- [Under Open MPI 5's `mpirun`, MPI cannot start after Halyard](pmix-greetings-and-libraries.md)
+- [What a PE becomes by `exec` cannot join a job, and its error is a crash](shmem-leaving-the-job.md)
+- [MPICH 4's abort of a lone rank before `halyard_init` restarts the job](lone-mpich-abort.md)
+- [An early crash ends the seismic example's next job on used disks](seismic-refuses-its-next-shot.md)
 
 ## Closed as limits
 
@@ -71,20 +94,17 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A process whose clock stood still acts after its lease has run out](pause-that-stops-the-clock.md)
 - [Under a launcher that leaves no sign, each process is a job of one](unknown-launcher-makes-jobs-of-one.md)
 - [What arrives over TCP can wait for 8 ms](progress-lags-by-8-ms.md)
-- [Hosts that return behind a cut start a second job](two-jobs-behind-a-cut.md)
 
 ## Fixed
 
 - [A repeated cut of all but SYNs was not relayed](second-cut-is-not-relayed.md)
 - [A checkpoint counted as on the disks, while one holder had moved its files to memory](repair-onto-disks-is-undone.md)
-- [A wait in Halyard kept MPI's messages from leaving](waits-starve-mpi.md)
 - [A move at a loop's first call repeated steps](move-at-the-first-call.md)
 - [A spare that died as it was chosen used a second restart](dead-spare-uses-a-restart.md)
 - [A survey wrote, and judged, its list of done tasks too soon](ledger-judged-too-soon.md)
 - [A new job that lost hosts as it began started afresh in silence, or went back](hosts-lost-as-a-job-begins.md)
 - [A cut of only the longer packets was not relayed, or not noticed](cuts-of-long-packets.md)
 - [A rehearsal passed results that were in a file, or were printed again in a later loop](rehearsal-misses-results.md)
-- [The seismic example refused its next shot on used disks](seismic-refuses-its-next-shot.md)
 - [A migration that resumed was said to start afresh](resumed-migration-is-said-to-start-afresh.md)
 - [SEG-Y files whose text or grid put their meaning in doubt were read](segy-in-doubt.md)
 - [Small faults of the upgrade, the export, `top` and the examples](small-faults-of-the-tools.md)
@@ -92,10 +112,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A get that a failed call had cancelled stopped a healthy group for good](cancelled-get-stops-a-group.md)
 - [A checkpoint's error named no rank](closing-names-no-rank.md)
 - [Each stopped rank with a pointer put the answer off by 10 ms](stopped-pointer-holders.md)
-- [Without restarts, a group that had lost nobody was killed, or lost its relay](grace-kills-a-healthy-group.md)
-- [A wrong greeting crashed the PMIx server, and a wrong libpmix broke MPI](pmix-greetings-and-libraries.md)
 - [Each rejoin in Python used up a whole heap's addresses](old-heaps-use-up-addresses.md)
-- [A PE failed by `exec` after `shmem_finalize`, and did not by leaving that call out](shmem-leaving-the-job.md)
 - [Sums wrapped around in silence, and a mixed group compared only sizes](sums-that-wrap-and-mixed-types.md)
 - [A first put to a rank in a debugger timed out](first-put-to-a-debugged-rank.md)
 - [No relay worked once the first of two networks had died](relay-on-one-network.md)
@@ -110,8 +127,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Under cProfile every script was one program](python-under-a-profiler.md)
 - [Machines with working directories of their own were refused in another order](machines-with-own-folders.md)
 - [A resumption on other ranks held whole parts of the earlier job](recut-holds-whole-parts.md)
-- [Swapped time levels passed after a drain, in a new job, and with several sweeps](swapped-levels-with-no-note.md)
-- [MPICH 4's abort of a lone rank restarted the job](lone-mpich-abort.md)
 - [A launcher at its limit of addresses did not say so](launcher-out-of-addresses.md)
 - [The event log dropped lines in silence](event-log-drops-lines.md)
 - [A lone Open MPI rank's `MPI_Abort` with 256 gave status 0](lone-abort-with-256.md)
@@ -121,7 +136,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Inputs that ended oddly, and machines that `--hostfile` gave up](inputs-that-end-oddly.md)
 - [One host's stalled mount of the shared directory hung the job](stalled-shared-directory.md)
 - [Ranks that had resigned and never exited held the job](resigned-ranks-never-exit.md)
-- [A sum had other bits on other hosts](sum-follows-the-hosts.md)
 - [A stopped PMIx server hung the job, and one that died in the first start ended it](pmix-server-stopped-or-killed.md)
 - [A group's creation timed out at once, after one that had timed out](creation-times-out-at-once.md)
 - [Guests that went home threw away unsaved work](guests-discard-unsaved-work.md)
@@ -212,8 +226,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A repair that could not end hung a drain, or hid a loss](repairs-that-cannot-end.md)
 - [Two hosts and a spare ended if a host died before the spare had its vote](host-lost-before-the-spares-vote.md)
 - [One stalled disk failed a resumption, or hung a launcher](stalled-disk-fails-a-resumption.md)
-- [Hundreds of checkpoint objects on local disks crashed a launcher](many-objects-crash-a-launcher.md)
-- [Leads and known gaps of local disks](leads-on-local-disks.md)
 - [Departures evicted each other, and cached files counted as used memory](small-counts-in-the-launcher.md)
 - [A drain during a cut let a needed disk go](leaver-beside-a-cut.md)
 - [Two gaps in Paxos](gaps-in-paxos.md)
@@ -292,7 +304,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A drain repeated the steps of a slower group](drains-repeat-steps.md)
 - [Destroying a checkpoint object waited for a stalled disk](destroy-on-a-stalled-disk.md)
 - [A shared directory deleted a backup that held more work](further-backup-is-deleted.md)
-- [An inner loop of format 3 was restored inside a loop of another description](old-inner-loop-under-a-new-description.md)
 - [Drains were promised the same room, or moved ranks that cannot be replaced](drains-share-room.md)
 - [One launcher reports the echo of a signal](echo-of-a-signal.md)
 - [The secret could silently be empty](empty-secret.md)
@@ -389,7 +400,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Running out of memory gave wrong bytes, hangs and aborts](out-of-memory.md)
 - [A job resumed from another user's file](planted-checkpoint.md)
 - [Another user's link led a job to the checkpoints of its user's other run](planted-link-to-a-directory.md)
-- [A job resumed another command's state](another-commands-state.md)
 - [A restart resumed a state that two programs of a script had saved together](two-programs-in-one-checkpoint.md)
 - [A followed allocatable that had grown was saved in part](followed-array-of-another-size.md)
 - [A program whose members could never meet at a save got only warnings](symmetric-state-never-saved.md)
@@ -404,10 +414,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A shared directory misjudged its mounts, and made a name look absent](mounts-and-cached-names.md)
 - [A move to a spare with another build began at step 0](first-member-with-another-build.md)
 - [A write to a tracked array that was not named was missing from a save](unnamed-write-to-a-tracked-array.md)
-- [A restart put swapped time levels into each other's roles in silence](swapped-levels-at-a-restart.md)
 - [A pointer's holder that was not killed could still store after the error](pointer-holder-that-is-not-killed.md)
 - [Stores through a pointer landed after the error](pointer-stores-after-the-error.md)
-- [A Python error on or beside a thread, or beside mpi4py, was lost or hung the job](python-errors-beside-threads-and-mpi.md)
 - [Small faults of the Python package](python-small-faults.md)
 - [Devito resumed another run's state, or resumed with other bits](devito-wrong-resumptions.md)
 - [Ctrl-C did not end a blocked call under asyncio](python-ctrl-c-under-asyncio.md)
@@ -440,7 +448,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [One death during a write filled the disk for good](room-for-three.md)
 - [A SEG-Y model was taken for a regular grid though its headers said otherwise](segy-irregular-grid.md)
 - [A SEG-Y model with no sample interval took the spacing along x in silence](segy-without-an-interval.md)
-- [A cut that only MPI's traffic crossed was not noticed](cut-that-only-mpi-crosses.md)
 - [Each MPI task waited a minute at a cut that was known](tasks-at-a-known-cut.md)
 - [Halyard ended the PMI session that MPI had begun](pmi-session-of-mpi.md)
 - [The seismic example called valid files of SEG-Y's revision 2 broken](segy-revision-2.md)

@@ -13,4 +13,4 @@
 
 **Cost.** A program that resumes with other arguments needs a `description`. A manifest grows by 296 bytes.
 
-**What is left.** Two runs that differ only in their environment or in an input file's contents still need a `description`.
+**What is left.** Two runs that differ only in their environment or in an input file's contents still need a `description`: `known_bug.checkpoint.ChangedInput`.

@@ -14,7 +14,7 @@ A save at a loop's end was rejected, since the body may change the state after i
 **Test.** `checkpoint.RejoinedLoops`.
 
 **Cost.** With `will_rejoin`, a digest of the state as each loop ends. After a restart, one more vote in each later loop's restore. A program whose earlier loop is not repeatable must set the later one's memory anew after a rejoin.
-Otherwise it is refused, as a model tester showed with `rejoin-refuses-a-loop-that-keeps-its-time`. That is a regression, with no expected failure. It stays because the wrong result was worse.
+Otherwise it is refused, as a model tester showed with `rejoin-refuses-a-loop-that-keeps-its-time`. That is a regression, which `known_bug.checkpoint.TimerInAFinishedLoop` shows. It stays because the wrong result was worse.
 
 **What is left.** The library sees only the survivors' kept memory. An effect on nothing but a file, or on a replaced rank's state, passes: a right program, whose earlier loop never reads that memory, leaves the same.
 `known_bug.checkpoint.FinishedLoopPrints` shows it, and its control sets the memory anew.

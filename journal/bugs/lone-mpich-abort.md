@@ -12,4 +12,4 @@
 
 **Cost.** One walk of the stack as such a rank exits.
 
-**What is left.** An abort before `halyard_init`, or in an MPICH that is linked statically and exports no names, still counts as a crash.
+**What is left.** An abort before `halyard_init`, or in an MPICH that is linked statically and exports no names, still counts as a crash. `known_bug.early_lone_abort` shows the first.

@@ -13,4 +13,4 @@
 **Cost.** If 0.2.0 was stopped before the described loop's first save, the inner loop begins again.
 
 **What has no fix.** Format 3 does not record the outer description. So inner files that 0.2.0 itself wrote for several inputs cannot be told apart.
-Nor can those in a shared `directory` where the loop around them has saved nothing; if it has, a new description is refused.
+Nor can those in a shared `directory` where the loop around them has saved nothing; if it has, a new description is refused. `known_bug.checkpoint.OldInnerLoopOfAnotherModel` shows this second case.

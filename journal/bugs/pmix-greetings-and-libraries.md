@@ -8,6 +8,7 @@
 | Under another installation's `mpirun`, mpi4py failed to load after `halyard.init()`. Halyard had loaded the system's libpmix, and the loader gives one name only one file. | It loads the file that the process, or else its nearest ancestor, has mapped | `launch.OpenMpi` |
 
 Open MPI 5.0.11's greeting passes. Under its `mpirun` mpi4py now loads, but `MPI_Init` then stops with an error. It does so after any `PMIx_Init`, without Halyard too, so there MPI must start first.
+That is **open,** in `known_bug.python.HalyardBeforeOpenMpi5`. It was run with 5.0.11, and is skipped with Debian 12's Open MPI.
 
 **Cost.** A client with an encoding that is newer than `v41` is turned away. Under another launcher, `halyard_init` reads its ancestors' mappings.
 

@@ -9,5 +9,6 @@
 **Fix.** A job's first incarnation replaces a digest that differs, and says that it does not go on from the last job. The shots' own checkpoints have the digest in their description.
 
 **What stays.** If that incarnation fails before it has saved the digest, the restart is still refused, and the job must be started again. A program has no way to learn which job saved a checkpoint.
+`known_bug.seismic.EarlyCrashOnUsedDisks` shows it.
 
 **Test.** `seismic.DifferingModels`. **Cost.** None.

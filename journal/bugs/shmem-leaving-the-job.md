@@ -15,5 +15,6 @@
 
 **An `exec` of another OpenSHMEM program** is refused, since the launcher's socket closes. Keeping it open was tried, and the second program ran. But `exec` cannot be told from a child's, so every command that a PE starts would then speak for its rank.
 So the refusal stays, and the manual gives a script in its place. An error of the program that a PE has become restarts the job, which costs only time: to its launcher the PE may yet initialize again.
+Both are **open,** in `known_bug.shmem.ExecOfASecondProgram` and `.ErrorAfterExec`.
 
 **Cost.** Programs whose PEs exit apart now fail, as the manual said that they would.

@@ -11,7 +11,7 @@ A branch passes on one partial sum for each aligned block that it holds whole. T
 
 Two other ways were weighed by reading. A tree that ignores the hosts would slow every barrier, and open more connections. Exact summation would not cover a program's own function.
 
-**What is left.** If another launcher deals ranks to hosts in turn, and not in runs, the order still follows the hosts.
+**What is left.** If another launcher deals ranks to hosts in turn, and not in runs, the order still follows the hosts: `known_bug.python.SumOnHostsInTurn`.
 
 **Test.** `collective.SameBits`: 13 ranks on 1, 2, 3 and 13 hosts, with lengths that take one round, several, the tree and the ring.
 

@@ -17,4 +17,4 @@ In `swapped-levels-pass-after-a-drain`, with `HOW=kill`, a failure came before t
 
 **Cost.** In that one step each exchange takes a lock. Each save then sends one more message to the store.
 
-**What is left.** It sees nothing with no grid, if any entry follows a pointer, if the steps go back, if every rank has moved, or if no rank had exchanged anything after the save. A rehearsal finds those. A drain and a new job have [another check](swapped-levels-with-no-note.md).
+**What is left.** It sees nothing with no grid, if any entry follows a pointer, if the steps go back, if every rank has moved, or if no rank had exchanged anything after the save. A rehearsal finds those. `known_bug.checkpoint.SwappedWithoutAGrid` shows the first. A drain and a new job have [another check](swapped-levels-with-no-note.md).

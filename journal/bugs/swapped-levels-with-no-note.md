@@ -19,6 +19,6 @@ In that tester's `swapped-sweeps-pass-after-a-kill-in-the-step`, the note had on
 **Tests.** `checkpoint.Turns` and `.TurnsAtAMove`. The first script can no longer set up, since none of its ten drains comes at an odd step.
 
 **Cost.** While levels take turns, each exchange of a field takes a lock and looks through the entries. A move can come up to three steps later. Format 4 has one more word.
-A right program is refused if it is resumed out of turn, by a new job or after a move with long steps, at the very step where it first breaks the turns and goes back to its first array. `HALYARD_TRUST_LEVELS=on` lets it through.
+A right program is refused if it is resumed out of turn, by a new job or after a move with long steps, at the very step where it first breaks the turns and goes back to its first array. `HALYARD_TRUST_LEVELS=on` lets it through. That regression is **open,** in `known_bug.checkpoint.TurnsFirstBrokenAtTheSave`.
 
 **What is left.** Levels that have not gone round once, or have been out of time, predict [nothing](mistakes-that-a-restore-cannot-see.md#what-has-no-fix). `known_bug.checkpoint.SwappedInANewJob` now shows that, with a save at step 1 in place of 5.

@@ -46,4 +46,4 @@ Following pointers would also break the manual's own example, which points them 
 
 **Cost.** A message of 96 bytes along each edge of the tree, both ways, at each save of a program that has a grid. With a directory, also a thread and an empty file for each member.
 
-**Tests.** `RotatingLevels` in `checkpoint.calls`, `python.Mistakes`, and `fortran.random.1` for the new call. Both cases of a mistake in `python.SwapsWithNoSurvivor` failed without the record's keeping. `known_bug.python.SwappedWithoutAGrid` shows what is open.
+**Tests.** `RotatingLevels` in `checkpoint.calls`, `python.Mistakes`, and `fortran.random.1` for the new call. Both cases of a mistake in `python.SwapsWithNoSurvivor` failed without the record's keeping. `known_bug.checkpoint.SwappedWithoutAGrid` shows what is open.

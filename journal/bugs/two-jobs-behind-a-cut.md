@@ -2,7 +2,7 @@
 
 **Found by:** not recorded.
 
-**A stated limit.** A machine rejoins with `--spare`, which never founds a job. Machines that are all given `--host-index` still do if they have lost their disks, or the cut outlasts `HALYARD_REJOIN_TIMEOUT`. No design can do more.
+**Open** in part. A machine rejoins with `--spare`, which never founds a job. Machines that are all given `--host-index` still do if they have lost their disks, or the cut outlasts `HALYARD_REJOIN_TIMEOUT`. No design can do more.
 
 **How it showed.** It is what was left of [two jobs in place of one](two-jobs-in-place-of-one.md). A job had moved to spares, and a launcher was started for every index, with the same command, secret and rendezvous,
 on machines that could not reach those spares. They began a job of their own.
@@ -25,7 +25,7 @@ It now counts their ranks. A checkpoint directory's lock keeps the two apart unt
 | It is a first start | Their disks are new, or lost the note to a cleaning of `/var/tmp`, or their working directory is another |
 | The spares have been switched off for good, and the job is being resumed | The cut is longer than they wait. A longer `HALYARD_REJOIN_TIMEOUT` covers a longer cut. |
 
-**Test.** `spares.Notes`, `spares.NotesOfCrashedHosts`, `launch.NotesOnLoopback` and `JobNotes.*`. `spares.Healing` and `HubTest.OrIfOneCallsThatHasMostOfThatJobsRanksAsGuests` show the ending. `spares.Rejoining` has the same fault with `--spare`.
+**Test.** `spares.Notes`, `spares.NotesOfCrashedHosts`, `launch.NotesOnLoopback` and `JobNotes.*`. `spares.Healing` and `HubTest.OrIfOneCallsThatHasMostOfThatJobsRanksAsGuests` show the ending. `spares.Rejoining` has the same fault with `--spare`. `known_bug.spares.EmptyDisksBehindACut` shows what is left.
 
 **Cost.** A small file in `/var/tmp/halyard-UID`, and a field in two of the launchers' messages. A host that leaves for good leaves its note, of under 1 KiB, to [later jobs' cleaning](notes-accumulate.md), or the system's.
 A job that had moved to spares, was not seen to end, and is resumed with the same secret while those

@@ -15,4 +15,4 @@ A model tester found that this missed `halyard_init`, and an mpi4py that is impo
 **Cost.** In a program that runs MPI, that thread wakes every 10 ms while it waits. MPI may meet a peer's death there, and abort the rank before Halyard has reported it.
 
 **What is left.** `halyard_init` gives MPI a turn only every 100 ms, so a queued message of 128 MiB outlasts its timeout (`init-moves-a-large-mpi-message-too-slowly`).
-Under `MPI_THREAD_SERIALIZED` another thread may be inside MPI, so no call is allowed. Nor is one made to an MPI that is linked statically, or has neither Open MPI's nor MPICH's interface.
+Under `MPI_THREAD_SERIALIZED` another thread may be inside MPI, so no call is allowed: `known_bug.python.SerializedMpi`. Nor is one made to an MPI that is linked statically, or has neither Open MPI's nor MPICH's interface.
