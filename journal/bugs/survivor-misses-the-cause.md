@@ -12,9 +12,12 @@ It takes a second fault: the survivor is paused or deaf while the others get the
 **Fixed: a later cut hid a crash.** The audit had a rank that computed through both, and was then told only that it had no majority. A verdict that is over a second older than that loss is now still the error of the calls that depend on its rank.
 A later one may be on a rank that left because of the same cut. `faults.crash_and_then_a_cut` fails without the fix.
 
-**Fixed in most cases: `halyard_init` named a survivor that had exited.** CI found that once, in `faults.second_faults`. A connection or a message failed with the name of its own target, though an earlier failure was known.
-The call now names the earliest. In `run.py crash-in-init`, 76 of 360 jobs had a wrong name before, and 1 of about 1,800 after. By inference, that exit outran the news of its cause.
-`faults.crash_in_init` allows 4 in 60, and `known_bug.exit_outruns_its_cause` none.
+**Fixed: `halyard_init` named a survivor that had exited.** CI found that once, in `faults.second_faults`. A connection or a message failed with the name of its own target, though an earlier failure was known.
+The call now names the earliest. In `run.py crash-in-init`, 76 of 360 jobs had a wrong name before, and 1 of about 1,800 after.
+
+The guess that an exit had outrun its cause was wrong. A trace of where each rank got its first verdict showed one source in all 4 wrong jobs of 503, of 48 and 100 ranks: the leave message of a rank whose start-up had failed.
+It listed its host's verdicts by rank, so a peer whose first news it was took the lowest for the earliest. The first verdict now leads that list. In 1,792 jobs of 24 to 100 ranks, every first verdict was then right.
+`FirstCause.GoesAheadOfTheOtherExitsInALeaveMessage` fails without that, and `faults.crash_in_init` allows no wrong name.
 
 **What is left.** A survivor that loses what is sent to it, because it is deaf or its whole machine is frozen, is told that it cannot reach a majority. On 12 hosts that showed in 4 of 4 runs, and the error named a lost rank.
 No survivor was first told of another's exit, in those runs or in 5,760 simulated pairs of faults.

@@ -79,13 +79,16 @@ void Membership::leave(Time now) {
   next_heartbeat_ = now;
 }
 
-// Nobody is to hear that this process has gone before hearing of the failure that made it go.
+// Nobody is to hear that this process has gone before hearing of the failure that made it go. Nor that others of its
+// host have, so that failure goes ahead of them. The receiver takes the sender's own verdict last.
 void Membership::resign(Time now) {
   if (!is_member()) return;
   exclude_self({self_, HALYARD_CAUSE_EXITED}, HALYARD_CAUSE_EXITED, now);
   const std::optional<Verdict>& first = view_.first_verdict();
-  if (first && leave_verdicts_.size() < Datagram::kMostVerdicts && std::ranges::count(leave_verdicts_, *first) == 0)
-    leave_verdicts_.push_back(*first);
+  if (!first || *first == leave_verdicts_.front()) return;
+  std::erase(leave_verdicts_, *first);
+  leave_verdicts_.insert(leave_verdicts_.begin() + 1, *first);
+  if (leave_verdicts_.size() > Datagram::kMostVerdicts) leave_verdicts_.pop_back();
 }
 
 void Membership::advance(Time now) {

@@ -29,6 +29,28 @@ TEST(FirstCause, ReachesEverySurvivorBeforeTheExitsThatFollowIt) {
   }
 }
 
+// A rank whose start-up fails says goodbye, with the verdicts on its host. That may be the first news that a peer gets.
+TEST(FirstCause, GoesAheadOfTheOtherExitsInALeaveMessage) {
+  for (const auto& [first, exits] : {std::pair(5, 2), {5, 9}, {125, 2}, {110, 105}}) {
+    Trial trial(1, even_placement(2, 120));
+    const Time now = trial.world.now();
+    const std::vector<Endpoint>& endpoints = trial.world.endpoints();
+    Membership leaver({endpoints, 119, endpoints[119], 2s, 60s}, now);
+    leaver.handle_exit({first});
+    for (Rank rank = 0; rank < exits; ++rank) leaver.handle_exit({rank});
+    leaver.advance(now);
+    leaver.take_outgoing();
+    leaver.resign(now);
+    leaver.advance(now);
+
+    const Membership::Outgoing message = leaver.take_outgoing().at(0);
+    Membership peer({endpoints, static_cast<Rank>(message.to.pid), message.to, 2s, 60s}, now);
+    ASSERT_TRUE(peer.handle_datagram(message.bytes, now));
+    EXPECT_EQ(peer.view().first_verdict().value().process.rank, first);
+    EXPECT_FALSE(peer.view().living(119));
+  }
+}
+
 // The last host is lost, and then host 0 freezes for 1.5 s, so that what is sent to it is lost too.
 void expect_first_cause_after_a_freeze_at(Duration delay) {
   Trial trial(1, even_placement(5, 1));

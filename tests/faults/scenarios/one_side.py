@@ -92,8 +92,8 @@ def crash_and_then_a_cut(setting) -> dict:
 
 
 @scenario()
-def crash_in_init(setting, jobs: int = 60, allowed: int = 0) -> dict:
-    """Rank 5 crashes inside halyard_init, and others exit on hearing of it. That call may name one of those in `allowed` jobs."""
+def crash_in_init(setting, jobs: int = 60) -> dict:
+    """Rank 5 crashes inside halyard_init, and others exit on hearing of it. That call must name none of those."""
     network = Network(1)
     wrong = 0
     for _ in range(jobs):
@@ -101,5 +101,5 @@ def crash_in_init(setting, jobs: int = 60, allowed: int = 0) -> dict:
             job.launch_all("run", program=[setting.halyard.parents[1] / "tests/bin/faults_dies_in_init", setting.rng.randrange(2000)])
             job.await_exit(30, success=False)
             wrong += bool(set(re.findall(r"told peer failed: rank (\d+)", job.output())) - {"5"})
-    expect(wrong <= allowed, f"a wrong cause, in {wrong} jobs")
-    return {"wrong": wrong}
+    expect(wrong == 0, f"a wrong cause, in {wrong} jobs")
+    return {}
