@@ -460,7 +460,7 @@ The same seed, at da511983, on twelve cores of a busy machine. **Of 37 parts, 33
 |---|---|---|
 | `scripted` | The three cases of `silence_at_the_last_barrier` | [Open](bugs/endings-behind-a-cut.md) |
 | `cuts` | In 1130350008 a cut in stages held rank 5 for 3.16 s | Known defect |
-| `short jobs` | In 1130370021 a notice ended a job without restarts, and rank 2, which was still at work, got no error | Open. No fix was tried, and it has no expected failure. |
+| `short jobs` | In 1130370021 a notice ended a job without restarts, and rank 2, which was still at work, got no error | [Fixed since](bugs/notice-leaves-a-group-standing.md) |
 | `processors` | Emulated ranks were judged to stand still for 7.8 s after a kill | They had restored after 1.5 s, and then took a third of a second for each step. Why they were so slow was not examined. |
 
 ## What the judges can see

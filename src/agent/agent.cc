@@ -53,10 +53,12 @@ void Agent::leave() {
   has_left_ = true;
 }
 
-void Agent::resign() {
+void Agent::resign() { resign(Error(Verdict{self(), HALYARD_CAUSE_EXITED}, "this process has resigned from the job")); }
+
+void Agent::resign(const Error& reason) {
   fencing_.revoke_all();
   Progress::Guard guard(progress_);
-  fencing_.resign(guard, Error(Verdict{self(), HALYARD_CAUSE_EXITED}, "this process has resigned from the job"));
+  fencing_.resign(guard, reason);
 }
 
 void Agent::add_region(ByteSpan memory) {

@@ -64,6 +64,7 @@ class Agent {
   void enter_finalize() { core_.detector->enter_finalize(); }
   // Leaves as a failed process, and fails every call, those in progress too.
   void resign();
+  void resign(const Error& reason);
   void abort(int exit_status) const { core_.bootstrap->abort(exit_status); }
 
  private:

@@ -18,6 +18,7 @@ struct LauncherPage {
   std::atomic<uint32_t> holds_output = 0;
   std::atomic<uint64_t> output_rounds_begun = 0;
   std::atomic<uint64_t> output_rounds_done = 0;
+  std::atomic<uint32_t> ended_by_move = 0;  // the job has no restarts, and has ended instead; `move` stays as it is
 };
 
 // With this a process ends quietly because its incarnation has failed elsewhere. It is EX_TEMPFAIL.

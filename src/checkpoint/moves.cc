@@ -14,6 +14,15 @@ void report_standing(const Agent& agent, uint64_t move) {
   agent.bootstrap().report({.kind = Report::Kind::kStanding, .step = move}, {});
 }
 
+// A group that has lost nobody would stand still until it was killed. It gets the error that the other groups get.
+void leave_if_job_has_ended(const Session& session) {
+  if (session.launch().page->ended_by_move == 0) return;
+  Agent& agent = session.agent();
+  const std::vector<Verdict> verdicts = agent.view().verdicts();
+  if (!verdicts.empty() && !session.group().members().contains(verdicts.front().process.rank))
+    agent.resign(agent.view().error_for(verdicts.front()));
+}
+
 }  // namespace
 
 Moves::Seat::Seat(Moves& moves, const Session& session, const std::atomic<bool>& is_saving, bool is_loop)
@@ -122,6 +131,7 @@ void Moves::Seat::stand_if_due() {
   const Session& session = *self_->session;
   session.agent().bootstrap().report({.kind = Report::Kind::kHeldUp, .step = move}, {});
   for (bool has_reported = false; session.launch().move() == move; std::this_thread::sleep_for(kPromptCheckPeriod)) {
+    if (has_reported) leave_if_job_has_ended(session);  // until then, that could cut a save short
     session.check();
     give_mpi_a_turn();
     if (has_reported || awaits_a_save() || !moves_.are_all_standing(move)) continue;

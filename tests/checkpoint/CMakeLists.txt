@@ -58,7 +58,7 @@ halyard_known_bug(checkpoint.TwoUnfinishedLines SHOWS "saved steps' output was l
                   ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/output_test.py TRIGGER TwoUnfinishedLines CONTROL TwoUnfinishedLines.control)
 
-halyard_python_tests(checkpoint standing_test.py SlowGroup SecondObjectByHand)
-set_tests_properties(checkpoint.SlowGroup checkpoint.SecondObjectByHand PROPERTIES LABELS unsanitized)
+halyard_python_tests(checkpoint standing_test.py SlowGroup SecondObjectByHand NoticeEndsTheJob)
+set_tests_properties(checkpoint.SlowGroup checkpoint.SecondObjectByHand checkpoint.NoticeEndsTheJob PROPERTIES LABELS unsanitized)
 halyard_known_bug(move_repeats_an_ended_loop SHOWS "steps were repeated" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/standing_test.py
                   TRIGGER EndedLoop.test_after_its_loop CONTROL EndedLoop.test_in_its_loop)

@@ -94,6 +94,27 @@ class SecondObjectByHand(MoveTest):
         self.move(after=0.5, workload="checkpoint_moves_workload", table=1, table_every=1, table_first=1)
 
 
+class NoticeEndsTheJob(Test):
+    def test_a_group_that_stands_still_is_told_though_it_has_lost_nobody(self) -> None:
+        for hosts in 1, 3:
+            with self.subTest(hosts=hosts):
+                def start() -> Workload:
+                    environment = PATIENT | {"HALYARD_GRACE": "20s", "DISK": str(self.folder / str(hosts))}
+                    job = self.start(6, hosts, environment=environment, options=["--notice", "1000s"], stop=self.stop,
+                                     workload="checkpoint_moves_workload", shape="000011", every=10**9)
+                    job.until(lambda: all(job.restores(rank) for rank in range(6)), "the loops")
+                    return job
+
+                job = start()
+                job.launchers[hosts - 1].process.send_signal(signal.SIGTERM)
+                self.assertEqual({each.wait(LONGEST) for each in job.launchers.values()}, {128 + signal.SIGTERM}, job)
+                stood = dict(job.events("interrupted"))
+                self.assertEqual(set(stood), set(range(6)), f"some rank got no error{job}")
+                job = start()
+                self.assertEqual({rank: str(job.restores(rank)[0][0]) for rank in range(6)}, stood, job)
+                self.finish(job)
+
+
 class EndedLoop(MoveTest):
     """The first test shows an open bug, and the second is its control."""
 

@@ -89,6 +89,8 @@ void WorldPart::update(const Record& record, const Circumstances& circumstances)
     follow_orders();
   }
   if (run_ && record.failure) run_->admission.page().move = record.ending ? 0 : world.move;
+  if (run_ && !run_->start.can_restart && record.ending && record.ending->kind == Cause::Kind::kMove)
+    run_->admission.page().ended_by_move = 1;
   if (run_) run_->output_rounds.update();  // groups that have lost nobody still save
   if (run_) watch_mpi(record);
   if (run_ && (!is_running() || circumstances.stop)) limit_processes(record, world, circumstances);
