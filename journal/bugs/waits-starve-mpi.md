@@ -10,9 +10,12 @@
 
 A model tester found that this missed `halyard_init`, and an mpi4py that is imported after it (`init-and-a-later-import-still-starve-mpi`). Both are covered now.
 
-**Test.** `python.WaitingBesideMpi`.
+But `halyard_init` gave MPI a turn only every 100 ms, and a turn moves only a few fragments. So a queued message of 128 MiB outlasted its 60 s (`init-moves-a-large-mpi-message-too-slowly`).
+After its first 100 ms it now gives a turn every millisecond, and that whole test takes 3 s. Spinning was rejected, since the ranks that are late may need those cores.
 
-**Cost.** In a program that runs MPI, that thread wakes every 10 ms while it waits. MPI may meet a peer's death there, and abort the rank before Halyard has reported it.
+**Tests.** `python.WaitingBesideMpi` and `python.StartingBesideMpi`.
 
-**What is left.** `halyard_init` gives MPI a turn only every 100 ms, so a queued message of 128 MiB outlasts its timeout (`init-moves-a-large-mpi-message-too-slowly`).
+**Cost.** In a program that runs MPI, that thread wakes every 10 ms while it waits, and every millisecond in `halyard_init`. MPI may meet a peer's death there, and abort the rank before Halyard has reported it.
+
+**What is left.** MPI does not say whether a turn has moved anything, so the rate is fixed. By estimate, several gigabytes still outlast `halyard_init`, and a tenth of that a group's creation.
 Under `MPI_THREAD_SERIALIZED` another thread may be inside MPI, so no call is allowed: `known_bug.python.SerializedMpi`. Nor is one made to an MPI that is linked statically, or has neither Open MPI's nor MPICH's interface.

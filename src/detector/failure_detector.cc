@@ -61,8 +61,8 @@ class FailureDetector::Running {
 
   void join(Time deadline) {
     thread_ = start_thread("halyard-detect", [this] { run_while_memory_lasts(); });
-    std::unique_lock lock(mutex_);
     const auto is_settled = [&](Time until) {
+      std::unique_lock lock(mutex_);  // not held while MPI has its turn, since the detector needs it
       return changed_.wait_until(lock, std::min(until, deadline), [&] { return ready_ || failure_; });
     };
     if (!wait_in_start_up(deadline, is_settled))
@@ -70,6 +70,7 @@ class FailureDetector::Running {
            "rank {} did not hear from all its observers by the start-up deadline; check that UDP passes between the "
            "hosts, and that they can reach this one at {}, or else choose their network with HALYARD_INTERFACES",
            setup_.rank, address_text(setup_.mine.addresses[0]));
+    const std::lock_guard lock(mutex_);
     if (!ready_) std::rethrow_exception(failure_);
   }
 

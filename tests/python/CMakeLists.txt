@@ -27,7 +27,7 @@ python_program_tests(state_test.py WaitsBesideASave WaitForSeveralWords UntimedW
 python_program_tests(restored_test.py BufferedFiles OldHeaps Masks)
 python_program_tests(failing_test.py FailingThreads ExitBesideAThread ExitOfMain FailingBesideMpi LateCalls Values)
 python_program_tests(failing_test.py FailingAgain FailingAgainUnderNewNames FailingInEveryShot)
-python_program_tests(failing_test.py HandlersThatFinalizeMpi FinalizingAfterAnError WaitingBesideMpi)
+python_program_tests(failing_test.py HandlersThatFinalizeMpi FinalizingAfterAnError WaitingBesideMpi StartingBesideMpi)
 python_program_tests(failing_test.py FinallyWithoutSource FinallyWithSource ExitLookedUpEarly)
 halyard_known_bug(python.CaughtError SHOWS "it hangs" TRIGGER CaughtError CONTROL FinallyWithSource
                   ENV PYTHON=${HALYARD_PYTHON} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/failing_test.py)

@@ -153,6 +153,19 @@ class WaitingBesideMpi(unittest.TestCase):
             self.assertEqual(job.finish(), 0, job)
 
 
+class StartingBesideMpi(unittest.TestCase):
+    setUp = FailingBesideMpi.setUp
+
+    def test_a_large_message_that_needs_its_sender_arrives_within_the_start_up_timeout(self) -> None:
+        with start(2, script("""
+            from mpi4py import MPI
+            MPI.Attach_buffer(np.empty(129 << 20, np.uint8))
+            world = MPI.COMM_WORLD
+            (world.Recv if world.rank else world.Bsend)(np.zeros(128 << 20, np.uint8), 1 - world.rank)
+            halyard.init()"""), OMPI_MCA_mpi_yield_when_idle="1", OMPI_MCA_btl="self,vader") as job:
+            self.assertEqual(job.finish(), 0, job)
+
+
 class CleaningUpBesideMpi(unittest.TestCase):
     setUp = FailingBesideMpi.setUp
 
