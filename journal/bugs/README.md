@@ -97,6 +97,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [One reset ended an MPICH job that had restarts](reset-ends-an-mpich-job.md)
 - [A group got no error when a notice ended its job](notice-leaves-a-group-standing.md)
 - [A repeated cut of all but SYNs was not relayed](second-cut-is-not-relayed.md)
 - [A checkpoint counted as on the disks, while one holder had moved its files to memory](repair-onto-disks-is-undone.md)

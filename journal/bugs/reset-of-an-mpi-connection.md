@@ -23,7 +23,7 @@ In `finished-host-of-an-mpi-job-is-taken-for-a-cut` a host that had left refused
 A reset in a connection's first second was missed, since the readings could not tell it from the closing of a duplicate call. But the kernel reports each socket that it destroys, with its counters.
 One of MPI's counts if it had carried data both ways, and goes with a message unacknowledged: `pmi.EarlyReset`.
 
-**Open.** A reset in that first second is still missed if it takes only Open MPI's greeting, or no message. Its socket has the counters of a duplicate call's: `known_bug.pmi.ResetOfAGreeting`. MPICH has no such fence, and is not watched, but with 5.0.2 the same test restarts and passes.
+**Open.** A reset in that first second is still missed if it takes only Open MPI's greeting, or no message. Its socket has the counters of a duplicate call's: `known_bug.pmi.ResetOfAGreeting`. MPICH has no such fence, and is not watched, but with 5.0.2 the same test restarts and passes. [MPICH 4 aborts](reset-ends-an-mpich-job.md).
 
 **Tests.** `pmi.Resets`, which also resets the library's connections and expects no restart.
 

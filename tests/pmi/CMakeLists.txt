@@ -5,8 +5,8 @@ halyard_python_tests(pmi session_test.py Session)
 
 # Neither MPI runs clean under the sanitizers.
 if(NOT HALYARD_SANITIZE)
-  halyard_python_tests(pmi recovery_test.py Mpi4py Cuts Resets EarlyReset AfterFinalize TasksAtACut RejectedCalls Abort)
-  set_tests_properties(pmi.Mpi4py pmi.Cuts pmi.Resets pmi.EarlyReset pmi.AfterFinalize pmi.TasksAtACut pmi.RejectedCalls pmi.Abort PROPERTIES LABELS unsanitized SKIP_RETURN_CODE 77
+  halyard_python_tests(pmi recovery_test.py Mpi4py Cuts Resets EarlyReset AfterFinalize TasksAtACut RejectedCalls Abort MpichAborts)
+  set_tests_properties(pmi.Mpi4py pmi.Cuts pmi.Resets pmi.EarlyReset pmi.AfterFinalize pmi.TasksAtACut pmi.RejectedCalls pmi.Abort pmi.MpichAborts PROPERTIES LABELS unsanitized SKIP_RETURN_CODE 77
                        ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
   halyard_known_bug(pmi.ResetOfAGreeting SOMETIMES SHOWS "has lost a first message" TRIGGER ResetOfAGreeting CONTROL EarlyDrop
                     ENV PYTHON=${HALYARD_PYTHON} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/recovery_test.py)

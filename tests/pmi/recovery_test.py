@@ -268,6 +268,32 @@ class Abort(Case):
         self.assertIn(self.finish(job), range(10, 51), job)
 
 
+class MpichAborts(unittest.TestCase):
+    """A script speaks for MPICH 4.0, which over TCP would hang in MPI_Finalize."""
+
+    def statuses_after(self, code: int) -> set[int]:
+        once = Path(self.enterContext(tempfile.TemporaryDirectory())) / "once"
+        script = f"""ask() {{ echo cmd=$1 >&$PMI_FD; read answer <&$PMI_FD; }}
+                     ask 'init pmi_version=1'; ask barrier_in
+                     [ $PMI_RANK = 1 ] && mkdir {once} && ask 'abort exitcode={code}'
+                     ask barrier_in; ask finalize"""
+        with Job(HOSTS, HOSTS, Network(HOSTS)) as job:
+            for host in range(HOSTS):
+                job.launch(host, "run", "--restarts", 5, program=["bash", "-c", script])
+            statuses = {each.wait(HANG_SECONDS) for each in job.launchers.values()}
+            self.assertTrue(once.exists(), job)
+            return statuses
+
+    def test_one_for_a_connection_that_was_reset_restarts_the_job(self) -> None:
+        self.assertEqual(self.statuses_after(807030287), {0})
+
+    def test_one_for_a_truncated_message_ends_it(self) -> None:
+        self.assertEqual(self.statuses_after(807030286), {14})
+
+    def test_so_does_a_programs_own_code_with_the_same_low_bits(self) -> None:
+        self.assertEqual(self.statuses_after(9999), {15})
+
+
 if __name__ == "__main__":
     enter_private_namespaces()
     unittest.main()

@@ -23,6 +23,13 @@ bool died_of_signal(const RankProcess& process, int wait_status) {
                                       status > 128 && status < 128 + NSIG);
 }
 
+// MPICH aborts with its own error code. Its low seven bits are the class, which is MPI_ERR_OTHER for a lost connection,
+// and bits 19 to 29 say where its messages are. A program's mistakes have other classes.
+bool is_mpichs_own_failure(int code) {
+  constexpr int kOther = 15;
+  return code >= 1 << 19 && code < 1 << 30 && code % 128 == kOther;
+}
+
 }  // namespace
 
 Cause Inquest::blame(Cause::Kind kind, Rank rank, const Account& account, std::string_view location) const {
@@ -299,9 +306,14 @@ void Inquest::on_mpi_abort(Rank rank, int exit_status) {
   mpi_aborter_ = rank;
   const record::Periods periods({host_.settings.failure_timeout}, host_.options.hosts);
   // The other hosts would take a silent caller for a failure, and restart the job.
-  const bool can_await_hosts = std::ssize(start_.ranks) < start_.world.ranks && !ranks_.pmi().is_silenced(rank);
-  mpi_abort_.set(can_await_hosts ? periods.silence + kForNewsOfLostHost : kForNewsOfLocalLoss,
-                 [=, this] { on_abort(rank, exit_status); });
+  const bool has_other_hosts = std::ssize(start_.ranks) < start_.world.ranks;
+  const bool can_await_hosts = has_other_hosts && !ranks_.pmi().is_silenced(rank);
+  const bool is_failure = has_other_hosts && ranks_.pmi().is_used() && is_mpichs_own_failure(exit_status);
+  mpi_abort_.set(can_await_hosts ? periods.silence + kForNewsOfLostHost : kForNewsOfLocalLoss, [=, this] {
+    if (!is_failure || is_closed_) return on_abort(rank, exit_status);
+    const Account account{fmt::format("was ended by error {} inside MPI", exit_status), visible_status(exit_status)};
+    judge(blame(Cause::Kind::kConsequence, rank, account), false);
+  });
 }
 
 // Both ends may find it, and they blame the same one.
