@@ -45,3 +45,4 @@ That wait also lasts until each thread has had a core, and at first one that was
 The search also leaves out shared memory, and so OpenSHMEM's static variables (`global-ofstream-of-an-openshmem-program-is-not-flushed`). That has had no attempt.
 
 [A later page](flushes-beside-threads.md) has what went wrong beside threads, and with named pipes.
+Two cases of Fortran's are open too. `known_bug.fortran.TwoWayReaderOfAPipe` has a named pipe whose reader could also write, and `.KernelWithAStaticRuntime` has a static runtime with no `use halyard`.
