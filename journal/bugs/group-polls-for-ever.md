@@ -15,7 +15,7 @@ A second counted the tests that name only a group. A model tester showed with `w
 
 **What is left.** No rule ends just the groups that poll. One that will stop at step *n* and one that waits for a lost rank's flag make the same calls with the same results for *n* steps, for any *n*.
 
-- A group that reads the flag by a plain load, a get or a test that names only the group, between waits or collective calls that succeed, runs for ever. So does a program with no last step, such as a pair in `run.py --relays cut-pair` that a relay has saved.
+- A group that reads the flag by a plain load, a get or a test that names only the group, between waits, collective calls or a checkpoint's steps that succeed, runs for ever. So does a program with no last step, such as a pair in `run.py --relays cut-pair` that a relay has saved.
 - A healthy group is ended if for five graces it makes only transfers, or tests that find nothing new.
 
 **Tests.** `collective.Unreplaced.GroupsThat*`. `known_bug.group_polls_by_plain_loads` and `.transfers_outlast_five_graces` show what is left.

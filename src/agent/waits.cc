@@ -123,4 +123,14 @@ void Waits::wait_for(FunctionRef<bool()> done, AbortCheck abort_check, const Wai
     fail(HALYARD_TIMED_OUT, "the other ranks did not answer in time");
 }
 
+// With no failure timeout, only the grace would end a wait for a lost host.
+void Waits::wait_beyond_grace(FunctionRef<bool()> done, AbortCheck abort_check, const WaitReason& reason) {
+  const Launch& launch = core_.bootstrap->launch();
+  if (launch.restarts || !launch.page || core_.settings.failure_timeout == 0s)
+    return wait_for(done, abort_check, reason);
+  const Duration period = std::max<Duration>(core_.settings.grace / thresholds::kReportsPerGrace, 1ms);
+  while (!progress_.await_unlocked(reason, done, now() + period, abort_check))
+    if (has_job_failed()) core_.bootstrap->report({.kind = Report::Kind::kGoingOn}, {});
+}
+
 }  // namespace halyard

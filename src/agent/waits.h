@@ -30,6 +30,9 @@ class Waits {
   // Waits for `done`, which is tried with no lock held after each message and each change to the membership view.
   // Throws HALYARD_TIMED_OUT at the deadline.
   void wait_for(FunctionRef<bool()> done, AbortCheck abort_check, const WaitReason& reason, Time deadline = kNever);
+  // The same, and the launcher of a failed job does not end this process meanwhile. So `abort_check` must throw once
+  // the awaited ranks have been ended, and none of them may stay in such a wait without making `done` hold.
+  void wait_beyond_grace(FunctionRef<bool()> done, AbortCheck abort_check, const WaitReason& reason);
 
   // A wait or a collective call has succeeded. Without restarts, that keeps the launcher of a failed job from ending
   // this process, so that a group which has lost nobody can finish.

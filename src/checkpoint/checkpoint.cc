@@ -268,6 +268,7 @@ void Checkpoint::step(uint64_t step) {
 void Checkpoint::save(uint64_t step) { make_call(step, false, true); }
 
 void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
+  const bool is_new_step = step != present_step_;
   in_session([&] {
     present_step_ = step;
     Counters& counters = session_.agent().counters();
@@ -287,6 +288,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
     if (rehearsal_) rehearsal_->pause_if_due({step}), rehearsal_->mark_output({step});
     seat_->stand_if_due();
   });
+  if (is_new_step) session_.agent().waits().note_success();
   if (is_due) report_failed_save();
 }
 

@@ -107,7 +107,7 @@ void FinalizeBarrier::wait_for_intact_groups() {
     };
     const auto abort_check = [&] { check(*members); };
     completes_without_failure([&] {
-      agent_.waits().wait_for(all_arrived, abort_check, {Activity::kFinalize, {&awaited, 1}});
+      agent_.waits().wait_beyond_grace(all_arrived, abort_check, {Activity::kFinalize, {&awaited, 1}});
     });
   }
 }

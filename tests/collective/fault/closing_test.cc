@@ -100,6 +100,21 @@ TEST(Unreplaced, UnharmedGroupsOutlastTheGrace) {
   expect_blame(halyard_finalize(), 4);
 }
 
+// Rank 1 waits in its finalize while rank 0 works for longer than the grace. Rank 2 waits there for rank 3, which is
+// stuck, and must still be killed.
+TEST(Unreplaced, AFinalizingMemberLastsAsLongAsItsGroup) {
+  join();
+  const halyard_group pair = my_rank() < 4 ? make_group({my_rank() & ~1, my_rank() | 1}) : nullptr;
+  const halyard_wait_options options{.size = sizeof options, .group = pair};
+  uint64_t* word = nullptr;
+  ASSERT_OK(halyard_alloc(sizeof *word, 0, reinterpret_cast<void**>(&word)));
+  lose(4, HALYARD_WORLD);
+  while (my_rank() == 3) pause();
+  for (int step = 0; my_rank() == 0 && step < 70; ++step, std::this_thread::sleep_for(100ms))
+    ASSERT_OK(halyard_wait(word, HALYARD_EQ, 0, &options, nullptr));
+  expect_blame(halyard_finalize(), 4);
+}
+
 // The last rank is lost, and each of the others has a group of its own.
 struct Alone {
   Alone() {
@@ -137,6 +152,19 @@ TEST(Unreplaced, GroupsThatOnlyPollOrTransferOutlastTheGrace) {
     return my_rank() == 0 ? job.test(0) : my_rank() == 1 ? job.add(1) : halyard_put(nullptr, job.word, &step, 8, 2);
   }));
   expect_blame(halyard_finalize(), job.lost);
+}
+
+TEST(Unreplaced, GroupsThatOnlyStepTheirCheckpointsOutlastTheGrace) {
+  join();
+  const halyard_checkpoint_options options{.size = sizeof options, .interval_steps = UINT64_MAX};
+  halyard_checkpoint checkpoint = nullptr;
+  uint64_t state = 0;
+  ASSERT_OK(halyard_checkpoint_create(make_group({my_rank()}), &options, &checkpoint));
+  ASSERT_OK(halyard_checkpoint_add(checkpoint, "state", &state, sizeof state));
+  ASSERT_STATUS(halyard_checkpoint_restore(checkpoint, &state), HALYARD_NO_CHECKPOINT);
+  lose(3, HALYARD_WORLD);
+  EXPECT_OK(Alone::repeat(70, [&](uint64_t step) { return halyard_checkpoint_step(checkpoint, step - 1); }));
+  expect_blame(halyard_finalize(), 3);
 }
 
 // Rank 0 looks at a flag that its group never sets. Rank 1's test holds at every step, and rank 2's counter is still on
