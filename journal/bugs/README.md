@@ -15,6 +15,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [Some mistakes with time levels are not reported](mistakes-that-a-restore-cannot-see.md)
 - [Swapped time levels pass if no grid exchanges them](swapped-levels-at-a-restart.md)
 - [A job resumes though its input has changed](another-commands-state.md)
+- [A survey of another script ran no task, and ended with 0](survey-of-a-linked-script.md)
 - [An inner loop's files of 0.2.0 can be restored under another description](old-inner-loop-under-a-new-description.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [A job with half of the disks can resume from an old step](one-of-two-disks.md)
@@ -163,6 +164,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A job that is refused a checkpoint moves its files](refused-job-moves-files.md)
 - [A job deleted, moved or restored files that were not its own](files-of-other-work.md)
 - [A job resumed from an old step, and deleted the latest](furthest-work-passed-over.md)
+- [A drain did not hand on the list of done tasks](drains-lose-done-tasks.md)
 - [The Slurm script requeued a whole array](requeue-of-an-array.md)
 - [Two calls waited for news that never came](calls-that-nothing-wakes.md)
 - [A put hung, or a cut was not relayed, while its bytes were unsent](data-that-cannot-leave.md)

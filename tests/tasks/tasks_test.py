@@ -148,6 +148,106 @@ class OtherCommands(TaskTest):
         self.assertEqual((statuses, re.findall(r"\[task (\d)", said)), ({0}, ["2"]), said)
 
 
+class Releases(TaskTest):
+    def setUp(self) -> None:
+        super().setUp()
+        for release in "12":
+            (self.folder / release).mkdir()
+            (self.folder / release / "shot.py").write_text("print('ran')\n")
+            for name, mode in ("plain", 0o600), ("executable", 0o700):
+                (self.folder / release / name).write_text("#!/bin/sh\necho ran\n")
+                (self.folder / release / name).chmod(mode)
+
+    def survey(self, release: str, tasks: int, command: str, **settings: str) -> int | None:
+        """How many tasks ran, or None if the survey was refused."""
+        (self.folder / "current").unlink(missing_ok=True)
+        (self.folder / "current").symlink_to(release)
+        words = f"run -n 1 --tasks {tasks} --ranks-per-task 1 --checkpoint-dir disk -- {command}".split()
+        run = subprocess.run([program("halyard"), *words], cwd=self.folder, env=os.environ | settings, input="",
+                             capture_output=True, text=True, timeout=HANG_SECONDS)
+        if run.returncode == 0:
+            return run.stdout.count("ran")
+        self.assertRegex(run.stderr, f"records the tasks of another command.*and this .*/{release}/")
+        return None
+
+
+class HiddenScripts(Releases):
+    def test_one_that_a_wrapper_calls(self) -> None:
+        (self.folder / "wrapper").write_text("current/executable\n")
+        self.assertEqual(self.survey("1", 2, "sh wrapper"), 2)
+        self.assertNotEqual(self.survey("2", 2, "sh wrapper"), 0, "no task of the other script has run")
+
+    def test_one_that_the_command_names(self) -> None:
+        self.assertEqual([self.survey(release, 2, "current/executable") for release in "12"], [2, None])
+
+
+class LinkedScripts(Releases):
+    def test_another_behind_the_same_words_is_refused(self) -> None:
+        for command in "python3 -W ignore current/shot.py", "env A=1 sh -e current/plain", "env current/executable":
+            with self.subTest(command):
+                shutil.rmtree(self.folder / "disk", ignore_errors=True)
+                self.assertEqual([self.survey("1", 2, command), self.survey("2", 2, command), self.survey("1", 3, command)], [2, None, 1])
+
+    def test_it_may_be_called_the_same_work_once(self) -> None:
+        command = "sh current/plain"
+        self.assertEqual([self.survey("1", 2, command), self.survey("2", 3, command, HALYARD_SAME_WORK="on"),
+                          self.survey("2", 4, command), self.survey("1", 5, command)], [2, 1, 1, None])
+
+    def test_a_link_to_data_may_change(self) -> None:
+        self.assertEqual([self.survey("1", 2, "cat current/plain"), self.survey("2", 3, "cat current/plain")], [2, 1])
+
+
+class HandingOn(TaskTest):
+    """Task 0 fails in the first job and never ends in the second, whose two hosts are drained. The spare's disk must then suffice."""
+    SCRIPT = "if [ $HALYARD_TASK = 0 ]; then echo began; $FIRST_TASK; else echo ran; fi"
+
+    def launch(self, job: Job, disk: str, tasks: int, *role: object) -> None:
+        job.start(disk, None, ["run", "-n", 2, *role, "--tasks", tasks, "--ranks-per-task", 1,
+                               "--checkpoint-dir", self.folder / disk / "saved", "--", "sh", "-c", self.SCRIPT])
+
+    def run_alone(self, disk: str, first_task: str) -> int:
+        with Job(1, environment={"FIRST_TASK": first_task}) as job:
+            self.launch(job, disk, 5)
+            job.await_exit(HANG_SECONDS, first_task == "true")
+            return job.output().count("] ran")
+
+    def leave_one_host_and_a_spare(self, tasks: int, **settings: str) -> Job:
+        self.assertEqual(self.run_alone("0", "false"), 4)
+        job = self.enterContext(Job(2, environment={"FIRST_TASK": "exec sleep 1000"} | settings))
+        meeting = "--restarts", 3, "--hosts", 2, "--rendezvous", job.rendezvous
+        for host in "01":
+            self.launch(job, host, tasks, *meeting, "--host-index", host)
+        job.await_matches("began", 1)
+        events = self.folder / "events"
+        self.launch(job, "new", tasks, *meeting, "--spare", "--event-log", events)
+        until(lambda: events.exists() and " met" in events.read_text(), lambda: f"the spare to join: {job}")
+        self.assertIn("is drained", self.drain(job, 1).stdout, job)
+        return job
+
+    def drain(self, job: Job, host: int = 0) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([job.halyard, "drain", str(host)], env=job.environment, capture_output=True, text=True, timeout=HANG_SECONDS)
+
+    def assert_hands_on(self, job: Job) -> None:
+        drain = self.drain(job)
+        self.assertEqual(drain.returncode, 0, f"{drain}{job}")
+        job.close()
+        self.assertEqual(self.run_alone("new", "true"), 0)
+
+    def test_done_tasks_beyond_this_jobs_own(self) -> None:
+        self.assert_hands_on(self.leave_one_host_and_a_spare(tasks=1))
+
+    def test_a_drain_is_refused_until_a_disk_that_stays_has_room(self) -> None:
+        (disk := self.folder / "new").mkdir()
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m,mode=700", "none", disk], capture_output=True).returncode:
+            self.skipTest("a small file system cannot be mounted")
+        self.addCleanup(subprocess.run, ["umount", "--lazy", disk])
+        (disk / "filler").write_bytes(bytes(1 << 20))
+        job = self.leave_one_host_and_a_spare(tasks=5, HALYARD_STARTUP_TIMEOUT="15s")
+        self.assertIn("which tasks are done; keep the machine", self.drain(job).stderr)
+        (disk / "filler").unlink()
+        self.assert_hands_on(job)
+
+
 class Placing(TaskTest):
     def test_the_pool_is_filled_and_nobody_is_overloaded(self) -> None:
         pool = self.pool(Shape(hosts=3, slots=4, tasks=16, ranks=3), held=range(4))

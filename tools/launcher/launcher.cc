@@ -91,6 +91,7 @@ void Launcher::on_met(const mesh::Meeting& meeting) {
   // An empty first report would say that this host's disk holds nothing.
   node_->set_report({.done_earlier = clerk_ ? clerk_->done_earlier(*node_->record()) : record::TaskSet(),
                      .doubts_ledger = clerk_ && clerk_->doubts_ledger(),
+                     .ledger = clerk_ ? clerk_->ledger_report() : std::nullopt,
                      .store = store_.report()},
                     0);
 }
@@ -160,6 +161,8 @@ void Launcher::note_version(const Record& record) {
 record::HostReport Launcher::follow_record() {
   record::HostReport report{.most_guests = station_.most_guests()};
   const Record* record = own_record();
+  // Even before it knows that it is a member, since it may be drained at once.
+  if (clerk_) report.ledger = clerk_->ledger_report();
   if (!record) return report;
   if (const auto reason = latecomer_ ? latecomer_->reason_to_leave() : std::nullopt) shutdown_.leave(*reason);
   shutdown_.follow(*node_);

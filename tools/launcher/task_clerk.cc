@@ -1,6 +1,7 @@
 #include "launcher/task_clerk.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "base/digest.h"
 #include "launcher/narrator.h"
@@ -24,6 +25,27 @@ std::string name_of_program(const std::filesystem::path& found) {
   return called == file ? file.string() : fmt::format("{} -> {}", called.c_str(), file.c_str());
 }
 
+// Where the programs and scripts among the arguments lie, if a link leads there. The words and the working directory
+// tell the rest. A link to data may well change from job to job, as one to a scratch disk does.
+std::string linked_programs(const std::vector<std::string>& command) {
+  namespace fs = std::filesystem;
+  std::vector<std::string> links;
+  bool awaits_script = false;
+  for (const std::string& word : command) {
+    if (word.starts_with('-')) continue;
+    const fs::path called(word);
+    const std::string name = called.filename();
+    const bool is_script = awaits_script || name.ends_with(".py") || name.ends_with(".sh");
+    awaits_script = name == "sh" || name == "bash" || name == "python" || name.starts_with("python3");
+    std::error_code error;
+    const fs::path file = fs::canonical(called, error);
+    if (&word == command.data() || error || !fs::is_regular_file(file, error)) continue;
+    if ((is_script || access(file.c_str(), X_OK) == 0) && file != fs::absolute(called, error).lexically_normal())
+      links.push_back(fmt::format("{} -> {}", word, file.c_str()));
+  }
+  return fmt::format("{}", fmt::join(links, ", "));
+}
+
 }  // namespace
 
 TaskClerk::TaskClerk(const Host& host, const std::vector<std::string>& command) : host_(host) {
@@ -34,11 +56,17 @@ TaskClerk::TaskClerk(const Host& host, const std::vector<std::string>& command) 
                                    CommandIdentity::of(program, std::span(command).subspan(1)), host.settings.same_work,
                                    host.options.hosts > 1 && !host.options.spare};
   survey.command.has_disk_in_folder = host.has_disk_in_folder;
+  survey.links = linked_programs(command);
   ledger_.emplace(host.options.checkpoint_dir, host.token, survey);
 }
 
 record::TaskSet TaskClerk::done_earlier(const Record& record) const {
   return ledger_ ? record.tasks.news_in(ledger_->found()) : record::TaskSet();
+}
+
+std::optional<record::LedgerReport> TaskClerk::ledger_report() const {
+  if (!ledger_) return std::nullopt;
+  return record::LedgerReport{has_drain_ ? ledger_->synced() : record::TaskSet(), to_hand_on_};
 }
 
 void TaskClerk::settle_doubts(const Record& record) {
@@ -49,10 +77,28 @@ void TaskClerk::follow(const Record& record) {
   if (followed_ == 0) failed_ = record.tasks.failed;
   follow_members(record);
   follow_endings(record);
+  follow_drains(record);
   for (const auto& [id, world] : record.worlds) follow_task(record, id, world);
   followed_ = record.version;
   if (record.ending) next_post_ = next_write_ = next_line_ = {};
   if (!record.ending) tell_store(record);
+}
+
+// The keepers, who are few, write out of turn for a drain that may be waiting for nothing else.
+void TaskClerk::follow_drains(const Record& record) {
+  const auto is_emptied = [&](const record::Member& each) {
+    return each.leaving == record::Member::Leaving::kDrain && !record.is_placed(each.token());
+  };
+  has_drain_ = record.has_drain();
+  const record::Member* self = record.member(host_.token);
+  if (!self || !is_emptied(*self))
+    to_hand_on_.reset();
+  else if (!to_hand_on_ && !doubts_ledger() && done_earlier(record).empty())
+    to_hand_on_ = record.tasks.ever_done();
+  if (ledger_ && has_drain_ && record.is_keeper(host_.token) &&
+      std::ranges::any_of(record.members, [&](const auto& each) { return is_emptied(each.second); }) &&
+      !ledger_->synced().includes(record.tasks.ever_done()))
+    next_write_ = {};
 }
 
 // The store removes the files of a task that is done. If the ledger did not say so yet, a later job would run the task
@@ -115,11 +161,11 @@ bool TaskClerk::may_write() const {
 void TaskClerk::update(const Record& record) {
   if (ledger_ && now() >= next_write_ && may_write()) {
     next_write_ = now() + std::max(kLedgerInterval, record.hosts * kLedgerIntervalPerHost);
-    ledger_->write(record.tasks.done);
+    ledger_->write(record.tasks.ever_done());
   }
   announce_done();
   if (told_store_ != record.version && !(ledger_ && ledger_->is_writing())) tell_store(record);
-  if (record.ending ? is_writing() : !unannounced_.empty()) ledger_check_.set(kLedgerCheck, [] {});
+  if (record.ending || has_drain_ ? is_writing() : !unannounced_.empty()) ledger_check_.set(kLedgerCheck, [] {});
   if (now() >= next_post_) post(record);
 }
 

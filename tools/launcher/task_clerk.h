@@ -3,6 +3,7 @@
 
 #include "inspect/task_board.h"
 #include "launcher/host.h"
+#include "launcher/record/report.h"
 #include "launcher/store/task_ledger.h"
 
 namespace halyard::launcher {
@@ -22,6 +23,7 @@ class TaskClerk {
   // For HostReport.
   record::TaskSet done_earlier(const Record& record) const;
   bool doubts_ledger() const { return ledger_ && ledger_->has_doubts(); }
+  std::optional<record::LedgerReport> ledger_report() const;
   // Throws once it is known that this host's disk is another command's.
   void settle_doubts(const Record& record);
   bool is_writing() const {
@@ -40,6 +42,7 @@ class TaskClerk {
   void follow_endings(const Record& record);
   void follow_task(const Record& record, record::WorldId id, const record::World& world);
   void follow_members(const Record& record);
+  void follow_drains(const Record& record);
   void tell_store(const Record& record);
   bool may_write() const;
   void announce_done();
@@ -57,6 +60,8 @@ class TaskClerk {
   record::Version told_store_ = 0;  // the last version waits for the ledger, so that no files are left
   bool speaks_ = false;             // for the whole pool, as the member with the lowest index
   bool is_leaving_ = false;
+  bool has_drain_ = false;                     // of any host
+  std::optional<record::TaskSet> to_hand_on_;  // as in LedgerReport
   uint32_t blames_ = 0;
   std::map<record::WorldId, Known> known_;
   record::TaskSet failed_;

@@ -334,7 +334,7 @@ bool is_left_behind(const Shelf& shelf, const Checkpoint& inner, bool is_on_disk
 uint64_t lineage_begun_in(const Record& record, uint64_t incarnation) { return mix(record.job, incarnation); }
 
 bool is_unfinished_task(const Record& record, WorldId world) {
-  return record.has_tasks() && !record.tasks.done.contains(world);
+  return record.has_tasks() && !record.tasks.done.contains(world) && !record.tasks.done_beyond.contains(world);
 }
 
 bool needs_shelf(const Record& record, WorldId world) {

@@ -92,7 +92,8 @@ void carry_out(Record& record, const TaskEnding& ending) {
 }
 
 void carry_out(Record& record, const DoneEarlier& change) {
-  record.tasks.done.add(change.tasks);
+  record.tasks.done.add(change.tasks.within(0, record.tasks.count));
+  record.tasks.done_beyond.add(change.tasks.within(record.tasks.count, TaskSet::kNoEnd));
   record.tasks.next = record.tasks.done.first_missing(record.tasks.next);
 }
 

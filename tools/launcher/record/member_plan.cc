@@ -45,8 +45,28 @@ bool receipts_need(const Situation& situation, Token host) {
   });
 }
 
+const LedgerReport* ledger_of(const Situation& situation, Token host) {
+  const Observation* seen = situation.survey.of(host);
+  return seen && seen->report.ledger ? &*seen->report.ledger : nullptr;
+}
+
+// Any one disk tells a later job which tasks are done, so a host whose disk is full vetoes nothing.
+bool is_noted_by_a_stayer(const Situation& situation, const TaskSet& tasks) {
+  const auto has_noted = [&](const auto& each) {
+    const LedgerReport* ledger = ledger_of(situation, each.first);
+    return each.second.stays() && situation.hears(each.first) && ledger && ledger->synced.includes(tasks);
+  };
+  return tasks.empty() || std::ranges::any_of(situation.record.members, has_noted);
+}
+
+bool done_tasks_need(const Situation& situation, Token host) {
+  const LedgerReport* ledger = ledger_of(situation, host);
+  return ledger && situation.record.member(host)->leaving == Member::Leaving::kDrain &&
+         !(ledger->to_hand_on && is_noted_by_a_stayer(situation, *ledger->to_hand_on));
+}
+
 bool checkpoints_need(const Situation& situation, Token host) {
-  return store_needs(situation.record, host) || receipts_need(situation, host);
+  return store_needs(situation.record, host) || receipts_need(situation, host) || done_tasks_need(situation, host);
 }
 
 // For anything but its vote.
@@ -79,6 +99,9 @@ std::string obstacle_to_hand_over(const Situation& situation) {
         return saved->remark;
   for (const auto& [host, seen] : situation.survey.hosts)
     if (situation.hears(host) && !seen.report.store.drain_error.empty()) return seen.report.store.drain_error;
+  for (const auto& [host, member] : situation.record.members)
+    if (done_tasks_need(situation, host) && !situation.record.is_placed(host))
+      return "no host that stays can record in its --checkpoint-dir which tasks are done";
   return "";
 }
 

@@ -63,6 +63,15 @@ struct DrainRequest {
   Token host = kNoToken;
 };
 
+// Of a host's list of done tasks in --checkpoint-dir. It is filled in only during a drain.
+struct LedgerReport {
+  TaskSet synced;
+  // What another disk must have before this host is drained. It is fixed once its tasks have left, since the other
+  // disks might never catch up with a pool that goes on.
+  std::optional<TaskSet> to_hand_on;
+  HALYARD_FIELDS(synced, to_hand_on)
+};
+
 struct HostReport {
   std::vector<WorldReport> worlds;
   uint32_t most_guests = 0;  // how many ranks it has room for beside one index's own, whatever it runs now
@@ -78,9 +87,10 @@ struct HostReport {
   bool has_input = false;       // as in Member
   TaskSet done_earlier;         // what its disk knows of tasks that the record has yet to begin
   bool doubts_ledger = false;   // that may be another command's, so no task is to begin
+  std::optional<LedgerReport> ledger{};
   StoreReport store;
   HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, lacks_ports, drains, ending, flaw, objection,
-                 has_input, done_earlier, doubts_ledger, store)
+                 has_input, done_earlier, doubts_ledger, ledger, store)
 
   const WorldReport* of(WorldId world) const {
     const auto found = std::ranges::find(worlds, world, &WorldReport::world);

@@ -49,9 +49,15 @@ std::string TaskSet::text() const {
   return fmt::format("{}", fmt::join(words, ", "));
 }
 
+TaskSet Tasks::ever_done() const {
+  TaskSet all = done;
+  all.add(done_beyond);
+  return all;
+}
+
 TaskSet Tasks::news_in(const TaskSet& found) const {
-  TaskSet news = found.within(next, count);
-  return done.includes(news) ? TaskSet() : news;
+  TaskSet news = found.within(next, TaskSet::kNoEnd);
+  return news.empty() || ever_done().includes(news) ? TaskSet() : news;
 }
 
 }  // namespace halyard::launcher::record

@@ -1,6 +1,7 @@
 // The queue of a job of tasks. Task T is world T, and is in Record::worlds from its first placement until it has ended.
 #pragma once
 
+#include <limits>
 #include <map>
 
 #include "launcher/record/cause.h"
@@ -10,6 +11,8 @@ namespace halyard::launcher::record {
 // Tasks end nearly in order, so a set of them is a few ranges.
 class TaskSet {
  public:
+  static constexpr WorldId kNoEnd = std::numeric_limits<WorldId>::max();
+
   void add(WorldId first, WorldId end);
   void add(WorldId task) { add(task, task + 1); }
   void add(const TaskSet& others);
@@ -46,8 +49,11 @@ struct Tasks {
   TaskSet done;
   TaskSet failed;
   std::vector<TaskEnding> failures;  // the latest ones
-  HALYARD_FIELDS(count, ranks, next, done, failed, failures)
+  TaskSet done_beyond;               // from `count` on, by earlier jobs; this one only hands them on
+  HALYARD_FIELDS(count, ranks, next, done, failed, failures, done_beyond)
 
+  // What the disks are to note.
+  TaskSet ever_done() const;
   // What an earlier job's record of done tasks adds to this one. A task that has begun again is left to finish.
   TaskSet news_in(const TaskSet& found) const;
 };

@@ -14,8 +14,17 @@ struct LedgerPage {
   uint32_t format = 2;
   std::string work;
   record::TaskSet done;
-  CommandIdentity command{};  // from format 2 on, it follows the fields; a reader ignores whatever comes after it
+  CommandIdentity command{};  // from format 2 on, it follows the fields
+  // As in Survey. It comes next, unless the file is too old to say; a reader ignores whatever comes after it.
+  std::optional<std::string> links{};
   HALYARD_FIELDS(format, work, done)
+
+  // For notes of the same work.
+  CommandIdentity with_links() const {
+    CommandIdentity whole = command;
+    if (links && !links->empty()) whole.program = mix(whole.program, digest(std::as_bytes(std::span(*links))));
+    return whole;
+  }
 };
 
 namespace {
@@ -28,6 +37,7 @@ std::optional<LedgerPage> parse_page(ByteView bytes) {
   if (digest(body) != encoding::decode<uint64_t>(bytes.last(sizeof(uint64_t)))) return std::nullopt;
   auto page = encoding::taken<LedgerPage>(body);
   if (page.format > 1) encoding::take(body, page.command);
+  if (page.format > 1 && !body.empty()) encoding::take(body, page.links.emplace());
   return page;
 }
 
@@ -93,11 +103,26 @@ struct TaskLedger::State {
     covered.push_back(name);
   }
 
+  std::optional<std::string> difference_from(const LedgerPage& earlier) const {
+    if (auto words = difference(earlier.command, page.command)) return words;
+    if (!earlier.links || *earlier.links == survey.links) return std::nullopt;
+    const auto named = [](const std::string& links) { return links.empty() ? "no link" : links; };
+    return fmt::format(
+        "was saved by another program: with {}, and this has {}. Give this work a directory of its own. If it is the "
+        "same work, run it with HALYARD_SAME_WORK=on",
+        named(*earlier.links), named(survey.links));
+  }
+
+  bool has_followed(const LedgerPage& earlier, std::span<const SameWork> known) const {
+    const auto leads_to = [&](const CommandIdentity& own) {
+      return std::ranges::count(former_commands(own, known), earlier.with_links().key()) > 0;
+    };
+    return leads_to(page.with_links()) || (!earlier.links && leads_to(page.command));
+  }
+
   void settle(std::span<const SameWork> known) {
-    const std::vector<uint64_t> former = former_commands(page.command, known);
     for (const auto& [name, earlier] : doubted)
-      if (const auto words = difference(earlier.command, page.command);
-          words && !survey.is_same_work && std::ranges::count(former, earlier.command.key()) == 0)
+      if (const auto words = difference_from(earlier); words && !survey.is_same_work && !has_followed(earlier, known))
         fail(HALYARD_MISMATCH, "{} records the tasks of another command. It {}", directory.string(),
              words->substr(0, words->rfind(kCureOfDescribing)));
     for (const auto& [name, earlier] : std::exchange(doubted, {})) take_up(name, earlier);
@@ -113,9 +138,13 @@ struct TaskLedger::State {
     // A command that has left nothing, as a mistyped one does, has no claim on the directory.
     if (earlier->done == record::TaskSet() && !has_checkpoints(directory)) return take_up(name, *earlier);
     require_same_survey(*earlier);
-    if (!difference(earlier->command, page.command)) return take_up(name, *earlier);
+    if (!difference_from(*earlier)) return take_up(name, *earlier);
     doubted.emplace(name, *earlier);
-    if (survey.is_same_work) followed.push_back({earlier->command.key(), page.command.key()});
+    if (!survey.is_same_work) return;
+    const SameWork of_tasks{earlier->command.key(), page.command.key()};  // their checkpoints know of no links
+    const SameWork of_survey{earlier->with_links().key(), page.with_links().key()};
+    followed.push_back(of_survey);
+    if (of_tasks != of_survey && of_tasks.earlier != of_tasks.later) followed.push_back(of_tasks);
   }
 
   // Returns what went wrong, if anything.
@@ -126,6 +155,7 @@ struct TaskLedger::State {
     const std::string unfinished = name + std::string(kUnfinishedEnding);
     Bytes body = encoding::encode(page);
     encoding::put(body, page.command);
+    encoding::put(body, survey.links);
     const uint64_t checksum = digest(body);
     archive::write_new_file(folder, unfinished, {body, bytes_of(checksum)});
     require_success(renameat(folder.get(), unfinished.c_str(), folder.get(), name.c_str()));

@@ -23,6 +23,7 @@ class TaskLedger {
     CommandIdentity command;
     bool is_same_work = false;  // as that of any command whose files it finds
     bool may_doubt = false;     // other hosts' disks may show that another command was the same work
+    std::string links{};        // by which its arguments name programs
   };
 
   // Reads what earlier launchers have written. Throws if any of it is for another survey.
