@@ -32,6 +32,9 @@ These can hang or end a job, or cost time:
 - [One stalled disk of two hosts fails the other's saves](leads-on-local-disks.md)
 - [Hundreds of checkpoint objects resume slowly](many-objects-crash-a-launcher.md)
 - [Without restarts, a healthy group with long steps is ended](grace-kills-a-healthy-group.md)
+- [After one group's crash, a second group's silence ends a healthy third](second-failure-ends-a-healthy-group.md)
+- [A flag that is cleared and set again counts as polling in vain](reused-flag-counts-as-polling.md)
+- [Without restarts, a group that is made after a crash cannot save to the hosts](apart-without-restarts.md)
 - [Hosts that return behind a cut start a second job](two-jobs-behind-a-cut.md)
 - [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
 - [Cleaning up after an error hung a Python job that uses MPI](python-clean-up-beside-mpi.md)
@@ -111,7 +114,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A migration that resumed was said to start afresh](resumed-migration-is-said-to-start-afresh.md)
 - [SEG-Y files whose text or grid put their meaning in doubt were read](segy-in-doubt.md)
 - [Small faults of the upgrade, the export, `top` and the examples](small-faults-of-the-tools.md)
-- [Without restarts, another group's failure ended a healthy group's saves](apart-without-restarts.md)
 - [A get that a failed call had cancelled stopped a healthy group for good](cancelled-get-stops-a-group.md)
 - [A checkpoint's error named no rank](closing-names-no-rank.md)
 - [Each stopped rank with a pointer put the answer off by 10 ms](stopped-pointer-holders.md)

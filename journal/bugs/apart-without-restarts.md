@@ -15,7 +15,8 @@ A model tester of that fix showed, with `notice-after-another-groups-failure-sav
 They now save and stand still, as for a move. Then the ranks of the hosts with notice are ended, and the other groups go on.
 
 **What is left.** Apart needs a majority of the hosts. Without one, a save waits until the grace ends its rank.
-A rank that makes its first group only after the record has ended is warned, and saves only to its `directory`.
+A rank that makes its first group only after the record has ended is warned, and saves only to its `directory`. That is **open,** and no fix was tried.
+A model tester of the core showed it with `late-group-saves-nothing`, as `known_bug.groups.GroupMadeAfterACrash` does.
 
 **Tests.** `archive.local.SavesWithoutRestarts`, which was an expected failure, and `archive.local.GroupsWithoutRestarts`, which now demands saves where it expected the warning.
 
