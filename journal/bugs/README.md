@@ -101,6 +101,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [Survivors could not rejoin after a long set-up](rejoin-after-a-long-set-up.md)
 - [One reset ended an MPICH job that had restarts](reset-ends-an-mpich-job.md)
 - [A group got no error when a notice ended its job](notice-leaves-a-group-standing.md)
 - [A repeated cut of all but SYNs was not relayed](second-cut-is-not-relayed.md)

@@ -18,7 +18,8 @@ halyard_python_tests(checkpoint loops_test.py Loops Restarts Batches LaterLoops 
                      TimedSymmetricPipelines LateForASnapshot ShortOfMemory Interrupted ShotsWithObjects ShotsWithGroups LikeGroups
                      LoopsOfAChild SlowCopy Sigterm)
 halyard_python_tests(checkpoint standing_test.py Standing)
-halyard_python_tests(checkpoint rejoin_test.py Rejoin RejoinLate)
+halyard_python_tests(checkpoint rejoin_test.py Rejoin RejoinLate RejoinAfterLongSetUp)
+set_tests_properties(checkpoint.RejoinAfterLongSetUp PROPERTIES LABELS unsanitized)
 halyard_python_tests(checkpoint swapping_test.py Swapping)
 halyard_python_tests(checkpoint evicted_test.py Woken Evicted ExitOnceOut ExitAtTheError)
 set_tests_properties(checkpoint.RejoinLate checkpoint.Woken PROPERTIES LABELS unsanitized)

@@ -52,6 +52,13 @@ class Rejoin(unittest.TestCase):
         self.expect_refusal("launch failed: .*--restarts", "plain")
 
 
+class RejoinAfterLongSetUp(unittest.TestCase):
+    def test_survivors_outwait_a_set_up_that_is_longer_than_the_timeout_at_every_start(self) -> None:
+        command = ["-n", 6, "--restarts", 1, "--", "sh", "-c", 'sleep 10; exec "$0" plain', test_program("checkpoint_rejoin")]
+        with LoopbackJob(["run"], command, 2, HALYARD_STARTUP_TIMEOUT="8s") as job:
+            self.assertEqual((job.finish(), sum(line.endswith("after 2 joins") for line in job.lines)), (0, 5), job)
+
+
 class RejoinLate(LaunchTest):
     PROGRAM = test_program("checkpoint_rejoin")
     RESTARTS = "--restarts", 2

@@ -221,10 +221,11 @@ void WorldPart::advance(const record::World& world) {
   duties_.note_phase(WorldReport::Phase::kFinished);
 }
 
-// Until the last survivor has called halyard_rejoin, its host cannot begin to start any rank.
+// Until the last survivor has called halyard_rejoin, its host cannot begin to start any rank. A new process then
+// repeats the set-up, which did not count against the timeout at the first start either.
 void WorldPart::time_rejoining(const record::World& world) {
   if (!world.stragglers.empty() || std::exchange(run_->times_rejoining, true)) return;
-  run_->rejoining.set(host_.settings.startup_timeout, [this] {
+  run_->rejoining.set(set_up_.value_or(0s) + host_.settings.startup_timeout, [this] {
     for (auto& [rank, process] : ranks_.processes())
       if (process.rejoin() == Rejoin::kEntering) run_->admission.refuse_as_overdue(process);
   });
@@ -336,6 +337,8 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
   run_->inquest.on_report(process, report);
   switch (report.kind) {
     case Report::Kind::kStarting:
+      if (!set_up_) set_up_ = now() - run_->started_at;
+      [[fallthrough]];
     case Report::Kind::kFinalized:
       // Without MPI, one that has finalized holds up only the job's end.
       process.excuse_stops_after_finalize(ranks_.use_mpi() ? 0s : host_.settings.startup_timeout);
