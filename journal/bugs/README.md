@@ -167,6 +167,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A job that is refused a checkpoint moves its files](refused-job-moves-files.md)
 - [A job deleted, moved or restored files that were not its own](files-of-other-work.md)
 - [A job resumed from an old step, and deleted the latest](furthest-work-passed-over.md)
+- [Another job's files on one machine ended a healthy job](stray-files-end-a-job.md)
 - [A drain did not hand on the list of done tasks](drains-lose-done-tasks.md)
 - [The Slurm script requeued a whole array](requeue-of-an-array.md)
 - [Two calls waited for news that never came](calls-that-nothing-wakes.md)

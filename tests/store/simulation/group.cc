@@ -26,6 +26,7 @@ Bytes Group::state_of(Rank rank, uint64_t at_step) const {
     copy_bytes(bytes_of(split_mix(seed)), ByteSpan(state).subspan(at));
   }
   state.resize(bytes);
+  state.insert(state.begin(), preamble.begin(), preamble.end());
   return state;
 }
 

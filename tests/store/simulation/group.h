@@ -41,6 +41,7 @@ class Group {
   uint64_t model = 0;       // states differ by this, as those of different commands do
   uint64_t percent_changing = 50;
   size_t most_extra_bytes = 0;  // if not zero, a part's size changes from step to step
+  Bytes preamble;               // with which each part begins
   record::WorldId task = 0;
   record::ObjectId former_object = 0;  // it has the same states
   record::ObjectId outer_object = 0;

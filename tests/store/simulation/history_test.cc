@@ -1,5 +1,7 @@
 #include "store/simulation/history.h"
 
+#include "archive/part.h"
+
 namespace halyard::launcher::store {
 namespace {
 
@@ -73,6 +75,38 @@ TEST_F(History, LaterWorkThatComesLateStopsTheJob) {
   ASSERT_TRUE(job->run_until([&] { return job->record().ending.has_value(); }));
   EXPECT_THAT(job->record().ending.value().text, HasSubstr("step 500"));
   EXPECT_EQ(group.restore(start(on({2, 3}), on({0, 1}))).step, 500U);
+}
+
+class TrialRun : public History {
+ protected:
+  // Two ranks have come to step 500 on the machine that then joins a job at step 100.
+  void bring_one(bool is_marked) {
+    archive::Entry entry{.name = "u", .bytes = 100};
+    if (is_marked) entry.marks.push_back({archive::Section::Kind::kAlike, entry.bytes});
+    const archive::Layout layout({entry});
+    Group trial = Group::of_all(2, entry.bytes);
+    trial.preamble.assign(layout.preamble().begin(), layout.preamble().end());
+    job = std::make_unique<Job>(++jobs, Job::Shape{.hosts = 1, .ranks = 2, .disks = on({3}), .command = "solver"});
+    trial.restore(*job), save(trial, {500});
+    run(on({0, 1, 2}), {}, {100});
+    job->add_spare(disks[3]);
+    job->run_for(10s);
+  }
+};
+
+TEST_F(TrialRun, OfUnmarkedStateNeitherEndsAJobNorHidesItsCheckpoint) {
+  bring_one(false);
+  EXPECT_FALSE(job->record().ending);
+  EXPECT_THAT(job->warnings, Contains(HasSubstr("step 500 of another job")));
+  ASSERT_EQ(group.restore(start(on({0, 1, 2}), on({3}))).step, 100U);
+  save(group, {600, 700});
+  EXPECT_THAT(job->warnings, Contains(HasSubstr("step 500 of another job")));
+  EXPECT_EQ(files_of(500), 2U);
+}
+
+TEST_F(TrialRun, OfMarkedStateStopsIt) {
+  bring_one(true);
+  EXPECT_TRUE(job->record().ending);
 }
 
 TEST_F(History, AmongBranchesTheFurthestWins) {
@@ -445,6 +479,53 @@ TEST_F(History, InnerLoopsGoOnceTheOuterIsSavedBeyondThem) {
   save(group, {5});
   EXPECT_EQ(files_of(1003) + files_of(1004), 0U);
   EXPECT_EQ(job->record().catalog.shelf(0).objects.size(), 1U);
+}
+
+class StrayInnerLoop : public History {
+ protected:
+  static Group inner_at_step_5() {
+    Group inner = Group::of_all(6, kBlockBytes, 105);
+    inner.outer_object = 1;
+    inner.outer_step = 5;
+    return inner;
+  }
+
+  void leave_one(const char* command) {
+    Group outer = Group::of_all(6), inner = inner_at_step_5();
+    outer.restore(start(six, {}, command)), save(outer, {5});
+    inner.restore(*job), save(inner, {500});
+  }
+
+  void expect_to_get_past_that_of(const char* command) {
+    leave_one(command);
+    const size_t before = files_of(500);
+    run(on({6, 7, 8}), {}, {2});
+    run(on({6, 7, 8, 0}), {}, {4, 5});
+    Group inner = inner_at_step_5();
+    const Reply reply = inner.restore(*job);
+    ASSERT_TRUE(reply.status == HALYARD_OK && reply.found == Found::kNothing) << reply.reason.data();
+    save(inner, {600});
+    inner.call(*job, Group::Kind::kForget);
+    save(group, {6, 7});
+    EXPECT_EQ(files_of(500), before);
+  }
+};
+
+TEST_F(StrayInnerLoop, OfAnotherCommandIsLeftAlone) { expect_to_get_past_that_of("solver 2"); }
+
+TEST_F(StrayInnerLoop, OfTheSameCommandIsNotMissed) { expect_to_get_past_that_of("solver"); }
+
+TEST_F(StrayInnerLoop, ExcusesNoLossOfTheJobsOwn) {
+  leave_one("solver");
+  run(on({6, 7, 8}), {}, {5});
+  Group inner = inner_at_step_5();
+  inner.restore(*job), save(inner, {600});
+  for (const int machine : {6, 7})
+    std::erase_if(disks[machine]->files, [](const auto& each) { return each.second->label.checkpoint.step == 600; });
+  std::erase_if(disks[8]->files,
+                [](const auto& each) { return each.second->label.checkpoint.step == 600 && !each.second->receipt; });
+  run(on({6, 7, 8, 0}), {}, {});
+  EXPECT_EQ(inner_at_step_5().restore(*job).found, Found::kLost);
 }
 
 TEST_F(History, ANewLoopMakesProgressAfterManyInnerOnesAndARestart) {

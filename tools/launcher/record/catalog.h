@@ -84,9 +84,15 @@ struct StoredObject {
   bool is_of_other_command = false;  // `saved` had other arguments
   bool is_unreadable = false;        // files that may be whole could not be read
   bool was_never_whole = false;      // so no host that this job has lost can make it so
+  std::vector<Stamp> strangers;      // the incarnations, with no count, that have saved only other lineages of it
   HALYARD_FIELDS(saved, before, failed, on_disk, reached, passed_over, spared, runs_again, is_destroyed, outer_at_save,
-                 claim, asker, refusal, furthest, leftovers, is_of_other_command, is_unreadable, was_never_whole)
+                 claim, asker, refusal, furthest, leftovers, is_of_other_command, is_unreadable, was_never_whole,
+                 strangers)
 
+  // Whether that checkpoint, of any object, comes from a job whose work on this one was not chosen.
+  bool is_by_stranger(const Checkpoint& other) const {
+    return std::ranges::count(strangers, Stamp{other.id.stamp.run, other.id.stamp.incarnation}) > 0;
+  }
   bool is_accepted() const { return saved && claim == Claim::kAccepted; }
   bool awaits_asker() const { return claim != Claim::kAccepted && !asker; }
   // A restart has gone back to an earlier job's checkpoint, which has yet to be checked.
@@ -171,7 +177,8 @@ struct Finding {
   Flaw flaw = Flaw::kNone;
   // The witnesses are most of a receipt, and the same for every object. So a report names an earlier finding for them.
   std::optional<uint32_t> witnesses_as;
-  HALYARD_FIELDS(checkpoint, same_command, receipt, held, flaw, witnesses_as)
+  bool fits_other_size = false;  // it has another number of ranks than this job, and state with no mark
+  HALYARD_FIELDS(checkpoint, same_command, receipt, held, flaw, witnesses_as, fits_other_size)
 };
 
 // What one host's store repeats to the leader.

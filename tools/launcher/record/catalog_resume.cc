@@ -34,6 +34,12 @@ bool was_launched_alike(const Sightings& lineage) {
   return std::ranges::any_of(lineage, [](const Sighting& each) { return each.finding->same_command; });
 }
 
+bool fits_other_size(const Checkpoint& saved, const Sightings& lineage) {
+  return std::ranges::any_of(lineage, [&](const Sighting& each) {
+    return each.finding->fits_other_size && each.finding->checkpoint.id == saved.id;
+  });
+}
+
 bool is_said_to_be_same(const Checkpoint& saved, const Asker& asker) {
   return asker.is_same_work || std::ranges::count(asker.former_commands, saved.command.identity().key()) != 0;
 }
@@ -52,11 +58,40 @@ std::optional<std::string> objection_to(const Checkpoint& saved, bool same_comma
          "the same work, run it with HALYARD_SAME_WORK=on";
 }
 
+// Such a checkpoint is not missed, since it belongs to a step that this job never took.
+bool is_inside_other_work(const Checkpoint& found, const Catalog& catalog) {
+  return found.outer != 0 && catalog.object(found.id.world, found.outer).is_by_stranger(found);
+}
+
+// Where nothing is chosen nothing is passed over: a loop whose first save was cut short may have saved inner ones.
+std::vector<Stamp> strangers_to(const StoredObject& choice, const Evidence& evidence, const Catalog& catalog) {
+  std::map<Stamp, bool> is_chosen;
+  for (const auto& [name, lineage] : evidence.lineages)
+    for (const Sighting& each : lineage)
+      if (const Checkpoint& found = each.finding->checkpoint;
+          found.command.is_known() && (choice.saved || is_inside_other_work(found, catalog)))
+        is_chosen[{found.id.stamp.run, found.id.stamp.incarnation}] |=
+            choice.saved && choice.saved->checkpoint.lineage == name;
+  std::vector<Stamp> strangers;
+  for (const auto& [stamp, chosen] : is_chosen)
+    if (!chosen) strangers.push_back(stamp);
+  return strangers;
+}
+
+// Another command refuses a job at the first loop that they share, or not at all.
+bool is_of_job_passed_over(const Checkpoint& found, const Catalog& catalog) {
+  return std::ranges::any_of(catalog.shelf(found.id.world).objects, [&](const auto& each) {
+    const StoredObject& other = each.second;
+    return each.first != found.id.object && other.saved && other.saved->layout != kNoSerial &&
+           other.is_by_stranger(found);
+  });
+}
+
 // Several jobs may have begun the same object afresh. What another command has left on spares alone is foreign,
 // unless all its disks are here and the user has vouched for it.
-StoredObject choose_lineage(const Evidence& evidence, bool has_waited) {
+StoredObject choose_lineage(const Evidence& evidence, const Catalog& catalog, bool has_waited) {
   StoredObject best;
-  std::tuple<bool, bool, Progress> best_merit;
+  std::tuple<bool, bool, bool, Progress> best_merit;
   std::array<Progress, 2> furthest{};  // of other commands, and of this one
   std::string refusal;
   for (const auto& [name, lineage] : evidence.lineages) {
@@ -71,16 +106,21 @@ StoredObject choose_lineage(const Evidence& evidence, bool has_waited) {
         (chosen.command.is_described || (evidence.asker && is_said_to_be_same(chosen, *evidence.asker)));
     if (!same_command && !is_vouched_for && std::ranges::none_of(lineage, is_on_host)) continue;
     if (const auto objection = objection_to(chosen, same_command, evidence.asker)) {
-      refusal = fmt::format("the checkpoint of step {} in --checkpoint-dir {}", chosen.step, *objection);
+      if (!is_of_job_passed_over(chosen, catalog))
+        refusal = fmt::format("the checkpoint of step {} in --checkpoint-dir {}", chosen.step, *objection);
       continue;
     }
-    furthest.at(same_command) = std::max(furthest.at(same_command), chosen.progress());
-    const std::tuple merit(same_command, has_waited && !object.saved->is_missing(), chosen.progress());
+    const auto is_stray = [&](const Sighting& each) { return is_inside_other_work(each.finding->checkpoint, catalog); };
+    if (evidence.asker && object.saved->is_missing() && std::ranges::all_of(lineage, is_stray)) continue;
+    // It is still the last resort, since the program may have been given a mark since.
+    const bool fits = !fits_other_size(chosen, lineage);
+    if (fits) furthest.at(same_command) = std::max(furthest.at(same_command), chosen.progress());
+    const std::tuple merit(same_command, has_waited && !object.saved->is_missing(), fits, chosen.progress());
     object.is_of_other_command = !same_command;
     if (!best.saved || merit > best_merit) best = std::move(object), best_merit = merit;
   }
   if (!best.saved) best.refusal = refusal;
-  best.furthest = std::max(best.passed_over, furthest.at(!best.is_of_other_command));
+  best.furthest = std::max({best.passed_over, best.reached, furthest.at(!best.is_of_other_command)});
   return best;
 }
 
@@ -191,13 +231,16 @@ void drop_repeated_sources(Saved& saved) {
 }
 
 StoredObject choose(const StoredObject& earlier, const Evidence& evidence, Circumstances job) {
-  StoredObject choice = choose_lineage(evidence, job.has_waited);
+  StoredObject choice = choose_lineage(evidence, job.record.catalog, job.has_waited);
   allow_for_unreadable(evidence.unreadable, choice);
-  if (earlier.claim != Claim::kKeeping || evidence.asker || !earlier.saved || !earlier.is_of_other_command ||
-      !is_replaced(earlier.saved->checkpoint, job.record))
+  const bool was_stray = evidence.asker && earlier.saved && earlier.saved->is_missing() &&
+                         is_inside_other_work(earlier.saved->checkpoint, job.record.catalog);
+  if (!was_stray && (earlier.claim != Claim::kKeeping || evidence.asker || !earlier.saved ||
+                     !earlier.is_of_other_command || !is_replaced(earlier.saved->checkpoint, job.record)))
     allow_for_earlier_choice(earlier, evidence, job.record.has_lost_host() && !job.has_waited, choice);
   choice.asker = evidence.asker;
   choice.failed = earlier.failed;
+  if (evidence.asker) choice.strangers = strangers_to(choice, evidence, job.record.catalog);
   const bool is_laid_out = choice.saved && choice.saved->layout != kNoSerial;
   choice.claim = std::max(is_laid_out ? choice.claim : Claim::kNone, claim_on(choice, job));
   if (!choice.saved || is_laid_out) return choice;
@@ -266,6 +309,7 @@ std::optional<uint64_t> find_late_work(const Record& record, const StoreReports&
     for (const auto& [name, lineage] : evidence.lineages) {
       if (name != own.lineage && !was_launched_alike(lineage)) continue;
       const std::optional<Saved> late = choose_checkpoint(lineage, evidence.unreadable, true).saved;
+      if (late && name != own.lineage && fits_other_size(late->checkpoint, lineage)) continue;
       if (late && !late->is_missing() && !difference(late->checkpoint.command.identity(), own.command.identity()) &&
           late->checkpoint.distance > std::max(own.distance, object.furthest.distance))
         return late->checkpoint.step;

@@ -1,5 +1,6 @@
 #include "launcher/store/holdings.h"
 
+#include "archive/part.h"
 #include "launcher/store/retention.h"
 
 namespace halyard::launcher::store {
@@ -8,6 +9,17 @@ namespace {
 constexpr const char* kCannotReadBack = "cannot read what it has written to its disk";
 // A failing disk may take seconds over a read, and retries get only one part in so many of the store's time.
 constexpr int kRestAfterRetry = 10;
+
+// As in Finding. It is false if in doubt: only a part's first block is read, which has all but the longest layouts.
+bool shows_other_size(const Blob& blob, const record::Record& record) try {
+  const Rank ranks = record.has_tasks() ? record.tasks.ranks : record.ranks;
+  if (blob.label().checkpoint.world_ranks == ranks || blob.label().shard.index != 0) return false;
+  Bytes buffer;
+  const std::optional<archive::Layout> layout = archive::Layout::parse(blob.read(0, 1, buffer));
+  return layout && layout->has_unmarked_bytes();
+} catch (const Unreadable&) {
+  return false;
+}
 
 }  // namespace
 
@@ -29,6 +41,8 @@ void Holdings::open_disk() try {
       receipts_.inherit(found.label.checkpoint, found.same_command, *found.receipt, std::move(found.file));
     } else {
       auto blob = std::make_shared<Blob>(found.label, std::move(found.file), std::move(found.digests));
+      if (!of_other_size_.contains(checkpoint.id) && shows_other_size(*blob, *context_.record))
+        of_other_size_.insert(checkpoint.id);
       held_[found.label.id()] = {std::move(blob), true, found.same_command, false};
     }
   }
@@ -177,6 +191,7 @@ void Holdings::add_to(record::StoreReport& report) const {
     if (!held.inherited || !context_.is_news(checkpoint)) continue;
     const auto [place, is_new] = places.emplace(checkpoint.id, report.findings.size());
     if (is_new) report.findings.push_back({checkpoint, held.same_command});
+    report.findings[place->second].fits_other_size = of_other_size_.contains(checkpoint.id);
     add_shard(report.findings[place->second].held, id.part.rank, id.shard);
   }
   for (const auto& [id, finding] : unreadable_)

@@ -74,6 +74,7 @@ class Holdings {
   std::string open_error_;
   std::map<CheckpointId, record::Finding> unreadable_;
   std::set<Token> tenants_;
+  std::set<CheckpointId> of_other_size_;  // see Finding::fits_other_size
   record::Serial serial_at_opening_ = record::kNoSerial;
   bool has_lacked_room_ = false;
   // The disk has not given back what was written of this one, so the rest of it is kept in memory.

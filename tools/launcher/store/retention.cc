@@ -12,7 +12,10 @@ bool is_obsolete(const record::Record& record, const record::Checkpoint& checkpo
   if ((object.saved && object.saved->checkpoint.id == id) || is_among(object.on_disk)) return false;
   // The record lists all that this job has saved and still wants.
   if (id.stamp.run == shelf.run) return !is_among(object.spared) && !may_commit(record, id);
-  if (!object.saved) return is_among(object.leftovers) || is_left_behind(shelf, checkpoint, true);
+  if (!object.saved)
+    return is_among(object.leftovers) ||
+           (is_left_behind(shelf, checkpoint, true) &&
+            !record.catalog.object(id.world, checkpoint.outer).is_by_stranger(checkpoint));
 
   // A job that was killed in its first save has left a lineage that nothing can go on from.
   const record::Checkpoint& latest = object.saved->checkpoint;

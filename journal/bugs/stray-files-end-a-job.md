@@ -1,0 +1,18 @@
+# Another job's files on one machine ended a healthy job
+
+**Found by** a model tester whose part was the tools. Neither script has a fault.
+
+| Script | Cause | Fix | Tests, in `store_simulation` |
+|---|---|---|---|
+| `stray-inner-loop-ends-a-resumed-job` | Each object was chosen alone. A job passed over another's outer loop, and was later refused by its inner one, or missed that. | A choice notes which incarnations it has passed over. Their inner loops are neither missed nor removed, and their arguments refuse no later loop. | `StrayInnerLoop` |
+| `spare-with-a-trial-run-ends-the-job` | The launchers did not know that a checkpoint of another number of ranks was unmarked, so it counted as further work. | A store reads the layout of such a checkpoint. If that has unmarked state, it stops no job, and is chosen only if there is no other. | `TrialRun` |
+
+To go by the number of ranks alone would have been simpler, but would pass over marked state that can be resumed.
+
+**Cost.** At its start, a launcher reads up to one block of each part that has another number of ranks.
+
+**Limits.** In doubt the job is still refused, with the cure, and no file goes. These cases were found by reading, and have no test:
+
+- The stray inner loop was saved after a restart, by an incarnation that never saved the outer one.
+- A stray loop of the same command follows the first, and is not inside it. It may be further work.
+- The other job's state is marked but differs in some other way, or its layout is longer than 16 KiB.
