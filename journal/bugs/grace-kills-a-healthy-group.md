@@ -17,6 +17,6 @@ A model tester of the core found two more ways to lose such a group:
 **What is left.** A group that computes for longer than the grace between two calls is still killed, since it looks like a stuck one. So is a member that waits that long in any other call, since such waits can form a cycle.
 One that polls for a lost rank looks like a working one, so [there is now a limit](group-polls-for-ever.md) on both.
 
-**Tests.** `collective.Unreplaced.UnharmedGroupsOutlastTheGrace`, `.AFinalizingMemberLastsAsLongAsItsGroup`, `.GroupsThatOnlyStepTheirCheckpointsOutlastTheGrace` and `faults.relayed_group_outlives_the_others`. `known_bug.step_outlasts_the_grace` has the long step.
+**Tests.** `collective.Unreplaced.UnharmedGroupsOutlastTheGrace`, `.AFinalizingMemberLastsAsLongAsItsGroup`, `.GroupsThatOnlyStepTheirCheckpointsOutlastTheGrace` and `faults.relayed_group_outlives_the_others`. `known_bug.step_outlasts_the_grace` has the long step, and `known_bug.groups.LongWait` the long wait.
 
 **Cost.** One load of a word in each wait. A failed job now lasts as long as its healthy groups work, up to that limit. A program that wants it to end within the grace calls `halyard_abort`.

@@ -57,7 +57,7 @@ checkpoint_known_bug(TimerInAFinishedLoop "held its later steps")
 checkpoint_known_bug(TurnsFirstBrokenAtTheSave "other arrays than were next in turn")
 set(groups ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
            COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_groups_test.py)
-foreach(bug SecondFailure ReusedFlag)
+foreach(bug SecondFailure ReusedFlag LongWait)
   halyard_known_bug(groups.${bug} SHOWS ": the healthy group was ended" ${groups} TRIGGER ${bug} CONTROL ${bug}.control)
 endforeach()
 halyard_known_bug(groups.GroupMadeAfterACrash SOMETIMES SHOWS ": the group cannot save" ${groups}

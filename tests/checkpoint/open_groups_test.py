@@ -64,6 +64,28 @@ class ReusedFlag(Test):
         self.test_is_no_polling_in_vain("pass")
 
 
+class LongWait(Test):
+    def test_for_a_working_member_ends_well(self, fault: str = "crash_rank_0()") -> None:
+        """Rank 1 waits for eight times the grace, while rank 2 makes steps."""
+        self.write(JOINED + f"""
+            own = halyard.Group([rank])
+            {fault}
+            if rank == 1:
+                halyard.wait(word, "==", 1, ranks=[2])
+                print("rank 1 finished", flush=True)
+            if rank == 2:
+                for step in range(80):
+                    halyard.signal(word, step, 2)
+                    halyard.wait(word, "==", step, group=own)
+                    time.sleep(0.1)
+                halyard.signal(word, 1, 1)""")
+        _, lines, errors = self.outcome(self.start(ranks=3, HALYARD_GRACE="1s"))
+        self.assertIn("rank 1 finished", lines, f"the healthy group was ended: {errors}")
+
+    def control(self) -> None:
+        self.test_for_a_working_member_ends_well("pass")
+
+
 class GroupMadeAfterACrash(Test):
     def test_saves(self, earlier: str = "pass") -> None:
         self.write(JOINED + f"""
