@@ -42,7 +42,7 @@ committed, or the loop around an inner object has been saved beyond it.
 ## What is left
 
 - Exactly half of the keepers are a quorum, since a job of two hosts must resume from one disk. So two branches can arise. Neither removes the other until it is further on.
-- If the command line has changed, a drain does not hand on the files of a later loop for which the ranks have yet to ask.
+- If the command line has changed, a drain hands on a later program's files only if [something ties them to this job](bugs/drains-and-other-words.md).
 - A task's further step on a late spare only draws a warning.
 - An inner object's files stay if they are of format 3, or if the loop directly around it never saves.
 

@@ -129,6 +129,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A call on a living rank outlasted its incarnation](call-outlasts-its-incarnation.md)
 - [`HALYARD_SAME_WORK` was forgotten by a loop that did not save](same-work-is-forgotten.md)
+- [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
+- [After an upgrade, a loop that counts down preferred an old file](upgraded-countdown.md)
 - [One member's failed flush broke its group](failed-flush-breaks-the-group.md)
 - [Under cProfile every script was one program](python-under-a-profiler.md)
 - [Machines with working directories of their own were refused in another order](machines-with-own-folders.md)

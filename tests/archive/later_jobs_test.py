@@ -69,6 +69,15 @@ class Format3(Test):
         self.assertIn("other arguments", self.run_job(disks, command="nested 2", success=False))
         self.assert_resumes(self.run_job(disks, command="nested 2", HALYARD_SAME_WORK="on"))
 
+    def test_the_same_work_is_remembered_for_that_command_alone(self) -> None:
+        disks = ["job/0", "job/1", "job/2"]
+        self.run_job(disks, command="nested 2", HALYARD_SAME_WORK="on")
+        for folder in filter(Path.is_dir, list(self.folder.glob("job/*/*"))):
+            shutil.rmtree(folder)
+        shutil.unpack_archive(Path(__file__).parent / "old/disks-of-format-3.tar.gz", self.folder)
+        self.assertIn("other arguments", self.run_job(disks, command="nested 3", success=False))
+        self.assert_resumes(self.run_job(disks, command="nested 2"))
+
     def run_described(self, description: str, success: bool = True, **settings: str) -> str:
         if not (self.folder / "described").exists():
             shutil.unpack_archive(Path(__file__).parent / "old/described-disk-of-format-3.tar.gz", self.folder)

@@ -53,6 +53,8 @@ struct SavedCommand {
 
   CommandIdentity identity() const;
   bool is_known() const { return program != 0; }
+  // Format 3 has only a digest of the words that its launcher was given. As `arguments`, it goes with each copy.
+  bool has_only_words() const { return !is_known() && arguments != 0; }
   bool operator==(const SavedCommand&) const = default;
 };
 
@@ -76,6 +78,12 @@ struct Checkpoint {
                  name, command, is_task)
 
   Progress progress() const { return {distance, id.stamp.count, id.stamp, step}; }
+  // Format 3 has only its step for a distance, which overstates it if the steps count down.
+  bool has_counted_down_from(const Checkpoint& old) const {
+    const auto is_below = [&](uint64_t other) { return static_cast<int64_t>(step - other) < 0; };
+    return command.is_known() && !old.command.is_known() && lineage == old.lineage &&
+           old.id.stamp.count < id.stamp.count && is_below(parent_step) && is_below(old.step);
+  }
 };
 
 struct HeldShards {

@@ -125,6 +125,11 @@ std::vector<Candidate> candidates_in(const Sightings& lineage, const Sightings& 
       candidate.disks = copy;
     candidates.push_back(std::move(candidate));
   }
+  // At the same distance the counts decide.
+  for (Candidate& old : candidates)
+    for (const Candidate& later : candidates)
+      if (later.checkpoint.has_counted_down_from(old.checkpoint))
+        old.checkpoint.distance = std::min(old.checkpoint.distance, later.checkpoint.distance);
   std::ranges::sort(candidates, std::greater(), [](const Candidate& each) { return each.checkpoint.progress(); });
   return candidates;
 }

@@ -44,8 +44,11 @@ bool is_said_to_be_same(const Checkpoint& saved, const Asker& asker) {
   return asker.is_same_work || std::ranges::count(asker.former_commands, saved.command.identity().key()) != 0;
 }
 
-Asker with_former_commands(Asker asker, const StoreReports& reports) {
-  asker.former_commands = former_commands(asker.command, same_work_in(reports));
+// The disks that had the notes may have been drained.
+Asker with_former_commands(Asker asker, const Catalog& catalog, const StoreReports& reports) {
+  std::vector<SameWork> known = same_work_in(reports);
+  known.insert(known.end(), catalog.same_work.begin(), catalog.same_work.end());
+  asker.former_commands = former_commands(asker.command, known);
   return asker;
 }
 
@@ -201,11 +204,17 @@ bool may_be_own_work(const StoredObject& choice, const Saved& saved, const Recor
   if (!choice.is_of_other_command) return true;
   if (saved.is_missing() || is_replaced(found, record)) return false;
   const Shelf& shelf = record.catalog.shelf(found.id.world);
-  const auto is_of_its_program = [&](const auto& each) {
-    return each.second.is_accepted() && each.second.saved.value().checkpoint.command.program == found.command.program;
+  // The programs of a script have a job or a working directory in common. Format 3 may be of any program.
+  const auto is_akin = [&](const auto& each) {
+    const StoredObject& object = each.second;
+    if (!object.is_accepted()) return false;
+    const Checkpoint& own = object.saved.value().checkpoint;
+    if (own.command.program == found.command.program) return true;
+    return object.furthest != Progress() &&
+           (!found.command.is_known() || own.lineage == found.lineage ||
+            object.furthest.stamp.run == found.id.stamp.run || own.command.folder == found.command.folder);
   };
-  // A copy of format 3 would pass for this command's.
-  return found.command.is_known() && (shelf.run == 0 || std::ranges::any_of(shelf.objects, is_of_its_program));
+  return shelf.run == 0 || std::ranges::any_of(shelf.objects, is_akin);
 }
 
 bool must_keep(const StoredObject& choice, const Saved& saved, Circumstances job) {
@@ -282,7 +291,7 @@ std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreRep
     for (const auto& [world, object, asker] : store->wishes)
       if (knows_disks && catalog.may_resume(world, object))
         if (auto& known = objects[{world, object}].asker; !known || known->takes_sample)
-          known = with_former_commands(asker, reports);
+          known = with_former_commands(asker, catalog, reports);
 
   std::vector<CatalogChange> changes;
   for (auto& [key, evidence] : objects) {
@@ -311,6 +320,7 @@ std::optional<uint64_t> find_late_work(const Record& record, const StoreReports&
       const std::optional<Saved> late = choose_checkpoint(lineage, evidence.unreadable, true).saved;
       if (late && name != own.lineage && fits_other_size(late->checkpoint, lineage)) continue;
       if (late && !late->is_missing() && !difference(late->checkpoint.command.identity(), own.command.identity()) &&
+          !own.has_counted_down_from(late->checkpoint) &&
           late->checkpoint.distance > std::max(own.distance, object.furthest.distance))
         return late->checkpoint.step;
     }

@@ -65,6 +65,13 @@ std::optional<Trailer> verified(const Folder& folder, const fs::path& name) try 
   return std::nullopt;
 }
 
+// The words of the job whose work it is. Format 3 does not become a job's by being copied, but only by being accepted.
+uint64_t owner_of(const Trailer& trailer) {
+  const record::SavedCommand& command = trailer.label.checkpoint.command;
+  const bool is_accepted = trailer.receipt && !trailer.receipt->is_of_copy;
+  return command.has_only_words() && !is_accepted ? command.arguments : trailer.command;
+}
+
 bool is_locked(const fs::path& folder) {
   const Fd lock = archive::open_if_there(folder / kLockName);
   if (!lock || flock(lock.get(), LOCK_SH | LOCK_NB) == 0) return false;
@@ -251,8 +258,8 @@ void Directory::read_file(const fs::path& name, Contents& contents) {
                                                    error_text.empty() ? "it is damaged" : error_text));
   }
   contents.tenants.insert(trailer->writer);
-  contents.found.push_back({trailer->label, trailer->command == command_, std::move(trailer->digests), trailer->receipt,
-                            std::make_unique<StoreFile>(*own_, name)});
+  contents.found.push_back({trailer->label, owner_of(*trailer) == command_, std::move(trailer->digests),
+                            trailer->receipt, std::make_unique<StoreFile>(*own_, name)});
 }
 
 void Directory::read_folder(Contents& contents) {

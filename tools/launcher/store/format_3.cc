@@ -16,6 +16,7 @@ Trailer decode_format_3(ByteView encoded) {
   }
   trailer.digests = encoding::decode<std::vector<uint64_t>>(encoded);
   checkpoint.distance = record::steps_between(0, checkpoint.step);
+  checkpoint.command.arguments = trailer.command;
   checkpoint.is_task = checkpoint.id.world > 0;
   return trailer;
 }

@@ -176,7 +176,8 @@ void Receipts::warn_if_passed_over(Filed& filed) {
         fmt::format("this host's --checkpoint-dir holds step {} of another job, from which this one has not resumed; "
                     "its files stay",
                     own.step));
-  } else if (own.distance > saved->checkpoint.distance && saved->remark.empty()) {
+  } else if (own.distance > saved->checkpoint.distance && saved->remark.empty() &&
+             !saved->checkpoint.has_counted_down_from(own)) {
     context_.warn(
         fmt::format("this host's --checkpoint-dir knows of step {}, but the job has resumed from an earlier one; start "
                     "this machine together with the others",

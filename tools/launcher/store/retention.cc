@@ -22,7 +22,9 @@ bool is_obsolete(const record::Record& record, const record::Checkpoint& checkpo
   const bool is_same_work = checkpoint.lineage == latest.lineage ||
                             (origin.same_command && !origin.has_receipts && checkpoint.parent == record::Stamp() &&
                              checkpoint.command == latest.command);
-  return is_among(object.leftovers) || (object.is_accepted() && is_same_work && checkpoint.progress() < object.reached);
+  const bool is_overtaken = checkpoint.progress() < object.reached ||
+                            (latest.id.stamp == object.reached.stamp && latest.has_counted_down_from(checkpoint));
+  return is_among(object.leftovers) || (object.is_accepted() && is_same_work && is_overtaken);
 }
 
 bool wants_copies(const record::Record& record, const record::CheckpointId& id) {

@@ -26,7 +26,9 @@ class SameWorkNotes {
     if (!object.asker || !object.asker->is_same_work || !object.is_accepted()) return;
     const CommandIdentity earlier = object.saved->checkpoint.command.identity();
     const SameWork commands{earlier.key(), object.asker->command.key()};
-    if (!difference(earlier, object.asker->command) || std::ranges::count(known_, commands) != 0) return;
+    const bool may_differ =
+        object.saved->checkpoint.command.has_only_words() || difference(earlier, object.asker->command);
+    if (!may_differ || std::ranges::count(known_, commands) != 0) return;
     known_.push_back(commands);
     archive::if_possible([&] { archive::note_same_work(directory_, commands); });
   }

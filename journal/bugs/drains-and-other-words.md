@@ -1,0 +1,19 @@
+# Drains lost checkpoints that had been saved under other words
+
+**Found by** a model tester of the operator's tools: `drains-lose-an-upgraded-surveys-checkpoints` and `drains-lose-a-scripts-second-program`.
+
+**How it showed.** A job was resumed with other words at the launcher, and all its hosts were drained in turn. Each drain succeeded.
+
+| Case | Result | Cause | Fix |
+|---|---|---|---|
+| A survey of format 3, with `HALYARD_SAME_WORK=on` | Its waiting tasks started afresh in silence | Format 3 was never handed on, since a copy would have passed for the work of the job that made it | Its label carries the digest of the words that saved it, in a field that was zero. So it is handed on as format 4 is. |
+| The same survey, resumed again without the setting or any drain | Its waiting tasks were given up | An unknown command got no note | The note names that digest. A job also remembers the notes of disks that it has drained. |
+| `./first && ./second`, drained while `first` ran | `second` got `HALYARD_NO_CHECKPOINT` | Only files of an accepted program were handed on | So are those that share a job or a working directory with a checkpoint that has been resumed |
+
+**Not chosen.** Handing on every program's files would fill shared scratch disks with strangers' copies. Letting the launcher's `HALYARD_SAME_WORK` decide misses described programs, and the job after.
+
+**Tests.** `Upgrade.DrainsHandOn...` in `store_simulation`, and `test_the_same_work_is_remembered_for_that_command_alone` in `archive.later.Format3`.
+
+**Cost.** When a host leaves a resumed job, an unrelated checkpoint on its disks is copied too, if it is of format 3 or from the same working directory.
+
+**What is left.** Under other words, a script's later program is not handed on if the earlier one has started afresh, or has neither a job nor a directory in common with it.

@@ -1,0 +1,83 @@
+// What drains and later jobs make of format 3, and of a script whose words have changed.
+#include "store/simulation/history.h"
+
+namespace halyard::launcher::store {
+namespace {
+
+class Upgrade : public History {
+ protected:
+  void relabel(const std::function<void(Checkpoint&)>& change) {
+    job.reset();
+    for (const auto& disk : disks)
+      for (const auto& [name, file] : disk->files) change(file->label.checkpoint);
+  }
+
+  void make_format_3() {
+    relabel([](Checkpoint& each) {
+      each = {each.id, each.step, each.members, each.world_ranks, each.redundancy, each.lineage, each.step};
+      each.is_task = each.id.world > 0;
+    });
+  }
+
+  void drain_three_hosts() {
+    job->run_for(3s);
+    for (int host = 0; host < 3; ++host) {
+      job->drain(job->hosts[host]);
+      ASSERT_TRUE(job->run_until([&] { return !job->hosts[host].is_on(); }));
+    }
+  }
+};
+
+TEST_F(Upgrade, DrainsHandOnFormat3OfOtherWordsForTasksThatWait) {
+  std::vector<Group> tasks(9, Group(1, {0}, kBlockBytes));
+  is_described = true;
+  start(on({0, 1, 2}), {}, "v1/solver", 9);
+  for (record::WorldId id = 0; id < tasks.size(); ++id) {
+    tasks[id].task = id;
+    tasks[id].restore(*job);
+    save(tasks[id], {20});
+    job->end_task(id, false);
+  }
+  make_format_3();
+  start(on({0, 1, 2}), on({3, 4, 5}), "v2/solver", 9);
+  drain_three_hosts();
+  for (Group& task : tasks) {
+    EXPECT_EQ(task.restore(*job).found, StoreAnswer::Found::kPart) << "task " << task.task;
+    job->end_task(task.task, true);
+  }
+}
+
+TEST_F(Upgrade, DrainsHandOnTheSecondProgramOfAScriptWithOtherWords) {
+  Group first = Group::of_all(6, 100, 2);
+  is_described = true;
+  first.restore(start(on({0, 1, 2}), {}, "script"));
+  save(first, {10});
+  group.restore(*job);
+  save(group, {30});
+  relabel([](Checkpoint& each) { each.command.program += each.step == 30; });
+  first.restore(start(on({0, 1, 2}), on({3, 4, 5}), "script --verbose"));
+  save(first, {20});
+  drain_three_hosts();
+  size_t copies = 0;
+  for (const auto& disk : on({3, 4, 5}))
+    for (const auto& [name, file] : disk->files) copies += file->receipt && file->label.checkpoint.step == 30;
+  EXPECT_EQ(copies, 3U);
+}
+
+TEST_F(Upgrade, ACountdownIsFurtherThanTheFormat3ThatItHasPassed) {
+  run(on({0}), {}, {990});
+  make_format_3();
+  const auto backup = disks[0]->files;
+  run(on({0}), {}, {510, 500});
+  make_format_3();
+  run(on({0}), {}, {460, 450});
+  disks[0]->files.insert(backup.begin(), backup.end());
+  EXPECT_EQ(group.restore(start(on({0}))).step, 450U);
+  save(group, {440});
+  EXPECT_FALSE(job->record().ending);
+  EXPECT_EQ(files_of(990), 0U);
+  EXPECT_THAT(job->warnings, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace halyard::launcher::store
