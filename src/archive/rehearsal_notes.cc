@@ -1,6 +1,11 @@
 #include "archive/rehearsal_notes.h"
 
+#include <fcntl.h>
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <cstdio>
+#include <fstream>
 #include <iomanip>
 
 #include "base/error.h"
@@ -44,17 +49,19 @@ void read_notes(std::istream& stream, Notes& notes) {
 
 }  // namespace
 
-NoteWriter::NoteWriter(std::filesystem::path file, const Notes& heading)
-    : file_(std::move(file)), stream_(create_with_folders(file_)) {
-  stream_ << std::quoted(heading.object_name);
-  for (const std::string& array : heading.arrays) stream_ << ' ' << std::quoted(array);
-  end_line(stream_, file_);
+NoteWriter::NoteWriter(std::filesystem::path file, const Notes& heading) : file_(std::move(file)) {
+  std::ofstream stream = create_with_folders(file_);
+  stream << std::quoted(heading.object_name);
+  for (const std::string& array : heading.arrays) stream << ' ' << std::quoted(array);
+  end_line(stream, file_);
+  rows_ = Fd(open(file_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  if (!rows_) fail_errno("open " + file_.string());
 }
 
 void NoteWriter::add(Moment moment, const std::vector<uint64_t>& digests) {
-  stream_ << moment << ' ' << now().time_since_epoch().count();
-  for (const uint64_t digest : digests) stream_ << ' ' << digest;
-  end_line(stream_, file_);
+  std::string row = fmt::format("{} {:d} {}", moment.step, moment.is_end, now().time_since_epoch().count());
+  for (const uint64_t digest : digests) row += fmt::format(" {}", digest);
+  if (dprintf(rows_.get(), "%s\n", row.c_str()) < 0) fail_errno("write " + file_.string());
 }
 
 void RehearsalFolder::set_stop(uint64_t object, Stop stop) const {

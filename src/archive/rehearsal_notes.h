@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "base/handles.h"
 #include "base/ids.h"
 #include "base/time.h"
 
@@ -59,7 +60,7 @@ class NoteWriter {
 
  private:
   std::filesystem::path file_;
-  std::ofstream stream_;
+  Fd rows_;  // a save would search the program's memory for an open C++ stream
 };
 
 class RehearsalFolder {
