@@ -5,13 +5,14 @@
 #include "api/binding_calls.h"
 
 // It is in Fortran.
-void halyard_fortran_flush_unit(int descriptor);
+bool halyard_fortran_flush_unit(int descriptor, bool do_others_rest);
 
 // gfortran's FLUSH reports no error, so only errno shows one.
-static int flush_unit(int descriptor) {
+static int flush_unit(int descriptor, bool do_others_rest) {
   errno = 0;
-  halyard_fortran_flush_unit(descriptor);
-  return errno == ENOSPC || errno == EDQUOT || errno == EFBIG || errno == EIO ? errno : 0;
+  const bool is_done = halyard_fortran_flush_unit(descriptor, do_others_rest);
+  if (errno == ENOSPC || errno == EDQUOT || errno == EFBIG || errno == EIO) return errno;
+  return is_done ? 0 : EBUSY;
 }
 
 // A statement such as `print *, solve()` holds its unit for as long as the function runs.

@@ -26,12 +26,28 @@
 
 That tester also found that a file's second unit was missed if it was for text (`fortran-log-that-is-also-read-is-not-flushed`). The default length of its records now tells it from a string's.
 
-**Tests.** `fortran.Output`, `streams.Standard` and `python.BufferedFiles`.
+**Watching was the wrong rule.** A thread can begin to write just after the last look, and on a full pipe the flush lasts for as long as the reader likes. A model tester showed that in
+`save-repeats-a-block-of-an-unlocked-writer-on-a-pipe`. A unit that had lasted for 200 inquiries was no safer: a thread that keeps each for under 1 ms crashed the save in 3 runs of 3.
+All the watching is now deleted. A buffer is flushed only if a lock keeps every writer out, or no other thread can run.
 
-**Cost.** Beside threads that run, a save takes 1 ms more if a C stream has output, and 5 ms if `cout` has. It takes 1 s if another thread keeps writing straight to `cout`'s buffer.
-A named pipe that is open for both directions costs each save a search of `/proc`.
+| Buffer | When it is flushed | Test, which failed before |
+|---|---|---|
+| A C stream | Under its lock, unless that is left to the caller, or a loaded object imports `__overflow` or a writing `_unlocked` function. Three of the libraries on the test machine do, and no MPI or Python. Otherwise only while the threads rest. | `streams.late_writer.putc_unlocked` and `locking_by_caller` |
+| The stream inside another thread's `dprintf` | Never. Its lock is a null pointer, on which a save crashed. A model found that while reading the code. | `streams.late_writer.dprintf` |
+| `cout`'s own | While the threads rest. Otherwise it gets `unitbuf`, by an atomic operation, and only over a class of the C++ library's. | `streams.late_writer.cout` |
+| A Fortran unit that needs its negative number | While the threads rest. A text stream's whole lines are flushed by its file. | `fortran.Output` |
+| Python's text over a `FileIO`, or over a `write` in Python | With no other thread. Both let a writer's later text overtake the flush, which put 11,254 of 1.3 million lines out of place. | `checkpoint.TextOfAnotherThread` |
 
-**What is left** has no fix, since these buffers have no lock, and gfortran has no call that both finds and flushes a file's second unit, an asynchronous one or a text stream. [The limits](../../docs/limits.md) name them.
+MPI's threads never rest, but run none of the program's code. They are known by the library of the function with which they began: `streams.files.mpich`.
 
-- A buffer that another thread is using with no lock is not flushed. If that thread begins to write within the microseconds of a flush, the two still race. So they do if it writes like records to a pipe, which has no offset to show that (`save-repeats-a-block-of-an-unlocked-writer-on-a-pipe`). POSIX demands `flockfile` there.
-- A save can still crash if another thread closes such a unit from `newunit=` at that instant, and then writes to a string.
+The test's formatted asynchronous writes crashed in gfortran's own thread once no save came between them. They do so without Halyard too, in 3 runs of 600, so it now makes one unformatted write.
+
+**Rejected, untried.** A signal could hold the other threads, but would fail their sleeps and polls, and could stop one in the middle of a `putc_unlocked`. To write a copy of the buffer, and leave it full, works for no pipe or appended file.
+
+**Cost.** Beside a thread that is awake, these buffers used to be flushed nearly always, and now are not, as in 3db911ab. A save that finds one with output waits for 1 ms, and for 50 ms once in 5 s.
+Other C streams no longer cost a wait. A named pipe that is open for both directions costs each save a search of `/proc`.
+
+**What is left.** [The limits](../../docs/limits.md) name the buffers.
+
+- A restart can lose their output: `known_bug.streams.PastTheStream`, `known_bug.streams.UnlockedCalls` and `known_bug.fortran.UnitsThatNeedTheirNumber`.
+- A parked thread could be woken during a flush by a signal's handler, or by a thread of MPI's. An `_unlocked` function that is found by `dlsym` is not seen. Python's `sys.stdout` is flushed whatever it is. No run has shown harm from these.

@@ -16,7 +16,7 @@
 The files are found by their dates, in a walk before and after each run. `fanotify` would find those elsewhere, but needs root, and `inotify` needs the same walk.
 
 **What stays.** A rehearsal is a test, and says what it has tried: how many files, which of over 16 loops, and that it took only task 0, or only last lines.
-Output that goes through a filter gets no mark, so only the older rules hold for it. A count of restarts that is printed after the loop cannot be told from a result, and fails. Nor can a log to which each run appends one line with its own count of steps (`rehearsal-refuses-an-appended-log`): a counter that was left out of the checkpoint writes the same bytes.
+Output that goes through a filter gets no mark, so only the older rules hold for it. A count of restarts that is printed after the loop cannot be told from a result, and fails. Nor can a log to which each run appends one line with its own count of steps (`rehearsal-refuses-an-appended-log`): a counter that was left out of the checkpoint writes the same bytes. `known_bug.rehearsal.AppendedLog` shows it.
 
 **A lead that does not happen.** A rehearsal was thought to miss unnamed writes to a tracked array. Saves now compare such arrays in full.
 

@@ -18,5 +18,5 @@ Under `--hostfile` it still does, since no lost launcher's status is seen there.
 
 **Test.** `checkpoint.StalledReader`. `checkpoint.BesideAStalledReader` has a notice, a drain, a crash and a new job: each goes on from the last save, and prints every line. Two cases of `hostfile.Delivery`. The first script now cannot set up, since it waits for a save beyond the stalled output. Its control passes.
 
-**Cost.** In such jobs, a message to the launcher at each save, and under `--hostfile` a round trip over ssh if a rank has printed. A reader that stalls now holds up the saves, and so the job, and a notice then repeats steps.
+**Cost.** In such jobs, a message to the launcher at each save, and under `--hostfile` a round trip over ssh if a rank has printed. A reader that stalls now holds up the saves, and so the job, and a notice then repeats steps: `known_bug.checkpoint.SavesBesideAStalledReader`.
 A drain waits for its deadline first. The standard error is not waited for, and [an unfinished line](unfinished-line-at-a-save.md) not always.

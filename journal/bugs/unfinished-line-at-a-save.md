@@ -10,7 +10,7 @@
 
 **Test.** `checkpoint.UnfinishedLines`.
 
-**Cost.** The first such save waits for 0.1 s, to see that no other rank prints. If one does later, and the line goes on for over 1 s, it is split. So it is if its rank waits for the next save meanwhile, as a model tester showed in `next-save-splits-a-short-begun-line`: that save needs the other's line.
+**Cost.** The first such save waits for 0.1 s, to see that no other rank prints. If one does later, and the line goes on for over 1 s, it is split. So it is if its rank waits for the next save meanwhile, as a model tester showed in `next-save-splits-a-short-begun-line`: that save needs the other's line. `known_bug.checkpoint.LineThatSpansASave` shows it.
 
 **What has no fix.** If two ranks have each begun a line, one stream cannot take both and keep them whole. To write them would break the lines of every such run, for the sake of the few that lose a host. So they are held, as are a task's, beside which
-another task may begin at any time. `known_bug.checkpoint.TwoUnfinishedLines` shows it, and its control ends its lines.
+another task may begin at any time. `known_bug.checkpoint.TwoUnfinishedLines` and `UnfinishedLineOfATask` show it, and their controls end their lines.

@@ -1,6 +1,8 @@
 /* What libhalyard exports for the Fortran module and the Python package alone. */
 #pragma once
 
+#include <stdbool.h>
+
 #include "halyard.h"
 
 HALYARD_BEGIN
@@ -43,8 +45,9 @@ HALYARD_API void halyard_private_expect_mpi(void);
  * Each returns 0 or an errno. */
 HALYARD_API void halyard_private_add_flusher(int (*flusher)(const int* descriptors, size_t count));
 HALYARD_API void halyard_private_remove_flusher(int (*flusher)(const int* descriptors, size_t count));
-/* Returns what `flush` does, on another thread, or 0 if that stays blocked on a lock. */
-HALYARD_API int halyard_private_flush_unless_held(int (*flush)(int descriptor), int descriptor);
+/* Returns what `flush` does, on another thread, or 0 if that stays blocked on a lock. After EBUSY it is called
+ * again if the program's other threads come to rest. */
+HALYARD_API int halyard_private_flush_unless_held(int (*flush)(int descriptor, bool do_others_rest), int descriptor);
 /* As halyard_checkpoint_add_pointer, where `measure` gives the bytes that lie side by side in the present array. */
 HALYARD_API halyard_status halyard_private_checkpoint_add_pointer(halyard_checkpoint checkpoint, const char* name,
                                                                   const void* pointer, size_t bytes,

@@ -43,7 +43,7 @@ void halyard_private_expect_mpi() { expect_mpi(); }
 void halyard_private_add_flusher(checkpoint::FileFlusher* flusher) { checkpoint::add_file_flusher(flusher); }
 void halyard_private_remove_flusher(checkpoint::FileFlusher* flusher) { checkpoint::remove_file_flusher(flusher); }
 
-int halyard_private_flush_unless_held(int (*flush)(int), int descriptor) {
+int halyard_private_flush_unless_held(checkpoint::UnitFlusher* flush, int descriptor) {
   int error = EAGAIN;  // if no thread can be started
   checkpoint::error_of([&] { error = checkpoint::flush_unless_held(flush, descriptor); });
   return error;

@@ -4,7 +4,7 @@
 
 namespace halyard::checkpoint {
 
-// Returns 0 or an errno. A buffer that another thread keeps in use is left to that thread.
+// Returns 0 or an errno. Unless the other threads rest, a buffer is left to its next writer.
 int flush_cxx_streams();
 
 }  // namespace halyard::checkpoint

@@ -1,5 +1,6 @@
 #include "checkpoint/file_buffers.h"
 
+#include <dlfcn.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -52,21 +53,30 @@ bool is_buffer_over(uintptr_t address, uintptr_t file) {
   return holds(address, kFirstWord) && holds(address + kOffset, file);
 }
 
-// First the caller's stack, the static variables and the first thread's heap. Then the rest, from the smallest up.
+// OpenSHMEM moves them into shared memory.
+bool is_among_static_variables(uintptr_t address) {
+  Dl_info home{};
+  return dladdr(reinterpret_cast<void*>(address), &home) != 0;  // NOLINT(performance-no-int-to-ptr)
+}
+
+// First the caller's stack, the static variables and the first thread's heap. Then the rest, from the smallest up,
+// and last what remains of that heap.
 std::vector<std::pair<uintptr_t, uintptr_t>> homes_of_small_objects() {
   const auto frame = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
-  std::vector<std::pair<uintptr_t, uintptr_t>> likely, others;
+  std::vector<std::pair<uintptr_t, uintptr_t>> likely, others, rest_of_heap;
   uintptr_t end_of_data = 0;
   std::ifstream maps("/proc/thread-self/maps");
   for (std::string line; std::getline(maps, line);) {
     char* rest = nullptr;
     uintptr_t begin = std::strtoull(line.c_str(), &rest, 16);
     const uintptr_t end = std::strtoull(rest + 1, &rest, 16);
-    if (rest[2] != 'w' || rest[4] != 'p') continue;
+    if (rest[2] != 'w' || (rest[4] != 'p' && !is_among_static_variables(begin))) continue;
     const bool is_own_stack = begin <= frame && frame < end, is_data = line.find('/') != line.npos;
     if (is_own_stack) begin = frame;
     (is_own_stack || is_data || begin == end_of_data || line.ends_with("[heap]") ? likely : others)
         .emplace_back(begin, std::min(end, begin + kMostSearchedOfAMapping));
+    if (line.ends_with("[heap]") && end - begin > kMostSearchedOfAMapping)
+      rest_of_heap.emplace_back(begin + kMostSearchedOfAMapping, end);
     if (is_data) end_of_data = end;
   }
   const auto size_of = [](const auto& range) { return range.second - range.first; };
@@ -77,6 +87,7 @@ std::vector<std::pair<uintptr_t, uintptr_t>> homes_of_small_objects() {
     total += size_of(range);
     if (total <= kMostSearchedElsewhere) likely.push_back(range);
   }
+  likely.insert(likely.end(), rest_of_heap.begin(), rest_of_heap.end());
   return likely;
 }
 

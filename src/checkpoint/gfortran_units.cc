@@ -2,10 +2,8 @@
 
 #include <dlfcn.h>
 #include <link.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <climits>
@@ -13,10 +11,6 @@
 #include <new>
 #include <string>
 #include <string_view>
-#include <vector>
-
-#include "base/program_threads.h"
-#include "checkpoint/descriptor_facts.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -120,82 +114,76 @@ void flush_by_number(const UnitCalls& calls, int32_t unit) {
   calls.flush(&statement);
 }
 
-// The runtime flushes a unit to tell its size. That takes no number, so no other thread can close the unit in between.
-// But it leaves out asynchronous writes, and a text stream's unfinished line. Such a unit is first seen to last: if it
-// is closed, it has been flushed. Returns whether the file has a unit.
-bool flush_by_file(const UnitCalls& calls, int descriptor) {
-  constexpr int kLooksAtAUnit = 200;
-  const UnitFacts unit = inquire_by_file(calls, descriptor, UnitInquiry::kHasAsynchronous);
-  if (unit.number == -1) return false;
-  if (unit.asynchronous != "YES" && !(unit.access == "STR" && unit.form == "FOR"))
-    return inquire_by_file(calls, descriptor, UnitInquiry::kHasSize), true;
-  for (int look = 0; unit.number < 0 && look < kLooksAtAUnit; ++look)
-    if (inquire_by_file(calls, descriptor).number != unit.number) return true;
+// Another thread may close a unit from NEWUNIT at any time, and a write to a string then takes its number. So such a
+// number is used only while the others rest. These two return false if they need that.
+//
+// The runtime flushes a unit to tell its size, which takes no number. But that leaves out asynchronous writes, and a
+// text stream's unfinished line.
+bool flush_found_unit(const UnitCalls& calls, const UnitFacts& unit, int descriptor, bool do_others_rest) {
+  if (unit.asynchronous != "YES") {
+    inquire_by_file(calls, descriptor, UnitInquiry::kHasSize);
+    if (unit.access != "STR" || unit.form != "FOR") return true;
+  }
+  if (unit.number < 0 && !do_others_rest) return false;
   flush_by_number(calls, unit.number);
   return true;
 }
 
-// Those from NEWUNIT, which counts down from -10, that are open though no file leads to them. One that another thread
-// keeps opening and closing looks so only now and then.
-std::vector<int32_t> second_new_units(const UnitCalls& calls, int32_t furthest) {
-  constexpr int kLooksBesideThreads = 32;
-  const auto has_no_file = [&](int32_t unit) { return !inquire_of_unit(calls, {.unit = unit}).has_file(); };
-  std::vector<int32_t> units;
-  for (int32_t unit = -10; unit >= furthest; --unit)
-    if (!has_no_file(unit)) units.push_back(unit);
-  if (units.empty() || has_one_program_thread()) return units;
-  for (int look = 0; look < kLooksBesideThreads && !units.empty(); ++look) {
-    for (const int descriptor : numbers_in_folder("/proc/thread-self/fd"))
-      if (struct stat facts{};
-          descriptor > STDERR_FILENO && stat_any_descriptor(descriptor, &facts) == 0 && S_ISREG(facts.st_mode))
-        std::erase(units, inquire_by_file(calls, descriptor).number);
-    std::erase_if(units, has_no_file);
-  }
-  return units;
-}
-
 // The standard units are passed over, since a statement may be holding them.
-void flush_other_unit(const UnitCalls& calls, int descriptor) {
-  constexpr int32_t kFurthestUnit = 10'000;
+bool flush_other_unit(const UnitCalls& calls, int descriptor, bool do_others_rest) {
+  constexpr int32_t kFurthestUnit = 10'000, kFirstNewUnit = -10;
   for (int32_t unit = 1; unit <= kFurthestUnit; ++unit)
-    if (unit != 5 && unit != 6 && calls.descriptor_of(&unit) == descriptor) return flush_by_number(calls, unit);
-  for (int32_t unit : second_new_units(calls, -kFurthestUnit))
-    if (calls.descriptor_of(&unit) == descriptor) return flush_by_number(calls, unit);
+    if (unit != 5 && unit != 6 && calls.descriptor_of(&unit) == descriptor) return flush_by_number(calls, unit), true;
+  if (!do_others_rest) return false;
+  for (int32_t unit = kFirstNewUnit; unit >= -kFurthestUnit; --unit)
+    if (inquire_of_unit(calls, {.unit = unit}).has_file() && calls.descriptor_of(&unit) == descriptor)
+      return flush_by_number(calls, unit), true;
+  return true;
 }
 
 // Only errno shows that a flush has failed.
 int error_of_unit_flush() { return errno == ENOSPC || errno == EDQUOT || errno == EFBIG || errno == EIO ? errno : 0; }
 
-int flush_unit_in(void* runtime, int descriptor, bool is_shared) try {
+int flush_unit_in(void* runtime, int descriptor, bool is_shared, bool do_others_rest) try {
   const UnitCalls calls{reinterpret_cast<void (*)(UnitInquiry*)>(dlsym(runtime, "_gfortran_st_inquire")),
                         reinterpret_cast<void (*)(UnitInquiry*)>(dlsym(runtime, "_gfortran_st_flush")),
                         reinterpret_cast<int32_t (*)(int32_t*)>(dlsym(runtime, "_gfortran_fnum_i4"))};
   if (!calls.inquire || !calls.flush || !calls.descriptor_of) return 0;
   errno = 0;
   if (descriptor == STDOUT_FILENO) flush_by_number(calls, 6);  // which may share its file with the error unit
-  if (flush_by_file(calls, descriptor) && is_shared && error_of_unit_flush() == 0) flush_other_unit(calls, descriptor);
-  return error_of_unit_flush();
+  const UnitFacts unit = inquire_by_file(calls, descriptor, UnitInquiry::kHasAsynchronous);
+  if (unit.number == -1) return error_of_unit_flush();
+  bool is_done = flush_found_unit(calls, unit, descriptor, do_others_rest);
+  if (is_shared && error_of_unit_flush() == 0) is_done &= flush_other_unit(calls, descriptor, do_others_rest);
+  const int error = error_of_unit_flush();
+  return error != 0 || is_done ? error : EBUSY;
 } catch (const std::bad_alloc&) {
   return ENOMEM;
 }
 
-int flush_unit_in_each_runtime(int descriptor, bool is_shared) {
+int flush_unit_in_each_runtime(int descriptor, bool is_shared, bool do_others_rest) {
+  bool is_done = true;
   for (size_t index = 0; const char* path = gfortran_runtime(index); ++index) {
     void* const runtime = dlopen(path, RTLD_LAZY | RTLD_NOLOAD);
     if (!runtime) continue;
-    const int error = flush_unit_in(runtime, descriptor, is_shared);
+    const int error = flush_unit_in(runtime, descriptor, is_shared, do_others_rest);
     dlclose(runtime);
-    if (error != 0) return error;
+    if (error != 0 && error != EBUSY) return error;
+    is_done &= error == 0;
   }
-  return 0;
+  return is_done ? 0 : EBUSY;
 }
 
 }  // namespace
 
 bool has_gfortran_runtime() { return gfortran_runtime(0) != nullptr; }
 
-int flush_gfortran_unit(int descriptor) { return flush_unit_in_each_runtime(descriptor, false); }
+int flush_gfortran_unit(int descriptor, bool do_others_rest) {
+  return flush_unit_in_each_runtime(descriptor, false, do_others_rest);
+}
 
-int flush_gfortran_unit_of_shared_file(int descriptor) { return flush_unit_in_each_runtime(descriptor, true); }
+int flush_gfortran_unit_of_shared_file(int descriptor, bool do_others_rest) {
+  return flush_unit_in_each_runtime(descriptor, true, do_others_rest);
+}
 
 }  // namespace halyard::checkpoint

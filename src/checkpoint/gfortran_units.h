@@ -5,9 +5,9 @@ namespace halyard::checkpoint {
 
 bool has_gfortran_runtime();
 // Flushes the unit that has this file open, in each such runtime. It waits for the unit's lock, and returns 0 or an
-// errno.
-int flush_gfortran_unit(int descriptor);
+// errno, as flush_unless_held expects.
+int flush_gfortran_unit(int descriptor, bool do_others_rest);
 // The same for a file that is open more than once, which takes a search.
-int flush_gfortran_unit_of_shared_file(int descriptor);
+int flush_gfortran_unit_of_shared_file(int descriptor, bool do_others_rest);
 
 }  // namespace halyard::checkpoint

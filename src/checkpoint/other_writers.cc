@@ -1,16 +1,17 @@
 #include "checkpoint/other_writers.h"
 
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
-#include <cstdlib>
 #include <ctime>
+#include <map>
 #include <thread>
 
 #include "base/callers.h"
 #include "base/program_threads.h"
+#include "checkpoint/loaded_code.h"
 #include "checkpoint/thresholds.h"
 
 namespace halyard::checkpoint {
@@ -23,13 +24,12 @@ Duration time_run_by(pid_t thread) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
-std::string bytes_written_by(pid_t thread) {
-  const std::string text = read_proc_file(thread, ("task/" + std::to_string(thread) + "/io").c_str());
-  const size_t at = std::min(text.find("wchar"), text.size());
-  return text.substr(at, text.find('\n', at) - at);
+// Such a thread waits for the network, and runs none of the program's code.
+bool serves_mpi(pid_t thread) {
+  constexpr std::array kLibraries{"libopen-pal.", "libopen-rte.", "libpmix.", "libucs.", "libfabric."};
+  const std::string library = library_in_which_began(thread);
+  return std::ranges::any_of(kLibraries, [&](const char* name) { return library.starts_with(name); });
 }
-
-}  // namespace
 
 bool do_other_threads_rest() {
   // The library's own threads come and go.
@@ -39,6 +39,7 @@ bool do_other_threads_rest() {
     std::map<pid_t, uint64_t> parked;
     for (const pid_t thread : program_threads().value_or(std::vector<pid_t>())) {
       const std::optional<uint64_t> switches = thread == gettid() ? 0 : switches_if_parked(thread);
+      if (!switches && serves_mpi(thread)) continue;
       // The library's threads may wake one that is inside a call.
       if (!switches || (thread != gettid() && is_inside_a_call(thread))) return decltype(parked)();
       parked[thread] = *switches;
@@ -49,53 +50,35 @@ bool do_other_threads_rest() {
   return !first.empty() && look() == first;
 }
 
-// A thread that has had no core may be one of the library's that is yet to be named, or be about to park.
+// One that has had no core may be the library's and yet to be named, or be about to park. Fortran's parks once its
+// asynchronous writes are done. The file has -1 in a page fault, and for a first thread that has ended.
+bool may_soon_rest(pid_t thread, Duration ran_before) {
+  if (library_in_which_began(thread).starts_with("libgfortran")) return !switches_if_parked(thread);
+  const std::string call = read_proc_file(thread, "syscall");
+  if (call.starts_with("running")) return time_run_by(thread) - ran_before < kTimeToPark;
+  return call.starts_with("-1") && read_proc_file(thread, "status").find("\nState:\tZ") == std::string::npos;
+}
+
+}  // namespace
+
 bool do_other_threads_come_to_rest() {
   static std::atomic<Time> next_wait;
   if (do_other_threads_rest()) return true;
   const Time start = now();
   const bool waits = start >= next_wait.load();
-  PossibleWriters others(std::set{-1});  // one that is blocked in a write has had a core
+  std::map<pid_t, Duration> awaited;
+  for (const pid_t thread : program_threads_among(getpid(), threads_of(getpid())))
+    if (thread != gettid()) awaited[thread] = time_run_by(thread);
   for (bool is_last_look = false; !is_last_look;) {
-    std::this_thread::sleep_for(kLongestBufferedWrite);
-    is_last_look =
-        now() - start >= 5 * kFlushTimeout || ((!waits || now() - start >= kWaitForRest) && others.are_ruled_out());
+    std::this_thread::sleep_for(kTimeToPark);
+    if (!waits || now() - start >= kWaitForRest) {
+      std::erase_if(awaited, [](const auto& each) { return !may_soon_rest(each.first, each.second); });
+      is_last_look = awaited.empty() || now() - start >= 5 * kFlushTimeout;
+    }
     if (do_other_threads_rest()) return true;
   }
   if (waits) next_wait = now() + 100 * kWaitForRest;
   return false;
-}
-
-PossibleWriters::PossibleWriters(std::set<int> descriptors) : descriptors_(std::move(descriptors)) {
-  for (const pid_t thread : program_threads_among(getpid(), threads_of(getpid()))) {
-    if (thread == gettid()) continue;
-    written_at_first_[thread] = bytes_written_by(thread);
-    ran_at_first_[thread] = time_run_by(thread);
-  }
-}
-
-bool PossibleWriters::has_any_written() const {
-  return std::ranges::any_of(written_at_first_,
-                             [](const auto& each) { return bytes_written_by(each.first) != each.second; });
-}
-
-bool PossibleWriters::are_ruled_out() {
-  std::erase_if(ran_at_first_, [this](const auto& each) { return is_ruled_out(each.first, each.second); });
-  return ran_at_first_.empty();
-}
-
-// The file has the number of the call in which the thread is blocked, and then its arguments. It has -1 in a page
-// fault, and for a first thread that has ended.
-bool PossibleWriters::is_ruled_out(pid_t thread, Duration ran_before) {
-  const std::string call = read_proc_file(thread, "syscall");
-  if (call.starts_with("running")) return time_run_by(thread) - ran_before >= kLongestBufferedWrite;
-  char* arguments = nullptr;
-  const long number = std::strtol(call.c_str(), &arguments, 10);
-  if (number < 0) return read_proc_file(thread, "status").find("\nState:\tZ") != std::string::npos;
-  if (number != SYS_write && number != SYS_writev) return true;
-  const auto descriptor = static_cast<int>(std::strtol(arguments, &arguments, 0));
-  being_written_.insert(std::strtoull(arguments, nullptr, 0));
-  return !descriptors_.empty() && !descriptors_.contains(descriptor);
 }
 
 }  // namespace halyard::checkpoint

@@ -11,11 +11,11 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <thread>
 #include <vector>
 
 #include "base/error.h"
+#include "base/function_ref.h"
 #include "base/proc.h"
 #include "base/program_threads.h"
 #include "base/threads.h"
@@ -23,6 +23,7 @@
 #include "checkpoint/descriptor_facts.h"
 #include "checkpoint/file_buffers.h"
 #include "checkpoint/gfortran_units.h"
+#include "checkpoint/loaded_code.h"
 #include "checkpoint/other_writers.h"
 #include "checkpoint/store_call.h"
 #include "checkpoint/thresholds.h"
@@ -118,12 +119,17 @@ void flush_held_stream(FILE* stream, int& error) {
     error = failure;
 }
 
-// Returns false if another thread holds a stream that has output in its buffer.
-bool flush_free_streams(int& error) {
+// dprintf lists a stream that has no lock at all, for as long as it runs.
+__attribute__((no_sanitize("thread"))) bool holds_output(FILE* stream) {
+  return stream->_lock && __fpending(stream) != 0;
+}
+
+// Returns false if another thread holds a chosen stream that has output in its buffer.
+bool flush_free_streams(FunctionRef<bool(FILE*)> is_chosen, int& error) {
   bool is_all = true;
   lock_stream_list();
   for (FILE* stream = first_stream(); stream; stream = stream_after(stream)) {
-    if (__fpending(stream) == 0) continue;
+    if (!holds_output(stream) || !is_chosen(stream)) continue;
     if (ftrylockfile(stream) != 0) {
       is_all = false;
       continue;
@@ -135,55 +141,23 @@ bool flush_free_streams(int& error) {
   return is_all;
 }
 
-__attribute__((no_sanitize("thread"))) const char* buffer_of(FILE* stream) { return stream->_IO_buf_base; }
-
-// It changes as the stream is written. Its offset may be shared, and a busy writer's buffer is mostly found full.
-__attribute__((no_sanitize("thread"))) std::pair<size_t, uint64_t> state_of_stream(FILE* stream) {
-  const size_t pending = __fpending(stream);
-  uint64_t state = 0;
-  for (size_t at = 0; stream->_mode < 0 && at < std::min<size_t>(pending, 64); ++at)
-    state = 31 * state + static_cast<unsigned char>(stream->_IO_buf_base[at]);
-  return {pending, state};
+int flush_chosen_streams(FunctionRef<bool(FILE*)> is_chosen) {
+  int error = 0;
+  for (const Time deadline = now() + kFlushTimeout; !flush_free_streams(is_chosen, error) && now() < deadline;)
+    std::this_thread::sleep_for(kHeldStreamCheckPeriod);
+  return error;
 }
 
-// The same, for a program that goes on. One of its threads may write to a stream of its own by putc_unlocked, and take
-// no lock. So a stream that changes under its lock is left to that thread.
-bool flush_streams_that_stand_still(int& error) {
-  lock_stream_list();
-  const StreamHold list(stdin, [](FILE*) { unlock_stream_list(); });
-  std::map<StreamHold, std::pair<size_t, uint64_t>> held;
-  std::set<int> descriptors;
-  bool is_all = true;
-  for (FILE* stream = first_stream(); stream; stream = stream_after(stream)) {
-    if (__fpending(stream) == 0) continue;
-    if (ftrylockfile(stream) != 0) {
-      is_all = false;
-      continue;
-    }
-    held.emplace(StreamHold(stream, funlockfile), state_of_stream(stream));
-    descriptors.insert(fileno_unlocked(stream));
-  }
-  if (held.empty()) return is_all;
-  // A writer of like records fills its buffer with the same bytes again and again. Only its offset moves.
-  const auto offset_of = [](FILE* stream) { return syscall(SYS_lseek, fileno_unlocked(stream), off_t{0}, SEEK_CUR); };
-  std::map<FILE*, off_t> offsets;
-  for (const auto& [stream, state] : held) offsets[stream.get()] = offset_of(stream.get());
-  PossibleWriters writers(std::move(descriptors));
-  for (const Time deadline = now() + kFlushTimeout;; std::this_thread::sleep_for(kHeldStreamCheckPeriod)) {
-    const bool is_last_look = writers.are_ruled_out() || now() > deadline;
-    std::erase_if(held, [&](const auto& each) {
-      return writers.is_being_written(buffer_of(each.first.get())) || state_of_stream(each.first.get()) != each.second;
-    });
-    if (is_last_look || held.empty()) break;
-  }
-  for (const auto& [stream, state] : held) {
-    const bool is_shared = file_behind(fileno_unlocked(stream.get())) == file_behind(STDERR_FILENO);  // as by 2>&1
-    if (!is_shared && offsets[stream.get()] != offset_of(stream.get()) && writers.has_any_written())
-      is_all = false;  // another process may have moved it, so it is tried again
-    else
-      flush_held_stream(stream.get(), error);
-  }
-  return is_all;
+// For a program that goes on. A stream that a thread could write without taking its lock waits until all rest.
+int flush_c_streams_harmlessly() {
+  const bool can_bypass = can_bypass_stream_locks();
+  bool is_any_left = false;
+  const int error = flush_chosen_streams([&](FILE* stream) {
+    const bool is_guarded = !can_bypass && __fsetlocking(stream, FSETLOCKING_QUERY) == FSETLOCKING_INTERNAL;
+    is_any_left |= !is_guarded;
+    return is_guarded;
+  });
+  return std::max(error, is_any_left && do_other_threads_come_to_rest() ? flush_c_streams() : 0);
 }
 
 // A C++ stream's FILE never gets a buffer.
@@ -201,13 +175,6 @@ __attribute__((no_sanitize("thread"))) std::vector<FILE*> files_of_cxx_streams()
 int flush_cxx_files() {
   if (files_of_cxx_streams().empty() || !do_other_threads_come_to_rest()) return 0;
   return flush_buffers_over(files_of_cxx_streams());
-}
-
-int repeat_while_held(bool (*flush_streams)(int& error)) {
-  int error = 0;
-  for (const Time deadline = now() + kFlushTimeout; !flush_streams(error) && now() < deadline;)
-    std::this_thread::sleep_for(kHeldStreamCheckPeriod);
-  return error;
 }
 
 std::vector<int> open_descriptors() {
@@ -251,9 +218,7 @@ void note_flush(int error) {
   if (error != 0) untold_flush_error = error;
 }
 
-}  // namespace
-
-int flush_unless_held(int (*flush)(int), int descriptor) {
+int flush_on_own_thread(UnitFlusher* flush, int descriptor, bool do_others_rest) {
   std::unique_lock lock(flushers_mutex);
   if (const auto held = held_flushes().find(descriptor); held != held_flushes().end()) {
     if (!held->second->done.wait_for(Duration::zero()) && waits_for_a_lock(held->second->thread)) return 0;
@@ -263,7 +228,7 @@ int flush_unless_held(int (*flush)(int), int descriptor) {
   const auto state = std::make_shared<Flush>();
   std::jthread thread = start_thread("halyard-flush", [=] {
     state->thread = gettid();
-    state->error = flush(descriptor);
+    state->error = flush(descriptor, do_others_rest);
     state->done.set();
   });
   while (!state->done.wait_for(kFlushTimeout)) {
@@ -277,6 +242,14 @@ int flush_unless_held(int (*flush)(int), int descriptor) {
   return state->error;
 }
 
+}  // namespace
+
+int flush_unless_held(UnitFlusher* flush, int descriptor) {
+  const int error = flush_on_own_thread(flush, descriptor, false);
+  if (error != EBUSY) return error;
+  return do_other_threads_come_to_rest() ? flush_on_own_thread(flush, descriptor, true) : 0;
+}
+
 void add_file_flusher(FileFlusher* flusher) {
   const std::lock_guard lock(flushers_mutex);
   file_flushers().push_back(flusher);
@@ -287,11 +260,12 @@ void remove_file_flusher(FileFlusher* flusher) {
   std::erase(file_flushers(), flusher);
 }
 
-int flush_c_streams() { return repeat_while_held(flush_free_streams); }
+int flush_c_streams() {
+  return flush_chosen_streams([](FILE*) { return true; });
+}
 
 int flush_output() {
-  note_flush(
-      repeat_while_held(count_program_threads(getpid()) == 1 ? flush_free_streams : flush_streams_that_stand_still));
+  note_flush(flush_c_streams_harmlessly());
   note_flush(flush_cxx_streams());
   note_flush(flush_cxx_files());
   std::unique_lock lock(flushers_mutex);

@@ -12,8 +12,10 @@ using FileFlusher = int(const int* descriptors, size_t count);
 void add_file_flusher(FileFlusher* flusher);
 void remove_file_flusher(FileFlusher* flusher);
 // For a flusher whose runtime cannot try a file's lock, which even the calling thread may hold. It returns what `flush`
-// does, or 0 if that stays blocked on a lock.
-int flush_unless_held(int (*flush)(int descriptor), int descriptor);
+// does, or 0 if that stays blocked on a lock. If `flush` is not safe beside other threads it returns EBUSY, and is
+// called again if they come to rest.
+using UnitFlusher = int(int descriptor, bool do_others_rest);
+int flush_unless_held(UnitFlusher* flush, int descriptor);
 
 // Unlike fflush(NULL), it does not wait for a thread that holds a stream in order to read it.
 // It returns 0, or the errno with which a regular file could not be written.

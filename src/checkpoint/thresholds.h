@@ -39,11 +39,9 @@ constexpr Duration kForDiskAfterFailure = 300ms;
 constexpr Duration kFlushTimeout = 1s;
 // How often a flush tries again for a stream to which another thread is writing.
 constexpr Duration kHeldStreamCheckPeriod = 100us;
-// A thread that has run for this long, and has not changed a stream's buffer, is not writing to it.
-constexpr Duration kLongestBufferedWrite = 1ms;
-// How long a save watches a buffer with no lock, if no other thread touched it at the save before.
-constexpr Duration kSilenceOfOwnStream = 5ms;
-// How long it waits for workers to stop spinning, if it cannot watch a buffer.
+// A thread that has run for this long was not about to park.
+constexpr Duration kTimeToPark = 1ms;
+// How long a save waits for workers to stop spinning, so that it can flush a buffer that has no lock.
 constexpr Duration kWaitForRest = 50ms;
 
 // A member that has waited so long for the others at a snapshot says so, and they have heard it after the second time.

@@ -36,7 +36,7 @@ function(checkpoint_script_tests file)
 endfunction()
 checkpoint_script_tests(commands_test.py OtherCommands HiddenCommands UnderTools SameWork OwnFolders OtherSurveys InnerLoops)
 checkpoint_script_tests(durability_test.py FailedWrites FailedFlush SecondJobs StalledMount StalledReader BindMount TwoMounts BetweenIncarnations AbsentNames)
-checkpoint_script_tests(output_test.py BesideAStalledReader UnfinishedLines)
+checkpoint_script_tests(output_test.py BesideAStalledReader UnfinishedLines TextOfAnotherThread)
 checkpoint_script_tests(turns_test.py Turns TurnsAtAMove)
 checkpoint_script_tests(format_3_test.py Format3)
 halyard_known_bug(checkpoint.OldInnerLoopOfAnotherModel SHOWS "the old model's state was restored"
@@ -62,9 +62,15 @@ foreach(bug SecondFailure ReusedFlag LongWait)
 endforeach()
 halyard_known_bug(groups.GroupMadeAfterACrash SOMETIMES SHOWS ": the group cannot save" ${groups}
                   TRIGGER GroupMadeAfterACrash CONTROL GroupMadeAfterACrash.control)
-halyard_known_bug(checkpoint.TwoUnfinishedLines SHOWS "saved steps' output was lost"
-                  ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/output_test.py TRIGGER TwoUnfinishedLines CONTROL TwoUnfinishedLines.control)
+function(known_bug_of_output bug shows)
+  halyard_known_bug(checkpoint.${bug} SHOWS " : ${shows}"
+                    ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
+                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/output_test.py TRIGGER ${bug} CONTROL ${bug}.control)
+endfunction()
+known_bug_of_output(TwoUnfinishedLines "saved steps' output was lost")
+known_bug_of_output(UnfinishedLineOfATask "saved steps' output was lost")
+known_bug_of_output(LineThatSpansASave "the line was split")
+known_bug_of_output(SavesBesideAStalledReader "the save is held up")
 
 halyard_python_tests(checkpoint standing_test.py SlowGroup SecondObjectByHand NoticeEndsTheJob)
 set_tests_properties(checkpoint.SlowGroup checkpoint.SecondObjectByHand checkpoint.NoticeEndsTheJob PROPERTIES LABELS unsanitized)

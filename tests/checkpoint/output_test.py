@@ -24,7 +24,7 @@ halyard.finalize()
 """
 
 
-class BesideAStalledReader(Test):
+class Stalls(Test):
     def stalled_job(self, hosts: int, options: str, prints: int = 7, **variables: str) -> Job:
         """The last host's reader has stalled. Step 5 is saved, and the ranks have come to the save of step 10."""
         self.write(SERIES.replace("halyard.init", "say = lambda *words: print(*words, file=sys.stderr)\nhalyard.init"))
@@ -44,6 +44,8 @@ class BesideAStalledReader(Test):
         (self.folder / "steps").write_text("12")
         return job
 
+
+class BesideAStalledReader(Stalls):
     def assert_goes_on_from_step_5(self, job: Job) -> None:
         self.assertEqual([job.launchers[host].wait() for host in (0, 1)], [0, 0], job)
         self.assertEqual(re.findall(r"from (\d+)", job.launchers[0].err)[-1], "5")
@@ -89,8 +91,21 @@ class BesideAStalledReader(Test):
         self.assertIn("some output was lost: No space", job.launchers[0].err)
 
 
+class SavesBesideAStalledReader(Stalls):
+    """An open bug, and its control."""
+
+    def test_they_go_on(self) -> None:
+        self.stalled_job(1, "", DIRECTORY="saved")
+        time.sleep(3)
+        self.assertTrue((self.folder / "at-11").exists(), "the save is held up")
+
+    def control(self) -> None:
+        self.stalled_job(1, "", prints=10**9, DIRECTORY="saved")
+        until((self.folder / "at-11").exists, "one more save")
+
+
 class Rows(Test):
-    def row_job(self, printers: int, end: str = ",") -> Job:
+    def row_job(self, printers: int, end: str = ",", options: str = "") -> Job:
         """So many of one host's two ranks print a value at each step. Step 5 is saved."""
         self.write(f"""
             halyard.init(resilient=True)
@@ -106,7 +121,7 @@ class Rows(Test):
                     print("end", flush=True)
                 halyard.world.barrier()
             halyard.finalize()""")
-        job = self.start()
+        job = self.start(options=options)
         job.launchers[0].wait_for("holding", 2)
         return job
 
@@ -136,6 +151,61 @@ class TwoUnfinishedLines(Rows):
 
     def control(self) -> None:
         self.test_both_are_written_at_a_save("\n")
+
+
+class UnfinishedLineOfATask(Rows):
+    """An open bug, and its control."""
+
+    def test_it_is_written_at_a_save(self, end: str = ",") -> None:
+        job = self.row_job(1, end, "--tasks 1 --ranks-per-task 2")
+        self.assertIn("4", self.output_after_a_crash(job), "saved steps' output was lost")
+
+    def control(self) -> None:
+        self.test_it_is_written_at_a_save("\n")
+
+
+class LineThatSpansASave(Test):
+    """An open bug, and its control."""
+
+    def test_it_stays_whole(self, last_step: int = 11) -> None:
+        self.write(f"""
+            halyard.init(resilient=True)
+            say = lambda *words: None
+            def advance(step):
+                print({{(0, 1): "begun ", (1, 7): "other\\n", (0, {last_step}): "and ended\\n"}}.get((halyard.rank(), step), ""), end="")
+                halyard.world.barrier()
+            loop(halyard.Checkpoint(dict(u=np.ones(1)), directory="saved", interval_steps=5), advance)
+            halyard.finalize()""")
+        self.assertEqual(sorted(self.lines(self.start())), ["begun and ended", "other"], "the line was split")
+
+    def control(self) -> None:
+        self.test_it_stays_whole(2)
+
+
+class TextOfAnotherThread(Test):
+    def test_a_save_lets_no_later_text_overtake_it(self) -> None:
+        self.write("""
+            import io, threading
+            halyard.init(resilient=True)
+            may_go_on = threading.Event()
+            class Slow(getattr(io, sys.argv[1])):
+                def write(self, data):
+                    if threading.current_thread() is not writer:
+                        may_go_on.set()
+                        writer.join()
+                    return super().write(data)
+            file = io.TextIOWrapper(Slow("log", "w") if sys.argv[1] == "FileIO" else Slow(io.FileIO("log", "w")))
+            file.write("first ")
+            writer = threading.Thread(target=lambda: may_go_on.wait() and print("second", file=file, flush=True), daemon=True)
+            writer.start()
+            loop(halyard.Checkpoint(dict(u=np.ones(1)), interval_steps=5), abs)
+            may_go_on.set()
+            writer.join()
+            halyard.finalize()""")
+        for below in "FileIO", "BufferedWriter":
+            with self.subTest(below):
+                self.lines(self.start("main.py", below, ranks=1))
+                self.assertEqual((self.folder / "log").read_text(), "first second\n")
 
 
 if __name__ == "__main__":

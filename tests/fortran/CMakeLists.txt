@@ -37,12 +37,17 @@ if(TARGET halyard_fortran)
   target_link_libraries(fortran_troubled_output PRIVATE halyard_fortran)
   add_executable(fortran_writer_thread writer_thread.f90)
   target_link_libraries(fortran_writer_thread PRIVATE halyard_fortran pthread)
+  add_executable(fortran_closing_thread closing_thread.f90)
+  target_link_libraries(fortran_closing_thread PRIVATE halyard_fortran pthread)
   add_library(fortran_kernel SHARED kernel.f90)
   add_executable(fortran_kernels_caller kernels_caller.c)
   target_compile_definitions(fortran_kernels_caller PRIVATE KERNEL="$<TARGET_FILE:fortran_kernel>")
   target_link_libraries(fortran_kernels_caller PRIVATE halyard ${CMAKE_DL_LIBS})
   halyard_python_tests(fortran output_test.py Output)
   set_tests_properties(fortran.Output PROPERTIES LABELS unsanitized)
+  halyard_known_bug(fortran.UnitsThatNeedTheirNumber SHOWS "AssertionError: Lists differ: .1000,"
+                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/output_test.py
+                    TRIGGER UnitsThatNeedTheirNumber CONTROL Output.test_every_kind_of_unit_once_that_thread_has_ended)
 
   add_executable(fortran_arguments_test arguments_test.f90)
   target_link_libraries(fortran_arguments_test PRIVATE fortran_expectations)

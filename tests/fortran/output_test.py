@@ -8,6 +8,12 @@ from pathlib import Path
 from harness import program, test_program
 
 
+def letters_beside_a_writer(way: str) -> list[int]:
+    with tempfile.TemporaryDirectory() as folder:
+        subprocess.run([test_program("fortran_writer_thread"), way], cwd=folder, stdout=subprocess.PIPE, check=True, timeout=240)
+        return [Path(folder, name).read_bytes().count(b"x") for name in ("log", "asynchronous", "line", "twice")]
+
+
 class Output(unittest.TestCase):
     def keeps_every_sample(self, runtime):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -30,9 +36,13 @@ class Output(unittest.TestCase):
         self.assertEqual(list((folder / "trace").read_bytes()), [1, 2, 3, 4, 5])
 
     def test_beside_a_thread_that_opens_and_closes_units(self):
-        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        subprocess.run([test_program("fortran_writer_thread")], cwd=folder, stdout=subprocess.PIPE, check=True, timeout=240)
-        self.assertEqual([(folder / name).read_text().count("x") for name in ("log", "asynchronous", "line", "twice")], [1000] * 4)
+        self.assertEqual(letters_beside_a_writer("often")[0], 1000)
+
+    def test_every_kind_of_unit_once_that_thread_has_ended(self) -> None:
+        self.assertEqual(letters_beside_a_writer("ends"), [1000] * 4)
+
+    def test_no_save_crashes_on_a_unit_that_has_just_been_closed(self) -> None:
+        subprocess.run([test_program("fortran_closing_thread")], cwd=self.enterContext(tempfile.TemporaryDirectory()), check=True, timeout=240)
 
     def troubled(self, how):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -65,6 +75,13 @@ class Output(unittest.TestCase):
     def test_a_save_fails_if_a_file_cannot_be_flushed(self):
         for how in "full-unit", "full-stream":
             self.assertIn("cannot be flushed (File too large)", self.troubled(how))
+
+
+class UnitsThatNeedTheirNumber(unittest.TestCase):
+    """An open bug."""
+
+    def test_beside_a_thread_that_is_awake(self) -> None:
+        self.assertEqual(letters_beside_a_writer("once"), [1000] * 4, "output is missing")
 
 
 if __name__ == "__main__":

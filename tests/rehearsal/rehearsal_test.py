@@ -109,6 +109,16 @@ class Results(Test):
         self.expect(1, "odd step.* the file out/sum differs", RING, "no-sum", "sum-in-a-file")
 
 
+class AppendedLog(Test):
+    """An open bug, and its control."""
+
+    def test_each_run_may_log_how_many_steps_it_took(self, words: str = "1-5") -> None:
+        self.expect_a_pass("bash", "-o", "pipefail", "-c", f"{RING} quiet summary | cut -d' ' -f{words} >>log-$HALYARD_RANK")
+
+    def control(self) -> None:
+        self.test_each_run_may_log_how_many_steps_it_took("1-2")
+
+
 class Seismic(Test):
     def test_the_example_passes(self) -> None:
         command = program("halyard-seismic"), "--size", "32x16x16", "--steps", "12"

@@ -11,8 +11,27 @@
 #include <thread>
 #include <vector>
 
+#ifdef WITH_MPI
+#include <mpi.h>
+#endif
+#ifdef WITH_SHMEM
+#include <shmem.h>
+#endif
+
 int main(int argc, char** argv) {
   const std::string_view way = argc > 1 ? argv[1] : "";
+#ifdef WITH_MPI
+  MPI_Init(&argc, &argv);
+#endif
+#ifdef WITH_SHMEM
+  shmem_init();
+#else
+  if (halyard_init(nullptr)) return 2;
+#endif
+  if (way.starts_with("spinning"))
+    std::thread([] {
+      while (sched_yield() == 0) continue;
+    }).detach();
   if (way.starts_with("waking"))
     std::thread([] {
       while (usleep(1000) == 0) continue;
@@ -24,14 +43,16 @@ int main(int argc, char** argv) {
   const auto open = [&] { return std::ofstream(name, std::ios::app); };
   uint64_t state = 0, step = 0;
   halyard_checkpoint checkpoint = nullptr;
-  if (halyard_init(nullptr) || halyard_checkpoint_create(HALYARD_WORLD, nullptr, &checkpoint) ||
+  if (halyard_checkpoint_create(HALYARD_WORLD, nullptr, &checkpoint) ||
       halyard_checkpoint_add(checkpoint, "state", &state, sizeof state) ||
       halyard_checkpoint_restore(checkpoint, &step) != HALYARD_NO_CHECKPOINT)
     return 2;
 
   static std::ofstream lasting = open();
   std::ofstream local = open();
+  const std::vector<std::string> rows(way == "large_heap" ? 10'000 : 0, std::string(8000, ' '));
   std::vector<std::ofstream> moving;
+  if (!rows.empty()) moving.reserve(100);  // which fits no gap before them
   for (off_t written = 0; ++step <= 5;) {
     if (step == 4) moving.reserve(1000);  // which malloc gives a mapping of its own
     moving.push_back(open());
@@ -45,5 +66,12 @@ int main(int argc, char** argv) {
     if (halyard_checkpoint_save(checkpoint, step)) return 2;
     if (lseek(file, 0, SEEK_END) != written) return std::puts("output is missing"), 1;
   }
-  return halyard_finalize();
+#ifdef WITH_SHMEM
+  shmem_finalize();
+#else
+  if (halyard_finalize()) return 2;
+#endif
+#ifdef WITH_MPI
+  MPI_Finalize();
+#endif
 }

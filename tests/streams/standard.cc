@@ -40,6 +40,7 @@ int main(int, char** argv) {
     std::cout.rdbuf(file.rdbuf());
   else
     std::ios::sync_with_stdio(false);
+  if (way.starts_with("printf in blocks")) std::setvbuf(stdout, nullptr, _IOFBF, BUFSIZ);
   Forwarder forwarder;
   if (way.starts_with("forwarded")) std::cout.rdbuf(&forwarder);
 
@@ -62,6 +63,7 @@ int main(int, char** argv) {
     other = std::thread([&] {
       for (int line = 0; line < 50 || !is_done; ++line) write_to_buffer(line);
     });
+#ifdef WITH_UNLOCKED_CALLS
   if (way == "thread that takes no lock")
     other = std::thread([&] {
       for (int line = 0; line < 50 || !is_done; ++line)
@@ -76,6 +78,7 @@ int main(int, char** argv) {
       std::fflush(stdout);
       std::fprintf(stderr, "%zu\n", bytes);
     });
+#endif
   if (way == "writing thread")
     other = std::thread([&] {
       for (int line = 0; line < 50 || !is_done; ++line) std::cout << line << '\n';

@@ -6,31 +6,35 @@ import unittest
 import harness
 
 
-class Standard(unittest.TestCase):
-    def expect_every_line(self, *ways: str, reader: str = "cat") -> None:
+class Test(unittest.TestCase):
+    def expect_every_line(self, *ways: str, reader: str = "cat", program: str = "streams_standard") -> None:
         for way in ways:
             with self.subTest(way):
-                command = ["bash", "-o", "pipefail", "-c", f'"$0" "$1" | ({reader})', harness.test_program("streams_standard"), way]
+                command = ["bash", "-o", "pipefail", "-c", f'"$0" "$1" | ({reader})', harness.test_program(program), way]
                 ended = subprocess.run(command, capture_output=True, check=True, timeout=120)
                 lines = [line for line in (ended.stderr if way == "clog" else ended.stdout).splitlines() if not line.startswith(b"halyard")]
-                self.assertTrue(lines == [b"%d" % number for number in range(max(50, len(lines)))], lines[-60:])
+                self.assertTrue(lines == [b"%d" % number for number in range(max(50, len(lines)))], f"not every line: {lines[-60:]}")
 
+
+class Standard(Test):
     def test_lines_from_before_a_save_outlive_the_process(self) -> None:
         self.expect_every_line("cout", "clog", "wcout", "redirected", "ofstream", "idle thread", "writing thread")
 
     def test_so_do_those_that_were_written_straight_to_the_buffer(self) -> None:
-        self.expect_every_line("buffer with unitbuf", "buffer, idle thread", "buffer, parked thread", "buffer, spinning thread",
-                               "thread that writes to the buffer")
+        self.expect_every_line("buffer with unitbuf", "buffer, parked thread", "thread that writes to the buffer")
 
     def test_and_those_that_a_class_of_the_programs_has_passed_on(self) -> None:
         self.expect_every_line("forwarded", "forwarded, parked thread")
 
     def test_a_c_stream_is_left_to_a_thread_that_uses_it_with_no_lock(self) -> None:
-        self.expect_every_line("thread that takes no lock")
+        self.expect_every_line("thread that takes no lock", program="streams_standard_unlocked")
+
+    def test_such_a_programs_streams_are_flushed_while_its_threads_rest(self) -> None:
+        self.expect_every_line("printf in blocks, parked thread", program="streams_standard_unlocked")
 
     def test_so_it_is_if_its_buffer_always_looks_the_same(self) -> None:
         with tempfile.TemporaryFile() as file:
-            ended = subprocess.run([harness.test_program("streams_standard"), "thread that writes zeros"], stdout=file, stderr=subprocess.PIPE,
+            ended = subprocess.run([harness.test_program("streams_standard_unlocked"), "thread that writes zeros"], stdout=file, stderr=subprocess.PIPE,
                                    check=True, timeout=120)
             self.assertEqual(file.seek(0, 2), int(ended.stderr.split()[-1]))
 
@@ -47,6 +51,26 @@ class Standard(unittest.TestCase):
 
     def test_a_thread_that_waits_for_a_full_pipe_is_left_to_finish_its_write(self) -> None:
         self.expect_every_line("writing thread", "thread that writes to the buffer", reader="sleep 3; cat")
+
+
+class PastTheStream(Test):
+    """An open bug, and its control."""
+
+    def test_beside_a_thread_that_is_awake(self) -> None:
+        self.expect_every_line("buffer, idle thread", "buffer, spinning thread")
+
+    def control(self) -> None:
+        self.expect_every_line("idle thread", "spinning thread")
+
+
+class UnlockedCalls(Test):
+    """An open bug, and its control."""
+
+    def test_beside_a_thread_that_is_awake(self) -> None:
+        self.expect_every_line("printf in blocks, idle thread", program="streams_standard_unlocked")
+
+    def control(self) -> None:
+        self.expect_every_line("printf in blocks, idle thread")
 
 
 if __name__ == "__main__":

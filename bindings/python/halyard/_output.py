@@ -60,8 +60,10 @@ def _buffered_streams() -> list[Any]:
 
 
 def _is_safe_beside_threads(stream: Any) -> bool:
-    """A buffer has a lock, but text may lie straight over something that has none, such as a `GzipFile`."""
-    return not isinstance(stream, io.TextIOWrapper) or isinstance(stream.buffer, (io.BufferedWriter, io.BufferedRandom, io.FileIO))
+    """Text has no lock. It stays in order only if it reaches a buffer's lock before another thread can run."""
+    if not isinstance(stream, io.TextIOWrapper):
+        return True
+    return getattr(type(stream.buffer), "write", None) in (io.BufferedWriter.write, io.BufferedRandom.write)
 
 
 def _flush(descriptors: Any, count: int) -> int:
