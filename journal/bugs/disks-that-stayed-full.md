@@ -11,5 +11,5 @@
 
 **Cost.** A host whose disk has lacked room may hold its share of one more checkpoint in memory during a save.
 
-`killed-save-leaves-no-room-to-resume` can no longer set up: no save begins while two launchers are stopped. By reading, that is because a save to disk first waits for each launcher to write earlier output.
-Its control passes, and `History.ASaveThatWasCutShortLeavesRoomToResume` has its trigger.
+`killed-save-leaves-no-room-to-resume` could not set up for a while: no save began while two launchers were stopped. Each member [waited for its output](saved-before-its-output-arrived.md) before the vote, and so held up all the others.
+It now waits after the vote, and holds back only its own part. That is as safe, since a commit needs every part.

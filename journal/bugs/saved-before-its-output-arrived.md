@@ -6,7 +6,7 @@
 
 **Cause.** Only a rank's end waited for [the receipts](output-that-was-not-delivered.md). A receipt covered a line that the command still held back.
 
-**Fix.** Before the members vote on a save, each waits until what it has printed is delivered. That holds under `--hostfile`, and in any job of several hosts with `--restarts`. A task's last line is given its newline.
+**Fix.** Before a member hands over its part of a save, it waits until what it has printed is delivered. That holds under `--hostfile`, and in any job of several hosts with `--restarts`. A task's last line is given its newline.
 
 It first waited there only if the launcher knew of a backlog. A model tester showed, in `first-save-after-a-stall-outruns-its-output`, that a rank can look before its launcher has read the line.
 

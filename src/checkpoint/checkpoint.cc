@@ -349,7 +349,6 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
     uint64_t flush_error;
   } vote{Unanimous(position), Unanimous(siblings), meets ? barrier_->meet() : SnapshotBarrier::Outcome(),
          static_cast<uint64_t>(outcome_.flush_error)};
-  await_delivery_of_output(session_, !options_.directory.empty());
   messenger_.maximum(vote);
   if (!vote.position.holds())
     fail(HALYARD_MISMATCH, "the members are out of step: each must make the same checkpoint calls, for the same steps");
@@ -359,6 +358,8 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   if (rehearsal_ && meets && is_symmetric_) rehearsal_->note({outcome_.step}, outcome_.has_missed_barrier);
   if (outcome_.reason == Reason::kLook) return;
 
+  // A commit needs every member's part, so each holds back only its own.
+  await_delivery_of_output(session_, !options_.directory.empty());
   const Duration began = storage_->processor_time();
   outcome_.flush_error = static_cast<int>(vote.flush_error);
   if (outcome_.flush_error != 0)
