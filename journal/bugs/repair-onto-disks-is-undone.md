@@ -6,6 +6,6 @@
 
 **Fix.** It answers only once it knows of the drain, and so keeps them. Nor does the leader count a late report of the save towards that repair, which had the same gap by reading.
 
-**Test.** `Resumption.AHolderThatHasYetToHearOfADrainVouchesForNoFiles`. The leader's half has none.
+**Test.** `Resumption.AHolderThatHasYetToHearOfADrainVouchesForNoFiles`. The leader's half has `Resumption.ALateReportOfASaveCountsForNothingTowardsItsRepair`.
 
 **Also seen,** in seed 6014311 at that commit: a host kept 2,000 bytes more in memory than the latest checkpoints needed. It was not examined.

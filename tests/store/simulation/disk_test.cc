@@ -300,6 +300,36 @@ TEST_F(Resumption, AHolderThatHasYetToHearOfADrainVouchesForNoFiles) {
   EXPECT_TRUE(group.worst_reply().on_disk);
 }
 
+TEST_F(Resumption, ALateReportOfASaveCountsForNothingTowardsItsRepair) {
+  Host& spare = job->add_spare(std::make_shared<FakeDisk>());
+  job->run_for(1s);
+  job->hosts[3].disk->is_full = true;
+  ASSERT_FALSE(group.save(*job).on_disk);
+  job->drain(spare);
+  job->run_for(5s);
+  const record::Record& record = job->record();
+  const record::Saved& saved = record.catalog.object(0, 1).saved.value();
+  ASSERT_TRUE(needs_repair(record, saved));
+
+  // Each rank's host says that its part is on the disks. `late` says so of the save, and the others of the repair.
+  const auto is_committed = [&](Token late) {
+    record::Survey survey;
+    for (Rank rank = 0; rank < record.ranks; ++rank) {
+      const Token host = job->host_of(rank).token;
+      survey.hosts[host].report.store.spread.push_back({.checkpoint = saved.checkpoint,
+                                                        .layout = record.catalog.shelf(0).current_layout(),
+                                                        .ranks = {rank},
+                                                        .digest = rank == 0 ? saved.digest : 0,
+                                                        .is_repair = host != late});
+    }
+    return std::ranges::any_of(plan_catalog(record, survey, false), [](const record::CatalogChange& change) {
+      return std::holds_alternative<record::CatalogChange::Commit>(change.what);
+    });
+  };
+  EXPECT_TRUE(is_committed(kNoToken));
+  for (Rank rank = 0; rank < record.ranks; ++rank) EXPECT_FALSE(is_committed(job->host_of(rank).token)) << rank;
+}
+
 TEST(LargeResumption, TakesNoRoomInTheRecordForEachRank) {
   const Disks disks = empty_disks(3);
   Group group = Group::of_all(210, 8);
