@@ -58,6 +58,7 @@ class SharedDirectory::Protocol {
   void open();
   void accept() const;
   std::optional<CheckpointId> latest() const { return latest_; }
+  uint64_t distance() const { return distance_; }
   bool is_latest_of_this_job() const { return is_latest_of_this_job_; }
   bool is_latest_an_intruders() const { return is_latest_an_intruders_; }
   std::optional<CheckpointId> restore(ByteSpan state);
@@ -155,6 +156,7 @@ class SharedDirectory::Protocol {
   bool is_latest_an_intruders_ = false;
   uint64_t held_since_ = UINT64_MAX;  // as Claim has it
   uint64_t run_ = 0;
+  uint64_t distance_ = 0;
   size_t member_folders_ = 0;  // that earlier jobs have left
   uint64_t first_run_ = 0;     // as in Manifest; the checkpoints of earlier runs are other work, and stay
   std::optional<CheckpointId> latest_;
@@ -345,6 +347,7 @@ bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan st
 void SharedDirectory::Protocol::go_on_from(const std::optional<Manifest>& manifest) {
   previous_ = manifest ? std::optional(manifest->id) : std::nullopt;
   previous_command_ = manifest ? manifest->command : CommandIdentity();
+  distance_ = manifest ? manifest->distance : 0;
   first_run_ = manifest ? manifest->first_run : run_;
   manifest ? history_.go_on_from(*manifest) : history_.start_afresh(mix(options_.job, run_));
 }
@@ -510,6 +513,7 @@ SharedDirectory::~SharedDirectory() = default;
 
 std::optional<CheckpointId> SharedDirectory::latest() const { return protocol_->latest(); }
 std::optional<CheckpointId> SharedDirectory::restore(ByteSpan state) { return protocol_->restore(state); }
+uint64_t SharedDirectory::distance() const { return protocol_->distance(); }
 bool SharedDirectory::is_latest_of_this_job() const { return protocol_->is_latest_of_this_job(); }
 bool SharedDirectory::is_latest_an_intruders() const { return protocol_->is_latest_an_intruders(); }
 bool SharedDirectory::has_recut() const { return protocol_->has_recut(); }

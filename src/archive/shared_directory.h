@@ -67,6 +67,8 @@ class SharedDirectory {
 
   // The latest checkpoint that was committed, whether or not its files are still whole.
   std::optional<CheckpointId> latest() const;
+  // As in Manifest, of that one or of the one that has been restored.
+  uint64_t distance() const;
   bool is_latest_of_this_job() const;
   // Another job has saved it between two incarnations of this one. No such checkpoint is restored.
   bool is_latest_an_intruders() const;

@@ -124,7 +124,8 @@ struct StoreAnswer {
   uint64_t ticket = 0;       // if not 0, the request has been taken, and all the rest is yet to be collected
   OwnProgram own_program{};  // of a restore: as in this rank's latest kAccept on this host
   uint64_t is_of_format_3 = 0;
-  std::array<char, 952> reason{};  // ends in a zero
+  uint64_t distance = 0;           // the steps from the initial state, if an earlier job has saved it and has said so
+  std::array<char, 944> reason{};  // ends in a zero
 };
 
 }  // namespace halyard

@@ -92,22 +92,36 @@ void Storage::find(Loaded& loaded) {
   }
   const archive::SharedDirectory* files = directory_.files();
   const std::optional<archive::CheckpointId> in_directory = files ? files->latest() : std::nullopt;
-  const uint64_t its_count = in_directory ? in_directory->count : 0;
-  const bool needs_holders = has_directory && loaded.origin == HALYARD_ORIGIN_LOST &&
-                             (its_count < loaded.count || (files && files->is_latest_an_intruders()));
+  const auto lags = [&] { return std::is_lt(compare_directory(in_directory, loaded)); };
+  const bool needs_holders =
+      has_directory && loaded.origin == HALYARD_ORIGIN_LOST && (lags() || (files && files->is_latest_an_intruders()));
   if (needs_holders && !agree_on_memory(loaded, true)) return;
 
   // What hosts with no disk have is this job's own. Another job may have got into the directory since it was saved.
   const bool has_intruder =
-      in_directory && loaded.state && (has_disk_ ? files->is_latest_an_intruders() : !files->is_latest_of_this_job());
-  if (in_directory && !has_intruder && (!loaded.state || its_count > loaded.count)) prefer_directory(loaded);
-  if (has_directory) loaded.is_unwritten = its_count < loaded.count || has_intruder;
+      in_directory && loaded.state &&
+      (has_disk_ || on_disks_.distance != 0 ? files->is_latest_an_intruders() : !files->is_latest_of_this_job());
+  if (in_directory && !has_intruder && (!loaded.state || std::is_gt(compare_directory(in_directory, loaded))))
+    prefer_directory(loaded);
+  if (has_directory) loaded.is_unwritten = lags() || has_intruder;
   loaded.is_unwritten &= loaded.state && !is_initial_state(loaded);
   if (loaded.is_forgotten && loaded.origin == HALYARD_ORIGIN_START)
     session_.warn(fmt::format(
         "the checkpoint object '{}' had been destroyed before the restart, so its work runs again; to keep its "
         "checkpoint, destroy it later or give it a directory",
         options_.full_name()));
+}
+
+// Counts order the saves of jobs that have seen each other's. An earlier job may have had other disks, or no directory.
+std::strong_ordering Storage::compare_directory(const std::optional<archive::CheckpointId>& id,
+                                                const Loaded& loaded) const {
+  if (!id) return uint64_t{0} <=> loaded.count;
+  if (!loaded.is_from_files && !directory_.files()->is_latest_of_this_job()) {
+    const Reach reach{id->step, directory_.files()->distance()};
+    if (reach.is_surely_beyond(on_disks_)) return std::strong_ordering::greater;
+    if (on_disks_.is_surely_beyond(reach)) return std::strong_ordering::less;
+  }
+  return id->count <=> loaded.count;
 }
 
 bool Storage::leaves_claim_with_launcher() const { return session_.launch().restarts && is_claim_keeper(session_); }
@@ -149,6 +163,7 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
   Loaded loaded{.origin = answer.found == Found::kLost ? HALYARD_ORIGIN_LOST : HALYARD_ORIGIN_START,
                 .count = answer.count,
                 .step = answer.step,
+                .distance = answer.distance,
                 .is_of_format_3 = answer.is_of_format_3 != 0,
                 .is_forgotten = answer.found == Found::kForgotten,
                 .loss = answer.reason.data(),
@@ -205,19 +220,14 @@ bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_
   const std::optional<Error> error = error_of([&] { loaded = find_in_memory(waits_for_holders); });
   struct {
     Unanimous count;
-    uint64_t step, exists, is_missing, is_forgotten, has_error, needs_recut, is_sample, is_unwritten, lacks_disk;
-  } words{Unanimous(loaded.count),
-          loaded.step,
-          loaded.origin != HALYARD_ORIGIN_START,
-          !loaded.state,
-          loaded.is_forgotten,
-          error.has_value(),
-          loaded.needs_recut,
-          loaded.is_sample,
-          loaded.is_unwritten,
-          !has_disk_};
+    uint64_t step, distance, exists, is_missing, is_forgotten, has_error, needs_recut, is_sample, is_unwritten,
+        lacks_disk;
+  } words{Unanimous(loaded.count), loaded.step,         loaded.distance,   loaded.origin != HALYARD_ORIGIN_START,
+          !loaded.state,           loaded.is_forgotten, error.has_value(), loaded.needs_recut,
+          loaded.is_sample,        loaded.is_unwritten, !has_disk_};
   messenger_.maximum(words);
   has_disk_ = words.lacks_disk == 0;
+  on_disks_ = {words.step, words.distance};
   if (words.is_sample) {
     loaded = {.error = error};
     takes_sample_ = words.has_error != 0;
@@ -275,8 +285,8 @@ void Storage::prefer_directory(Loaded& loaded) {
   });
   if (error && error->status() != HALYARD_NO_CHECKPOINT) throw Error(*error);
 
-  if (read && (!loaded.state || read->count > loaded.count)) {
-    if (loaded.origin == HALYARD_ORIGIN_LOST && loaded.count > read->count)
+  if (read && (!loaded.state || std::is_gt(compare_directory(read, loaded)))) {
+    if (loaded.origin == HALYARD_ORIGIN_LOST && std::is_lt(compare_directory(read, loaded)))
       session_.warn(fmt::format("{}; going back to step {}, from the directory", loaded.loss, read->step));
     loaded = {.origin = HALYARD_ORIGIN_DIRECTORY,
               .state = state,

@@ -12,11 +12,22 @@ namespace halyard::checkpoint {
 // `load` and `save` are collective, may wait for a disk until the session breaks, and run on the messenger's thread.
 class Storage {
  public:
+  // How far a checkpoint has got.
+  struct Reach {
+    uint64_t step = 0;
+    uint64_t distance = 0;  // the steps from the initial state, or 0 if that is unknown
+
+    // The distance of steps that have counted down depends on which of them was saved first.
+    bool is_surely_beyond(const Reach& other) const {
+      return distance == step && other.distance != 0 && distance > other.distance;
+    }
+  };
   struct Loaded {
     halyard_origin origin = HALYARD_ORIGIN_START;
     std::optional<ByteView> state;  // valid until the next snapshot
     uint64_t count = 0;
     uint64_t step = 0;
+    uint64_t distance = 0;                  // as in StoreAnswer
     bool is_from_files = false;             // of the program's directory
     bool is_of_format_3 = false;            // and from the store
     bool is_unwritten = false;              // it is not on the disk where the user wants it; alike at every member
@@ -94,6 +105,7 @@ class Storage {
   void recut_from_store(Loaded& loaded);
   void use_directory(DirectoryThread::Call call);
   void open_directory(bool was_used, bool has_state);
+  std::strong_ordering compare_directory(const std::optional<archive::CheckpointId>& id, const Loaded& loaded) const;
   void prefer_directory(Loaded& loaded);
   bool leaves_claim_with_launcher() const;
   // The answer is all zeros if none comes.
@@ -113,6 +125,7 @@ class Storage {
   bool store_has_closed_ = false;
   bool takes_sample_ = true;
   bool has_accepted_ = false;
+  Reach on_disks_;  // of what the store has, if that is an earlier job's; the same at every member
   SavePace earlier_pace_;
   ExchangeNotes earlier_exchanges_{};
   uint64_t count_ = 0;  // the highest that any checkpoint of the object is known to have had

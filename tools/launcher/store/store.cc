@@ -29,6 +29,12 @@ StoreAnswer answer_about(const Checkpoint& checkpoint, Found found, std::string_
   return answer;
 }
 
+uint64_t earlier_jobs_distance(const Context& context, const record::Saved* saved) {
+  if (!saved || !saved->checkpoint.command.is_known()) return 0;
+  const CheckpointId& id = saved->checkpoint.id;
+  return id.stamp.run == context.catalog().shelf(id.world).run ? 0 : saved->checkpoint.distance;
+}
+
 std::array<record::ObjectId, 3> names_of(const StoreRequest& asked) {
   return {asked.object, asked.former_objects[0], asked.former_objects[1]};
 }
@@ -158,6 +164,8 @@ Time Store::poll(Time now) {
   for (auto each = waiting_.begin(); each != waiting_.end();) {
     std::optional<Answer> answer = try_to_answer(*each);
     if (answer) answer->answer.has_disk = holdings_.has_disk();
+    if (answer && each->request.asked.kind == StoreRequest::Kind::kRestore)
+      answer->answer.distance = earlier_jobs_distance(context_, latest_for(each->request));
     if (answer && answer->part) {
       answer->answer.checksum = answer->part->label().checksum;
       answer->answer.block_bytes = kBlockBytes;
