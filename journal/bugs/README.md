@@ -7,6 +7,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 Each page names its expected failures, which `ctest -R known_bug` runs. These can lose data, or give a wrong result:
 
+- [A machine's crash loses output from before a saved step](output-is-not-synced.md)
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [A save's flush raced with other threads, or missed their output](flushes-beside-threads.md)
 - [A saved step's unfinished line is lost with its host](unfinished-line-at-a-save.md)
@@ -18,6 +19,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [A survey of another script ran no task, and ended with 0](survey-of-a-linked-script.md)
 - [An inner loop's files of 0.2.0 can be restored under another description](old-inner-loop-under-a-new-description.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
+- [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
 - [A job with half of the disks can resume from an old step](one-of-two-disks.md)
 - [Stale local disks won over a further shared directory, and the reverse](stale-disks-beside-a-directory.md)
 - [Under another launcher, a sum's last bits can follow the hosts](sum-follows-the-hosts.md)
@@ -30,6 +32,8 @@ These can hang or end a job, or cost time:
 - [A cut that only MPI's RDMA crosses is not noticed](cut-that-only-mpi-crosses.md)
 - [Two forms of Python's exit hang beside a thread or MPI](python-errors-beside-threads-and-mpi.md)
 - [A right program that first breaks its levels' turns at the resumed step is refused](swapped-levels-with-no-note.md)
+- [Another job's files on one machine can end a healthy job](stray-files-end-a-job.md)
+- [A store whose folder is removed never uses its disk again](emptied-local-disk.md)
 - [One stalled disk of two hosts fails the other's saves](leads-on-local-disks.md)
 - [Hundreds of checkpoint objects resume slowly](many-objects-crash-a-launcher.md)
 - [Without restarts, a healthy group with long steps is ended](grace-kills-a-healthy-group.md)
@@ -170,7 +174,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A job that is refused a checkpoint moves its files](refused-job-moves-files.md)
 - [A job deleted, moved or restored files that were not its own](files-of-other-work.md)
 - [A job resumed from an old step, and deleted the latest](furthest-work-passed-over.md)
-- [Another job's files on one machine ended a healthy job](stray-files-end-a-job.md)
 - [A drain did not hand on the list of done tasks](drains-lose-done-tasks.md)
 - [The Slurm script requeued a whole array](requeue-of-an-array.md)
 - [Two calls waited for news that never came](calls-that-nothing-wakes.md)

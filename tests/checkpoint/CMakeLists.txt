@@ -45,7 +45,7 @@ halyard_known_bug(checkpoint.OldInnerLoopOfAnotherModel SHOWS "the old model's s
                   TRIGGER OldInnerLoopOfAnotherModel CONTROL OldInnerLoopOfAnotherModel.control)
 checkpoint_script_tests(restores_test.py OtherHosts OtherGrids SwappedLevels LevelLeftOut MemoryOnOtherRanks NeverMeeting RejoinedStart RejoinedLoops OwnRestarts)
 function(checkpoint_known_bug bug shows)
-  halyard_known_bug(checkpoint.${bug} SHOWS "${shows}"
+  halyard_known_bug(checkpoint.${bug} ${ARGN} SHOWS "${shows}"
                     ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER ${bug} CONTROL ${bug}.control)
 endfunction()
@@ -53,6 +53,8 @@ foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob Fi
   checkpoint_known_bug(${bug} "is not the right outcome")
 endforeach()
 checkpoint_known_bug(LoopThatWaitsForAnotherGroup "steps were repeated")
+checkpoint_known_bug(PowerCut ": that is not the right outcome" SOMETIMES) # the kernel may write the file back by itself
+checkpoint_known_bug(EmptiedLocalDisk ": that is not the right outcome")
 checkpoint_known_bug(TimerInAFinishedLoop "held its later steps")
 checkpoint_known_bug(TurnsFirstBrokenAtTheSave "other arrays than were next in turn")
 set(groups ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
