@@ -8,12 +8,15 @@
 |---|---|---|---|
 | A survey of format 3, with `HALYARD_SAME_WORK=on` | Its waiting tasks started afresh in silence | Format 3 was never handed on, since a copy would have passed for the work of the job that made it | Its label carries the digest of the words that saved it, in a field that was zero. So it is handed on as format 4 is. |
 | The same survey, resumed again without the setting or any drain | Its waiting tasks were given up | An unknown command got no note | The note names that digest. A job also remembers the notes of disks that it has drained. |
-| `./first && ./second`, drained while `first` ran | `second` got `HALYARD_NO_CHECKPOINT` | Only files of an accepted program were handed on | So are those that share a job or a working directory with a checkpoint that has been resumed |
+| `./first && ./second`, drained while `first` ran | `second` got `HALYARD_NO_CHECKPOINT` | Only files of an accepted program were handed on | So are those that share a job with a checkpoint that has been resumed |
 
 **Not chosen.** Handing on every program's files would fill shared scratch disks with strangers' copies. Letting the launcher's `HALYARD_SAME_WORK` decide misses described programs, and the job after.
 
-**Tests.** `Upgrade.DrainsHandOn...` in `store_simulation`, and `test_the_same_work_is_remembered_for_that_command_alone` in `archive.later.Format3`.
+**A model tester broke the first version twice.** A copy of format 3 that an earlier build had written has no words in its label, so a second copy passed for the copier's own: `copy-of-a-copy-passes-for-own`. Such a file is not handed on under other words.
+And a common working directory counted as a tie, so a stranger's checkpoint failed a drain onto a small disk: `unrelated-checkpoint-fills-the-spare`. It no longer counts.
 
-**Cost.** When a host leaves a resumed job, an unrelated checkpoint on its disks is copied too, if it is of format 3 or from the same working directory.
+**Tests.** `Upgrade.Drains...` in `store_simulation`, and `test_the_same_work_is_remembered_for_that_command_alone` in `archive.later.Format3`.
 
-**What is left.** Under other words, a script's later program is not handed on if the earlier one has started afresh, or has neither a job nor a directory in common with it.
+**Cost.** When a host leaves a resumed job, an unrelated checkpoint on its disks is copied too, if it is of format 3.
+
+**What is left.** Under other words, a script's later program is not handed on if the earlier one has started afresh, or if no one job has begun both or made the last saves of both.

@@ -12,9 +12,10 @@ class Upgrade : public History {
       for (const auto& [name, file] : disk->files) change(file->label.checkpoint);
   }
 
-  void make_format_3() {
-    relabel([](Checkpoint& each) {
+  void make_format_3(uint64_t words = 1) {
+    relabel([&](Checkpoint& each) {
       each = {each.id, each.step, each.members, each.world_ranks, each.redundancy, each.lineage, each.step};
+      each.command.arguments = words;
       each.is_task = each.id.world > 0;
     });
   }
@@ -62,6 +63,27 @@ TEST_F(Upgrade, DrainsHandOnTheSecondProgramOfAScriptWithOtherWords) {
   for (const auto& disk : on({3, 4, 5}))
     for (const auto& [name, file] : disk->files) copies += file->receipt && file->label.checkpoint.step == 30;
   EXPECT_EQ(copies, 3U);
+}
+
+TEST_F(Upgrade, DrainsDoNotCopyFormat3ThatWouldPassForTheirOwn) {
+  run(on({0, 1, 2}), {}, {30});
+  make_format_3(0);
+  const size_t before = files_of(30);
+  start(on({0, 1, 2}), on({3, 4, 5}), "solver 2");
+  drain_three_hosts();
+  EXPECT_EQ(files_of(30), before);
+}
+
+TEST_F(Upgrade, DrainsDoNotCopyAnUnrelatedProgramFromTheSameDirectory) {
+  run(on({0, 1, 2}), {}, {30});
+  relabel([](Checkpoint& each) { ++each.command.program; });
+  const size_t before = files_of(30);
+  Group other = Group::of_all(6, 100, 2);
+  other.restore(start(on({0, 1, 2}), {}, "other"));
+  save(other, {10});
+  other.restore(start(on({0, 1, 2}), on({3, 4, 5}), "other"));
+  drain_three_hosts();
+  EXPECT_EQ(files_of(30), before);
 }
 
 TEST_F(Upgrade, ACountdownIsFurtherThanTheFormat3ThatItHasPassed) {

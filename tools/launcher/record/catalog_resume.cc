@@ -203,16 +203,17 @@ bool may_be_own_work(const StoredObject& choice, const Saved& saved, const Recor
   if (found.command.is_known() && found.is_task != record.has_tasks()) return false;
   if (!choice.is_of_other_command) return true;
   if (saved.is_missing() || is_replaced(found, record)) return false;
+  // If its label names no owner, a copy would pass for this command's.
+  if (!found.command.is_known() && !found.command.has_only_words()) return false;
   const Shelf& shelf = record.catalog.shelf(found.id.world);
-  // The programs of a script have a job or a working directory in common. Format 3 may be of any program.
+  // The programs of a script have a job in common. Format 3 may be of any program.
   const auto is_akin = [&](const auto& each) {
     const StoredObject& object = each.second;
     if (!object.is_accepted()) return false;
     const Checkpoint& own = object.saved.value().checkpoint;
     if (own.command.program == found.command.program) return true;
-    return object.furthest != Progress() &&
-           (!found.command.is_known() || own.lineage == found.lineage ||
-            object.furthest.stamp.run == found.id.stamp.run || own.command.folder == found.command.folder);
+    return object.furthest != Progress() && (!found.command.is_known() || own.lineage == found.lineage ||
+                                             object.furthest.stamp.run == found.id.stamp.run);
   };
   return shelf.run == 0 || std::ranges::any_of(shelf.objects, is_akin);
 }
