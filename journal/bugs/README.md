@@ -20,6 +20,8 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [An inner loop's files of 0.2.0 can be restored under another description](old-inner-loop-under-a-new-description.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
+- [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
+- [After an upgrade, a loop that counts down preferred an old file](upgraded-countdown.md)
 - [A job with half of the disks can resume from an old step](one-of-two-disks.md)
 - [Stale local disks won over a further shared directory, and the reverse](stale-disks-beside-a-directory.md)
 - [Under another launcher, a sum's last bits can follow the hosts](sum-follows-the-hosts.md)
@@ -69,6 +71,7 @@ These can hang or end a job, or cost time:
 - [No relay goes round a cut behind a full link](no-relay-behind-a-full-link.md)
 - [A restart could not get past a cut between two hosts](restart-across-a-cut.md)
 - [A second job got into a shared directory if it saw no lock](second-job-that-sees-no-lock.md)
+- [A step was saved while its output still waited on the host](saved-before-its-output-arrived.md)
 - [A line of over 4 MiB can be split](long-lines.md)
 - [Devito's finished shots fill the local disk](devito-shots-fill-the-disk.md)
 - [`SIGUSR1` killed a rank's wrapper, and now misses one that traps `EXIT`](sigusr1-kills-a-wrapper.md)
@@ -134,8 +137,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A call on a living rank outlasted its incarnation](call-outlasts-its-incarnation.md)
 - [`HALYARD_SAME_WORK` was forgotten by a loop that did not save](same-work-is-forgotten.md)
-- [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
-- [After an upgrade, a loop that counts down preferred an old file](upgraded-countdown.md)
 - [One member's failed flush broke its group](failed-flush-breaks-the-group.md)
 - [Under cProfile every script was one program](python-under-a-profiler.md)
 - [Machines with working directories of their own were refused in another order](machines-with-own-folders.md)
@@ -145,7 +146,6 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A lone Open MPI rank's `MPI_Abort` with 256 gave status 0](lone-abort-with-256.md)
 - [A refusal caused a restart, which then let the mistake through](refusal-undone-by-a-restart.md)
 - [Three more ways in which two commands passed for one](more-holes-in-a-command.md)
-- [A step was saved while its output still waited on the host](saved-before-its-output-arrived.md)
 - [Inputs that ended oddly, and machines that `--hostfile` gave up](inputs-that-end-oddly.md)
 - [One host's stalled mount of the shared directory hung the job](stalled-shared-directory.md)
 - [Ranks that had resigned and never exited held the job](resigned-ranks-never-exit.md)

@@ -47,7 +47,7 @@
 
 ## Limits
 
-- One stalled disk of two hosts with no spare fails the other's saves too, as the loss of that host would end the job. [Only a minority can be routed round](sick-holder-fails-every-save.md), or the stalled disk alone could later resume an old step.
+- One stalled disk of two hosts with no spare fails the other's saves too, as the loss of that host would end the job. [Only a minority can be routed round](sick-holder-fails-every-save.md), or the stalled disk alone could later resume an old step. That is **open,** in `known_bug.stalled_disk_of_two_hosts`.
 - A file whose trailer cannot be read at the launcher's start is not tried again in that job. Nothing is lost: the job warns, and rebuilds it, goes back or fails, and the file stays for the next.
 - A done task runs again if the only disk that has noted it is lost within seconds, and the whole pool with it. A task can run twice anyway, as the manual says, and its checkpoint goes only from disks that have the note.
 - Inner loops that had *finished* under format 3 keep their files, which do not say what loop was around them.

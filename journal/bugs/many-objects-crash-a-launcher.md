@@ -13,5 +13,5 @@ A report or an entry of over 12 MiB, which takes tens of thousands of objects on
 
 **Cost.** None.
 
-**What is left.** Such a resumption is slow, since each host repeats its report until the ranks have asked for every object in it. Objects that are made inside a loop do not count, since [their files go](disks-that-stayed-full.md).
+**What is left.** Such a resumption is slow, since each host repeats its report until the ranks have asked for every object in it: `known_bug.resumption_beside_many_objects`. Objects that are made inside a loop do not count, since [their files go](disks-that-stayed-full.md).
 By calculation, the record itself passes 16 MiB with some 30,000 objects. A launcher that joins then gets no copy, and takes no part.

@@ -13,7 +13,7 @@
 | A drained host left while the other disks had no room for their new receipts. If the job was killed then, the next asked for the drained machine. | A drain waits until every holder says that it has them, which costs a round trip. It fails after `HALYARD_STARTUP_TIMEOUT`, and says to keep the machine. | `ADrainWaitsForTheReceipts...`, `ADrainIsRefusedIf...` |
 
 **What has no fix.** A host that crashes or has notice cannot wait. If the others can write nothing from then until the job is killed, their disks are what a job leaves in which *they* were lost, and that host went on.
-The next job may then ask for that machine, and the files stay. A life of the simulator ends if it meets this.
+The next job may then ask for that machine, and the files stay: `known_bug.host_leaves_beside_full_disks`. A life of the simulator ends if it meets this.
 
 **The simulator's own faults:**
 
