@@ -48,4 +48,6 @@ At first any thread that stood or waited made its whole process count as waiting
 
 **Open,** in `known_bug.move_repeats_an_ended_loop`. A move restarts every rank, so a group whose loop has ended repeats the steps since its last save, or all of them if it has destroyed its object.
 No save can be made when the move comes, since the program may have changed or freed that memory. The same holds for a group that waits for another in mid-step: `known_bug.checkpoint.LoopThatWaitsForAnotherGroup`.
-Saving at the end of every loop would cure the first case, at the price of a whole save for each loop, inner ones too. It was not built: a program need not leave a state there from which a step could begin.
+Saving at the end of every loop would cure the first case, at the price of a whole save for each loop, inner ones too. It was not kept: a program need not leave a state there from which a step could begin.
+[The trial](../trials/save-at-a-loops-end.patch) saved at the last step plus one. The expected failure passed, and eight cases of `archive.OneDirectory` failed, since a finished job then resumes at a step that the program never named.
+That number is also a guess, which is wrong for a loop that counts down or leaves early.

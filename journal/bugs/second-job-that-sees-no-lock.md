@@ -22,3 +22,5 @@ Two ways round that were weighed, and not built. Demanding an option to take a d
 Calling the holder's launcher tells nothing: a stopped one cannot prove who it is, and a port that merely accepts may be any later process's, which would shut the directory for good.
 
 Nor can a job tell that someone has renamed a folder above its directory: that is a user's own way to start afresh, or to put a backup in place. Another command's files are refused there as anywhere.
+
+**Tried.** [Letting every claim stand whose lock cannot be seen](../trials/unseen-claims-stand.patch) made the expected failure pass. But no job could then follow a killed one without locks: `archive.OddFileSystems` and three `Submissions` tests failed.

@@ -16,3 +16,6 @@ Writing such a host off as lost would have been less code, but it would join aga
 
 **Cost.** Saves stand still for half a timeout whenever a sick host is found or tried in vain. A job with nowhere else to go ends if its disk does not answer for a timeout during a save.
 If only one host saves and two of its holders fall sick together, that host is blamed first.
+
+**Still open** for one stalled disk of two, in `known_bug.stalled_disk_of_two_hosts`. [Letting half of the keepers be sick](../trials/half-may-be-sick.patch) let the healthy host save step 31 in the simulator.
+A job with only the other disk then went back to step 30, with a warning. A failed save is better than a lost one.

@@ -12,3 +12,10 @@
 
 **Still open,** in `known_bug.countdown_prefers_stale_disks`: counts decide if the further one's steps have ever gone down, or if either is of format 3. The files do not say at which step a loop began,
 so a countdown's distance depends on which step was saved first. A higher step with a greater distance can then be the older checkpoint.
+
+A model tester of the fix found two more cases. No fix has been tried, and they have no test.
+
+| Script | Cause |
+|---|---|
+| `damaged-manifest-lets-stale-disks-win` | The latest manifest's step is paired with the distance of the one before, so counts decide |
+| `going-back-to-the-directory-deletes-the-local-step` | Saves after going back to the directory join the lineage of the local checkpoint that lacked disks, and so seem to overtake it |

@@ -23,3 +23,6 @@ The next job may then ask for that machine, and the files stay: `known_bug.host_
 | It went on when only hosts with notice were left | The life ends |
 | The judge forbade one entry to repair a checkpoint onto the disks and commit the next in memory | It allows just that |
 | It credited a program with the steps of other arguments | They count apart |
+
+**Also open,** from seed 9103055, the one failure in 53,500 more at e094c787. A repair raised the losses survived from one to two, and the job was killed when only one disk had the new receipt. That disk and another were then lost.
+The rest had the older receipts, by which they were too few, so the next job was refused. No fix has been tried. `known_bug.killed_as_a_repair_raises_the_level` shows it.

@@ -12,3 +12,5 @@ halyard_known_bug(host_leaves_beside_full_disks SHOWS "it asks for a machine tha
                   TRIGGER --gtest_filter=OpenBug.DISABLED_NoticeBesideAFullDisk CONTROL --gtest_filter=OpenBug.NoticeBesideADiskWithRoom)
 halyard_known_bug(resumption_beside_many_objects SHOWS "the leader is flooded" COMMAND ${open_bug}
                   TRIGGER --gtest_filter=OpenBug.DISABLED_HundredsOfObjects CONTROL --gtest_filter=OpenBug.FewObjects)
+halyard_known_bug(killed_as_a_repair_raises_the_level SHOWS "the older level decides" COMMAND ${open_bug}
+                  TRIGGER --gtest_filter=OpenBug.DISABLED_KilledBeforeTheReceipts CONTROL --gtest_filter=OpenBug.KilledAfterTheReceipts)
