@@ -16,3 +16,9 @@ To go by the number of ranks alone would have been simpler, but would pass over 
 - The stray inner loop was saved after a restart, by an incarnation that never saved the outer one.
 - A stray loop of the same command follows the first, and is not inside it. It may be further work.
 - The other job's state is marked but differs in some other way, or its layout is longer than 16 KiB.
+
+**Open.** A model tester of these fixes showed three more cases, which have no test:
+
+- `trial-runs-inner-loop-ends-the-job`: a trial run's inner loop is whole, so it is chosen as the last resort, though it does not fit.
+- `unrelated-checkpoint-fills-the-spare`: drains now hand on any checkpoint of format 3, so an unrelated one can fill a small spare.
+- `linked-data-refuses-a-survey`: a survey now follows links to programs, and takes a data file of mode 755 for one.
