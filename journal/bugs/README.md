@@ -48,6 +48,7 @@ These can hang or end a job, or cost time:
 - [OpenSHMEM hung or crashed at its limits](shmem-limits.md)
 - [Fortran's newer calls mangled a component](fortran-forms-of-argument.md)
 - [One reset hung an Open MPI job](reset-of-an-mpi-connection.md)
+- [An Open MPI job stood still after a restart behind a rejecting firewall](restart-behind-icmp-rejections.md)
 - [A new job refused a whole checkpoint, though it had the right disks](whole-checkpoint-is-refused.md)
 - [In a job of over 127 hosts, the last voter's exit ended the other groups](no-voters-left.md)
 - [A very slow link gets a healthy host replaced](very-slow-way.md)
