@@ -7,7 +7,6 @@
 
 #include <atomic>
 #include <mutex>
-#include <thread>
 
 #include "agent/fair_lock.h"
 #include "agent/handoff_delay.h"
@@ -104,7 +103,7 @@ class Loop final : private Poller::Handler {
   std::atomic<Time> alarm_at_{kNever};
   std::atomic<uint64_t> leader_turns_{0};  // only the leader writes it
   uint64_t turns_seen_ = 0;                // by the background thread
-  std::jthread background_;
+  Thread background_;
 };
 
 }  // namespace halyard

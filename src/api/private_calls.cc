@@ -4,6 +4,7 @@
 #include "api/process.h"
 #include "base/mpi_progress.h"
 #include "base/program_threads.h"
+#include "base/threads.h"
 #include "checkpoint/loop.h"
 #include "checkpoint/output.h"
 #include "checkpoint/session.h"
@@ -22,6 +23,11 @@ HALYARD_API halyard_status halyard_private_exit_if_restarting() {
 
 HALYARD_API halyard_status halyard_private_hold_back_failures(bool holds) {
   return guarded([&] { process().agent().bootstrap().hold_back_failures(holds); });
+}
+
+HALYARD_API halyard_status halyard_private_start_thread(const char* name, const std::function<void()>* body,
+                                                        pthread_t* thread) {
+  return guarded([&] { *thread = start_thread(name, *body).release(); });
 }
 
 HALYARD_API bool halyard_private_is_alone() {

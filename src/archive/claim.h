@@ -14,10 +14,10 @@
 
 #include <future>
 #include <memory>
-#include <thread>
 
 #include "archive/ticket.h"
 #include "base/private_files.h"
+#include "base/threads.h"
 
 namespace halyard::archive {
 
@@ -63,7 +63,7 @@ class Claim {
     ~Toucher() { living.set_value(); }
 
     std::promise<void> living;
-    std::jthread thread;
+    Thread thread;
   };
   std::unique_ptr<Toucher> toucher_ = std::make_unique<Toucher>();  // last, since it uses the file
 };

@@ -1,12 +1,50 @@
 #include "base/threads.h"
 
+#include <link.h>
 #include <pthread.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdint>
+#include <memory>
+#include <span>
+#include <system_error>
+#include <tuple>
+
+#include "base/assert.h"
+#include "base/bytes.h"
 
 namespace halyard {
+namespace {
+
+constexpr size_t kLeastStackBytes = 2 * kMiB;  // what glibc gives under `ulimit -s unlimited`
+
+// The C library takes this much out of each thread's stack, for such things as OpenMP's threadprivate arrays.
+size_t count_thread_local_bytes() {
+  const auto add = [](dl_phdr_info* object, size_t, void* total) {
+    for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum))
+      if (segment.p_type == PT_TLS) *static_cast<size_t*>(total) += segment.p_memsz + 2 * segment.p_align;
+    return 0;
+  };
+  size_t total = 0;
+  dl_iterate_phdr(add, &total);
+  return total;
+}
+
+struct ThreadStart {
+  const char* name;
+  std::function<void()> body;
+};
+
+void* run_thread(void* given) {
+  const std::unique_ptr<ThreadStart> start(static_cast<ThreadStart*>(given));
+  pthread_setname_np(pthread_self(), start->name);
+  start->body();
+  return nullptr;
+}
+
+}  // namespace
 
 sigset_t block_signals() {
   sigset_t all;
@@ -18,12 +56,37 @@ sigset_t block_signals() {
 
 void restore_signals(const sigset_t& mask) { pthread_sigmask(SIG_SETMASK, &mask, nullptr); }
 
-std::jthread start_thread(const char* name, std::function<void()> body) {
+Thread& Thread::operator=(Thread&& other) noexcept {
+  if (joinable()) join();
+  handle_ = std::exchange(other.handle_, {});
+  return *this;
+}
+
+Thread::~Thread() {
+  if (joinable()) join();
+}
+
+pthread_t Thread::release() {
+  HALYARD_ASSERT(handle_.has_value());
+  return *std::exchange(handle_, {});
+}
+
+Thread start_thread(const char* name, std::function<void()> body) {
+  static const size_t thread_local_bytes = count_thread_local_bytes();  // libraries that come later take none
+  auto start = std::make_unique<ThreadStart>(ThreadStart{name, std::move(body)});
+  pthread_attr_t attributes;
+  size_t default_bytes = 0;
+  pthread_attr_init(&attributes);
+  pthread_attr_getstacksize(&attributes, &default_bytes);
+  pthread_attr_setstacksize(&attributes, std::max(default_bytes, kLeastStackBytes) + thread_local_bytes);
+
   const SignalsBlocked blocked;  // a new thread inherits its creator's mask
-  return std::jthread([name, body = std::move(body)] {
-    pthread_setname_np(pthread_self(), name);
-    body();
-  });
+  pthread_t handle{};
+  const int error = pthread_create(&handle, &attributes, run_thread, start.get());
+  pthread_attr_destroy(&attributes);
+  if (error != 0) throw std::system_error(error, std::generic_category());
+  std::ignore = start.release();  // the thread owns it
+  return Thread(handle);
 }
 
 Duration thread_processor_time() {

@@ -1,9 +1,13 @@
 // The threads that the library starts, and keeping signals away from them.
 #pragma once
 
+#include <pthread.h>
+
 #include <csignal>
 #include <functional>
+#include <optional>
 #include <thread>
+#include <utility>
 
 #include "base/time.h"
 
@@ -24,8 +28,28 @@ class SignalsBlocked {
   sigset_t before_ = block_signals();
 };
 
-// Starts a thread that takes none of the program's signals.
-std::jthread start_thread(const char* name, std::function<void()> body);
+// As std::jthread, which cannot choose the size of its stack: destruction and assignment wait for the thread's end.
+class Thread {
+ public:
+  Thread() = default;
+  explicit Thread(pthread_t handle) : handle_(handle) {}
+  Thread(Thread&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
+  Thread& operator=(Thread&& other) noexcept;
+  ~Thread();
+
+  bool joinable() const { return handle_.has_value(); }
+  void join() { pthread_join(release(), nullptr); }
+  void detach() { pthread_detach(release()); }
+  // The caller must join or detach it.
+  pthread_t release();
+
+ private:
+  std::optional<pthread_t> handle_;
+};
+
+// Starts a thread that takes none of the program's signals, and whose stack has room however much thread-local data the
+// program has. Throws std::system_error if it cannot.
+Thread start_thread(const char* name, std::function<void()> body);
 // Asks the kernel to let the calling thread, which works in short bursts, preempt a computing thread when it wakes.
 void ask_for_prompt_wakeups();
 

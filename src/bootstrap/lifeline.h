@@ -2,9 +2,8 @@
 // launcher's guard may have been killed too.
 #pragma once
 
-#include <thread>
-
 #include "base/handles.h"
+#include "base/threads.h"
 
 namespace halyard {
 
@@ -16,7 +15,7 @@ class Lifeline {
 
  private:
   Fd release_;
-  std::jthread watcher_;
+  Thread watcher_;
 };
 
 }  // namespace halyard

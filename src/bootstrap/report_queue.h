@@ -4,8 +4,8 @@
 
 #include <deque>
 #include <mutex>
-#include <thread>
 
+#include "base/threads.h"
 #include "base/time.h"
 #include "bootstrap/control.h"
 
@@ -33,7 +33,7 @@ class ReportQueue {
   std::deque<std::pair<Report, Fd>> backlog_;
   bool is_draining_ = false;
   bool is_closing_ = false;
-  std::jthread drainer_;  // runs only while there is a backlog
+  Thread drainer_;  // runs only while there is a backlog
 };
 
 }  // namespace halyard

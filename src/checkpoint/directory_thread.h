@@ -3,6 +3,7 @@
 // are then fenced as those of a paused process are.
 #pragma once
 
+#include "base/threads.h"
 #include "checkpoint/directory.h"
 
 namespace halyard::checkpoint {
@@ -37,7 +38,7 @@ class DirectoryThread {
 
   const Session& session_;
   std::shared_ptr<State> state_;
-  std::jthread thread_;  // from the first call on
+  Thread thread_;  // from the first call on
 };
 
 }  // namespace halyard::checkpoint

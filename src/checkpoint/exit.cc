@@ -21,7 +21,7 @@ void flush_fortran_units() {
 void flush_streams_and_end(FunctionRef<void()> end) {
   const Time deadline = now() + kFlushTimeout;
   std::array<Event, 2> flushed;
-  std::array<std::jthread, 2> threads;
+  std::array<Thread, 2> threads;
   error_of([&] {
     threads[0] = start_thread("halyard-flush", [&] { flush_c_streams(), flushed[0].set(); });
     threads[1] = start_thread("halyard-flush", [&] { flush_fortran_units(), flushed[1].set(); });

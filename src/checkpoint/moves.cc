@@ -161,7 +161,7 @@ void Moves::while_finalizing(Agent& agent, FunctionRef<void()> wait) const {
       if (const uint64_t move = launch.move(); move != std::exchange(reported, move) && move != 0)
         report_standing(agent, move);
   };
-  std::jthread thread;
+  Thread thread;
   error_of([&] { thread = start_thread("halyard-stand", stand); });  // without it a move waits for its deadline
   const std::exception_ptr error = capture_error(wait);
   ended.set();

@@ -226,7 +226,7 @@ int flush_on_own_thread(UnitFlusher* flush, int descriptor, bool do_others_rest)
   }
   lock.unlock();
   const auto state = std::make_shared<Flush>();
-  std::jthread thread = start_thread("halyard-flush", [=] {
+  Thread thread = start_thread("halyard-flush", [=] {
     state->thread = gettid();
     state->error = flush(descriptor, do_others_rest);
     state->done.set();

@@ -7,9 +7,9 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
-#include <thread>
 
 #include "base/digest.h"
+#include "base/threads.h"
 #include "checkpoint/identity.h"
 #include "checkpoint/unanimous.h"
 #include "collective/group.h"
@@ -126,7 +126,7 @@ class BackgroundTask {
   Messenger& messenger_;
   std::exception_ptr error_;
   Event done_;
-  std::jthread thread_;  // last, so that it is joined first
+  Thread thread_;  // last, so that it is joined first
 };
 
 // Runs `body`, and returns what it threw, as the Error that the C API would report for it.

@@ -3,10 +3,10 @@
 
 #include <atomic>
 #include <memory>
-#include <thread>
 
 #include "archive/part.h"
 #include "base/handles.h"
+#include "base/threads.h"
 #include "checkpoint/kept_memory.h"
 
 namespace halyard::checkpoint {
@@ -38,7 +38,7 @@ class Snapshot {
   size_t used_ = state_.size();
   Generation generation_ = 0;
   std::atomic<bool> is_unwanted_ = false;
-  std::jthread prefaulter_;  // last, so that it is joined first
+  Thread prefaulter_;  // last, so that it is joined first
 };
 
 class Snapshots {

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/start_up.h"
+#include "base/threads.h"
 #include "detector/detours.h"
 #include "detector/local_monitor.h"
 #include "detector/lock_monitor.h"
@@ -295,7 +296,7 @@ class FailureDetector::Running {
   std::exception_ptr failure_;
   bool gone_ = false;
 
-  std::jthread thread_;  // last, so that it ends before anything that it uses
+  Thread thread_;  // last, so that it ends before anything that it uses
 };
 
 FailureDetector::FailureDetector(const Settings& settings, const Job& job, const Endpoint& mine, Fd socket,

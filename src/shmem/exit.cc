@@ -113,11 +113,11 @@ void wait_for_flushes() {
 void watch_for_last_thread(void*) {
   static std::atomic_flag is_watching;
   if (is_forked_child() || is_watching.test_and_set()) return;
-  start_own_thread("halyard-exit", [] {
+  pthread_detach(start_own_thread("halyard-exit", [] {
     while (!halyard_private_has_program_ended())
       std::this_thread::sleep_for(std::chrono::nanoseconds(kLookForLastThreadNs));
     std::exit(EXIT_SUCCESS);
-  }).detach();
+  }));
 }
 
 }  // namespace

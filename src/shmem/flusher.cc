@@ -8,9 +8,7 @@
 #include <array>
 #include <cerrno>
 #include <chrono>
-#include <csignal>
 #include <cstdio>
-#include <system_error>
 
 #include "shmem/exit.h"
 #include "shmem/failure.h"
@@ -36,18 +34,10 @@ uint64_t read_notice(uint64_t* word) {
 
 }  // namespace
 
-std::thread start_own_thread(const char* name, std::function<void()> body) {
-  sigset_t all, before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);  // the thread must take none of the program's signals
-  std::thread thread;
-  try {
-    thread = std::thread(std::move(body));
-  } catch (const std::system_error& error) {
-    fatal("OpenSHMEM cannot start a thread: %s", error.what());
-  }
-  pthread_setname_np(thread.native_handle(), name);
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+pthread_t start_own_thread(const char* name, const std::function<void()>& body) {
+  pthread_t thread{};
+  if (halyard_private_start_thread(name, &body, &thread) != HALYARD_OK)
+    fatal("OpenSHMEM cannot start a thread: %s", halyard_last_error()->message);
   return thread;
 }
 
@@ -60,12 +50,13 @@ void Flusher::start(uint64_t* notice) {
 
 void Flusher::stop() {
   const std::lock_guard thread_lock(thread_mutex_);
-  if (!thread_.joinable()) return;
+  if (!thread_) return;
   std::unique_lock lock(mutex_);
   is_stopped_ = true;
   lock.unlock();
   stopped_.notify_one();
-  thread_.join();
+  pthread_join(*thread_, nullptr);
+  thread_.reset();
 }
 
 // It polls, because a thread that slept in a wait would be woken by every write to this PE.

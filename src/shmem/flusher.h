@@ -2,16 +2,18 @@
 // a second later, and that PE may be computing, or making only calls that still succeed.
 #pragma once
 
+#include <pthread.h>
+
 #include <condition_variable>
 #include <cstdint>
 #include <functional>
 #include <mutex>
-#include <thread>
+#include <optional>
 
 namespace halyard::shmem {
 
 // The name must start with "halyard-", by which the library tells its threads from the program's.
-std::thread start_own_thread(const char* name, std::function<void()> body);
+pthread_t start_own_thread(const char* name, const std::function<void()>& body);
 
 class Flusher {
  public:
@@ -23,7 +25,7 @@ class Flusher {
   void run(uint64_t* notice);
 
   std::mutex thread_mutex_;
-  std::thread thread_;
+  std::optional<pthread_t> thread_;
   std::mutex mutex_;
   std::condition_variable stopped_;
   bool is_stopped_ = false;

@@ -11,7 +11,7 @@ namespace {
 
 void exit_once_a_thread_has_ended() {
   std::atomic<pid_t> id = 0;
-  const std::jthread thread = start_thread("test", [&] { id = gettid(); });
+  const Thread thread = start_thread("test", [&] { id = gettid(); });
   test::await_that([&] { return id != 0 && test::is_in_state("/proc/self/task/" + std::to_string(id), ""); });
   _exit(0);
 }

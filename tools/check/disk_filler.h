@@ -3,9 +3,9 @@
 #pragma once
 
 #include <filesystem>
-#include <thread>
 
 #include "base/handles.h"
+#include "base/threads.h"
 #include "check/record.h"
 
 namespace halyard::check {
@@ -18,7 +18,7 @@ class DiskFiller {
   DiskFiller(const std::filesystem::path& directory, UnixTime until);
 
  private:
-  std::jthread thread_;
+  Thread thread_;
 };
 
 }  // namespace halyard::check

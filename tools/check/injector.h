@@ -63,7 +63,7 @@ class Injector {
   std::map<int, pid_t> children_;
 
   sigset_t mask_before_{};
-  std::jthread thread_;
+  Thread thread_;
 };
 
 }  // namespace halyard::check

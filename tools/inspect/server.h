@@ -43,7 +43,7 @@ class Server {
   std::atomic<bool> stopping_{false};
   Finder finder_;
   std::list<Client> clients_;  // the oldest first
-  std::jthread thread_;
+  Thread thread_;
 };
 
 }  // namespace halyard::inspect

@@ -69,7 +69,7 @@ void JobNote::read() try {
 void JobNote::keep(Bytes bytes) try {
   if (bytes == kept_ && error_ == 0) return;
   const bool is_new = std::exchange(kept_, bytes).empty();
-  auto before = std::make_shared<std::jthread>(std::move(writer_));
+  auto before = std::make_shared<Thread>(std::move(writer_));
   writer_ = start_thread("halyard-note", [this, bytes = std::move(bytes), is_new, before] {
     if (before->joinable()) before->join();
     try {

@@ -7,8 +7,8 @@
 
 #include <atomic>
 #include <filesystem>
-#include <thread>
 
+#include "base/threads.h"
 #include "launcher/mesh/message.h"
 #include "path/secret.h"
 
@@ -39,7 +39,7 @@ class JobNote {
   Bytes kept_;
   std::optional<Membership> inherited_;
   std::atomic<int> error_ = 0;
-  std::jthread writer_;  // it waits for the one before
+  Thread writer_;  // it waits for the one before
 };
 
 }  // namespace halyard::launcher::mesh

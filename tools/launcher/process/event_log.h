@@ -46,7 +46,7 @@ class EventLog {
   bool has_no_reader_ = false;
   std::atomic<bool> has_lost_ = false;
   bool has_told_of_loss_ = false;
-  std::jthread writer_;
+  Thread writer_;
 };
 
 }  // namespace halyard::launcher

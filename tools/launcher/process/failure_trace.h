@@ -25,7 +25,7 @@ class FailureTrace {
   std::string path_;
   std::map<Rank, inspect::Reader> readers_;
   std::optional<std::string> outcome_;
-  std::jthread writer_;
+  Thread writer_;
 };
 
 }  // namespace halyard::launcher

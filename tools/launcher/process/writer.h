@@ -37,7 +37,7 @@ class Writer {
   static void run(State& state);
 
   std::shared_ptr<State> state_ = std::make_shared<State>();
-  std::jthread thread_;
+  Thread thread_;
 };
 
 }  // namespace halyard::launcher

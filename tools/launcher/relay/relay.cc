@@ -195,7 +195,7 @@ class Relay::Worker final : private Poller::Handler {
   Fd datagrams_;
   std::map<JobId, Job> jobs_;
 
-  std::jthread thread_;  // last, so that it ends before anything that it uses
+  Thread thread_;  // last, so that it ends before anything that it uses
 };
 
 Relay::Relay(Loop& loop, const Secret& secret, std::function<void(const std::string&)> on_remark)

@@ -177,7 +177,7 @@ static std::shared_ptr<StoreThread> make_store_thread(const Options& options) {
   if (options.directory.empty()) return make();
   const auto task = std::make_shared<std::packaged_task<std::shared_ptr<StoreThread>()>>(make);
   std::future<std::shared_ptr<StoreThread>> made = task->get_future();
-  std::jthread thread = start_thread("halyard-store", [task] { (*task)(); });
+  Thread thread = start_thread("halyard-store", [task] { (*task)(); });
   if (made.wait_for(options.timing.startup_timeout) == std::future_status::ready) return made.get();
   thread.detach();
   fail(HALYARD_NO_RESOURCES,
@@ -346,7 +346,7 @@ class Service::Worker {
   std::shared_ptr<StoreThread> store_;
   Mailboxes& mail_;
   FdWatch watch_;
-  std::jthread thread_;
+  Thread thread_;
 };
 
 Service::Service(Loop& loop, Transport& transport, const Options& options, Listener listener)

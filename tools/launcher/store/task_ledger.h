@@ -48,7 +48,7 @@ class TaskLedger {
 
   record::TaskSet found_;
   std::shared_ptr<State> state_;
-  std::jthread thread_;
+  Thread thread_;
 };
 
 }  // namespace halyard::launcher::store
