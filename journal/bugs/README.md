@@ -24,7 +24,6 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [After an upgrade, a loop that counts down preferred an old file](upgraded-countdown.md)
 - [A job with half of the disks can resume from an old step](one-of-two-disks.md)
 - [Stale local disks won over a further shared directory, and the reverse](stale-disks-beside-a-directory.md)
-- [Under another launcher, a sum's last bits can follow the hosts](sum-follows-the-hosts.md)
 - [A Devito operator's last bits can differ from those with MPI](devito-rounds-otherwise.md)
 - [Someone on the network's path can read and write a rank's memory](traffic-can-be-changed.md)
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
-#include <utility>
 
 namespace halyard {
 namespace {
@@ -26,7 +25,7 @@ bool has_flat_tree(std::span<const HostIndex> hosts) {
 Tree::Tree(std::span<const HostIndex> hosts, std::span<const Rank> ranks, Member self)
     : order_(hosts.size()), own_{0, hosts.size()}, is_flat_(has_flat_tree(hosts)) {
   std::iota(order_.begin(), order_.end(), 0);
-  std::ranges::sort(order_, {}, [&](Member member) { return std::pair(hosts[member], ranks[member]); });
+  std::ranges::sort(order_, {}, [&](Member member) { return ranks[member]; });
   std::rotate(order_.begin(), std::ranges::find(order_, 0), order_.end());
 
   for (children_ = split(own_, hosts); top(own_) != self; children_ = split(own_, hosts)) {

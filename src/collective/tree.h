@@ -1,5 +1,5 @@
-// The spanning tree of a group, so that each member needs only a few connections. The
-// members on one host form a subtree, and only the tops of those subtrees communicate across the network.
+// The spanning tree of a group, so that each member needs only a few connections. A run of
+// ranks on one host forms a subtree, and only the tops of those subtrees communicate across the network.
 #pragma once
 
 #include <optional>
@@ -28,7 +28,7 @@ class Tree {
   // `hosts` and `ranks` have each member's. The tree is the same for everyone, and this is `self`'s view of it.
   Tree(std::span<const HostIndex> hosts, std::span<const Rank> ranks, Member self);
 
-  // By host and then by rank, round from member 0. Where each host has a run of ranks, it is the same on any hosts.
+  // By rank, round from member 0. It ignores the hosts, because a floating-point sum's brackets follow it.
   std::span<const Member> order() const { return order_; }
   std::optional<Member> parent() const { return parent_; }
   Branch own() const { return own_; }

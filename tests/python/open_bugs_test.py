@@ -92,24 +92,5 @@ class HalyardBeforeOpenMpi5(WithFolder):
         self.test_both_start("from mpi4py import MPI; halyard.init()")
 
 
-class SumOnHostsInTurn(WithFolder):
-    def bits_on(self, hosts: str) -> str:
-        """Each rank has the host name in its place."""
-        return self.output_of("mpiexec.mpich", "-localhost", "127.0.0.1", "-n", 4, "unshare", "--uts", "sh", "-c",
-                              'hostname $(echo $0 | cut -c $((PMI_RANK + 1))) && exec "$@"', hosts, *script("""
-            halyard.init()
-            total = halyard.world.allreduce(np.random.default_rng(halyard.rank()).random(1000))
-            if halyard.rank() == 0:
-                print(total.tobytes().hex())"""), **PACKAGE, HALYARD_INTERFACES="lo", HALYARD_SECRET=str(self.folder) * 2)
-
-    def test_has_the_bits_of_one_host(self, hosts: str = "abab") -> None:
-        if subprocess.run(["unshare", "--uts", "true"], capture_output=True).returncode:
-            self.skipTest("giving each rank a host name needs root")
-        self.assertTrue(self.bits_on(hosts) == self.bits_on("aaaa"), "the bits differ")
-
-    def control(self) -> None:
-        self.test_has_the_bits_of_one_host("aabb")
-
-
 if __name__ == "__main__":
     unittest.main()

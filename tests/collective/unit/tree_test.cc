@@ -1,24 +1,27 @@
 #include "collective/tree.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <numeric>
 #include <random>
-#include <set>
 
 #include "hosts.h"
 
 namespace halyard {
 namespace {
 
-// Checks that the members' views make one tree, with one edge into each host, and returns its depth.
+// Checks that the members' views make one tree, with one edge into each run of ranks on a host, and returns its depth.
 int depth_of(const std::vector<HostIndex>& hosts) {
   const auto size = static_cast<Member>(hosts.size());
   std::vector<std::optional<Member>> parents(size);
   std::vector<std::optional<Member>> claimed_by(size);
   std::vector<Rank> ranks(size);
   std::iota(ranks.begin(), ranks.end(), 0);
+  std::vector<size_t> runs(size);  // to which each member belongs
+  for (Member member = 1; member < size; ++member)
+    runs[member] = runs[member - 1] + (hosts[member] != hosts[member - 1]);
   size_t crossings = 0;
   for (Member member = 0; member < size; ++member) {
     const Tree tree(hosts, ranks, member);
@@ -29,13 +32,13 @@ int depth_of(const std::vector<HostIndex>& hosts) {
     for (const Tree::Branch child : tree.children()) {
       EXPECT_EQ(std::exchange(next, child.end), child.begin);
       EXPECT_FALSE(std::exchange(claimed_by[tree.top(child)], member));
-      crossings += hosts[tree.top(child)] != hosts[member];
+      crossings += runs[tree.top(child)] != runs[member];
     }
     EXPECT_EQ(next, tree.own().end);
   }
   EXPECT_EQ(parents, claimed_by);
   EXPECT_EQ(std::ranges::count(parents, std::optional<Member>()), 1);
-  EXPECT_EQ(crossings, std::set(hosts.begin(), hosts.end()).size() - 1);
+  EXPECT_EQ(crossings, runs.back());
 
   int deepest = 0;
   for (std::optional<Member> above : parents) {
@@ -53,7 +56,7 @@ TEST(Tree, IsShallow) {
   EXPECT_EQ(depth_of(spread_over(600, 150)), 4);
 }
 
-TEST(Tree, KeepsAHostTogetherHoweverItsMembersAreListed) {
+TEST(Tree, IsShallowHoweverTheRanksAreDealtToHosts) {
   std::mt19937 random(1);
   for (size_t members = 1; members < 100; ++members) {
     std::vector<HostIndex> hosts(members);
@@ -61,6 +64,18 @@ TEST(Tree, KeepsAHostTogetherHoweverItsMembersAreListed) {
     for (HostIndex& host : hosts) host = 7 * (random() % spread);
     EXPECT_LE(depth_of(hosts), 4);
   }
+}
+
+TEST(Tree, KeepsAHostTogetherHoweverItsMembersAreListed) {
+  const std::vector<Rank> ranks{2, 5, 0, 3, 1, 4};
+  const std::vector<HostIndex> hosts{1, 2, 0, 1, 0, 2};
+  EXPECT_THAT(Tree(hosts, ranks, 0).order(), testing::ElementsAre(0, 3, 5, 1, 2, 4));
+}
+
+TEST(Tree, HasTheSameOrderOnAnyHosts) {
+  const std::vector<Rank> ranks{0, 1, 2, 3};
+  for (const std::vector<HostIndex>& hosts : {std::vector<HostIndex>{0, 1, 0, 1}, {0, 2, 1, 1}})
+    EXPECT_THAT(Tree(hosts, ranks, 0).order(), testing::ElementsAre(0, 1, 2, 3));
 }
 
 // At each step the partners choose each other, and each speaks for just what it has heard of.
