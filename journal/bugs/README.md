@@ -109,6 +109,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [The library's threads had no stack beside large thread-local data](large-thread-local-data.md)
+- [Builds that read `oshcc -show` did not link](oshcc-show.md)
+- [A sum had other bits on other hosts](sum-follows-the-hosts.md)
 - [Survivors could not rejoin after a long set-up](rejoin-after-a-long-set-up.md)
 - [One reset ended an MPICH job that had restarts](reset-ends-an-mpich-job.md)
 - [A group got no error when a notice ended its job](notice-leaves-a-group-standing.md)

@@ -14,6 +14,9 @@ endforeach()
 target_link_libraries(shmem_families PRIVATE m)
 target_link_libraries(shmem_looping PRIVATE halyard)
 
+shmem_program(large_thread_locals programs/large_thread_locals.c)
+halyard_job_test(shmem.LargeThreadLocals RANKS 2 COMMAND $<TARGET_FILE:shmem_large_thread_locals>)
+
 # The counter is linked last, so the loader would start it first.
 add_library(shmem_fork_counter SHARED programs/fork_counter.c)
 shmem_program(endings programs/endings.c)
