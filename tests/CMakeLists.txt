@@ -51,13 +51,15 @@ function(halyard_known_bug name)
   if("${bug_TRIGGER}" STREQUAL "${bug_CONTROL}")
     message(FATAL_ERROR "known_bug.${name} has no control: give TRIGGER, CONTROL or both")
   endif()
+  set(labels unsanitized)
   if(bug_SOMETIMES)
     set(sometimes --sometimes)
+    list(APPEND labels sometimes)
   endif()
   add_test(NAME known_bug.${name}
            COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/harness/known_bug.py --outcome ${PROJECT_BINARY_DIR}/known-bugs/${name}
                    "--shows=${bug_SHOWS}" "--trigger=${bug_TRIGGER}" "--control=${bug_CONTROL}" ${sometimes} -- ${bug_COMMAND})
-  set_tests_properties(known_bug.${name} PROPERTIES PROCESSORS 4 TIMEOUT 600 SKIP_RETURN_CODE 77 LABELS unsanitized ENVIRONMENT
+  set_tests_properties(known_bug.${name} PROPERTIES PROCESSORS 4 TIMEOUT 600 SKIP_RETURN_CODE 77 LABELS "${labels}" ENVIRONMENT
                        "BINARIES=${PROJECT_BINARY_DIR}/bin;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests;${bug_ENV}")
 endfunction()
 

@@ -67,6 +67,14 @@ class RunTests(InAFolder):
         run = self.run_tests("add_test(a true)\nadd_test(b true)\nset_tests_properties(b PROPERTIES LABELS unsanitized)", "tsan")
         self.assertEqual((run.returncode, set(self.outcomes(run))), (0, {"a", "b", "tsan/a"}), run.stdout)
 
+    def test_a_short_run_keeps_every_plain_test_and_the_sanitized_ones_that_are_short_or_new(self):
+        plain = {"short", "slow", "busy", "timed", "new"}
+        tests = "".join(f"add_test({name} true)\n" for name in plain | {"race"}) + 'set_tests_properties(race PROPERTIES LABELS "a;sometimes")'
+        uses = "".join(f"short\t{kind}\t5\t5\nslow\t{kind}\t90\t1\nbusy\t{kind}\t9\t90\ntimed\t{kind}\t1\t1\n" for kind in ("none", "thread"))
+        run = self.run_tests(tests, "tsan", "--short", uses=uses, timed="timed")
+        self.assertEqual(set(self.outcomes(run)), plain | {"tsan/short", "tsan/new"}, run.stdout)
+        self.assertEqual(len(self.outcomes(self.run_tests(tests, "tsan", uses=uses, timed="timed"))), 12)
+
     def test_the_longest_starts_first_and_all_fit_on_one_core(self):
         run = self.run_tests("add_test(short true)\nadd_test(new true)\nadd_test(long true)", "--cores", "1", timed="long\ngone",
                              uses="short\tnone\t1\t50\nlong\tnone\t500\t500\ngone\tnone\t1\t1")
@@ -83,19 +91,24 @@ class RunTests(InAFolder):
 
 
 class Stages(InAFolder):
-    def run_ci(self, failing):
+    def run_ci(self, failing, *arguments):
         """Its `make` fails when its arguments match `failing`."""
         self.write(".ci/run", (ROOT / ".ci/run").read_text())
         self.write("scripts/install-packages", "#!/bin/sh")
-        (self.folder / "docs").mkdir()
+        (self.folder / "docs").mkdir(exist_ok=True)
         self.write("docs/site/build", "#!/bin/sh\nmake docs")
-        self.write("bin/make", f'#!/bin/sh\necho "make $*"\n! echo "$*" | grep -qE "{failing}"')
-        return self.run_here("bash", ".ci/run", PATH=f"{self.folder}/bin:{os.environ['PATH']}")
+        self.write("bin/make", f'#!/bin/sh\necho "make $*"\necho "flags: $CTEST_FLAGS"\n! echo "$*" | grep -qE "{failing}"')
+        return self.run_here("bash", ".ci/run", *arguments, CTEST_FLAGS="-Q", PATH=f"{self.folder}/bin:{os.environ['PATH']}")
 
     def test_it_tests_all_three_builds(self):
         run = self.run_ci("nothing")
         self.assertEqual(run.returncode, 0, run.stdout)
         self.assertIn("make test BUILD=build OTHER_BUILDS=build-asan build-tsan\n", run.stdout)
+
+    def test_it_is_short_unless_all_is_asked_for(self):
+        self.assertIn("flags: --short -Q\n", self.run_ci("nothing").stdout)
+        self.assertIn("flags: -Q\n", self.run_ci("nothing", "--all").stdout)
+        self.assertEqual(self.run_ci("nothing", "--al").returncode, 2)
 
     def test_a_failed_test_fails_it(self):
         self.assertEqual(self.run_ci("^test ").returncode, 1)
