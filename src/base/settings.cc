@@ -87,6 +87,15 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.short_rto = parse_switch(text); }},
     {"HALYARD_IO_URING", "on", "send a halo's strips to other hosts with one system call, where io_uring is allowed",
      [](Settings& s, Text text) { s.io_uring = parse_switch(text); }},
+    {"HALYARD_ENCRYPT", "on",
+     "encrypt and authenticate the traffic between hosts; off, for a trusted network, keeps only a checksum",
+     [](Settings& s, Text text) { s.sealing = parse_switch(text) ? Sealing::kEncrypted : Sealing::kChecksum; }},
+    // Shows on one machine what sealing costs between hosts. Off because those bytes cross no network, so the cost buys
+    // nothing. Turn it on in tests and benchmarks, with HALYARD_PATHS=tcp. See journal/sealed-paths.md.
+    {"HALYARD_SEAL_LOCAL", "off", "treat TCP between ranks of one host as HALYARD_ENCRYPT says, for benchmarks",
+     [](Settings& s, Text text) { s.seal_local = parse_switch(text); }},
+    {"HALYARD_IPSEC_MB", "on", "encrypt with Intel's ipsec-mb where it is installed, and not with OpenSSL",
+     [](Settings& s, Text text) { s.ipsec_mb = parse_switch(text); }},
     {"HALYARD_MOVE_SLOW_HOSTS", "on", "move the ranks of a machine that holds the job back, when a spare is free",
      [](Settings& s, Text text) { s.move_slow_hosts = parse_switch(text); }},
     {"HALYARD_RELAY", "on",

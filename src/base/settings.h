@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ip_address.h"
+#include "base/sealing.h"
 #include "base/time.h"
 
 namespace halyard {
@@ -46,6 +47,9 @@ struct Settings {
   size_t tcp_paths{};
   bool short_rto{};
   bool io_uring{};
+  Sealing sealing{};  // between hosts, so never kNone
+  bool seal_local{};
+  bool ipsec_mb{};
   bool move_slow_hosts{};
   std::vector<std::string> interfaces;
   std::optional<IpVersion> ip_version;  // to prefer

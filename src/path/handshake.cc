@@ -1,6 +1,9 @@
 #include "path/handshake.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "base/assert.h"
 
 namespace halyard {
 namespace {
@@ -8,6 +11,7 @@ namespace {
 constexpr std::string_view kOpening = "handshake: opening";
 constexpr std::string_view kAcceptor = "handshake: acceptor";
 constexpr std::string_view kCaller = "handshake: caller";
+constexpr std::string_view kStream = "handshake: stream";
 constexpr std::string_view kBinding = "handshake: binding";
 constexpr std::string_view kMessage = "handshake: message";
 
@@ -61,7 +65,7 @@ ByteView Handshake::received(size_t count) {
 
 ByteView Handshake::answer_hello() {
   state_ = State::kRefused;
-  if (secret_->verify(opening_.proof, kOpening, {bytes_of(hello())})) {
+  if (secret_->verify(opening_.proof, kOpening, {bytes_of(hello())}) && hello().sealing <= Sealing::kNone) {
     fill_random(challenge_.nonce);
     challenge_.proof = secret_->prove(kAcceptor, {bytes_of(hello()), challenge_.nonce});
     state_ = State::kWantsProof;
@@ -75,6 +79,15 @@ ByteView Handshake::answer_challenge() {
   proof_ = secret_->prove(kCaller, {bytes_of(hello()), challenge_.nonce});
   state_ = State::kProven;
   return proof_;
+}
+
+Seals Handshake::take_seals() {
+  HALYARD_ASSERT(state_ == State::kProven && !std::exchange(seals_taken_, true));
+  const auto sent_by = [&](bool caller) {
+    return KeySchedule::Setup{secret_->derive(kStream, {bytes_of(hello()), challenge_.nonce, bytes_of(caller)}),
+                              hello().sealing};
+  };
+  return {Sealer(sent_by(is_caller_)), Opener(sent_by(!is_caller_))};
 }
 
 MessageProofs Handshake::proofs_from(bool caller) const {

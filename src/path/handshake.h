@@ -13,6 +13,7 @@
 
 #include "base/ids.h"
 #include "path/secret.h"
+#include "seal/record.h"
 
 namespace halyard {
 
@@ -35,7 +36,7 @@ using Nonce = std::array<std::byte, 16>;
 
 struct Hello {
   static constexpr uint32_t kMagic = 0x44594c48;  // "HLYD"
-  static constexpr uint8_t kVersion = 4;
+  static constexpr uint8_t kVersion = 5;
 
   uint32_t magic = kMagic;
   uint8_t version = kVersion;
@@ -44,7 +45,8 @@ struct Hello {
   JobId job = 0;
   Identity from;
   Identity to;
-  Nonce nonce{};  // filled in by the handshake
+  Sealing sealing = Sealing::kEncrypted;  // of both directions; the caller chooses, and the acceptor must judge
+  std::array<std::byte, 15> nonce{};      // filled in by the handshake
 };
 static_assert(sizeof(Hello) == 48);
 
@@ -61,6 +63,11 @@ class MessageProofs {
   const Secret* secret_;
   Proof binding_;  // never sent
   uint64_t count_ = 0;
+};
+
+struct Seals {
+  Sealer outgoing;
+  Opener incoming;
 };
 
 // Feed it exactly the bytes that it wants, and send whatever it answers.
@@ -80,6 +87,10 @@ class Handshake {
   // Once proven: for the messages that this end sends, and for those that it receives.
   MessageProofs outgoing() const { return proofs_from(is_caller_); }
   MessageProofs incoming() const { return proofs_from(!is_caller_); }
+
+  // Once proven, and only once, since a second sealer would repeat the first's nonces. The keys depend on the whole
+  // hello, both ends' random nonces and the direction. The hello's sealing must not be kNone.
+  Seals take_seals();
 
   // Where the next bytes from the other end go. Empty once proven or refused.
   ByteSpan space();
@@ -103,6 +114,7 @@ class Handshake {
 
   const Secret* secret_;
   bool is_caller_ = false;
+  bool seals_taken_ = false;
   State state_;
   size_t filled_ = 0;
   Opening opening_{};

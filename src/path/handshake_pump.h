@@ -24,6 +24,7 @@ class HandshakePump {
   bool proven() const { return state() == Handshake::State::kProven; }
   const Hello& hello() const { return handshake_.hello(); }
   const Handshake& handshake() const { return handshake_; }
+  Seals take_seals() { return handshake_.take_seals(); }
   // The errno with which the socket failed, if it did.
   int error() const { return error_; }
 

@@ -39,6 +39,12 @@ Proof Secret::prove(std::string_view purpose, std::initializer_list<ByteView> pa
   return proof;
 }
 
+std::array<std::byte, 32> Secret::derive(std::string_view purpose, std::initializer_list<ByteView> parts) const {
+  std::array<std::byte, 32> key;
+  hash(key, purpose, parts);
+  return key;
+}
+
 Proof Secret::prove_once(std::string_view purpose, std::initializer_list<ByteView> occasion, ByteView message) const {
   std::array<std::byte, crypto_onetimeauth_KEYBYTES> key;
   hash(key, purpose, occasion);

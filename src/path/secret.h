@@ -22,6 +22,8 @@ class Secret {
   bool verify(const Proof& proof, std::string_view purpose, std::initializer_list<ByteView> parts) const;
   // For long messages, at a third of the cost. No two different messages may ever be sent with one `occasion`.
   Proof prove_once(std::string_view purpose, std::initializer_list<ByteView> occasion, ByteView message) const;
+  // A key for that purpose, which is as secret as this one.
+  std::array<std::byte, 32> derive(std::string_view purpose, std::initializer_list<ByteView> parts) const;
   bool same_as(const Secret& other) const;
 
  private:

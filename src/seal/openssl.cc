@@ -1,0 +1,117 @@
+#include <dlfcn.h>
+#include <openssl/crypto.h>
+#include <openssl/evp.h>
+
+#include "base/error.h"
+#include "seal/aes_gcm.h"
+
+namespace halyard {
+namespace {
+
+// These have had the same signatures since OpenSSL 1.1.
+#define HALYARD_OPENSSL_CALLS(X) \
+  X(OpenSSL_version)             \
+  X(EVP_CIPHER_CTX_new)          \
+  X(EVP_CIPHER_CTX_free)         \
+  X(EVP_CIPHER_CTX_ctrl)         \
+  X(EVP_CipherInit_ex)           \
+  X(EVP_CipherUpdate)            \
+  X(EVP_CipherFinal_ex)
+
+struct OpenSsl final : CipherLibrary {
+  std::string name() const override { return OpenSSL_version(OPENSSL_VERSION); }
+  std::unique_ptr<AesGcm> make_cipher() const override;
+
+#define HALYARD_MEMBER(function) decltype(&::function) function = nullptr;  // NOLINT(bugprone-macro-parentheses)
+  HALYARD_OPENSSL_CALLS(HALYARD_MEMBER)
+#undef HALYARD_MEMBER
+  const EVP_CIPHER* algorithm = nullptr;
+};
+
+class OpenSslCipher final : public AesGcm {
+ public:
+  explicit OpenSslCipher(const OpenSsl& library)
+      : library_(library), context_(library.EVP_CIPHER_CTX_new(), library.EVP_CIPHER_CTX_free) {
+    if (!context_ || library.EVP_CipherInit_ex(context_.get(), library.algorithm, nullptr, nullptr, nullptr, 1) != 1)
+      throw std::bad_alloc();
+  }
+
+  void set_key(const Key& key) override {
+    require(library_.EVP_CipherInit_ex(context_.get(), nullptr, nullptr, raw(key.data()), nullptr, -1));
+  }
+
+  void encrypt(const Iv& iv, std::span<const ByteView> parts, std::byte* to) override {
+    require(library_.EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, raw(iv.data()), 1));
+    for (const ByteView part : parts) to = transform(part, to);
+    require(finish(to));
+    require(library_.EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, to));
+  }
+
+  bool decrypt(const Iv& iv, ByteView sealed, std::byte* to) override {
+    const size_t size = sealed.size() - kTagBytes;
+    require(library_.EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, raw(iv.data()), 0));
+    to = transform(sealed.first(size), to);
+    require(library_.EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kTagBytes, raw(&sealed[size])));
+    return finish(to) == 1;
+  }
+
+ private:
+  static unsigned char* raw(const std::byte* bytes) {
+    return reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes));
+  }
+  // A context that has been made needs no more memory, so only a wrong call can fail.
+  static void require(int result) { HALYARD_ASSERT(result == 1); }
+
+  std::byte* transform(ByteView from, std::byte* to) {
+    int count = 0;
+    if (from.empty()) return to;
+    require(
+        library_.EVP_CipherUpdate(context_.get(), raw(to), &count, raw(from.data()), static_cast<int>(from.size())));
+    return to + count;
+  }
+
+  int finish(std::byte* end) {
+    int count = 0;
+    return library_.EVP_CipherFinal_ex(context_.get(), raw(end), &count);
+  }
+
+  const OpenSsl& library_;
+  std::unique_ptr<EVP_CIPHER_CTX, decltype(&::EVP_CIPHER_CTX_free)> context_;
+};
+
+std::unique_ptr<AesGcm> OpenSsl::make_cipher() const { return std::make_unique<OpenSslCipher>(*this); }
+
+// OpenSSL 3 frees its default context in an exit handler, while our threads may still be sealing. So the algorithm
+// comes from a context of our own, which is never freed.
+const EVP_CIPHER* find_algorithm(void* handle) {
+  const auto new_context = reinterpret_cast<void* (*)()>(dlsym(handle, "OSSL_LIB_CTX_new"));
+  const auto fetch =
+      reinterpret_cast<EVP_CIPHER* (*)(void*, const char*, const char*)>(dlsym(handle, "EVP_CIPHER_fetch"));
+  if (!fetch) return reinterpret_cast<decltype(&EVP_aes_128_gcm)>(dlsym(handle, "EVP_aes_128_gcm"))();
+  static void* const context = new_context();
+  return context ? fetch(context, "AES-128-GCM", nullptr) : nullptr;
+}
+
+bool load_openssl(OpenSsl& library) {
+  void* handle = nullptr;
+  for (const char* file : {"libcrypto.so.4", "libcrypto.so.3", "libcrypto.so.1.1"})
+    if (!handle) handle = dlopen(file, RTLD_NOW | RTLD_LOCAL);
+  if (!handle) return false;
+#define HALYARD_FIND(function)                                                               \
+  library.function = reinterpret_cast<decltype(library.function)>(dlsym(handle, #function)); \
+  if (!library.function) return false;
+  HALYARD_OPENSSL_CALLS(HALYARD_FIND)
+#undef HALYARD_FIND
+  library.algorithm = find_algorithm(handle);
+  return library.algorithm != nullptr;
+}
+
+}  // namespace
+
+const CipherLibrary* CipherLibrary::openssl() {
+  static OpenSsl library;
+  static const bool loaded = load_openssl(library);
+  return loaded ? &library : nullptr;
+}
+
+}  // namespace halyard

@@ -1,0 +1,1 @@
+halyard_unit_tests(seal)
