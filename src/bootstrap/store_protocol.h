@@ -9,6 +9,7 @@
 #include <array>
 #include <cstdint>
 
+#include "archive/rule.h"
 #include "base/command.h"
 #include "halyard/status.h"
 
@@ -89,7 +90,9 @@ struct StoreRequest {
   uint64_t takes_sample = 0;  // a restore may be answered with kSample
   ExchangeNotes exchanges{};
   Accepted accepted{};
-  OwnProgram own_program{};  // of kAccept
+  OwnProgram own_program{};      // of kAccept
+  archive::PackedLabel label{};  // of kSave; it is the same at every member, and has `count` and `step`
+  archive::Wish wish{};          // of kRestore
 
   // The rest is the same in every request about an object, from every member.
   uint32_t is_same_work = 0;  // HALYARD_SAME_WORK: an earlier job's checkpoint is taken whatever its command
@@ -121,8 +124,12 @@ struct StoreAnswer {
   ExchangeNotes exchanges{};  // likewise
   uint64_t checksum = 0;      // of the part: the digest of its blocks' digests
   uint64_t block_bytes = 0;
-  uint64_t ticket = 0;       // if not 0, the request has been taken, and all the rest is yet to be collected
-  OwnProgram own_program{};  // of a restore: as in this rank's latest kAccept on this host
+  uint64_t ticket = 0;           // if not 0, the request has been taken, and all the rest is yet to be collected
+  OwnProgram own_program{};      // of a restore: as in this rank's latest kAccept on this host
+  archive::PackedLabel label{};  // of a restore: that of the checkpoint which it names, unless no label can be read
+  // Of a restore: the best of the object's other checkpoints that is no ancestor of that, whether or not it is whole,
+  // or fits the wish.
+  archive::PackedLabel passed_over{};
   uint64_t is_of_format_3 = 0;
   uint64_t distance = 0;           // the steps from the initial state, if an earlier job has saved it and has said so
   std::array<char, 944> reason{};  // ends in a zero
