@@ -55,15 +55,15 @@ void Pool::judge_admission(Life life) {
 // Shards do not pass through the record, so they take no time here.
 void Pool::report_save(Machine& machine, Life life) const {
   const Record& known = *machine.node->record();
-  const Shelf& shelf = known.catalog.shelf(life.world);
-  if (shelf.run == 0) return machine.report.store.asked.push_back(life.world);
+  const WorldCatalog& stored = known.catalog.of(life.world);
+  if (stored.run == 0) return machine.report.store.asked.push_back(life.world);
   const uint64_t count = (now_ - Time() + save_interval * (mix(life.world, 2) % 1000) / 1000) / save_interval;
-  const CheckpointId id{life.world, mix(life.world, 3), {shelf.run, life.incarnation, count}};
-  if (!may_commit(known, id) || shelf.current_layout() == kNoSerial) return;
+  const CheckpointId id{life.world, mix(life.world, 3), {stored.run, life.incarnation, count}};
+  if (!may_commit(known, id) || stored.current_layout() == kNoSerial) return;
   const World& world = known.worlds.at(life.world);
   machine.report.store.spread.push_back(
       {.checkpoint = {id, count, static_cast<uint32_t>(world.ranks), world.ranks, {}, known.job},
-       .layout = shelf.current_layout(),
+       .layout = stored.current_layout(),
        .ranks = world.ranks_on(machine.token),
        .digest = mix(machine.token, count)});
 }

@@ -47,7 +47,7 @@ double run_traffic(int hosts) {
   double most = meter(pool, "at rest", 3);
   pool.save_interval = 5s;
   most = std::max(most, meter(pool, "saving", 6));
-  demand(!pool.record().catalog.shelf(0).objects.empty(), "the world saves");
+  demand(!pool.record().catalog.of(0).objects.empty(), "the world saves");
   pool.save_interval = 1h;
   for (const bool leads : {false, true}) {
     const Incarnation before = pool.record().worlds.at(0).incarnation;
@@ -72,7 +72,7 @@ double run_survey(int ranks_per_task, int minutes, int seconds_between_saves) {
   demand(!tasks.done.empty() && tasks.failed.empty(), "tasks are done");
   const auto has_saved = [](const auto& each) { return !each.second.objects.empty(); };
   demand(seconds_between_saves == 0 || pool.record().ending ||
-             2 * std::ranges::count_if(pool.record().catalog.shelves, has_saved) > std::ssize(pool.record().worlds),
+             2 * std::ranges::count_if(pool.record().catalog.worlds, has_saved) > std::ssize(pool.record().worlds),
          "tasks save");
 
   const double seconds = in_seconds(pool.now() - began);

@@ -317,7 +317,7 @@ TEST_F(Resumption, ALateReportOfASaveCountsForNothingTowardsItsRepair) {
     for (Rank rank = 0; rank < record.ranks; ++rank) {
       const Token host = job->host_of(rank).token;
       survey.hosts[host].report.store.spread.push_back({.checkpoint = saved.checkpoint,
-                                                        .layout = record.catalog.shelf(0).current_layout(),
+                                                        .layout = record.catalog.of(0).current_layout(),
                                                         .ranks = {rank},
                                                         .digest = rank == 0 ? saved.digest : 0,
                                                         .is_repair = host != late});

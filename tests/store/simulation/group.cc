@@ -91,8 +91,7 @@ void Group::judge(const Job& job, Rank rank, const Reply& reply) {
   if (kind() == Kind::kForget || kind() == Kind::kBegin || reply.status == HALYARD_PEER_FAILED) return;
   if (const auto& saved = job.record().catalog.object(task, object_).saved) {
     const record::Stamp& stamp = saved->checkpoint.id.stamp;
-    EXPECT_FALSE(stamp.run == job.record().catalog.shelf(task).run &&
-                 failed_.contains({stamp.incarnation, stamp.count}))
+    EXPECT_FALSE(stamp.run == job.record().catalog.of(task).run && failed_.contains({stamp.incarnation, stamp.count}))
         << "a save that had failed was committed";
   }
   if (kind() == Kind::kSave) {

@@ -478,7 +478,7 @@ TEST_F(History, InnerLoopsGoOnceTheOuterIsSavedBeyondThem) {
   EXPECT_EQ(inner_at(3).restore(*job).step, 1003U);
   save(group, {5});
   EXPECT_EQ(files_of(1003) + files_of(1004), 0U);
-  EXPECT_EQ(job->record().catalog.shelf(0).objects.size(), 1U);
+  EXPECT_EQ(job->record().catalog.of(0).objects.size(), 1U);
 }
 
 class StrayInnerLoop : public History {

@@ -186,11 +186,11 @@ void Job::run_launcher(Host& host) {
 }
 
 std::string Job::describe() {
-  const record::Shelf& shelf = record_->catalog.shelf(0);
+  const record::WorldCatalog& stored = record_->catalog.of(0);
   std::string text = fmt::format("version {}, incarnation {}, closed {}, move {}, layout {}; {}\n", record_->version,
-                                 world().incarnation, world().closed, world().move, shelf.current_layout(),
+                                 world().incarnation, world().closed, world().move, stored.current_layout(),
                                  record_->ending.value_or(world().cause).text);
-  for (const auto& [id, object] : shelf.objects)
+  for (const auto& [id, object] : stored.objects)
     if (const auto& saved = object.saved)
       text +=
           fmt::format("object {}: step {}, layout {}; {}\n", id, saved->checkpoint.step, saved->layout, saved->remark);
@@ -208,10 +208,10 @@ bool Job::is_settled() {
   if (world().closed || world().move != 0) return false;
   for (const auto& [token, member] : record_->members)
     if (!host(token).is_on() || !member.stays() || host(token).seen != record_->version) return false;
-  const record::Shelf& shelf = record_->catalog.shelf(0);
-  for (const auto& [id, object] : shelf.objects)
-    if (object.saved && !object.saved->is_missing() && object.saved->layout != shelf.current_layout()) return false;
-  return shelf.layouts.empty() || !needs_layout(*record_, 0, ring_for(*record_, record_->catalog.latest_ring()));
+  const record::WorldCatalog& stored = record_->catalog.of(0);
+  for (const auto& [id, object] : stored.objects)
+    if (object.saved && !object.saved->is_missing() && object.saved->layout != stored.current_layout()) return false;
+  return stored.layouts.empty() || !needs_layout(*record_, 0, ring_for(*record_, record_->catalog.latest_ring()));
 }
 
 }  // namespace halyard::launcher::store

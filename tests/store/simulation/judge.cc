@@ -6,7 +6,7 @@ namespace halyard::launcher::store {
 
 void Judge::note_version(const record::Record& before, const record::Record& after) {
   owed_.clear();
-  for (const auto& [id, object] : after.catalog.shelf(0).objects) {
+  for (const auto& [id, object] : after.catalog.of(0).objects) {
     if (!object.saved || object.saved->layout == record::kNoSerial) continue;
     if (after.ending && object.claim == record::Claim::kCopying) continue;  // no rank has accepted it
     const record::Saved& saved = *object.saved;
@@ -36,7 +36,7 @@ void Judge::check_commit(const record::Record& before, const record::Record& aft
                 (on_disk == repaired && repaired[0] != id.stamp))
         << "a checkpoint in memory has displaced one on the disks";
   }
-  if (is_new && id.stamp.run == after.catalog.shelf(0).run) {
+  if (is_new && id.stamp.run == after.catalog.of(0).run) {
     EXPECT_TRUE(is_running(before, 0, id.stamp.incarnation)) << "a closed incarnation has saved";
   }
 }

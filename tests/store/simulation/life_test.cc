@@ -110,12 +110,12 @@ class Life {
       return static_cast<int>((std::ssize(keepers) - 1) / 2 - gone);
     };
     int least = std::min(static_cast<int>(staying - 1) / 2, votes_to_spare(record.keepers));
-    if (record.catalog.shelf(0).run == 0) return 0;
+    if (record.catalog.of(0).run == 0) return 0;
     least = std::min(least, losses_survived(ring_for(record, {}), record::Redundancy{groups_[0].hosts_lost}));
     least = std::min(least, 2);
     for (const Host* host : members(true))  // a new keeper counts once the others know of it
       if (host->seen > 0) least = std::min(least, votes_to_spare(host->node->record()->keepers));
-    for (const auto& [id, object] : record.catalog.shelf(0).objects)
+    for (const auto& [id, object] : record.catalog.of(0).objects)
       if (object.saved) least = std::min(least, object.saved->layout ? hosts_lost_survived(record, *object.saved) : 0);
     return least - static_cast<int>(members(false).size());
   }
@@ -190,7 +190,7 @@ class Life {
     for (Host& host : job_->hosts)
       if (host.is_on()) living.push_back(&host), host.disk->writes_left = 1 + chance_.below(30);
     run(chance_.up_to(3ms));
-    for (const auto& [id, object] : job_->record().catalog.shelf(0).objects) {
+    for (const auto& [id, object] : job_->record().catalog.of(0).objects) {
       if (object.saved && !object.saved->on_disk) losses = -1;
       // It may have been committed only now, with a level of its own.
       if (object.saved && object.saved->on_disk)
@@ -226,7 +226,7 @@ class Life {
     std::ranges::fill(next_call_, kNever);
     run(10s);
     ASSERT_TRUE(job_->is_settled() && !testing::Test::HasFailure());
-    for (const auto& [id, object] : job_->record().catalog.shelf(0).objects)
+    for (const auto& [id, object] : job_->record().catalog.of(0).objects)
       ASSERT_FALSE(object.saved && object.saved->is_missing());
     size_t memory = 0;
     for (const Host* host : members(true)) {

@@ -276,7 +276,7 @@ TEST(Store, RemembersFewForgottenObjectsYetTakesNoneForProgress) {
     if (!is_repeat) restart(job);
   }
   settle(job);
-  EXPECT_EQ(job.record().catalog.shelf(0).forgotten.size(), record::kMostForgotten);
+  EXPECT_EQ(job.record().catalog.of(0).forgotten.size(), record::kMostForgotten);
   EXPECT_EQ(job.world().restarts_in_a_row, 1U);
   Group(kObjects, {0}, 10).save(job);
   EXPECT_EQ(job.world().restarts_in_a_row, 0U);

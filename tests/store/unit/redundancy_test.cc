@@ -58,7 +58,7 @@ class Hosts {
     for (Rank first = 0; Share & share : world.placement) first = (share.ranks = {first, sizes[share.index]}).end();
     for (const Token leaver : leavers) record.members.at(leaver).leaving = Member::Leaving::kDrain;
     record::apply(record, CatalogChange{0, CatalogChange::NewLayout{}});
-    saved = {.checkpoint = {.redundancy = wanted}, .layout = record.catalog.shelf(0).current_layout()};
+    saved = {.checkpoint = {.redundancy = wanted}, .layout = record.catalog.of(0).current_layout()};
     losses = losses_survived(record.catalog.latest_ring(), wanted);
     for (Rank rank = 0; rank < world.ranks; ++rank)
       holders.push_back(record.catalog.holders(saved.checkpoint, saved.layout, rank));

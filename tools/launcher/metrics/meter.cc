@@ -17,16 +17,16 @@ void Meter::follow(const Record& record) {
   for (const auto& [id, world] : record.worlds)
     if (world.failures > 0) restarts_ += world.failures - std::exchange(failures_[id], world.failures);
   if (record.has_tasks()) return;
-  follow_catalog(record.catalog.shelf(0));
+  follow_catalog(record.catalog.of(0));
   if (const JobId job = job_id_of(record, 0); job != progress_.job) {
     progress_ = {.job = job};
     opened_at_ = now();
   }
 }
 
-void Meter::follow_catalog(const record::Shelf& shelf) {
-  std::erase_if(stamps_, [&](const auto& each) { return !shelf.objects.contains(each.first); });
-  for (const auto& [id, object] : shelf.objects) {
+void Meter::follow_catalog(const record::WorldCatalog& stored) {
+  std::erase_if(stamps_, [&](const auto& each) { return !stored.objects.contains(each.first); });
+  for (const auto& [id, object] : stored.objects) {
     if (!object.is_accepted()) continue;
     const record::Checkpoint& latest = object.saved->checkpoint;
     if (std::exchange(stamps_[id], latest.id.stamp) != latest.id.stamp) save_ = {latest.step, now()};

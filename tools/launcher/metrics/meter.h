@@ -39,7 +39,7 @@ class Meter {
     uint64_t steps = 0;  // on this host, since it last had no ranks
   };
 
-  void follow_catalog(const record::Shelf& shelf);
+  void follow_catalog(const record::WorldCatalog& stored);
   void find_page(JobId job);
   void read_progress(inspect::Metrics& metrics);
   inspect::Metrics& posted() { return *reinterpret_cast<inspect::Metrics*>(mapping_.data()); }

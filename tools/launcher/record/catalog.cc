@@ -15,67 +15,67 @@ const typename Map::mapped_type& entry_or_empty(const Map& map, typename Map::ke
   return found == map.end() ? empty : found->second;
 }
 
-// Every launcher does this for each change, and a pool may have a thousand shelves.
+// Every launcher does this for each change, and a pool may have a thousand worlds.
 void drop_unused_layouts(Catalog& catalog, WorldId changed) {
-  if (const auto found = catalog.shelves.find(changed); found != catalog.shelves.end()) {
-    Shelf& shelf = found->second;
-    std::set<Serial> used{shelf.current_layout()};
-    for (const auto& [id, object] : shelf.objects) {
+  if (const auto found = catalog.worlds.find(changed); found != catalog.worlds.end()) {
+    WorldCatalog& stored = found->second;
+    std::set<Serial> used{stored.current_layout()};
+    for (const auto& [id, object] : stored.objects) {
       if (object.saved) used.insert(object.saved->layout);
       if (object.before) used.insert(object.before->layout);
     }
-    std::erase_if(shelf.layouts, [&](const auto& each) { return !used.contains(each.first); });
+    std::erase_if(stored.layouts, [&](const auto& each) { return !used.contains(each.first); });
   }
   std::erase_if(catalog.rings, [&](const auto& ring) {
-    for (const auto& [world, shelf] : catalog.shelves)
-      for (const auto& [serial, layout] : shelf.layouts)
+    for (const auto& [world, stored] : catalog.worlds)
+      for (const auto& [serial, layout] : stored.layouts)
         if (layout.ring == ring.first) return false;
     return true;
   });
 }
 
 // Beyond the names that are kept, an incarnation repeats work until it has destroyed as many objects as any before.
-bool was_forgotten(const Shelf& shelf, const Checkpoint& checkpoint) {
+bool was_forgotten(const WorldCatalog& stored, const Checkpoint& checkpoint) {
   const CheckpointId& id = checkpoint.id;
-  if (shelf.find_forgotten(id.object)) return true;
-  if (shelf.forgotten.size() < kMostForgotten || (checkpoint.outer == 0 && !shelf.has_unnamed_outer)) return false;
-  return shelf.forgetting != id.stamp.incarnation || shelf.forgotten_lately < shelf.forgotten_before;
+  if (stored.find_forgotten(id.object)) return true;
+  if (stored.forgotten.size() < kMostForgotten || (checkpoint.outer == 0 && !stored.has_unnamed_outer)) return false;
+  return stored.forgetting != id.stamp.incarnation || stored.forgotten_lately < stored.forgotten_before;
 }
 
 // The objects that were made in its body go with it.
-void forget(Shelf& shelf, ObjectId id, Incarnation incarnation) {
-  const auto object = shelf.objects.extract(id);
+void forget(WorldCatalog& stored, ObjectId id, Incarnation incarnation) {
+  const auto object = stored.objects.extract(id);
   if (!object || !object.mapped().saved) return;
   const Checkpoint& last = object.mapped().saved->checkpoint;
-  if (std::exchange(shelf.forgetting, incarnation) != incarnation)
-    shelf.forgotten_before = std::max(shelf.forgotten_before, std::exchange(shelf.forgotten_lately, 0));
-  ++shelf.forgotten_lately;
-  auto entry = std::ranges::find(shelf.forgotten, id, &Forgotten::object);
-  if (entry == shelf.forgotten.end()) {
-    if (shelf.forgotten.size() == kMostForgotten) {
-      shelf.has_unnamed_outer |= shelf.forgotten[kMostForgotten / 2].outer == 0;
-      shelf.forgotten.erase(shelf.forgotten.begin() + kMostForgotten / 2);
+  if (std::exchange(stored.forgetting, incarnation) != incarnation)
+    stored.forgotten_before = std::max(stored.forgotten_before, std::exchange(stored.forgotten_lately, 0));
+  ++stored.forgotten_lately;
+  auto entry = std::ranges::find(stored.forgotten, id, &Forgotten::object);
+  if (entry == stored.forgotten.end()) {
+    if (stored.forgotten.size() == kMostForgotten) {
+      stored.has_unnamed_outer |= stored.forgotten[kMostForgotten / 2].outer == 0;
+      stored.forgotten.erase(stored.forgotten.begin() + kMostForgotten / 2);
     }
-    entry = shelf.forgotten.emplace(shelf.forgotten.end());
+    entry = stored.forgotten.emplace(stored.forgotten.end());
   }
   *entry = {id, last.id.stamp, last.step, last.outer};
 
   const auto is_inside = [&](const auto& each) {
     return each.second.is_destroyed && each.second.saved && each.second.saved->checkpoint.outer == id;
   };
-  for (auto inner = shelf.objects.end();
-       (inner = std::ranges::find_if(shelf.objects, is_inside)) != shelf.objects.end();)
-    forget(shelf, inner->first, incarnation);
+  for (auto inner = stored.objects.end();
+       (inner = std::ranges::find_if(stored.objects, is_inside)) != stored.objects.end();)
+    forget(stored, inner->first, incarnation);
 }
 
 // An object may outlive the body in which it was made, but not its incarnation.
-void forget_what_is_left_behind(Shelf& shelf, Incarnation incarnation) {
+void forget_what_is_left_behind(WorldCatalog& stored, Incarnation incarnation) {
   std::vector<ObjectId> left;
-  for (const auto& [id, object] : shelf.objects) {
-    if (!object.saved || !is_left_behind(shelf, object.saved->checkpoint, !object.on_disk.empty())) continue;
-    if (object.is_destroyed || object.saved->checkpoint.id.stamp < Stamp{shelf.run, incarnation}) left.push_back(id);
+  for (const auto& [id, object] : stored.objects) {
+    if (!object.saved || !is_left_behind(stored, object.saved->checkpoint, !object.on_disk.empty())) continue;
+    if (object.is_destroyed || object.saved->checkpoint.id.stamp < Stamp{stored.run, incarnation}) left.push_back(id);
   }
-  for (const ObjectId id : left) forget(shelf, id, incarnation);
+  for (const ObjectId id : left) forget(stored, id, incarnation);
 }
 
 // Makes `saved` the object's latest, in the place of another checkpoint or of none.
@@ -130,16 +130,16 @@ struct CatalogEditor {
 
   void operator()(const CatalogChange::Resume& change) const {
     if (!catalog.may_resume(world, change.object)) return;
-    Shelf& shelf = catalog.shelves[world];
-    const Claim before = std::exchange(shelf.objects[change.object], change.choice).claim;
+    WorldCatalog& stored = catalog.worlds[world];
+    const Claim before = std::exchange(stored.objects[change.object], change.choice).claim;
     // The copies go, so nothing that their holders have acknowledged may count any more.
-    if (before == Claim::kKeeping && change.choice.claim == Claim::kNone && !shelf.layouts.empty())
-      shelf.layouts.emplace(++catalog.last_serial, shelf.layouts.rbegin()->second);
+    if (before == Claim::kKeeping && change.choice.claim == Claim::kNone && !stored.layouts.empty())
+      stored.layouts.emplace(++catalog.last_serial, stored.layouts.rbegin()->second);
   }
 
   StoredObject* object_whose_latest_is(const CheckpointId& id) const {
     const std::optional<Saved>& saved = catalog.object(world, id.object).saved;
-    return saved && saved->checkpoint.id == id ? &catalog.shelves[world].objects[id.object] : nullptr;
+    return saved && saved->checkpoint.id == id ? &catalog.worlds[world].objects[id.object] : nullptr;
   }
 
   void operator()(const CatalogChange::Accept& change) const {
@@ -170,38 +170,39 @@ struct CatalogEditor {
   }
 
   void operator()(const CatalogChange::BeginRun& change) const {
-    if (Shelf& shelf = catalog.shelves[world]; shelf.run == 0) shelf.run = change.run, shelf.refusal = change.refusal;
+    if (WorldCatalog& stored = catalog.worlds[world]; stored.run == 0)
+      stored.run = change.run, stored.refusal = change.refusal;
   }
 
   void operator()(const CatalogChange::NewLayout& /*change*/) const {
     const Ring ring = ring_for(record, catalog.latest_ring());
     if (!needs_layout(record, world, ring)) return;
     if (ring != catalog.latest_ring()) catalog.rings[++catalog.last_serial] = ring;
-    catalog.shelves[world].layouts[++catalog.last_serial] = {
+    catalog.worlds[world].layouts[++catalog.last_serial] = {
         catalog.rings.rbegin()->first, seats_in(record, world, ring),
         record.has_tasks() ? record.tasks.ranks : record.ranks, heirs_in(record, ring)};
     // Other hosts may succeed with a resumption that has failed.
-    for (auto& [id, object] : catalog.shelves[world].objects)
+    for (auto& [id, object] : catalog.worlds[world].objects)
       if (object.saved && object.failed && object.failed->stamp == object.saved->checkpoint.id.stamp)
         object.failed.reset();
   }
 
   void operator()(const CatalogChange::Commit& change) const {
     // A holder may have left, or dropped its shard, under any layout but the one that the record calls for.
-    if (change.saved.layout != catalog.shelf(world).current_layout()) return;
+    if (change.saved.layout != catalog.of(world).current_layout()) return;
     if (needs_layout(record, world, ring_for(record, catalog.latest_ring()))) return;
     const CheckpointId& id = change.saved.checkpoint.id;
     const std::optional<Saved> before = catalog.object(world, id.object).saved;
     const bool is_repair = before && before->checkpoint.id == id;
     if (!is_repair && !may_commit(record, id)) return;
 
-    Shelf& shelf = catalog.shelves[world];
-    StoredObject& object = shelf.objects[id.object];
+    WorldCatalog& stored = catalog.worlds[world];
+    StoredObject& object = stored.objects[id.object];
     if (!is_repair) go_on_to(object, change.saved);
     Saved& saved = object.saved.emplace(change.saved);
     if (before && saved.ranks.empty()) saved.ranks = before->ranks;
     const bool has_gone_back = saved.checkpoint.progress() < object.passed_over;
-    if (is_repair && !before->remark.empty() && (id.stamp.run != shelf.run || has_gone_back))
+    if (is_repair && !before->remark.empty() && (id.stamp.run != stored.run || has_gone_back))
       saved.remark = before->remark;
     note_files(object, saved);
     if (is_repair) return;
@@ -210,16 +211,16 @@ struct CatalogEditor {
       object.outer_at_save = outer->checkpoint.id.stamp;
     // An object that has outlived a restart is beyond all that were destroyed before it, unless it is one of them.
     if (!before)
-      object.runs_again = was_forgotten(shelf, saved.checkpoint);
+      object.runs_again = was_forgotten(stored, saved.checkpoint);
     else if (before->checkpoint.id.stamp.incarnation != id.stamp.incarnation)
-      object.runs_again = shelf.find_forgotten(id.object) != nullptr;
+      object.runs_again = stored.find_forgotten(id.object) != nullptr;
     const bool repeats_step = change.is_first_step || (before && before->checkpoint.step == saved.checkpoint.step);
     if (!repeats_step && !object.runs_again) {
       record.note_progress(world);
       if (saved.checkpoint.lineage != lineage_begun_in(record, id.stamp.incarnation))
         record.worlds.at(world).unresumed = {};
     }
-    forget_what_is_left_behind(shelf, static_cast<Incarnation>(id.stamp.incarnation));
+    forget_what_is_left_behind(stored, static_cast<Incarnation>(id.stamp.incarnation));
   }
 
   void operator()(const CatalogChange::Fail& change) const {
@@ -227,37 +228,37 @@ struct CatalogEditor {
     const StoredObject& object = catalog.object(world, id.object);
     const bool is_resumption = object.saved && object.saved->checkpoint.id == id && object.saved->layout == kNoSerial;
     if (is_resumption ? !object.failed : may_commit(record, id))
-      catalog.shelves[world].objects[id.object].failed = change.failed;
+      catalog.worlds[world].objects[id.object].failed = change.failed;
   }
 
   void operator()(const CatalogChange::Forget& change) const {
     if (!is_running(record, world, change.incarnation)) return;
-    Shelf& shelf = catalog.shelves[world];
+    WorldCatalog& stored = catalog.worlds[world];
     const StoredObject& object = catalog.object(world, change.object);
     const bool was_taken_up = object.saved && !object.is_destroyed && !object.runs_again &&
-                              object.saved->checkpoint.id.stamp < Stamp{shelf.run, change.incarnation};
+                              object.saved->checkpoint.id.stamp < Stamp{stored.run, change.incarnation};
     if (was_taken_up) record.worlds.at(world).unresumed = {};
-    if (object.on_disk.empty()) return forget(shelf, change.object, change.incarnation);
-    shelf.objects[change.object].is_destroyed = true;
-    forget_what_is_left_behind(shelf, change.incarnation);
+    if (object.on_disk.empty()) return forget(stored, change.object, change.incarnation);
+    stored.objects[change.object].is_destroyed = true;
+    forget_what_is_left_behind(stored, change.incarnation);
   }
 
-  void operator()(const CatalogChange::DropShelf& /*change*/) const {
-    if (!needs_shelf(record, world)) catalog.shelves.erase(world);
+  void operator()(const CatalogChange::DropWorld& /*change*/) const {
+    if (!needs_catalog(record, world)) catalog.worlds.erase(world);
   }
 };
 
 }  // namespace
 
-const Forgotten* Shelf::find_forgotten(ObjectId object) const {
+const Forgotten* WorldCatalog::find_forgotten(ObjectId object) const {
   const auto found = std::ranges::find(forgotten, object, &Forgotten::object);
   return found == forgotten.end() ? nullptr : &*found;
 }
 
-const Shelf& Catalog::shelf(WorldId world) const { return entry_or_empty(shelves, world); }
+const WorldCatalog& Catalog::of(WorldId world) const { return entry_or_empty(worlds, world); }
 
 const StoredObject& Catalog::object(WorldId world, ObjectId object) const {
-  return entry_or_empty(shelf(world).objects, object);
+  return entry_or_empty(of(world).objects, object);
 }
 
 const Ring& Catalog::latest_ring() const {
@@ -265,13 +266,13 @@ const Ring& Catalog::latest_ring() const {
 }
 
 bool Catalog::may_resume(WorldId world, ObjectId id) const {
-  if (!shelf(world).objects.contains(id)) return shelf(world).run == 0;
+  if (!of(world).objects.contains(id)) return of(world).run == 0;
   const StoredObject& known = object(world, id);
   return known.awaits_asker() || (known.claim != Claim::kAccepted && known.saved && known.saved->layout == kNoSerial);
 }
 
 std::vector<Holder> Catalog::holders(const Checkpoint& checkpoint, Serial layout, Rank rank) const {
-  const StoreLayout& found = shelf(checkpoint.id.world).layouts.at(layout);
+  const StoreLayout& found = of(checkpoint.id.world).layouts.at(layout);
   return holders_of(rings.at(found.ring), found, checkpoint.redundancy, rank);
 }
 
@@ -291,8 +292,8 @@ bool store_needs(const Record& record, Token host) {
   if (member && member->leaving == Member::Leaving::kNotice && std::ranges::none_of(record.members, stays))
     return false;
   if (!record.catalog.surveyed) return true;
-  for (const auto& [world, shelf] : record.catalog.shelves) {
-    for (const auto& [id, object] : shelf.objects) {
+  for (const auto& [world, stored] : record.catalog.worlds) {
+    for (const auto& [id, object] : stored.objects) {
       if (!object.saved || (object.saved->is_missing() && !awaits_lost_disks(record, object)) ||
           object.claim == Claim::kNone)
         continue;
@@ -314,21 +315,21 @@ bool store_needs(const Record& record, Token host) {
 bool needs_repair(const Record& record, const Saved& saved) {
   const CheckpointId& id = saved.checkpoint.id;
   if (record.catalog.object(id.world, id.object).claim == Claim::kNone) return false;
-  if (saved.layout != record.catalog.shelf(id.world).current_layout()) return true;
+  if (saved.layout != record.catalog.of(id.world).current_layout()) return true;
   const bool is_only_in_memory = saved.layout != kNoSerial && !saved.on_disk;
   return is_only_in_memory && !record.catalog.object(id.world, id.object).on_disk.empty() && record.has_drain();
 }
 
-bool is_left_behind(const Shelf& shelf, const Checkpoint& inner, bool is_on_disk) {
-  const std::optional<Saved>& saved = entry_or_empty(shelf.objects, inner.outer).saved;
+bool is_left_behind(const WorldCatalog& stored, const Checkpoint& inner, bool is_on_disk) {
+  const std::optional<Saved>& saved = entry_or_empty(stored.objects, inner.outer).saved;
   if (inner.outer == 0 || !saved || (is_on_disk && !saved->on_disk)) return false;
   const Checkpoint& outer = saved->checkpoint;
-  if (entry_or_empty(shelf.objects, inner.id.object).outer_at_save == outer.id.stamp)
+  if (entry_or_empty(stored.objects, inner.id.object).outer_at_save == outer.id.stamp)
     return false;  // it may have turned
   const auto sign = [&](uint64_t from) { return static_cast<int64_t>(outer.step - from) <=> 0; };
-  return outer.id.stamp.run == shelf.run && outer.step != inner.outer_step &&
+  return outer.id.stamp.run == stored.run && outer.step != inner.outer_step &&
          sign(inner.outer_step) == sign(outer.parent_step) &&
-         (inner.id.stamp.run == shelf.run || !difference(inner.command.identity(), outer.command.identity()));
+         (inner.id.stamp.run == stored.run || !difference(inner.command.identity(), outer.command.identity()));
 }
 
 uint64_t lineage_begun_in(const Record& record, uint64_t incarnation) { return mix(record.job, incarnation); }
@@ -337,10 +338,10 @@ bool is_unfinished_task(const Record& record, WorldId world) {
   return record.has_tasks() && !record.tasks.done.contains(world) && !record.tasks.done_beyond.contains(world);
 }
 
-bool needs_shelf(const Record& record, WorldId world) {
+bool needs_catalog(const Record& record, WorldId world) {
   const auto is_kept = [](const auto& each) { return each.second.is_kept_on_disk(); };
   return record.worlds.contains(world) ||
-         (is_unfinished_task(record, world) && std::ranges::any_of(record.catalog.shelf(world).objects, is_kept));
+         (is_unfinished_task(record, world) && std::ranges::any_of(record.catalog.of(world).objects, is_kept));
 }
 
 std::vector<RankRange> as_rank_ranges(std::vector<Rank> ranks) {
@@ -362,19 +363,19 @@ bool is_running(const Record& record, WorldId world, uint64_t incarnation) {
 
 bool may_commit(const Record& record, const CheckpointId& id) {
   const StoredObject& object = record.catalog.object(id.world, id.object);
-  const Shelf& shelf = record.catalog.shelf(id.world);
-  const Forgotten* forgotten = shelf.find_forgotten(id.object);
-  return is_running(record, id.world, id.stamp.incarnation) && id.stamp.run == shelf.run &&
+  const WorldCatalog& stored = record.catalog.of(id.world);
+  const Forgotten* forgotten = stored.find_forgotten(id.object);
+  return is_running(record, id.world, id.stamp.incarnation) && id.stamp.run == stored.run &&
          (!forgotten || forgotten->stamp < id.stamp) &&
          (!object.saved || object.saved->checkpoint.id.stamp < id.stamp) &&
          (!object.failed || object.failed->stamp < id.stamp);
 }
 
 bool needs_layout(const Record& record, WorldId world, const Ring& ring) {
-  if (!needs_shelf(record, world) || record.members.empty()) return false;
-  const Shelf& shelf = record.catalog.shelf(world);
-  if (shelf.layouts.empty()) return true;
-  const StoreLayout& layout = shelf.layouts.rbegin()->second;
+  if (!needs_catalog(record, world) || record.members.empty()) return false;
+  const WorldCatalog& stored = record.catalog.of(world);
+  if (stored.layouts.empty()) return true;
+  const StoreLayout& layout = stored.layouts.rbegin()->second;
   return record.catalog.rings.at(layout.ring) != ring || layout.seats != seats_in(record, world, ring) ||
          layout.heirs != heirs_in(record, ring);
 }

@@ -111,7 +111,7 @@ struct Forgotten {
 };
 
 // The checkpoints of one world.
-struct Shelf {
+struct WorldCatalog {
   uint64_t run = 0;     // zero until a rank has asked for something; from then on no other job's object is taken up
   std::string refusal;  // why the disks could not be searched
   std::map<Serial, StoreLayout> layouts;  // those in use; the last is the current one
@@ -134,18 +134,18 @@ struct Catalog {
   uint64_t least_run = 0;         // above that of all files that were found; it orders the receipts of copies
   Serial last_serial = kNoSerial;
   std::map<Serial, Ring> rings;  // those in use
-  std::map<WorldId, Shelf> shelves;
+  std::map<WorldId, WorldCatalog> worlds;
   std::vector<SameWork> same_work;  // as the founders' disks had it
-  HALYARD_FIELDS(surveyed, has_missed_disks, least_run, last_serial, rings, shelves, same_work)
+  HALYARD_FIELDS(surveyed, has_missed_disks, least_run, last_serial, rings, worlds, same_work)
 
   // Each gives an empty one if there is none.
-  const Shelf& shelf(WorldId world) const;
+  const WorldCatalog& of(WorldId world) const;
   const StoredObject& object(WorldId world, ObjectId object) const;
   const Ring& latest_ring() const;
 
   // Whether no rank can yet have been given the object's state, or been told that it has none.
   bool may_resume(WorldId world, ObjectId id) const;
-  const Ring& ring_of(WorldId world, Serial layout) const { return rings.at(shelf(world).layouts.at(layout).ring); }
+  const Ring& ring_of(WorldId world, Serial layout) const { return rings.at(of(world).layouts.at(layout).ring); }
   std::vector<Holder> holders(const Checkpoint& checkpoint, Serial layout, Rank rank) const;
 };
 
@@ -186,7 +186,7 @@ struct StoreReport {
   bool searching = false;      // it has yet to read its disk
   std::string search_error;    // why it could not
   uint64_t least_run = 0;      // above every run on its disk
-  std::vector<WorldId> asked;  // those whose ranks wait for Shelf::run
+  std::vector<WorldId> asked;  // those whose ranks wait for WorldCatalog::run
   std::vector<Finding> findings;
   std::vector<Token> tenants;  // the earlier launchers that have held checkpoints on its disk
   std::vector<SpreadParts> spread;
@@ -278,12 +278,12 @@ struct CatalogChange {
     HALYARD_FIELDS(object, incarnation)
   };
   // The world is no longer in the record, and has nothing that a later start could want.
-  struct DropShelf {
+  struct DropWorld {
     HALYARD_FIELDS()
   };
 
   WorldId world = 0;
-  std::variant<Surveyed, RaiseRun, Resume, Accept, GoBack, BeginRun, NewLayout, Commit, Fail, Forget, DropShelf, Retire>
+  std::variant<Surveyed, RaiseRun, Resume, Accept, GoBack, BeginRun, NewLayout, Commit, Fail, Forget, DropWorld, Retire>
       what;
   HALYARD_FIELDS(world, what)
 };
@@ -303,16 +303,16 @@ std::optional<Cause> ending_for_late_work(const Record& record, const Survey& su
 bool needs_repair(const Record& record, const Saved& saved);
 
 // Whether the loop in whose body that checkpoint's object was made has been saved beyond it, so no restore can want it.
-bool is_left_behind(const Shelf& shelf, const Checkpoint& inner, bool is_on_disk);
+bool is_left_behind(const WorldCatalog& stored, const Checkpoint& inner, bool is_on_disk);
 // A survey answers for the files of a task that waits or has failed, though the record has no such world.
 bool is_unfinished_task(const Record& record, WorldId world);
-bool needs_shelf(const Record& record, WorldId world);
+bool needs_catalog(const Record& record, WorldId world);
 std::vector<RankRange> as_rank_ranges(std::vector<Rank> ranks);
 
 bool is_running(const Record& record, WorldId world, uint64_t incarnation);
 // Whether a save that has not been committed still may be.
 bool may_commit(const Record& record, const CheckpointId& id);
-// Whether the world has a shelf and holders, but not the layout for them. `ring` is what `ring_for` gives.
+// Whether the world has a catalog and holders, but not the layout for them. `ring` is what `ring_for` gives.
 bool needs_layout(const Record& record, WorldId world, const Ring& ring);
 // How many hosts' loss both the checkpoint and the keepers' majority survive.
 int hosts_lost_survived(const Record& record, const Saved& saved);

@@ -28,30 +28,27 @@ struct Candidate {
   bool has_unreadable_files = false;
 };
 
-// `sightings` are of one checkpoint. A disk that has nothing of it, or of the next, is an old or an empty one, whoever
+// `replicas` are of one checkpoint. A disk that has nothing of it, or of the next, is an old or an empty one, whoever
 // has had it.
-std::set<Token> tenants_of(const Sightings& sightings, const Sightings& lineage) {
+std::set<Token> tenants_of(const Replicas& replicas, const Replicas& lineage) {
   std::set<Token> tenants;
-  const auto add = [&](const Sighting& each) {
-    tenants.insert(each.store->tenants.begin(), each.store->tenants.end());
-  };
-  std::ranges::for_each(sightings, add);
-  for (const Sighting& each : lineage)
-    if (each.finding->checkpoint.parent == sightings[0].finding->checkpoint.id.stamp) add(each);
+  const auto add = [&](const Replica& each) { tenants.insert(each.store->tenants.begin(), each.store->tenants.end()); };
+  std::ranges::for_each(replicas, add);
+  for (const Replica& each : lineage)
+    if (each.finding->checkpoint.parent == replicas[0].finding->checkpoint.id.stamp) add(each);
   return tenants;
 }
 
-const std::vector<Witness>& witnesses_of(const Sighting& sighting) {
-  const std::vector<Finding>& all = sighting.store->findings;
-  const size_t other = sighting.finding->witnesses_as.value_or(all.size());
-  return (other < all.size() && all[other].receipt ? all[other] : *sighting.finding).receipt.value().witnesses;
+const std::vector<Witness>& witnesses_of(const Replica& replica) {
+  const std::vector<Finding>& all = replica.store->findings;
+  const size_t other = replica.finding->witnesses_as.value_or(all.size());
+  return (other < all.size() && all[other].receipt ? all[other] : *replica.finding).receipt.value().witnesses;
 }
 
-std::optional<Attendance> attendance_of(const Sightings& sightings, const std::set<Token>& tenants,
-                                        bool counts_copies) {
+std::optional<Attendance> attendance_of(const Replicas& replicas, const std::set<Token>& tenants, bool counts_copies) {
   Attendance disks;
   std::span<const Witness> witnesses;
-  for (const Sighting& each : sightings) {
+  for (const Replica& each : replicas) {
     if (each.finding->flaw != Finding::Flaw::kNone) continue;
     const std::optional<Receipt>& receipt = each.finding->receipt;
     if (receipt && (counts_copies || !receipt->is_of_copy) &&
@@ -76,17 +73,17 @@ std::optional<Attendance> attendance_of(const Sightings& sightings, const std::s
   return disks;
 }
 
-std::map<Rank, std::vector<Token>> sources_of(const Sightings& sightings) {
+std::map<Rank, std::vector<Token>> sources_of(const Replicas& replicas) {
   std::map<Rank, std::vector<Token>> sources;
-  const size_t members = sightings[0].finding->checkpoint.members;
-  for (const Sighting& each : sightings)
+  const size_t members = replicas[0].finding->checkpoint.members;
+  for (const Replica& each : replicas)
     for (const auto& [ranks, shard] : each.finding->held)
       for (Rank rank = ranks.first; shard == kWhole && rank < ranks.end(); ++rank)
         sources[rank].push_back(each.member->token());
   if (sources.size() == members) return sources;
 
   std::map<std::pair<Rank, size_t>, std::map<Shard, Token>> by_code;
-  for (const Sighting& each : sightings)
+  for (const Replica& each : replicas)
     for (const auto& [ranks, shard] : each.finding->held)
       for (Rank rank = ranks.first; rank < ranks.end(); ++rank)
         if (!sources.contains(rank)) by_code[{rank, shard.data}][shard] = each.member->token();
@@ -98,29 +95,29 @@ std::map<Rank, std::vector<Token>> sources_of(const Sightings& sightings) {
 }
 
 // The furthest comes first.
-std::vector<Candidate> candidates_in(const Sightings& lineage, const Sightings& unreadable) {
-  std::map<std::pair<uint64_t, Stamp>, Sightings> by_count;
-  for (const Sighting& each : lineage) {
+std::vector<Candidate> candidates_in(const Replicas& lineage, const Replicas& unreadable) {
+  std::map<std::pair<uint64_t, Stamp>, Replicas> by_count;
+  for (const Replica& each : lineage) {
     const Stamp& stamp = each.finding->checkpoint.id.stamp;
     by_count[{stamp.count, stamp}].push_back(each);
   }
   std::vector<Candidate> candidates;
   uint64_t distance = 0;
   bool has_quorum = false;  // by the latest receipts so far that are not of copies
-  for (auto& [order, sightings] : by_count) {
-    Candidate candidate{.checkpoint = sightings[0].finding->checkpoint, .sources = sources_of(sightings)};
+  for (auto& [order, replicas] : by_count) {
+    Candidate candidate{.checkpoint = replicas[0].finding->checkpoint, .sources = sources_of(replicas)};
     // In format 3 the step stands for the distance, though steps may have counted down.
     if (Checkpoint& old = candidate.checkpoint; !old.command.is_known())
       old.distance = distance = std::max(distance, old.distance);
-    for (const Sighting& each : unreadable) {
+    for (const Replica& each : unreadable) {
       if (each.finding->checkpoint.id != candidate.checkpoint.id) continue;
       candidate.has_unreadable_files = true;
-      sightings.push_back(each);
+      replicas.push_back(each);
     }
-    const std::set<Token> tenants = tenants_of(sightings, lineage);
-    candidate.disks = attendance_of(sightings, tenants, false);
+    const std::set<Token> tenants = tenants_of(replicas, lineage);
+    candidate.disks = attendance_of(replicas, tenants, false);
     if (candidate.disks) has_quorum = candidate.disks->is_quorum();
-    if (const auto copy = attendance_of(sightings, tenants, true);
+    if (const auto copy = attendance_of(replicas, tenants, true);
         copy && (candidate.disks ? copy->is_quorum() && !candidate.disks->is_full() : copy->is_quorum() || !has_quorum))
       candidate.disks = copy;
     candidates.push_back(std::move(candidate));
@@ -184,7 +181,7 @@ StoredObject resume_from(const std::vector<Candidate>& candidates, const Candida
 
 }  // namespace
 
-StoredObject choose_checkpoint(const Sightings& lineage, const Sightings& unreadable, bool has_waited) {
+StoredObject choose_checkpoint(const Replicas& lineage, const Replicas& unreadable, bool has_waited) {
   const std::vector<Candidate> candidates = candidates_in(lineage, unreadable);
   const auto whole = std::ranges::find_if(candidates, [](const Candidate& each) { return !each.sources.empty(); });
   StoredObject object = whole == candidates.end() ? StoredObject() : resume_from(candidates, *whole);

@@ -11,14 +11,14 @@ struct StoreOf {
 };
 using StoreReports = std::vector<StoreOf>;
 
-struct Sighting : StoreOf {
+struct Replica : StoreOf {
   const Finding* finding;
 };
-using Sightings = std::vector<Sighting>;
+using Replicas = std::vector<Replica>;
 
 // The result has no `saved` if nothing was committed, and a missing one if the job may not go on from these disks.
 // Until the job `has_waited` for absent disks, it does not go back to an older checkpoint. `unreadable` are the
-// sightings of the object's files that have no label, and so no lineage.
-StoredObject choose_checkpoint(const Sightings& lineage, const Sightings& unreadable, bool has_waited);
+// replicas of the object's files that have no label, and so no lineage.
+StoredObject choose_checkpoint(const Replicas& lineage, const Replicas& unreadable, bool has_waited);
 
 }  // namespace halyard::launcher::record

@@ -43,7 +43,7 @@ void plan_runs(const Record& record, const StoreReports& reports, Duration waite
   if (has_disks && (record.hosts > 1 || record.restarts > 0) && waited < kEarlySpareTimeout) return;
   begin.run = round_up(begin.run, kRunsPerSecond) + record.job % kRunsPerSecond;
   for (const WorldId world : asked)
-    if (record.worlds.contains(world) && record.catalog.shelf(world).run == 0) changes.push_back({world, begin});
+    if (record.worlds.contains(world) && record.catalog.of(world).run == 0) changes.push_back({world, begin});
 }
 
 // Under one layout each part is reported by one host: a save's by its rank's, and a repair's by its owner.
@@ -52,7 +52,7 @@ std::map<CheckpointId, SpreadParts> sum_spread_parts(const Record& record, const
   for (const auto& [member, store] : reports) {
     for (const SpreadParts& parts : store->spread) {
       const CheckpointId& id = parts.checkpoint.id;
-      if (parts.layout != record.catalog.shelf(id.world).current_layout()) continue;
+      if (parts.layout != record.catalog.of(id.world).current_layout()) continue;
       // Once a save is committed, its files may move to memory. So a late report of it says nothing of a repair.
       const std::optional<Saved>& saved = record.catalog.object(id.world, id.object).saved;
       if (parts.is_repair != (saved && saved->checkpoint.id == id)) continue;
@@ -125,7 +125,7 @@ void plan_forgetting(const Record& record, const StoreReports& reports, CatalogC
   for (const auto& [member, store] : reports) {
     for (const StoreReport::Destroyed& each : store->destroyed) {
       if (!is_running(record, each.world, each.incarnation)) continue;
-      if (!record.catalog.shelf(each.world).objects.contains(each.object)) continue;
+      if (!record.catalog.of(each.world).objects.contains(each.object)) continue;
       if (record.catalog.object(each.world, each.object).is_destroyed) continue;
       if ((sums[{each.world, each.object}] += each.here) == each.members)
         changes.push_back({each.world, CatalogChange::Forget{each.object, each.incarnation}});
@@ -153,13 +153,13 @@ std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& surv
     if (!record.catalog.surveyed) changes.push_back({0, CatalogChange::Surveyed{misses_disks, same_work_in(reports)}});
     plan_runs(record, reports, waited, changes);
   }
-  if (record.catalog.shelves.empty()) return changes;
+  if (record.catalog.worlds.empty()) return changes;
 
   const Ring ring = ring_for(record, record.catalog.latest_ring());
   std::set<WorldId> laid_out;
-  for (const auto& [world, shelf] : record.catalog.shelves) {
-    if (!needs_shelf(record, world))
-      changes.push_back({world, CatalogChange::DropShelf{}});
+  for (const auto& [world, stored] : record.catalog.worlds) {
+    if (!needs_catalog(record, world))
+      changes.push_back({world, CatalogChange::DropWorld{}});
     else if (needs_layout(record, world, ring))
       changes.push_back({world, CatalogChange::NewLayout{}});
     else

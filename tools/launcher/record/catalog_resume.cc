@@ -7,8 +7,8 @@ using ObjectKey = std::pair<WorldId, ObjectId>;
 
 // All that the stores say of one object.
 struct Evidence {
-  std::map<uint64_t, Sightings> lineages;
-  Sightings unreadable;
+  std::map<uint64_t, Replicas> lineages;
+  Replicas unreadable;
   std::optional<Asker> asker;
 };
 
@@ -30,12 +30,12 @@ std::map<ObjectKey, Evidence> gather_evidence(const Record& record, const StoreR
   return objects;
 }
 
-bool was_launched_alike(const Sightings& lineage) {
-  return std::ranges::any_of(lineage, [](const Sighting& each) { return each.finding->same_command; });
+bool was_launched_alike(const Replicas& lineage) {
+  return std::ranges::any_of(lineage, [](const Replica& each) { return each.finding->same_command; });
 }
 
-bool fits_other_size(const Checkpoint& saved, const Sightings& lineage) {
-  return std::ranges::any_of(lineage, [&](const Sighting& each) {
+bool fits_other_size(const Checkpoint& saved, const Replicas& lineage) {
+  return std::ranges::any_of(lineage, [&](const Replica& each) {
     return each.finding->fits_other_size && each.finding->checkpoint.id == saved.id;
   });
 }
@@ -70,7 +70,7 @@ bool is_inside_other_work(const Checkpoint& found, const Catalog& catalog) {
 std::vector<Stamp> strangers_to(const StoredObject& choice, const Evidence& evidence, const Catalog& catalog) {
   std::map<Stamp, bool> is_chosen;
   for (const auto& [name, lineage] : evidence.lineages)
-    for (const Sighting& each : lineage)
+    for (const Replica& each : lineage)
       if (const Checkpoint& found = each.finding->checkpoint;
           found.command.is_known() && (choice.saved || is_inside_other_work(found, catalog)))
         is_chosen[{found.id.stamp.run, found.id.stamp.incarnation}] |=
@@ -83,7 +83,7 @@ std::vector<Stamp> strangers_to(const StoredObject& choice, const Evidence& evid
 
 // Another command refuses a job at the first loop that they share, or not at all.
 bool is_of_job_passed_over(const Checkpoint& found, const Catalog& catalog) {
-  return std::ranges::any_of(catalog.shelf(found.id.world).objects, [&](const auto& each) {
+  return std::ranges::any_of(catalog.of(found.id.world).objects, [&](const auto& each) {
     const StoredObject& other = each.second;
     return each.first != found.id.object && other.saved && other.saved->layout != kNoSerial &&
            other.is_by_stranger(found);
@@ -103,7 +103,7 @@ StoredObject choose_lineage(const Evidence& evidence, const Catalog& catalog, bo
     const Checkpoint& chosen = object.saved->checkpoint;
     const bool same_command =
         was_launched_alike(lineage) || (evidence.asker && evidence.asker->command == chosen.command.identity());
-    const auto is_on_host = [](const Sighting& each) { return each.member->index != kNoHost; };
+    const auto is_on_host = [](const Replica& each) { return each.member->index != kNoHost; };
     const bool is_vouched_for =
         object.saved->remark.empty() &&
         (chosen.command.is_described || (evidence.asker && is_said_to_be_same(chosen, *evidence.asker)));
@@ -113,7 +113,7 @@ StoredObject choose_lineage(const Evidence& evidence, const Catalog& catalog, bo
         refusal = fmt::format("the checkpoint of step {} in --checkpoint-dir {}", chosen.step, *objection);
       continue;
     }
-    const auto is_stray = [&](const Sighting& each) { return is_inside_other_work(each.finding->checkpoint, catalog); };
+    const auto is_stray = [&](const Replica& each) { return is_inside_other_work(each.finding->checkpoint, catalog); };
     if (evidence.asker && object.saved->is_missing() && std::ranges::all_of(lineage, is_stray)) continue;
     // It is still the last resort, since the program may have been given a mark since.
     const bool fits = !fits_other_size(chosen, lineage);
@@ -128,13 +128,13 @@ StoredObject choose_lineage(const Evidence& evidence, const Catalog& catalog, bo
 }
 
 // Files that cannot be read are no proof that nothing later was saved.
-void allow_for_unreadable(const Sightings& unreadable, StoredObject& choice) {
+void allow_for_unreadable(const Replicas& unreadable, StoredObject& choice) {
   if (unreadable.empty() || !choice.refusal.empty()) return;
-  const auto id_of = [](const Sighting& each) { return each.finding->checkpoint.id; };
+  const auto id_of = [](const Replica& each) { return each.finding->checkpoint.id; };
   const Checkpoint& newest = std::ranges::max(unreadable, {}, id_of).finding->checkpoint;
   const std::string lack = fmt::format("files of step {} cannot be read", newest.step);
   choice.is_unreadable = std::ranges::any_of(
-      unreadable, [](const Sighting& each) { return each.finding->flaw == Finding::Flaw::kUnreadable; });
+      unreadable, [](const Replica& each) { return each.finding->flaw == Finding::Flaw::kUnreadable; });
   const std::string cure = lack + "; put them right, or empty --checkpoint-dir to start afresh";
   if (!choice.saved)
     choice.saved = {.checkpoint = newest, .remark = cure};
@@ -180,15 +180,15 @@ struct Circumstances {
   bool has_waited;
 };
 
-bool has_resumed(const Shelf& shelf) {
+bool has_resumed(const WorldCatalog& stored) {
   return std::ranges::any_of(
-      shelf.objects, [](const auto& each) { return each.second.is_accepted() && each.second.furthest != Progress(); });
+      stored.objects, [](const auto& each) { return each.second.is_accepted() && each.second.furthest != Progress(); });
 }
 
 // Whether the ranks have resumed nothing, and have saved other work in that checkpoint's place.
 bool is_replaced(const Checkpoint& found, const Record& record) {
-  const Shelf& shelf = record.catalog.shelf(found.id.world);
-  return !has_resumed(shelf) && std::ranges::any_of(shelf.objects, [&](const auto& each) {
+  const WorldCatalog& stored = record.catalog.of(found.id.world);
+  return !has_resumed(stored) && std::ranges::any_of(stored.objects, [&](const auto& each) {
     const std::optional<Saved>& own = each.second.saved;
     return own && each.second.is_accepted() &&
            (own->checkpoint.name == found.name ||
@@ -205,7 +205,7 @@ bool may_be_own_work(const StoredObject& choice, const Saved& saved, const Recor
   if (saved.is_missing() || is_replaced(found, record)) return false;
   // If its label names no owner, a copy would pass for this command's.
   if (!found.command.is_known() && !found.command.has_only_words()) return false;
-  const Shelf& shelf = record.catalog.shelf(found.id.world);
+  const WorldCatalog& stored = record.catalog.of(found.id.world);
   // The programs of a script have a job in common. Format 3 may be of any program.
   const auto is_akin = [&](const auto& each) {
     const StoredObject& object = each.second;
@@ -215,7 +215,7 @@ bool may_be_own_work(const StoredObject& choice, const Saved& saved, const Recor
     return object.furthest != Progress() && (!found.command.is_known() || own.lineage == found.lineage ||
                                              object.furthest.stamp.run == found.id.stamp.run);
   };
-  return shelf.run == 0 || std::ranges::any_of(shelf.objects, is_akin);
+  return stored.run == 0 || std::ranges::any_of(stored.objects, is_akin);
 }
 
 bool must_keep(const StoredObject& choice, const Saved& saved, Circumstances job) {
@@ -284,7 +284,7 @@ std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreRep
   const Catalog& catalog = record.catalog;
   const bool must_hand_on = hosts_change(record);
   std::map<ObjectKey, Evidence> objects = gather_evidence(record, reports, [&](const CheckpointId& id) {
-    const uint64_t run = catalog.shelf(id.world).run;
+    const uint64_t run = catalog.of(id.world).run;
     return (record.worlds.contains(id.world) || is_unfinished_task(record, id.world)) &&
            catalog.may_resume(id.world, id.object) && (run == 0 || id.stamp.run < run);
   });
@@ -311,7 +311,7 @@ std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreRep
 std::optional<uint64_t> find_late_work(const Record& record, const StoreReports& reports) {
   const Catalog& catalog = record.catalog;
   const auto has_gone_on_without = [&](const CheckpointId& id) {
-    return id.stamp.run != catalog.shelf(id.world).run && catalog.object(id.world, id.object).is_accepted();
+    return id.stamp.run != catalog.of(id.world).run && catalog.object(id.world, id.object).is_accepted();
   };
   for (const auto& [key, evidence] : gather_evidence(record, reports, has_gone_on_without)) {
     const StoredObject& object = catalog.object(key.first, key.second);

@@ -91,10 +91,10 @@ bool has_gone_after_finishing(const Situation& situation, Token host) {
 }
 
 std::string obstacle_to_hand_over(const Situation& situation) {
-  for (const auto& [world, shelf] : situation.record.catalog.shelves)
-    for (const auto& [id, object] : shelf.objects)
+  for (const auto& [world, stored] : situation.record.catalog.worlds)
+    for (const auto& [id, object] : stored.objects)
       if (const std::optional<Saved>& saved = object.saved;
-          saved && ((!saved->on_disk && !object.on_disk.empty() && saved->layout == shelf.current_layout()) ||
+          saved && ((!saved->on_disk && !object.on_disk.empty() && saved->layout == stored.current_layout()) ||
                     awaits_lost_disks(situation.record, object)))
         return saved->remark;
   for (const auto& [host, seen] : situation.survey.hosts)

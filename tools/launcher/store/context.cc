@@ -33,7 +33,7 @@ const record::Saved* Context::saved(const CheckpointId& id) const {
 bool Context::is_news(const Checkpoint& found) const {
   const auto& [world, id, stamp] = found.id;
   if (record->has_tasks() ? record->tasks.done.contains(world) : world != 0) return false;
-  if (stamp.run == catalog().shelf(world).run) return false;
+  if (stamp.run == catalog().of(world).run) return false;
   if (catalog().may_resume(world, id)) return true;
   const record::StoredObject& object = catalog().object(world, id);
   return object.saved && found.distance > std::max(object.saved->checkpoint.distance, object.furthest.distance);

@@ -17,7 +17,7 @@ void Fetch::search(const record::Saved& saved) {
   std::set<Token> hosts{context_.config.self};
   if (const auto next = saved.sources.upper_bound(part_.rank); next != saved.sources.begin())
     hosts.insert(std::prev(next)->second.begin(), std::prev(next)->second.end());
-  for (const record::Serial layout : {saved.layout, catalog.shelf(part_.checkpoint.world).current_layout()})
+  for (const record::Serial layout : {saved.layout, catalog.of(part_.checkpoint.world).current_layout()})
     if (layout != record::kNoSerial)
       for (const record::Holder& holder : catalog.holders(saved.checkpoint, layout, part_.rank))
         hosts.insert(holder.host);

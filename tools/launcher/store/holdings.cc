@@ -62,7 +62,7 @@ void Holdings::review() {
   for (auto& [id, held] : held_) {
     const CheckpointId& checkpoint = id.part.checkpoint;
     const record::Saved* saved = held.is_unconfirmed ? context_.saved(checkpoint) : nullptr;
-    if (saved && saved->on_disk && saved->layout == context_.catalog().shelf(checkpoint.world).current_layout())
+    if (saved && saved->on_disk && saved->layout == context_.catalog().of(checkpoint.world).current_layout())
       held.is_unconfirmed = !context_.catalog().object(checkpoint.world, checkpoint.object).is_kept_on_disk();
   }
   const auto remove_if_unwanted = [&](const auto& each) {
@@ -109,9 +109,9 @@ bool Holdings::is_wanted_of_latest(const Held& held, const record::Saved& saved)
   if (held.inherited && !context_.catalog().object(id.world, id.object).is_accepted()) return true;
   // A piece may come ahead of the claim that it was sent for.
   if (!wants_copies(*context_.record, id))
-    return !context_.record->ending && held.layout == context_.catalog().shelf(id.world).current_layout();
+    return !context_.record->ending && held.layout == context_.catalog().of(id.world).current_layout();
   // Until a repair has ended, any shard may be the one that saves a part.
-  if (saved.layout == record::kNoSerial || saved.layout != context_.catalog().shelf(id.world).current_layout())
+  if (saved.layout == record::kNoSerial || saved.layout != context_.catalog().of(id.world).current_layout())
     return true;
   // A layout from before this launcher's time may count on its predecessor's files.
   if (held.inherited && saved.layout <= serial_at_opening_) return true;
@@ -133,7 +133,7 @@ size_t Holdings::bytes_on_disk(const CheckpointId& id) const {
 // A resumed checkpoint may lie in two layouts, and so take more than its third of the room. The older of the two
 // checkpoints then makes way.
 void Holdings::remove_inherited(const CheckpointId& overtaken, const CheckpointId& newest) {
-  const uint64_t run = context_.catalog().shelf(overtaken.world).run;
+  const uint64_t run = context_.catalog().of(overtaken.world).run;
   const auto is_swollen = [&](const CheckpointId& one, const CheckpointId& other) {
     return one.stamp.run != run && bytes_on_disk(one) > bytes_on_disk(other);
   };
@@ -303,7 +303,7 @@ void Holdings::try_disk_again(const Blob& blob) try {
 void Holdings::handle(Token from, const Piece& piece) {
   const ShardId id = piece.label.id();
   const CheckpointId& checkpoint = id.part.checkpoint;
-  if (piece.layout != context_.catalog().shelf(checkpoint.world).current_layout()) return;
+  if (piece.layout != context_.catalog().of(checkpoint.world).current_layout()) return;
   const record::Saved* saved = context_.saved(checkpoint);
   if (!saved && !may_commit(*context_.record, checkpoint)) return;
   // Until this host knows of the drain that wants it on the disks, the next save may move its files to memory.

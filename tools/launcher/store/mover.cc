@@ -8,14 +8,14 @@ void Mover::save(std::shared_ptr<Blob> part, bool is_first_step) {
   const Label label = part->label();
   if (!holdings_.has_disk()) holdings_.keep(part);
   duties_[label.id().part] = {.checkpoint = label.checkpoint,
-                              .layout = context_.catalog().shelf(label.checkpoint.id.world).current_layout(),
+                              .layout = context_.catalog().of(label.checkpoint.id.world).current_layout(),
                               .new_part = std::move(part),
                               .is_first_step = is_first_step};
 }
 
 void Mover::fail_save(const Checkpoint& checkpoint, Rank rank, std::string reason) {
   duties_[{checkpoint.id, rank}] = {.checkpoint = checkpoint,
-                                    .layout = context_.catalog().shelf(checkpoint.id.world).current_layout(),
+                                    .layout = context_.catalog().of(checkpoint.id.world).current_layout(),
                                     .error = std::move(reason)};
 }
 
@@ -30,28 +30,28 @@ void Mover::review() {
     const CheckpointId& id = each.first.checkpoint;
     if (!each.second.is_repair) return !may_commit(*context_.record, id);
     const record::Saved* saved = context_.saved(id);
-    const record::Serial layout = catalog.shelf(id.world).current_layout();
+    const record::Serial layout = catalog.of(id.world).current_layout();
     return !saved || saved->is_missing() || !needs_repair(*context_.record, *saved) || each.second.layout != layout ||
            context_.record->ending;
   });
   for (auto& [part, duty] : duties_) {
-    const record::Serial layout = catalog.shelf(part.checkpoint.world).current_layout();
+    const record::Serial layout = catalog.of(part.checkpoint.world).current_layout();
     if (std::exchange(duty.layout, layout) != layout) duty.spread.reset();
   }
-  for (const auto& [world, shelf] : catalog.shelves)
-    for (const auto& [id, object] : shelf.objects)
-      if (object.saved && !context_.record->ending) take_on_repair(*object.saved, shelf.current_layout());
+  for (const auto& [world, stored] : catalog.worlds)
+    for (const auto& [id, object] : stored.objects)
+      if (object.saved && !context_.record->ending) take_on_repair(*object.saved, stored.current_layout());
   for (auto& [part, fetch] : fetches_) fetch.review();
   handing_over_.clear();
-  for (const auto& [world, shelf] : catalog.shelves)
-    for (const auto& [id, object] : shelf.objects)
+  for (const auto& [world, stored] : catalog.worlds)
+    for (const auto& [id, object] : stored.objects)
       if (object.saved) note_hand_over(*object.saved);
 }
 
 // A notice may leave the time to move only one state, and then it must be the one that is saved.
 void Mover::note_hand_over(const record::Saved& saved) {
   const record::WorldId world = saved.checkpoint.id.world;
-  const record::Serial layout = context_.catalog().shelf(world).current_layout();
+  const record::Serial layout = context_.catalog().of(world).current_layout();
   if (saved.layout == record::kNoSerial || saved.layout == layout) return;
   const record::Ring& before = context_.catalog().ring_of(world, saved.layout);
   std::set<Token> leavers;
@@ -66,13 +66,13 @@ void Mover::note_hand_over(const record::Saved& saved) {
   if (leavers.empty() || gone > losses_survived(before, saved.checkpoint.redundancy)) return;
   handing_over_.insert(world);
   if (leavers.contains(context_.config.self))
-    for (const auto& [other, shelf] : context_.catalog().shelves) handing_over_.insert(other);
+    for (const auto& [other, stored] : context_.catalog().worlds) handing_over_.insert(other);
 }
 
 void Mover::take_on_repair(const record::Saved& saved, record::Serial layout) {
   if (!needs_repair(*context_.record, saved) || saved.is_missing()) return;
   const CheckpointId& id = saved.checkpoint.id;
-  const record::StoreLayout& seats = context_.catalog().shelf(id.world).layouts.at(layout);
+  const record::StoreLayout& seats = context_.catalog().of(id.world).layouts.at(layout);
   const record::Ring& ring = context_.catalog().ring_of(id.world, layout);
   for (const RankRange& ranks : saved.ranks)
     for (Rank rank = ranks.first; rank < ranks.end(); ++rank)
@@ -135,7 +135,7 @@ Time Mover::advance_save(const PartId& part, Duty& duty) {
 // After a loss or a notice, memory is better than nothing. A drain can wait.
 bool Mover::must_stay_on_disk(const CheckpointId& id) const {
   const record::Saved& saved = *context_.saved(id);
-  const bool is_whole_in_memory = saved.layout == context_.catalog().shelf(id.world).current_layout();
+  const bool is_whole_in_memory = saved.layout == context_.catalog().of(id.world).current_layout();
   return (saved.on_disk || is_whole_in_memory) && context_.record->has_drain();
 }
 

@@ -58,7 +58,7 @@ std::vector<record::Finding> Receipts::findings() const {
 
 Receipt Receipts::receipt_for(const record::Saved& saved) const {
   const record::WorldId world = saved.checkpoint.id.world;
-  const record::StoreLayout& layout = context_.catalog().shelf(world).layouts.at(saved.layout);
+  const record::StoreLayout& layout = context_.catalog().of(world).layouts.at(saved.layout);
   const record::Ring& ring = context_.catalog().ring_of(world, saved.layout);
   // A job that has heirs cannot go on without them.
   const std::vector<Token>& voters =
@@ -90,10 +90,10 @@ Receipt Receipts::receipt_for(const record::Saved& saved) const {
 void Receipts::write_new(Disk& disk) {
   retry_at_ = kNever;
   error_.clear();
-  for (const auto& [world, shelf] : context_.catalog().shelves)
-    for (const auto& [id, object] : shelf.objects)
+  for (const auto& [world, stored] : context_.catalog().worlds)
+    for (const auto& [id, object] : stored.objects)
       if (object.saved && object.saved->on_disk && wants_copies(*context_.record, object.saved->checkpoint.id))
-        write(disk, *object.saved, shelf.run == 0 ? context_.catalog().least_run : shelf.run, !object.is_accepted());
+        write(disk, *object.saved, stored.run == 0 ? context_.catalog().least_run : stored.run, !object.is_accepted());
 }
 
 // A host that once held the object notes that it went on elsewhere, so that no job takes this disk for the latest.
@@ -165,7 +165,7 @@ void Receipts::remove(const CheckpointId& id) {
 void Receipts::warn_if_passed_over(Filed& filed) {
   const Checkpoint& own = filed.checkpoint;
   if (!filed.inherited || context_.catalog().may_resume(own.id.world, own.id.object)) return;
-  if (std::exchange(filed.judged, true) || own.id.stamp.run == context_.catalog().shelf(own.id.world).run ||
+  if (std::exchange(filed.judged, true) || own.id.stamp.run == context_.catalog().of(own.id.world).run ||
       is_obsolete(*context_.record, own, {filed.same_command}))
     return;
   const record::StoredObject& object = context_.catalog().object(own.id.world, own.id.object);

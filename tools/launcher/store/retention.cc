@@ -6,15 +6,15 @@ bool is_obsolete(const record::Record& record, const record::Checkpoint& checkpo
   const record::CheckpointId& id = checkpoint.id;
   if (checkpoint.is_task && origin.same_command && record.tasks.done.contains(id.world)) return true;
 
-  const record::Shelf& shelf = record.catalog.shelf(id.world);
+  const record::WorldCatalog& stored = record.catalog.of(id.world);
   const record::StoredObject& object = record.catalog.object(id.world, id.object);
   const auto is_among = [&](const auto& stamps) { return std::ranges::count(stamps, id.stamp) > 0; };
   if ((object.saved && object.saved->checkpoint.id == id) || is_among(object.on_disk)) return false;
   // The record lists all that this job has saved and still wants.
-  if (id.stamp.run == shelf.run) return !is_among(object.spared) && !may_commit(record, id);
+  if (id.stamp.run == stored.run) return !is_among(object.spared) && !may_commit(record, id);
   if (!object.saved)
     return is_among(object.leftovers) ||
-           (is_left_behind(shelf, checkpoint, true) &&
+           (is_left_behind(stored, checkpoint, true) &&
             !record.catalog.object(id.world, checkpoint.outer).is_by_stranger(checkpoint));
 
   // A job that was killed in its first save has left a lineage that nothing can go on from.

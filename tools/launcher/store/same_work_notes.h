@@ -17,8 +17,8 @@ class SameWorkNotes {
   void follow(const record::Record& record) {
     if (directory_.empty()) return;
     if (!std::exchange(has_read_, true)) archive::if_possible([&] { known_ = archive::read_same_work(directory_); });
-    for (const auto& [world, shelf] : record.catalog.shelves)
-      for (const auto& [id, object] : shelf.objects) note(object);
+    for (const auto& [world, stored] : record.catalog.worlds)
+      for (const auto& [id, object] : stored.objects) note(object);
   }
 
  private:

@@ -228,7 +228,7 @@ class Service::Worker {
     const size_t descriptors = descriptors_for_store(ranks);
     store_->calls().follow(record, descriptors / 2);
     store_->memory().set_most_descriptors(descriptors / 2);
-    if (thread_.joinable() || has_disk_ || !record.catalog.shelves.empty()) post(std::exchange(unposted_, nullptr));
+    if (thread_.joinable() || has_disk_ || !record.catalog.worlds.empty()) post(std::exchange(unposted_, nullptr));
   }
 
   // It is read here, so that its descriptors do not wait for the thread.

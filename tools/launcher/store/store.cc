@@ -32,7 +32,7 @@ StoreAnswer answer_about(const Checkpoint& checkpoint, Found found, std::string_
 uint64_t earlier_jobs_distance(const Context& context, const record::Saved* saved) {
   if (!saved || !saved->checkpoint.command.is_known()) return 0;
   const CheckpointId& id = saved->checkpoint.id;
-  return id.stamp.run == context.catalog().shelf(id.world).run ? 0 : saved->checkpoint.distance;
+  return id.stamp.run == context.catalog().of(id.world).run ? 0 : saved->checkpoint.distance;
 }
 
 std::array<record::ObjectId, 3> names_of(const StoreRequest& asked) {
@@ -150,7 +150,7 @@ bool Store::awaits_acceptance(const Use& use) const {
 }
 
 bool Store::has_gone_on_from(const CheckpointId& former, record::ObjectId id) const {
-  const uint64_t run = context_.catalog().shelf(former.world).run;
+  const uint64_t run = context_.catalog().of(former.world).run;
   const record::Saved* parent = context_.saved(former);
   const std::optional<record::Saved>& own = context_.catalog().object(former.world, id).saved;
   return former.object != id && former.stamp.run != run && parent && own && own->on_disk &&
@@ -195,23 +195,23 @@ void Store::drop_ended_uses() {
 std::optional<Answer> Store::try_to_answer(Waiting& waiting) {
   const Request& request = waiting.request;
   const bool is_save = request.asked.kind == StoreRequest::Kind::kSave;
-  const record::Shelf& shelf = context_.catalog().shelf(request.world);
-  if (!shelf.refusal.empty()) return Answer{.answer = refusal(HALYARD_NO_RESOURCES, shelf.refusal)};
+  const record::WorldCatalog& stored = context_.catalog().of(request.world);
+  if (!stored.refusal.empty()) return Answer{.answer = refusal(HALYARD_NO_RESOURCES, stored.refusal)};
   for (const record::ObjectId id : names_of(request.asked))
     if (const std::string& why = context_.catalog().object(request.world, id).refusal;
         !why.empty() && (id == request.asked.object || !latest_for(request)))
       return Answer{.answer = refusal(HALYARD_MISMATCH, why)};
-  if (is_save && shelf.run != 0)
+  if (is_save && stored.run != 0)
     if (const std::optional<StoreAnswer> answer = advance_save(waiting)) return Answer{.answer = *answer};
   // Without restarts, a group that has lost nobody may still begin a new loop.
   const bool begins_late =
-      context_.record->restarts == 0 && !is_save && shelf.run != 0 && !shelf.objects.contains(request.asked.object);
+      context_.record->restarts == 0 && !is_save && stored.run != 0 && !stored.objects.contains(request.asked.object);
   if (!is_running(*context_.record, request.world, request.incarnation) && !begins_late)
     return Answer{.answer = refusal(HALYARD_PEER_FAILED, "the ranks' incarnation has been closed")};
   if (is_save) return std::nullopt;
 
   const auto is_open = [&](record::ObjectId id) { return awaits_choice(request, id); };
-  if (shelf.run == 0 || std::ranges::any_of(names_of(request.asked), is_open)) return std::nullopt;
+  if (stored.run == 0 || std::ranges::any_of(names_of(request.asked), is_open)) return std::nullopt;
   const record::Saved* latest = latest_for(request);
   if (latest && context_.catalog().object(request.world, latest->checkpoint.id.object).claim == record::Claim::kNone)
     return sample(*latest);
@@ -219,15 +219,15 @@ std::optional<Answer> Store::try_to_answer(Waiting& waiting) {
 }
 
 Answer Store::answer_with_nothing(const Request& request) {
-  const record::Shelf& shelf = context_.catalog().shelf(request.world);
-  if (const record::Forgotten* last = shelf.find_forgotten(request.asked.object))
+  const record::WorldCatalog& stored = context_.catalog().of(request.world);
+  if (const record::Forgotten* last = stored.find_forgotten(request.asked.object))
     return Answer{.answer = {.found = Found::kForgotten, .count = last->stamp.count, .step = last->step}};
   const auto is_earlier_jobs = [&](const auto& each) {
-    return each.second.saved && each.second.saved->checkpoint.id.stamp.run != shelf.run;
+    return each.second.saved && each.second.saved->checkpoint.id.stamp.run != stored.run;
   };
   // An unrelated program may start afresh on used disks. One that differs in nothing but its name may have been
   // renamed.
-  for (const auto& each : shelf.objects) {
+  for (const auto& each : stored.objects) {
     if (!is_earlier_jobs(each) || each.second.is_accepted()) continue;
     const Checkpoint& other = each.second.saved.value().checkpoint;
     const CommandIdentity& own = request.asked.command;
@@ -246,7 +246,7 @@ Answer Store::answer_with_nothing(const Request& request) {
     return each.second.saved && each.second.saved->checkpoint.outer == request.asked.object;
   };
   if (request.asked.member == 0 && request.incarnation == 0 && !has_restored_ && request.asked.outer_object == 0 &&
-      std::ranges::any_of(shelf.objects, is_earlier_jobs) && std::ranges::none_of(shelf.objects, is_inside))
+      std::ranges::any_of(stored.objects, is_earlier_jobs) && std::ranges::none_of(stored.objects, is_inside))
     context_.warn(
         "--checkpoint-dir holds checkpoints, but none of this program, name, description and group; so this work "
         "starts afresh, and those files stay");
@@ -308,7 +308,7 @@ std::optional<StoreAnswer> Store::advance_save(Waiting& waiting) {
   const StoreRequest& asked = request.asked;
   const record::Record& record = *context_.record;
   const record::StoredObject& object = record.catalog.object(request.world, asked.object);
-  const record::Stamp stamp{record.catalog.shelf(request.world).run, request.incarnation, asked.count};
+  const record::Stamp stamp{record.catalog.of(request.world).run, request.incarnation, asked.count};
   const CheckpointId id{request.world, asked.object, stamp};
   if (const record::Saved* saved = context_.saved(id); saved && waiting.has_begun) return describe(request, *saved);
   if (!is_running(record, request.world, request.incarnation)) return std::nullopt;
@@ -325,7 +325,7 @@ std::optional<StoreAnswer> Store::advance_save(Waiting& waiting) {
   };
   const bool is_first_save = object.saved && object.saved->checkpoint.id.stamp.run != stamp.run;
   if (is_first_save && object.is_accepted() && context_.now - waiting.since < patience_with_other_objects(context_) &&
-      std::ranges::any_of(record.catalog.shelf(request.world).objects, is_only_copied))
+      std::ranges::any_of(record.catalog.of(request.world).objects, is_only_copied))
     return std::nullopt;
   if (std::exchange(waiting.has_begun, true)) return std::nullopt;
 
@@ -377,7 +377,7 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
     return its && its->layout == record::kNoSerial && !its->is_missing() && !each.second.failed &&
            (each.second.claim != record::Claim::kNone || is_of_another_group(its->checkpoint));
   };
-  if (std::ranges::any_of(context_.catalog().shelf(request.world).objects, is_being_laid_out) &&
+  if (std::ranges::any_of(context_.catalog().of(request.world).objects, is_being_laid_out) &&
       !has_waited(waiting.since, patience_with_other_objects(context_)))
     return std::nullopt;
   // A rank that cuts parts anew reads their files by windows, since each may be far larger than its own.
@@ -444,7 +444,7 @@ record::StoreReport Store::report() const {
     const record::WorldId world = waiting.request.world;
     const StoreRequest& asked = waiting.request.asked;
     if (waiting.given_up && context_.saved(*waiting.given_up)) report.given_up.push_back(*waiting.given_up);
-    if (context_.catalog().shelf(world).run == 0) {
+    if (context_.catalog().of(world).run == 0) {
       if (std::ranges::count(report.asked, world) == 0) report.asked.push_back(world);
       continue;
     }
