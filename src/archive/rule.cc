@@ -28,8 +28,8 @@ std::vector<size_t> best_first(std::span<const Label> labels) {
 enum class Fit { kOwnSave, kChosenStep, kAfterTheSameChoice, kAny, kNone };
 
 Fit fit_of(const Label& label, const Wish& wish) {
+  if (label.job == wish.job && wish.job != 0) return Fit::kOwnSave;
   if (!wish.has_step) return label.choice >= wish.least_choice ? Fit::kAny : Fit::kNone;
-  if (label.job == wish.job) return Fit::kOwnSave;
   if (label.step == wish.step) return Fit::kChosenStep;
   return label.choice != 0 && label.chosen_step == wish.step ? Fit::kAfterTheSameChoice : Fit::kNone;
 }

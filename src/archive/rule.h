@@ -25,8 +25,8 @@ struct Wish {
 // the user's later choice decides, and then the greater distance. Of two copies of one checkpoint the first stays
 // first.
 //
-// With a chosen step, the asker's own saves come first, since it has made them after that choice. Then comes that step,
-// and then what an earlier job has made of the same choice. No other may be restored.
+// The asker's own saves come before all others, so a restart stays on the branch that its job has chosen. With a chosen
+// step there follow only that step, and then what an earlier job has made of the same choice.
 std::vector<size_t> choose(std::span<const Label> labels, const Wish& wish = {});
 
 // Whether `one` comes before `other`, where there are only the two.

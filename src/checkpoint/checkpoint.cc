@@ -271,6 +271,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
   const bool is_new_step = step != present_step_;
   in_session([&] {
     present_step_ = step;
+    storage_->odometer().pass(step);
     Counters& counters = session_.agent().counters();
     if (counters.step.get() != step || counters.steps.get() == 0) counters.step.set(step), counters.steps.add();
     if (++calls_ == 2) session_.agent().bootstrap().report_milestone(Milestone::kStepping, step);
@@ -316,7 +317,7 @@ Duration Checkpoint::copy_state() {
 // The members meet for a move whatever they keep, since none may stand still while another needs it to go on.
 void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move) {
   finish_save();
-  outcome_ = {.step = step, .reason = reason};
+  outcome_ = {.step = step, .distance = storage_->odometer().distance(), .reason = reason};
   if (reason != Reason::kLook) {
     pacer_->on_save_began();
     outcome_.flush_error = flush_output();
@@ -346,9 +347,9 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   struct {
     Unanimous position, siblings;
     SnapshotBarrier::Outcome barrier;
-    uint64_t flush_error;
+    uint64_t distance, flush_error;
   } vote{Unanimous(position), Unanimous(siblings), meets ? barrier_->meet() : SnapshotBarrier::Outcome(),
-         static_cast<uint64_t>(outcome_.flush_error)};
+         outcome_.distance, static_cast<uint64_t>(outcome_.flush_error)};
   messenger_.maximum(vote);
   if (!vote.position.holds())
     fail(HALYARD_MISMATCH, "the members are out of step: each must make the same checkpoint calls, for the same steps");
@@ -365,7 +366,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   if (outcome_.flush_error != 0)
     outcome_.saved.error = failed_flush(outcome_.step, outcome_.flush_error);
   else if (!outcome_.has_missed_barrier || !is_symmetric_)
-    outcome_.saved = storage_->save(outcome_.step, outcome_.reason == Reason::kInitialState);
+    outcome_.saved = storage_->save(outcome_.step, vote.distance, outcome_.reason == Reason::kInitialState);
   else if (vote.barrier.wasted != 0 && vote.barrier.is_hopeless != 0 && outcome_.reason == Reason::kUsual &&
            vote.barrier.earlier_misses + 1 >= kMostMissedBarriers)
     outcome_.saved.error =

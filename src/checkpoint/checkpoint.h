@@ -70,6 +70,7 @@ class Checkpoint {
   enum class Start : uint8_t { kFromTheTop, kAfterALoop, kBeforeARejoin };
   struct Outcome {
     uint64_t step = 0;
+    uint64_t distance = 0;
     Reason reason = Reason::kUsual;
     Storage::Saved saved;
     int flush_error = 0;  // this member's errno, and after the vote any member's

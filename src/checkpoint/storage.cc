@@ -7,6 +7,7 @@
 #include "base/threads.h"
 #include "checkpoint/thresholds.h"
 #include "codec/kernels.h"
+#include "path/secret.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -54,6 +55,11 @@ Storage::Loaded Storage::load() {
   if (const std::optional<Error> error = shared_error_of([&] { find(loaded); })) loaded.error = error;
   session_.check();
   if (loaded.error) return loaded;
+  const uint64_t job = session_.launch().job;
+  const bool goes_on = loaded.state && loaded.label;
+  timeline_ =
+      goes_on ? archive::Timeline::after(*loaded.label, job, fresh_id_) : archive::Timeline::afresh(job, fresh_id_);
+  odometer_ = goes_on ? archive::Odometer(*loaded.label) : archive::Odometer();
   if (loaded.origin != HALYARD_ORIGIN_MEMORY || loaded.is_unwritten)
     notify({.kind = StoreRequest::Kind::kBegin, .count = count_, .step = loaded.state ? loaded.step : 0});
   if (loaded.state && is_initial_state(loaded)) loaded.origin = HALYARD_ORIGIN_START;
@@ -152,7 +158,11 @@ void Storage::open_directory(bool was_used, bool has_state) {
 Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank, int bad_reads) {
   using Found = StoreAnswer::Found;
   if (const Snapshot* own = snapshots_.latest())
-    return {.origin = HALYARD_ORIGIN_MEMORY, .state = own->state(), .count = latest_.count, .step = latest_.step};
+    return {.origin = HALYARD_ORIGIN_MEMORY,
+            .state = own->state(),
+            .count = latest_.point.count,
+            .step = latest_.step,
+            .label = latest_};
   if (!session_.launch().has_store()) return {};
   StoreCall call(session_, {.kind = StoreRequest::Kind::kRestore,
                             .count = waits_for_holders ? 0 : UINT64_MAX,
@@ -163,6 +173,7 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
   Loaded loaded{.origin = answer.found == Found::kLost ? HALYARD_ORIGIN_LOST : HALYARD_ORIGIN_START,
                 .count = answer.count,
                 .step = answer.step,
+                .label = answer.label.unpacked(),
                 .distance = answer.distance,
                 .is_of_format_3 = answer.is_of_format_3 != 0,
                 .is_forgotten = answer.found == Found::kForgotten,
@@ -209,7 +220,7 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
     expects_two_snapshots_ = true;
   }
   // A first incarnation has this from an earlier job, unless it has saved it itself.
-  const bool is_from_disk = world_incarnation == 0 && latest_.count == 0;
+  const bool is_from_disk = world_incarnation == 0 && latest_.point.count == 0;
   loaded.origin = is_from_disk ? HALYARD_ORIGIN_DIRECTORY : HALYARD_ORIGIN_MEMORY;
   return loaded;
 }
@@ -222,11 +233,13 @@ bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_
     Unanimous count;
     uint64_t step, distance, exists, is_missing, is_forgotten, has_error, needs_recut, is_sample, is_unwritten,
         lacks_disk;
+    uint64_t fresh_id = random_word();
   } words{Unanimous(loaded.count), loaded.step,         loaded.distance,   loaded.origin != HALYARD_ORIGIN_START,
           !loaded.state,           loaded.is_forgotten, error.has_value(), loaded.needs_recut,
           loaded.is_sample,        loaded.is_unwritten, !has_disk_};
   messenger_.maximum(words);
   has_disk_ = words.lacks_disk == 0;
+  fresh_id_ = words.fresh_id;
   on_disks_ = {words.step, words.distance};
   if (words.is_sample) {
     loaded = {.error = error};
@@ -318,11 +331,12 @@ void Storage::take_snapshot(KeptMemory& memory, uint64_t turn) {
 }
 
 // The store works while the files are written.
-Storage::Saved Storage::save(uint64_t step, bool is_initial) {
+Storage::Saved Storage::save(uint64_t step, uint64_t distance, bool is_initial) {
   const Snapshot& snapshot = snapshots_.spare();
   if (!has_accepted_) accept({});  // a loop of the program's own has gone on after HALYARD_NO_CHECKPOINT
   Saved saved{.error = shared_error_of([&] { open_directory(true, true); })};
   count_ = count_after(count_, is_initial);
+  const archive::Label label = timeline_.label(count_, step, distance);
   std::optional<StoreCall> call;
   if (session_.launch().has_store() && !store_has_closed_)
     call.emplace(session_,
@@ -331,7 +345,8 @@ Storage::Saved Storage::save(uint64_t step, bool is_initial) {
                               .redundancy = options_.redundancy,
                               .count = count_,
                               .step = step,
-                              .bytes = snapshot.part().size()},
+                              .bytes = snapshot.part().size(),
+                              .label = archive::PackedLabel::of(label)},
                  &snapshot.file());
   if (std::exchange(expects_two_snapshots_, false))
     error_of([&] { snapshots_.make_second(std::exchange(restored_file_, {})); });
@@ -362,7 +377,7 @@ Storage::Saved Storage::save(uint64_t step, bool is_initial) {
         fmt::format(
             "the checkpoint of step {} could not be written to --checkpoint-dir, so a later job cannot resume from it",
             step));
-  latest_ = {count_, step};
+  latest_ = label;
   snapshots_.on_saved(answer.on_disk == 0);
   error_of([&] { prepare_spare(); });  // it is saved, even if a member fails meanwhile
   return saved;

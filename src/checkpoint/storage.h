@@ -27,6 +27,7 @@ class Storage {
     std::optional<ByteView> state;  // valid until the next snapshot
     uint64_t count = 0;
     uint64_t step = 0;
+    std::optional<archive::Label> label;    // of that checkpoint, even if it has been lost
     uint64_t distance = 0;                  // as in StoreAnswer
     bool is_from_files = false;             // of the program's directory
     bool is_of_format_3 = false;            // and from the store
@@ -80,8 +81,10 @@ class Storage {
   void note_same_work();
   // Copies the state into the spare snapshot.
   void take_snapshot(KeptMemory& memory, uint64_t turn);
+  // For the program's thread, which tells it each step. `load` sets it.
+  archive::Odometer& odometer() { return odometer_; }
   // Saves the spare snapshot. An initial state is given back by `load` as HALYARD_ORIGIN_START.
-  Saved save(uint64_t step, bool is_initial);
+  Saved save(uint64_t step, uint64_t distance, bool is_initial);
 
   // For the thread that waits for one of those.
   void watch_directory() { team_.watch(options_.directory); }
@@ -128,11 +131,11 @@ class Storage {
   Reach on_disks_;  // of what the store has, if that is an earlier job's; the same at every member
   SavePace earlier_pace_;
   ExchangeNotes earlier_exchanges_{};
-  uint64_t count_ = 0;  // the highest that any checkpoint of the object is known to have had
-  struct {
-    uint64_t count = 0;
-    uint64_t step = 0;
-  } latest_;  // of the latest snapshot
+  uint64_t count_ = 0;     // the highest that any checkpoint of the object is known to have had
+  archive::Label latest_;  // of the latest snapshot
+  uint64_t fresh_id_ = 0;  // a random number that the members have agreed on, for the next timeline
+  archive::Timeline timeline_;
+  archive::Odometer odometer_;
 };
 
 }  // namespace halyard::checkpoint

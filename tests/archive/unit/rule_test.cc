@@ -144,6 +144,12 @@ TEST(Rule, AChosenStepBeatsTheFurtherBranchFromThenOn) {
   EXPECT_EQ(choose(labels, {.least_choice = 7}), std::vector<size_t>{2});
 }
 
+TEST(Rule, ARestartStaysOnTheBranchOfItsJob) {
+  const std::vector labels{line_of(1, {}, {60})[0], line_of(2, {}, {10})[0]};
+  EXPECT_EQ(choose(labels, {.job = 2}), (std::vector<size_t>{1, 0}));
+  EXPECT_EQ(choose(labels, {.job = 3}), (std::vector<size_t>{0, 1}));
+}
+
 TEST(Label, SurvivesBothEncodings) {
   EXPECT_EQ(PackedLabel().unpacked(), std::nullopt);
   for (const Label& label : Forest(1, 200).labels) {
