@@ -143,6 +143,7 @@ void Layout::seal() {
   if (!homes_.empty() || turn_) writer.put(static_cast<uint32_t>(homes_.size()));
   for (const HostIndex home : homes_) writer.put(home);
   if (turn_) writer.put(*turn_);
+  if (!notes_.empty()) writer.put_text({reinterpret_cast<const char*>(notes_.data()), notes_.size()});
   preamble_ = std::move(writer).seal(kPartMagic, kPreambleUnit);
 }
 
@@ -170,6 +171,10 @@ std::optional<Layout> Layout::parse(ByteView part) {
   }
   Layout layout(std::move(entries), order, std::move(homes));
   if (const auto turn = reader->get<uint64_t>(); !reader->has_overrun()) layout.set_turn(turn);
+  if (const std::string notes = reader->get_text(); !notes.empty()) {
+    const ByteView bytes = std::as_bytes(std::span(notes));
+    layout.set_notes({bytes.begin(), bytes.end()});
+  }
   if (order > Order::kAsAdded || layout.preamble_.size() != preamble_bytes(part)) return std::nullopt;
   return layout;
 }

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -80,6 +81,9 @@ struct Entry {
 // For each section of a layout in turn, the one value that its gaps held, or nothing if it had none. See recut.h.
 using GapValues = std::vector<Bytes>;
 
+// By the member that saved them: a member's own notes, or after a recut those of each member with its remainder.
+using NotesOfParts = std::map<size_t, Bytes>;
+
 class Layout {
  public:
   // Format 1 listed the entries as they were added, but packed those that follow pointers last, and did not say which
@@ -103,6 +107,9 @@ class Layout {
   uint64_t turn() const { return turn_.value_or(0); }
   // Only the first call can change the preamble's size.
   void set_turn(uint64_t turn) { turn_ = turn, seal(); }
+  // What checkpoint/file_notes.h has to say of the program's files. It follows the turn, and sets the preamble's size.
+  const Bytes& notes() const { return notes_; }
+  void set_notes(Bytes notes) { notes_ = std::move(notes), set_turn(turn()); }
   // Whether it has bytes of which only the program knows to which block they belong.
   bool has_unmarked_bytes() const;
   // The names of the entries that begin with kBlockFact, which are in order.
@@ -120,6 +127,7 @@ class Layout {
   Order order_;
   std::vector<HostIndex> homes_;
   std::optional<uint64_t> turn_;
+  Bytes notes_;
   Bytes preamble_;
   size_t state_bytes_ = 0;
 };

@@ -65,6 +65,7 @@ class SharedDirectory::Protocol {
   bool has_recut() const { return has_recut_; }
   const GapValues& gaps() const { return gaps_; }
   const Layout& restored_layout() const { return restored_layout_; }
+  const NotesOfParts& restored_notes() const { return restored_notes_; }
   void save(uint64_t count, uint64_t step, ByteView part);
   void release() {
     if (claim_) claim_->release();
@@ -147,6 +148,7 @@ class SharedDirectory::Protocol {
   bool may_have_former_parts_ = true;
   GapValues gaps_;
   Layout restored_layout_;
+  NotesOfParts restored_notes_;
 
   // These are the same at every member.
   bool is_open_ = false;  // not if the latest opening has failed
@@ -326,7 +328,7 @@ bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan st
     if (manifest.parts.size() != options_.owner.ranks.size()) return kCutOtherwise;
     const std::optional<PartFile> part = open_part(manifest, options_.member, false);
     if (part && difference(part->layout(), options_.layout)) return kCutOtherwise;
-    if (part) restored_layout_ = part->layout();
+    if (part) restored_layout_ = part->layout(), restored_notes_ = {{0, part->layout().notes()}};
     return part && read(*part, options_.member, state) ? kRestored : kDamaged;
   };
   const auto worst = [](const std::vector<Outcome>& all) { return decision_of(std::ranges::min(all)); };
@@ -334,11 +336,13 @@ bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan st
   has_recut_ = outcome == kCutOtherwise;
   if (!has_recut_) return outcome == kRestored;
 
+  restored_notes_.clear();
   return recut(
       rounds_, manifest.parts.size(), options_.layout, state,
       [&](size_t member, UsePart use) {
         const std::optional<PartFile> part = open_part(manifest, member, true);
         if (part) restored_layout_ = part->layout();
+        if (part && member % rounds_.members() == rounds_.member()) restored_notes_[member] = part->layout().notes();
         return part && reading(part_path(object(), manifest.id, member), [&, &file = *part] { return file.show(use); });
       },
       gaps_);
@@ -392,7 +396,7 @@ std::optional<CheckpointId> SharedDirectory::Protocol::restore(ByteSpan state) {
 }
 
 void SharedDirectory::Protocol::save(uint64_t count, uint64_t step, ByteView part) {
-  HALYARD_ASSERT(part.size() == options_.layout.part_bytes());
+  HALYARD_ASSERT(part.size() >= options_.layout.part_bytes());
   const auto id = [&] { return CheckpointId{run_, options_.incarnation, count, step}; };
   if (!std::exchange(has_made_room_, true)) make_room();
   try {
@@ -519,6 +523,7 @@ bool SharedDirectory::is_latest_an_intruders() const { return protocol_->is_late
 bool SharedDirectory::has_recut() const { return protocol_->has_recut(); }
 const GapValues& SharedDirectory::gaps() const { return protocol_->gaps(); }
 const Layout& SharedDirectory::restored_layout() const { return protocol_->restored_layout(); }
+const NotesOfParts& SharedDirectory::restored_notes() const { return protocol_->restored_notes(); }
 void SharedDirectory::save(uint64_t count, uint64_t step, ByteView part) { protocol_->save(count, step, part); }
 void SharedDirectory::accept() const { protocol_->accept(); }
 void SharedDirectory::release() { protocol_->release(); }

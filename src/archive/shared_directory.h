@@ -83,6 +83,7 @@ class SharedDirectory {
   const GapValues& gaps() const;
   // The layout with which it was saved, or that of one of the parts from which it was cut.
   const Layout& restored_layout() const;
+  const NotesOfParts& restored_notes() const;
   // The members go on from this work, so what HALYARD_SAME_WORK has said of it is kept. It is not collective.
   void accept() const;
 

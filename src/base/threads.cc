@@ -85,7 +85,8 @@ Thread start_thread(const char* name, std::function<void()> body) {
   const int error = pthread_create(&handle, &attributes, run_thread, start.get());
   pthread_attr_destroy(&attributes);
   if (error != 0) throw std::system_error(error, std::generic_category());
-  std::ignore = start.release();  // the thread owns it
+  std::ignore = start.release();     // the thread owns it
+  pthread_setname_np(handle, name);  // or it would pass for the program's until it has had a core
   return Thread(handle);
 }
 

@@ -310,7 +310,7 @@ void Checkpoint::save_for_move(uint64_t step, uint64_t move) {
 Duration Checkpoint::copy_state() {
   const Duration began = thread_processor_time();
   for (const auto& check : checks_) check(memory_);
-  storage_->take_snapshot(memory_, levels_.turn_to_save(outcome_.reason == Reason::kMove));
+  storage_->take_snapshot(memory_, levels_.turn_to_save(outcome_.reason == Reason::kMove), 0);
   return thread_processor_time() - began;
 }
 

@@ -24,7 +24,7 @@ Snapshot::Snapshot(const archive::Layout& layout, std::atomic<int>& unready, Fd 
 }
 
 bool Snapshot::copy(KeptMemory& memory, bool may_compress, FunctionRef<void()> check) {
-  std::ranges::copy(layout_.preamble(), mapping_->data());
+  copy_preamble();
   const bool was_compressed = used_ < state_.size();
   if (may_compress != was_compressed) generation_ = 0;
   const std::optional<size_t> used = may_compress ? memory.compress_to(state_, generation_, check) : std::nullopt;
@@ -41,6 +41,7 @@ void Snapshot::prefault() const {
 }
 
 Snapshot& Snapshots::spare() {
+  if (spare_ && !spare_->fits_layout()) spare_.reset();
   if (!spare_) spare_ = std::make_unique<Snapshot>(layout_, unready_);
   return *spare_;
 }

@@ -1,6 +1,7 @@
 // The two memory files into which a member packs its state. One holds the latest checkpoint, and the other is spare.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 
@@ -25,6 +26,9 @@ class Snapshot {
   ByteSpan room() const { return state_; }
   // Those three stay valid for as long as this is held.
   std::shared_ptr<const Mapping> memory() const { return mapping_; }
+  // The layout's preamble may have grown since this was made.
+  bool fits_layout() const { return state_.data() == mapping_->data() + layout_.preamble().size(); }
+  void copy_preamble() { std::ranges::copy(layout_.preamble(), mapping_->data()); }
   // Returns whether it has compressed, which it does if it may and that gains.
   bool copy(KeptMemory& memory, bool may_compress, FunctionRef<void()> check);
 

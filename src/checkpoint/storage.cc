@@ -162,7 +162,8 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
             .state = own->state(),
             .count = latest_.point.count,
             .step = latest_.step,
-            .label = latest_};
+            .label = latest_,
+            .notes = {{0, archive::Layout::parse(own->part()).value_or(archive::Layout()).notes()}}};
   if (!session_.launch().has_store()) return {};
   StoreCall call(session_, {.kind = StoreRequest::Kind::kRestore,
                             .count = waits_for_holders ? 0 : UINT64_MAX,
@@ -206,6 +207,7 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
   if (!found || answer.bytes < found->preamble().size())
     fail(HALYARD_MISMATCH, "the checkpoint is not in the format of this version of Halyard");
   loaded.layout = *found;
+  loaded.notes = {{0, found->notes()}};
   loaded.members = answer.members;
   const archive::Cut saved{*found, loaded.members};
   loaded.needs_recut = other_rank >= 0 || archive::difference(saved, own);
@@ -270,12 +272,14 @@ void Storage::recut_from_store(Loaded& loaded) {
   archive::Rounds rounds(team_, members.ranks(), members.self());
   restored_file_ = {};
   loaded.part = {};
+  loaded.notes.clear();
   loaded.buffer.resize(layout_.state_bytes());
   loaded.state = loaded.recut = loaded.buffer;
   const auto read = [&](size_t member, archive::UsePart use) {
     const auto place = static_cast<Member>(member);
     const Loaded part = find_in_memory(true, session_.is_whole_job() ? place : members.rank_of(place));
     if (!part.state || !part.layout || part.count != loaded.count) return false;
+    if (member % rounds.members() == rounds.member()) loaded.notes[member] = part.layout->notes();
     return use(*part.layout, part.part.from(part.layout->preamble().size())), true;
   };
   if (archive::recut(rounds, loaded.members, layout_, loaded.recut, read, loaded.gaps)) return;
@@ -309,6 +313,7 @@ void Storage::prefer_directory(Loaded& loaded) {
     if (directory_.files()->has_recut()) loaded.recut = state;
     loaded.gaps = directory_.files()->gaps();
     loaded.layout = directory_.files()->restored_layout();
+    loaded.notes = directory_.files()->restored_notes();
   } else if (loaded.state) {
     session_.warn(fmt::format("the latest checkpoint in {} is damaged; going back to step {}, which the hosts have",
                               options_.directory.c_str(), loaded.step));
@@ -325,9 +330,17 @@ void Storage::prepare_spare() {
 }
 
 // Fields that do not compress would be read twice at every save.
-void Storage::take_snapshot(KeptMemory& memory, uint64_t turn) {
+void Storage::take_snapshot(KeptMemory& memory, uint64_t turn, size_t notes_bytes) {
   if (turn != layout_.turn()) layout_.set_turn(turn);
+  if (notes_bytes > layout_.notes().size()) layout_.set_notes(Bytes(2 * notes_bytes)), restored_file_ = {};
   compresses_ = snapshots_.spare().copy(memory, compresses_, [&] { session_.check(); });
+}
+
+void Storage::set_notes(Bytes notes) {
+  HALYARD_ASSERT(notes.size() <= layout_.notes().size());
+  notes.resize(layout_.notes().size());
+  layout_.set_notes(std::move(notes));
+  snapshots_.spare().copy_preamble();
 }
 
 // The store works while the files are written.

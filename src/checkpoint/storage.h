@@ -5,6 +5,7 @@
 #include "checkpoint/snapshots.h"
 #include "checkpoint/store_call.h"
 #include "checkpoint/stored_part.h"
+#include "checkpoint/thresholds.h"
 #include "halyard/checkpoint.h"
 
 namespace halyard::checkpoint {
@@ -37,12 +38,13 @@ class Storage {
     std::optional<Error> error;             // not every member need have it
     StoredPart part;                        // may hold `state`
     std::optional<archive::Layout> layout;  // as it was saved
-    size_t members = 0;                     // of the group that saved it
-    bool needs_recut = false;               // `state` is of another cut
-    bool is_sample = false;                 // as in StoreAnswer
-    ByteSpan recut;                         // `state` again, if it has been cut anew and so has gaps
-    archive::GapValues gaps;                // for those
-    Bytes buffer;                           // may hold that
+    archive::NotesOfParts notes;
+    size_t members = 0;        // of the group that saved it
+    bool needs_recut = false;  // `state` is of another cut
+    bool is_sample = false;    // as in StoreAnswer
+    ByteSpan recut;            // `state` again, if it has been cut anew and so has gaps
+    archive::GapValues gaps;   // for those
+    Bytes buffer;              // may hold that
   };
   // The same at every member.
   struct Saved {
@@ -59,14 +61,14 @@ class Storage {
 
   Storage(Messenger& messenger, const Options& options, archive::Layout layout)
       : messenger_(messenger), session_(messenger.session()), options_(options), layout_(std::move(layout)) {
-    layout_.set_turn(0);
+    layout_.set_notes(Bytes(kFirstRoomForNotes));
   }
 
   const archive::Layout& layout() const { return layout_; }
   // As many as before.
   void set_homes(std::vector<HostIndex> homes) {
     layout_ = archive::Layout(layout_.entries(), layout_.order(), std::move(homes));
-    layout_.set_turn(0);
+    layout_.set_notes(Bytes(kFirstRoomForNotes));
   }
 
   Snapshots& snapshots() { return snapshots_; }
@@ -79,8 +81,10 @@ class Storage {
   void accept(const Loaded& loaded);
   // After that. It may wait for a disk.
   void note_same_work();
-  // Copies the state into the spare snapshot.
-  void take_snapshot(KeptMemory& memory, uint64_t turn);
+  // Copies the state into the spare snapshot, and leaves room for so many bytes of notes.
+  void take_snapshot(KeptMemory& memory, uint64_t turn, size_t notes_bytes);
+  // Fills that room, before the save.
+  void set_notes(Bytes notes);
   // For the program's thread, which tells it each step. `load` sets it.
   archive::Odometer& odometer() { return odometer_; }
   // Saves the spare snapshot. An initial state is given back by `load` as HALYARD_ORIGIN_START.

@@ -15,6 +15,8 @@ constexpr size_t kPrefaultSliceBytes = 2 * kMiB;
 constexpr Duration kPagesCheckPeriod = 1ms;
 // Changes are tracked in blocks of this size, and a copy compares each block that is said to be unchanged.
 constexpr size_t kTrackedBlockBytes = 64 * kKiB;
+// A part has this much room for notes of the program's files. If they need more, its memory files are made anew.
+constexpr size_t kFirstRoomForNotes = 2 * kKiB;
 
 // A field is compressed if it has so many planes, of so many bytes. With such strips the history stays in the cache.
 constexpr size_t kFewestCodedPlanes = 16;
