@@ -10,6 +10,7 @@ The restarts are real: the first member saves and dies by `SIGKILL`, so the surv
 |---|---|---|
 | When is the state read? | At every step. Symmetric memory is read inside the snapshot's barrier, with no save. | Only at saves. Their steps depend on the clock, and the first step that differs would not be known. |
 | Where are the restarts? | At the middle odd and even step, with a save forced there | At the program's own saves. An even interval hides a swap, until a drain saves at an odd step. |
+| When is the kill? | At the call that would begin the next save, or at the last step's. See [the bug](bugs/rehearsal-repeats-no-step.md). | Right after the save. No step was then repeated. |
 | How many runs? | One for each kind of restart | One for all saves two runs, but could not say which restart had changed a line of output. |
 | How many loops? | The first 8 and the last 8 | All. Each restart may repeat every loop before it. |
 | An array that is kept by address, and through a pointer | It is compared by its role only | By address too. A correct program's arrays change roles at a restart. |

@@ -123,6 +123,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A new job that lost hosts as it began started afresh in silence, or went back](hosts-lost-as-a-job-begins.md)
 - [A cut of only the longer packets was not relayed, or not noticed](cuts-of-long-packets.md)
 - [A rehearsal passed results that were in a file, or were printed again in a later loop](rehearsal-misses-results.md)
+- [A rehearsal repeated no step, and passed a program whose lines a restart doubles](rehearsal-repeats-no-step.md)
 - [A migration that resumed was said to start afresh](resumed-migration-is-said-to-start-afresh.md)
 - [SEG-Y files whose text or grid put their meaning in doubt were read](segy-in-doubt.md)
 - [Small faults of the upgrade, the export, `top` and the examples](small-faults-of-the-tools.md)

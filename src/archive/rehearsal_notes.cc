@@ -67,15 +67,17 @@ void NoteWriter::add(Moment moment, const std::vector<uint64_t>& digests) {
 void RehearsalFolder::set_stop(uint64_t object, Stop stop) const {
   const std::filesystem::path file = place_of("stops", object);
   std::ofstream stream = create_with_folders(file);
-  end_line(stream << stop.moment << ' ' << stop.kills << ' ' << stop.pause.count(), file);
+  end_line(stream << stop.moment << ' ' << stop.kind << ' ' << stop.pause.count(), file);
 }
 
 std::optional<Stop> RehearsalFolder::stop(uint64_t object) const {
   std::ifstream stream(place_of("stops", object));
   stream.imbue(std::locale::classic());
   Stop stop;
+  int kind = 0;
   Duration::rep pause = 0;
-  if (!(stream >> stop.moment >> stop.kills >> pause)) return std::nullopt;
+  if (!(stream >> stop.moment >> kind >> pause)) return std::nullopt;
+  stop.kind = static_cast<Stop::Kind>(kind);
   stop.pause = Duration(pause);
   return stop;
 }

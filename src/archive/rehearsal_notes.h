@@ -26,9 +26,16 @@ struct Moment {
   auto operator<=>(const Moment&) const = default;
 };
 
+// The members save at the moment, unless it is the end.
 struct Stop {
+  enum Kind : int {
+    kPause,
+    kKill,       // the first member dies as late as it can before the next save, so that steps are repeated
+    kKillAtOnce  // so that none is
+  };
+
   Moment moment;
-  bool kills = false;  // otherwise the members only save and pause
+  Kind kind = kPause;
   Duration pause{};
 };
 
@@ -60,7 +67,7 @@ class NoteWriter {
 
  private:
   std::filesystem::path file_;
-  Fd rows_;  // a save would search the program's memory for an open C++ stream
+  Fd rows_;
 };
 
 class RehearsalFolder {

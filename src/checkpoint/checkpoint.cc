@@ -278,6 +278,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
     const std::optional<Pacer::Order> order = pacer_->count_call();
     const uint64_t move = std::max(order ? order->move : 0, seat_->count_call(step, is_step));
     is_due |= order || move != 0 || (rehearsal_ && rehearsal_->stops_at({step}));
+    if (rehearsal_) rehearsal_->before({step}, is_due, [&] { finish_save(); });
     if (rehearsal_ && !is_symmetric_) rehearsal_->look(), rehearsal_->note({step});
     if (!rehearsal_) levels_.on_call(step, is_due);  // a rehearsal says more about the same mistake
     if (move != 0)
@@ -286,7 +287,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
       start_save(step, Reason::kUsual);
     else if (rehearsal_ && is_symmetric_)
       start_save(step, Reason::kLook);
-    if (rehearsal_) rehearsal_->pause_if_due({step}), rehearsal_->mark_output({step});
+    if (rehearsal_) rehearsal_->after({step}, [&] { finish_save(); });
     seat_->stand_if_due();
   });
   if (is_new_step) session_.agent().waits().note_success();
@@ -374,7 +375,6 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
                                              vote.barrier.earlier_misses));
   else if (vote.barrier.wasted != 0)
     session_.warn(describe_skip(outcome_.step) + "; while that goes on, saves are tried ever more seldom");
-  if (rehearsal_) rehearsal_->die_if_due({outcome_.step});
   if (!outcome_.saved.is_saved) return pacer_->on_save_ended(std::nullopt);
   pacer_->on_save_ended(copy_time_ + storage_->processor_time() - began);
   if (const Timings timings = pacer_->schedule().timings(now()); options_.interval_steps == 0)
@@ -441,7 +441,7 @@ void Checkpoint::finish() {
     stop();
     if (rehearsal_) rehearsal_->look(), rehearsal_->note(kEnd);
     barrier(group());
-    if (rehearsal_) rehearsal_->die_if_due(kEnd), rehearsal_->pause_if_due(kEnd), rehearsal_->mark_output(kEnd);
+    if (rehearsal_) rehearsal_->before(kEnd, false, [] {}), rehearsal_->after(kEnd, [] {});
   });
   error_of([&] { initial_state::note_finished(stored_object(), memory_, info_.saves > 0); });
   if (!call_of_report_) report_failed_save();

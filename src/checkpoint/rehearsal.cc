@@ -43,7 +43,8 @@ Rehearsal::Rehearsal(const Session& session, KeptMemory& memory, std::string obj
   mark_results(false);
 }
 
-// A program may tell of a restart during its first step, even if that is the last.
+// Tells the launcher whether what is printed next is a result. A program may tell of a restart during its first step,
+// even if that is the last.
 void Rehearsal::mark_output(archive::Moment moment) {
   const bool is_first = !std::exchange(has_stepped_, true);
   mark_results(last_step_ && world_incarnation > 0 && (moment.is_end || (moment.step == last_step_ && !is_first)));
@@ -54,16 +55,37 @@ void Rehearsal::note(archive::Moment moment, bool is_spoilt) {
   notes_.add(moment, digests_);
 }
 
-// What the program has printed so far is compared too, so it must not be lost.
-void Rehearsal::die_if_due(archive::Moment moment) const {
-  if (!stop_ || stop_->moment != moment || !stop_->kills || session_.group().members().self() != 0) return;
+// A kill before the last step keeps the results from being written twice, which another run tries.
+void Rehearsal::before(archive::Moment moment, bool will_save, FunctionRef<void()> finish_save) {
+  if (owes_kill_ && !stops_at(moment) && (will_save || moment.is_end || moment.step == last_step_)) kill(finish_save);
+}
+
+void Rehearsal::after(archive::Moment moment, FunctionRef<void()> finish_save) {
+  if (const std::optional<archive::Stop> stop = stop_; stop && stop->moment == moment) {
+    if (stop->kind == archive::Stop::kPause)
+      pause();
+    else if (stop->kind == archive::Stop::kKillAtOnce || moment.is_end)
+      kill(finish_save);
+    else
+      owes_kill_ = true;
+  }
+  mark_output(moment);
+}
+
+// What the program has printed is compared too, so it must not be lost. And what it has written to a file since the
+// save is there twice only if it has left the buffer.
+void Rehearsal::kill(FunctionRef<void()> finish_save) {
+  owes_kill_ = false;
+  finish_save();
+  flush_output();
+  if (session_.group().members().self() != 0) return pause();
   folder_.remove_stop(session_.stored().object);
   flush_streams_and_end([] { raise(SIGKILL); });
 }
 
-void Rehearsal::pause_if_due(archive::Moment moment) const {
-  if (!stops_at(moment)) return;
-  for (const Time end = now() + stop_->pause; now() < end; std::this_thread::sleep_for(kPromptCheckPeriod))
+// It lasts for a limited time, since the save may need this member's next step.
+void Rehearsal::pause() const {
+  for (const Time end = now() + stop_.value().pause; now() < end; std::this_thread::sleep_for(kPromptCheckPeriod))
     session_.check();
 }
 

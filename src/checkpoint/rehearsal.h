@@ -3,6 +3,7 @@
 #pragma once
 
 #include "archive/rehearsal_notes.h"
+#include "base/function_ref.h"
 #include "checkpoint/kept_memory.h"
 #include "checkpoint/session.h"
 
@@ -18,14 +19,16 @@ class Rehearsal {
   void note(archive::Moment moment, bool is_spoilt = false);
 
   bool stops_at(archive::Moment moment) const { return stop_ && stop_->moment == moment; }
-  // Any thread calls this once the moment's save, if any, has ended. At a stop that kills, the first member dies here.
-  void die_if_due(archive::Moment moment) const;
-  // Holds the program at a stop, for a limited time since the save may need its next step. Throws when a member dies.
-  void pause_if_due(archive::Moment moment) const;
-  // As the program goes on from that moment, tells the launcher whether what it prints next is a result.
-  void mark_output(archive::Moment moment);
+  // These come before and after the moment's save begins, if it has one. In either the program may be held, and the
+  // first member may die, once `finish_save` has returned. They throw when another member dies.
+  void before(archive::Moment moment, bool will_save, FunctionRef<void()> finish_save);
+  void after(archive::Moment moment, FunctionRef<void()> finish_save);
 
  private:
+  void kill(FunctionRef<void()> finish_save);
+  void pause() const;
+  void mark_output(archive::Moment moment);
+
   const Session& session_;
   KeptMemory& memory_;
   const archive::RehearsalFolder folder_;
@@ -34,6 +37,7 @@ class Rehearsal {
   archive::NoteWriter notes_;
   std::vector<uint64_t> digests_;
   bool has_stepped_ = false;
+  bool owes_kill_ = false;
 };
 
 }  // namespace halyard::checkpoint

@@ -109,6 +109,22 @@ class Results(Test):
         self.expect(1, "odd step.* the file out/sum differs", RING, "no-sum", "sum-in-a-file")
 
 
+class RepeatedSteps(Test):
+    LONGER = "odd step.* the file traces differs: it is longer.* halyard_file_open"
+
+    def test_a_line_for_each_step_is_found_though_every_step_is_saved(self) -> None:
+        self.expect(1, self.LONGER, RING, "traces", "always-saves")
+
+    def test_so_is_one_for_every_few_steps_in_a_file_that_each_run_appends_to(self) -> None:
+        self.expect(1, self.LONGER, RING, "sparse-traces", "appends")
+
+    def test_so_is_one_that_shows_the_time(self) -> None:
+        self.expect(1, self.LONGER, RING, "traces", "dated")
+
+    def test_a_set_up_that_empties_the_file_is_given_the_same_cure(self) -> None:
+        self.expect(1, "the file traces differs: it is shorter.* halyard_file_open", RING, "traces", "empties")
+
+
 class AppendedLog(Test):
     """An open bug, and its control."""
 
@@ -148,8 +164,8 @@ class CorrectPrograms(Test):
 
     def test_files_may_show_the_time_and_the_incarnation_by_being_appended_to(self) -> None:
         (self.folder / "out").mkdir()
-        run = self.expect_a_pass("sh", "-c", f"date +%N >time; echo started >>log; exec {RING} sum-in-a-file")
-        self.assertIn("1 file", run.stderr)
+        run = self.expect_a_pass("sh", "-c", f"date +%N >time; echo started >>log; exec {RING} sum-in-a-file", restarts=5)
+        self.assertRegex(run.stderr, "1 file .*\n.*each run appends to them: log\n.*not compared, since .*: time\n")
 
     def test_two_programs_of_a_script_may_use_one_name_in_two_directories(self) -> None:
         (self.folder / "other").mkdir()

@@ -39,6 +39,14 @@ static halyard_status fill_left_ghost(void) {
   return status ? status : halyard_barrier(HALYARD_WORLD);
 }
 
+/* The file is never open at a save, so only a rehearsal can see it. */
+static void write_trace(uint64_t step) {
+  if (rank != 0) return;
+  FILE* const file = fopen("traces", step == 0 && !is("appends") ? "w" : "a");
+  fprintf(file, "%" PRIu64 " %f\n", step, is("dated") ? seconds() : 0);
+  fclose(file);
+}
+
 static halyard_status advance(uint64_t step) {
   if (!is("swapped")) now = levels[step % 2], next = levels[1 - step % 2];
   const halyard_status status = fill_left_ghost();
@@ -46,6 +54,7 @@ static halyard_status advance(uint64_t step) {
   sum += next[1];
   if (is("announces") && steps_done == 0 && step > 0) puts("going on");
   if (is("announces") && step >= STEPS - 2) fputs(step == STEPS - 2 ? "nearly " : "done\n", stdout);
+  if (is("traces") || (is("sparse-traces") && step % 4 == 3)) write_trace(step);
   ++steps_done;
   uint64_t* const spare = now;
   now = next, next = spare;
@@ -55,8 +64,10 @@ static halyard_status advance(uint64_t step) {
 static halyard_checkpoint make_checkpoint(int loop) {
   char name[32];
   snprintf(name, sizeof name, "shot-%d", loop);
-  const halyard_checkpoint_options options = {
-      .size = sizeof options, .name = name, .directory = is("directory") ? "saved" : NULL, .interval_steps = 4};
+  const halyard_checkpoint_options options = {.size = sizeof options,
+                                              .name = name,
+                                              .directory = is("directory") ? "saved" : NULL,
+                                              .interval_steps = is("always-saves") ? 1 : 4};
   halyard_checkpoint checkpoint;
   must(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint));
   if (is("scratch")) return must(halyard_checkpoint_add_pointer(checkpoint, "now", &now, BYTES)), checkpoint;
@@ -103,6 +114,7 @@ int main(int argc, char** argv) {
   must(halyard_rank(&rank)), must(halyard_size(&ranks)), must(halyard_incarnation(&incarnation));
   const double joined = seconds();
   if (is("cold") && rank == 0 && access("warm", F_OK) != 0) sleep(1), fclose(fopen("warm", "w"));
+  if (is("empties") && rank == 0) fclose(fopen("traces", "w"));
   if (is("runs-once") && incarnation > 0) halyard_abort(7);
 
   static uint64_t own[2 * CELLS];

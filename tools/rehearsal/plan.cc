@@ -12,11 +12,12 @@ struct Choice {
 };
 
 // By the middle a wave has spread, and half the steps are left for a difference to show. The first step will not do,
-// since the set-up makes its state again.
+// since the set-up makes its state again. Nor will the last call, since the kill comes at a later one.
 std::optional<archive::Moment> middle_step(const archive::Notes& notes, uint64_t parity) {
   std::vector<archive::Moment> steps;
   for (const archive::Notes::Row& row : notes.rows)
-    if (!row.moment.is_end && row.moment != notes.rows.front().moment && row.moment.step % 2 == parity)
+    if (row.moment != notes.rows.front().moment && row.moment != notes.rows.back().moment && !row.moment.is_end &&
+        row.moment.step % 2 == parity)
       steps.push_back(row.moment);
   return steps.empty() ? std::nullopt : std::optional(steps[(steps.size() - 1) / 2]);
 }

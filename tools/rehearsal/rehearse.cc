@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "rehearsal/comparison.h"
+#include "rehearsal/file_results.h"
 #include "rehearsal/results.h"
 #include "rehearsal/stage.h"
 
@@ -23,14 +24,6 @@ std::vector<Line> select(std::vector<Line> lines, const Run& run, bool is_printe
   const std::set<Line> printed(run.lines.begin(), run.lines.end());
   std::erase_if(lines, [&](const Line& line) { return printed.contains(line) != is_printed; });
   return lines;
-}
-
-FileDigests select(FileDigests files, const Run& run, bool is_same) {
-  std::erase_if(files, [&](const auto& file) {
-    const auto found = run.files.find(file.first);
-    return (found != run.files.end() && found->second == file.second) != is_same;
-  });
-  return files;
 }
 
 std::vector<Line> last_of_each_rank(const std::vector<Line>& lines) {
@@ -72,9 +65,7 @@ class Rehearsal {
     try_restarts(restarts("after each loop", plan_.after_loops));
     if (!reference_.has_restarted)
       for (auto& [disturbance, run] : restarted_runs_) check_results(disturbance, std::move(run));
-    const size_t files = reference_.files.size();
-    fmt::print(stderr, "halyard: rehearsal: {} file{} of the working directory compared whole\n", files,
-               files == 1 ? "" : "s");
+    files_.report();
     if (plan_.loops <= kMostLoopsStopped) return "restarts change nothing";
     return fmt::format("restarts in the first {0} and the last {0} of the {1} loops change nothing",
                        kMostLoopsStopped / 2, plan_.loops);
@@ -82,7 +73,7 @@ class Rehearsal {
 
  private:
   Disturbance restarts(const std::string& where, const Stops& stops) const {
-    return {"with a restart " + where, stops, true, plan_.last_steps};
+    return {"with a restart " + where, stops, archive::Stop::kKill, plan_.last_steps};
   }
 
   // The pause makes the lines that show a time differ, and those are compared no further.
@@ -92,11 +83,7 @@ class Rehearsal {
     const Run run = run_and_compare(control);
     free_forms_.merge(new_forms(run.lines));
     reference_.lines = select(std::move(reference_.lines), run, true);
-    reference_.files = select(std::move(reference_.files), run, true);
-    std::erase_if(reference_.additions, [&](const auto& file) {
-      const auto found = run.additions.find(file.first);
-      return found == run.additions.end() || found->second != file.second;
-    });
+    files_.learn(run.written);
     results_.learn_times(run);
   }
 
@@ -106,13 +93,12 @@ class Rehearsal {
     std::set<Line> printed;
     if (disturbance.stops.empty()) return printed;
     std::vector<Line> missing = reference_.lines, added;
-    FileDigests files = reference_.files;
+    Written written;
     for (int trial = 0; trial < kTrialsOfALine; ++trial) {
       if (trial > 0) {
         run_control(disturbance.stops, trial == 1);  // the undisturbed run may have been slower by just the usual pause
         missing = select(std::move(missing), reference_, true);
-        files = select(std::move(files), reference_, true);
-        if (missing.empty() && unexplained(added).empty() && files.empty()) return printed;
+        if (missing.empty() && unexplained(added).empty() && files_.changed_in(written).empty()) return printed;
       }
       const Run run = run_and_compare(disturbance);
       if (trial == 0) restarted_runs_.emplace_back(disturbance, run);
@@ -125,10 +111,12 @@ class Rehearsal {
         forms_after_restarts_.merge(new_forms(run.lines));
         results_.learn_announcements(run);
       }
-      files = select(std::move(files), run, false);
-      if (missing.empty() && added.empty() && files.empty()) return printed;
+      written = run.written;
+      if (missing.empty() && added.empty() && files_.changed_in(written).empty()) return printed;
     }
-    if (missing.empty() && added.empty()) throw other_file(disturbance, files.begin()->first);
+    // A checksum that the program prints follows from its file, whose cure is the right one.
+    if (const FileResults::Paths files = files_.changed_in(written); !files.empty())
+      throw files_.failure(disturbance, *files.begin(), written);
     if (missing.empty()) throw new_line(disturbance, added.front());
     throw Failure{
         fmt::format("{}, the saved state is the same, but rank {} no longer prints \"{}\"; add to the checkpoint "
@@ -137,28 +125,27 @@ class Rehearsal {
                     disturbance.name, missing.front().first, missing.front().second)};
   }
 
-  // A restart may also add a result, change one that stands beside a time, or append another one to a file. A log is
-  // told from such a file by its length, since a restart repeats some of its lines.
+  // A restart may also add a result, change one that stands beside a time, or append another one to a file.
   void check_results(const Disturbance& disturbance, Run run) {
     for (int trial = 1;; ++trial) {
       const std::vector<Line> lines = results_.new_in(run);
-      const auto file = std::ranges::find_if(reference_.additions, [&](const auto& expected) {
-        const Addition& found = run.additions[expected.first];
-        return found.length == expected.second.length && found != expected.second;
-      });
-      if (lines.empty() && file == reference_.additions.end()) return;
+      FileResults::Paths files = files_.changed_additions_in(run.written);
+      files.merge(written_twice(disturbance, run));
+      if (lines.empty() && files.empty()) return;
       if (trial == kTrialsOfALine)
-        throw lines.empty() ? other_file(disturbance, file->first) : new_line(disturbance, lines.front());
+        throw lines.empty() ? files_.failure(disturbance, *files.begin(), run.written)
+                            : new_line(disturbance, lines.front());
       run_control(disturbance.stops, trial == 1);
       run = run_and_compare(disturbance);
     }
   }
 
-  static Failure other_file(const Disturbance& disturbance, const std::filesystem::path& file) {
-    return {
-        fmt::format("{}, the saved state is the same, but the file {} differs; add to the checkpoint whatever it is "
-                    "computed from, or write it outside the working directory if it is no result",
-                    disturbance.name, file.c_str())};
+  // A restart that repeats no step tells the steps' lines from those of the set-up, which a log may well have twice.
+  FileResults::Paths written_twice(Disturbance disturbance, const Run& run) {
+    if (disturbance.stops == plan_.after_loops || files_.longer_in(run.written).empty()) return {};
+    disturbance.name = "with a restart that repeats no step";
+    disturbance.kind = archive::Stop::kKillAtOnce;
+    return files_.longer_in(run.written, run_and_compare(disturbance).written);
   }
 
   static Failure new_line(const Disturbance& disturbance, const Line& line) {
@@ -206,14 +193,14 @@ class Rehearsal {
     if (const std::optional<Difference> difference = first_difference(reference_.folder, run.folder))
       throw Failure{explain(*difference, disturbance)};
     for (const auto& [object, moment] : disturbance.stops)
-      if (disturbance.kills && run.folder.stop(object))
+      if (disturbance.kills() && run.folder.stop(object))
         throw Failure{
             "the program did not come to the step at which it was to be restarted, as it did when undisturbed"};
     return run;
   }
 
   static std::string explain(const Difference& difference, const Disturbance& disturbance) {
-    if (!disturbance.kills && !difference.follows_restart)
+    if (!disturbance.kills() && !difference.follows_restart)
       return fmt::format(
           "the program differs from itself with no restart: {}; look for a clock, a random seed, memory that is never "
           "set, a race, or a file that the run before has left",
@@ -230,6 +217,7 @@ class Rehearsal {
   Run reference_;  // with the lines that every run without a restart has printed
   const Plan plan_;
   Results results_{reference_, plan_};
+  FileResults files_{reference_.written};
   std::vector<std::pair<Disturbance, Run>> restarted_runs_;
   const std::set<Line> first_lines_{reference_.lines.begin(), reference_.lines.end()};
   std::set<Line> free_forms_;  // of lines that show a time, or say that there has been a restart

@@ -2,7 +2,6 @@
 
 #include <csignal>
 #include <cstdlib>
-#include <tuple>
 #include <utility>
 
 #include "base/error.h"
@@ -55,7 +54,7 @@ Run Stage::run(const Disturbance& disturbance) {
   fmt::print(stderr, "halyard: rehearsal: running the program {}\n", disturbance.name);
   Run run{archive::RehearsalFolder(scratch_ / std::to_string(++runs_))};
   for (const auto& [object, moment] : disturbance.stops)
-    run.folder.set_stop(object, {moment, disturbance.kills, disturbance.pause});
+    run.folder.set_stop(object, {moment, disturbance.kind, disturbance.pause});
   for (const auto& [object, moment] : disturbance.last_steps) run.folder.set_last_step(object, moment.step);
   JobOptions options = options_;
   options.restarts = std::max<unsigned>(options.restarts, kLeastRestarts + disturbance.stops.size());
@@ -84,7 +83,7 @@ Run Stage::run(const Disturbance& disturbance) {
                               input_.is_cut_short() ? "; if it reads its standard input, give it a file" : ""),
                   status};
   std::filesystem::remove_all(run.folder.checkpoints());
-  std::tie(run.files, run.additions) = written.read();
+  run.written = written.read();
   return run;
 }
 

@@ -13,9 +13,11 @@ namespace halyard::rehearsal {
 struct Disturbance {
   std::string name;  // completes "running the program ..."
   Stops stops{};
-  bool kills = false;
+  archive::Stop::Kind kind = archive::Stop::kPause;
   Stops last_steps{};
   Duration pause = 1100ms;  // at each stop; it changes most lines that show whole seconds
+
+  bool kills() const { return kind != archive::Stop::kPause; }
 };
 
 using Line = std::pair<Rank, std::string>;  // of the standard output
@@ -25,8 +27,7 @@ struct Run {
   std::vector<Line> lines{};
   size_t early_lines = 0;      // how many of those came before the second restart
   std::set<size_t> results{};  // which of them a restart printed from a loop's last step on
-  FileDigests files{};
-  Additions additions{};
+  Written written{};
   bool has_restarted = false;
   Duration took{};
 };

@@ -14,7 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // Ranks may append their lines in any order.
-Addition addition_to(const fs::path& path, uintmax_t from) {
+Contents addition_to(const fs::path& path, uintmax_t from) {
   std::ifstream file(path, std::ios::binary);
   file.seekg(static_cast<std::streamoff>(from));
   uint64_t sum = 0, lines = 0, bytes = 0;
@@ -31,7 +31,7 @@ Addition addition_to(const fs::path& path, uintmax_t from) {
 
 // Other programs' files may vanish meanwhile, or be closed to this user. Linked folders come last, since one may be a
 // whole file system.
-WrittenFiles::States WrittenFiles::look() const {
+WrittenFiles::Sight WrittenFiles::look() const {
   States states;
   size_t entries = 0;
   std::error_code ignored;
@@ -41,27 +41,27 @@ WrittenFiles::States WrittenFiles::look() const {
     if (folders.empty()) folders.swap(links);
     if (!seen.insert(fs::canonical(folders.front(), ignored)).second) continue;
     for (fs::directory_iterator each(folders.front(), ignored); each != end(each); each.increment(ignored)) {
-      if (++entries > kMostEntries) return states;
+      if (++entries > kMostEntries) return {states, false};
       if (each->is_regular_file(ignored))
         states[each->path().lexically_normal()] = {each->last_write_time(ignored), each->file_size(ignored)};
       else if (each->is_directory(ignored))
         (each->is_symlink(ignored) ? links : folders).push(each->path());
     }
   }
-  return states;
+  return {states, true};
 }
 
-std::pair<FileDigests, Additions> WrittenFiles::read() const {
-  FileDigests digests;
-  Additions additions;
-  for (const auto& [path, state] : look()) {
+Written WrittenFiles::read() const {
+  const Sight after = look();
+  Written written{.has_seen_all = after.is_complete};
+  for (const auto& [path, state] : after.files) {
     const auto known = before_.find(path);
     if (known != before_.end() && known->second == state) continue;
-    digests[path] = digest_of_file(path.c_str());
+    written.whole[path] = {digest_of_file(path.c_str()), addition_to(path, 0).length};
     if (const uintmax_t size = known == before_.end() ? 0 : known->second.size; state.size > size)
-      additions[path] = addition_to(path, size);
+      written.added[path] = addition_to(path, size);
   }
-  return {digests, additions};
+  return written;
 }
 
 }  // namespace halyard::rehearsal

@@ -6,15 +6,18 @@
 
 namespace halyard::rehearsal {
 
-using FileDigests = std::map<std::filesystem::path, uint64_t>;
-
-// What lies beyond a file's former end.
-struct Addition {
+struct Contents {
   uint64_t digest = 0;
   uint64_t length = 0;  // in lines, if it is text, or else in bytes
-  bool operator==(const Addition&) const = default;
+  bool operator==(const Contents&) const = default;
 };
-using Additions = std::map<std::filesystem::path, Addition>;
+using Files = std::map<std::filesystem::path, Contents>;
+
+struct Written {
+  Files whole;
+  Files added;  // beyond each file's former end
+  bool has_seen_all = true;
+};
 
 class WrittenFiles {
  public:
@@ -22,8 +25,8 @@ class WrittenFiles {
   static constexpr size_t kMostEntries = 100'000;
 
   // Make it before the run. Nothing below `left_out` counts.
-  explicit WrittenFiles(std::filesystem::path left_out) : left_out_(std::move(left_out)), before_(look()) {}
-  std::pair<FileDigests, Additions> read() const;
+  explicit WrittenFiles(std::filesystem::path left_out) : left_out_(std::move(left_out)), before_(look().files) {}
+  Written read() const;
 
  private:
   struct State {
@@ -32,7 +35,11 @@ class WrittenFiles {
     bool operator==(const State&) const = default;
   };
   using States = std::map<std::filesystem::path, State>;
-  States look() const;
+  struct Sight {
+    States files;
+    bool is_complete = false;
+  };
+  Sight look() const;
 
   const std::filesystem::path left_out_;
   const States before_;
