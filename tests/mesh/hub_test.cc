@@ -100,6 +100,26 @@ TEST_F(Hubs, ProposeNothingWhileAHostSuspectsAnEarlierJobOrKnowsOfOneFromAnother
   EXPECT_EQ(proposed(), 0);
 }
 
+TEST_F(Hubs, OverruleASuspicionOnceHalfOfThatJobsLastKeepersAreKnownToHaveEnded) {
+  come_all();
+  Join join = join_of(1, 1);
+  join.suspects_earlier_job = true;
+  join.suspected_job = 5;
+  join.ended_keepers = {{.job = 5, .token = 1, .keepers = {1, 7, 8}}};
+  say(1, join);
+  const auto come_after = [&](ConnectionId id, const EndedKeeper& ended) {
+    Join spare = join_of(id, kNoHost);
+    spare.ended_keepers = {ended};
+    say(id, spare);
+    return proposed();
+  };
+  EXPECT_EQ(come_after(3, {5, 7, {7, 8, 9}}), 0) << "those two did not end as keepers of one set";
+  EXPECT_EQ(come_after(4, {5, 7, {7, 8, 9}}), 0) << "one keeper counts twice";
+  EXPECT_EQ(come_after(6, {6, 8, {7, 8, 9}}), 0) << "it was of another job";
+  EXPECT_EQ(come_after(7, {5, 4, {7, 8, 9}}), 0) << "it was no keeper";
+  EXPECT_NE(come_after(8, {5, 8, {7, 8, 9}}), 0);
+}
+
 TEST_F(Hubs, LeaveAJobWithRestartsTimeToCall) {
   Join join = join_of(1, 1);
   join.applicant.restarts = 1;

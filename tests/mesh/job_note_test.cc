@@ -41,6 +41,21 @@ TEST_F(JobNotes, AreThereOnlyWhileSparesAreAMajorityAndOnlyForTheirUser) {
   EXPECT_TRUE(fs::is_empty(folder_));
 }
 
+TEST_F(JobNotes, ShowThatAKeeperHasEndedOnlyOnceItHas) {
+  const auto ended = [&] { return JobNote(200, Secret(secret_), work_, place_).ended_keepers(); };
+  {
+    JobNote living(100, Secret(secret_), work_, place_);
+    living.follow({.job = 1, .keepers = {{.token = 100}}, .has_moved = true});
+    while (!fs::exists(living.path()) && living.error() == 0) std::this_thread::yield();
+    EXPECT_TRUE(ended().empty());
+  }
+  ASSERT_EQ(ended().size(), 1U);
+  EXPECT_EQ(ended()[0].token, 100U);
+  EXPECT_EQ(ended()[0].keepers, std::vector<Token>{100});
+  work_ = "other";
+  EXPECT_TRUE(ended().empty());
+}
+
 TEST_F(JobNotes, SayNothingToAJobWithAnotherSecretOrCommand) {
   note_moved(true);
   work_ = "other";

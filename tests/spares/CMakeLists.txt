@@ -10,7 +10,7 @@ namespace_tests(spares spares_test.py Seismic Takeover YieldingToSpare Returning
 set_tests_properties(spares.Seismic PROPERTIES LABELS unsanitized)  # the solver is too slow there
 
 namespace_tests(spares lasting_cuts_test.py RejectingCut CutWithNoFailureTimeout ReturningSpare)
-namespace_tests(spares second_job_test.py Notes NotesOfCrashedHosts Healing Rejoining)
+namespace_tests(spares second_job_test.py Notes NotesOfKeepers NotesOfCrashedHosts Healing Rejoining)
 halyard_known_bug(spares.EmptyDisksBehindACut SHOWS "a second job began" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/second_job_test.py
                   TRIGGER EmptyDisksBehindACut CONTROL EmptyDisksBehindACut.control)
 set(ending SHOWS "the ending was not shared" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/cut_endings_test.py)

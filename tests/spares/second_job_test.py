@@ -64,7 +64,7 @@ class MovedJob(unittest.TestCase):
         for launcher in self.returned:
             launcher.wait()
             self.assertNotIn("is stepping", launcher.out)
-        self.assertEqual(list(NOTES.iterdir()), [])
+        self.assertEqual([note for note in NOTES.iterdir() if "-" not in note.name], [])  # a keeper's shows its end, and stays
 
 
 class Notes(MovedJob):
@@ -89,8 +89,21 @@ class Notes(MovedJob):
     def test_hold_no_job_back_for_longer_than_the_rejoin_timeout(self):
         self.cut()
         self.job.signal(signal.SIGKILL, 3, 4, 5)
+        for note in NOTES.glob("*-*"):  # the keepers' notes are on their own machines
+            note.unlink()
         self.start_again("is stepping", REJOIN_TIMEOUT="3s")
         self.finishes(self.returned)
+
+
+class NotesOfKeepers(MovedJob):
+    def test_let_the_same_commands_start_at_once_after_the_job_was_killed(self):
+        self.job.signal(signal.SIGKILL, 3, 4, 5)
+        for spare in self.spares:
+            spare.wait()
+        self.job.start_all(spares=[3, 4, 5])
+        for machine in range(3):
+            self.job.launchers[machine].wait_for("is stepping")
+        self.finishes([self.job.launchers[machine] for machine in range(3)])
 
 
 class NotesOfCrashedHosts(MovedJob):

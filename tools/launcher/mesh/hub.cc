@@ -203,19 +203,36 @@ std::vector<const Hub::Caller*> Hub::fill_slots() {
   return slots;
 }
 
+// Only a majority of a job's keepers can go on, or choose others. So it is over if half have ended as those keepers.
+std::set<JobId> Hub::ended_jobs() const {
+  std::map<std::pair<JobId, std::vector<Token>>, std::set<Token>> ended_keepers;
+  std::set<JobId> jobs;
+  for (const auto& [id, caller] : callers_) {
+    for (const auto& [job, token, keepers] : caller.join.ended_keepers) {
+      if (std::ranges::count(keepers, token) == 0) continue;
+      std::set<Token>& known = ended_keepers[{job, keepers}];
+      known.insert(token);
+      if (2 * known.size() >= keepers.size()) jobs.insert(job);
+    }
+  }
+  return jobs;
+}
+
 // Returns an empty one if no job can be founded, and notes why in the status.
 Roster Hub::propose() {
   const std::vector<const Caller*> slots = fill_slots();
   for (HostIndex index = 0; index < fit_.hosts; ++index)
     if (!slots[index] && status_.missing++ < kMostNamed) status_.first_missing.push_back(index);
   if (status_.missing > 0) return {};
+  const std::set<JobId> ended = ended_jobs();
   Roster roster;
   for (const Caller* caller : slots) {
     const Join& join = caller->join;
-    if (join.suspects_earlier_job) status_.held_back_by = caller->index();
+    const bool suspects = join.suspects_earlier_job && !ended.contains(join.suspected_job);
+    if (suspects) status_.held_back_by = caller->index();
     // Only a job with restarts can have outlived all its first hosts.
     const bool is_early = join.applicant.restarts > 0 && age_ < kHoldBeforeFounding;
-    if (join.suspects_earlier_job || join.knows_running_job || is_early) return {};
+    if (suspects || join.knows_running_job || is_early) return {};
     roster.founders.push_back(join.applicant);
   }
   return roster;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "launcher/mesh/message.h"
 
@@ -66,6 +67,7 @@ class Hub {
   void refuse(ConnectionId id, bool final, std::string reason);
   bool knows_of_job() const;
   Running find_running() const;
+  std::set<JobId> ended_jobs() const;
   void supersede_rivals(JobId job);
   std::vector<const Caller*> fill_slots();
   Roster propose();

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -21,6 +22,8 @@ constexpr size_t kLongestNote = 64 * kKiB;
 // many later ones have been written.
 constexpr Duration kShortestLifeOfNote = std::chrono::days(30);
 constexpr size_t kNotesAlwaysKept = 64;
+constexpr size_t kMostEndedKeepers = 16;
+constexpr size_t kTokenDigits = 16;
 
 // The notes' names would let others test guesses at the secret.
 Folder closed_to_others(Folder folder) {
@@ -45,6 +48,26 @@ void remove_old_notes(const Folder& folder, size_t digits) {
       unlinkat(folder.get(), name.c_str(), 0);
 }
 
+Bytes contents_of(const Fd& file) {
+  Bytes bytes(kLongestNote);
+  bytes.resize(require_success(static_cast<int>(::read(file.get(), bytes.data(), bytes.size()))));
+  return bytes;
+}
+
+// A living keeper lets go of a note's lock only once another note has taken that name.
+std::optional<std::pair<time_t, EndedKeeper>> ended_keeper(const Folder& folder, const std::string& name) try {
+  const Fd file = folder.open(name, O_RDONLY | O_NOFOLLOW);
+  struct stat status {};
+  if (flock(file.get(), LOCK_SH | LOCK_NB) != 0 || fstat(file.get(), &status) != 0 || status.st_nlink == 0)
+    return std::nullopt;
+  const auto noted = encoding::decode<Membership>(contents_of(file));
+  EndedKeeper ended{noted.job, std::stoull(name.substr(name.size() - kTokenDigits), nullptr, 16), {}};
+  for (const Contact& keeper : noted.keepers) ended.keepers.push_back(keeper.token);
+  return std::pair(status.st_mtime, ended);
+} catch (const std::exception&) {
+  return std::nullopt;
+}
+
 }  // namespace
 
 JobNote::JobNote(const Secret& secret, std::string_view how_started, const std::filesystem::path& place)
@@ -56,12 +79,29 @@ JobNote::JobNote(const Secret& secret, std::string_view how_started, const std::
   read();
 }
 
+JobNote::JobNote(Token keeper, const Secret& secret, std::string_view how_started, const std::filesystem::path& place)
+    : JobNote(secret, how_started, place) {
+  name_ += fmt::format("-{:0{}x}", keeper, kTokenDigits);
+}
+
+std::vector<EndedKeeper> JobNote::ended_keepers() const try {
+  const Folder folder = closed_to_others(Folder::reach_own(folder_));
+  std::multimap<time_t, EndedKeeper, std::greater<>> newest_first;
+  for (const std::string& name : folder.names())
+    if (name.size() == name_.size() && name.starts_with(name_.substr(0, name_.size() - kTokenDigits)))
+      if (const auto ended = ended_keeper(folder, name)) newest_first.insert(*ended);
+  std::vector<EndedKeeper> latest;
+  for (const auto& [written, ended] : newest_first)
+    if (latest.size() < kMostEndedKeepers) latest.push_back(ended);
+  return latest;
+} catch (const std::exception&) {
+  return {};
+}
+
 void JobNote::read() try {
   const Fd file = closed_to_others(Folder::reach_own(folder_)).open(name_, O_RDONLY | O_NOFOLLOW);
-  Bytes bytes(kLongestNote);
-  bytes.resize(require_success(static_cast<int>(::read(file.get(), bytes.data(), bytes.size()))));
-  kept_ = bytes;
-  inherited_ = encoding::decode<Membership>(bytes);
+  kept_ = contents_of(file);
+  inherited_ = encoding::decode<Membership>(kept_);
 } catch (const std::exception&) {
   inherited_.reset();
 }
@@ -84,24 +124,26 @@ void JobNote::keep(Bytes bytes) try {
 }
 
 // The note has its name before it is synced, since the launcher may be killed while the disk is busy.
-void JobNote::store(ByteView bytes, bool is_new) const {
+void JobNote::store(ByteView bytes, bool is_new) {
   const Folder folder = closed_to_others(Folder::make_own(folder_));
   const std::string draft = fmt::format("{}.{:x}", name_, random_word());
   if (bytes.empty()) {
     unlinkat(folder.get(), name_.c_str(), 0);
     return;
   }
-  const Fd file = folder.open(draft, O_WRONLY | O_CREAT | O_EXCL);
-  errno = ENOSPC;  // for a short write
+  Fd file = folder.open(draft, O_WRONLY | O_CREAT | O_EXCL);
+  flock(file.get(), LOCK_EX | LOCK_NB);  // where there are no locks, a reader gets none either
+  errno = ENOSPC;                        // for a short write
   if (write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
       renameat(folder.get(), draft.c_str(), folder.get(), name_.c_str()) != 0) {
     const int error = errno;
     unlinkat(folder.get(), draft.c_str(), 0);
     throw std::system_error(error, std::generic_category());
   }
-  require_success(fsync(file.get()));
+  lock_ = std::move(file);
+  require_success(fsync(lock_.get()));
   folder.sync();
-  if (is_new) remove_old_notes(folder, name_.size());
+  if (is_new) remove_old_notes(folder, std::min(name_.size(), name_.find('-')));
 }
 
 }  // namespace halyard::launcher::mesh

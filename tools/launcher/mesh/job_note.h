@@ -1,6 +1,8 @@
 // A note on this machine's disk that the job has moved to spares, and may outlive all of its first hosts. If those are
 // started again behind a cut from the spares, nothing else keeps them from founding a second job.
 //
+// Each keeper of such a job has a note of its own as well, which it keeps locked. That outlives it, and shows its end.
+//
 // A job can run without its notes, so no failure to read or write one is an error. A thread writes them, since the
 // launcher's loop must not wait for a disk.
 #pragma once
@@ -8,6 +10,7 @@
 #include <atomic>
 #include <filesystem>
 
+#include "base/handles.h"
 #include "base/threads.h"
 #include "launcher/mesh/message.h"
 #include "path/secret.h"
@@ -19,6 +22,12 @@ class JobNote {
   // Each user has a folder in `place`. The note's name depends on the secret, on `how_started`, and on the working
   // directory.
   JobNote(const Secret& secret, std::string_view how_started, const std::filesystem::path& place = "/var/tmp");
+  // The note of that keeper, which inherits nothing.
+  JobNote(Token keeper, const Secret& secret, std::string_view how_started,
+          const std::filesystem::path& place = "/var/tmp");
+
+  // The latest keepers that were started like this one, on this machine, and have ended.
+  std::vector<EndedKeeper> ended_keepers() const;
 
   // What the last launcher that was started like this one has left.
   const std::optional<Membership>& inherited() const { return inherited_; }
@@ -32,12 +41,13 @@ class JobNote {
  private:
   void read();
   void keep(Bytes bytes);
-  void store(ByteView bytes, bool is_new) const;
+  void store(ByteView bytes, bool is_new);
 
   std::filesystem::path folder_;
   std::string name_;
   Bytes kept_;
   std::optional<Membership> inherited_;
+  Fd lock_;  // the writer's
   std::atomic<int> error_ = 0;
   Thread writer_;  // it waits for the one before
 };

@@ -31,6 +31,14 @@ struct Membership {
   HALYARD_FIELDS(job, keepers, has_moved, cut_off)
 };
 
+// A launcher that has ended as one of its job's keepers, as its note shows. See job_note.h.
+struct EndedKeeper {
+  JobId job = 0;
+  Token token = kNoToken;
+  std::vector<Token> keepers;  // the last that it knew of
+  HALYARD_FIELDS(job, token, keepers)
+};
+
 // To the hub: first on every connection, and again whenever it changes.
 struct Join {
   Fit fit;
@@ -39,7 +47,9 @@ struct Join {
   // With either of these, no job is to be founded with the caller.
   bool suspects_earlier_job = false;
   bool knows_running_job = false;  // from some hub
-  HALYARD_FIELDS(fit, applicant, membership, suspects_earlier_job, knows_running_job)
+  JobId suspected_job = 0;
+  std::vector<EndedKeeper> ended_keepers{};  // on the caller's machine
+  HALYARD_FIELDS(fit, applicant, membership, suspects_earlier_job, knows_running_job, suspected_job, ended_keepers)
 };
 
 // To the hub, every second. It answers with its HubStatus.

@@ -46,6 +46,9 @@ class Rendezvous::State final : HubClient::Owner {
     for (const HubAddress& address : context_.listed) clients_.emplace_back(context_, address, owner());
     reminder_.set(kQuietWait, [this] { listener_.on_remark("still waiting: " + reason_for_waiting()); });
     limit_wait();
+    keepers_note_.emplace(token(), context_.secret,
+                          fmt::format("{} {} {}\n{}", terms.ranks, terms.hosts, terms.rendezvous, terms.work));
+    join_.ended_keepers = keepers_note_->ended_keepers();
     if (self.asked_index == kNoHost || self.restarts == 0) return;  // it could never found a job that outlives it
     note_.emplace(context_.secret, fmt::format("{} {} {} {}\n{}", terms.ranks, terms.hosts, self.asked_index,
                                                terms.rendezvous, terms.work));
@@ -62,6 +65,8 @@ class Rendezvous::State final : HubClient::Owner {
     };
     membership.has_moved = 2 * std::ranges::count_if(keepers, is_successor) > std::ssize(keepers);
     if (note_ && !membership.cut_off) note_->follow(membership);
+    const bool is_keeper = std::ranges::count(membership.keepers, token(), &Contact::token) > 0;
+    if (keepers_note_) is_keeper ? keepers_note_->follow(membership) : keepers_note_->remove();
     if (note_ && membership.has_moved && !std::exchange(has_needed_note_, true)) watch_note(*note_);
     call_hubs(membership);
   }
@@ -251,6 +256,7 @@ class Rendezvous::State final : HubClient::Owner {
   Membership& become_member() {
     if (join_.membership) return *join_.membership;
     stop_looking();
+    join_.ended_keepers.clear();
     return join_.membership.emplace(Membership{.job = job_});
   }
 
@@ -273,6 +279,7 @@ class Rendezvous::State final : HubClient::Owner {
 
   void hold_back(const Membership& noted, const std::string& path) {
     join_.suspects_earlier_job = true;
+    join_.suspected_job = noted.job;
     earlier_job_.emplace(loop_, context_.secret, noted, settings_.rejoin_timeout, [this] {
       earlier_job_.reset();
       explainer_.cancel();
@@ -334,6 +341,7 @@ class Rendezvous::State final : HubClient::Owner {
   HubContext context_;
   std::list<HubClient> clients_;
   std::optional<JobNote> note_;
+  std::optional<JobNote> keepers_note_;
   std::optional<EarlierJob> earlier_job_;
 
   IpAddress route_;
