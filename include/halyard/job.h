@@ -55,7 +55,10 @@ HALYARD_API halyard_status halyard_init_resilient(const halyard_init_options* op
 /* Leaves this incarnation without waiting for anybody, and joins the next, with the options of halyard_init, which must
  * have set will_rejoin. Call it after HALYARD_PEER_FAILED, even from halyard_init or halyard_finalize. Every handle and
  * the symmetric heap go, as in halyard_finalize, and private memory stays. It returns HALYARD_LAUNCH_FAILED if no
- * incarnation follows. */
+ * incarnation follows.
+ *
+ * In a process that has finished one checkpoint loop and begun another, it does not return. That process ends as in
+ * halyard_checkpoint_loop, and starts again from the top. */
 HALYARD_API halyard_status halyard_rejoin(void);
 
 /* Completes this process's writes, waits for every rank to do the same, and leaves. The library is shut down whatever

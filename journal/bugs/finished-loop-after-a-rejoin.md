@@ -6,15 +6,18 @@
 
 **Cause.** A restart repeats a finished loop from its last save. A survivor did so with the model as the later loop had left it.
 
-**Fix.** The later loop fails if an earlier one has ended with another state than it first did, and some of the later one's memory is still as it was left. If the program then exits, a restart from the top gives the right result.
-If the repeated steps have been saved, the job ends.
+**Fix.** A process that has finished one loop, and then restored another object, does not rejoin. `halyard_rejoin` ends it with status 75, and it starts from the top, where the set-up makes the model anew.
+
+**Tried first.** A check, which compared digests of the finished loop's state and failed the later loop. It was wrong in three ways:
+
+| Case | What happened |
+|---|---|
+| The repeated steps changed only a file, or a replaced rank's state | A wrong result with status 0 |
+| The finished loop kept a timer | A right program was refused |
+| Linux before 5.14, in the script `old-kernel-disarms-the-rejoin-check` | The check asked `MADV_POPULATE_READ` whether the memory was still mapped, and took the refusal for "no". A wrong result with status 0. |
 
 A save at a loop's end was rejected, since the body may change the state after its last step, and would do so twice. So was putting the model back, since that memory may have been freed.
 
 **Test.** `checkpoint.RejoinedLoops`.
 
-**Cost.** With `will_rejoin`, a digest of the state as each loop ends. After a restart, one more vote in each later loop's restore. A program whose earlier loop is not repeatable must set the later one's memory anew after a rejoin.
-Otherwise it is refused, as a model tester showed with `rejoin-refuses-a-loop-that-keeps-its-time`. That is a regression, which `known_bug.checkpoint.TimerInAFinishedLoop` shows. It stays because the wrong result was worse.
-
-**What is left.** The library sees only the survivors' kept memory. An effect on nothing but a file, or on a replaced rank's state, passes: a right program, whose earlier loop never reads that memory, leaves the same.
-`known_bug.checkpoint.FinishedLoopPrints` shows it, and its control sets the memory anew.
+**Cost.** A program of several loops, inner ones included, repeats its set-up as if it had not set `will_rejoin`. The digests at each loop's end and a vote in each restore have gone.

@@ -10,6 +10,7 @@
 #include "api/boundary.h"
 #include "base/mpi_progress.h"
 #include "base/start_up.h"
+#include "checkpoint/exit.h"
 #include "collective/finalize_barrier.h"
 #include "collective/grace_period.h"
 
@@ -120,6 +121,14 @@ void end_process(FunctionRef<void(Process&)> leave) {
   leave(*leaving);
 }
 
+void exit_to_start_from_the_top() {
+  checkpoint::flush_streams_and_end([] {
+    if (running_process)
+      process().agent().bootstrap().report({.kind = Report::Kind::kExiting, .exit_status = kRestartExitStatus}, {});
+    std::_Exit(kRestartExitStatus);
+  });
+}
+
 }  // namespace
 
 std::atomic<Process*> running_process{nullptr};
@@ -225,6 +234,7 @@ halyard_status halyard_rejoin() {
     }
     if (running_process && !process().agent().bootstrap().launch().restarts)
       fail(HALYARD_LAUNCH_FAILED, "{}", kRestartsNeeded);
+    if (checkpoint::Identities::has_gone_past_a_loop()) exit_to_start_from_the_top();
     if (running_process) end_process([](Process& leaving) { leaving.agent().resign(); });
     destroy_kept();
     // A start that fails is one more incarnation.

@@ -83,7 +83,6 @@ uint64_t Checkpoint::restore(Use use) {
   const bool starts = !loaded.state && use == Use::kInLoop && (!is_lost || options_.start_again_if_lost);
   Agreement agreement(group(), loaded.error);
   follow_placement(agreement, loaded);  // a restore that is refused changes no member's memory
-  if (start == Start::kAfterALoop && world_incarnation > 0) vouch_for_earlier_loops(agreement);
   // A saved initial state may be of an earlier job's input.
   const bool renews = start != Start::kFromTheTop && vouch_for_initial_state(agreement, starts, is_lost) &&
                       start == Start::kBeforeARejoin && loaded.origin == HALYARD_ORIGIN_START;
@@ -155,20 +154,6 @@ bool Checkpoint::vouch_for_initial_state(Agreement& agreement, bool starts, bool
   });
   agreement.maximum(was_left);
   return !was_left;
-}
-
-// Collective. Processes that start from the top mend it, unless the wrong steps have been saved.
-void Checkpoint::vouch_for_earlier_loops(Agreement& agreement) {
-  initial_state::Doubt doubt;
-  agreement.attempt([&] { doubt = initial_state::doubt_before(stored_object(), memory_); });
-  agreement.maximum(doubt);
-  if (!doubt.is_stale || !doubt.has_diverged) return;
-  if (doubt.was_saved) session_.agent().bootstrap().report({.kind = Report::Kind::kMustNotRestart}, {});
-  agreement.wait_until_all_know();
-  fail(HALYARD_INVALID_ARGUMENT,
-       "a finished loop was repeated while the memory of '{}' held its later steps, and has given another result; set "
-       "that memory anew after halyard_rejoin{}",
-       options_.name, doubt.was_saved ? ", and start afresh" : "");
 }
 
 // What held the state is freed before the spare snapshot is made.
@@ -443,14 +428,12 @@ void Checkpoint::finish() {
     barrier(group());
     if (rehearsal_) rehearsal_->before(kEnd, false, [] {}), rehearsal_->after(kEnd, [] {});
   });
-  error_of([&] { initial_state::note_finished(stored_object(), memory_, info_.saves > 0); });
+  registry_.identities.finish_loop();
   if (!call_of_report_) report_failed_save();
 }
 
 // Members that all have the error wait for each other's threads, or the first to exit would take it from the rest.
 void Checkpoint::abandon() {
-  if (storage_ && is_incarnation_over(session_.agent()))
-    error_of([&] { initial_state::note_interrupted(stored_object(), memory_); });
   if (!is_open()) return;
   if (call_of_report_ == calls_) error_of([&] { finish_save(); });
   if (call_of_report_ != calls_ && !session_.is_broken()) group().state().break_after_own_error();

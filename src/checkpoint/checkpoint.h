@@ -82,7 +82,6 @@ class Checkpoint {
   Start begin(Use use);
   void follow_placement(Agreement& agreement, const Storage::Loaded& loaded);
   void take_state(Storage::Loaded& loaded);
-  void vouch_for_earlier_loops(Agreement& agreement);
   bool vouch_for_initial_state(Agreement& agreement, bool starts, bool is_lost);
   void open(Use use);
   // Runs a call that needs an open object. An error that is this member's alone breaks the group.

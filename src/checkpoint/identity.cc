@@ -6,6 +6,8 @@
 namespace halyard::checkpoint {
 namespace {
 
+std::atomic<bool> has_claimed_after_a_loop = false;  // it outlasts the incarnations
+
 uint64_t digest_of(std::string_view text) { return digest(std::as_bytes(std::span(text))); }
 
 }  // namespace
@@ -52,7 +54,10 @@ void Identities::claim(const Options& options, uint64_t members) {
          "could not tell the two apart; give each its own name or description",
          options.name, options.description);
   if (has_files) claimed_.insert(files);
+  if (has_loop_finished_) has_claimed_after_a_loop = true;
 }
+
+bool Identities::has_gone_past_a_loop() { return has_claimed_after_a_loop; }
 
 void Identities::enter_body(const std::atomic<uint64_t>& step, const Options& options, uint64_t stored_object,
                             bool is_from_format_3) {

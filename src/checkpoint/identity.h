@@ -73,6 +73,10 @@ class Identities {
 
   // Returns whether a loop had begun before.
   bool begin_loop() { return has_loop_begun_.exchange(true); }
+  void finish_loop() { has_loop_finished_ = true; }
+  // Whether this process has ever restored an object after it had finished a loop. A restart repeats that loop's last
+  // steps, which may read what the later work has changed since. So the process must start from the top.
+  static bool has_gone_past_a_loop();
   // `step` is the loop's present one, and stands for the loop.
   void enter_body(const std::atomic<uint64_t>& step, const Options& options, uint64_t stored_object,
                   bool is_from_format_3);
@@ -91,6 +95,7 @@ class Identities {
   std::set<uint64_t> claimed_;
   std::vector<Body> bodies_;
   std::atomic<bool> has_loop_begun_ = false;
+  std::atomic<bool> has_loop_finished_ = false;
 };
 
 }  // namespace halyard::checkpoint

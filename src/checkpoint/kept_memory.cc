@@ -1,8 +1,5 @@
 #include "checkpoint/kept_memory.h"
 
-#include <sys/mman.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <cstring>
 #include <map>
@@ -280,16 +277,6 @@ std::vector<uint64_t> KeptMemory::digests() {
     digests.push_back(kept.has_had_role ? 0 : sum);
   }
   return digests;
-}
-
-bool KeptMemory::is_readable() const {
-  const auto page = static_cast<uintptr_t>(getpagesize());
-  bool is = true;
-  for_each_span(Entries::kAll, [&](ByteSpan span, const Kept&) {
-    const uintptr_t skew = reinterpret_cast<uintptr_t>(span.data()) % page;
-    is = is && (span.empty() || madvise(span.data() - skew, span.size() + skew, MADV_POPULATE_READ) == 0);
-  });
-  return is;
 }
 
 void KeptMemory::for_each_span(Entries which, FunctionRef<void(ByteSpan, const Kept&)> visit) const {

@@ -53,8 +53,6 @@ class KeptMemory {
   // One for each entry. An array that a pointer has been seen to lead to is compared by that role alone, since a
   // restart may rightly give it another. Its own digest is then 0.
   std::vector<uint64_t> digests();
-  // A loop's body may have freed its arrays before it ended. It is false before Linux 5.14.
-  bool is_readable() const;
 
  private:
   struct Kept {

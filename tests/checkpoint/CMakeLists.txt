@@ -49,13 +49,12 @@ function(checkpoint_known_bug bug shows)
                     ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER ${bug} CONTROL ${bug}.control)
 endfunction()
-foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob FinishedLoopPrints SwappedWithoutAGrid ChangedInput OneOfTwoDisks)
+foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob SwappedWithoutAGrid ChangedInput OneOfTwoDisks)
   checkpoint_known_bug(${bug} "is not the right outcome")
 endforeach()
 checkpoint_known_bug(LoopThatWaitsForAnotherGroup "steps were repeated")
 checkpoint_known_bug(PowerCut ": that is not the right outcome" SOMETIMES) # the kernel may write the file back by itself
 checkpoint_known_bug(EmptiedLocalDisk ": that is not the right outcome")
-checkpoint_known_bug(TimerInAFinishedLoop "held its later steps")
 checkpoint_known_bug(TurnsFirstBrokenAtTheSave "other arrays than were next in turn")
 set(groups ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
            COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_groups_test.py)

@@ -85,30 +85,6 @@ class SwappedInANewJob(OpenBug):
         self.assert_swapped_levels_resume(4)
 
 
-class FinishedLoopPrints(OpenBug):
-    def test_the_same_after_a_rejoin(self, reset: str = "pass") -> None:
-        self.write(f"""
-            halyard.init(resilient=True, will_rejoin=True)
-            model = np.ones(1, int)
-            while True:
-                try:
-                    {reset}
-                    first = halyard.Checkpoint(dict(u=np.ones(1)), name="report", interval_steps=5)
-                    loop(first, lambda step: step == 11 and say("model", model[0]))
-                    loop(halyard.Checkpoint(dict(model=model), interval_steps=5),
-                         lambda step: (np.add(model, 1, model), step == 7 and die_once(), halyard.world.barrier()))
-                    break
-                except halyard.PeerFailed:
-                    halyard.rejoin()
-            halyard.finalize()""")
-        status, lines, _ = self.outcome(self.start(options="--restarts 1"))
-        models = [line for line in lines if "model" in line]
-        self.assertTrue(models == ["model 1"] * 2 if status == 0 else reset == "pass", f"{lines} is not the right outcome")
-
-    def control(self) -> None:
-        self.test_the_same_after_a_rejoin("model[...] = 1")
-
-
 class SuspendedJob(OpenBug):
     def test_keeps_out_one_that_cannot_see_its_lock(self) -> None:
         self.assert_suspended_job_keeps_its_directory("two")
@@ -182,30 +158,6 @@ class OneOfTwoDisks(Test):
 
     def control(self) -> None:
         self.test_does_not_go_back_behind_the_others_work("b")
-
-
-class TimerInAFinishedLoop(Test):
-    def test_is_not_refused_after_a_rejoin(self, clock: str = "time.monotonic()") -> None:
-        self.write(f"""
-            halyard.init(resilient=True, will_rejoin=True)
-            model = np.zeros(1, int)
-            while True:
-                try:
-                    timer = np.zeros(1)
-                    first = halyard.Checkpoint(dict(timer=timer), name="timed", interval_steps=5)
-                    loop(first, lambda step: timer.fill({clock}))
-                    loop(halyard.Checkpoint(dict(model=model), name="update", interval_steps=5),
-                         lambda step: (np.add(model, 1, model), step == 7 and die_once(), halyard.world.barrier()))
-                    break
-                except halyard.PeerFailed:
-                    halyard.rejoin()
-            say("result", model[0])
-            halyard.finalize()""")
-        status, lines, errors = self.outcome(self.start(options="--restarts 1"))
-        self.assertEqual((status, lines[-1:]), (0, ["result 12"]), errors)
-
-    def control(self) -> None:
-        self.test_is_not_refused_after_a_rejoin("step")
 
 
 class TurnsFirstBrokenAtTheSave(TurnsTest):

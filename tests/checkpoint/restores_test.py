@@ -280,7 +280,7 @@ class RejoinedStart(Test):
                     loop(checkpoint := halyard.Checkpoint({"u": u}, interval_steps=100), lambda step: np.add(u, 1, u))
                     say("result", u[0])
                     checkpoint.close()
-                    loop(halyard.Checkpoint({"v": np.zeros(1)}, name="next", interval_steps=1), lambda step: None)
+                    halyard.world.barrier()
                     die_once()
                     halyard.world.barrier()
                     break
@@ -300,7 +300,7 @@ class RejoinedStart(Test):
 
 
 class RejoinedLoops(Test):
-    def two_loops(self, reset: str = "pass", gain: str = "model", options: str = "interval_steps=5") -> Job:
+    def two_loops(self, gain: str = "model", options: str = "interval_steps=5") -> Job:
         """The second changes the model, and loses a rank."""
         self.write(f"""
             halyard.init(resilient=True, will_rejoin=True)
@@ -313,7 +313,6 @@ class RejoinedLoops(Test):
             while True:
                 try:
                     data = np.zeros(1, int)
-                    {reset}
                     loop(first := halyard.Checkpoint(dict(data=data), name="forward", {options}), lambda step: np.add(data, {gain}, data))
                     loop(halyard.Checkpoint(dict(model=model), name="update", interval_steps=5), update)
                     break
@@ -323,17 +322,33 @@ class RejoinedLoops(Test):
             halyard.finalize()""")
         return self.start(options="--restarts 2")
 
-    def test_a_finished_one_that_is_repeated_on_a_later_ones_state_starts_from_the_top(self) -> None:
-        self.assertEqual(self.lines(self.two_loops())[-1], "result 145 in 2")
+    def test_a_process_that_has_gone_on_to_a_later_one_starts_from_the_top(self) -> None:
+        self.assertEqual(self.lines(self.two_loops())[-1], "result 145 in 1")
 
-    def test_or_fails_if_it_has_saved_that(self) -> None:
+    def test_also_if_the_repeated_steps_are_saved(self) -> None:
         job = self.two_loops(options="interval_steps=1 if halyard.incarnation() else 5")
-        self.assert_fails(job, "memory of 'update' held its later steps")
+        self.assertEqual(self.lines(job)[-1], "result 145 in 1")
 
-    def test_memory_that_is_set_anew_or_is_not_read_costs_nothing(self) -> None:
-        self.assertEqual(self.lines(self.two_loops(reset="model[...] = 1"))[-1], "result 145 in 1")
-        self.assertEqual(self.lines(self.two_loops(gain="1"))[-1], "result 145 in 1")
-        self.assertRegex(self.lines(self.two_loops("model[...] = 1", "np.random.randint(9999)"))[-1], "in 1$")
+    def test_a_finished_one_need_not_be_repeatable(self) -> None:
+        self.assertRegex(self.lines(self.two_loops(gain="np.random.randint(9999)"))[-1], "in 1$")
+
+    def test_a_finished_one_prints_the_same_again(self) -> None:
+        lines = self.lines(self.two_loops(gain='say("model", model[0]) or 1'))
+        self.assertEqual([line for line in lines if "model" in line], ["model 1"] * 14)
+
+    def test_one_that_has_only_finished_a_loop_keeps_its_process(self) -> None:
+        self.write("""
+            halyard.init(resilient=True, will_rejoin=True)
+            for joins in 1, 2:
+                try:
+                    loop(halyard.Checkpoint(dict(u=np.ones(1)), interval_steps=5), lambda step: None)
+                    die_once()
+                    halyard.world.barrier()
+                    break
+                except halyard.PeerFailed:
+                    halyard.rejoin()
+            say("joins", joins)""")
+        self.assertEqual(self.lines(self.start(options="--restarts 1"))[-1], "joins 2")
 
 
 class OwnRestarts(Test):

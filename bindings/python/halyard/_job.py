@@ -81,6 +81,8 @@ def rejoin() -> None:
 
     Call it after :class:`PeerFailed`, even from :func:`init`. The program's own arrays stay. Make its groups, grids,
     checkpoints, contexts and symmetric arrays again. It raises :class:`LaunchFailed` if no incarnation follows.
+
+    A process that has finished one checkpoint's loop and begun another ends here instead, and starts again from the top.
     """
     global _joined_pid, has_lost_a_thread
     flush_streams()
