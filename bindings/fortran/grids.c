@@ -207,7 +207,9 @@ static int add_field(halyard_grid grid, const CFI_cdesc_t* array, const Gfortran
   return HALYARD_OK;
 }
 
-static int bind_field(halyard_grid grid, int field, const CFI_cdesc_t* array, const GfortranDescriptor* own) {
+// `call` is halyard_grid_bind or halyard_grid_add_level.
+static int give_array(halyard_status (*call)(halyard_grid, int, void*, size_t), halyard_grid grid, int field,
+                      const CFI_cdesc_t* array, const GfortranDescriptor* own) {
   halyard_block block;
   GridNotes* notes = NULL;
   ArrayShape shape;
@@ -219,7 +221,7 @@ static int bind_field(halyard_grid grid, int field, const CFI_cdesc_t* array, co
   if (status) return status;
   if (memcmp(&shape, &notes->shapes[field - 1], sizeof shape) != 0)
     return refuse(BAD_ARRAY, "a field can only be bound to an array with the type, shape and strides of its first");
-  return halyard_grid_bind(grid, field - 1, array->base_addr, 0);
+  return call(grid, field - 1, array->base_addr, 0);
 }
 
 void halyard_fortran_grid_add_field(const halyard_grid* grid, const CFI_cdesc_t* array, const GfortranDescriptor* own,
@@ -231,7 +233,12 @@ void halyard_fortran_grid_add_field(const halyard_grid* grid, const CFI_cdesc_t*
 
 void halyard_fortran_grid_bind(const halyard_grid* grid, int field, const CFI_cdesc_t* array,
                                const GfortranDescriptor* own, int* stat) {
-  halyard_fortran_report(bind_field(*grid, field, array, own), stat);
+  halyard_fortran_report(give_array(halyard_grid_bind, *grid, field, array, own), stat);
+}
+
+void halyard_fortran_grid_add_level(const halyard_grid* grid, int field, const CFI_cdesc_t* array,
+                                    const GfortranDescriptor* own, int* stat) {
+  halyard_fortran_report(give_array(halyard_grid_add_level, *grid, field, array, own), stat);
 }
 
 // The library sees only the size of the root's array.

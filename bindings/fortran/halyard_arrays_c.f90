@@ -96,6 +96,15 @@ module halyard_arrays_c
       integer(c_int), intent(out), optional :: stat
     end subroutine
 
+    subroutine c_add_level(grid, field, array, own, stat) bind(c, name='halyard_fortran_grid_add_level')
+      import
+      type(halyard_grid), intent(in) :: grid
+      integer(c_int), value :: field
+      type(*), intent(in), target :: array(..)
+      type(c_ptr), value :: own
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+
     ! `followed` is the descriptor of a variable to follow, or null.
     subroutine c_checkpoint_add(checkpoint, name, array, own, followed, stat) bind(c, name='halyard_fortran_checkpoint_add')
       import

@@ -8,7 +8,7 @@ module halyard_grids
   private
 
   public :: halyard_grid_create, halyard_grid_destroy, halyard_grid_block, halyard_grid_commit
-  public :: halyard_grid_wait, halyard_grid_test
+  public :: halyard_grid_bind_step, halyard_grid_wait, halyard_grid_test
   public :: halyard_grid_regions, halyard_grid_vector_regions, grid_handle
   public :: halyard_grid_scatter, halyard_grid_gather, halyard_grid_read_npy, halyard_grid_write_npy
 
@@ -121,6 +121,13 @@ contains
     type(halyard_grid), intent(in) :: grid
     integer, intent(out), optional :: stat
     call report(c_grid_commit(grid%handle), stat)
+  end subroutine
+
+  subroutine halyard_grid_bind_step(grid, field, step, stat)
+    type(halyard_grid), intent(in) :: grid
+    integer, intent(in) :: field, step
+    integer, intent(out), optional :: stat
+    call report(c_grid_bind_step(grid%handle, field - 1, int(step, c_int64_t)), stat)
   end subroutine
 
   subroutine halyard_grid_wait(grid, stat)

@@ -60,6 +60,12 @@ module halyard_grids_c
       import
       type(c_ptr), value :: grid
     end function
+    integer(c_int) function c_grid_bind_step(grid, field, step) bind(c, name='halyard_grid_bind_step')
+      import
+      type(c_ptr), value :: grid
+      integer(c_int), value :: field
+      integer(c_int64_t), value :: step
+    end function
     integer(c_int) function c_grid_wait(grid) bind(c, name='halyard_grid_wait')
       import
       type(c_ptr), value :: grid

@@ -19,7 +19,8 @@
   interface halyard_halo_unpack; module procedure typed_halo_unpack; end interface
   interface halyard_checkpoint_add; module procedure typed_checkpoint_add; end interface
 #ifdef FOR_FIELDS
-  public :: halyard_grid_add_field, halyard_grid_bind, halyard_grid_add_part, halyard_grid_bind_part
+  public :: halyard_grid_add_field, halyard_grid_add_level, halyard_grid_bind, halyard_grid_add_part, halyard_grid_bind_part
+  interface halyard_grid_add_level; module procedure typed_grid_add_level; end interface
   interface halyard_grid_add_field; module procedure typed_grid_add_field; end interface
   interface halyard_grid_bind; module procedure typed_grid_bind; end interface
   interface halyard_grid_add_part; module procedure typed_grid_add_part; end interface
@@ -117,6 +118,14 @@ contains
     call c_add_field(grid, array, to_check(array), ghost, c_string(name), fill, lower_bounds, field, stat)
   end subroutine
 
+  subroutine typed_grid_add_level(grid, field, array, stat)
+    type(halyard_grid), intent(in) :: grid
+    integer, intent(in) :: field
+    ELEMENT, pointer, intent(in), asynchronous :: array(..)
+    integer, intent(out), optional :: stat
+    call c_add_level(grid, field, array, to_check(array), stat)
+  end subroutine
+
   subroutine typed_grid_bind(grid, field, array, stat)
     type(halyard_grid), intent(in) :: grid
     integer, intent(in) :: field
@@ -125,8 +134,8 @@ contains
     call c_bind(grid, field, array, to_check(array), stat)
   end subroutine
 
-  ! The same two for a part of each element, such as cells%p. With no intent(in), only a whole pointer compiles, and that is
-  ! the one form whose address gfortran gets right.
+  ! As halyard_grid_add_field and halyard_grid_bind, for a part of each element, such as cells%p. With no intent(in), only a
+  ! whole pointer compiles, and that is the one form whose address gfortran gets right.
   subroutine typed_grid_add_part(grid, array, ghost, name, fill, lower_bounds, field, stat)
     type(halyard_grid), intent(in) :: grid
     ELEMENT, pointer :: array(..)

@@ -86,9 +86,8 @@ HALYARD_API halyard_status halyard_checkpoint_add(halyard_checkpoint checkpoint,
  * saved for them differs. */
 HALYARD_API halyard_status halyard_checkpoint_add_pointer(halyard_checkpoint checkpoint, const char* name,
                                                           const void* pointer, size_t bytes);
-/* Adds the array to which each of the grid's fields is bound now, with its place in the whole grid. If time levels
- * rotate, add the other levels too, and choose among them by the step's number. A field that is bound to memory which
- * was never added makes the next save fail. */
+/* Adds each of the grid's fields, with its place in the whole grid: all its time levels, or else the array to which it
+ * is bound now. A field that is later bound to memory which was never added makes the next save fail. */
 HALYARD_API halyard_status halyard_checkpoint_add_grid(halyard_checkpoint checkpoint, halyard_grid grid);
 
 /* A job resumes on other numbers of ranks and hosts if all its state is grids' fields, or has been marked by these

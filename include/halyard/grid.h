@@ -113,13 +113,20 @@ typedef struct halyard_field {
 /* Adds a field to a grid that is not yet committed. It needs no communication. Fields are numbered from 0 in the order
  * in which they are added. `index` may be NULL. */
 HALYARD_API halyard_status halyard_grid_add_field(halyard_grid grid, const halyard_field* field, int* index);
+/* Gives a field another time level: a further array of the same layout. The field's own array is level 0, and the
+ * others follow in the order of these calls, which come before the commit. Of n levels, step s has level s modulo n, so
+ * nothing is ever swapped. `bytes` may be 0, as in halyard_field. */
+HALYARD_API halyard_status halyard_grid_add_level(halyard_grid grid, int field, void* data, size_t bytes);
 
 /* Collective over the group. Compares the members' descriptions, and connects to the neighbours. If the descriptions
  * differ, every member gets HALYARD_MISMATCH, with a message that names the field and the axis. */
 HALYARD_API halyard_status halyard_grid_commit(halyard_grid grid);
 
-/* Moves a field to another array of the same layout, between exchanges. When time levels rotate, keep one field and
- * bind it to the current level: compression predicts each field from its own past. `bytes` may be 0, as in
+/* Binds a field that has time levels to that of `step`, which may be negative. Call it before the field is exchanged or
+ * moved whole. If a checkpoint object keeps the grid, the choice lasts only until that object's next step, save or
+ * restore, since a restart would not bring it back. */
+HALYARD_API halyard_status halyard_grid_bind_step(halyard_grid grid, int field, int64_t step);
+/* Moves a field that has no time levels to another array of the same layout, between exchanges. `bytes` may be 0, as in
  * halyard_field. */
 HALYARD_API halyard_status halyard_grid_bind(halyard_grid grid, int field, void* data, size_t bytes);
 

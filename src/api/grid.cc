@@ -56,6 +56,7 @@ halyard_status move_field(halyard_grid handle, int index, int call, const void* 
     const auto field = [&] { return WholeField(grid, index, array, type); };
     grid.group().check_arguments([&] {
       const size_t needed = field().bytes();
+      if (!array) grid.levels(index).require_choice(grid.field(index));
       members.require(root, "the root");
       if (members.self() != root) return;
       required(static_cast<const char*>(other), call < kReadNpy ? "the root's whole array" : "path");
@@ -132,6 +133,14 @@ halyard_status halyard_grid_commit(halyard_grid grid) {
 
 halyard_status halyard_grid_bind(halyard_grid grid, int field, void* data, size_t bytes) {
   return guarded([&] { object(grid).bind(field, data, bytes); });
+}
+
+halyard_status halyard_grid_add_level(halyard_grid grid, int field, void* data, size_t bytes) {
+  return guarded([&] { object(grid).add_level(field, data, bytes); });
+}
+
+halyard_status halyard_grid_bind_step(halyard_grid grid, int field, int64_t step) {
+  return guarded([&] { object(grid).bind_step(field, step); });
 }
 
 halyard_status halyard_grid_start(halyard_grid grid, const int* fields, size_t count) {

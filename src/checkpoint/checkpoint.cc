@@ -68,6 +68,7 @@ uint64_t Checkpoint::restore(Use use) {
   session_.check();
   if (is_open()) in_session([&] { finish_save(); });
   const Start start = begin(use);
+  memory_.end_choices();
   memory_.note_change_of_all();  // a restore writes to the state, and may read a file into the spare snapshot
   if (const std::optional<Error> error = error_of([&] {
         if (!rehearsal_ && !session_.agent().settings().rehearsal.empty())
@@ -225,7 +226,7 @@ void Checkpoint::open(Use use) {
                       launch.restarts_in_a_row};
   const auto wishes = [this] {
     return Pacer::Wishes{options_.interval_steps == 0 && storage_->snapshots().is_ready(), seat_->leads(),
-                         levels_.calls_per_turn()};
+                         levels_.calls_per_turn(), levels_.is_each_call_a_step()};
   };
   if (const std::optional<Error> error = error_of([&] {
         seat_ = std::make_unique<Moves::Seat>(registry_.moves, session_, is_task_saving_, use == Use::kInLoop);
@@ -257,6 +258,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
   in_session([&] {
     present_step_ = step;
     storage_->odometer().pass(step);
+    memory_.end_choices();
     Counters& counters = session_.agent().counters();
     if (counters.step.get() != step || counters.steps.get() == 0) counters.step.set(step), counters.steps.add();
     if (++calls_ == 2) session_.agent().bootstrap().report_milestone(Milestone::kStepping, step);

@@ -22,6 +22,12 @@ archive::FieldShape shape_of(const Grid& grid, const Field& field) {
   return shape;
 }
 
+// As in "field 'u[1]'".
+std::string label_of_level(const Field& field, size_t level) {
+  std::string label = field.label();
+  return label.insert(label.size() - (label.ends_with('\'') ? 1 : 0), fmt::format("[{}]", level));
+}
+
 bool has_other_members(const Checkpoint& checkpoint, const Grid& grid) {
   return !std::ranges::is_permutation(grid.group().members().ranks(), checkpoint.group().members().ranks());
 }
@@ -45,14 +51,27 @@ void add_grid(Checkpoint& checkpoint, const std::function<const Grid&()>& find_g
   const halyard_block block = grid.block_of(grid.group().members().self());
   const std::string place = fmt::format("of the block at {},{},{} in layout {:016x}", block.first[0], block.first[1],
                                         block.first[2], grid.block_digest());
-  for (const Field& field : grid.fields())
-    memory.add(field.label() + " " + place, field.memory(), shape_of(grid, field), has_other_members(checkpoint, grid));
+  const bool is_of_others = has_other_members(checkpoint, grid);
+  for (int index = 0; const Field& field : grid.fields()) {
+    const TimeLevels& levels = grid.levels(index++);
+    if (levels.all().empty())
+      memory.add(field.label() + " " + place, field.memory(), shape_of(grid, field), is_of_others);
+    for (size_t level = 0; const Field& each : levels.all())
+      memory.add(label_of_level(field, level++) + " " + place, each.memory(), shape_of(grid, field), is_of_others);
+    memory.add_choice(levels.choice());
+  }
 
   checkpoint.add_check([find_grid](const KeptMemory& kept) {
-    for (const Field& field : find_grid().fields())
+    const Grid& grid = find_grid();
+    for (int index = 0; const Field& field : grid.fields()) {
       if (!kept.contains(field.data()))
         fail(HALYARD_INVALID_ARGUMENT,
              "{} is bound to an array that the checkpoint does not keep; add every time level", field.label());
+      for (const Field& level : grid.levels(index++).all())
+        if (!kept.contains(level.data()))
+          fail(HALYARD_INVALID_ARGUMENT, "give {} its time levels before adding the grid to a checkpoint",
+               field.label());
+    }
   });
 }
 

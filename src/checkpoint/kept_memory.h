@@ -1,6 +1,7 @@
 // The program's memory that makes up one member's state.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "archive/part.h"
@@ -20,6 +21,11 @@ class KeptMemory {
   // `measure`.
   using Measure = size_t (*)(const void* pointer);
   void add_pointer(std::string_view name, const void* pointer, size_t bytes, Measure measure = nullptr);
+  // As in TimeLevels. `end_choices` clears them all.
+  void add_choice(std::shared_ptr<bool> is_chosen) { choices_.push_back(std::move(is_chosen)); }
+  void end_choices() const {
+    for (const std::shared_ptr<bool>& is_chosen : choices_) *is_chosen = false;
+  }
   // From now on that entry is copied only where a change has been noted.
   void track(std::string_view name);
   // Says what the entry's next bytes are. A section that is held alike takes all the rest.
@@ -82,6 +88,7 @@ class KeptMemory {
   // Those that follow pointers come last, and so are restored last. A pointer may lead to an array that is also kept by
   // its address, such as a grid's field, and that array must then get the contents of the pointer's role.
   std::vector<Kept> kept_;
+  std::vector<std::shared_ptr<bool>> choices_;
   std::vector<uint32_t> coded_;  // the indices of those that have a codec, in the order of the next compressed copy
   Generation generation_ = 1;    // of the next copy
 };

@@ -35,6 +35,7 @@ class LevelWatch {
   // The levels are in turn at the first call, and after each so many. It is 0 if no save is to wait for that. Any
   // thread may ask.
   uint64_t calls_per_turn() const { return calls_per_turn_; }
+  bool is_each_call_a_step() const { return is_each_call_a_step_; }
 
  private:
   static constexpr uint64_t kHasNoNote = 1;  // a bit of a saved turn
@@ -69,7 +70,7 @@ class LevelWatch {
   uint64_t restored_step_ = 0;
   uint64_t doubted_turn_ = 0;  // as the next, but it needs a note's word too
   uint64_t refused_turn_ = 0;  // until the restored step has ended
-  bool is_each_call_a_step_ = true;
+  std::atomic<bool> is_each_call_a_step_ = true;
   std::atomic<uint64_t> calls_per_turn_ = 0;
 };
 

@@ -22,6 +22,7 @@ struct Pacer::Poll {
   uint64_t is_busy;
   uint64_t calls;
   uint64_t calls_per_turn;
+  uint64_t call_time;  // in nanoseconds, or UINT64_MAX unless each is a step
   uint64_t complement_of_limit;
   uint64_t goes_on;
   uint64_t has_left;
@@ -35,27 +36,38 @@ Pacer::Pacer(Session& session, const Hazard& hazard, const Timings& earlier, std
 
 void Pacer::run() {
   for (uint64_t calls_at_poll = 0;;) {
-    Poll poll = own_poll();
+    Poll poll = own_poll(calls_at_poll);
     const uint64_t recent_calls = poll.calls - std::exchange(calls_at_poll, poll.calls);
     messenger_.session().check();
     messenger_.maximum(poll, sizeof poll.sums / sizeof(uint64_t));
     check_limit(poll);
     if (poll.has_left || !poll.goes_on) return;
     if (poll.complement_of_limit != 0) continue;
+    const Timings timings = poll.sums.merged_with(poll.timings);
     if (poll.move.holds() && poll.move.greatest != 0 && poll.leads)
-      give_order(poll.move.greatest, 0, poll.calls_per_turn);
-    else if (!poll.is_busy && schedule().is_due(poll.sums.merged_with(poll.timings)))
-      give_order(0, std::min(recent_calls, kMostCallsBeforeSave), poll.calls_per_turn);
+      give_order(poll.move.greatest, 0, turn_of(poll, kLongestWaitForTurn));
+    else if (!poll.is_busy && schedule().is_due(timings))
+      give_order(0, std::min(recent_calls, kMostCallsBeforeSave),
+                 turn_of(poll, std::max(kLongestWaitForTurn, schedule().interval(timings))));
   }
 }
 
+// It is the same at every member.
+uint64_t Pacer::turn_of(const Poll& poll, Duration longest_wait) {
+  const auto call_time = static_cast<Duration::rep>(std::min<uint64_t>(poll.call_time, INT64_MAX));
+  return choose_turn(poll.calls_per_turn, Duration(call_time), longest_wait);
+}
+
 // A member that has ended comes to each poll at once, and waits there for the others.
-Pacer::Poll Pacer::own_poll() {
+Pacer::Poll Pacer::own_poll(uint64_t calls_at_poll) {
   std::unique_lock lock(mutex_);
   const bool has_ended = changed_.wait_for(lock, kPollPeriod, [&] { return ending_ != Ending::kNone; });
   const Wishes wishes = wishes_();
   const uint64_t move = messenger_.session().launch().move();
   const Timings timings = schedule_.timings(now());
+  // The steps may have become slow of late.
+  const Duration call_time = std::max((now() - began_) / std::max<int64_t>(calls_, 1),
+                                      kPollPeriod / std::max<int64_t>(calls_ - calls_at_poll, 1));
   return {.sums = TimingSums::of(timings),
           .timings = timings,
           .move = Unanimous(move == ordered_move_ ? 0 : move),
@@ -63,6 +75,7 @@ Pacer::Poll Pacer::own_poll() {
           .is_busy = !wishes.may_save || is_saving_ || !orders_.empty(),
           .calls = calls_,
           .calls_per_turn = std::max<uint64_t>(wishes.calls_per_turn, 1),
+          .call_time = wishes.counts_steps ? static_cast<uint64_t>(call_time.count()) : UINT64_MAX,
           .complement_of_limit = has_ended ? ~Limit{calls_, messenger_.session().agent().self().rank}.pack() : 0,
           .goes_on = !has_ended,
           .has_left = ending_ == Ending::kLeft};

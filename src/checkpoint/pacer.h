@@ -20,6 +20,7 @@ class Pacer {
     bool may_save = false;        // whenever the schedule says so
     bool leads = false;           // the object is not one that another will enlist for a move
     uint64_t calls_per_turn = 0;  // if not zero, an order is for a call that follows a multiple of so many
+    bool counts_steps = false;    // each call is one, so an order prefers a call at which unseen levels are in turn too
   };
   // To save at this call.
   struct Order {
@@ -52,9 +53,10 @@ class Pacer {
   struct Poll;
 
   void run();
-  Poll own_poll();
+  Poll own_poll(uint64_t calls_at_poll);
   // Meanwhile this member may make `slack` more calls.
   void give_order(uint64_t move, uint64_t slack, uint64_t calls_per_turn);
+  static uint64_t turn_of(const Poll& poll, Duration longest_wait);
   void check_limit(const Poll& poll);
   [[noreturn]] void fail_past(const Limit& limit) const;
   void end(Ending ending);
@@ -63,6 +65,7 @@ class Pacer {
   const std::function<Wishes()> wishes_;
   mutable std::mutex mutex_;  // guards the rest
   std::condition_variable changed_;
+  const Time began_ = now();
   Schedule schedule_;
   uint64_t calls_ = 0;
   std::map<uint64_t, Order> orders_;  // by the call

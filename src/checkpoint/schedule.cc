@@ -30,6 +30,12 @@ Duration choose_interval(const Timings& timings, const Hazard& hazard) {
   return std::max(best, kMinIntervalInSaves * Duration(timings.save));
 }
 
+uint64_t choose_turn(uint64_t known, Duration step, Duration longest_wait) {
+  for (const int64_t turn : kPreferredTurns)
+    if (turn % known == 0 && step <= longest_wait / (turn - 1)) return turn;
+  return known;
+}
+
 void Schedule::on_save_began(uint64_t steps, Time now) {
   const bool has_steps = saved_.time != kNever && steps > saved_.steps;
   undisturbed_step_ = has_steps ? (now - saved_.time) / static_cast<int64_t>(steps - saved_.steps) : 0s;

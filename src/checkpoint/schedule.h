@@ -41,6 +41,10 @@ struct Hazard {
 // time spent on checkpoints and on repeated steps.
 Duration choose_interval(const Timings& timings, const Hazard& hazard);
 
+// A save waits for a multiple of so many steps. That is a multiple of `known`, the period of the time levels that have
+// been seen to take turns, and of as many other likely periods as can be awaited.
+uint64_t choose_turn(uint64_t known, Duration step, Duration longest_wait);
+
 // In each call, `steps` is how many the program has begun.
 class Schedule {
  public:

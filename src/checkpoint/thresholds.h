@@ -1,6 +1,8 @@
 // The thresholds of the checkpoint layer. journal/checkpoint-pacing.md and journal/checkpoint-loop.md have the reasons.
 #pragma once
 
+#include <array>
+
 #include "base/bytes.h"
 #include "base/time.h"
 
@@ -85,8 +87,11 @@ constexpr int kMostBadReads = 3;
 
 // So many of a loop's first steps are watched for the arrays that take turns in a field.
 constexpr size_t kMostTimeLevels = 4;
-// No save is put off for longer until they are back in their first roles, since a notice may be running out.
+// No save for a move is put off for longer until they are back in their first roles, since a notice may be running out.
 constexpr Duration kLongestWaitForTurn = 500ms;
+// After twelve steps, two, three or four levels that a program swaps unseen are back in their first roles. Slower steps
+// get the next best.
+constexpr std::array<int64_t, 3> kPreferredTurns{12, 6, 2};
 // So many hosts keep a job's claim on a shared directory. No loss of under two thirds of adjacent hosts takes them all.
 constexpr size_t kClaimKeepers = 3;
 

@@ -31,8 +31,14 @@ Grid::Grid(Group& group, const halyard_grid_options& options, std::span<const Ho
 
 size_t Grid::add_field(const halyard_field& description) {
   require_uncommitted();
+  levels_.resize(fields_.size() + 1);
   fields_.emplace_back(description, fields_.size(), decomposition_, block_.lengths());
   return fields_.size() - 1;
+}
+
+void Grid::add_level(int field, void* data, size_t bytes) {
+  require_uncommitted();
+  levels_[checked_field(field)].add(fields_[checked_field(field)], data, bytes);
 }
 
 void Grid::commit() {
@@ -95,7 +101,15 @@ void Grid::leave_room_to(std::vector<Rank> readers) const {
 
 void Grid::bind(int field, void* data, size_t bytes) {
   require_no_exchange("halyard_grid_bind");
+  if (!levels(field).all().empty())
+    fail(HALYARD_INVALID_ARGUMENT, "{} has time levels; bind it with halyard_grid_bind_step", fields_[field].label());
   fields_[checked_field(field)].bind(data, bytes);
+}
+
+void Grid::bind_step(int field, int64_t step) {
+  require_no_exchange("halyard_grid_bind_step");
+  const size_t index = checked_field(field);
+  levels_[index].bind(fields_[index], step);
 }
 
 void Grid::start(FunctionRef<FieldList()> checked_fields) {
@@ -104,6 +118,7 @@ void Grid::start(FunctionRef<FieldList()> checked_fields) {
     const FieldList fields = checked_fields();
     require_no_exchange("halyard_grid_start");
     choose(fields, chosen_);
+    for (const uint32_t field : chosen_) levels_[field].require_choice(fields_[field]);
     completed_by_test_ = false;
     for (const uint32_t field : chosen_) ExchangeWatch::report(field, fields_[field]);
   } catch (const Error&) {

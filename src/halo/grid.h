@@ -4,6 +4,7 @@
 
 #include "halo/exchange_plan.h"
 #include "halo/halo.h"
+#include "halo/time_levels.h"
 
 namespace halyard {
 
@@ -12,10 +13,11 @@ class Grid {
   // The indices that a caller lists. With no list it means every field.
   using FieldList = std::optional<std::span<const int>>;
 
-  // These two need no communication.
+  // These three need no communication.
   // Blocks are dealt to the members as if they were on those `hosts`.
   Grid(Group& group, const halyard_grid_options& options, std::span<const HostIndex> hosts);
   size_t add_field(const halyard_field& description);
+  void add_level(int field, void* data, size_t bytes);
 
   // These two are collective. After `close`, which may throw, the object can only be destroyed.
   void commit();
@@ -26,6 +28,7 @@ class Grid {
   halyard_block block_of(Member member) const;
   std::span<const Field> fields() const { return fields_; }
   const Field& field(int index) const { return fields_[checked_field(index)]; }
+  const TimeLevels& levels(int field) const { return levels_[checked_field(field)]; }
   // Identifies the grid, its fields, and which cells this member holds. A member of another job, on other hosts, may
   // hold other cells of the same grid.
   uint64_t block_digest() const;
@@ -37,6 +40,7 @@ class Grid {
   void leave_room_to(std::vector<Rank> readers) const;
 
   void bind(int field, void* data, size_t bytes);
+  void bind_step(int field, int64_t step);
   // `checked_fields` throws if the caller's list is not valid.
   void start(FunctionRef<FieldList()> checked_fields);
   void wait();
@@ -55,6 +59,7 @@ class Grid {
   const Decomposition decomposition_;
   const CellBox block_;
   std::vector<Field> fields_;
+  std::vector<TimeLevels> levels_;  // by field
   mutable Arena::Block room_;
   mutable size_t room_bytes_ = 0;
 

@@ -26,11 +26,13 @@ struct SavedField {
   ValueType type;
 };
 
-// How many arrays each halyard.Levels has, whether or not they are known as fields.
+// How many time levels each grid's field has, and each halyard.Levels, whether or not those are known as fields.
 std::map<std::string, size_t> levels_in(const Layout& layout) {
   std::map<std::string, size_t> levels;
   for (const Entry& entry : layout.entries()) {
-    const std::string name = entry.name.substr(0, entry.name.rfind(": "));
+    const bool is_quoted = entry.field && entry.name.starts_with("field '");
+    const std::string name = is_quoted ? entry.name.substr(7, entry.name.rfind("' of the block") - 7)
+                                       : entry.name.substr(0, entry.name.rfind(": "));
     const size_t bracket = name.rfind('[');
     if (!name.ends_with(']') || bracket == std::string::npos) continue;
     const std::string stem = name.substr(0, bracket);

@@ -104,5 +104,18 @@ TEST(Schedule, MembersGoByTheirMeanCostUnlessOneHasSpentMoreItself) {
   EXPECT_EQ(TimingSums::of({}).merged_with({}).cost, 0U);
 }
 
+TEST(Schedule, WaitsForTheLongestTurnThatItCanAfford) {
+  EXPECT_EQ(choose_turn(1, 45ms, 500ms), 12);
+  EXPECT_EQ(choose_turn(1, 46ms, 500ms), 6);
+  EXPECT_EQ(choose_turn(1, 500ms, 500ms), 2);
+  EXPECT_EQ(choose_turn(1, Duration::max(), 500ms), 1);
+}
+
+TEST(Schedule, KeepsTheTurnOfTheLevelsThatWereSeen) {
+  EXPECT_EQ(choose_turn(4, 1ms, 500ms), 12);
+  EXPECT_EQ(choose_turn(4, 100ms, 500ms), 4);
+  EXPECT_EQ(choose_turn(3, 200ms, 500ms), 3);
+}
+
 }  // namespace
 }  // namespace halyard::checkpoint
