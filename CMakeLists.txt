@@ -23,6 +23,7 @@ endif()
 include(GNUInstallDirs)
 include(cmake/Flags.cmake)
 include(cmake/Layers.cmake)
+include(cmake/OlderSystems.cmake)
 include(cmake/PrecompiledHeaders.cmake)
 
 find_package(Threads REQUIRED)

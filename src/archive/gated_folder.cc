@@ -4,6 +4,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cstddef>
+#include <cstring>
+
 #include "base/digest.h"
 
 namespace halyard::archive {
@@ -15,7 +18,10 @@ uint64_t nearest_mount(std::filesystem::path folder) {
     if ((errno != ENOENT && errno != ENOTDIR) || !folder.has_relative_path()) require_success(-1);
     folder = folder.parent_path();
   }
-  return mix(status.stx_dev_major, status.stx_dev_minor, status.stx_mnt_id);
+  uint64_t mount = 0;  // stx_mnt_id, which older headers have no name for
+  std::memcpy(&mount, reinterpret_cast<const char*>(&status) + offsetof(struct statx, stx_dev_minor) + sizeof(uint32_t),
+              sizeof mount);
+  return mix(status.stx_dev_major, status.stx_dev_minor, mount);
 }
 
 void throw_superseded() {

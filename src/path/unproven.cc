@@ -1,6 +1,5 @@
 #include "path/unproven.h"
 
-#include <linux/close_range.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>

@@ -1,5 +1,6 @@
 // PMIx specifies a callback by which a host supplies the connections, but libpmix 4 never calls it. So this program has
-// its own `listen` and `accept`, which the dynamic linker prefers to the C library's. Only libpmix calls them.
+// its own `listen`, `accept` and `accept4`, which the dynamic linker prefers to the C library's. Only libpmix calls
+// them.
 #include "pmix/connections.h"
 
 #include <fcntl.h>
@@ -34,6 +35,12 @@ extern "C" [[gnu::visibility("default")]] int accept(int /*socket*/, sockaddr* /
   const int descriptor = connection.get();
   connection.release();
   if (descriptor < 0) errno = ECONNABORTED;  // after any other error libpmix stops listening
+  return descriptor;
+}
+
+extern "C" [[gnu::visibility("default")]] int accept4(int socket, sockaddr* address, socklen_t* size, int flags) {
+  const int descriptor = accept(socket, address, size);
+  if (descriptor >= 0 && (flags & SOCK_NONBLOCK)) fcntl(descriptor, F_SETFL, fcntl(descriptor, F_GETFL) | O_NONBLOCK);
   return descriptor;
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

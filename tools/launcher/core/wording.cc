@@ -4,7 +4,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <cstring>
+#include <array>
+#include <csignal>
 
 #include "path/socket_address.h"
 
@@ -47,8 +48,14 @@ int exit_status_of(int wait_status) {
 }
 
 std::string signal_name(int signal) {
-  const char* name = sigabbrev_np(signal);
-  return name ? fmt::format("SIG{}", name) : fmt::format("signal {}", signal);
+  // glibc has sigabbrev_np only from 2.32. The numbers are those of x86-64 and Arm.
+  static_assert(SIGBUS == 7 && SIGUSR1 == 10 && SIGSYS == 31);
+  constexpr std::array kNames{"HUP",  "INT",    "QUIT", "ILL",   "TRAP", "ABRT", "BUS",  "FPE",
+                              "KILL", "USR1",   "SEGV", "USR2",  "PIPE", "ALRM", "TERM", "STKFLT",
+                              "CHLD", "CONT",   "STOP", "TSTP",  "TTIN", "TTOU", "URG",  "XCPU",
+                              "XFSZ", "VTALRM", "PROF", "WINCH", "POLL", "PWR",  "SYS"};
+  if (signal < 1 || signal > std::ssize(kNames)) return fmt::format("signal {}", signal);
+  return fmt::format("SIG{}", kNames[signal - 1]);
 }
 
 }  // namespace halyard::launcher
