@@ -50,6 +50,7 @@ if(NOT CMAKE_BUILD_TYPE STREQUAL Debug)
     target_compile_options(${target} PRIVATE -O1 "${false_alarms}")
   endforeach()
   target_compile_options(halyard_command PRIVATE -Og "${false_alarms}")
+  target_compile_definitions(halyard_command PRIVATE XXH_NO_INLINE_HINTS=1) # newer GCCs refuse its forced inlining at -Og
 endif()
 
 install(TARGETS halyard_command)
