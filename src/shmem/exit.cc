@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <optional>
+#include <thread>
 
 #include "shmem/pe.h"
 #include "shmem/private_calls.h"

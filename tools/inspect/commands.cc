@@ -30,7 +30,8 @@ class Sampler {
         std::this_thread::sleep_until(due());
       }
       take();
-      if (std::ranges::any_of(after_.ranks, &std::optional<Snapshot>::has_value)) return Top(before_, after_);
+      if (std::ranges::any_of(after_.ranks, [](const auto& rank) { return rank.has_value(); }))
+        return Top(before_, after_);
       if (!surveyor_.may_restart() || now() - asked > kLongestRestart) return std::nullopt;
     }
   }
