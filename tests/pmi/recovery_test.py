@@ -287,6 +287,9 @@ class MpichAborts(unittest.TestCase):
     def test_one_for_a_connection_that_was_reset_restarts_the_job(self) -> None:
         self.assertEqual(self.statuses_after(807030287), {0})
 
+    def test_so_does_one_of_the_ch3_device(self) -> None:
+        self.assertEqual(self.statuses_after(807030287 - 15 + 101), {0})
+
     def test_one_for_a_truncated_message_ends_it(self) -> None:
         self.assertEqual(self.statuses_after(807030286), {14})
 

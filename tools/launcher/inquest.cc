@@ -23,11 +23,12 @@ bool died_of_signal(const RankProcess& process, int wait_status) {
                                       status > 128 && status < 128 + NSIG);
 }
 
-// MPICH aborts with its own error code. Its low seven bits are the class, which is MPI_ERR_OTHER for a lost connection,
-// and bits 19 to 29 say where its messages are. A program's mistakes have other classes.
+// MPICH aborts with its own error code. Its low seven bits are the class, which for a lost connection is MPI_ERR_OTHER,
+// or MPIX_ERR_PROC_FAILED with the ch3 device. Bits 19 to 29 say where its messages are. A program's mistakes have
+// other classes.
 bool is_mpichs_own_failure(int code) {
-  constexpr int kOther = 15;
-  return code >= 1 << 19 && code < 1 << 30 && code % 128 == kOther;
+  constexpr int kOther = 15, kProcessFailed = 101;
+  return code >= 1 << 19 && code < 1 << 30 && (code % 128 == kOther || code % 128 == kProcessFailed);
 }
 
 }  // namespace
