@@ -291,6 +291,8 @@ int flush_output() {
 
 void await_delivery_of_output(const Session& session, bool has_directory) {
   const LauncherPage* page = session.launch().page;
+  // Another launcher may have given the rank a file.
+  if (!page && has_directory && is_written_file(STDOUT_FILENO)) fdatasync(STDOUT_FILENO);
   if (!page || (page->holds_output == 0 && !has_directory)) return;
   const uint64_t begun = page->output_rounds_begun;
   session.agent().bootstrap().report({.kind = Report::Kind::kAwaitsOutput}, {});

@@ -1,11 +1,14 @@
 """What a saved step has printed is not lost with its host or its job, and a reader that stalls keeps no launcher."""
 import os
 import re
+import shutil
 import subprocess
+import sys
 import time
 import unittest
 
-from harness import Job, program, until
+from faults.disk import Disk
+from harness import Job, enter_private_namespaces, program, until
 from scripts import PYTHON, Test
 
 # The last rank prints a line at each step from PRINTS on.
@@ -105,7 +108,7 @@ class SavesBesideAStalledReader(Stalls):
 
 
 class Rows(Test):
-    def row_job(self, printers: int, end: str = ",", options: str = "") -> Job:
+    def row_job(self, printers: int, options: str = "") -> Job:
         """So many of one host's two ranks print a value at each step. Step 5 is saved."""
         self.write(f"""
             halyard.init(resilient=True)
@@ -114,7 +117,7 @@ class Rows(Test):
                 if step == 5:
                     hold("go")
                 if halyard.rank() < {printers}:
-                    print(step, end={end!r})
+                    print(step, end=",")
             loop(halyard.Checkpoint(dict(u=np.ones(1)), directory="saved", interval_steps=5), advance)
             for rank in 1, 0:
                 if halyard.rank() == rank:
@@ -135,33 +138,59 @@ class UnfinishedLines(Rows):
     def test_that_of_the_only_rank_that_prints_is_written_at_a_save(self) -> None:
         self.assertEqual(self.output_after_a_crash(self.row_job(1)), "0,1,2,3,4,")
 
-    def test_lines_stay_whole(self) -> None:
+    def test_such_a_line_stays_whole(self) -> None:
         (self.folder / "go").touch()
         row = "0,1,2,3,4,5,6,7,8,9,10,11,end"
         self.assertEqual(sorted(self.lines(self.row_job(1))), [row, "end"])
-        os.rename(self.folder / "saved", self.folder / "old")
-        self.assertEqual(self.lines(self.row_job(2)), [row, row])
+
+    def test_those_of_two_ranks_are_written_at_a_save(self) -> None:
+        self.assertEqual(self.output_after_a_crash(self.row_job(2)), "0,1,2,3,4,\n0,1,2,3,4,")
+
+    def test_that_of_a_task_is_written_at_a_save(self) -> None:
+        job = self.row_job(1, options="--tasks 1 --ranks-per-task 2")
+        self.assertEqual(self.output_after_a_crash(job), "[task 0] 0,1,2,3,4,")
+
+    def test_two_lines_are_split_only_at_saves_and_keep_every_byte(self) -> None:
+        (self.folder / "go").touch()
+        rows = ["", ""]
+        for line in self.lines(self.row_job(2, options="--tag-output")):
+            self.assertRegex(line, r"^\[[01]\] (0|5|10),")
+            rows[int(line[1])] += line[4:]
+        self.assertEqual(rows, ["0,1,2,3,4,5,6,7,8,9,10,11,end"] * 2)
 
 
-class TwoUnfinishedLines(Rows):
-    """An open bug, and its control."""
+class PowerCuts(Test):
+    """The launcher's output and its checkpoints are on one disk, which loses its power."""
 
-    def test_both_are_written_at_a_save(self, end: str = ",") -> None:
-        self.assertEqual(self.output_after_a_crash(self.row_job(2, end)).count("4"), 2, "saved steps' output was lost")
+    def log_after_a_cut(self, options: str, awaited: str) -> str:
+        subprocess.run(["sync", "-f", self.disk.path], check=True)
+        with open(self.disk.path / "log", "a") as log:
+            job = self.enterContext(Job(1, cwd=self.folder, stdout=log))
+            job.start(0, None, ["run", "-n", 1, "--checkpoint-dir", self.disk.path / "saved", *options.split(), "--", PYTHON, "main.py"])
+        until(lambda: "holding" in job.launchers[0].err and list(self.disk.path.glob(awaited)), "the moment for the cut")
+        self.disk.lose_power()
+        job.launchers[0].close()
+        self.disk.restart()
+        return (self.disk.path / "log").read_text()
 
-    def control(self) -> None:
-        self.test_both_are_written_at_a_save("\n")
+    def test_what_is_saved_or_done_keeps_its_output(self) -> None:
+        try:
+            self.disk = Disk(self.folder)
+        except SystemExit:
+            self.skipTest("this needs loop devices and ext4")
+        (self.disk.path / "log").touch()
+        self.write("""
+            halyard.init(resilient=True)
+            say = lambda *words: print(*words, file=sys.stderr)
+            loop(halyard.Checkpoint(dict(u=np.ones(1)), interval_steps=5), lambda step: hold("go") if step == 5 else print(step))""")
+        self.assertEqual(self.log_after_a_cut("", "saved").split(), list("01234"))
 
-
-class UnfinishedLineOfATask(Rows):
-    """An open bug, and its control."""
-
-    def test_it_is_written_at_a_save(self, end: str = ",") -> None:
-        job = self.row_job(1, end, "--tasks 1 --ranks-per-task 2")
-        self.assertIn("4", self.output_after_a_crash(job), "saved steps' output was lost")
-
-    def control(self) -> None:
-        self.test_it_is_written_at_a_save("\n")
+        shutil.rmtree(self.disk.path / "saved")
+        (self.disk.path / "log").write_text("")
+        self.write("""
+            print("holding" if os.environ["HALYARD_TASK"] == "1" else "", file=sys.stderr, flush=True)
+            time.sleep(1000) if os.environ["HALYARD_TASK"] == "1" else print("result")""")
+        self.assertEqual(self.log_after_a_cut("--tasks 2 --ranks-per-task 1", "saved/done-tasks-*"), "[task 0] result\n")
 
 
 class LineThatSpansASave(Test):
@@ -209,4 +238,6 @@ class TextOfAnotherThread(Test):
 
 
 if __name__ == "__main__":
+    if "PowerCuts" in sys.argv:
+        enter_private_namespaces()
     unittest.main()

@@ -58,6 +58,16 @@ class Delivery(HostFileCase):
         (self.folder / "stop").touch()
         self.assertEqual(job.wait(), 0, job)
 
+    def test_a_step_is_not_saved_until_the_command_has_written_its_unfinished_line(self) -> None:
+        events = self.folder / "events"
+        events.touch()
+        job = self.run_on(1, "-n", 1, "--restarts", 1, "--event-log", events, "sh", "-c",
+                          f"printf begun; exec {test_program('checkpoint_workload')} stop=stop every=10 step_us=2000 >/dev/null")
+        until(lambda: " saved " in events.read_text(), "a save")
+        job.process.kill()
+        job.wait()
+        self.assertEqual(job.out, "begun")
+
     def test_the_input_goes_on_after_a_notice(self) -> None:
         job = self.run_on(1, "-n", 1, "sh", "-c", "trap 'echo told; exec cat' TERM; echo ready; while :; do sleep 0.05; done", stdin=subprocess.PIPE)
         job.wait_for("ready")

@@ -42,22 +42,27 @@ bool OutputRounds::is_delivered() {
   const auto is_read = [&](const auto& each) {
     return output.bytes_from(each.first) >= each.second || output.bytes_unread(each.first) == 0;
   };
-  if (!end_ && std::ranges::all_of(written_, is_read) && !output.holds_lines() && pass_unfinished_line())
-    end_ = output.mark();
+  if (!end_ && std::ranges::all_of(written_, is_read) && pass_unfinished_lines() && !output.holds_lines())
+    end_ = output.secure();
   return end_ && output.has_delivered(*end_);
 }
 
-// Only where one rank alone prints, since two lines cannot both be begun and stay whole. Returns false while it waits
-// to see that.
-bool OutputRounds::pass_unfinished_line() {
-  std::vector<Output::Key> printers;
-  for (const auto& [rank, process] : ranks_.processes())
-    if (const Output::Key key = results_of(process); host_.output.bytes_given(key) > set_up_[key])
-      printers.push_back(key);
-  if (host_.options.tasks > 0 || printers.size() != 1 || !host_.output.has_unfinished_line(printers[0])) return true;
-  has_passed_line_ |= now() >= begun_at_ + kForOthersToFlush;
-  if (has_passed_line_) host_.output.begin_line(printers[0]);
-  return has_passed_line_ && !host_.output.holds_lines();
+// A split line is better than a lost one. Returns false while some line may yet end by itself, as one will that its
+// rank was just writing.
+bool OutputRounds::pass_unfinished_lines() {
+  if (host_.processes.hooks.on_line) return true;  // a tool of ours takes the lines
+  bool are_passed = true;
+  for (const auto& [rank, process] : ranks_.processes()) {
+    const Output::Key key = results_of(process);
+    if (!process.keeps_checkpoints() || (written_[key] <= set_up_[key] && !host_.options.tethered) ||
+        !host_.output.awaits_end_of_line(key, written_[key]))
+      continue;
+    if (host_.output.has_begun_line(key) || now() >= begun_at_ + kForEndOfLine)
+      host_.output.begin_line(key);
+    else
+      are_passed = false;
+  }
+  return are_passed;
 }
 
 }  // namespace halyard::launcher

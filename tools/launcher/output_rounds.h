@@ -1,4 +1,4 @@
-// Tells the ranks when their standard output has left this machine. What they printed before a checkpoint is not
+// Tells the ranks when their standard output has left this machine, or is on its disk. What they printed before a checkpoint is not
 // printed again, so a save waits for that. Each *round* covers all that they had written when it began.
 #pragma once
 
@@ -21,14 +21,13 @@ class OutputRounds {
  private:
   void begin();
   bool is_delivered();
-  bool pass_unfinished_line();
+  bool pass_unfinished_lines();
 
   const Host& host_;
   const Start& start_;
   LocalRanks& ranks_;
   LauncherPage& page_;
   bool is_wanted_ = false;
-  bool has_passed_line_ = false;
   Time begun_at_{};
   std::map<Output::Key, uint64_t> set_up_;            // bytes from before the rank joined
   std::map<Output::Key, uint64_t> written_;           // as of the latest round

@@ -212,7 +212,8 @@ void WorldPart::advance(const record::World& world) {
   if (is_watched()) run_->watched_at = now();
   time_rejoining(world);
   if (run_->ended_well < run_->start.ranks.size()) return;
-  if (!run_->end_of_output) run_->end_of_output = host_.output.mark();
+  if (!run_->end_of_output)
+    run_->end_of_output = run_->admission.page().holds_output != 0 ? host_.output.secure() : host_.output.mark();
   if (!host_.output.has_delivered(*run_->end_of_output)) return output_check_.set(1ms, [] {});
   if (host_.output.error() == EPIPE) return;
   // A task that is done never runs again, in any later job.

@@ -64,6 +64,8 @@ struct Call {
   Duration since_bulletin{};
   uint64_t greeting_bytes = 0;  // of the standard output, from a login script
   uint64_t output_bytes = 0;    // with those, as of the latest receipt that was made out
+  uint64_t output_secured = 0;  // Running::output_to_secure, likewise
+  uint64_t queued_when_secured = 0;  // by the front
   Running running;
   std::optional<Finished> finished;
   std::string why_dropped;
@@ -75,8 +77,9 @@ struct Call {
 struct DueReceipt {
   Rank call = 0;
   uint64_t bytes = 0;
+  uint64_t secured = 0;
   uint64_t queued_from = 0;
-  uint64_t queued_until = 0;
+  Output::Mark until;
 };
 
 class Front {
@@ -98,6 +101,7 @@ class Front {
       queued_before_pass_ = output_.bytes_queued();
       loop_.run_once();
       for (const Rank number : std::exchange(printers_, {})) make_out_receipt(number);
+      std::erase_if(securing_, [this](Rank number) { return secure_output(number); });
       send_receipts();
     }
     return conclude();
@@ -160,6 +164,7 @@ class Front {
 
   void hear(Call& call, const Running& running) {
     call.running = running;
+    if (running.output_to_secure > call.output_secured) securing_.insert(static_cast<Rank>(std::ranges::find(calls_, call.pid, &Call::pid) - calls_.begin()));
     if (running.is_member) call.stage = kMember, has_begun_ = true;
   }
 
@@ -200,15 +205,31 @@ class Front {
     if (!takes_orders(call) || bytes <= call.output_bytes) return;
     call.output_bytes = bytes;
     call.silence = 0s;
-    receipts_.push_back({number, bytes - call.greeting_bytes, queued_before_pass_, output_.bytes_queued()});
+    receipts_.push_back({number, bytes - call.greeting_bytes, call.output_secured, queued_before_pass_, output_.mark()});
+  }
+
+  // For a save. Returns false while some of that output has yet to come, or waits behind another's line.
+  bool secure_output(Rank number) {
+    Call& call = calls_[number];
+    const Output::Key key{number, Stream::kOut, call.pid};
+    const uint64_t wanted = call.greeting_bytes + call.running.output_to_secure;
+    if (!takes_orders(call)) return true;
+    if (output_.bytes_from(key) < wanted) return false;
+    if (output_.awaits_end_of_line(key, wanted)) output_.begin_line(key);
+    if (output_.holds_lines()) return false;
+    call.output_bytes = output_.bytes_from(key);
+    call.output_secured = call.running.output_to_secure;
+    receipts_.push_back({number, call.output_bytes - call.greeting_bytes, call.output_secured,
+                         std::exchange(call.queued_when_secured, output_.bytes_queued()), output_.secure()});
+    return true;
   }
 
   void send_receipts() {
-    for (; !receipts_.empty() && receipts_.front().queued_until <= output_.bytes_written(); receipts_.pop_front()) {
+    for (; !receipts_.empty() && output_.has_delivered(receipts_.front().until); receipts_.pop_front()) {
       const DueReceipt& due = receipts_.front();
       const int error = output_.has_lost_since(due.queued_from) ? output_.error() : 0;
       if (output_.error() != EPIPE && takes_orders(calls_[due.call]))
-        calls_[due.call].orders.send(framed<Order>(OutputReceipt{due.bytes, error}));
+        calls_[due.call].orders.send(framed<Order>(OutputReceipt{due.bytes, due.secured, error}));
     }
     if (!receipts_.empty()) receipt_check_.set(1ms, [] {});
   }
@@ -398,6 +419,7 @@ class Front {
   uint64_t file_left_ = size_of_kept_input(plan_.options);
   std::set<std::string> said_;
   std::set<Rank> printers_;  // the calls that have brought lines in this pass of the loop
+  std::set<Rank> securing_;  // those whose launchers wait for that
   uint64_t queued_before_pass_ = 0;
   std::deque<DueReceipt> receipts_;
   Timer receipt_check_{loop_};

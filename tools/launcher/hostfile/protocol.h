@@ -44,8 +44,9 @@ struct InputPiece {
 // So much of the launcher's standard output has been through the front.
 struct OutputReceipt {
   uint64_t bytes = 0;
+  uint64_t secured = 0;  // the latest Running::output_to_secure that it has met
   int32_t error = 0;  // if some that the last receipt did not cover may have been lost there
-  HALYARD_FIELDS(bytes, error)
+  HALYARD_FIELDS(bytes, secured, error)
 };
 using Order = std::variant<Heartbeat, PassedSignal, InputPiece, OutputReceipt>;
 
@@ -64,8 +65,9 @@ struct Ready {
 struct Running {
   bool is_member = false;  // or has been
   uint64_t input_taken = 0;
+  uint64_t output_to_secure = 0;  // the front is to write and sync so much of the standard output, whole lines or not
   std::array<std::byte, sizeof(inspect::Metrics)> metrics{};
-  HALYARD_FIELDS(is_member, input_taken, metrics)
+  HALYARD_FIELDS(is_member, input_taken, output_to_secure, metrics)
 };
 // It follows all of the launcher's output.
 struct Finished {

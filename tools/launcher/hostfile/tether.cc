@@ -69,7 +69,7 @@ Tether::Tether(Loop& loop, Output& output, const Settings& settings)
       orders_(Fd::checked(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "keep the standard input")),
       input_(loop, replace_standard_input()),
       silence_(loop) {
-  output_.confirm_results(0, 0);
+  output_.confirm_results(0, 0, 0);
   watch_.emplace(loop, orders_.get(), [this] { read_orders(); });
   await_heartbeat();
 }
@@ -81,12 +81,13 @@ void Tether::report(const inspect::Metrics* metrics) {
 }
 
 void Tether::update() {
-  if (input_.taken() - running_.input_taken >= kInputWindow / 2) repeat();
+  if (input_.taken() - running_.input_taken >= kInputWindow / 2 || output_.results_to_secure() != running_.output_to_secure) repeat();
 }
 
 void Tether::repeat() {
   if (has_finished_) return;
   running_.input_taken = input_.taken();
+  running_.output_to_secure = output_.results_to_secure();
   output_.write_line(line_of(running_));
   end_of_bulletin_ = output_.bytes_queued();
 }
@@ -115,7 +116,7 @@ void Tether::read_orders() {
 
 void Tether::obey(const Order& order) {
   if (const auto* passed = std::get_if<PassedSignal>(&order)) raise(passed->number);
-  if (const auto* receipt = std::get_if<OutputReceipt>(&order)) output_.confirm_results(receipt->bytes, receipt->error);
+  if (const auto* receipt = std::get_if<OutputReceipt>(&order)) output_.confirm_results(receipt->bytes, receipt->secured, receipt->error);
   if (const auto* piece = std::get_if<InputPiece>(&order))
     piece->bytes.empty() ? input_.close() : input_.send(piece->bytes);
 }

@@ -42,6 +42,7 @@ void Output::close(Rank rank, pid_t pid) {
     for (size_t total = 0, count = 1; count > 0 && total < kMiB && sources_.contains(key); total += count)
       count = read(key);
     if (sources_.contains(key)) finish(key);
+    closed_early_.erase(key);
   }
 }
 
@@ -56,8 +57,20 @@ void Output::warn_of_lost_events() {
 
 void Output::write_line(const std::string& line) { write({}, Stream::kError, line + "\n"); }
 
-void Output::confirm_results(uint64_t bytes, int error) {
+Output::Mark Output::secure() {
+  results_to_secure_ = results_queued_;
+  writer_.sync();
+  return {bytes_queued_, results_queued_, true};
+}
+
+bool Output::has_delivered(const Mark& mark) {
+  return mark.is_secured ? writer_.synced_until() >= mark.queued && results_secured_ >= mark.results
+                         : bytes_written() >= mark.queued && results_confirmed_ >= mark.results;
+}
+
+void Output::confirm_results(uint64_t bytes, uint64_t secured, int error) {
   results_confirmed_ = bytes;
+  results_secured_ = secured;
   if (error == 0) return;
   reader_error_ = error;
   reader_lost_until_ = bytes_queued_;
@@ -78,6 +91,18 @@ uint64_t Output::bytes_unread(Key key) const {
   if (const auto source = sources_.find(key); source != sources_.end())
     ioctl(source->second.pipe.get(), FIONREAD, &bytes);
   return bytes;
+}
+
+uint64_t Output::bytes_given(Key key) const {
+  const auto closed = closed_early_.find(key);
+  return closed != closed_early_.end() ? closed->second : bytes_from(key) + bytes_unread(key);
+}
+
+bool Output::awaits_end_of_line(Key key, uint64_t bytes) const {
+  const auto found = sources_.find(key);
+  if (found == sources_.end()) return false;
+  const Source& source = found->second;
+  return !source.unfinished.empty() && source.bytes_read - source.unfinished.size() < bytes;
 }
 
 bool Output::full() { return writer_.backlog() > kMostQueued; }
@@ -101,6 +126,7 @@ size_t Output::read(Key key) {
   const size_t whole = fresh.rfind('\n') + 1;  // zero if there is no newline
   if (whole > 0)
     forward(source.author, key.stream, std::exchange(source.unfinished, {}).append(fresh.substr(0, whole)));
+  source.is_begun &= whole == 0;
   source.unfinished += fresh.substr(whole);
   if (source.unfinished.size() > kLongestLine) forward(source.author, key.stream, std::exchange(source.unfinished, {}));
   return count;
@@ -108,6 +134,7 @@ size_t Output::read(Key key) {
 
 void Output::finish(Key key) {
   const auto source = sources_.extract(key);
+  closed_early_[key] = source.mapped().bytes_read;
   if (LoneRanks::is_noted_on(source.mapped().pipe)) lone_ranks_.insert(key.pid);
   const Author& author = source.mapped().author;
   forward(author, key.stream, source.mapped().unfinished);
@@ -118,9 +145,10 @@ void Output::finish(Key key) {
 }
 
 void Output::begin_line(Key key) {
-  if (hooks_.on_line) return;
   Source& source = sources_.at(key);
-  if (!begun_by_) begun_by_ = source.author;
+  if (begun_by_ != source.author) release_lines();
+  if (!source.author.task) begun_by_ = source.author;
+  source.is_begun = true;
   forward(source.author, key.stream, std::exchange(source.unfinished, {}));
 }
 

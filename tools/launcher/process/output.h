@@ -44,18 +44,25 @@ class Output {
   struct Mark {
     uint64_t queued = 0;
     uint64_t results = 0;  // those for the standard output
+    bool is_secured = false;
   };
   Mark mark() const { return {bytes_queued_, results_queued_}; }
-  bool has_delivered(const Mark& mark) { return bytes_written() >= mark.queued && results_confirmed_ >= mark.results; }
+  // The same, and the standard output up to there is to outlive this machine and a power cut.
+  Mark secure();
+  uint64_t results_to_secure() const { return results_to_secure_; }
+  bool has_delivered(const Mark& mark);
   // Once this has been called, writing is not enough: the reader says how much of the standard output it has got.
-  // With an errno, it has failed to write some of that.
-  void confirm_results(uint64_t bytes, int error);
+  // With an errno, it has failed to write some of that. It also says how much it has secured.
+  void confirm_results(uint64_t bytes, uint64_t secured, int error);
   // How much has come from a source, whole lines or not. It is zero once that has ended.
   uint64_t bytes_from(Key key) const;
   uint64_t bytes_unread(Key key) const;
-  uint64_t bytes_given(Key key) const { return bytes_from(key) + bytes_unread(key); }
-  bool has_unfinished_line(Key key) const { return !sources_.at(key).unfinished.empty(); }
-  // Forwards that line as far as it goes. The others' standard output is then held for a while, until it ends.
+  uint64_t bytes_given(Key key) const;  // those two together, until its rank exits
+  // Whether some of the source's first `bytes` are being held back, since their line has no end yet.
+  bool awaits_end_of_line(Key key, uint64_t bytes) const;
+  bool has_begun_line(Key key) const { return sources_.at(key).is_begun; }
+  // Forwards that line as far as it goes, which splits one that another has begun. The others' standard output is then
+  // held for a while, until it ends. A task holds up no other.
   void begin_line(Key key);
   bool holds_lines() const { return !held_.empty(); }
   // Of the latest write that failed. It is EPIPE when there is nobody to take the output, as after `| head`.
@@ -79,6 +86,7 @@ class Output {
     Fd pipe;
     std::optional<FdWatch> watch;
     std::string unfinished;
+    bool is_begun = false;  // the start of that line has been forwarded
     uint64_t bytes_read = 0;
   };
 
@@ -105,9 +113,12 @@ class Output {
   uint64_t bytes_queued_ = 0;
   uint64_t results_queued_ = 0;
   uint64_t results_confirmed_ = UINT64_MAX;
+  uint64_t results_to_secure_ = 0;
+  uint64_t results_secured_ = UINT64_MAX;
   uint64_t reader_lost_until_ = 0;
   int reader_error_ = 0;
   std::map<Key, Source> sources_;
+  std::map<Key, uint64_t> closed_early_;  // the bytes from each source that has ended before its rank
   std::set<pid_t> lone_ranks_;
   std::map<Stream, Author> mid_line_;  // whose line each stream has been left in the middle of
 };

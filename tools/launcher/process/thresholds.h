@@ -118,8 +118,8 @@ constexpr Duration kQuickInputPiece = 100ms;
 // Between questions for an input that has not come.
 constexpr Duration kInputQuestionInterval = 1s;
 
-// A rank counts as the only one on its host that prints, if the others have printed nothing so long after its save.
-constexpr Duration kForOthersToFlush = 100ms;
+// A save waits so long for a line to end, and then has it written as far as it goes.
+constexpr Duration kForEndOfLine = 100ms;
 // Others' lines wait so long for the end of one that a save has made the launcher begin.
 constexpr Duration kForBegunLine = 1s;
 

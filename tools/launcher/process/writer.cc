@@ -1,6 +1,7 @@
 #include "launcher/process/writer.h"
 
 #include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -24,6 +25,13 @@ int write_all(int descriptor, std::string_view text) {
   return 0;
 }
 
+// Likewise. Some file systems have no sync to give.
+int sync_standard_output() {
+  struct stat facts {};
+  if (fstat(STDOUT_FILENO, &facts) != 0 || !S_ISREG(facts.st_mode)) return 0;
+  return fdatasync(STDOUT_FILENO) == 0 || errno == EINVAL ? 0 : errno;
+}
+
 }  // namespace
 
 Writer::Writer() : thread_(start_thread("halyard-output", [state = state_] { run(*state); })) {}
@@ -32,7 +40,7 @@ Writer::~Writer() {
   const std::lock_guard lock(state_->mutex);
   state_->closing = true;
   state_->changed.notify_one();
-  if (state_->queued_bytes > 0) thread_.detach();
+  if (state_->queued_bytes > 0 || state_->synced < state_->to_sync) thread_.detach();
 }
 
 void Writer::write(Stream stream, std::string_view text) {
@@ -42,6 +50,17 @@ void Writer::write(Stream stream, std::string_view text) {
   queue.back().second += text;
   state_->queued_bytes += text.size();
   state_->changed.notify_one();
+}
+
+void Writer::sync() {
+  const std::lock_guard lock(state_->mutex);
+  state_->to_sync = state_->taken + state_->queued_bytes;
+  state_->changed.notify_one();
+}
+
+uint64_t Writer::synced_until() {
+  const std::lock_guard lock(state_->mutex);
+  return state_->synced;
 }
 
 size_t Writer::backlog() {
@@ -59,22 +78,29 @@ uint64_t Writer::lost_until() {
   return state_->lost_until;
 }
 
+// Each pass writes what was queued when it began, so that output which never pauses puts off no sync.
 void Writer::run(State& state) {
-  uint64_t taken = 0;
   std::unique_lock lock(state.mutex);
-  while (true) {
-    state.changed.wait(lock, [&] { return state.closing || !state.queue.empty(); });
-    if (state.closing) return;
-    const auto [stream, text] = std::move(state.queue.front());
-    state.queue.pop_front();
+  const auto unlocked = [&](const auto& work) {
     lock.unlock();
-    const int error = write_all(static_cast<int>(stream), text);
+    const int error = work();
     lock.lock();
-    state.queued_bytes -= text.size();
-    taken += text.size();
-    if (error == 0) continue;
-    state.error = error;
-    state.lost_until = taken;
+    return error;
+  };
+  while (true) {
+    state.changed.wait(lock, [&] { return state.closing || !state.queue.empty() || state.synced < state.to_sync; });
+    for (const auto& piece : std::exchange(state.queue, {})) {
+      if (state.closing) return;
+      const int error = unlocked([&] { return write_all(static_cast<int>(piece.first), piece.second); });
+      state.queued_bytes -= piece.second.size();
+      state.taken += piece.second.size();
+      state.has_unsynced_results |= piece.first == Stream::kOut;
+      state.note(error);
+    }
+    if (state.closing) return;
+    if (state.synced >= state.to_sync) continue;
+    if (std::exchange(state.has_unsynced_results, false)) state.note(unlocked(sync_standard_output));
+    state.synced = state.taken;
   }
 }
 

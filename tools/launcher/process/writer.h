@@ -18,6 +18,9 @@ class Writer {
   ~Writer();  // drops what has not been written
 
   void write(Stream stream, std::string_view text);
+  // Has all that was given so far put on the disk, where the standard output is a file. Many calls may share one sync.
+  void sync();
+  uint64_t synced_until();  // how many bytes had been given, up to the end of the latest sync
   size_t backlog();
   int error();            // the errno of the latest write that failed
   uint64_t lost_until();  // how many bytes had been given, up to the end of that write
@@ -29,9 +32,17 @@ class Writer {
     std::condition_variable changed;
     std::deque<std::pair<Stream, std::string>> queue;
     size_t queued_bytes = 0;
+    uint64_t taken = 0;
+    uint64_t to_sync = 0;
+    uint64_t synced = 0;
+    bool has_unsynced_results = false;
     bool closing = false;
     int error = 0;
     uint64_t lost_until = 0;
+
+    void note(int failure) {
+      if (failure != 0) error = failure, lost_until = taken;
+    }
   };
 
   static void run(State& state);
