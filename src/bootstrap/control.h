@@ -44,6 +44,8 @@ struct Report {
     kApart,           // it is making its first group that could outlive the failure of another rank
     kLoaded,          // a wrapped process has loaded the library, and may be going to join; carries its pidfd
     kUnloaded,        // that process has called exit
+    kMissedHost,      // ahead of a kVerdict: one that the host of `rank` is silent is due in `step` nanoseconds
+    kShortOfMemory,   // a save or a restore is failing, since the host of `rank` lacks the memory for it
     kUnwatched,       // the other ranks will no longer report its silence
     kAwaitsOutput,    // see LauncherPage
     kMustNotRestart,  // it is being told of a mistake that a restart could hide, so its exit with an error is final

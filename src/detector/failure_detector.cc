@@ -242,12 +242,19 @@ class FailureDetector::Running {
       any = true;
       const bool is_verdict = std::holds_alternative<Verdict>(*event);
       if (after_verdict && !is_verdict) listener_.after_verdicts();
+      if (is_verdict && !after_verdict) tell_of_missed_hosts(membership);
       after_verdict = is_verdict;
       std::visit([this](const auto& each) { tell(each); }, *event);
       if (stop_ || failure_in_listener_ || now() >= until) break;
     }
     if (after_verdict) listener_.after_verdicts();
     return any;
+  }
+
+  void tell_of_missed_hosts(const Membership& membership) {
+    for (const auto& [rank, due] : membership.missed_hosts(turned_at_))
+      if (missed_hosts_.insert(membership.view().host_of(rank)).second)
+        listener_.on_missed_host(rank, std::max(due, turned_at_) - turned_at_);
   }
 
   void tell(const Verdict& verdict) { listener_.on_verdict(verdict); }
@@ -283,6 +290,7 @@ class FailureDetector::Running {
   Protocol* protocol_ = nullptr;  // on the thread's stack
   Time turned_at_;
   Time next_congestion_report_ = kLongAgo;
+  std::set<HostIndex> missed_hosts_;  // that the listener has been told of
   bool told_of_mtu_ = false;
   bool stop_ = false;
   std::exception_ptr failure_in_listener_;  // of a turn that was taken inside one of its calls

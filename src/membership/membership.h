@@ -116,6 +116,9 @@ class Membership {
     return vector_.listened(now) >= timing_.round_trip &&
            vector_.is_missed_since(view_.host_of(rank), now - timing_.pause_gap, now);
   }
+  std::vector<MissedHost> missed_hosts(Time now) const {
+    return is_member() && timing_.enforced ? evaluator_.missed_hosts(now) : std::vector<MissedHost>();
+  }
   bool congested(Time now) const { return is_member() && vector_.congested(now); }
   std::set<HostIndex> needed_hosts(Time now) const { return peers_.needed_hosts(now); }
   const Timing& timing() const { return timing_; }

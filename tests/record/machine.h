@@ -35,7 +35,9 @@ struct Part {
 
   Duties duties;
   Processes processes;
-  Version placed_in = 0;  // it is kept at least until the machine has that version
+  Version placed_in = 0;       // it is kept at least until the machine has that version
+  bool is_cut_off = false;     // its ranks, as they were last looked at
+  Time crossed_at = kLongAgo;  // when that last changed
 };
 
 struct Machine {

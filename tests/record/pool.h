@@ -66,6 +66,7 @@ class Pool {
   bool has_ranks_cut_off(const Machine& host) const { return host.is_beyond_cut && !network.passes_ranks; }
   void tick_ranks();
   Time tick_incarnation(Life life);  // returns when it is next due, or kNever once no process is left
+  std::map<Token, Duration> missed_hosts(Life life, bool beyond_cut);
   void detect_failures(Life life, bool beyond_cut);
   void advance_stage(Machine& machine, Life life, Processes::Stage least);
   void judge_admission(Life life);

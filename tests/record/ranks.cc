@@ -23,6 +23,9 @@ Time Pool::tick_incarnation(Life life) {
   if (std::ranges::none_of(hosts, has_processes)) return kNever;
   if (std::ranges::none_of(hosts, [&](Token token) { return has_processes(token) && machine(token).runs(now_); }))
     return now_;
+  for (const Token token : hosts)
+    if (Part* part = machine(token).part_in(life); part && part->is_cut_off != has_ranks_cut_off(machine(token)))
+      part->is_cut_off ^= true, part->crossed_at = now_;
   for (const bool beyond_cut : {false, true}) detect_failures(life, beyond_cut);
   // How far they have all come, as far as they can tell each other.
   Stage least = Stage::kFinalizing;
@@ -103,6 +106,20 @@ void Pool::advance_stage(Machine& host, Life life, Stage least) {
   }
 }
 
+// Those whose verdicts are near, with the time until then. A host that crosses the cut brings word of those behind it.
+std::map<Token, Duration> Pool::missed_hosts(Life life, bool beyond_cut) {
+  Time crossed_at = kLongAgo;
+  for (const Token token : judge_.hosts_of(life))
+    if (const Part* part = machine(token).part_in(life); part && part->is_cut_off == beyond_cut)
+      crossed_at = std::max(crossed_at, part->crossed_at);
+  std::map<Token, Duration> missed;
+  for (const Token token : judge_.hosts_of(life))
+    if (const Time heard = std::max(heard_[{life, token}][beyond_cut], crossed_at); now_ - heard > 1650ms)
+      missed[token] = std::max<Duration>(heard + 2050ms - now_, 0s);
+  if (2 * missed.size() >= judge_.hosts_of(life).size()) missed.clear();
+  return missed;
+}
+
 // The verdicts come as early as they ever do, and those whom they name find out as late as is allowed.
 void Pool::detect_failures(Life life, bool beyond_cut) {
   std::vector<Machine*> silent;
@@ -118,13 +135,15 @@ void Pool::detect_failures(Life life, bool beyond_cut) {
   }
   if (silent.empty()) return;
   const bool has_majority = 2 * silent.size() < judge_.hosts_of(life).size();
+  const auto missed = missed_hosts(life, beyond_cut);
+  Machine& accused = *dice_.one_of(silent);  // the first verdict is the only one
   for (Machine* observer : observers) {
     Part& part = *observer->part_in(life);
     if (!has_majority) {
       part.processes.evicted_at = std::min(part.processes.evicted_at, now_ + 850ms);
       continue;
     }
-    Machine& accused = *dice_.one_of(silent);
+    for (const auto& [token, until_verdict] : missed) part.duties.note_silent(token, until_verdict);
     if (Part* its = accused.part_in(life))
       its->processes.evicted_at = std::min(its->processes.evicted_at, now_ + 900ms);
     part.duties.note_silent(accused.token);

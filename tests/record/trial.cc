@@ -99,6 +99,31 @@ class Trial {
     demand(finish(), "a majority is left");
   }
 
+  // The first verdict ends the incarnation, so the other lost hosts get none. Some are cut off, and run on.
+  void together() {
+    pool_.has_lingerers = false;
+    pool_.run_for(dice_.between(2s, 3s));
+    const size_t hosts = pool_.machines().size();
+    std::set<Machine*> lost;
+    while (lost.size() < std::max<size_t>(2, hosts / 20)) lost.insert(&victim("lose"));
+    const bool has_verdict = dice_.chance(0.7);
+    if (!has_verdict) {
+      Machine* host = &victim("kill a rank on");
+      while (lost.contains(host)) host = &victim("kill a rank on");
+      pool_.after(200ms, [this, host] { kill_rank_on(*host); });
+    }
+    for (const auto& each : pool_.machines())
+      if (lost.contains(each.get()))
+        pool_.after(dice_.up_to(200ms), [this, &host = *each, is_cut = dice_.chance(0.5)] {
+          is_cut ? void(host.is_beyond_cut = true) : pool_.switch_off(host);
+        });
+    while (!has_verdict && world().closed_in == 0) pool_.run_for(10ms);  // a lost leader puts that off
+    pool_.run_for(has_verdict ? 3400ms + 500ms : 4200ms);
+    demand(pool_.all_step() && world().incarnation == 1, "several lost hosts cost little more than one");
+    heal();
+    demand(finish(), "a majority is left");
+  }
+
   void early_loss() {
     pool_.add_spare();
     pool_.run_for(dice_.between(150ms, 250ms));
@@ -205,8 +230,9 @@ class Trial {
     pool_.run_launcher(asker);
   }
 
-  void kill_rank() {
-    Machine& host = victim("kill a rank on");
+  void kill_rank() { kill_rank_on(victim("kill a rank on")); }
+
+  void kill_rank_on(Machine& host) {
     const auto part = std::ranges::find_if(
         host.parts, [](const auto& each) { return each.second.processes.stage != Processes::Stage::kNone; });
     if (!host.runs(pool_.now()) || part == host.parts.end()) return;
@@ -315,6 +341,7 @@ bool run_trial(Weather weather, uint64_t seed, int hosts, bool traces) {
   if (weather == Weather::kMoves) trial.moves();
   if (weather == Weather::kUnsaved) trial.unsaved();
   if (weather == Weather::kLostLeader) trial.lost_leader();
+  if (weather == Weather::kTogether) trial.together();
   if (weather == Weather::kEarlyLoss) trial.early_loss();
   if (weather == Weather::kCut) trial.lasting_cut();
   return true;

@@ -13,6 +13,7 @@ enum class Weather {
   kShutdown,    // every machine has notice, and the job must end with its status
   kCut,         // a minority is cut off for good, in stages and perhaps one way, and the rest must go on
   kLostLeader,  // which must be replaced by one election
+  kTogether,    // several hosts go at once, which must cost little more than one
   kEarlyLoss,   // a host goes just after the founding, and a spare must make up the majority
   kStorm,       // everything
   kApart,       // tasks, with everything done to a minority, which must restart no task of the others

@@ -1,5 +1,6 @@
-// Tells the ranks when their standard output has left this machine, or is on its disk. What they printed before a checkpoint is not
-// printed again, so a save waits for that. Each *round* covers all that they had written when it began.
+// Tells the ranks when their standard output has left this machine, or is on its disk. What they printed before a
+// checkpoint is not printed again, so a save waits for that. Each *round* covers all that they had written when it
+// began.
 #pragma once
 
 #include "bootstrap/launcher_page.h"

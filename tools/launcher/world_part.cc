@@ -369,6 +369,11 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
       return;
     case Report::Kind::kAwaitsOutput:
       return run_->output_rounds.on_wanted();
+    case Report::Kind::kMissedHost:
+      if (run_->start.is_rank(report.rank))
+        duties_.note_silent(run_->start.world.share_of(report.rank).host,
+                            Duration(report.step) + (now() - std::min(now(), run_->closed_at)));
+      return;
     case Report::Kind::kCongested:
       run_->congested_at = now();
       return;

@@ -62,9 +62,9 @@ struct Call {
   Stage stage = Stage::kCalling;
   Duration silence{};
   Duration since_bulletin{};
-  uint64_t greeting_bytes = 0;  // of the standard output, from a login script
-  uint64_t output_bytes = 0;    // with those, as of the latest receipt that was made out
-  uint64_t output_secured = 0;  // Running::output_to_secure, likewise
+  uint64_t greeting_bytes = 0;       // of the standard output, from a login script
+  uint64_t output_bytes = 0;         // with those, as of the latest receipt that was made out
+  uint64_t output_secured = 0;       // Running::output_to_secure, likewise
   uint64_t queued_when_secured = 0;  // by the front
   Running running;
   std::optional<Finished> finished;
@@ -164,7 +164,8 @@ class Front {
 
   void hear(Call& call, const Running& running) {
     call.running = running;
-    if (running.output_to_secure > call.output_secured) securing_.insert(static_cast<Rank>(std::ranges::find(calls_, call.pid, &Call::pid) - calls_.begin()));
+    if (running.output_to_secure > call.output_secured)
+      securing_.insert(static_cast<Rank>(std::ranges::find(calls_, call.pid, &Call::pid) - calls_.begin()));
     if (running.is_member) call.stage = kMember, has_begun_ = true;
   }
 
@@ -205,7 +206,8 @@ class Front {
     if (!takes_orders(call) || bytes <= call.output_bytes) return;
     call.output_bytes = bytes;
     call.silence = 0s;
-    receipts_.push_back({number, bytes - call.greeting_bytes, call.output_secured, queued_before_pass_, output_.mark()});
+    receipts_.push_back(
+        {number, bytes - call.greeting_bytes, call.output_secured, queued_before_pass_, output_.mark()});
   }
 
   // For a save. Returns false while some of that output has yet to come, or waits behind another's line.

@@ -45,7 +45,7 @@ struct InputPiece {
 struct OutputReceipt {
   uint64_t bytes = 0;
   uint64_t secured = 0;  // the latest Running::output_to_secure that it has met
-  int32_t error = 0;  // if some that the last receipt did not cover may have been lost there
+  int32_t error = 0;     // if some that the last receipt did not cover may have been lost there
   HALYARD_FIELDS(bytes, secured, error)
 };
 using Order = std::variant<Heartbeat, PassedSignal, InputPiece, OutputReceipt>;

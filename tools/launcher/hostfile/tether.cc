@@ -81,7 +81,9 @@ void Tether::report(const inspect::Metrics* metrics) {
 }
 
 void Tether::update() {
-  if (input_.taken() - running_.input_taken >= kInputWindow / 2 || output_.results_to_secure() != running_.output_to_secure) repeat();
+  if (input_.taken() - running_.input_taken >= kInputWindow / 2 ||
+      output_.results_to_secure() != running_.output_to_secure)
+    repeat();
 }
 
 void Tether::repeat() {
@@ -116,7 +118,8 @@ void Tether::read_orders() {
 
 void Tether::obey(const Order& order) {
   if (const auto* passed = std::get_if<PassedSignal>(&order)) raise(passed->number);
-  if (const auto* receipt = std::get_if<OutputReceipt>(&order)) output_.confirm_results(receipt->bytes, receipt->secured, receipt->error);
+  if (const auto* receipt = std::get_if<OutputReceipt>(&order))
+    output_.confirm_results(receipt->bytes, receipt->secured, receipt->error);
   if (const auto* piece = std::get_if<InputPiece>(&order))
     piece->bytes.empty() ? input_.close() : input_.send(piece->bytes);
 }

@@ -64,8 +64,10 @@ void Duties::note_failure(const Cause& cause) {
 
 void Duties::note_overdue() { report_.is_overdue |= report_.incarnation == started_ && state_ == State::kRunning; }
 
-void Duties::note_silent(Token host) {
-  if (report_.incarnation == started_ && std::ranges::count(report_.silent, host) == 0) report_.silent.push_back(host);
+void Duties::note_silent(Token host, Duration verdict_after) {
+  if (report_.incarnation != started_) return;
+  Duration& known = report_.silent.try_emplace(host, verdict_after).first->second;
+  known = std::min(known, verdict_after);
 }
 
 }  // namespace halyard::launcher::record

@@ -48,7 +48,7 @@ class Duties {
   void note_phase(WorldReport::Phase phase);
   void note_failure(const Cause& cause);
   void note_overdue();
-  void note_silent(Token host);
+  void note_silent(Token host, Duration verdict_after = 0s);
 
   State state() const { return state_; }
   // Null if the world is not placed here, and has no process here.

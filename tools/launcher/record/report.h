@@ -47,9 +47,11 @@ struct WorldReport {
   Version move = 0;            // World::move, as this host has seen it
   Readiness readiness = Readiness::kIdle;
   std::optional<Cause> failure;  // the best account that this host has
-  std::vector<Token> silent;     // the hosts of ranks that have a verdict of HALYARD_CAUSE_SILENT
-  bool works_apart = false;      // without restarts: a rank lives here whose group could outlive another's failure
-  bool computes = false;         // during a move: some rank here neither stands still nor waits in the library
+  // The hosts of ranks that have a verdict of HALYARD_CAUSE_SILENT, with zero. The first verdict ends the incarnation,
+  // so those that were about to get one are here too, with how long after the closing at most it would have come.
+  std::map<Token, Duration> silent;
+  bool works_apart = false;  // without restarts: a rank lives here whose group could outlive another's failure
+  bool computes = false;     // during a move: some rank here neither stands still nor waits in the library
   HALYARD_FIELDS(world, incarnation, oldest_process, phase, watched, congested, waits_in_init, is_overdue, move,
                  readiness, failure, silent, works_apart, computes)
 

@@ -27,8 +27,16 @@ WorldPlan::WorldPlan(const Situation& situation, WorldId id, WorldTimes& times)
 
   const Time now = situation.survey.now;
   if (times.incarnation != world_.incarnation)
-    times = {.incarnation = world_.incarnation, .opened = now, .closed_in = times.closed_in, .closed = times.closed};
-  if (std::exchange(times.closed_in, world_.closed_in) != world_.closed_in) times.closed = now;
+    times = {.incarnation = world_.incarnation,
+             .opened = now,
+             .closed_in = times.closed_in,
+             .closed = times.closed,
+             .clear_hosts = times.clear_hosts,
+             .cleared = times.cleared};
+  if (std::exchange(times.closed_in, world_.closed_in) != world_.closed_in) times.closed = now, times.clear_hosts = 0;
+  const size_t clear = std::ranges::count_if(
+      world_.stragglers, [&](const Straggler& each) { return has_cleared(situation, each.host, id); });
+  if (std::exchange(times.clear_hosts, clear) != clear) times.cleared = now;
   if (any(&WorldReport::watched)) times.watched = std::min(times.watched, now);
 }
 
@@ -61,9 +69,7 @@ Entry WorldPlan::while_open() {
   if (const std::optional<Token> host = unheard_host()) return {close(loss_of(*host))};
   if (const std::optional<Cause> stall = stalled_start()) return {close(*stall)};
   if (const std::optional<Cause> lack = lack_of_ports()) return {close(*lack)};
-  if (!world_.stragglers.empty() &&
-      std::ranges::all_of(world_.stragglers, [&](const Straggler& each) { return is_gone(each); }))
-    return {Release{id_}};
+  if (!world_.stragglers.empty() && have_stragglers_gone()) return {Release{id_}};
   return plan_move();
 }
 
@@ -127,12 +133,18 @@ std::optional<Cause> WorldPlan::lack_of_ports() const {
   return std::nullopt;
 }
 
-bool WorldPlan::is_gone(const Straggler& straggler) const {
-  const Duration beyond_lease = straggler.may_be_watched ? kWatchedBeyondLease : 0s;
-  return has_cleared(situation_, straggler.host, id_) ||
-         (situation_.since(situation_.leased_at(straggler.host)) - beyond_lease >
-              situation_.periods.lease + kClockMargin &&
-          situation_.since(times_.closed) >= straggler.after_closing);
+// The ranks of a lost host notice when the others have gone. Straggler::after_closing allows those all their grace, so
+// a wait that counts from when they are known to have gone is usually the shorter.
+bool WorldPlan::have_stragglers_gone() const {
+  bool have_noticed = true;
+  for (const Straggler& each : world_.stragglers) {
+    if (has_cleared(situation_, each.host, id_)) continue;
+    const Duration beyond_lease = each.may_be_watched ? kWatchedBeyondLease : 0s;
+    if (situation_.since(situation_.leased_at(each.host)) - beyond_lease <= situation_.periods.lease + kClockMargin)
+      return false;
+    have_noticed &= situation_.since(times_.closed) >= each.after_closing;
+  }
+  return have_noticed || (times_.clear_hosts > 0 && situation_.since(times_.cleared) >= situation_.periods.desertion);
 }
 
 std::optional<Cause> WorldPlan::reason_to_leave() const {
@@ -471,8 +483,10 @@ void WorldPlan::avoid_failed_starts(const Cause& cause, Record& next) const {
 // Ranks are watched only once every host's have met. And those that the others have found silent are about to find
 // themselves cut off. But if no host has answered, the ranks may have nothing to notice.
 std::vector<Straggler> WorldPlan::sooner_stragglers() const {
-  std::set<Token> silent;
-  for (const WorldReport* report : reports_) silent.insert(report->silent.begin(), report->silent.end());
+  std::map<Token, Duration> silent;
+  for (const WorldReport* report : reports_)
+    for (const auto& [host, after] : report->silent)
+      if (!silent.contains(host) || after < silent[host]) silent[host] = after;
   const bool is_lost_whole = std::ranges::none_of(hosts_, [&](Token host) { return record_.member(host); });
   std::vector<Straggler> sooner;
   for (const Token host : hosts_) {
@@ -480,7 +494,7 @@ std::vector<Straggler> WorldPlan::sooner_stragglers() const {
     if (is_lost_whole && record_.has_tasks())
       sooner.push_back({.host = host, .may_be_watched = true});
     else if (silent.contains(host))
-      sooner.push_back({host, kEndAfterVerdict});
+      sooner.push_back({host, std::min(silent[host] + kEndAfterVerdict, close({}).after_closing)});
     else if (!have_met())
       sooner.push_back({host, 0s});
   }

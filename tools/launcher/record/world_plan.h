@@ -21,6 +21,8 @@ struct WorldTimes {
   Time move_planned = kNever;  // most recently
   Version closed_in = 0;
   Time closed = kNever;
+  size_t clear_hosts = 0;  // the stragglers that have since said that they have no old process
+  Time cleared = kNever;   // the latest of them
 };
 
 // It lives for one plan.
@@ -42,7 +44,7 @@ class WorldPlan {
   const Member* unproven_host() const;
   std::optional<Cause> stalled_start();
   std::optional<Cause> lack_of_ports() const;
-  bool is_gone(const Straggler& straggler) const;
+  bool have_stragglers_gone() const;
   std::optional<Cause> reason_to_leave() const;
   std::optional<Cause> reason_to_move() const;
   Entry plan_move();
