@@ -59,6 +59,9 @@ Duration cpu_of_descendants(pid_t pid);
 // The signal that has killed the process, while the kernel is writing its core dump. Otherwise 0.
 int signal_being_dumped(pid_t pid);
 
+// The bytes that this process and its children could still take before the kernel killed one of them.
+uint64_t free_memory();
+
 // Whether this process runs under Valgrind, whose older versions print a warning for each system call that they lack.
 bool is_under_valgrind();
 

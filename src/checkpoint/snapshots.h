@@ -9,6 +9,7 @@
 #include "base/handles.h"
 #include "base/threads.h"
 #include "checkpoint/kept_memory.h"
+#include "checkpoint/memory_budget.h"
 
 namespace halyard::checkpoint {
 
@@ -16,7 +17,8 @@ namespace halyard::checkpoint {
 class Snapshot {
  public:
   // That thread is counted in `unready` while it runs. A `used` file has a part of this layout, and is not changed yet.
-  Snapshot(const archive::Layout& layout, std::atomic<int>& unready, Fd used = {});
+  Snapshot(const archive::Layout& layout, std::atomic<int>& unready, Fd used = {},
+           const MemoryBudget* budget = nullptr);
   ~Snapshot() { is_unwanted_ = true; }
 
   const Fd& file() const { return file_; }
@@ -29,11 +31,15 @@ class Snapshot {
   // The layout's preamble may have grown since this was made.
   bool fits_layout() const { return state_.data() == mapping_->data() + layout_.preamble().size(); }
   void copy_preamble() { std::ranges::copy(layout_.preamble(), mapping_->data()); }
+  // Returns false if the host has run short of memory for its pages.
+  bool await_pages(FunctionRef<void()> check) const;
   // Returns whether it has compressed, which it does if it may and that gains.
   bool copy(KeptMemory& memory, bool may_compress, FunctionRef<void()> check);
 
  private:
-  void prefault() const;
+  enum class Pages : uint8_t { kComing, kMade, kRefused };
+
+  Pages prefault(const MemoryBudget* budget) const;
 
   const archive::Layout& layout_;
   Fd file_;
@@ -41,16 +47,23 @@ class Snapshot {
   ByteSpan state_;
   size_t used_ = state_.size();
   Generation generation_ = 0;
+  std::atomic<Pages> pages_ = Pages::kComing;
   std::atomic<bool> is_unwanted_ = false;
   Thread prefaulter_;  // last, so that it is joined first
 };
 
 class Snapshots {
  public:
-  explicit Snapshots(const archive::Layout& layout) : layout_(layout) {}
+  Snapshots(const archive::Layout& layout, const Session& session)
+      : layout_(layout), budget_(session, layout.part_bytes()) {}
 
-  // Makes it, if there is none.
+  // Begins to make the spare. If the host seems to lack room for the first, and for a second if one is to come, this
+  // only warns, and leaves it to a save to try.
+  void prepare(bool expects_second);
+  // Makes it, if there is none. Throws if there is no room.
   Snapshot& spare();
+  // The same, with all its pages made.
+  Snapshot& whole_spare(FunctionRef<void()> check);
   // Makes the one that will be the spare after the first save. Until then, others may be reading a `used` file.
   void make_second(Fd used);
   // Null if there is none, or the store has let it go.
@@ -62,6 +75,9 @@ class Snapshots {
 
  private:
   const archive::Layout& layout_;
+  const MemoryBudget budget_;
+  bool is_first_ = true;
+  bool expects_second_ = false;
   std::atomic<int> unready_ = 0;
   std::unique_ptr<Snapshot> latest_;
   std::unique_ptr<Snapshot> spare_;

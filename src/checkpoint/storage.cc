@@ -324,7 +324,7 @@ void Storage::prefer_directory(Loaded& loaded) {
 
 // Waiting for the pages keeps the first pauses as short as later ones. A restart is in too much of a hurry for that.
 void Storage::prepare_spare() {
-  error_of([&] { snapshots_.spare(); });
+  error_of([&] { snapshots_.prepare(expects_two_snapshots_ && !restored_file_); });
   for (; world_incarnation == 0 && !snapshots_.is_ready(); std::this_thread::sleep_for(kPagesCheckPeriod))
     session_.check();
 }
@@ -333,7 +333,8 @@ void Storage::prepare_spare() {
 void Storage::take_snapshot(KeptMemory& memory, uint64_t turn, size_t notes_bytes) {
   if (turn != layout_.turn()) layout_.set_turn(turn);
   if (notes_bytes > layout_.notes().size()) layout_.set_notes(Bytes(2 * notes_bytes)), restored_file_ = {};
-  compresses_ = snapshots_.spare().copy(memory, compresses_, [&] { session_.check(); });
+  const auto check = [&] { session_.check(); };
+  compresses_ = snapshots_.whole_spare(check).copy(memory, compresses_, check);
 }
 
 void Storage::set_notes(Bytes notes) {

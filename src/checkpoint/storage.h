@@ -122,7 +122,7 @@ class Storage {
   Session& session_;
   const Options& options_;
   archive::Layout layout_;
-  Snapshots snapshots_{layout_};
+  Snapshots snapshots_{layout_, session_};
   MessengerTeam team_{messenger_};
   DirectoryThread directory_{session_, team_};
   bool expects_two_snapshots_ = false;  // the store keeps parts in memory

@@ -6,7 +6,6 @@
 
 #include "base/proc.h"
 #include "launcher/core/descriptors.h"
-#include "launcher/core/free_memory.h"
 #include "launcher/process/thresholds.h"
 
 namespace halyard::launcher {

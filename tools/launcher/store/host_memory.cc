@@ -4,7 +4,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include "launcher/core/free_memory.h"
+#include "base/proc.h"
 
 namespace halyard::launcher::store {
 namespace {
@@ -116,8 +116,13 @@ class ChunkedMemory final : public Space {
 void HostMemory::require(uint64_t bytes) {
   unchecked_bytes_ += bytes;
   if (unchecked_bytes_ < kMostUncheckedBytes) return;
-  if (free_memory() < bytes + kMemoryLeftFree)
-    fail(HALYARD_NO_RESOURCES, "it has no memory left; give the job more memory, or --checkpoint-dir");
+  if (const uint64_t free = free_memory(); free < bytes + kMemoryLeftFree) {
+    ++shortages_;
+    fail(HALYARD_NO_RESOURCES,
+         "it has no memory left: {} MiB are free, of which {} stay so for its ranks; give the job more memory, or "
+         "--checkpoint-dir",
+         free / kMiB, kMemoryLeftFree / kMiB);
+  }
   unchecked_bytes_ = 0;
 }
 

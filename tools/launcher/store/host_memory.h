@@ -14,7 +14,8 @@ class HostMemory final : public Memory {
   // Throws unless so much more can be taken, with some left for the ranks.
   void require(uint64_t bytes);
 
-  // Any thread may call these two.
+  // Any thread may call these three.
+  uint64_t count_shortages() const { return shortages_; }
   // The memory file in which a rank has put a part of so many `bytes`. Throws if reading it could fault.
   std::unique_ptr<Space> map_part(Fd file, uint64_t bytes) const;
   // Further parts are only mapped, and a rank that wants one back gets a copy.
@@ -25,6 +26,7 @@ class HostMemory final : public Memory {
   std::shared_ptr<void> right_to_descriptor() const;
 
   uint64_t unchecked_bytes_ = 0;
+  std::atomic<uint64_t> shortages_ = 0;
   std::atomic<size_t> most_descriptors_ = SIZE_MAX;
   const std::shared_ptr<void> rights_ = std::make_shared<char>();  // it counts its holders
 };

@@ -290,6 +290,7 @@ class Service::Worker {
   }
 
   bool is_writing() const { return has_disk_ && acted_on_ != version_; }
+  uint64_t count_shortages() const { return store_ ? store_->memory().count_shortages() : 0; }
 
  private:
   bool is_stalled() {
@@ -358,6 +359,8 @@ void Service::set_record(const record::Record& record) { worker_->set_record(rec
 void Service::serve(Fd socket, record::WorldId world, Incarnation incarnation, Rank rank, uint64_t series) {
   worker_->serve(std::move(socket), {.world = world, .incarnation = incarnation, .rank = rank}, series);
 }
+
+uint64_t Service::count_shortages() const { return worker_->count_shortages(); }
 
 std::string_view Service::obstacle_to(record::WorldId world, Incarnation incarnation) {
   return worker_->obstacle_to(world, incarnation);

@@ -45,6 +45,8 @@ class Service {
   record::StoreReport report();
   // If ranks here wait for a save or a restore in vain, what is wrong with this host.
   std::string_view obstacle_to(record::WorldId world, Incarnation incarnation);
+  // How often it has found no memory for a part or a shard.
+  uint64_t count_shortages() const;
   // This host's disk has yet to be told of the latest record. A launcher that has the time does not exit yet.
   bool is_writing() const;
   // A launcher that is cut off does not know whether its job lives, and so must keep no other out of a directory.

@@ -1,0 +1,69 @@
+"""Snapshots take no host past its memory, and a host that lacks it is the one to be replaced."""
+import unittest
+
+from harness import Job, enter_private_namespaces
+from scripts import PYTHON, Test
+
+# Each rank has 20 MiB of state. Rank 0 is the first to exit at an error.
+STATE = """
+halyard.init(resilient=True)
+u = np.random.default_rng(1).integers(0, 256, 20 << 20, np.uint8)
+def advance(step):
+    say("step", step)
+    if str(step) == os.environ.get("SHRINK") and halyard.incarnation() == 0:
+        with open("meminfo", "r+") as file:
+            file.write("MemAvailable:   40960 kB")
+    halyard.world.barrier()
+try:
+    loop(halyard.Checkpoint({"u": u}, interval_steps=5), advance)
+except halyard.Error as error:
+    print(error, file=sys.stderr)
+    time.sleep(halyard.rank() / 2)
+    os._exit(1)
+halyard.finalize()
+"""
+
+
+class Memory(Test):
+    def job(self, hosts: int, ranks: int, mebibytes: int, has_spare: bool = False, **variables: str) -> Job:
+        """The last host is told that it has so much memory free."""
+        self.write(STATE)
+        (self.folder / "meminfo").write_text(f"MemAvailable: {mebibytes << 10:7} kB\n")
+        job = self.enterContext(Job(hosts, ranks, cwd=self.folder, environment={"OMP_NUM_THREADS": "1", **variables}))
+        command = "run", "--restarts", int(has_spare)
+        if has_spare:
+            job.launch_spare("spare", None, *command, program=[PYTHON, "main.py"])
+        for host in range(hosts):
+            if host == hosts - 1:
+                job.prefix = ["unshare", "--mount", "sh", "-c", 'mount --bind meminfo /proc/meminfo && exec "$@"', "sh"]
+            job.launch(host, *command, program=[PYTHON, "main.py"])
+        return job
+
+    def test_the_need_is_told_before_the_first_step_and_the_first_save_is_refused(self) -> None:
+        status, lines, errors = self.outcome(self.job(1, 1, 50))
+        self.assertEqual((status, lines[-1]), (1, "step 4"), errors)
+        need = "rank 0 needs 41 MiB more memory for two snapshots of its state, but 50 MiB are free"
+        self.assertIn(f"warning: saves are likely to fail: {need}", errors)
+        self.assertEqual(errors.count(need), 2, errors)
+
+    def test_an_estimate_for_the_whole_host_refuses_nothing(self) -> None:
+        status, _, errors = self.outcome(self.job(1, 3, 100))
+        self.assertEqual(status, 0, errors)
+        self.assertEqual(errors.count("or about 121 MiB with the other ranks of its host"), 1, errors)
+
+    def test_a_host_with_room_hears_nothing(self) -> None:
+        self.assertEqual(self.outcome(self.job(1, 3, 140))[::2], (0, ""))
+
+    def test_a_spare_replaces_the_host_without_room_for_snapshots_or_for_shards(self) -> None:
+        for mebibytes, shrinks, words in (50, "", "rank 2 needs 41 MiB"), (4000, "2", "host 2 cannot hold its share"):
+            with self.subTest(words):
+                job = self.job(3, 3, mebibytes, True, SHRINK=shrinks)
+                status, lines, errors = self.outcome(job)
+                self.assertEqual((status, lines[-1]), (0, "step 11"), errors)
+                self.assertIn(words, errors)
+                self.assertIn("in place of host 2", job.launchers["spare"].err)
+
+
+if __name__ == "__main__":
+    enter_private_namespaces()
+    unittest.main()
