@@ -25,6 +25,9 @@ describe the old one, which commit d20d084 has.
 | [who-owns-a-file](who-owns-a-file.md) | Which files on a local disk may a job move or remove? |
 | [rehearsal](rehearsal.md) | How are the mistakes found that only a restart shows? |
 | [checkpoint-loop](checkpoint-loop.md) | What is left to a rank, when the hosts keep the checkpoints? |
+| [step-deadlines](step-deadlines.md) | How is a hang ended that the library cannot see? |
+| [knowing-the-memory](knowing-the-memory.md) | How do snapshots stay within a host's memory, and who is replaced if they cannot? |
+| [hosts-lost-together](hosts-lost-together.md) | Why did two lost hosts cost 4 s more than one? |
 | [tasks](tasks.md) | How do thousands of shots share one pool, and what does that cost? |
 
 | Moving data | |

@@ -17,6 +17,19 @@ The entry that ends a task gives its slots to the next. We did not try a separat
 | A broken host fails tasks faster than the others do them. | It is rested, for twice as long each time | Dropping it for good would let a run of bad inputs empty the pool. |
 | Where are done tasks kept? | Every launcher writes the whole set | It is a few ranges, and any one disk is then enough. A quorum of disks would make a resumption wait for machines. |
 
+## A lost task and the later ones
+
+Tasks that have begun always got the next free slots. But a task that loses all its hosts is missed only after 10 s, and in `lost-task-waits-behind-later-ones` the later tasks had by then taken every slot, and waited for its result. None ever ended.
+
+| Option | |
+|---|---|
+| Begin no task while a host is silent | It idles the whole pool for 10 s at each loss, and the later tasks may have begun before the loss. |
+| Take a later task's slots at once | In a survey of independent shots, which is the usual case, it throws away work for nothing: a slot comes free soon anyway. |
+| **Take them once no task has ended for 10 s, and for as long as the later task had already run** | A task that has run for an hour gets another hour, so the wait and the work that is lost are of one size. One that keeps checkpoints saves first, as for a drain. |
+
+The latest task yields first, and only to an earlier one, so the earliest always gets on. In the simulator, whose tasks are independent and last up to 22 s, a task yielded in 6 of 600 runs with up to 16 faults each.
+Its rule that a task on healthy hosts goes on now has that one exception, and demands an earlier task that waits. `LostTask` in `record_rules` has the times.
+
 ## Bugs on the way
 
 - **Done tasks ran again.** A launcher's first report was empty, which read as "my disk holds nothing", so the first tasks were placed before the disk's list came. The test of a second job found it.

@@ -10,7 +10,6 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [A machine's crash loses output from before a saved step](output-is-not-synced.md)
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [A save's flush raced with other threads, or missed their output](flushes-beside-threads.md)
-- [A saved step's unfinished line is lost with its host](unfinished-line-at-a-save.md)
 - [After a rejoin, a finished loop was repeated on a later loop's state](finished-loop-after-a-rejoin.md)
 - [Fortran kept an address that is not the variable's](fortran-unseen-addresses.md)
 - [Some mistakes with time levels are not reported](mistakes-that-a-restore-cannot-see.md)
@@ -29,6 +28,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 
 These can hang or end a job, or cost time:
 
+- [A line that spans a save can be split](unfinished-line-at-a-save.md)
 - [A message that MPI has only queued can hang a job](waits-starve-mpi.md)
 - [A cut that only MPI's RDMA crosses is not noticed](cut-that-only-mpi-crosses.md)
 - [Two forms of Python's exit hang beside a thread or MPI](python-errors-beside-threads-and-mpi.md)

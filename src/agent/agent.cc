@@ -27,7 +27,8 @@ Agent::~Agent() { stop(); }
 void Agent::start() {
   Endpoint& endpoint = core_.listeners.endpoint;
   core_.recorder.note_host(endpoint);
-  if (!settings().trace_file.empty()) bootstrap().report_page(core_.recorder.file());
+  if (!settings().trace_file.empty() || settings().step_timeout + settings().outside_timeout != 0s)
+    bootstrap().report_page(core_.recorder.file());
 
   FailureDetector& detector = core_.detector.emplace(settings(), core_.job, endpoint,
                                                      std::move(core_.listeners.datagrams), counters(), fencing_);

@@ -8,43 +8,47 @@
 
 namespace halyard {
 
-#define HALYARD_COUNTERS(X)                                                             \
-  X(direct_writes, "puts and atomics stored straight into a heap on this host")         \
-  X(direct_bytes, "bytes that direct writes stored")                                    \
-  X(fragments_sent, "fragments sent for the first time")                                \
-  X(bytes_sent, "payload bytes in fragments sent for the first time")                   \
-  X(fragments_received, "fragments applied here")                                       \
-  X(bytes_received, "payload bytes in fragments applied here")                          \
-  X(retransmits, "fragments sent again, because they were lost or late")                \
-  X(retransmitted_bytes, "payload bytes in retransmits")                                \
-  X(hedges, "retransmits of fragments that were only late")                             \
-  X(duplicates, "copies of fragments that had already arrived")                         \
-  X(held_fragments, "fragments that a fence held here until earlier ones had landed")   \
-  X(probes, "probes sent after a fragment")                                             \
-  X(acks, "acknowledgements that travelled alone")                                      \
-  X(batched_sends, "sends that shared a system call with others")                       \
-  X(compressible_bytes, "bytes of strips along edges that may be compressed")           \
-  X(compressed_bytes, "what compressible_bytes came to after compression")              \
-  X(codec_ns, "time spent compressing and expanding strips")                            \
-  X(strips_refetched, "compressed strips that failed their check, and were read again") \
-  X(paths_opened, "paths that completed their handshake")                               \
-  X(paths_closed, "paths that broke or were closed")                                    \
-  X(rejected, "connections and frames refused as unauthenticated or malformed")         \
-  X(window_stalls, "calls that waited for room in a send window")                       \
-  X(waits, "waits that were not satisfied at once")                                     \
-  X(sleeps, "times that a wait went to sleep")                                          \
-  X(waited_ns, "time spent in waits, apart from the very short ones")                   \
-  X(step, "the step that a checkpoint object was last given")                           \
-  X(steps, "times that a checkpoint object was given another step than that")           \
-  X(saved_step, "the step of the latest checkpoint that this process has seen saved")   \
-  X(saved_ns, "the monotonic clock when it saw that")                                   \
-  X(verdicts, "failures that this process has learnt of")                               \
+#define HALYARD_COUNTERS(X)                                                                       \
+  X(direct_writes, "puts and atomics stored straight into a heap on this host")                   \
+  X(direct_bytes, "bytes that direct writes stored")                                              \
+  X(fragments_sent, "fragments sent for the first time")                                          \
+  X(bytes_sent, "payload bytes in fragments sent for the first time")                             \
+  X(fragments_received, "fragments applied here")                                                 \
+  X(bytes_received, "payload bytes in fragments applied here")                                    \
+  X(retransmits, "fragments sent again, because they were lost or late")                          \
+  X(retransmitted_bytes, "payload bytes in retransmits")                                          \
+  X(hedges, "retransmits of fragments that were only late")                                       \
+  X(duplicates, "copies of fragments that had already arrived")                                   \
+  X(held_fragments, "fragments that a fence held here until earlier ones had landed")             \
+  X(probes, "probes sent after a fragment")                                                       \
+  X(acks, "acknowledgements that travelled alone")                                                \
+  X(batched_sends, "sends that shared a system call with others")                                 \
+  X(compressible_bytes, "bytes of strips along edges that may be compressed")                     \
+  X(compressed_bytes, "what compressible_bytes came to after compression")                        \
+  X(codec_ns, "time spent compressing and expanding strips")                                      \
+  X(strips_refetched, "compressed strips that failed their check, and were read again")           \
+  X(paths_opened, "paths that completed their handshake")                                         \
+  X(paths_closed, "paths that broke or were closed")                                              \
+  X(rejected, "connections and frames refused as unauthenticated or malformed")                   \
+  X(window_stalls, "calls that waited for room in a send window")                                 \
+  X(waits, "waits that were not satisfied at once")                                               \
+  X(sleeps, "times that a wait went to sleep")                                                    \
+  X(waited_ns, "time spent in waits, apart from the very short ones")                             \
+  X(step, "the step that a checkpoint object was last given")                                     \
+  X(steps, "times that a checkpoint object was given another step than that")                     \
+  X(saved_step, "the step of the latest checkpoint that this process has seen saved")             \
+  X(saved_ns, "the monotonic clock when it saw that")                                             \
+  X(open_loops, "checkpoint objects that have been restored, and have not yet ended")             \
+  X(checkpoint_work, "saves and restores under way that need nothing more of any rank's program") \
+  X(verdicts, "failures that this process has learnt of")                                         \
   X(clock_ns, "the monotonic clock when this process last noted it, as it does at every heartbeat")
 
 // Adding is a plain load and store, so that it costs the fast path nothing. Threads that race can lose a count.
 class Counter {
  public:
   void add(uint64_t amount = 1) { set(get() + amount); }
+  // For one that rises and falls, and so must lose nothing.
+  void change(int64_t amount) { value_.fetch_add(static_cast<uint64_t>(amount), std::memory_order_relaxed); }
   void set(uint64_t value) { value_.store(value, std::memory_order_relaxed); }
   uint64_t get() const { return value_.load(std::memory_order_relaxed); }
 

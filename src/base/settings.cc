@@ -162,6 +162,12 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.rejoin_timeout = parse_duration(text); }},
     {"HALYARD_GRACE", "10s", "how long the survivors may run after a failure that ends the job",
      [](Settings& s, Text text) { s.grace = parse_duration(text); }},
+    // These two end the hangs that the library cannot see, and cost a step nothing. Off because only the user knows how
+    // long a step or a set-up may take. Turn them on for a job that nobody watches. See journal/step-deadlines.md.
+    {"HALYARD_STEP_TIMEOUT", "off", "how long a job in a checkpoint loop may take no step before it has failed",
+     [](Settings& s, Text text) { s.step_timeout = text == "off" ? Duration::zero() : parse_duration(text); }},
+    {"HALYARD_OUTSIDE_TIMEOUT", "off", "the same for each stretch outside the loops, such as the set-up",
+     [](Settings& s, Text text) { s.outside_timeout = text == "off" ? Duration::zero() : parse_duration(text); }},
     {"HALYARD_SECRET", "", "the job's key; the launcher makes one for a job on one machine",
      [](Settings& s, Text text) {
        if (text.size() < kShortestSecret)

@@ -66,6 +66,8 @@ struct Settings {
   Duration startup_timeout{};
   Duration rejoin_timeout{};
   Duration grace{};
+  Duration step_timeout{};  // these two are zero when they are off
+  Duration outside_timeout{};
   std::string secret;
   std::string trace_file;
   uint16_t status_port{};

@@ -45,7 +45,9 @@ struct Report {
     kLoaded,          // a wrapped process has loaded the library, and may be going to join; carries its pidfd
     kUnloaded,        // that process has called exit
     kMissedHost,      // ahead of a kVerdict: one that the host of `rank` is silent is due in `step` nanoseconds
-    kShortOfMemory,   // a save or a restore is failing, since the host of `rank` lacks the memory for it
+    kShortOfMemory,   // a save or a restore is failing, since its host lacks the memory for a snapshot
+    kFileInDoubt,     // a restart has gone back over a file that may now be wrong; see kFileInDoubtStatus
+    kKeepsLocalFile,  // it has declared a file on its host's own disk, so it is moved only when that is asked for
     kUnwatched,       // the other ranks will no longer report its silence
     kAwaitsOutput,    // see LauncherPage
     kMustNotRestart,  // it is being told of a mistake that a restart could hide, so its exit with an error is final

@@ -23,5 +23,7 @@ struct LauncherPage {
 
 // With this a process ends quietly because its incarnation has failed elsewhere. It is EX_TEMPFAIL.
 constexpr int kRestartExitStatus = 75;
+// A job ends with this in place of 0, if some rank has reported kFileInDoubt. It is EX_DATAERR.
+constexpr int kFileInDoubtStatus = 65;
 
 }  // namespace halyard

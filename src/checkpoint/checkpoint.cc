@@ -9,6 +9,7 @@
 #include "checkpoint/identity_vote.h"
 #include "checkpoint/initial_state.h"
 #include "checkpoint/output.h"
+#include "checkpoint/own_work.h"
 #include "collective/operations.h"
 
 namespace halyard::checkpoint {
@@ -69,6 +70,7 @@ uint64_t Checkpoint::restore(Use use) {
   if (is_open()) in_session([&] { finish_save(); });
   const Start start = begin(use);
   memory_.end_choices();
+  const OwnWork work(session_);
   memory_.note_change_of_all();  // a restore writes to the state, and may read a file into the spare snapshot
   if (const std::optional<Error> error = error_of([&] {
         if (!rehearsal_ && !session_.agent().settings().rehearsal.empty())
@@ -296,6 +298,7 @@ void Checkpoint::save_for_move(uint64_t step, uint64_t move) {
 }
 
 Duration Checkpoint::copy_state() {
+  const OwnWork work(session_);
   const Duration began = thread_processor_time();
   for (const auto& check : checks_) check(memory_);
   storage_->take_snapshot(memory_, levels_.turn_to_save(outcome_.reason == Reason::kMove), 0);
@@ -307,6 +310,7 @@ void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move) {
   finish_save();
   outcome_ = {.step = step, .distance = storage_->odometer().distance(), .reason = reason};
   if (reason != Reason::kLook) {
+    const OwnWork work(session_);
     pacer_->on_save_began();
     outcome_.flush_error = flush_output();
     step_in_hand_ = step;
@@ -339,6 +343,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   } vote{Unanimous(position), Unanimous(siblings), meets ? barrier_->meet() : SnapshotBarrier::Outcome(),
          outcome_.distance, static_cast<uint64_t>(outcome_.flush_error)};
   messenger_.maximum(vote);
+  const OwnWork work(session_);
   if (!vote.position.holds())
     fail(HALYARD_MISMATCH, "the members are out of step: each must make the same checkpoint calls, for the same steps");
   if (meets && is_symmetric_) barrier_->learn(vote.barrier);
@@ -455,6 +460,7 @@ void Checkpoint::close(Work work) {
   const std::optional<Error> error = is_open() ? error_of([&] { finish_save(); }) : std::nullopt;
   stop();
   if (!is_incarnation_over(session_.agent())) {
+    const OwnWork own_work(session_);
     task_.reset();
     const bool is_done = work != Work::kUnfinished && !was_broken && !error;
     if (is_done && work == Work::kDoneAndDestroyed) storage_->forget();

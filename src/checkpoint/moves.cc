@@ -35,10 +35,12 @@ Moves::Seat::Seat(Moves& moves, const Session& session, const std::atomic<bool>&
                                                          .previous_call = tick,
                                                          .latest_call = tick,
                                                          .is_stepped = is_loop});
+  session.agent().counters().open_loops.change(1);
 }
 
 Moves::Seat::~Seat() {
   const std::lock_guard lock(moves_.mutex_);
+  self_->session->agent().counters().open_loops.change(-1);
   moves_.objects_.erase(self_);
 }
 

@@ -69,6 +69,16 @@ void Judge::see_tasks(const Record& record) const {
     const auto after = record.worlds.find(id);
     if (!troubled || before.waits() || (after != record.worlds.end() && after->second.is_open(before.incarnation)))
       continue;
+    const auto has_yielded = [](const World& world) {
+      return world.closed && world.cause.kind == Cause::Kind::kMove && world.cause.host == kNoToken;
+    };
+    if (has_yielded(before)) continue;
+    if (after != record.worlds.end() && has_yielded(after->second)) {
+      demand(std::any_of(latest_.worlds.begin(), latest_.worlds.find(id),
+                         [](const auto& each) { return each.second.waits(); }),
+             "a task yields only to an earlier one that waits");
+      continue;
+    }
     demand(std::ranges::any_of(before.placement, [&](const Share& share) { return troubled->contains(share.host); }),
            "a task on healthy hosts goes on");
   }

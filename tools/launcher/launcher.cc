@@ -184,6 +184,7 @@ record::HostReport Launcher::follow_record() {
   for (auto& [id, world] : worlds_) world.free_slots();
   for (auto& [id, world] : worlds_) {
     world.update(*record, circumstances);
+    if (doubt_.empty()) doubt_ = world.doubt();
     if (world.report()) report.worlds.push_back(*world.report());
   }
   for (record::WorldReport& world : report.worlds)
@@ -199,6 +200,7 @@ record::HostReport Launcher::follow_record() {
     report.doubts_ledger = clerk_->doubts_ledger();
   }
   shutdown_.add_to(report);
+  report.doubt = doubt_;
   report.has_input = input_copies_.has_copy();
   report.is_slow = slow_hosts_.is_slow();
   report.drains = drains_.update(*record);

@@ -86,6 +86,7 @@ class Launcher final : mesh::Rendezvous::Listener {
   record::Version noted_ = 0;
   Time awaits_vote_until_ = kLongAgo;
   bool has_failed_to_meet_ = false;
+  std::string doubt_;       // as in HostReport
   bool is_member_ = false;  // or has been
   std::optional<Latecomer> latecomer_;
   Timer suspension_over_{loop_};

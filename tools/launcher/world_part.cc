@@ -66,6 +66,8 @@ WorldPart::Run::Run(WorldPart& part, Start its_start)
       admission(part.host_, start, part.ranks_, part.began_, std::move(part.baseline_)),
       inquest(part.host_, start, part.ranks_, admission, part.duties_),
       output_rounds(part.host_, start, part.ranks_, admission.page()),
+      step_watch(part.host_, part.ranks_, admission.page()),
+      shortages(part.host_.store.count_shortages()),
       rejoining(part.host_.loop),
       start_of_output(part.host_.output.bytes_queued()) {}
 
@@ -81,6 +83,7 @@ void WorldPart::update(const Record& record, const Circumstances& circumstances)
       close({.kind = Cause::Kind::kConsequence, .host = host_.token});
     }
   };
+  if (run_ && host_.store.count_shortages() != run_->shortages) duties_.note_lack_of_memory();
   if (circumstances.stop) ranks_.cancel_starts();
   follow_orders();
   if (is_running()) {
@@ -180,7 +183,9 @@ Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& 
                    has_slots && !circumstances.lacks_ports,
       .readiness = readiness(world.move),
       .works_apart = ranks_.count(works_apart) > 0,
-      .computes = run_ && run_->work_watch.computes()};
+      .computes = run_ && run_->work_watch.computes(),
+      .keeps_local_file = keeps_local_file_,
+      .standstill = run_ ? run_->step_watch.standstill() : std::nullopt};
 }
 
 void WorldPart::start(const Record& record) {
@@ -357,6 +362,7 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
     case Report::Kind::kMilestone:
       return host_.output.events().record("{} {} {}", name_of(report.milestone), rank, report.step);
     case Report::Kind::kPage:
+      run_->step_watch.on_page(rank, attachment);
       return host_.trace.keep(attachment);
     case Report::Kind::kStoreRequest:
       if (attachment && !ranks_.pmi().has_aborted(rank)) on_store_request(process, std::move(attachment));
@@ -373,6 +379,17 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
       if (run_->start.is_rank(report.rank))
         duties_.note_silent(run_->start.world.share_of(report.rank).host,
                             Duration(report.step) + (now() - std::min(now(), run_->closed_at)));
+      return;
+    case Report::Kind::kShortOfMemory:
+      return duties_.note_lack_of_memory();
+    case Report::Kind::kFileInDoubt:
+      doubt_ = fmt::format(
+          "the work is done, but a restart may have spoilt a file of rank {}{}; that rank has named the file and the "
+          "cure",
+          rank, host_.options.tasks > 0 ? fmt::format(" of task {}", id_) : "");
+      return;
+    case Report::Kind::kKeepsLocalFile:
+      keeps_local_file_ = true;
       return;
     case Report::Kind::kCongested:
       run_->congested_at = now();

@@ -5,6 +5,7 @@
 #include "launcher/inquest.h"
 #include "launcher/mpi_watch.h"
 #include "launcher/output_rounds.h"
+#include "launcher/step_watch.h"
 #include "launcher/work_watch.h"
 
 namespace halyard::launcher {
@@ -52,6 +53,7 @@ class WorldPart final : LocalRanks::Listener {
 
   LocalRanks& ranks() { return ranks_; }
   bool was_aborted() const { return run_ && run_->inquest.was_aborted(); }
+  const std::string& doubt() const { return doubt_; }  // as in HostReport
   bool keeps_checkpoints() const { return ranks_.count(&RankProcess::keeps_checkpoints) > 0; }
 
  private:
@@ -66,7 +68,9 @@ class WorldPart final : LocalRanks::Listener {
     std::optional<MpiWatch> mpi_watch;
     OutputRounds output_rounds;
     WorkWatch work_watch;
-    Timer rejoining;  // a process that rejoins has no deadline of its own
+    StepWatch step_watch;
+    const uint64_t shortages;  // of the store's memory, before it began
+    Timer rejoining;           // a process that rejoins has no deadline of its own
     bool times_rejoining = false;
     size_t ended_well = 0;
     uint64_t start_of_output;
@@ -132,6 +136,8 @@ class WorldPart final : LocalRanks::Listener {
   bool keeps_seats_ = false;        // its task waits for room, and may well come back here
   std::optional<Duration> set_up_;  // how long the first rank here took to reach halyard_init
   std::optional<Notice> notice_;
+  std::string doubt_;
+  bool keeps_local_file_ = false;
   Timer output_check_{host_.loop};
   Timer cut_check_{host_.loop};
 };

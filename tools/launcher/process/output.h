@@ -36,6 +36,7 @@ class Output {
   EventLog& events() { return events_; }
   void warn_of_lost_events();  // once, if there are any
 
+  bool full();  // so the ranks' pipes are not read
   bool flushed() { return writer_.backlog() == 0; }
   // Other tasks may print without a pause, so one waits only for the bytes that were queued before its end.
   uint64_t bytes_queued() const { return bytes_queued_; }
@@ -90,7 +91,6 @@ class Output {
     uint64_t bytes_read = 0;
   };
 
-  bool full();
   void pump();
   size_t read(Key key);
   void finish(Key key);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "bootstrap/launcher_page.h"
 #include "launcher/record/thresholds.h"
 
 namespace halyard::launcher::record {
@@ -103,7 +104,14 @@ void carry_out(Record& record, const NoteFlaw& change) { record.flaw = change.fl
 
 void carry_out(Record& record, const NoteFailure& change) { record.failure = change.cause; }
 
-void carry_out(Record& record, const End& change) { record.ending = change.cause; }
+void carry_out(Record& record, const NoteDoubt& change) { record.doubt = change.doubt; }
+
+void carry_out(Record& record, const End& change) {
+  record.ending = change.cause;
+  if (change.cause.exit_status != 0 || record.doubt.empty()) return;
+  record.ending->exit_status = kFileInDoubtStatus;
+  record.ending->text = record.doubt;
+}
 
 void carry_out(Record& record, const CatalogChange& change) { record::apply(record, change); }
 

@@ -66,6 +66,11 @@ struct NoteFlaw {
   HALYARD_FIELDS(flaw)
 };
 
+struct NoteDoubt {
+  std::string doubt;
+  HALYARD_FIELDS(doubt)
+};
+
 struct NoteFailure {
   Cause cause;
   HALYARD_FIELDS(cause)
@@ -77,7 +82,7 @@ struct End {
 };
 
 using Change = std::variant<SetMember, Departure, Refusal, SetKeepers, AskToMove, Close, Open, Release, NoteFlaw, End,
-                            CatalogChange, Place, TaskEnding, DoneEarlier, NoteFailure>;
+                            CatalogChange, Place, TaskEnding, DoneEarlier, NoteFailure, NoteDoubt>;
 using Entry = std::vector<Change>;  // what makes one version from the one before
 
 void advance(Record& record, const Entry& entry);

@@ -18,6 +18,8 @@ Duties::Order Duties::review(const Record& record, const Facts& facts) {
   report_.waits_in_init = is_running && facts.waits_in_init;
   report_.works_apart = facts.works_apart && !record.outlives_failures();
   report_.computes = is_running && facts.computes;
+  report_.keeps_local_file = facts.keeps_local_file;
+  report_.standstill = is_running ? facts.standstill : std::nullopt;
   report_.move = world ? world->move : 0;
   report_.readiness = is_running || report_.works_apart ? facts.readiness : WorldReport::Readiness::kIdle;
   return order;

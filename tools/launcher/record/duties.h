@@ -35,6 +35,8 @@ class Duties {
     WorldReport::Readiness readiness = WorldReport::Readiness::kIdle;  // for the record's World::move
     bool works_apart = false;
     bool computes = false;
+    bool keeps_local_file = false;
+    std::optional<Standstill> standstill{};
   };
 
   Duties(Token self, WorldId world) : self_(self), report_{.world = world} {}
@@ -48,6 +50,7 @@ class Duties {
   void note_phase(WorldReport::Phase phase);
   void note_failure(const Cause& cause);
   void note_overdue();
+  void note_lack_of_memory() { report_.lacked_memory |= report_.incarnation == started_; }
   void note_silent(Token host, Duration verdict_after = 0s);
 
   State state() const { return state_; }

@@ -21,8 +21,8 @@ void add_holders(const Situation& situation, bool shunned, std::vector<Token>& h
   };
   std::vector<const Member*> spares;
   for (const auto& [host, member] : record.members)
-    if (member.stays() && !member.stalled && (member.shunned || member.sick) == shunned &&
-        !take(member, member.index) && situation.hears(host))
+    if (member.stays() && !member.stalled && situation.avoids(member) == shunned && !take(member, member.index) &&
+        situation.hears(host))
       spares.push_back(&member);
   std::erase_if(spares, [&](const Member* spare) { return take(*spare, spare->applicant.asked_index); });
   for (HostIndex index = 0; index < record.hosts; ++index) {

@@ -163,7 +163,7 @@ Entry plan_members(const Situation& situation) {
     member.has_input = seen.report.has_input;
     member.proven |= member.index != kNoHost && std::ranges::any_of(seen.report.worlds, &WorldReport::watched);
     member.shunned |= seen.report.is_slow && member.index != kNoHost && record.restarts > 0 && entry.empty() &&
-                      situation.has_free_spare();
+                      !situation.is_pinned(host) && situation.has_free_spare();
     if (!known || member.leaving != known->leaving || member.proven != known->proven ||
         member.has_input != known->has_input || member.shunned != known->shunned)
       entry.push_back(SetMember{member});

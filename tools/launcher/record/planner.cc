@@ -27,8 +27,10 @@ Entry Planner::plan(const Record& record, const Survey& survey, const Periods& p
 
 // One rule acts at a time, so each sees a record in which those before it have nothing left to do.
 Entry Planner::next_step(const Situation& situation) {
-  for (const auto& [host, seen] : situation.survey.hosts)
+  for (const auto& [host, seen] : situation.survey.hosts) {
     if (situation.record.flaw.empty() && !seen.report.flaw.empty()) return {NoteFlaw{seen.report.flaw}};
+    if (situation.record.doubt.empty() && !seen.report.doubt.empty()) return {NoteDoubt{seen.report.doubt}};
+  }
   std::optional<WorldPlan> only_world;
   if (!situation.record.has_tasks()) only_world.emplace(situation, 0, times_[0]);
   if (const auto ending = only_world ? only_world->ending() : tasks_.ending(situation)) return {End{*ending}};
@@ -58,7 +60,7 @@ Entry Planner::next_steps_of_tasks(const Situation& situation) {
       if (!departure || lost.insert(departure->host).second) entry.push_back(std::move(change));
     }
   }
-  tasks_.complete(situation, entry);
+  tasks_.complete(situation, entry, times_);
   if (!entry.empty()) next_task_entry_ = situation.survey.now + (situation.record.hosts - 1) * kTaskEntryGapPerHost;
   return entry;
 }

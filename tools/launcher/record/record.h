@@ -133,12 +133,13 @@ struct Record {
   std::vector<Cut> cuts;              // likewise, of those that a task has met
   Tasks tasks;
   Catalog catalog;
-  std::string flaw;  // the first HostReport::flaw, which outlives its host
+  std::string flaw;   // the first HostReport::flaw, which outlives its host
+  std::string doubt;  // likewise
   // The ending of a job without restarts, while it is put off so that groups which have lost nobody can go on saving.
   std::optional<Cause> failure;
   std::optional<Cause> ending;  // with the status of every launcher; no version follows it
   HALYARD_FIELDS(job, version, ranks, hosts, restarts, commands, input_host, input, members, keepers, worlds,
-                 departures, refusals, cuts, tasks, catalog, flaw, failure, ending)
+                 departures, refusals, cuts, tasks, catalog, flaw, doubt, failure, ending)
 
   bool has_tasks() const { return tasks.count > 0; }
   // The job goes on after a failure, by a restart or with its other tasks.

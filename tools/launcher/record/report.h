@@ -8,6 +8,25 @@ namespace halyard::launcher::record {
 
 constexpr Incarnation kNoIncarnation = std::numeric_limits<Incarnation>::max();
 
+// For HALYARD_STEP_TIMEOUT and HALYARD_OUTSIDE_TIMEOUT: a host's ranks have all stood still for one of those times.
+struct Standstill {
+  // The order is that of the likeliest culprits.
+  struct Place {
+    bool waits_in_library = false;
+    uint64_t step = 0;
+    std::string words;  // such as "at step 7, outside the library"
+    HALYARD_FIELDS(waits_in_library, step, words)
+
+    auto operator<=>(const Place&) const = default;
+  };
+
+  bool is_in_loop = false;  // some rank is
+  bool is_past_step_timeout = false;
+  bool is_past_outside_timeout = false;
+  std::map<Place, TaskSet> ranks;
+  HALYARD_FIELDS(is_in_loop, is_past_step_timeout, is_past_outside_timeout, ranks)
+};
+
 // A launcher has one for each world that is placed on it, or of which it still has a process. Its duties are these.
 //
 // 1. It starts its ranks of an open incarnation once, when its own processes of earlier ones have gone.
@@ -50,10 +69,13 @@ struct WorldReport {
   // The hosts of ranks that have a verdict of HALYARD_CAUSE_SILENT, with zero. The first verdict ends the incarnation,
   // so those that were about to get one are here too, with how long after the closing at most it would have come.
   std::map<Token, Duration> silent;
-  bool works_apart = false;  // without restarts: a rank lives here whose group could outlive another's failure
-  bool computes = false;     // during a move: some rank here neither stands still nor waits in the library
+  bool works_apart = false;       // without restarts: a rank lives here whose group could outlive another's failure
+  bool computes = false;          // during a move: some rank here neither stands still nor waits in the library
+  bool keeps_local_file = false;  // as in Report::Kind
+  bool lacked_memory = false;     // for a snapshot, a part or a shard
+  std::optional<Standstill> standstill;
   HALYARD_FIELDS(world, incarnation, oldest_process, phase, watched, congested, waits_in_init, is_overdue, move,
-                 readiness, failure, silent, works_apart, computes)
+                 readiness, failure, silent, works_apart, computes, keeps_local_file, lacked_memory, standstill)
 
   bool is_busy() const { return readiness == Readiness::kBusy || readiness == Readiness::kHeldUp; }
   bool stands() const { return readiness == Readiness::kStanding || readiness == Readiness::kHeldUp; }
@@ -85,13 +107,14 @@ struct HostReport {
   std::vector<DrainRequest> drains;
   std::optional<Cause> ending;  // the whole job is to end, as after Ctrl-C
   std::string flaw;             // why the job cannot succeed, though it may as well finish
+  std::string doubt;            // why it can at best end with kFileInDoubtStatus
   std::string objection;        // why a restart would fail, so that none is to be made by choice
   bool has_input = false;       // as in Member
   TaskSet done_earlier;         // what its disk knows of tasks that the record has yet to begin
   bool doubts_ledger = false;   // that may be another command's, so no task is to begin
   std::optional<LedgerReport> ledger{};
   StoreReport store;
-  HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, lacks_ports, drains, ending, flaw, objection,
+  HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, lacks_ports, drains, ending, flaw, doubt, objection,
                  has_input, done_earlier, doubts_ledger, ledger, store)
 
   const WorldReport* of(WorldId world) const {

@@ -96,8 +96,9 @@ std::optional<Cause> TaskPlan::ending(const Situation& situation) {
 }
 
 // Tasks that have begun go first, and while one of them lacks room no new one takes any.
-void TaskPlan::complete(const Situation& situation, Entry& entry) {
+void TaskPlan::complete(const Situation& situation, Entry& entry, std::map<WorldId, WorldTimes>& times) {
   const Record& record = situation.record;
+  for (auto& [id, each] : times) each.yields_to.reset();
   blame_hosts(situation, entry);
   TaskSet found;
   for (const auto& [host, seen] : situation.survey.hosts) found.add(seen.report.done_earlier);
@@ -125,14 +126,44 @@ void TaskPlan::complete(const Situation& situation, Entry& entry) {
   for (const auto& [id, world] : waiting) {
     if (std::ranges::any_of(world.stragglers, &Straggler::may_be_watched)) continue;  // it would hold idle slots
     std::vector<Share> placement = room.take(world.former, hosts_to_avoid(record, world));
-    if (placement.empty()) return;
+    if (placement.empty()) return take_from_later_tasks(situation, id, world, std::move(room), times);
     entry.push_back(Place{id, std::move(placement)});
   }
+  stuck_ = {};
   for (WorldId id = record.tasks.next; id < record.tasks.count; id = record.tasks.done.first_missing(id + 1)) {
     std::vector<Share> placement = room.take();
     if (placement.empty()) return;
     entry.push_back(Place{id, std::move(placement)});
   }
+}
+
+// Later tasks may be waiting for this one's result, and then none ever ends. But one that does not save loses its work
+// when it yields. So it first gets as long again as it had run, in which it may well end.
+void TaskPlan::take_from_later_tasks(const Situation& situation, WorldId id, const World& world, Room room,
+                                     std::map<WorldId, WorldTimes>& times) {
+  const Record& record = situation.record;
+  const uint32_t ended = record.tasks.done.size() + record.tasks.failed.size();
+  if (stuck_.task != id || stuck_.ended != ended) stuck_ = {id, ended, situation.survey.now};
+  if (situation.since(stuck_.since) < kBeforeTakingSlots) return;
+
+  const std::set<Token> avoided = hosts_to_avoid(record, world);
+  std::vector<WorldId> yielders;
+  World taken;
+  for (auto later = record.worlds.rbegin(); later->first > id && taken.waits(); ++later) {
+    const auto is_pinned = [&](const Share& share) {
+      const WorldReport* report = situation.report_of(share.host, later->first);
+      return report && report->keeps_local_file;
+    };
+    if (later->second.waits() || std::ranges::any_of(later->second.placement, is_pinned) ||
+        stuck_.since - times[later->first].opened > situation.since(stuck_.since))
+      continue;
+    yielders.push_back(later->first);
+    room.give_back(later->second.placement);
+    taken.placement = room.take(world.former, avoided);
+  }
+  for (const WorldId later : yielders)
+    if (std::ranges::any_of(record.worlds.at(later).hosts(), [&](Token host) { return taken.uses(host); }))
+      times[later].yields_to = id;
 }
 
 // A host that has missed a call may be dead, and a task that was sent there would use up a restart.

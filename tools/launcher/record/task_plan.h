@@ -4,7 +4,7 @@
 
 #include "launcher/record/change.h"
 #include "launcher/record/room.h"
-#include "launcher/record/situation.h"
+#include "launcher/record/world_plan.h"
 
 namespace halyard::launcher::record {
 
@@ -16,7 +16,7 @@ class TaskPlan {
  public:
   std::optional<Cause> ending(const Situation& situation);
   // `entry` has this plan's steps of the worlds. The slots that those free are given out in the same entry.
-  void complete(const Situation& situation, Entry& entry);
+  void complete(const Situation& situation, Entry& entry, std::map<WorldId, WorldTimes>& times);
 
  private:
   struct Rest {
@@ -27,7 +27,15 @@ class TaskPlan {
   bool is_resting(const Situation& situation, const Member& member);
   void blame_hosts(const Situation& situation, Entry& entry);
   std::vector<const Member*> usable_members(const Situation& situation);
+  void take_from_later_tasks(const Situation& situation, WorldId id, const World& world, Room room,
+                             std::map<WorldId, WorldTimes>& times);
 
+  // Since when this task has been the first to lack room, while no other has ended.
+  struct Stuck {
+    WorldId task = TaskSet::kNoEnd;
+    uint32_t ended = 0;
+    Time since = kNever;
+  } stuck_;
   Time too_small_since_ = kNever;
   std::map<Token, Rest> rests_;
 };

@@ -64,6 +64,8 @@ constexpr uint64_t kErrorsOnTrust = 2;
 // A task that is cut off whole notices nothing, and must stop all the same. So with tasks a full link may starve a
 // lease only for this long, and a task that has lost all its hosts waits as much longer for its restart.
 constexpr Duration kWatchedBeyondLease = 7s;
+// A task that was lost takes a later one's slots once no task has ended for this long.
+constexpr Duration kBeforeTakingSlots = 10s;
 // The tasks that end within this time share one entry. At 1,000 hosts it idles a slot for 0.1 s at most.
 constexpr Duration kTaskEntryGapPerHost = 100us;
 // A host on which so many tasks in a row have failed is given no other for a while.

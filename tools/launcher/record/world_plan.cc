@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launcher/record/member_plan.h"
+#include "launcher/record/standstill.h"
 
 namespace halyard::launcher::record {
 
@@ -68,6 +69,8 @@ Entry WorldPlan::while_open() {
   if (best_account_.kind != Cause::Kind::kNone) return {close(best_account_)};
   if (const std::optional<Token> host = unheard_host()) return {close(loss_of(*host))};
   if (const std::optional<Cause> stall = stalled_start()) return {close(*stall)};
+  if (const std::optional<Cause> hang = find_standstill(situation_, id_))
+    return record_.outlives_failures() ? Entry{close(*hang)} : Entry{End{*hang}};
   if (const std::optional<Cause> lack = lack_of_ports()) return {close(*lack)};
   if (!world_.stragglers.empty() && have_stragglers_gone()) return {Release{id_}};
   return plan_move();
@@ -149,6 +152,9 @@ bool WorldPlan::have_stragglers_gone() const {
 
 std::optional<Cause> WorldPlan::reason_to_leave() const {
   std::optional<Cause> reason;
+  if (times_.yields_to)
+    reason = {.kind = Cause::Kind::kMove,
+              .text = fmt::format("task {}, which began earlier, needs its slots", *times_.yields_to)};
   for (const Token host : hosts_) {
     const Member* member = record_.member(host);
     if (!member || member->stays() || (!world_.closed && situation_.has_finished(host, id_))) continue;
@@ -172,7 +178,7 @@ std::optional<Cause> WorldPlan::reason_to_move() const {
   for (HostIndex index = 0; layout && index < record_.hosts; ++index) {
     const Share& share = world_.share_of(block_of(index, record_.ranks, record_.hosts).first);
     const bool is_guest = share.index != index;
-    if (layout->holders[index] == (is_guest ? kNoToken : share.host)) continue;
+    if (layout->holders[index] == (is_guest ? kNoToken : share.host) || situation_.is_pinned(share.host)) continue;
     return Cause{.kind = Cause::Kind::kMove,
                  .rank = share.ranks.first,
                  .host = share.host,
@@ -273,6 +279,7 @@ Entry WorldPlan::while_closed() {
   const bool counts = cause.kind != Cause::Kind::kMove && !lay_blame(cause, next);
   if (const std::string_view why = why_not_restart(cause); counts && !why.empty()) return give_up(cause, why);
   avoid_failed_starts(cause, next);
+  if (cause.host == host_without_memory() && situation_.has_free_spare()) next.members.at(cause.host).shunned = true;
   if ((counts && backs_off()) || situation_.awaits_a_spare()) return {};
   if (const std::optional<Layout> layout = lay_out({next, situation_.survey, situation_.periods}))
     return awaits_answer_of(*layout) ? Entry() : open(std::move(next), *layout, cause, counts);
@@ -403,6 +410,14 @@ std::optional<Token> WorldPlan::absent_host() const {
   return std::nullopt;
 }
 
+std::optional<Token> WorldPlan::host_without_memory() const {
+  for (const Token host : hosts_)
+    if (const WorldReport* report = situation_.report_of(host, id_);
+        report && report->lacked_memory && record_.member(host))
+      return host;
+  return std::nullopt;
+}
+
 // What befalls a host that is leaving is part of its move.
 Cause WorldPlan::final_cause() const {
   Cause cause = best_account_;
@@ -421,6 +436,11 @@ Cause WorldPlan::final_cause() const {
       cause = loss_of(host);
   if (record_.restarts == 0 && cause.kind == Cause::Kind::kHostLost && best_account_.kind == Cause::Kind::kVerdict)
     cause.text += ": " + best_account_.text;
+  // Every member's save fails with it, so the rank that has exited first may be anywhere.
+  if (const std::optional<Token> host = host_without_memory(); host && cause.is_programs_error()) {
+    cause.host = *host;
+    cause.text += fmt::format(", and host {} is short of memory", record_.member(*host)->index);
+  }
   if (const Member* culprit = record_.member(cause.host); culprit && !culprit->stays())
     cause = reason_to_leave().value_or(cause);
   cause.at_checkpoint = best_account_.at_checkpoint;
@@ -446,12 +466,13 @@ bool WorldPlan::lay_blame(const Cause& cause, Record& next) const {
   const bool is_cut = cause.kind == Cause::Kind::kCut;
   // Ranks that do not hear each other cannot tell whose fault that is.
   const Member* newcomer = cause.kind <= Cause::Kind::kVerdict ? unproven_host() : nullptr;
-  const Token blamed = newcomer ? newcomer->token() : cause.host;
+  const bool spares_host = is_cut && situation_.is_pinned(cause.host) && cause.other_host != kNoToken;
+  const Token blamed = newcomer ? newcomer->token() : spares_host ? cause.other_host : cause.host;
   if (!next.member(blamed) || !(is_cut || newcomer || times_.watched == kNever)) return false;
   Member& culprit = next.members.at(blamed);
   const bool is_excused = !culprit.proven && !culprit.shunned;
   culprit.blames += 1;
-  if (is_cut && cause.other_host != cause.host && next.member(cause.other_host))
+  if (is_cut && !spares_host && cause.other_host != cause.host && next.member(cause.other_host))
     next.members.at(cause.other_host).blames += 1;
   // A program that fails by itself does so on any host.
   const bool may_be_at_fault = !culprit.proven || cause.kind != Cause::Kind::kExit || situation_.has_free_spare();

@@ -17,8 +17,9 @@ struct WorldTimes {
   Time congested = kLongAgo;  // most recently
   Time move_wanted = kNever;
   Time first_stood = kNever;
-  Time computed = kLongAgo;    // most recently, by WorldReport::computes
-  Time move_planned = kNever;  // most recently
+  Time computed = kLongAgo;            // most recently, by WorldReport::computes
+  Time move_planned = kNever;          // most recently
+  std::optional<WorldId> yields_to{};  // an earlier task that needs its slots; TaskPlan says so
   Version closed_in = 0;
   Time closed = kNever;
   size_t clear_hosts = 0;  // the stragglers that have since said that they have no old process
@@ -57,6 +58,7 @@ class WorldPlan {
   std::optional<Entry> call_the_roll() const;
   bool awaits_answer_of(const Layout& layout) const;
   std::optional<Token> absent_host() const;
+  std::optional<Token> host_without_memory() const;
   Cause final_cause() const;
   Entry give_up(Cause cause, std::string_view why) const;
   bool may_work_apart() const;

@@ -1,0 +1,33 @@
+# Hosts that are lost together
+
+## The problem
+
+One lost host cost 3.3 s, two cost 7.3 s, and [fifty as much](full-size.md). A silent host's ranks may outlive its lease, so the planner [waits for them to notice](the-record.md#leases-and-the-exception-for-a-full-link): 1 s after a verdict that they are silent, and otherwise 5 s after the closing.
+But the first verdict ends the incarnation. The others were due within one heartbeat, 0.2 s, and the processes that would have given them had exited.
+
+## The options
+
+| Option | Stepping after | |
+|---|--:|---|
+| Count from when the survivors' old ranks have gone | 5.8 s | The 5 s allow them 1.5 s of grace, which they seldom use. It needs no word from any rank. |
+| Kill watched ranks at the end of the lease | 3.3 s | A full link would fail healthy ranks. |
+| Give the near verdicts along with the first | 3.3 s | It would shorten the pause that a process is promised to survive. |
+| Keep the survivors' detectors running until their suspicions are settled | About 3.5 s | It delays every restart's start, which at full size is the critical path. |
+| **Report the verdicts that were about to come** | 3.3 to 3.7 s | It changes nothing in the protocol. |
+
+Those figures are calculated. We built the last, and the first for hosts of which no rank has word, as when a rank is killed just as a host goes.
+
+Before an observer passes on a verdict, it tells its launcher of each host that meets every condition for one but the last 0.4 s, and of when that verdict is due. The planner waits until 1 s after that, just as if it had come.
+If such a host is heard again meanwhile, it is by ranks that know of the failure. It then hears of that too, and its ranks no longer outlive the lease. No lease is shorter than before.
+
+## What the simulator found
+
+`record_sim together` loses or cuts off two hosts, or fifty of 1,000, within 0.2 s. Its model had let each observer accuse another host, which hid the problem. It now gives one verdict.
+
+- **Our first count of the survivors began too late.** It waited until every straggler that was a member had cleared, and dead hosts stay members until the roll call has dropped them. It now counts from the latest host to clear.
+- **The model gave near verdicts at once** when hosts crossed a cut one by one, and one storm in 3,000 then let two incarnations overlap. A real observer hears of the others through each host that comes over, so the model now does too.
+- `task-storm` 594 says that a host has a lease on an earlier incarnation. That host had finished its ranks, and had left by a drain, so it was no straggler and had nothing to run. The judge has no exception for that.
+
+## Measured
+
+Eight hosts as namespaces on four cores, of which two lost their power together, stepped again after 3.4 s. That script gave 7.3 s before, and 3.3 s for one host. Fifty were only simulated.
