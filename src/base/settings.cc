@@ -144,6 +144,10 @@ constexpr SettingInfo kTable[] = {
     // because another command's state gives a wrong result. Turn it on for one job. See journal/command-identity.md.
     {"HALYARD_SAME_WORK", "off", "resume from what was saved with other arguments, or by the program at another path",
      [](Settings& s, Text text) { s.same_work = parse_switch(text); }},
+    // Saves the work of a job whose other machines are gone for good. Off because those may as well have gone on, with
+    // later work. Turn it on for one job, once it has been refused. See journal/bugs/one-of-two-disks.md.
+    {"HALYARD_FORCE_RESUME", "off", "resume from --checkpoint-dir though half of the disks, or more, are missing",
+     [](Settings& s, Text text) { s.force_resume = parse_switch(text); }},
     {"HALYARD_TRUST_LEVELS", "off", "let a restored step exchange another time level than was next in turn",
      [](Settings& s, Text text) { s.trust_levels = parse_switch(text); }},
     {"HALYARD_FAILURE_TIMEOUT", "2s", "how long a process may be silent before it has failed; off for a debugger",

@@ -74,6 +74,7 @@ struct Settings {
   uint16_t reserved_port{};
   std::optional<uint64_t> task;
   bool same_work{};
+  bool force_resume{};
   bool trust_levels{};
   std::string rehearsal;
   // Only the program can ask for these five.

@@ -46,13 +46,13 @@ halyard_known_bug(checkpoint.OldInnerLoopOfAnotherModel SHOWS "the old model's s
                   ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/format_3_test.py
                   TRIGGER OldInnerLoopOfAnotherModel CONTROL OldInnerLoopOfAnotherModel.control)
-checkpoint_script_tests(restores_test.py OtherHosts OtherGrids SwappedLevels LevelLeftOut MemoryOnOtherRanks NeverMeeting RejoinedStart RejoinedLoops OwnRestarts)
+checkpoint_script_tests(restores_test.py OneOfTwoDisks OtherHosts OtherGrids SwappedLevels LevelLeftOut MemoryOnOtherRanks NeverMeeting RejoinedStart RejoinedLoops OwnRestarts)
 function(checkpoint_known_bug bug shows)
   halyard_known_bug(checkpoint.${bug} ${ARGN} SHOWS "${shows}"
                     ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER ${bug} CONTROL ${bug}.control)
 endfunction()
-foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob SwappedWithoutAGrid ChangedInput OneOfTwoDisks)
+foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob SwappedWithoutAGrid ChangedInput)
   checkpoint_known_bug(${bug} "is not the right outcome")
 endforeach()
 checkpoint_known_bug(LoopThatWaitsForAnotherGroup "steps were repeated")

@@ -7,7 +7,7 @@ import signal
 import unittest
 
 from faults.disk import Disk
-from harness import Job, enter_private_namespaces, until
+from harness import enter_private_namespaces, until
 from scripts import COUNT, Test
 from turns_test import TurnsTest
 
@@ -139,25 +139,6 @@ class ChangedInput(Test):
 
     def control(self) -> None:
         self.test_is_refused("str(gain)")
-
-
-class OneOfTwoDisks(Test):
-    def start_on(self, disks: str, steps: int) -> Job:
-        """Each letter is a host's disk."""
-        for host, disk in enumerate(disks):
-            (self.folder / disk).mkdir(mode=0o700, exist_ok=True)
-            (self.folder / f"{disks}-{host}").symlink_to(disk)
-        return self.start("main.py", 1, hosts=2, options=f"--checkpoint-dir {disks}-{{host}}/disk", DIRECTORY="", STEPS=steps)
-
-    def test_does_not_go_back_behind_the_others_work(self, disk: str = "a") -> None:
-        self.write(COUNT)
-        self.assertEqual(self.lines(self.start_on("ab", 7))[0], "from 0")
-        self.assertEqual(self.lines(self.start_on("cb", 12))[0], "from 5")
-        status, lines, errors = self.outcome(self.start_on(disk + "d", 12))
-        self.assertTrue(lines[0] == "from 10" if status == 0 else disk == "a", f"{lines} is not the right outcome: {errors}")
-
-    def control(self) -> None:
-        self.test_does_not_go_back_behind_the_others_work("b")
 
 
 class TurnsFirstBrokenAtTheSave(TurnsTest):

@@ -83,6 +83,25 @@ halyard.finalize()
 """
 
 
+class OneOfTwoDisks(Test):
+    def start_on(self, disks: str, steps: int, **settings: str) -> Job:
+        """Each letter is a host's disk."""
+        links = f"{disks}-{len(settings)}"
+        for host, disk in enumerate(disks):
+            (self.folder / disk).mkdir(mode=0o700, exist_ok=True)
+            (self.folder / f"{links}-{host}").symlink_to(disk)
+        return self.start("main.py", 1, hosts=2, options=f"--checkpoint-dir {links}-{{host}}/disk", DIRECTORY="", STEPS=steps, **settings)
+
+    def test_is_too_few_unless_the_user_insists(self) -> None:
+        self.write(COUNT)
+        self.assertEqual(self.lines(self.start_on("ab", 7))[0], "from 0")
+        self.assertEqual(self.lines(self.start_on("cb", 12, HALYARD_FORCE_RESUME="on"))[0], "from 5")
+        status, lines, errors = self.outcome(self.start_on("ad", 12))
+        self.assertEqual((status, lines), (1, []), errors)
+        self.assertIn("HALYARD_FORCE_RESUME=on goes on from step 5", errors)
+        self.assertEqual(self.lines(self.start_on("ba", 12, HALYARD_FORCE_RESUME="on"))[0], "from 10")
+
+
 class OtherHosts(Test):
     def test_a_grid_that_is_made_after_the_restore_gives_each_rank_its_old_block(self) -> None:
         self.write(LATER_GRID)

@@ -65,7 +65,7 @@ void Pool::report_save(Machine& machine, Life life) const {
   if (!may_commit(known, id) || stored.current_layout() == kNoSerial) return;
   const World& world = known.worlds.at(life.world);
   machine.report.store.spread.push_back(
-      {.checkpoint = {id, count, static_cast<uint32_t>(world.ranks), world.ranks, {}, known.job},
+      {.checkpoint = {id, count, static_cast<uint32_t>(world.ranks), world.ranks, {}, {known.job}},
        .layout = stored.current_layout(),
        .ranks = world.ranks_on(machine.token),
        .digest = mix(machine.token, count)});

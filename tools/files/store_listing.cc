@@ -43,6 +43,7 @@ void add_store_file(const std::filesystem::path& path, Depth depth, StoreFiles& 
   const std::optional<store::Trailer> trailer = store::read_trailer(file);
   if (!trailer || (depth == Depth::kEveryByte && !has_its_digests(file, *trailer)))
     return found.faults.push_back(path.string() + " is damaged");
+  if (trailer->receipt && trailer->receipt->kind == launcher::record::Receipt::Kind::kIntent) return;
   const store::Label& label = trailer->label;
   Share& share = found.shares[label.checkpoint.id];
   share.checkpoint = label.checkpoint;
@@ -98,14 +99,12 @@ std::optional<archive::Layout> read_stored_part(const std::filesystem::path& pat
 std::vector<SavedParts> saved_in_stores(const std::filesystem::path& directory) {
   StoreFiles found;
   add_store_folder(directory, true, Depth::kLabels, found);
-  std::multimap<launcher::record::Progress, Share, std::greater<>> furthest_first;
-  for (const auto& [id, share] : found.shares) {
-    launcher::record::Progress progress = share.checkpoint.progress();
-    if (!share.checkpoint.command.is_known()) progress.distance = 0;  // format 3's steps may have counted down
-    furthest_first.emplace(progress, share);
-  }
+  std::vector<const Share*> shares;
+  std::vector<archive::Label> labels;
+  for (const auto& [id, share] : found.shares) shares.push_back(&share), labels.push_back(share.checkpoint.label);
   std::vector<SavedParts> all;
-  for (const auto& [progress, share] : furthest_first) {
+  for (const size_t each : choose(labels)) {
+    const Share& share = *shares[each];
     const store::CheckpointId& id = share.checkpoint.id;
     const auto read = [parts = share.parts](size_t member, Bytes* state) {
       return member < parts.size() ? read_stored_part(std::next(parts.begin(), member)->second, state) : std::nullopt;

@@ -4,13 +4,9 @@ target_link_libraries(store_simulation_test PRIVATE halyard_launcher_store)
 set_tests_properties(store_simulation PROPERTIES TIMEOUT 1200) # it takes seven minutes under ASan
 
 set(open_bug $<TARGET_FILE:store_simulation_test> --gtest_also_run_disabled_tests)
-halyard_known_bug(waiting_task_loses_its_disk SHOWS "went back from step 20 to 0" COMMAND ${open_bug}
-                  TRIGGER --gtest_filter=*DISABLED_OfATaskWhoseDiskIsLost CONTROL --gtest_filter=OpenResumption.OfATaskWhoseDiskStays)
 halyard_known_bug(stalled_disk_of_two_hosts SHOWS "the healthy host cannot save" COMMAND ${open_bug}
                   TRIGGER --gtest_filter=OpenBug.DISABLED_StalledDiskOfTwo CONTROL --gtest_filter=OpenBug.StalledDiskBesideASpare)
 halyard_known_bug(host_leaves_beside_full_disks SHOWS "it asks for a machine that has left" COMMAND ${open_bug}
                   TRIGGER --gtest_filter=OpenBug.DISABLED_NoticeBesideAFullDisk CONTROL --gtest_filter=OpenBug.NoticeBesideADiskWithRoom)
 halyard_known_bug(resumption_beside_many_objects SHOWS "the leader is flooded" COMMAND ${open_bug}
                   TRIGGER --gtest_filter=OpenBug.DISABLED_HundredsOfObjects CONTROL --gtest_filter=OpenBug.FewObjects)
-halyard_known_bug(killed_as_a_repair_raises_the_level SHOWS "the older level decides" COMMAND ${open_bug}
-                  TRIGGER --gtest_filter=OpenBug.DISABLED_KilledBeforeTheReceipts CONTROL --gtest_filter=OpenBug.KilledAfterTheReceipts)

@@ -30,6 +30,19 @@ Bytes Group::state_of(Rank rank, uint64_t at_step) const {
   return state;
 }
 
+// A test may save without a restore, and may set the step back.
+archive::Label Group::next_label(Job& job) {
+  const JobId id = job.record().job;
+  if (!timeline_) {
+    const uint64_t name = mix(id, task, object_, incarnation_, count_);
+    timeline_ = restored_ ? archive::Timeline::after(*restored_, id, name) : archive::Timeline::afresh(id, name);
+    odometer_ = restored_ ? archive::Odometer(*restored_) : archive::Odometer();
+    if (chosen_step) timeline_->follow_choice(job.record().catalog.of(task).run, *chosen_step);
+  }
+  odometer_.pass(step);
+  return timeline_->label(count_, step, odometer_.distance());
+}
+
 void Group::begin(Job& job, Kind kind, Duration spread) {
   incarnation_ = job.world(task).incarnation;
   request_ = {.kind = kind,
@@ -42,6 +55,8 @@ void Group::begin(Job& job, Kind kind, Duration spread) {
               .outer_object = outer_object,
               .outer_step = outer_step};
   request_.former_objects = {former_object};
+  if (kind == Kind::kSave) request_.label = archive::PackedLabel::of(next_label(job));
+  request_.wish = {.job = job.record().job, .has_step = chosen_step.has_value(), .step = chosen_step.value_or(0)};
   has_agreed_ = false;
   outcomes_.clear();
   calls_.resize(ranks_.size());
@@ -99,12 +114,15 @@ void Group::judge(const Job& job, Rank rank, const Reply& reply) {
     if (reply.status != HALYARD_OK) failed_.emplace(incarnation_, request_.count);
   } else if (reply.status == HALYARD_OK) {
     outcomes_.insert(reply.step);
-    count_ = reply.count;
+    count_ = std::max(reply.count, reply.passed_over.line[0].count);
+    restored_ = reply.found == Found::kPart ? reply.label.unpacked() : std::nullopt;
+    timeline_.reset();
     if (reply.found == Found::kLost) return;
     step = reply.found == Found::kPart ? reply.step : 0;
     EXPECT_TRUE(reply.found != Found::kPart || reply.part == state_of(rank, step)) << "rank " << rank << "'s is wrong";
     const bool was_warned = may_go_back && std::string_view(reply.reason.data()).find("goes back") != std::string::npos;
-    EXPECT_TRUE(step >= saved_step || was_warned || (reply.found == Found::kForgotten && was_destroyed_))
+    EXPECT_TRUE(step >= saved_step || was_warned || step == chosen_step ||
+                (reply.found == Found::kForgotten && was_destroyed_))
         << "object " << object_ << " went back from step " << saved_step << " to " << step << reply.reason.data();
   }
   EXPECT_LE(outcomes_.size(), 1U) << "the members were told different things";

@@ -51,10 +51,12 @@ class Group {
   uint16_t hosts_lost = 0;
   uint16_t redundancy = 0;
   bool may_go_back = false;  // with a warning
+  std::optional<uint64_t> chosen_step;
 
  private:
   void judge(const Job& job, Rank rank, const Reply& reply);
   void accept(Job& job);
+  archive::Label next_label(Job& job);
 
   struct Call {
     Time due;
@@ -69,6 +71,9 @@ class Group {
   StoreRequest request_;
   std::vector<Call> calls_;
   uint64_t count_ = 0;
+  std::optional<archive::Label> restored_;
+  std::optional<archive::Timeline> timeline_;  // from the first save after a restore
+  archive::Odometer odometer_;
   uint64_t step_on_disk_ = 0;
   bool was_destroyed_ = false;
   bool has_agreed_ = false;      // on the outcome of the present call

@@ -24,7 +24,8 @@ class History : public testing::Test {
                                                    .disks = hosts,
                                                    .command = command,
                                                    .tasks = tasks,
-                                                   .is_described = is_described});
+                                                   .is_described = is_described,
+                                                   .forces_resumption = forces_resumption});
     for (const auto& disk : spares) job->add_spare(disk);
     return *job;
   }
@@ -80,6 +81,7 @@ class History : public testing::Test {
   Disks six = on({0, 1, 2, 3, 4, 5});
   Group group = Group::of_all(6);
   bool is_described = false;
+  bool forces_resumption = false;
   uint64_t jobs = 0;
   std::unique_ptr<Job> job;
 };

@@ -155,7 +155,7 @@ TEST_F(History, AFreshStartIsNewWork) {
   EXPECT_EQ(group.restore(start(six)).found, Found::kPart);
 }
 
-TEST_F(History, WhatWasPassedOverStaysUntilItIsOvertakenAndNeedsNoMoreRoom) {
+TEST_F(History, WhatWasPassedOverStaysAndNeedsNoMoreRoom) {
   run(six, {}, {250, 840});
   leave_room_for(3.2);
   damage(840, 1);
@@ -164,7 +164,9 @@ TEST_F(History, WhatWasPassedOverStaysUntilItIsOvertakenAndNeedsNoMoreRoom) {
   run(six, {}, {600});
   EXPECT_EQ(files_of(840), 36U);
   save(group, {850});
-  EXPECT_EQ(files_of(840), 0U);
+  run(six, {}, {860, 870, 880});
+  EXPECT_EQ(files_of(840), 36U);
+  EXPECT_EQ(files_of(600) + files_of(850) + files_of(860), 0U);
 }
 
 TEST_F(History, ARestartGoesBackToTheCheckpointBefore) {
@@ -183,7 +185,8 @@ TEST_F(History, ARestartGoesBackToTheCheckpointBefore) {
   save(group, {95});
   EXPECT_EQ(files_of(100), 6U);
   save(group, {105});
-  EXPECT_EQ(files_of(100), 0U);
+  EXPECT_EQ(files_of(100), 6U);
+  EXPECT_EQ(files_of(90), 0U);
 }
 
 TEST_F(History, DrainsHandOnTheFilesOfTasksThatWaitOrHaveFailed) {

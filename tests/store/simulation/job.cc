@@ -41,10 +41,13 @@ Host& Job::add_host(std::shared_ptr<FakeDisk> disk) {
   Host& host = hosts.emplace_back();
   host.token = split_mix(chance.state);
   host.disk = std::move(disk);
-  if (host.disk) host.disk->command = shape_.command, host.disk->writes_left = UINT64_MAX;
+  if (host.disk) host.disk->writes_left = UINT64_MAX;
   if (host.disk) host.disk->tenant = host.token;
-  host.store =
-      std::make_unique<Store>(Config{.self = host.token, .window = shape_.window}, host.memory, host.disk.get());
+  host.store = std::make_unique<Store>(Config{.self = host.token,
+                                              .window = shape_.window,
+                                              .words = digest(std::as_bytes(std::span(shape_.command))),
+                                              .forces_resumption = shape_.forces_resumption},
+                                       host.memory, host.disk.get());
   host.report.most_guests = shape_.ranks;
   return host;
 }

@@ -68,6 +68,7 @@ class Job {
     size_t window = 4 * kMiB;
     uint32_t tasks = 0;  // of one rank each
     bool is_described = false;
+    bool forces_resumption = false;
   };
 
   Job(uint64_t seed, const Shape& shape);

@@ -8,7 +8,7 @@ void Judge::note_version(const record::Record& before, const record::Record& aft
   owed_.clear();
   for (const auto& [id, object] : after.catalog.of(0).objects) {
     if (!object.saved || object.saved->layout == record::kNoSerial) continue;
-    if (after.ending && object.claim == record::Claim::kCopying) continue;  // no rank has accepted it
+    if (after.ending && object.state == record::StoredObject::State::kCopying) continue;  // no rank has accepted it
     const record::Saved& saved = *object.saved;
     check_commit(before, after, saved);
     for (const RankRange& ranks : saved.ranks)

@@ -235,7 +235,7 @@ class Life {
       const Checkpoint& latest = job_->record().catalog.object(0, 1).saved->checkpoint;
       std::set<record::Stamp> stamps;
       for (const auto& [name, file] : host->disk->files)
-        if (const Checkpoint& its = file->label.checkpoint; its.id.object == 1 && its.lineage == latest.lineage)
+        if (const Checkpoint& its = file->label.checkpoint; its.id.object == 1 && its.label.work == latest.label.work)
           stamps.insert(its.id.stamp);
       EXPECT_LE(stamps.size(), 2U);
     }

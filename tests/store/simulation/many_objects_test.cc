@@ -18,8 +18,7 @@ class ManyObjects : public testing::Test {
           std::ranges::find_if(disk->files, [](const auto& each) { return each.second->receipt.has_value(); })->second;
       for (Checkpoint other = file->label.checkpoint; other.id.object++ < objects;) {
         FakeDisk scratch;  // each write adds up all of a disk's files
-        scratch.command = disk->command;
-        scratch.write_receipt(other, file->receipt.value(), nullptr);
+        scratch.write_receipt(other, file->receipt.value(), nullptr, file->writer);
         disk->files.merge(scratch.files);
       }
     }

@@ -1,5 +1,7 @@
 #include "store/simulation/media.h"
 
+#include "base/digest.h"
+
 namespace halyard::launcher::store {
 namespace {
 
@@ -75,6 +77,7 @@ class FakeDisk::OpenFile final : public Space {
     file_->digests = digests;
     disk_.files[name_] = file_;
     disk_.tenants.insert(disk_.tenant);
+    if (file_->receipt) disk_.tenants.insert(file_->writer);
     disk_.sync();
     is_sealed_ = true;
   }
@@ -96,8 +99,8 @@ Disk::Contents FakeDisk::open(JobId, HostIndex) {
   files.merge(std::exchange(unsynced_removals_, {}));
   Contents contents{.least_run = calendar, .tenants = tenants};
   for (const auto& [name, file] : files)
-    contents.found.push_back({file->label, file->command == command, file->digests, file->receipt,
-                              std::make_unique<OpenFile>(*this, file, true)});
+    contents.found.push_back(
+        {file->label, file->digests, file->receipt, file->writer, std::make_unique<OpenFile>(*this, file, true)});
   return contents;
 }
 
@@ -113,14 +116,15 @@ size_t FakeDisk::used() const {
 
 std::unique_ptr<Space> FakeDisk::allocate(const Label& label) {
   if (is_full || used() + label.bytes() > room) throw std::runtime_error("has a full disk");
-  auto file = std::make_shared<File>(File{.label = label, .command = command, .bytes = Bytes(label.bytes())});
+  auto file = std::make_shared<File>(File{.label = label, .bytes = Bytes(label.bytes())});
   return std::make_unique<OpenFile>(*this, std::move(file), false);
 }
 
 std::unique_ptr<Space> FakeDisk::write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
-                                               const Space* replaced) {
-  auto file = std::make_shared<File>(File{.label = {checkpoint}, .command = command, .receipt = receipt});
-  file->named_after = replaced ? static_cast<const OpenFile*>(replaced)->named_after() : tenant;
+                                               const Space* replaced, Token writer) {
+  auto file = std::make_shared<File>(File{.label = {checkpoint}, .receipt = receipt, .writer = writer});
+  file->named_after = replaced ? static_cast<const OpenFile*>(replaced)->named_after()
+                               : mix(tenant, writer, receipt.kind == record::Receipt::Kind::kIntent);
   auto open = std::make_unique<OpenFile>(*this, std::move(file), false);
   open->seal({}, {});
   return open;

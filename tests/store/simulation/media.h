@@ -22,18 +22,18 @@ class FakeDisk final : public Disk {
  public:
   struct File {
     Label label;
-    std::string command;
     std::vector<uint64_t> digests;
     std::optional<record::Receipt> receipt;
     Bytes bytes;
-    Token named_after = kNoToken;  // of a receipt
+    Token writer = kNoToken;  // these two are of a receipt
+    Token named_after = kNoToken;
   };
 
   Contents open(JobId job, HostIndex index) override;
   std::unique_ptr<Space> allocate(const Label& label) override;
   void note_tenancy() override;
   std::unique_ptr<Space> write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
-                                       const Space* replaced) override;
+                                       const Space* replaced, Token writer) override;
 
   void sync() { unsynced_removals_.clear(); }
   size_t used() const;
@@ -42,7 +42,6 @@ class FakeDisk final : public Disk {
   std::map<Bytes, std::shared_ptr<File>> files;
   std::set<Token> tenants;
   Token tenant = kNoToken;
-  std::string command;
   size_t room = SIZE_MAX;  // for parts and shards
   uint64_t calendar = record::kRunsPerSecond;
   uint64_t writes_left = UINT64_MAX;  // before the power fails

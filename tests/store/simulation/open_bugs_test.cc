@@ -25,20 +25,6 @@ class OpenBug : public History {
     EXPECT_EQ(group.restore(start(on({1}))).found, StoreAnswer::Found::kPart) << "it asks for a machine that has left";
   }
 
-  void resume_without_two_disks(bool has_receipts) {
-    run(on({0, 1, 2, 3}), on({4}), {30});
-    const auto before = all_files();
-    ASSERT_EQ(group.restore(start(on({0, 1, 2, 3, 4}))).hosts_lost, 2);
-    job->run_for(1s);
-    const auto is_receipt = [](const auto& each) { return each.second->receipt.has_value(); };
-    for (size_t machine = 2; machine <= 4 && !has_receipts; ++machine) {
-      auto& files = disks[machine]->files;
-      std::erase_if(files, is_receipt);
-      std::ranges::copy_if(before[machine], std::inserter(files, files.end()), is_receipt);
-    }
-    EXPECT_EQ(group.restore(start(on({2, 3, 4}))).found, StoreAnswer::Found::kPart) << "the older level decides";
-  }
-
   void resume_beside(record::ObjectId objects) {
     start(six);
     for (record::ObjectId object = 2; object <= objects; ++object) Group::of_all(6, 8, object).save(*job);
@@ -54,9 +40,6 @@ TEST_F(OpenBug, StalledDiskBesideASpare) { save_beside_a_stalled_disk(on({2})); 
 
 TEST_F(OpenBug, DISABLED_NoticeBesideAFullDisk) { resume_after_a_notice(true); }
 TEST_F(OpenBug, NoticeBesideADiskWithRoom) { resume_after_a_notice(false); }
-
-TEST_F(OpenBug, DISABLED_KilledBeforeTheReceipts) { resume_without_two_disks(false); }
-TEST_F(OpenBug, KilledAfterTheReceipts) { resume_without_two_disks(true); }
 
 TEST_F(OpenBug, DISABLED_HundredsOfObjects) { resume_beside(200); }
 TEST_F(OpenBug, FewObjects) { resume_beside(2); }

@@ -1,4 +1,4 @@
-// What drains and later jobs make of format 3, and of a script whose words have changed.
+// What drains and later jobs make of upgraded files, and of a script whose words have changed.
 #include "store/simulation/history.h"
 
 namespace halyard::launcher::store {
@@ -12,12 +12,9 @@ class Upgrade : public History {
       for (const auto& [name, file] : disk->files) change(file->label.checkpoint);
   }
 
-  void make_format_3(uint64_t words = 1) {
-    relabel([&](Checkpoint& each) {
-      each = {each.id, each.step, each.members, each.world_ranks, each.redundancy, each.lineage, each.step};
-      each.command.arguments = words;
-      each.is_task = each.id.world > 0;
-    });
+  // As an upgrade leaves the files of 0.2.0.
+  void forget_the_command() {
+    relabel([](Checkpoint& each) { each.command = {.arguments = each.words}; });
   }
 
   void drain_three_hosts() {
@@ -29,7 +26,7 @@ class Upgrade : public History {
   }
 };
 
-TEST_F(Upgrade, DrainsHandOnFormat3OfOtherWordsForTasksThatWait) {
+TEST_F(Upgrade, DrainsHandOnAnUnknownCommandOfOtherWordsForTasksThatWait) {
   std::vector<Group> tasks(9, Group(1, {0}, kBlockBytes));
   is_described = true;
   start(on({0, 1, 2}), {}, "v1/solver", 9);
@@ -39,7 +36,7 @@ TEST_F(Upgrade, DrainsHandOnFormat3OfOtherWordsForTasksThatWait) {
     save(tasks[id], {20});
     job->end_task(id, false);
   }
-  make_format_3();
+  forget_the_command();
   start(on({0, 1, 2}), on({3, 4, 5}), "v2/solver", 9);
   drain_three_hosts();
   for (Group& task : tasks) {
@@ -65,35 +62,24 @@ TEST_F(Upgrade, DrainsHandOnTheSecondProgramOfAScriptWithOtherWords) {
   EXPECT_EQ(copies, 3U);
 }
 
-TEST_F(Upgrade, DrainsDoNotCopyFormat3ThatWouldPassForTheirOwn) {
+TEST_F(Upgrade, WhatDrainsHaveHandedOnDoesNotPassForTheirJobsOwn) {
   run(on({0, 1, 2}), {}, {30});
-  make_format_3(0);
-  const size_t before = files_of(30);
+  forget_the_command();
   start(on({0, 1, 2}), on({3, 4, 5}), "solver 2");
   drain_three_hosts();
-  EXPECT_EQ(files_of(30), before);
+  EXPECT_EQ(Group::of_all(6).restore(start(on({3, 4, 5}), {}, "solver 2")).status, HALYARD_MISMATCH);
+  EXPECT_EQ(group.restore(start(on({3, 4, 5}))).step, 30U);
 }
 
-TEST_F(Upgrade, DrainsDoNotCopyAnUnrelatedProgramFromTheSameDirectory) {
-  run(on({0, 1, 2}), {}, {30});
-  relabel([](Checkpoint& each) { ++each.command.program; });
-  const size_t before = files_of(30);
-  Group other = Group::of_all(6, 100, 2);
-  other.restore(start(on({0, 1, 2}), {}, "other"));
-  save(other, {10});
-  other.restore(start(on({0, 1, 2}), on({3, 4, 5}), "other"));
-  drain_three_hosts();
-  EXPECT_EQ(files_of(30), before);
-}
-
-TEST_F(Upgrade, ACountdownIsFurtherThanTheFormat3ThatItHasPassed) {
+TEST_F(Upgrade, ADescendantWinsThoughItsAncestorsDistanceWasGuessedTooHigh) {
   run(on({0}), {}, {990});
-  make_format_3();
-  const auto backup = disks[0]->files;
-  run(on({0}), {}, {510, 500});
-  make_format_3();
-  run(on({0}), {}, {460, 450});
-  disks[0]->files.insert(backup.begin(), backup.end());
+  std::vector<std::pair<Bytes, FakeDisk::File>> backup;
+  for (const auto& [name, file] : disks[0]->files) backup.emplace_back(name, *file);
+  run(on({0}), {}, {510, 500, 460, 450});
+  for (auto& [name, file] : backup) {
+    file.label.checkpoint.label.distance = 1'000'000;
+    disks[0]->files.emplace(name, std::make_shared<FakeDisk::File>(file));
+  }
   EXPECT_EQ(group.restore(start(on({0}))).step, 450U);
   save(group, {440});
   EXPECT_FALSE(job->record().ending);

@@ -2,11 +2,13 @@
 
 #include <set>
 
-#include "base/digest.h"
 #include "launcher/record/record.h"
 
 namespace halyard::launcher::record {
 namespace {
+
+using Course = StoredObject::Course;
+using State = StoredObject::State;
 
 template <typename Map>
 const typename Map::mapped_type& entry_or_empty(const Map& map, typename Map::key_type key) {
@@ -61,7 +63,7 @@ void forget(WorldCatalog& stored, ObjectId id, Incarnation incarnation) {
   *entry = {id, last.id.stamp, last.step, last.outer};
 
   const auto is_inside = [&](const auto& each) {
-    return each.second.is_destroyed && each.second.saved && each.second.saved->checkpoint.outer == id;
+    return each.second.is_destroyed() && each.second.saved && each.second.saved->checkpoint.outer == id;
   };
   for (auto inner = stored.objects.end();
        (inner = std::ranges::find_if(stored.objects, is_inside)) != stored.objects.end();)
@@ -73,37 +75,19 @@ void forget_what_is_left_behind(WorldCatalog& stored, Incarnation incarnation) {
   std::vector<ObjectId> left;
   for (const auto& [id, object] : stored.objects) {
     if (!object.saved || !is_left_behind(stored, object.saved->checkpoint, !object.on_disk.empty())) continue;
-    if (object.is_destroyed || object.saved->checkpoint.id.stamp < Stamp{stored.run, incarnation}) left.push_back(id);
+    if (object.is_destroyed() || object.saved->checkpoint.id.stamp < Stamp{stored.run, incarnation}) left.push_back(id);
   }
   for (const ObjectId id : left) forget(stored, id, incarnation);
 }
 
-// Makes `saved` the object's latest, in the place of another checkpoint or of none.
-void go_on_to(StoredObject& object, const Saved& saved) {
-  const bool is_new_work = object.saved && object.saved->checkpoint.lineage != saved.checkpoint.lineage;
-  if (is_new_work) {
-    if (object.claim == Claim::kAccepted) object.passed_over = std::max(object.passed_over, object.reached);
-    std::ranges::move(std::exchange(object.on_disk, {}), std::back_inserter(object.spared));
-    object.reached = {};
-  } else if (object.saved && std::ranges::count(object.on_disk, object.saved->checkpoint.id.stamp) > 0) {
-    object.before = object.saved;
-  }
-  object.claim = Claim::kAccepted;
-  object.asker.reset();
-  object.is_of_other_command = object.is_destroyed = false;
-}
-
-// The disks have room for two checkpoints beside the one that is being saved. One that was passed over is among them.
-void note_files(StoredObject& object, const Saved& saved) {
-  if (saved.on_disk && std::ranges::count(object.on_disk, saved.checkpoint.id.stamp) == 0) {
-    object.on_disk.insert(object.on_disk.begin(), saved.checkpoint.id.stamp);
-    object.reached = saved.checkpoint.progress();
-    const bool has_caught_up = object.passed_over < object.reached;
-    if (has_caught_up) object.spared.clear();
-    object.on_disk.resize(std::min<size_t>(object.on_disk.size(), has_caught_up ? 2 : 1));
-  }
-  if (object.before && std::ranges::count(object.on_disk, object.before->checkpoint.id.stamp) == 0)
-    object.before.reset();
+// An object that has outlived a restart is beyond all that were destroyed before it, unless it is one of them.
+Course course_of(const WorldCatalog& stored, const StoredObject& object, const Checkpoint& next) {
+  if (!object.saved) return was_forgotten(stored, next) ? Course::kRepeated : Course::kFresh;
+  const Checkpoint& last = object.saved->checkpoint;
+  if (last.id.stamp.run == next.id.stamp.run && last.id.stamp.incarnation == next.id.stamp.incarnation)
+    return object.course;
+  if (stored.find_forgotten(next.id.object)) return Course::kRepeated;
+  return last.label.work == next.label.work ? Course::kResumed : Course::kFresh;
 }
 
 // A task that has no place among the hosts is given one in the ring.
@@ -128,12 +112,16 @@ struct CatalogEditor {
     catalog.least_run = std::max(catalog.least_run, change.least);
   }
 
+  void operator()(const CatalogChange::NoteSavedTasks& change) const { catalog.saved_tasks.add(change.tasks); }
+
   void operator()(const CatalogChange::Resume& change) const {
     if (!catalog.may_resume(world, change.object)) return;
     WorldCatalog& stored = catalog.worlds[world];
-    const Claim before = std::exchange(stored.objects[change.object], change.choice).claim;
+    StoredObject& object = stored.objects[change.object];
+    const bool was_kept = object.state == State::kKeeping;
+    object.revise(change.choice);
     // The copies go, so nothing that their holders have acknowledged may count any more.
-    if (before == Claim::kKeeping && change.choice.claim == Claim::kNone && !stored.layouts.empty())
+    if (was_kept && object.state == State::kFound && !stored.layouts.empty())
       stored.layouts.emplace(++catalog.last_serial, stored.layouts.rbegin()->second);
   }
 
@@ -143,30 +131,15 @@ struct CatalogEditor {
   }
 
   void operator()(const CatalogChange::Accept& change) const {
-    if (StoredObject* object = object_whose_latest_is(change.id)) object->claim = Claim::kAccepted;
+    if (StoredObject* object = object_whose_latest_is(change.id)) object->accept();
   }
 
   void operator()(const CatalogChange::GoBack& change) const {
-    StoredObject* object = object_whose_latest_is(change.from);
-    if (!object || !object->saved) return;
-    const Checkpoint latest = object->saved->checkpoint;
-    if (object->is_last_resort()) {
-      object->saved->sources.clear();
-      object->saved->remark =
-          fmt::format("files of steps {} and {} are damaged or missing", latest.step, object->passed_over.step);
-    }
-    if (!object->before) return;
-    if (std::erase(object->on_disk, latest.id.stamp) > 0) object->spared.push_back(latest.id.stamp);
-    object->passed_over = std::max(object->passed_over, latest.progress());
-    Saved& saved = object->saved.emplace(*std::exchange(object->before, std::nullopt));
-    object->reached = saved.checkpoint.progress();
-    saved.remark = fmt::format("files of step {} are damaged or missing, so the job goes back to step {}", latest.step,
-                               saved.checkpoint.step);
+    if (StoredObject* object = object_whose_latest_is(change.from)) object->go_back();
   }
 
   void operator()(const CatalogChange::Retire& change) const {
-    if (StoredObject* object = object_whose_latest_is(change.id); object && object->is_accepted())
-      *object = {.leftovers = object->on_disk};
+    if (StoredObject* object = object_whose_latest_is(change.id); object && object->is_accepted()) object->retire();
   }
 
   void operator()(const CatalogChange::BeginRun& change) const {
@@ -191,35 +164,20 @@ struct CatalogEditor {
     // A holder may have left, or dropped its shard, under any layout but the one that the record calls for.
     if (change.saved.layout != catalog.of(world).current_layout()) return;
     if (needs_layout(record, world, ring_for(record, catalog.latest_ring()))) return;
-    const CheckpointId& id = change.saved.checkpoint.id;
-    const std::optional<Saved> before = catalog.object(world, id.object).saved;
-    const bool is_repair = before && before->checkpoint.id == id;
-    if (!is_repair && !may_commit(record, id)) return;
+    const Checkpoint& next = change.saved.checkpoint;
+    const CheckpointId& id = next.id;
+    if (StoredObject* object = object_whose_latest_is(id))
+      return object->commit_repair(change.saved, catalog.of(world).run);
+    if (!may_commit(record, id)) return;
 
     WorldCatalog& stored = catalog.worlds[world];
     StoredObject& object = stored.objects[id.object];
-    if (!is_repair) go_on_to(object, change.saved);
-    Saved& saved = object.saved.emplace(change.saved);
-    if (before && saved.ranks.empty()) saved.ranks = before->ranks;
-    const bool has_gone_back = saved.checkpoint.progress() < object.passed_over;
-    if (is_repair && !before->remark.empty() && (id.stamp.run != stored.run || has_gone_back))
-      saved.remark = before->remark;
-    note_files(object, saved);
-    if (is_repair) return;
-
-    if (const auto& outer = catalog.object(world, saved.checkpoint.outer).saved)
-      object.outer_at_save = outer->checkpoint.id.stamp;
-    // An object that has outlived a restart is beyond all that were destroyed before it, unless it is one of them.
-    if (!before)
-      object.runs_again = was_forgotten(stored, saved.checkpoint);
-    else if (before->checkpoint.id.stamp.incarnation != id.stamp.incarnation)
-      object.runs_again = stored.find_forgotten(id.object) != nullptr;
-    const bool repeats_step = change.is_first_step || (before && before->checkpoint.step == saved.checkpoint.step);
-    if (!repeats_step && !object.runs_again) {
-      record.note_progress(world);
-      if (saved.checkpoint.lineage != lineage_begun_in(record, id.stamp.incarnation))
-        record.worlds.at(world).unresumed = {};
-    }
+    const bool repeats_step = change.is_first_step || (object.saved && object.saved->checkpoint.step == next.step);
+    object.course = course_of(stored, object, next);
+    object.commit_save(change.saved);
+    if (const auto& outer = catalog.object(world, next.outer).saved) object.outer_at_save = outer->checkpoint.id.stamp;
+    if (!repeats_step && object.course != Course::kRepeated) record.note_progress(world);
+    if (!repeats_step && object.course == Course::kResumed) record.worlds.at(world).unresumed = {};
     forget_what_is_left_behind(stored, static_cast<Incarnation>(id.stamp.incarnation));
   }
 
@@ -235,11 +193,12 @@ struct CatalogEditor {
     if (!is_running(record, world, change.incarnation)) return;
     WorldCatalog& stored = catalog.worlds[world];
     const StoredObject& object = catalog.object(world, change.object);
-    const bool was_taken_up = object.saved && !object.is_destroyed && !object.runs_again &&
+    const bool was_taken_up = object.saved && !object.is_destroyed() && object.course != Course::kRepeated &&
                               object.saved->checkpoint.id.stamp < Stamp{stored.run, change.incarnation};
     if (was_taken_up) record.worlds.at(world).unresumed = {};
     if (object.on_disk.empty()) return forget(stored, change.object, change.incarnation);
-    stored.objects[change.object].is_destroyed = true;
+    if (object.is_open()) return;
+    stored.objects[change.object].destroy();
     forget_what_is_left_behind(stored, change.incarnation);
   }
 
@@ -268,7 +227,7 @@ const Ring& Catalog::latest_ring() const {
 bool Catalog::may_resume(WorldId world, ObjectId id) const {
   if (!of(world).objects.contains(id)) return of(world).run == 0;
   const StoredObject& known = object(world, id);
-  return known.awaits_asker() || (known.claim != Claim::kAccepted && known.saved && known.saved->layout == kNoSerial);
+  return known.awaits_asker() || (known.is_open() && known.saved && known.saved->layout == kNoSerial);
 }
 
 std::vector<Holder> Catalog::holders(const Checkpoint& checkpoint, Serial layout, Rank rank) const {
@@ -282,8 +241,8 @@ void apply(Record& record, const CatalogChange& change) {
 }
 
 bool awaits_lost_disks(const Record& record, const StoredObject& object) {
-  return object.saved && object.saved->is_missing() && object.claim != Claim::kNone && !object.was_never_whole &&
-         record.has_lost_host();
+  return object.saved && object.saved->is_missing() && object.state != State::kFound &&
+         !object.choice.was_never_whole && record.has_lost_host();
 }
 
 bool store_needs(const Record& record, Token host) {
@@ -295,7 +254,7 @@ bool store_needs(const Record& record, Token host) {
   for (const auto& [world, stored] : record.catalog.worlds) {
     for (const auto& [id, object] : stored.objects) {
       if (!object.saved || (object.saved->is_missing() && !awaits_lost_disks(record, object)) ||
-          object.claim == Claim::kNone)
+          object.state == State::kFound)
         continue;
       const Saved& saved = *object.saved;
       if (saved.layout == kNoSerial) return true;
@@ -312,9 +271,15 @@ bool store_needs(const Record& record, Token host) {
   return false;
 }
 
+bool hands_files_on(const Record& record, Token host) {
+  const Member* member = record.member(host);
+  return member && !member->stays() && record.outlives_failures() && !record.ending &&
+         std::ranges::any_of(record.members, [](const auto& each) { return each.second.stays(); });
+}
+
 bool needs_repair(const Record& record, const Saved& saved) {
   const CheckpointId& id = saved.checkpoint.id;
-  if (record.catalog.object(id.world, id.object).claim == Claim::kNone) return false;
+  if (record.catalog.object(id.world, id.object).state == State::kFound) return false;
   if (saved.layout != record.catalog.of(id.world).current_layout()) return true;
   const bool is_only_in_memory = saved.layout != kNoSerial && !saved.on_disk;
   return is_only_in_memory && !record.catalog.object(id.world, id.object).on_disk.empty() && record.has_drain();
@@ -331,8 +296,6 @@ bool is_left_behind(const WorldCatalog& stored, const Checkpoint& inner, bool is
          sign(inner.outer_step) == sign(outer.parent_step) &&
          (inner.id.stamp.run == stored.run || !difference(inner.command.identity(), outer.command.identity()));
 }
-
-uint64_t lineage_begun_in(const Record& record, uint64_t incarnation) { return mix(record.job, incarnation); }
 
 bool is_unfinished_task(const Record& record, WorldId world) {
   return record.has_tasks() && !record.tasks.done.contains(world) && !record.tasks.done_beyond.contains(world);

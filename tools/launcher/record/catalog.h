@@ -8,7 +8,8 @@
 #include <vector>
 
 #include "base/time.h"
-#include "launcher/record/catalog_label.h"
+#include "launcher/record/catalog_object.h"
+#include "launcher/record/tasks.h"
 
 namespace halyard::launcher::record {
 
@@ -22,85 +23,6 @@ constexpr Duration kEarlySpareTimeout = 2500ms;
 constexpr size_t kMostForgotten = 256;
 // The last digits of a run come from the job's id, since two jobs may see neither's files, and the same time.
 constexpr uint64_t kRunsPerSecond = 1'000'000;
-
-// An object's latest checkpoint.
-struct Saved {
-  Checkpoint checkpoint;
-  Serial layout = kNoSerial;  // an earlier job's has none until it has been checked and spread over this one
-  uint64_t digest = 0;        // of the manifest: the sum of a hash of each part's rank, size and checksum
-  std::vector<RankRange> ranks;
-  bool on_disk = false;
-  std::string remark;  // for the ranks: why it is not on disk, or what its resumption had to do without
-  // Without a layout, the hosts that have each part on their disks; an entry holds up to the next one's rank. It is
-  // empty if too few have been found.
-  std::map<Rank, std::vector<Token>> sources;
-  HALYARD_FIELDS(checkpoint, layout, digest, ranks, on_disk, remark, sources)
-
-  bool is_missing() const { return layout == kNoSerial && sources.empty(); }
-};
-
-struct FailedSave {
-  Stamp stamp;
-  std::string reason;
-  HALYARD_FIELDS(stamp, reason)
-};
-
-// What a job may do with a checkpoint's files. Each allows all that the one before does.
-enum class Claim : uint8_t {
-  kNone,      // it has only seen them
-  kCopying,   // its ranks have asked for it, so it is spread over this job's holders; the files that were found stay
-  kKeeping,   // it may be this job's work, and disks have gone or are going, so the copies outlast the job
-  kAccepted,  // it is this job's work, whose files go as they are overtaken
-};
-
-// The ranks that have asked for an earlier job's checkpoint. StoreRequest explains each field.
-struct Asker {
-  CommandIdentity command;
-  uint32_t members = 0;
-  bool takes_sample = false;
-  bool is_same_work = false;
-  std::vector<uint64_t> former_commands{};  // which the planner adds, from what all the disks say
-  HALYARD_FIELDS(command, members, takes_sample, is_same_work, former_commands)
-};
-
-struct StoredObject {
-  std::optional<Saved> saved;
-  std::optional<Saved> before;       // one on the disks, to which the job can go back
-  std::optional<FailedSave> failed;  // nothing up to this one can be committed any more
-  std::vector<Stamp> on_disk;        // the two newest whose files are whole, the newer first
-  Progress reached;                  // by the first of those
-  Progress passed_over;              // the furthest committed one that the job has had to do without
-  std::vector<Stamp> spared;         // this job's own that it has done without; they stay until that is overtaken
-  bool runs_again = false;           // an earlier incarnation had destroyed it
-  bool is_destroyed = false;         // but its files are for a later job
-  Stamp outer_at_save;               // the latest of the loop around it, when `saved` was committed
-
-  // The rest is about what earlier jobs have left.
-  Claim claim = Claim::kAccepted;
-  std::optional<Asker> asker;        // no rank is answered until the choice has been made for this
-  std::string refusal;               // all that was found is another command's
-  Progress furthest;                 // of all that was known when the choice was made
-  std::vector<Stamp> leftovers;      // saves that their own job never finished, or that have been retired
-  bool is_of_other_command = false;  // `saved` had other arguments
-  bool is_unreadable = false;        // files that may be whole could not be read
-  bool was_never_whole = false;      // so no host that this job has lost can make it so
-  std::vector<Stamp> strangers;      // the incarnations, with no count, that have saved only other lineages of it
-  HALYARD_FIELDS(saved, before, failed, on_disk, reached, passed_over, spared, runs_again, is_destroyed, outer_at_save,
-                 claim, asker, refusal, furthest, leftovers, is_of_other_command, is_unreadable, was_never_whole,
-                 strangers)
-
-  // Whether that checkpoint, of any object, comes from a job whose work on this one was not chosen.
-  bool is_by_stranger(const Checkpoint& other) const {
-    return std::ranges::count(strangers, Stamp{other.id.stamp.run, other.id.stamp.incarnation}) > 0;
-  }
-  bool is_accepted() const { return saved && claim == Claim::kAccepted; }
-  bool awaits_asker() const { return claim != Claim::kAccepted && !asker; }
-  // A restart has gone back to an earlier job's checkpoint, which has yet to be checked.
-  bool is_last_resort() const {
-    return saved && claim == Claim::kAccepted && saved->layout == kNoSerial && !saved->is_missing();
-  }
-  bool is_kept_on_disk() const { return claim >= Claim::kKeeping && !on_disk.empty(); }
-};
 
 // The last checkpoint of an object that has been destroyed.
 struct Forgotten {
@@ -136,7 +58,8 @@ struct Catalog {
   std::map<Serial, Ring> rings;  // those in use
   std::map<WorldId, WorldCatalog> worlds;
   std::vector<SameWork> same_work;  // as the founders' disks had it
-  HALYARD_FIELDS(surveyed, has_missed_disks, least_run, last_serial, rings, worlds, same_work)
+  TaskSet saved_tasks;              // of which the disks have shown a checkpoint while they waited
+  HALYARD_FIELDS(surveyed, has_missed_disks, least_run, last_serial, rings, worlds, same_work, saved_tasks)
 
   // Each gives an empty one if there is none.
   const WorldCatalog& of(WorldId world) const;
@@ -179,14 +102,17 @@ struct Finding {
   std::optional<uint32_t> witnesses_as;
   bool fits_other_size = false;  // it has another number of ranks than this job, and state with no mark
   HALYARD_FIELDS(checkpoint, same_command, receipt, held, flaw, witnesses_as, fits_other_size)
+
+  bool is_intent() const { return receipt && receipt->kind == Receipt::Kind::kIntent; }
 };
 
 // What one host's store repeats to the leader.
 struct StoreReport {
-  bool searching = false;      // it has yet to read its disk
-  std::string search_error;    // why it could not
-  uint64_t least_run = 0;      // above every run on its disk
-  std::vector<WorldId> asked;  // those whose ranks wait for WorldCatalog::run
+  bool searching = false;          // it has yet to read its disk
+  std::string search_error;        // why it could not
+  uint64_t least_run = 0;          // above every run on its disk
+  bool forces_resumption = false;  // HALYARD_FORCE_RESUME
+  std::vector<WorldId> asked;      // those whose ranks wait for WorldCatalog::run
   std::vector<Finding> findings;
   std::vector<Token> tenants;  // the earlier launchers that have held checkpoints on its disk
   std::vector<SpreadParts> spread;
@@ -213,14 +139,26 @@ struct StoreReport {
   };
   std::vector<Destroyed> destroyed;
 
+  // Its ranks have been told that their checkpoint is lost, and no host has joined since.
+  struct Loss {
+    WorldId world = 0;
+    Incarnation incarnation = 0;
+    auto operator<=>(const Loss&) const = default;
+  };
+  std::vector<Loss> losses;
+
+  // Of the files on its disk for which the catalog does not answer. Only a host that is leaving says kDone.
+  enum class Handover : uint8_t { kNoFiles, kPending, kDone };
+  Handover handover = Handover::kNoFiles;
   // The draining hosts without which its disk has all its receipts. A store that has no disk gives no list.
   std::optional<std::vector<Token>> released;
   std::string drain_error;          // why the latest try at a repair for a drain failed, or did not reach the disks
   std::vector<Token> unresponsive;  // holders that have long taken nothing from it
   bool is_stuck = false;            // there are such, or a part that it fetches has long stood still
   bool is_stalled = false;          // its own disk does not answer, and the rest of this report is old
-  HALYARD_FIELDS(searching, search_error, least_run, asked, findings, tenants, spread, moving, accepted, given_up,
-                 renamed, wishes, same_work, destroyed, released, drain_error, unresponsive, is_stuck, is_stalled)
+  HALYARD_FIELDS(searching, search_error, least_run, forces_resumption, asked, findings, tenants, spread, moving,
+                 accepted, given_up, renamed, wishes, same_work, destroyed, losses, handover, released, drain_error,
+                 unresponsive, is_stuck, is_stalled)
 };
 
 struct CatalogChange {
@@ -232,6 +170,10 @@ struct CatalogChange {
   struct RaiseRun {
     uint64_t least = 0;
     HALYARD_FIELDS(least)
+  };
+  struct NoteSavedTasks {
+    TaskSet tasks;
+    HALYARD_FIELDS(tasks)
   };
   // Takes up an earlier job's checkpoint.
   struct Resume {
@@ -283,7 +225,8 @@ struct CatalogChange {
   };
 
   WorldId world = 0;
-  std::variant<Surveyed, RaiseRun, Resume, Accept, GoBack, BeginRun, NewLayout, Commit, Fail, Forget, DropWorld, Retire>
+  std::variant<Surveyed, RaiseRun, Resume, Accept, GoBack, BeginRun, NewLayout, Commit, Fail, Forget, DropWorld, Retire,
+               NoteSavedTasks>
       what;
   HALYARD_FIELDS(world, what)
 };
@@ -297,8 +240,16 @@ std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& surv
 bool awaits_lost_disks(const Record& record, const StoredObject& object);
 // Whether a live checkpoint still counts on that host, so that it may not leave.
 bool store_needs(const Record& record, Token host);
+// Whether that host is leaving a job that goes on, and so gives the others all the files on its disk.
+bool hands_files_on(const Record& record, Token host);
+// Whether it has yet to, for those of which the catalog does not take care.
+bool handover_needs(const Record& record, const Survey& survey, Token host);
+// Whether the world's ranks have waited in vain for a checkpoint, as those of a restart would.
+bool has_lost_checkpoint(const Record& record, const Survey& survey, WorldId world);
 // Why the job is to end: disks have come late with work that it would otherwise do again.
 std::optional<Cause> ending_for_late_work(const Record& record, const Survey& survey);
+// Whether that checkpoint has more work than the object's own, and than any that was known when that was chosen.
+bool is_late_work(const StoredObject& object, const archive::Label& found);
 // Whether the stores are to spread it again: over other holders, or onto their disks for a drain that waits for that.
 bool needs_repair(const Record& record, const Saved& saved);
 
@@ -316,8 +267,5 @@ bool may_commit(const Record& record, const CheckpointId& id);
 bool needs_layout(const Record& record, WorldId world, const Ring& ring);
 // How many hosts' loss both the checkpoint and the keepers' majority survive.
 int hosts_lost_survived(const Record& record, const Saved& saved);
-
-// Of the checkpoints that an incarnation saves without having restored any.
-uint64_t lineage_begun_in(const Record& record, uint64_t incarnation);
 
 }  // namespace halyard::launcher::record

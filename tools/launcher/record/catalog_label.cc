@@ -2,6 +2,10 @@
 
 namespace halyard::launcher::record {
 
+bool is_ahead(const archive::Label& one, const archive::Label& other) {
+  return beats(one, other) && std::tie(one.choice, one.distance) != std::tie(other.choice, other.distance);
+}
+
 SavedCommand SavedCommand::of(const CommandIdentity& identity) {
   const auto& [program, arguments, folder, contents, is_described, has_disk_in_folder, text, folders] = identity;
   return {program,

@@ -2,6 +2,7 @@
 // format. A new field goes at the end of store::Trailer.
 #pragma once
 
+#include "archive/rule.h"
 #include "base/command.h"
 #include "launcher/record/catalog_layout.h"
 
@@ -25,17 +26,8 @@ struct CheckpointId {
   auto operator<=>(const CheckpointId&) const = default;
 };
 
-// Orders checkpoints by the work that they hold. A job that has gone back saves later ones that hold less.
-struct Progress {
-  uint64_t distance = 0;
-  uint64_t count = 0;
-  Stamp stamp;
-  uint64_t step = 0;  // for messages
-  auto operator<=>(const Progress&) const = default;
-};
-
-// Steps may count down, and through zero.
-inline uint64_t steps_between(uint64_t one, uint64_t other) { return std::min(one - other, other - one); }
+// Whether the rule prefers `one` for more than a tie, so that going on from `other` would lose work.
+bool is_ahead(const archive::Label& one, const archive::Label& other);
 
 // A CommandIdentity without the unused room for its text, since every piece of a shard carries one.
 struct SavedCommand {
@@ -53,7 +45,7 @@ struct SavedCommand {
 
   CommandIdentity identity() const;
   bool is_known() const { return program != 0; }
-  // Format 3 has only a digest of the words that its launcher was given. As `arguments`, it goes with each copy.
+  // An upgraded checkpoint may have no known command, but only a digest of its launcher's words, as `arguments`.
   bool has_only_words() const { return !is_known() && arguments != 0; }
   bool operator==(const SavedCommand&) const = default;
 };
@@ -61,29 +53,24 @@ struct SavedCommand {
 // What all the parts of a checkpoint have in common.
 struct Checkpoint {
   CheckpointId id;
-  uint64_t step = 0;
+  uint64_t step = 0;  // as in the label, and in its files' names
   uint32_t members = 0;
   Rank world_ranks = 0;
   Redundancy redundancy;
-  uint64_t lineage = 0;   // names its work: each start from the initial state begins another
-  uint64_t distance = 0;  // the steps from that start
-  Stamp parent;           // the checkpoint that it went on from, if any
+  archive::Label label;
+  uint64_t parent_count = 0;  // these two are of the checkpoint of the same work that the store had before it, or 0
   uint64_t parent_step = 0;
   ObjectId outer = 0;  // these four are as in StoreRequest
   uint64_t outer_step = 0;
   uint64_t name = 0;
   SavedCommand command;
+  uint64_t words = 0;  // a digest of the program and arguments that its launcher was given
   bool is_task = false;
-  HALYARD_FIELDS(id, step, members, world_ranks, redundancy, lineage, distance, parent, parent_step, outer, outer_step,
-                 name, command, is_task)
+  HALYARD_FIELDS(id, step, members, world_ranks, redundancy, label, parent_count, parent_step, outer, outer_step, name,
+                 command, words, is_task)
 
-  Progress progress() const { return {distance, id.stamp.count, id.stamp, step}; }
-  // Format 3 has only its step for a distance, which overstates it if the steps count down.
-  bool has_counted_down_from(const Checkpoint& old) const {
-    const auto is_below = [&](uint64_t other) { return static_cast<int64_t>(step - other) < 0; };
-    return command.is_known() && !old.command.is_known() && lineage == old.lineage &&
-           old.id.stamp.count < id.stamp.count && is_below(parent_step) && is_below(old.step);
-  }
+  // Of files that are lost or cannot be read, the record may know no more than the id.
+  bool has_label() const { return label.point != archive::Point(); }
 };
 
 struct HeldShards {
@@ -102,8 +89,15 @@ struct Witness {
   bool operator==(const Witness&) const = default;
 };
 
-// What a host writes beside its files once their checkpoint is committed.
+// What a host writes beside the files of a checkpoint that is committed.
 struct Receipt {
+  enum class Kind : uint8_t {
+    kCommit,
+    kCopy,  // its job has only copied the checkpoint, so the receipt before this one still holds too
+    // The job is about to use these holders. It promises no file, but stands in for the receipts that a kill just after
+    // the next commit would leave unwritten.
+    kIntent,
+  };
   // A host that has handed its shards on has no role.
   enum class Role : uint8_t { kNone, kSpare, kVoter };
   // Each host repeats its receipts to the leader, so they cannot grow with the job.
@@ -115,12 +109,11 @@ struct Receipt {
   uint32_t voters = 0;      // the record's keepers, whether they are holders or not
   uint32_t disks_lost = 0;  // how many of the holders a later job can do without, whichever they are
   Role role = Role::kNone;
-  std::vector<Witness> witnesses;  // every holder that votes, and then others; format 3 has none
-  Progress passed_over;            // as in StoredObject
+  std::vector<Witness> witnesses;  // every holder that votes, and then others; an upgraded receipt may have none
+  std::vector<Stamp> abandoned;    // as in StoredObject
   std::vector<HeldShards> held;    // what this disk must have
-  // Its job has only copied the checkpoint, so the receipt before this one still holds too.
-  bool is_of_copy = false;
-  HALYARD_FIELDS(run, layout, holders, voters, disks_lost, role, witnesses, passed_over, held, is_of_copy)
+  Kind kind = Kind::kCommit;
+  HALYARD_FIELDS(run, layout, holders, voters, disks_lost, role, witnesses, abandoned, held, kind)
 };
 
 }  // namespace halyard::launcher::record

@@ -16,8 +16,8 @@ struct Attendance {
   uint32_t voters = 0;
   std::vector<Witness> absent;
 
-  // What was promised is kept. Beyond that, the absent machines must be too few to have gone on by themselves.
-  bool is_quorum() const { return holders + latest->disks_lost >= latest->holders || 2 * voters >= latest->voters; }
+  // What was promised is kept. Beyond that, the absent machines must be fewer than these.
+  bool is_quorum() const { return holders + latest->disks_lost >= latest->holders || 2 * voters > latest->voters; }
   bool is_full() const { return holders >= latest->holders; }
 };
 
@@ -25,17 +25,24 @@ struct Candidate {
   Checkpoint checkpoint;
   std::optional<Attendance> disks;             // if it is known to have been committed
   std::map<Rank, std::vector<Token>> sources;  // empty unless every part can be had
-  bool has_unreadable_files = false;
+  bool may_be_committed = false;               // though it has no `disks`
+  bool has_quorum_by_intent = false;
 };
 
 // `replicas` are of one checkpoint. A disk that has nothing of it, or of the next, is an old or an empty one, whoever
 // has had it.
-std::set<Token> tenants_of(const Replicas& replicas, const Replicas& lineage) {
+std::set<Token> tenants_of(const Replicas& replicas, const Replicas& work, bool counts_intents) {
+  const archive::Label& own = replicas[0].finding->checkpoint.label;
   std::set<Token> tenants;
-  const auto add = [&](const Replica& each) { tenants.insert(each.store->tenants.begin(), each.store->tenants.end()); };
+  const auto add = [&](const Replica& each) {
+    if (counts_intents || !each.finding->is_intent())
+      tenants.insert(each.store->tenants.begin(), each.store->tenants.end());
+  };
   std::ranges::for_each(replicas, add);
-  for (const Replica& each : lineage)
-    if (each.finding->checkpoint.parent == replicas[0].finding->checkpoint.id.stamp) add(each);
+  for (const Replica& each : work)
+    if (const Checkpoint& next = each.finding->checkpoint;
+        next.parent_count == own.point.count && is_ancestor(own, next.label))
+      add(each);
   return tenants;
 }
 
@@ -45,13 +52,15 @@ const std::vector<Witness>& witnesses_of(const Replica& replica) {
   return (other < all.size() && all[other].receipt ? all[other] : *replica.finding).receipt.value().witnesses;
 }
 
-std::optional<Attendance> attendance_of(const Replicas& replicas, const std::set<Token>& tenants, bool counts_copies) {
+// By the latest receipt of that kind. One of a commit serves for one of a copy too.
+std::optional<Attendance> attendance_of(const Replicas& replicas, const std::set<Token>& tenants, Receipt::Kind kind) {
   Attendance disks;
   std::span<const Witness> witnesses;
   for (const Replica& each : replicas) {
-    if (each.finding->flaw != Finding::Flaw::kNone) continue;
+    if (each.finding->flaw != Finding::Flaw::kNone || each.finding->is_intent() != (kind == Receipt::Kind::kIntent))
+      continue;
     const std::optional<Receipt>& receipt = each.finding->receipt;
-    if (receipt && (counts_copies || !receipt->is_of_copy) &&
+    if (receipt && receipt->kind <= kind &&
         (!disks.latest || std::tie(receipt->run, receipt->layout) > std::tie(disks.latest->run, disks.latest->layout)))
       disks.latest = &*receipt, witnesses = witnesses_of(each);
     // A host with files and no receipt was stopped before it heard of the commit.
@@ -94,41 +103,51 @@ std::map<Rank, std::vector<Token>> sources_of(const Replicas& replicas) {
   return sources;
 }
 
-// The furthest comes first.
-std::vector<Candidate> candidates_in(const Replicas& lineage, const Replicas& unreadable) {
+// An upgrade labels each disk's files alone, and some disks show more than others.
+const Checkpoint& best_labelled(const Replicas& replicas) {
+  const auto knowledge = [](const Replica& each) {
+    const archive::Label& label = each.finding->checkpoint.label;
+    return std::pair(label.distance, label.ancestry.size());
+  };
+  return std::ranges::max_element(replicas, {}, knowledge)->finding->checkpoint;
+}
+
+std::vector<Candidate> candidates_in(const Replicas& work, const Replicas& unreadable) {
+  using enum Receipt::Kind;
   std::map<std::pair<uint64_t, Stamp>, Replicas> by_count;
-  for (const Replica& each : lineage) {
+  for (const Replica& each : work) {
     const Stamp& stamp = each.finding->checkpoint.id.stamp;
     by_count[{stamp.count, stamp}].push_back(each);
   }
   std::vector<Candidate> candidates;
-  uint64_t distance = 0;
   bool has_quorum = false;  // by the latest receipts so far that are not of copies
   for (auto& [order, replicas] : by_count) {
-    Candidate candidate{.checkpoint = replicas[0].finding->checkpoint, .sources = sources_of(replicas)};
-    // In format 3 the step stands for the distance, though steps may have counted down.
-    if (Checkpoint& old = candidate.checkpoint; !old.command.is_known())
-      old.distance = distance = std::max(distance, old.distance);
+    Candidate candidate{.checkpoint = best_labelled(replicas), .sources = sources_of(replicas)};
     for (const Replica& each : unreadable) {
       if (each.finding->checkpoint.id != candidate.checkpoint.id) continue;
-      candidate.has_unreadable_files = true;
+      candidate.may_be_committed = true;
       replicas.push_back(each);
     }
-    const std::set<Token> tenants = tenants_of(replicas, lineage);
-    candidate.disks = attendance_of(replicas, tenants, false);
+    const std::set<Token> tenants = tenants_of(replicas, work, false);
+    candidate.disks = attendance_of(replicas, tenants, kCommit);
     if (candidate.disks) has_quorum = candidate.disks->is_quorum();
-    if (const auto copy = attendance_of(replicas, tenants, true);
+    if (const auto copy = attendance_of(replicas, tenants, kCopy);
         copy && (candidate.disks ? copy->is_quorum() && !candidate.disks->is_full() : copy->is_quorum() || !has_quorum))
       candidate.disks = copy;
+    if (const auto intent = attendance_of(replicas, tenants_of(replicas, work, true), kIntent))
+      candidate.may_be_committed = true, candidate.has_quorum_by_intent = intent->is_quorum();
     candidates.push_back(std::move(candidate));
   }
-  // At the same distance the counts decide.
-  for (Candidate& old : candidates)
-    for (const Candidate& later : candidates)
-      if (later.checkpoint.has_counted_down_from(old.checkpoint))
-        old.checkpoint.distance = std::min(old.checkpoint.distance, later.checkpoint.distance);
-  std::ranges::sort(candidates, std::greater(), [](const Candidate& each) { return each.checkpoint.progress(); });
   return candidates;
+}
+
+// Those that fit the wish, the best first.
+std::vector<const Candidate*> by_the_rule(const std::vector<Candidate>& candidates, const archive::Wish& wish) {
+  std::vector<archive::Label> labels;
+  for (const Candidate& each : candidates) labels.push_back(each.checkpoint.label);
+  std::vector<const Candidate*> order;
+  for (const size_t each : choose(labels, wish)) order.push_back(&candidates[each]);
+  return order;
 }
 
 std::string name_absent(const std::vector<Witness>& absent) {
@@ -147,12 +166,16 @@ std::string describe_lack(const Attendance& disks, uint64_t step) {
                                        disks.latest->holders, step);
 }
 
-Saved as_missing(const Checkpoint& checkpoint, const Attendance& disks) {
+// `whole` is what these disks could give, or null.
+Saved as_missing(const Checkpoint& checkpoint, const Attendance& disks, const Candidate* whole) {
   const std::string cure =
       disks.is_full() ? "put them back" : "add the other machines, as hosts or spares" + name_absent(disks.absent);
-  return {.checkpoint = checkpoint,
-          .remark = fmt::format("{}; {}, or empty --checkpoint-dir to start afresh",
-                                describe_lack(disks, checkpoint.step), cure)};
+  std::string remark =
+      fmt::format("{}; {}, or empty --checkpoint-dir to start afresh", describe_lack(disks, checkpoint.step), cure);
+  if (whole && !disks.is_quorum())
+    remark += fmt::format("; if they are gone for good, HALYARD_FORCE_RESUME=on goes on from step {}",
+                          whole->checkpoint.step);
+  return {.checkpoint = checkpoint, .remark = remark};
 }
 
 Saved as_saved(const Candidate& whole) {
@@ -165,45 +188,56 @@ Saved as_saved(const Candidate& whole) {
 // one that has neither all its parts nor a receipt was never committed.
 StoredObject resume_from(const std::vector<Candidate>& candidates, const Candidate& whole) {
   StoredObject object{.saved = as_saved(whole), .on_disk = {whole.checkpoint.id.stamp}};
-  object.reached = whole.checkpoint.progress();
-  const bool has_quorum = std::ranges::any_of(candidates, [](const Candidate& each) { return each.disks.has_value(); });
-  for (const Candidate& each : candidates) {
-    const Stamp& stamp = each.checkpoint.id.stamp;
-    if (&each > &whole && each.disks && object.on_disk.size() == 1) {
-      object.on_disk.push_back(stamp);
-      if (!each.sources.empty()) object.before = as_saved(each);
-    } else if (has_quorum && !each.disks && each.sources.empty() && !each.has_unreadable_files) {
-      object.leftovers.push_back(stamp);
-    }
+  std::vector<const Candidate*> committed;
+  std::vector<archive::Label> labels;
+  for (const Candidate& each : candidates)
+    if (each.disks) committed.push_back(&each), labels.push_back(each.checkpoint.label);
+  const std::vector<archive::Fate> fates = retain(labels, whole.checkpoint.label);
+  for (size_t each = 0; each < fates.size(); ++each) {
+    const Candidate& other = *committed[each];
+    if (fates[each] == archive::Fate::kOtherBranch) object.abandoned.push_back(other.checkpoint.id.stamp);
+    if (fates[each] != archive::Fate::kFallback || object.on_disk.size() > 1) continue;
+    object.on_disk.push_back(other.checkpoint.id.stamp);
+    if (!other.sources.empty()) object.before = as_saved(other);
   }
+  for (const Candidate& each : candidates)
+    if (!committed.empty() && !each.disks && !each.may_be_committed && each.sources.empty())
+      object.choice.leftovers.push_back(each.checkpoint.id.stamp);
   return object;
+}
+
+// The job that gave it up has gone on from another, and that one's receipts say so.
+bool was_given_up(const Candidate& lacking, std::span<const Candidate* const> lesser) {
+  return std::ranges::any_of(lesser, [&](const Candidate* other) {
+    return other->disks && std::ranges::count(other->disks->latest->abandoned, lacking.checkpoint.id.stamp) > 0;
+  });
 }
 
 }  // namespace
 
-StoredObject choose_checkpoint(const Replicas& lineage, const Replicas& unreadable, bool has_waited) {
-  const std::vector<Candidate> candidates = candidates_in(lineage, unreadable);
-  const auto whole = std::ranges::find_if(candidates, [](const Candidate& each) { return !each.sources.empty(); });
-  StoredObject object = whole == candidates.end() ? StoredObject() : resume_from(candidates, *whole);
-  for (const Candidate& each : candidates) {
-    if (!each.disks) continue;
-    const Attendance& disks = *each.disks;
-    const Progress progress = each.checkpoint.progress();
-    const bool goes_back = object.reached < progress;
-    if (goes_back) object.passed_over = std::max(object.passed_over, progress);
-    // The job that gave it up has gone on from an older one, and its receipts say where.
-    const auto has_given_it_up = [&](const Candidate& other) {
-      return other.disks && other.disks->latest->passed_over == progress && &other > &each;
-    };
-    if (goes_back && std::ranges::any_of(candidates, has_given_it_up)) continue;
+// The best committed checkpoint says how many disks it takes to know that none is better.
+StoredObject choose_checkpoint(const Replicas& work, const Replicas& unreadable, const Terms& terms) {
+  const std::vector<Candidate> candidates = candidates_in(work, unreadable);
+  const std::vector<const Candidate*> order = by_the_rule(candidates, terms.wish);
+  const auto best = std::ranges::find_if(order, [](const Candidate* each) { return !each->sources.empty(); });
+  const Candidate* whole = best == order.end() ? nullptr : *best;
+  StoredObject object = whole ? resume_from(candidates, *whole) : StoredObject();
+  if (whole && terms.wish.has_step && whole->checkpoint.step == terms.wish.step) return object;
 
-    if (!object.saved || !disks.is_quorum() || (goes_back && !disks.is_full() && !has_waited))
-      return {.saved = as_missing(each.checkpoint, disks)};
-    const std::string lack = describe_lack(disks, each.checkpoint.step);
+  for (auto each = order.begin(); each != order.end(); ++each) {
+    const Candidate& committed = **each;
+    const bool goes_back = each < best;
+    if (!committed.disks || (goes_back && was_given_up(committed, {each + 1, order.end()}))) continue;
+    const Attendance& disks = *committed.disks;
+    const bool are_enough = disks.is_quorum() || terms.is_forced ||
+                            (!goes_back && std::ranges::any_of(best, each + 1, &Candidate::has_quorum_by_intent));
+    if (!whole || !are_enough || (goes_back && !disks.is_full() && !terms.has_waited))
+      return {.saved = as_missing(committed.checkpoint, disks, whole)};
+    const std::string lack = describe_lack(disks, committed.checkpoint.step);
     if (goes_back)
-      object.saved->remark = fmt::format("{}, so the job goes back to step {}", lack, object.reached.step);
+      object.saved.value().remark = fmt::format("{}, so the job goes back to step {}", lack, whole->checkpoint.step);
     else if (!disks.is_full())
-      object.saved->remark = lack + ", and a later checkpoint may be on the others" + name_absent(disks.absent);
+      object.saved.value().remark = lack + ", and a later checkpoint may be on the others" + name_absent(disks.absent);
     break;
   }
   return object;

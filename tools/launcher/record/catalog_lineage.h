@@ -1,4 +1,4 @@
-// Which checkpoint of one lineage the disks in a job can give, and whether the disks that are absent may have more.
+// Which checkpoint of one work the disks in a job can give, and whether the disks that are absent may have more.
 #pragma once
 
 #include "launcher/record/record.h"
@@ -16,9 +16,15 @@ struct Replica : StoreOf {
 };
 using Replicas = std::vector<Replica>;
 
-// The result has no `saved` if nothing was committed, and a missing one if the job may not go on from these disks.
-// Until the job `has_waited` for absent disks, it does not go back to an older checkpoint. `unreadable` are the
-// replicas of the object's files that have no label, and so no lineage.
-StoredObject choose_checkpoint(const Replicas& lineage, const Replicas& unreadable, bool has_waited);
+struct Terms {
+  archive::Wish wish;
+  bool has_waited = false;  // for absent disks; until then the job does not go back to an older checkpoint
+  bool is_forced = false;   // it goes on from these disks however few they are
+};
+
+// `work` are the replicas that descend from one start. The result has no `saved` if nothing that fits the wish was
+// committed, and a missing one if the job may not go on from these disks. `unreadable` are the object's files that have
+// no label.
+StoredObject choose_checkpoint(const Replicas& work, const Replicas& unreadable, const Terms& terms);
 
 }  // namespace halyard::launcher::record

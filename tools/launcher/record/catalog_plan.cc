@@ -126,7 +126,8 @@ void plan_forgetting(const Record& record, const StoreReports& reports, CatalogC
     for (const StoreReport::Destroyed& each : store->destroyed) {
       if (!is_running(record, each.world, each.incarnation)) continue;
       if (!record.catalog.of(each.world).objects.contains(each.object)) continue;
-      if (record.catalog.object(each.world, each.object).is_destroyed) continue;
+      const StoredObject& object = record.catalog.object(each.world, each.object);
+      if (object.is_destroyed() || (object.is_open() && !object.on_disk.empty())) continue;
       if ((sums[{each.world, each.object}] += each.here) == each.members)
         changes.push_back({each.world, CatalogChange::Forget{each.object, each.incarnation}});
     }
@@ -170,6 +171,21 @@ std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& surv
     if (laid_out.contains(id.world)) plan_commit(record, sum, changes);
   plan_forgetting(record, reports, changes);
   return changes;
+}
+
+// A disk that does not answer can hand nothing on, so it holds its host only if it is known to have such files.
+bool handover_needs(const Record& record, const Survey& survey, Token host) {
+  const Observation* seen = survey.of(host);
+  if (!seen || !seen->report.store.released || !hands_files_on(record, host)) return false;
+  const StoreReport& store = seen->report.store;
+  return store.is_stalled ? store.handover == StoreReport::Handover::kPending
+                          : store.handover != StoreReport::Handover::kDone;
+}
+
+bool has_lost_checkpoint(const Record& record, const Survey& survey, WorldId world) {
+  const StoreReport::Loss loss{world, record.worlds.at(world).incarnation};
+  return std::ranges::any_of(reports_of_members(record, survey),
+                             [&](const StoreOf& each) { return std::ranges::count(each.store->losses, loss) > 0; });
 }
 
 // A survey is not ended for the sake of one task, whose files stay.

@@ -1,16 +1,34 @@
 #include "launcher/record/catalog_resume.h"
 
+#include <set>
+
 namespace halyard::launcher::record {
 namespace {
 
+using State = StoredObject::State;
 using ObjectKey = std::pair<WorldId, ObjectId>;
 
 // All that the stores say of one object.
 struct Evidence {
-  std::map<uint64_t, Replicas> lineages;
+  std::map<uint64_t, Replicas> works;
   Replicas unreadable;
   std::optional<Asker> asker;
+
+  archive::Wish wish() const { return asker ? asker->wish : archive::Wish(); }
 };
+
+struct Circumstances {
+  const Record& record;
+  bool hosts_change;
+  bool has_waited;
+  bool is_forced;
+};
+
+// Whether the rule would take `one`, if there were only the two.
+bool is_preferred(const Checkpoint& one, const Checkpoint& other, const archive::Wish& wish) {
+  const std::vector<size_t> order = choose(std::array{other.label, one.label}, wish);
+  return !order.empty() && order[0] == 1;
+}
 
 std::map<ObjectKey, Evidence> gather_evidence(const Record& record, const StoreReports& reports, auto is_wanted) {
   std::map<ObjectKey, Evidence> objects;
@@ -24,18 +42,18 @@ std::map<ObjectKey, Evidence> gather_evidence(const Record& record, const StoreR
       if (finding.flaw != Finding::Flaw::kNone)
         objects[key].unreadable.push_back({report, &finding});
       else if (std::cmp_equal(found.members, found.world_ranks) || found.world_ranks == own_ranks)
-        objects[key].lineages[found.lineage].push_back({report, &finding});
+        objects[key].works[found.label.work].push_back({report, &finding});
     }
   }
   return objects;
 }
 
-bool was_launched_alike(const Replicas& lineage) {
-  return std::ranges::any_of(lineage, [](const Replica& each) { return each.finding->same_command; });
+bool was_launched_alike(const Replicas& work) {
+  return std::ranges::any_of(work, [](const Replica& each) { return each.finding->same_command; });
 }
 
-bool fits_other_size(const Checkpoint& saved, const Replicas& lineage) {
-  return std::ranges::any_of(lineage, [&](const Replica& each) {
+bool fits_other_size(const Checkpoint& saved, const Replicas& work) {
+  return std::ranges::any_of(work, [&](const Replica& each) {
     return each.finding->fits_other_size && each.finding->checkpoint.id == saved.id;
   });
 }
@@ -52,7 +70,7 @@ Asker with_former_commands(Asker asker, const Catalog& catalog, const StoreRepor
   return asker;
 }
 
-// Why those ranks may not have that checkpoint. Format 3 knows only whether the launcher was given the same words.
+// Why those ranks may not have that checkpoint. With no known command, only the launcher's words tell.
 std::optional<std::string> objection_to(const Checkpoint& saved, bool same_command, const std::optional<Asker>& asker) {
   if (!asker || is_said_to_be_same(saved, *asker)) return std::nullopt;
   if (saved.command.is_known() || same_command || asker->command.is_described)
@@ -63,18 +81,18 @@ std::optional<std::string> objection_to(const Checkpoint& saved, bool same_comma
 
 // Such a checkpoint is not missed, since it belongs to a step that this job never took.
 bool is_inside_other_work(const Checkpoint& found, const Catalog& catalog) {
-  return found.outer != 0 && catalog.object(found.id.world, found.outer).is_by_stranger(found);
+  return found.outer != 0 && catalog.object(found.id.world, found.outer).choice.is_by_stranger(found);
 }
 
 // Where nothing is chosen nothing is passed over: a loop whose first save was cut short may have saved inner ones.
 std::vector<Stamp> strangers_to(const StoredObject& choice, const Evidence& evidence, const Catalog& catalog) {
   std::map<Stamp, bool> is_chosen;
-  for (const auto& [name, lineage] : evidence.lineages)
-    for (const Replica& each : lineage)
+  for (const auto& [name, work] : evidence.works)
+    for (const Replica& each : work)
       if (const Checkpoint& found = each.finding->checkpoint;
           found.command.is_known() && (choice.saved || is_inside_other_work(found, catalog)))
         is_chosen[{found.id.stamp.run, found.id.stamp.incarnation}] |=
-            choice.saved && choice.saved->checkpoint.lineage == name;
+            choice.saved && choice.saved->checkpoint.label.work == name;
   std::vector<Stamp> strangers;
   for (const auto& [stamp, chosen] : is_chosen)
     if (!chosen) strangers.push_back(stamp);
@@ -86,84 +104,127 @@ bool is_of_job_passed_over(const Checkpoint& found, const Catalog& catalog) {
   return std::ranges::any_of(catalog.of(found.id.world).objects, [&](const auto& each) {
     const StoredObject& other = each.second;
     return each.first != found.id.object && other.saved && other.saved->layout != kNoSerial &&
-           other.is_by_stranger(found);
+           other.choice.is_by_stranger(found);
   });
 }
 
-// Several jobs may have begun the same object afresh. What another command has left on spares alone is foreign,
-// unless all its disks are here and the user has vouched for it.
-StoredObject choose_lineage(const Evidence& evidence, const Catalog& catalog, bool has_waited) {
-  StoredObject best;
-  std::tuple<bool, bool, bool, Progress> best_merit;
-  std::array<Progress, 2> furthest{};  // of other commands, and of this one
-  std::string refusal;
-  for (const auto& [name, lineage] : evidence.lineages) {
-    StoredObject object = choose_checkpoint(lineage, evidence.unreadable, has_waited);
-    if (!object.saved) continue;
-    const Checkpoint& chosen = object.saved->checkpoint;
-    const bool same_command =
-        was_launched_alike(lineage) || (evidence.asker && evidence.asker->command == chosen.command.identity());
-    const auto is_on_host = [](const Replica& each) { return each.member->index != kNoHost; };
-    const bool is_vouched_for =
-        object.saved->remark.empty() &&
-        (chosen.command.is_described || (evidence.asker && is_said_to_be_same(chosen, *evidence.asker)));
-    if (!same_command && !is_vouched_for && std::ranges::none_of(lineage, is_on_host)) continue;
-    if (const auto objection = objection_to(chosen, same_command, evidence.asker)) {
-      if (!is_of_job_passed_over(chosen, catalog))
+// What another command has left on spares alone is foreign, unless all its disks are here and the user has vouched for
+// it.
+bool is_foreign(const Saved& saved, const Replicas& work, const std::optional<Asker>& asker) {
+  const bool is_vouched_for = saved.remark.empty() && (saved.checkpoint.command.is_described ||
+                                                       (asker && is_said_to_be_same(saved.checkpoint, *asker)));
+  return !is_vouched_for &&
+         std::ranges::all_of(work, [](const Replica& each) { return each.member->index == kNoHost; });
+}
+
+// What one start from the initial state has to offer.
+struct Offer {
+  StoredObject object;
+  const Replicas* work;
+  bool same_command;
+  bool fits;  // one that does not is still the last resort, since the program may have been given a mark since
+};
+
+// Several jobs may have begun the same object afresh. Only the work that these ranks may have is left to the rule.
+std::vector<Offer> offers_in(const Evidence& evidence, const Circumstances& job, std::string& refusal) {
+  const Catalog& catalog = job.record.catalog;
+  std::vector<Offer> offers;
+  for (const auto& [name, work] : evidence.works) {
+    Offer offer{choose_checkpoint(work, evidence.unreadable, {evidence.wish(), job.has_waited, job.is_forced}), &work};
+    const std::optional<Saved>& saved = offer.object.saved;
+    const Checkpoint& chosen = saved ? saved->checkpoint : work[0].finding->checkpoint;
+    offer.same_command =
+        was_launched_alike(work) || (evidence.asker && evidence.asker->command == chosen.command.identity());
+    offer.fits = !fits_other_size(chosen, work);
+    if (!offer.same_command && (!saved || is_foreign(*saved, work, evidence.asker))) continue;
+    if (const auto objection = objection_to(chosen, offer.same_command, evidence.asker)) {
+      if (saved && !is_of_job_passed_over(chosen, catalog))
         refusal = fmt::format("the checkpoint of step {} in --checkpoint-dir {}", chosen.step, *objection);
       continue;
     }
     const auto is_stray = [&](const Replica& each) { return is_inside_other_work(each.finding->checkpoint, catalog); };
-    if (evidence.asker && object.saved->is_missing() && std::ranges::all_of(lineage, is_stray)) continue;
-    // It is still the last resort, since the program may have been given a mark since.
-    const bool fits = !fits_other_size(chosen, lineage);
-    if (fits) furthest.at(same_command) = std::max(furthest.at(same_command), chosen.progress());
-    const std::tuple merit(same_command, has_waited && !object.saved->is_missing(), fits, chosen.progress());
-    object.is_of_other_command = !same_command;
-    if (!best.saved || merit > best_merit) best = std::move(object), best_merit = merit;
+    if (evidence.asker && (!saved || saved->is_missing()) && std::ranges::all_of(work, is_stray)) continue;
+    offers.push_back(std::move(offer));
   }
-  if (!best.saved) best.refusal = refusal;
-  best.furthest = std::max({best.passed_over, best.reached, furthest.at(!best.is_of_other_command)});
-  return best;
+  return offers;
+}
+
+StoredObject choose_work(const Evidence& evidence, const Circumstances& job) {
+  std::string refusal;
+  const std::vector<Offer> offers = offers_in(evidence, job, refusal);
+  const auto standing = [&](const Offer& each) {
+    return std::tuple(each.same_command, job.has_waited && !each.object.saved.value().is_missing(), each.fits);
+  };
+  const Offer* best = nullptr;
+  for (const Offer& each : offers) {
+    if (!each.object.saved) continue;
+    if (!best || standing(each) > standing(*best) ||
+        (standing(each) == standing(*best) &&
+         is_preferred(each.object.saved->checkpoint, best->object.saved.value().checkpoint, evidence.wish())))
+      best = &each;
+  }
+  StoredObject object = best ? best->object : StoredObject{.choice = {.refusal = refusal}};
+  object.choice.is_of_other_command = best && !best->same_command;
+  for (const Offer& each : offers) {
+    if (!each.fits || each.same_command == object.choice.is_of_other_command) continue;
+    if (each.object.saved) object.pass_over(each.object.saved->checkpoint.label);
+    std::set<Stamp> seen;
+    for (const Replica& replica : *each.work)
+      if (replica.finding->receipt && seen.insert(replica.finding->checkpoint.id.stamp).second)
+        object.pass_over(replica.finding->checkpoint.label);
+  }
+  return object;
 }
 
 // Files that cannot be read are no proof that nothing later was saved.
-void allow_for_unreadable(const Replicas& unreadable, StoredObject& choice) {
-  if (unreadable.empty() || !choice.refusal.empty()) return;
+void allow_for_unreadable(const Replicas& unreadable, StoredObject& object) {
+  if (unreadable.empty() || !object.choice.refusal.empty()) return;
   const auto id_of = [](const Replica& each) { return each.finding->checkpoint.id; };
   const Checkpoint& newest = std::ranges::max(unreadable, {}, id_of).finding->checkpoint;
   const std::string lack = fmt::format("files of step {} cannot be read", newest.step);
-  choice.is_unreadable = std::ranges::any_of(
+  object.choice.is_unreadable = std::ranges::any_of(
       unreadable, [](const Replica& each) { return each.finding->flaw == Finding::Flaw::kUnreadable; });
   const std::string cure = lack + "; put them right, or empty --checkpoint-dir to start afresh";
-  if (!choice.saved)
-    choice.saved = {.checkpoint = newest, .remark = cure};
-  else if (choice.saved->is_missing() && choice.is_unreadable)
-    choice.saved->remark = cure;
-  else if (choice.saved->checkpoint.id < newest.id && choice.saved->remark.empty())
-    choice.saved->remark = fmt::format("{}, so the job goes back to step {}", lack, choice.saved->checkpoint.step);
+  if (!object.saved)
+    object.saved = {.checkpoint = newest, .remark = cure};
+  else if (object.saved->is_missing() && object.choice.is_unreadable)
+    object.saved->remark = cure;
+  else if (object.saved->checkpoint.id < newest.id && object.saved->remark.empty())
+    object.saved->remark = fmt::format("{}, so the job goes back to step {}", lack, object.saved->checkpoint.step);
+}
+
+// The ranks may have come to ask since it was chosen.
+bool is_still_wanted(const StoredObject& earlier, const Evidence& evidence, const Catalog& catalog) {
+  if (!earlier.saved) return false;
+  const Checkpoint& known = earlier.saved->checkpoint;
+  const bool is_stray = evidence.asker && earlier.saved->is_missing() && is_inside_other_work(known, catalog);
+  return !is_stray && !objection_to(known, !earlier.choice.is_of_other_command, evidence.asker) &&
+         !(known.has_label() && choose({&known.label, 1}, evidence.wish()).empty());
 }
 
 // A host that is lost takes its findings with it, but not the knowledge that the checkpoint was saved.
-void allow_for_earlier_choice(const StoredObject& earlier, const Evidence& evidence, bool awaits_lost_hosts,
-                              StoredObject& choice) {
-  if (!earlier.saved || objection_to(earlier.saved->checkpoint, !earlier.is_of_other_command, evidence.asker)) return;
-  const Checkpoint& known = earlier.saved->checkpoint;
-  const bool is_further =
-      choice.saved && !choice.saved->is_missing() && !choice.is_of_other_command && known.progress() < choice.reached;
-  const bool is_worse = choice.saved && !choice.saved->is_missing() &&
-                        std::pair(!choice.is_of_other_command, choice.reached) <
-                            std::pair(!earlier.is_of_other_command, known.progress());
-  if (earlier.saved->layout != kNoSerial && !is_further) {
-    choice = earlier;  // it has been spread, so what the disks held at first no longer matters
-  } else if (!choice.saved || (is_worse && awaits_lost_hosts && !earlier.was_never_whole)) {
-    choice = {.saved = Saved{.checkpoint = known}, .is_of_other_command = earlier.is_of_other_command};
-    choice.saved->remark = fmt::format(
-        "the machines that held step {} are no longer in this job; add them, or empty --checkpoint-dir to start afresh",
-        known.step);
-    choice.furthest = earlier.furthest;
-  } else if (choice.is_of_other_command == earlier.is_of_other_command) {
-    choice.furthest = std::max(choice.furthest, earlier.furthest);
+void allow_for_earlier_choice(const StoredObject& earlier, const archive::Wish& wish, bool awaits_lost_hosts,
+                              StoredObject& object) {
+  const Checkpoint& known = earlier.saved.value().checkpoint;
+  const bool was_own = !earlier.choice.is_of_other_command;
+  const bool is_own = !object.choice.is_of_other_command;
+  const Checkpoint* whole = object.saved && !object.saved->is_missing() ? &object.saved->checkpoint : nullptr;
+  const bool is_better = whole && is_own && whole->id != known.id && is_preferred(*whole, known, wish);
+  const bool is_worse =
+      whole && (is_own == was_own ? whole->id != known.id && is_preferred(known, *whole, wish) : was_own);
+  if (earlier.saved->layout != kNoSerial && !is_better) {
+    object = earlier;  // it has been spread, so what the disks held at first no longer matters
+  } else if (!object.saved || (is_worse && awaits_lost_hosts && !earlier.choice.was_never_whole)) {
+    object = {.saved = Saved{.checkpoint = known, .remark = earlier.saved->remark},
+              .choice = {.passed_over = earlier.choice.passed_over, .is_of_other_command = !was_own}};
+    if (known.has_label())
+      object.saved->remark = fmt::format(
+          "the machines that held step {} are no longer in this job; add them, or empty --checkpoint-dir to start "
+          "afresh",
+          known.step);
+  } else if (is_own == was_own) {
+    if (known.has_label()) object.pass_over(known.label);
+    if (earlier.choice.passed_over) object.pass_over(*earlier.choice.passed_over);
   }
 }
 
@@ -174,63 +235,20 @@ bool hosts_change(const Record& record) {
          !(record.departures.empty() && std::ranges::all_of(record.members, stays));
 }
 
-struct Circumstances {
-  const Record& record;
-  bool must_hand_on;
-  bool has_waited;
-};
-
-bool has_resumed(const WorldCatalog& stored) {
-  return std::ranges::any_of(
-      stored.objects, [](const auto& each) { return each.second.is_accepted() && each.second.furthest != Progress(); });
-}
-
-// Whether the ranks have resumed nothing, and have saved other work in that checkpoint's place.
-bool is_replaced(const Checkpoint& found, const Record& record) {
-  const WorldCatalog& stored = record.catalog.of(found.id.world);
-  return !has_resumed(stored) && std::ranges::any_of(stored.objects, [&](const auto& each) {
-    const std::optional<Saved>& own = each.second.saved;
-    return own && each.second.is_accepted() &&
-           (own->checkpoint.name == found.name ||
-            (found.command.is_known() && own->checkpoint.command.program != found.command.program));
-  });
-}
-
-// Only the ranks can tell whose work a checkpoint is, and a host that leaves cannot wait for them.
-bool may_be_own_work(const StoredObject& choice, const Saved& saved, const Record& record) {
+// The job repairs its own work, which includes all of a survey's tasks, since the list of done ones admits no other
+// survey. The rest is left alone, until a host that leaves hands its files on as they are.
+State state_for(const StoredObject& object, const Circumstances& job) {
+  if (!object.saved) return State::kFound;
+  const Saved& saved = *object.saved;
   const Checkpoint& found = saved.checkpoint;
-  if (choice.asker) return true;
-  if (found.command.is_known() && found.is_task != record.has_tasks()) return false;
-  if (!choice.is_of_other_command) return true;
-  if (saved.is_missing() || is_replaced(found, record)) return false;
-  // If its label names no owner, a copy would pass for this command's.
-  if (!found.command.is_known() && !found.command.has_only_words()) return false;
-  const WorldCatalog& stored = record.catalog.of(found.id.world);
-  // The programs of a script have a job in common. Format 3 may be of any program.
-  const auto is_akin = [&](const auto& each) {
-    const StoredObject& object = each.second;
-    if (!object.is_accepted()) return false;
-    const Checkpoint& own = object.saved.value().checkpoint;
-    if (own.command.program == found.command.program) return true;
-    return object.furthest != Progress() && (!found.command.is_known() || own.lineage == found.lineage ||
-                                             object.furthest.stamp.run == found.id.stamp.run);
-  };
-  return stored.run == 0 || std::ranges::any_of(stored.objects, is_akin);
-}
-
-bool must_keep(const StoredObject& choice, const Saved& saved, Circumstances job) {
+  const std::optional<Asker>& asker = object.choice.asker;
+  const bool is_own = asker || !object.choice.is_of_other_command || (found.is_task && job.record.has_tasks());
   // A task that waits cannot ask for its repair.
-  const bool needs_repair = job.has_waited && !job.record.worlds.contains(saved.checkpoint.id.world) &&
-                            !saved.is_missing() && !saved.remark.empty();
-  return (job.must_hand_on || needs_repair) && may_be_own_work(choice, saved, job.record);
-}
-
-Claim claim_on(const StoredObject& choice, Circumstances job) {
-  if (!choice.saved) return Claim::kNone;
-  if (must_keep(choice, *choice.saved, job)) return Claim::kKeeping;
-  const bool is_asked_for = choice.asker && (!choice.asker->takes_sample || choice.saved->is_missing() ||
-                                             choice.asker->members == choice.saved->checkpoint.members);
-  return is_asked_for ? Claim::kCopying : Claim::kNone;
+  const bool needs_repair =
+      job.has_waited && !job.record.worlds.contains(found.id.world) && !saved.is_missing() && !saved.remark.empty();
+  if (is_own && (job.hosts_change || needs_repair)) return State::kKeeping;
+  const bool is_asked_for = asker && (!asker->takes_sample || saved.is_missing() || asker->members == found.members);
+  return is_asked_for ? State::kCopying : State::kFound;
 }
 
 void drop_repeated_sources(Saved& saved) {
@@ -240,33 +258,39 @@ void drop_repeated_sources(Saved& saved) {
   saved.sources = std::move(kept);
 }
 
-StoredObject choose(const StoredObject& earlier, const Evidence& evidence, Circumstances job) {
-  StoredObject choice = choose_lineage(evidence, job.record.catalog, job.has_waited);
-  allow_for_unreadable(evidence.unreadable, choice);
-  const bool was_stray = evidence.asker && earlier.saved && earlier.saved->is_missing() &&
-                         is_inside_other_work(earlier.saved->checkpoint, job.record.catalog);
-  if (!was_stray && (earlier.claim != Claim::kKeeping || evidence.asker || !earlier.saved ||
-                     !earlier.is_of_other_command || !is_replaced(earlier.saved->checkpoint, job.record)))
-    allow_for_earlier_choice(earlier, evidence, job.record.has_lost_host() && !job.has_waited, choice);
-  choice.asker = evidence.asker;
-  choice.failed = earlier.failed;
-  if (evidence.asker) choice.strangers = strangers_to(choice, evidence, job.record.catalog);
-  const bool is_laid_out = choice.saved && choice.saved->layout != kNoSerial;
-  choice.claim = std::max(is_laid_out ? choice.claim : Claim::kNone, claim_on(choice, job));
-  if (!choice.saved || is_laid_out) return choice;
-
-  Saved& saved = *choice.saved;
-  choice.was_never_whole =
-      saved.is_missing() && (earlier.saved ? earlier.was_never_whole : !job.record.has_lost_host());
-  if (saved.remark.empty() && choice.reached.distance < choice.furthest.distance)
-    saved.remark = fmt::format("step {} cannot be read from the disks in this job, so the job goes back to step {}",
-                               choice.furthest.step, saved.checkpoint.step);
-  // Every launcher has a copy of the record, and the disks may have hundreds of objects for which no rank will ask.
-  if (choice.claim == Claim::kNone && !saved.is_missing()) saved.sources = {{saved.ranks[0].first, {}}};
-  if (choice.claim == Claim::kNone) choice.before.reset(), choice.leftovers.clear();
+// Every launcher has a copy of the record, and the disks may have hundreds of objects for which no rank will ask.
+void make_small(StoredObject& object) {
+  Saved& saved = object.saved.value();
+  if (object.state == State::kFound) {
+    if (!saved.is_missing()) saved.sources = {{saved.ranks[0].first, {}}};
+    object.before.reset(), object.abandoned.clear(), object.choice.leftovers.clear();
+  }
   drop_repeated_sources(saved);
-  if (choice.before) drop_repeated_sources(*choice.before);
-  return choice;
+  if (object.before) drop_repeated_sources(*object.before);
+}
+
+StoredObject choose_object(const ObjectKey& key, const Evidence& evidence, const Circumstances& job) {
+  const Catalog& catalog = job.record.catalog;
+  const StoredObject& earlier = catalog.object(key.first, key.second);
+  StoredObject object = choose_work(evidence, job);
+  allow_for_unreadable(evidence.unreadable, object);
+  if (is_still_wanted(earlier, evidence, catalog))
+    allow_for_earlier_choice(earlier, evidence.wish(), job.record.has_lost_host() && !job.has_waited, object);
+  object.choice.asker = evidence.asker;
+  object.failed = earlier.failed;
+  if (evidence.asker) object.choice.strangers = strangers_to(object, evidence, catalog);
+  const bool is_laid_out = object.saved && object.saved->layout != kNoSerial;
+  object.state = std::max(is_laid_out ? object.state : State::kFound, state_for(object, job));
+  if (!object.saved || is_laid_out) return object;
+
+  Saved& saved = *object.saved;
+  object.choice.was_never_whole =
+      saved.is_missing() && (earlier.saved ? earlier.choice.was_never_whole : !job.record.has_lost_host());
+  if (saved.remark.empty() && object.has_gone_back())
+    saved.remark = fmt::format("step {} cannot be read from the disks in this job, so the job goes back to step {}",
+                               object.choice.passed_over.value().step, saved.checkpoint.step);
+  make_small(object);
+  return object;
 }
 
 }  // namespace
@@ -282,7 +306,8 @@ std::vector<SameWork> same_work_in(const StoreReports& reports) {
 std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreReports& reports, bool knows_disks,
                                             bool has_waited) {
   const Catalog& catalog = record.catalog;
-  const bool must_hand_on = hosts_change(record);
+  const auto forces = [](const StoreOf& each) { return each.store->forces_resumption; };
+  const Circumstances job{record, hosts_change(record), has_waited, std::ranges::any_of(reports, forces)};
   std::map<ObjectKey, Evidence> objects = gather_evidence(record, reports, [&](const CheckpointId& id) {
     const uint64_t run = catalog.of(id.world).run;
     return (record.worlds.contains(id.world) || is_unfinished_task(record, id.world)) &&
@@ -295,17 +320,28 @@ std::vector<CatalogChange> plan_resumptions(const Record& record, const StoreRep
           known = with_former_commands(asker, catalog, reports);
 
   std::vector<CatalogChange> changes;
+  TaskSet saved_tasks;
   for (auto& [key, evidence] : objects) {
-    const auto [world, object] = key;
-    const StoredObject& earlier = catalog.object(world, object);
-    if (!knows_disks && (!must_hand_on || earlier.asker || earlier.is_kept_on_disk())) continue;
-    if (earlier.asker && (!evidence.asker || !earlier.asker->takes_sample)) evidence.asker = earlier.asker;
-    StoredObject choice = choose(earlier, evidence, {record, must_hand_on, has_waited});
-    if (!record.worlds.contains(world) && !choice.is_kept_on_disk()) continue;
-    if (encoding::encode(earlier) != encoding::encode(choice))
-      changes.push_back({world, CatalogChange::Resume{object, std::move(choice)}});
+    const auto [world, id] = key;
+    const StoredObject& earlier = catalog.object(world, id);
+    const std::optional<Asker>& asker = earlier.choice.asker;
+    if (!knows_disks && (!job.hosts_change || asker || earlier.is_kept_on_disk())) continue;
+    if (asker && (!evidence.asker || !asker->takes_sample)) evidence.asker = asker;
+    StoredObject object = choose_object(key, evidence, job);
+    if (!record.worlds.contains(world) && !object.is_kept_on_disk()) {
+      if (object.saved && object.saved->checkpoint.is_task && !catalog.saved_tasks.contains(world))
+        saved_tasks.add(world);
+    } else if (encoding::encode(earlier) != encoding::encode(object)) {
+      changes.push_back({world, CatalogChange::Resume{id, std::move(object)}});
+    }
   }
+  if (!saved_tasks.empty()) changes.push_back({0, CatalogChange::NoteSavedTasks{saved_tasks}});
   return changes;
+}
+
+bool is_late_work(const StoredObject& object, const archive::Label& found) {
+  const std::optional<archive::Label>& known = object.choice.passed_over;
+  return object.saved && is_ahead(found, object.saved->checkpoint.label) && (!known || is_ahead(found, *known));
 }
 
 std::optional<uint64_t> find_late_work(const Record& record, const StoreReports& reports) {
@@ -316,13 +352,13 @@ std::optional<uint64_t> find_late_work(const Record& record, const StoreReports&
   for (const auto& [key, evidence] : gather_evidence(record, reports, has_gone_on_without)) {
     const StoredObject& object = catalog.object(key.first, key.second);
     const Checkpoint& own = object.saved.value().checkpoint;
-    for (const auto& [name, lineage] : evidence.lineages) {
-      if (name != own.lineage && !was_launched_alike(lineage)) continue;
-      const std::optional<Saved> late = choose_checkpoint(lineage, evidence.unreadable, true).saved;
-      if (late && name != own.lineage && fits_other_size(late->checkpoint, lineage)) continue;
-      if (late && !late->is_missing() && !difference(late->checkpoint.command.identity(), own.command.identity()) &&
-          !own.has_counted_down_from(late->checkpoint) &&
-          late->checkpoint.distance > std::max(own.distance, object.furthest.distance))
+    for (const auto& [name, work] : evidence.works) {
+      if (name != own.label.work && !was_launched_alike(work)) continue;
+      const Terms terms{.wish = object.choice.wish(), .has_waited = true};
+      const std::optional<Saved> late = choose_checkpoint(work, evidence.unreadable, terms).saved;
+      if (!late || late->is_missing() || (name != own.label.work && fits_other_size(late->checkpoint, work))) continue;
+      if (!difference(late->checkpoint.command.identity(), own.command.identity()) &&
+          is_late_work(object, late->checkpoint.label))
         return late->checkpoint.step;
     }
   }

@@ -66,7 +66,8 @@ bool done_tasks_need(const Situation& situation, Token host) {
 }
 
 bool checkpoints_need(const Situation& situation, Token host) {
-  return store_needs(situation.record, host) || receipts_need(situation, host) || done_tasks_need(situation, host);
+  return store_needs(situation.record, host) || receipts_need(situation, host) || done_tasks_need(situation, host) ||
+         handover_needs(situation.record, situation.survey, host);
 }
 
 // For anything but its vote.

@@ -290,6 +290,8 @@ Entry WorldPlan::while_closed() {
 // A program that names its checkpoints anew at each start saves for ever, and gets nowhere.
 std::string_view WorldPlan::why_not_restart(const Cause& cause) const {
   if (restarts_left(cause) == 0) return ", and no restarts are left";
+  if (has_lost_checkpoint(record_, situation_.survey, id_))
+    return ", and a restart would find its checkpoint lost again";
   if (record_.saves_in_vain(world_, cause))
     return ", and no restarts are left, since the latest ones resumed no checkpoint; raise --restarts if they did get "
            "further";

@@ -30,13 +30,17 @@ const record::Saved* Context::saved(const CheckpointId& id) const {
   return latest && latest->checkpoint.id == id ? &*latest : nullptr;
 }
 
+bool Context::has_own_words(const Checkpoint& checkpoint) const {
+  return checkpoint.words == config.words &&
+         (!checkpoint.command.is_known() || checkpoint.is_task == record->has_tasks());
+}
+
 bool Context::is_news(const Checkpoint& found) const {
   const auto& [world, id, stamp] = found.id;
   if (record->has_tasks() ? record->tasks.done.contains(world) : world != 0) return false;
   if (stamp.run == catalog().of(world).run) return false;
   if (catalog().may_resume(world, id)) return true;
-  const record::StoredObject& object = catalog().object(world, id);
-  return object.saved && found.distance > std::max(object.saved->checkpoint.distance, object.furthest.distance);
+  return is_late_work(catalog().object(world, id), found.label);
 }
 
 std::string Context::name_of(Token host) const {
@@ -53,7 +57,9 @@ void Context::send(Token to, Body body) {
   Bytes message;
   message.reserve(kRoomForFields + (piece ? piece->bytes.size() : blocks && blocks->bytes ? blocks->bytes->size() : 0));
   encoding::put(message, body);
-  outbox.push_back({to, piece || blocks ? Channel::kShards : Channel::kStore, std::move(message)});
+  outbox.push_back({to,
+                    piece || blocks || std::holds_alternative<HandedFile>(body) ? Channel::kShards : Channel::kStore,
+                    std::move(message)});
 }
 
 void Context::warn(const std::string& sentence) {

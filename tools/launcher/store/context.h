@@ -17,6 +17,8 @@ struct Config {
   Token self = kNoToken;
   Duration timeout = 60s;    // for a holder that makes no progress
   size_t window = 4 * kMiB;  // the bytes of one part that may be in flight
+  uint64_t words = 0;        // as in Checkpoint
+  bool forces_resumption = false;
 };
 
 struct Outgoing {
@@ -42,6 +44,8 @@ struct Context {
   const record::Catalog& catalog() const { return record->catalog; }
   // The checkpoint's entry in the catalog, if it is its object's latest.
   const record::Saved* saved(const CheckpointId& id) const;
+  // Whether its launcher was given the same program and arguments as this one.
+  bool has_own_words(const Checkpoint& checkpoint) const;
   // Whether the leader is to hear of files that were found: it may yet choose them, or has gone on from less.
   bool is_news(const Checkpoint& found) const;
   // Such as "host 3".

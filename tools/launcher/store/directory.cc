@@ -65,13 +65,6 @@ std::optional<Trailer> verified(const Folder& folder, const fs::path& name) try 
   return std::nullopt;
 }
 
-// The words of the job whose work it is. Format 3 does not become a job's by being copied, but only by being accepted.
-uint64_t owner_of(const Trailer& trailer) {
-  const record::SavedCommand& command = trailer.label.checkpoint.command;
-  const bool is_accepted = trailer.receipt && !trailer.receipt->is_of_copy;
-  return command.has_only_words() && !is_accepted ? command.arguments : trailer.command;
-}
-
 bool is_locked(const fs::path& folder) {
   const Fd lock = archive::open_if_there(folder / kLockName);
   if (!lock || flock(lock.get(), LOCK_SH | LOCK_NB) == 0) return false;
@@ -94,8 +87,8 @@ std::optional<Directory::Tenant> Directory::Tenant::parse(std::string_view name)
   return tenant.name() == name ? std::optional(tenant) : std::nullopt;
 }
 
-Directory::Directory(const fs::path& path, Token self, uint64_t command)
-    : path_(fs::absolute(path)), self_{.machine = digest_of_machine(), .token = self}, command_(command) {
+Directory::Directory(const fs::path& path, Token self)
+    : path_(fs::absolute(path)), self_{.machine = digest_of_machine(), .token = self} {
   try {
     archive::refuse_old_local_files(path_);
     make_locked_folder(fmt::format("probe-{:016x}", self));
@@ -116,8 +109,7 @@ Directory::~Directory() { remove_folder_if_empty(); }
 // It gets its name once it is locked, so that nobody takes it over.
 void Directory::make_locked_folder(const std::string& name) {
   folder_name_ = name + std::string(kUnfinishedEnding);
-  own_ =
-      std::make_unique<StoreFolder>(StoreFolder{Folder::make_own(path_ / folder_name_), path_, command_, self_.token});
+  own_ = std::make_unique<StoreFolder>(StoreFolder{Folder::make_own(path_ / folder_name_), path_, self_.token});
   lock_ = own_->folder.open(kLockName, O_RDWR | O_CREAT);
   require_success(flock(lock_.get(), LOCK_EX | LOCK_NB));
   const Folder top = Folder::reach(path_);
@@ -133,7 +125,7 @@ bool Directory::adopt_folder(const std::string& old_name, const std::string& nam
   if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) return false;
   const Folder top = Folder::reach(path_);
   require_success(renameat(top.get(), old_name.c_str(), top.get(), name.c_str()));
-  own_ = std::make_unique<StoreFolder>(StoreFolder{std::move(folder), path_, command_, self_.token});
+  own_ = std::make_unique<StoreFolder>(StoreFolder{std::move(folder), path_, self_.token});
   lock_ = std::move(lock);
   folder_name_ = name;
   return true;
@@ -258,8 +250,8 @@ void Directory::read_file(const fs::path& name, Contents& contents) {
                                                    error_text.empty() ? "it is damaged" : error_text));
   }
   contents.tenants.insert(trailer->writer);
-  contents.found.push_back({trailer->label, owner_of(*trailer) == command_, std::move(trailer->digests),
-                            trailer->receipt, std::make_unique<StoreFile>(*own_, name)});
+  contents.found.push_back({trailer->label, std::move(trailer->digests), trailer->receipt, trailer->writer,
+                            std::make_unique<StoreFile>(*own_, name)});
 }
 
 void Directory::read_folder(Contents& contents) {
@@ -312,13 +304,16 @@ std::unique_ptr<Space> Directory::allocate(const Label& label) {
   return file;
 }
 
+// Another host's receipt gets a name that no receipt here can have.
 std::unique_ptr<Space> Directory::write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
-                                                const Space* replaced) {
-  auto file = std::make_unique<StoreFile>(
-      own_folder(), replaced ? static_cast<const StoreFile*>(replaced)->name()
-                             : fmt::format("{}.{:016x}.receipt", stem_of(checkpoint), self_.token));
+                                                const Space* replaced, Token writer) {
+  const std::string name =
+      fmt::format("{}.{:016x}.{}", stem_of(checkpoint), writer == self_.token ? writer : mix(self_.token, writer),
+                  receipt.kind == record::Receipt::Kind::kIntent ? "intent" : "receipt");
+  auto file =
+      std::make_unique<StoreFile>(own_folder(), replaced ? static_cast<const StoreFile*>(replaced)->name() : name);
   file->create(0);
-  file->finish({{checkpoint}, command_, receipt, {}, self_.token});
+  file->finish({{checkpoint}, receipt, {}, writer});
   return file;
 }
 

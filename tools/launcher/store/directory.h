@@ -9,7 +9,7 @@ namespace halyard::launcher::store {
 class Directory final : public Disk {
  public:
   // Makes the directory. Throws unless files in it can be locked, synced and renamed.
-  Directory(const std::filesystem::path& path, Token self, uint64_t command);
+  Directory(const std::filesystem::path& path, Token self);
   Directory(const Directory&) = delete;
   ~Directory();
 
@@ -18,7 +18,7 @@ class Directory final : public Disk {
   std::unique_ptr<Space> allocate(const Label& label) override;
   void note_tenancy() override;
   std::unique_ptr<Space> write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
-                                       const Space* replaced) override;
+                                       const Space* replaced, Token writer) override;
 
  private:
   // What a folder's name says of its launcher.
@@ -45,7 +45,6 @@ class Directory final : public Disk {
 
   std::filesystem::path path_;
   Tenant self_;
-  uint64_t command_;
   std::string folder_name_;
   std::unique_ptr<StoreFolder> own_;
   Fd lock_;

@@ -1,7 +1,7 @@
 #include "launcher/store/holdings.h"
 
 #include "archive/part.h"
-#include "launcher/store/retention.h"
+#include "base/assert.h"
 
 namespace halyard::launcher::store {
 namespace {
@@ -33,22 +33,23 @@ void Holdings::open_disk() try {
   for (const auto& [id, finding] : unreadable_) least_run_ = std::max(least_run_, id.stamp.run + 1);
   for (const std::string& warning : contents.warnings) context_.warn(warning);
   for (Disk::Found& found : contents.found) {
-    least_run_ = std::max(least_run_, found.label.checkpoint.id.stamp.run + 1);
-    const Checkpoint& checkpoint = found.label.checkpoint;
-    found.same_command &= !checkpoint.command.is_known() || checkpoint.is_task == context_.record->has_tasks();
-    if (found.receipt) {
-      least_run_ = std::max(least_run_, found.receipt->run + 1);
-      receipts_.inherit(found.label.checkpoint, found.same_command, *found.receipt, std::move(found.file));
-    } else {
-      auto blob = std::make_shared<Blob>(found.label, std::move(found.file), std::move(found.digests));
-      if (!of_other_size_.contains(checkpoint.id) && shows_other_size(*blob, *context_.record))
-        of_other_size_.insert(checkpoint.id);
-      held_[found.label.id()] = {std::move(blob), true, found.same_command, false};
-    }
+    least_run_ =
+        std::max({least_run_, found.label.checkpoint.id.stamp.run + 1, found.receipt ? found.receipt->run + 1 : 0});
+    if (found.receipt)
+      receipts_.inherit(found.label.checkpoint, *found.receipt, found.writer, std::move(found.file));
+    else
+      inherit(std::make_shared<Blob>(found.label, std::move(found.file), std::move(found.digests)));
   }
 } catch (const std::runtime_error& error) {
   open_error_ = error.what();
   context_.warn("this host " + open_error_);
+}
+
+void Holdings::inherit(std::shared_ptr<Blob> blob) {
+  const ShardId id = blob->label().id();
+  if (!of_other_size_.contains(id.part.checkpoint) && shows_other_size(*blob, *context_.record))
+    of_other_size_.insert(id.part.checkpoint);
+  held_[id] = {.blob = std::move(blob), .inherited = true, .verified = false};
 }
 
 void Holdings::review() {
@@ -66,9 +67,9 @@ void Holdings::review() {
       held.is_unconfirmed = !context_.catalog().object(checkpoint.world, checkpoint.object).is_kept_on_disk();
   }
   const auto remove_if_unwanted = [&](const auto& each) {
-    if (is_wanted(each.second)) return false;
-    each.second.blob->space().remove();
-    return true;
+    const std::optional<Removal> why = reason_to_drop(each.second);
+    if (why) drop(each.second, *why);
+    return why.has_value();
   };
   std::erase_if(held_, remove_if_unwanted);
   std::erase_if(aside_, remove_if_unwanted);
@@ -96,18 +97,33 @@ Time Holdings::retry_unreadable() {
   return retried_at_ = context_.now;
 }
 
-bool Holdings::is_wanted(const Held& held) const {
+std::optional<Removal> Holdings::reason_to_drop(const Held& held) const {
   const Checkpoint& checkpoint = held.blob->label().checkpoint;
-  if (const record::Saved* saved = context_.saved(checkpoint.id)) return is_wanted_of_latest(held, *saved);
-  if (!held.blob->space().on_disk() || !held.blob->is_complete()) return may_commit(*context_.record, checkpoint.id);
-  return !is_obsolete(*context_.record, checkpoint, {held.same_command, receipts_.has_any_of_lineage(checkpoint)});
+  if (const record::Saved* saved = context_.saved(checkpoint.id))
+    return is_wanted_of_latest(held, *saved) ? std::nullopt : std::optional(Removal::kSurplus);
+  if (!held.blob->space().on_disk() || !held.blob->is_complete())
+    return may_commit(*context_.record, checkpoint.id) ? std::nullopt : std::optional(Removal::kUnfinished);
+  return reason_to_remove(context_, checkpoint, receipts_.has_any_of_work(checkpoint));
+}
+
+// What is in memory, or half written, needs no removing. An earlier job's file is surplus only to a job that has
+// accepted it, and has it on the disks of its own holders.
+void Holdings::drop(const Held& held, Removal why) const {
+  if (!held.blob->space().on_disk() || !held.blob->is_complete()) return;
+  const Checkpoint& checkpoint = held.blob->label().checkpoint;
+  if (why == Removal::kSurplus && held.inherited) {
+    const record::Saved* saved = context_.saved(checkpoint.id);
+    HALYARD_ASSERT(saved && saved->on_disk &&
+                   context_.catalog().object(checkpoint.id.world, checkpoint.id.object).is_accepted());
+  }
+  remove_file(context_, checkpoint, held.blob->space(), why);
 }
 
 bool Holdings::is_wanted_of_latest(const Held& held, const record::Saved& saved) const {
   const Label& label = held.blob->label();
   const CheckpointId& id = label.checkpoint.id;
   if (held.inherited && !context_.catalog().object(id.world, id.object).is_accepted()) return true;
-  // A piece may come ahead of the claim that it was sent for.
+  // A piece may come ahead of the choice that it was sent for.
   if (!wants_copies(*context_.record, id))
     return !context_.record->ending && held.layout == context_.catalog().of(id.world).current_layout();
   // Until a repair has ended, any shard may be the one that saves a part.
@@ -130,19 +146,26 @@ size_t Holdings::bytes_on_disk(const CheckpointId& id) const {
   return bytes;
 }
 
-// A resumed checkpoint may lie in two layouts, and so take more than its third of the room. The older of the two
-// checkpoints then makes way.
-void Holdings::remove_inherited(const CheckpointId& overtaken, const CheckpointId& newest) {
-  const uint64_t run = context_.catalog().of(overtaken.world).run;
+// The disk has room for three checkpoints. An abandoned one takes the place of a third, and so may a resumed one that
+// lies in two layouts. The older of the job's two then makes way for the next save.
+void Holdings::remove_fallback(const CheckpointId& next) {
+  const record::StoredObject& object = context_.catalog().object(next.world, next.object);
+  if (!object.is_accepted() || object.on_disk.size() < 2 || context_.saved(next)) return;
+  const CheckpointId latest{next.world, next.object, object.on_disk[0]};
+  const CheckpointId fallback{next.world, next.object, object.on_disk[1]};
   const auto is_swollen = [&](const CheckpointId& one, const CheckpointId& other) {
-    return one.stamp.run != run && bytes_on_disk(one) > bytes_on_disk(other);
+    return one.stamp.run != next.stamp.run && bytes_on_disk(one) > bytes_on_disk(other);
   };
-  if (overtaken.stamp.run == run || !(is_swollen(overtaken, newest) || is_swollen(newest, overtaken))) return;
-  receipts_.remove(overtaken);
-  std::erase_if(held_, [&](const auto& each) {
-    if (each.first.part.checkpoint == overtaken) each.second.blob->space().remove();
-    return each.first.part.checkpoint == overtaken;
-  });
+  if (object.abandoned.empty() && !(has_lacked_room_ && (is_swollen(fallback, latest) || is_swollen(latest, fallback))))
+    return;
+  receipts_.remove(fallback, Removal::kSuperseded);
+  for (auto* files : {&held_, &aside_}) {
+    for (auto each = files->lower_bound({{fallback}, {0, 0}});
+         each != files->end() && each->first.part.checkpoint == fallback;) {
+      drop(each->second, Removal::kSuperseded);
+      each = files->erase(each);
+    }
+  }
 }
 
 // The disk has room for three checkpoints. Files of one that other hosts have only in memory are promised to nobody,
@@ -150,10 +173,8 @@ void Holdings::remove_inherited(const CheckpointId& overtaken, const CheckpointI
 void Holdings::make_room_for(const CheckpointId& id) {
   const record::StoredObject& object = context_.catalog().object(id.world, id.object);
   if (!object.saved || object.saved->checkpoint.id == id || needs_repair(*context_.record, *object.saved)) return;
-  if (object.is_accepted() && object.on_disk.size() > 1)
-    remove_inherited({id.world, id.object, object.on_disk[1]}, {id.world, id.object, object.on_disk[0]});
   const CheckpointId& latest = object.saved->checkpoint.id;
-  const bool is_promised = std::ranges::count(object.on_disk, latest.stamp) > 0;
+  const bool is_promised = object.has_on_disk(latest.stamp);
   for (auto& [shard, held] : held_) {
     const CheckpointId& its = shard.part.checkpoint;
     if (its.world != id.world || its.object != id.object || !held.blob->space().on_disk() || !held.blob->is_complete())
@@ -162,7 +183,7 @@ void Holdings::make_room_for(const CheckpointId& id) {
     try {
       std::shared_ptr<Blob> copy = held.blob->copy_in(memory_);
       copy->set_disk_error("has no room on its disk");
-      std::exchange(held.blob, std::move(copy))->space().remove();
+      drop({std::exchange(held.blob, std::move(copy))}, Removal::kSurplus);
     } catch (const std::runtime_error&) {
       continue;  // the file stays
     }
@@ -185,12 +206,12 @@ void Holdings::add_to(record::StoreReport& report) const {
   report.findings = receipts_.findings();
   std::map<CheckpointId, size_t> places;
   for (size_t place = 0; place < report.findings.size(); ++place)
-    places.emplace(report.findings[place].checkpoint.id, place);
+    if (!report.findings[place].is_intent()) places.emplace(report.findings[place].checkpoint.id, place);
   for (const auto& [id, held] : held_) {
     const Checkpoint& checkpoint = held.blob->label().checkpoint;
     if (!held.inherited || !context_.is_news(checkpoint)) continue;
     const auto [place, is_new] = places.emplace(checkpoint.id, report.findings.size());
-    if (is_new) report.findings.push_back({checkpoint, held.same_command});
+    if (is_new) report.findings.push_back({checkpoint, context_.has_own_words(checkpoint)});
     report.findings[place->second].fits_other_size = of_other_size_.contains(checkpoint.id);
     add_shard(report.findings[place->second].held, id.part.rank, id.shard);
   }
@@ -252,6 +273,7 @@ void Holdings::set_aside(const ShardId& id, const std::runtime_error& error) {
 std::shared_ptr<Blob> Holdings::allocate(const Label& label) {
   std::string disk_error = open_error_;
   if (disk_ && label.checkpoint.id == distrusted_) disk_error = kCannotReadBack;
+  if (disk_) remove_fallback(label.checkpoint.id);
   if (has_lacked_room_) make_room_for(label.checkpoint.id);
   try {
     if (disk_ && disk_error.empty()) return std::make_shared<Blob>(label, disk_->allocate(label));
@@ -300,6 +322,47 @@ void Holdings::try_disk_again(const Blob& blob) try {
   return;  // it stays in memory, with the reason that it has
 }
 
+std::vector<Label> Holdings::files() const {
+  std::vector<Label> labels;
+  for (const auto* each : {&held_, &aside_})
+    for (const auto& [id, held] : *each)
+      if (held.blob->space().on_disk() && held.blob->is_complete()) labels.push_back(held.blob->label());
+  return labels;
+}
+
+Disk& Holdings::usable_disk() const {
+  if (!disk_ || !open_error_.empty()) throw std::runtime_error(disk_ ? open_error_ : "has no --checkpoint-dir");
+  return *disk_;
+}
+
+std::shared_ptr<Blob> Holdings::allocate_for_other(const Label& label) {
+  Disk& disk = usable_disk();
+  const std::shared_ptr<Blob> own = find_verified(label.id());
+  if (!own || !own->space().on_disk()) return std::make_shared<Blob>(label, disk.allocate(label));
+  held_.at(label.id()).inherited = true;  // so it is no longer a copy that could be surplus
+  return nullptr;
+}
+
+void Holdings::adopt(std::shared_ptr<Blob> blob) {
+  if (!blob->space().on_disk()) throw std::runtime_error(blob->disk_error());
+  aside_.erase(blob->label().id());  // it has lost its name to this one
+  inherit(std::move(blob));
+}
+
+void Holdings::adopt(const Checkpoint& checkpoint, const record::Receipt& receipt, Token writer) {
+  receipts_.adopt(usable_disk(), checkpoint, receipt, writer);
+  tenants_.insert(writer);
+  least_run_ = std::max({least_run_, checkpoint.id.stamp.run + 1, receipt.run + 1});
+}
+
+// The job may have taken it up meanwhile.
+void Holdings::give_back(const ShardId& id) {
+  const CheckpointId& checkpoint = id.part.checkpoint;
+  if (context_.saved(checkpoint) && wants_copies(*context_.record, checkpoint)) return;
+  if (const auto held = held_.extract(id))
+    remove_file(context_, held.mapped().blob->label().checkpoint, held.mapped().blob->space(), Removal::kSurplus);
+}
+
 void Holdings::handle(Token from, const Piece& piece) {
   const ShardId id = piece.label.id();
   const CheckpointId& checkpoint = id.part.checkpoint;
@@ -334,7 +397,7 @@ Acknowledgement::Gap Holdings::take(const Piece& piece, std::shared_ptr<Blob>& b
   const uint64_t changed_from = piece.first + piece.unchanged;
   if (blob->blocks() < changed_from) {
     ShardId base = piece.label.id();
-    base.part.checkpoint.stamp = piece.base;
+    base.part.checkpoint.stamp = piece.base.value_or(record::Stamp());
     const std::shared_ptr<Blob> before = find(base);
     if (!before || changed_from > like_stripes(before->label().part_bytes, piece.label.part_bytes, base.shard.data))
       return Acknowledgement::Gap::kNoBase;

@@ -38,6 +38,20 @@ class Holdings {
   // It takes the place of any copy but a complete one on the disk.
   void keep(std::shared_ptr<Blob> blob);
 
+  // What follows is for Handover.
+  const Receipts& receipts() const { return receipts_; }
+  // Of the files on the disk, whether they can be read or not.
+  std::vector<Label> files() const;
+  // Those of which not even the label can be read.
+  const std::map<CheckpointId, record::Finding>& unreadable() const { return unreadable_; }
+  std::optional<ByteView> read_blocks(const ShardId& id, uint64_t first, uint64_t count, Bytes& buffer);
+  // For a file of another host's. Returns null if the disk has it already. These three throw if the disk refuses.
+  std::shared_ptr<Blob> allocate_for_other(const Label& label);
+  void adopt(std::shared_ptr<Blob> blob);
+  void adopt(const Checkpoint& checkpoint, const record::Receipt& receipt, Token writer);
+  // Undoes the first of those, while the other host still has the file.
+  void give_back(const ShardId& id);
+
   void handle(Token from, const Piece& piece);
   void handle(Token from, const Search& search);
   void handle(Token from, const ReadBlocks& read);
@@ -45,8 +59,7 @@ class Holdings {
  private:
   struct Held {
     std::shared_ptr<Blob> blob;
-    bool inherited = false;  // from an earlier launcher
-    bool same_command = true;
+    bool inherited = false;  // from an earlier launcher, or from a host that has left
     bool verified = true;
     bool is_unconfirmed = false;                // a repair has made it, and has not been committed on the disks
     record::Serial layout = record::kNoSerial;  // under which it was last taken
@@ -55,14 +68,16 @@ class Holdings {
   void open_disk();
   Time retry_unreadable();
   Held newly_held(std::shared_ptr<Blob> blob) const;
-  bool is_wanted(const Held& held) const;
+  std::optional<Removal> reason_to_drop(const Held& held) const;
+  void drop(const Held& held, Removal why) const;
   bool is_wanted_of_latest(const Held& held, const record::Saved& saved) const;
   size_t bytes_on_disk(const CheckpointId& id) const;
-  void remove_inherited(const CheckpointId& overtaken, const CheckpointId& newest);
+  void remove_fallback(const CheckpointId& next);
   void make_room_for(const CheckpointId& id);
   void try_disk_again(const Blob& blob);
   Acknowledgement::Gap take(const Piece& piece, std::shared_ptr<Blob>& blob);
-  std::optional<ByteView> read_blocks(const ShardId& id, uint64_t first, uint64_t count, Bytes& buffer);
+  void inherit(std::shared_ptr<Blob> blob);
+  Disk& usable_disk() const;
   void set_aside(const ShardId& id, const std::runtime_error& error);
 
   Context& context_;

@@ -84,9 +84,9 @@ class Disk {
   // A shard or a receipt that an earlier launcher has left. A receipt's label names only the checkpoint.
   struct Found {
     Label label;
-    bool same_command = false;
     std::vector<uint64_t> digests;
     std::optional<record::Receipt> receipt;
+    Token writer = kNoToken;
     std::unique_ptr<Space> file;
   };
   struct Contents {
@@ -103,8 +103,9 @@ class Disk {
   // Makes this launcher one of the next one's `tenants`, though it has written no file. It does not throw.
   virtual void note_tenancy() = 0;
   // It takes the place of the receipt `replaced`, if any, so that no crash leaves both. The result can only be removed.
+  // `writer` is the launcher that vouches for it, and becomes one of the next one's `tenants`.
   virtual std::unique_ptr<Space> write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
-                                               const Space* replaced) = 0;
+                                               const Space* replaced, Token writer) = 0;
 
  protected:
   ~Disk() = default;

@@ -14,9 +14,9 @@ struct Piece {
   record::Serial layout = 0;
   uint32_t round = 0;  // how often the sender has gone back
   uint64_t first = 0;
-  uint32_t unchanged = 0;  // so many blocks are as in the checkpoint `base`; they lie in one chunk
-  record::Stamp base;
-  uint32_t changed = 0;  // these follow them, in `bytes`
+  uint16_t unchanged = 0;  // so many blocks are as in the checkpoint `base`; they lie in one chunk
+  std::optional<record::Stamp> base;
+  uint16_t changed = 0;  // these follow them, in `bytes`
   Bytes bytes;
   HALYARD_FIELDS(label, layout, round, first, unchanged, base, changed, bytes)
 };
@@ -70,6 +70,27 @@ struct Working {
   HALYARD_FIELDS()
 };
 
-using Body = std::variant<Piece, Acknowledgement, Search, Offer, ReadBlocks, Blocks, Working>;
+// Some blocks of a file that a leaving host hands on as it is, or a receipt. With no blocks, it only asks how far the
+// heir has come.
+struct HandedFile {
+  uint32_t attempt = 0;  // an heir that fails drops all that it has of this one
+  uint64_t number = 0;   // it rises with each answer
+  Label label;
+  std::optional<record::Receipt> receipt;
+  Token writer = kNoToken;  // of the receipt
+  uint64_t first = 0;
+  uint32_t count = 0;
+  Bytes bytes;
+  HALYARD_FIELDS(attempt, number, label, receipt, writer, first, count, bytes)
+};
+
+struct Taken {
+  uint64_t number = 0;
+  uint64_t blocks = 0;  // how many it has; with all of them, the file is synced
+  std::string error;
+  HALYARD_FIELDS(number, blocks, error)
+};
+
+using Body = std::variant<Piece, Acknowledgement, Search, Offer, ReadBlocks, Blocks, Working, HandedFile, Taken>;
 
 }  // namespace halyard::launcher::store

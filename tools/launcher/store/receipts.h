@@ -2,7 +2,7 @@
 // tell a checkpoint that it misses from one whose writing was cut short.
 #pragma once
 
-#include "launcher/store/context.h"
+#include "launcher/store/retention.h"
 
 namespace halyard::launcher::store {
 
@@ -11,43 +11,49 @@ void add_shard(std::vector<record::HeldShards>& held, Rank rank, Shard shard);
 
 class Receipts {
  public:
+  struct Filed {
+    Checkpoint checkpoint;
+    record::Receipt receipt;
+    Token writer = kNoToken;
+    std::unique_ptr<Space> file;
+    bool inherited = false;      // from an earlier launcher, or from a host that has left
+    bool judged = false;         // whether the job has passed it over
+    std::vector<Token> keepers;  // when it was written
+
+    bool is_intent() const { return receipt.kind == record::Receipt::Kind::kIntent; }
+    // It is this launcher's, and stands beside the one that counts.
+    bool is_own_extra() const { return receipt.kind != record::Receipt::Kind::kCommit && !inherited; }
+  };
+  using All = std::multimap<std::pair<record::WorldId, record::ObjectId>, Filed>;
+
   explicit Receipts(Context& context) : context_(context) {}
 
-  void inherit(const Checkpoint& checkpoint, bool same_command, const record::Receipt& receipt,
-               std::unique_ptr<Space> file);
+  void inherit(const Checkpoint& checkpoint, const record::Receipt& receipt, Token writer, std::unique_ptr<Space> file);
+  // Writes another host's, unless it is here already. Throws if the disk refuses.
+  void adopt(Disk& disk, const Checkpoint& checkpoint, const record::Receipt& receipt, Token writer);
   // The inherited ones that the leader may still need.
   std::vector<record::Finding> findings() const;
+  const All& all() const { return filed_; }
 
   // These follow each new version of the record.
   void write_new(Disk& disk);
   void drop_old();
-  void remove(const CheckpointId& id);
+  void remove(const CheckpointId& id, Removal why);
 
   // When `write_new` is to be called again, since it has failed.
   Time retry_at() const { return retry_at_; }
   // Why it has.
   const std::string& error() const { return error_; }
-  bool has_any_of_lineage(const Checkpoint& checkpoint) const;
+  bool has_any_of_work(const Checkpoint& checkpoint) const;
 
  private:
-  struct Filed {
-    Checkpoint checkpoint;
-    record::Receipt receipt;
-    std::unique_ptr<Space> file;
-    bool inherited = false;
-    bool same_command = true;
-    bool judged = false;         // whether the job has passed it over
-    std::vector<Token> keepers;  // when it was written
-
-    bool is_of_own_copy() const { return receipt.is_of_copy && !inherited; }
-  };
-
-  record::Receipt receipt_for(const record::Saved& saved) const;
-  void write(Disk& disk, const record::Saved& saved, uint64_t run, bool is_of_copy);
+  record::Receipt receipt_for(const record::Saved& saved, record::Serial serial) const;
+  void write(Disk& disk, const record::Saved& saved, record::Serial layout, uint64_t run, record::Receipt::Kind kind);
+  void replace(Disk& disk, Filed filed);
   void warn_if_passed_over(Filed& filed);
 
   Context& context_;
-  std::multimap<std::pair<record::WorldId, record::ObjectId>, Filed> filed_;
+  All filed_;
   Time retry_at_ = kNever;
   std::string error_;
 };

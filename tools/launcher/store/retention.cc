@@ -1,35 +1,81 @@
 #include "launcher/store/retention.h"
 
+#include "base/assert.h"
+
 namespace halyard::launcher::store {
+namespace {
 
-bool is_obsolete(const record::Record& record, const record::Checkpoint& checkpoint, Origin origin) {
-  const record::CheckpointId& id = checkpoint.id;
-  if (checkpoint.is_task && origin.same_command && record.tasks.done.contains(id.world)) return true;
+using record::StoredObject;
 
-  const record::WorldCatalog& stored = record.catalog.of(id.world);
-  const record::StoredObject& object = record.catalog.object(id.world, id.object);
-  const auto is_among = [&](const auto& stamps) { return std::ranges::count(stamps, id.stamp) > 0; };
-  if ((object.saved && object.saved->checkpoint.id == id) || is_among(object.on_disk)) return false;
-  // The record lists all that this job has saved and still wants.
-  if (id.stamp.run == stored.run) return !is_among(object.spared) && !may_commit(record, id);
-  if (!object.saved)
-    return is_among(object.leftovers) ||
-           (is_left_behind(stored, checkpoint, true) &&
-            !record.catalog.object(id.world, checkpoint.outer).is_by_stranger(checkpoint));
-
-  // A job that was killed in its first save has left a lineage that nothing can go on from.
-  const record::Checkpoint& latest = object.saved->checkpoint;
-  const bool is_same_work = checkpoint.lineage == latest.lineage ||
-                            (origin.same_command && !origin.has_receipts && checkpoint.parent == record::Stamp() &&
-                             checkpoint.command == latest.command);
-  const bool is_overtaken = checkpoint.progress() < object.reached ||
-                            (latest.id.stamp == object.reached.stamp && latest.has_counted_down_from(checkpoint));
-  return is_among(object.leftovers) || (object.is_accepted() && is_same_work && is_overtaken);
+bool is_among(const std::vector<record::Stamp>& stamps, const Checkpoint& checkpoint) {
+  return std::ranges::count(stamps, checkpoint.id.stamp) > 0;
 }
 
-bool wants_copies(const record::Record& record, const record::CheckpointId& id) {
-  const record::StoredObject& object = record.catalog.object(id.world, id.object);
-  return !object.saved || object.claim >= (record.ending ? record::Claim::kKeeping : record::Claim::kCopying);
+bool is_of_done_task(const Context& context, const Checkpoint& checkpoint) {
+  return checkpoint.is_task && context.has_own_words(checkpoint) &&
+         context.record->tasks.done.contains(checkpoint.id.world);
+}
+
+// A job that was killed in its first save has left no receipt by which the leader could judge it.
+bool is_overtaken_first_save(const Context& context, const StoredObject& object, const Checkpoint& checkpoint) {
+  const record::Saved* latest = object.latest_on_disk();
+  return object.is_accepted() && latest && checkpoint.parent_count == 0 && checkpoint.label.ancestry.empty() &&
+         context.has_own_words(checkpoint) && checkpoint.command == latest->checkpoint.command &&
+         checkpoint.label.distance < latest->checkpoint.label.distance;
+}
+
+// What must be so for each reason, whichever way the caller has come to it.
+bool is_sound(const Context& context, const Checkpoint& checkpoint, Removal why) {
+  const CheckpointId& id = checkpoint.id;
+  const StoredObject& object = context.catalog().object(id.world, id.object);
+  const record::Saved* latest = object.latest_on_disk();
+  switch (why) {
+    case Removal::kSuperseded:
+      return object.is_accepted() && latest && is_ancestor(checkpoint.label, latest->checkpoint.label);
+    case Removal::kUnfinished:
+      return !object.has_on_disk(id.stamp) && !is_among(object.abandoned, checkpoint) && !context.saved(id);
+    case Removal::kSurplus:
+      return true;  // that depends on the file, so its holder asserts it
+    case Removal::kTaskDone:
+      return checkpoint.is_task && context.record->tasks.done.contains(id.world);
+    case Removal::kLoopPassed:
+      return checkpoint.outer != 0 && !object.saved;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::optional<Removal> reason_to_remove(const Context& context, const Checkpoint& checkpoint, bool has_receipts) {
+  const CheckpointId& id = checkpoint.id;
+  const record::WorldCatalog& stored = context.catalog().of(id.world);
+  const StoredObject& object = context.catalog().object(id.world, id.object);
+  const auto if_so = [](bool holds, Removal why) { return holds ? std::optional(why) : std::nullopt; };
+  if (is_of_done_task(context, checkpoint)) return Removal::kTaskDone;
+  if (context.saved(id) || object.has_on_disk(id.stamp)) return std::nullopt;
+  if (object.supersedes(checkpoint)) return Removal::kSuperseded;
+  if (is_among(object.abandoned, checkpoint)) return std::nullopt;
+  if (is_among(object.choice.leftovers, checkpoint)) return Removal::kUnfinished;
+  // The record lists all that this job has saved and still wants.
+  if (id.stamp.run == stored.run)
+    return if_so(!may_commit(*context.record, id),
+                 checkpoint.outer != 0 && !object.saved ? Removal::kLoopPassed : Removal::kUnfinished);
+  if (object.saved)
+    return if_so(!has_receipts && is_overtaken_first_save(context, object, checkpoint), Removal::kUnfinished);
+  return if_so(is_left_behind(stored, checkpoint, true) &&
+                   !context.catalog().object(id.world, checkpoint.outer).choice.is_by_stranger(checkpoint),
+               Removal::kLoopPassed);
+}
+
+bool wants_copies(const record::Record& record, const CheckpointId& id) {
+  using enum StoredObject::State;
+  const StoredObject& object = record.catalog.object(id.world, id.object);
+  return !object.saved || object.state >= (record.ending ? kKeeping : kCopying);
+}
+
+void remove_file(const Context& context, const Checkpoint& checkpoint, Space& file, Removal why) {
+  HALYARD_ASSERT(is_sound(context, checkpoint, why));
+  file.remove();
 }
 
 }  // namespace halyard::launcher::store

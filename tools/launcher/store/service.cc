@@ -65,11 +65,10 @@ struct Mailboxes {
 class StoreThread {
  public:
   explicit StoreThread(const Options& options)
-      : directory_(options.directory.empty()
-                       ? nullptr
-                       : std::make_unique<Directory>(options.directory, options.self,
-                                                     digest(std::as_bytes(std::span(options.command))))),
-        store_({options.self, options.timing.startup_timeout, options.window}, memory_, directory_.get()),
+      : directory_(options.directory.empty() ? nullptr : std::make_unique<Directory>(options.directory, options.self)),
+        store_({options.self, options.timing.startup_timeout, options.window,
+                digest(std::as_bytes(std::span(options.command))), options.forces_resumption},
+               memory_, directory_.get()),
         clock_(now(), options.timing.startup_timeout / kStepsInTimeout),
         same_work_(options.directory) {}
 

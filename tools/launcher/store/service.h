@@ -17,9 +17,10 @@ namespace halyard::launcher::store {
 struct Options {
   Token self = kNoToken;
   record::Timing timing;
-  std::string directory;     // --checkpoint-dir, or empty
-  std::string command;       // the job's program and arguments, which tell its files from a stranger's
-  size_t window = 4 * kMiB;  // HALYARD_CHECKPOINT_WINDOW
+  std::string directory;           // --checkpoint-dir, or empty
+  std::string command;             // the job's program and arguments, which tell its files from a stranger's
+  size_t window = 4 * kMiB;        // HALYARD_CHECKPOINT_WINDOW
+  bool forces_resumption = false;  // HALYARD_FORCE_RESUME
 };
 
 class Service {

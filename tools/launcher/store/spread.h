@@ -56,7 +56,7 @@ class Spread {
   Links& links_;
   std::shared_ptr<const Blob> part_;
   record::Serial layout_;
-  record::Stamp base_;
+  std::optional<record::Stamp> base_;
   uint64_t base_bytes_ = 0;
   std::vector<uint64_t> base_digests_;
   std::vector<Transfer> transfers_;

@@ -1,6 +1,5 @@
 #include "launcher/store/store.h"
 
-#include "base/digest.h"
 #include "halyard/checkpoint.h"
 #include "launcher/core/wording.h"
 
@@ -8,6 +7,7 @@ namespace halyard::launcher::store {
 namespace {
 
 using Found = StoreAnswer::Found;
+using State = record::StoredObject::State;
 
 // Beyond these, pieces that come ahead of the record are dropped, and so sent again.
 constexpr size_t kMostEarlyPieces = 256;
@@ -25,6 +25,7 @@ StoreAnswer answer_about(const Checkpoint& checkpoint, Found found, std::string_
   answer.count = checkpoint.id.stamp.count;
   answer.step = checkpoint.step;
   answer.members = checkpoint.members;
+  if (checkpoint.has_label()) answer.label = archive::PackedLabel::of(checkpoint.label);
   answer.is_of_format_3 = !checkpoint.command.is_known();
   return answer;
 }
@@ -32,7 +33,15 @@ StoreAnswer answer_about(const Checkpoint& checkpoint, Found found, std::string_
 uint64_t earlier_jobs_distance(const Context& context, const record::Saved* saved) {
   if (!saved || !saved->checkpoint.command.is_known()) return 0;
   const CheckpointId& id = saved->checkpoint.id;
-  return id.stamp.run == context.catalog().of(id.world).run ? 0 : saved->checkpoint.distance;
+  return id.stamp.run == context.catalog().of(id.world).run ? 0 : saved->checkpoint.label.distance;
+}
+
+// The ranks hear of it when they take up an earlier job's work, or none.
+std::optional<archive::Label> passed_over_in(const Context& context, const Request& request,
+                                             const record::Saved* saved) {
+  if (saved && saved->checkpoint.id.stamp.run == context.catalog().of(request.world).run) return std::nullopt;
+  const record::ObjectId id = saved ? saved->checkpoint.id.object : request.asked.object;
+  return context.catalog().object(request.world, id).choice.passed_over;
 }
 
 std::array<record::ObjectId, 3> names_of(const StoreRequest& asked) {
@@ -45,6 +54,10 @@ bool is_well_formed(const Body& body) {
   if (const auto* offer = std::get_if<Offer>(&body)) return is_valid(offer->label.shard);
   if (const auto* read = std::get_if<ReadBlocks>(&body))
     return read->count <= kMostBlocksInMessage && read->first <= UINT64_MAX - read->count;
+  if (const auto* file = std::get_if<HandedFile>(&body))
+    return is_valid(file->label.shard) && file->first <= file->label.blocks() &&
+           file->count <= file->label.blocks() - file->first &&
+           file->bytes.size() == file->label.bytes(file->first + file->count) - file->label.bytes(file->first);
   const auto* piece = std::get_if<Piece>(&body);
   if (!piece) return true;
   const Label& label = piece->label;
@@ -63,6 +76,11 @@ StoreAnswer refusal(halyard_status status, std::string_view reason) {
 
 void Store::set_record(std::shared_ptr<const record::Record> record, Time now) {
   if (record->members.size() != context_.record->members.size()) members_changed_at_ = now;
+  if (record->members.size() > context_.record->members.size()) losses_.clear();
+  std::erase_if(losses_, [&](const auto& each) {
+    const auto world = record->worlds.find(each.world);
+    return world == record->worlds.end() || world->second.incarnation != each.incarnation;
+  });
   context_.record = std::move(record);
   context_.now = now;
   std::erase_if(
@@ -76,6 +94,7 @@ void Store::set_record(std::shared_ptr<const record::Record> record, Time now) {
   });
   mover_.review();
   holdings_.review();
+  handover_.review();
   for (auto& [from, body] : std::exchange(early_, {})) receive(from, body);
 }
 
@@ -83,6 +102,7 @@ void Store::handle(Token from, Body body, Time now) {
   context_.now = now;
   if (!is_well_formed(body)) encoding::fail_malformed();
   if (const auto* piece = std::get_if<Piece>(&body)) mover_.note_piece(from, *piece);
+  if (std::holds_alternative<Working>(body)) handover_.note_progress(from);
   receive(from, body);
 }
 
@@ -94,6 +114,8 @@ void Store::receive(Token from, Body& body) {
   const auto dispatch = [&]<typename Message>(Message& message) {
     if constexpr (requires(Holdings holdings) { holdings.handle(from, message); })
       holdings_.handle(from, message);
+    else if constexpr (requires(Handover handover) { handover.handle(from, message); })
+      handover_.handle(from, message);
     else
       mover_.handle(from, message);
   };
@@ -102,6 +124,7 @@ void Store::receive(Token from, Body& body) {
 
 void Store::serve(Request request, Time now) {
   const StoreRequest& asked = request.asked;
+  if (asked.kind == StoreRequest::Kind::kAccept) losses_.erase({request.world, request.incarnation});
   if (asked.kind == StoreRequest::Kind::kSave || asked.kind == StoreRequest::Kind::kRestore)
     return waiting_.push_back({std::move(request), now});
   Use& use = uses_[key_of(request)];
@@ -134,13 +157,12 @@ const record::Saved* Store::latest_for(const Request& request) const {
 bool Store::awaits_choice(const Request& request, record::ObjectId id) const {
   const record::StoredObject& object = context_.catalog().object(request.world, id);
   return request.asked.kind == StoreRequest::Kind::kRestore &&
-         (object.awaits_asker() ||
-          (object.saved && object.claim == record::Claim::kNone && !request.asked.takes_sample));
+         (object.awaits_asker() || (object.saved && object.state == State::kFound && !request.asked.takes_sample));
 }
 
 void Store::note_acceptance(const Request& request, Use& use) const {
-  use.starts_afresh = request.asked.accepted == StoreRequest::Accepted::kAfresh;
-  if (const record::Saved* latest = latest_for(request); latest && !use.starts_afresh)
+  if (const record::Saved* latest = latest_for(request);
+      latest && request.asked.accepted != StoreRequest::Accepted::kAfresh)
     use.accepted = latest->checkpoint.id;
 }
 
@@ -154,8 +176,7 @@ bool Store::has_gone_on_from(const CheckpointId& former, record::ObjectId id) co
   const record::Saved* parent = context_.saved(former);
   const std::optional<record::Saved>& own = context_.catalog().object(former.world, id).saved;
   return former.object != id && former.stamp.run != run && parent && own && own->on_disk &&
-         own->checkpoint.id.stamp.run == run && own->checkpoint.lineage == parent->checkpoint.lineage &&
-         own->checkpoint.id.stamp.count > former.stamp.count;
+         own->checkpoint.id.stamp.run == run && is_ancestor(parent->checkpoint.label, own->checkpoint.label);
 }
 
 Time Store::poll(Time now) {
@@ -164,8 +185,11 @@ Time Store::poll(Time now) {
   for (auto each = waiting_.begin(); each != waiting_.end();) {
     std::optional<Answer> answer = try_to_answer(*each);
     if (answer) answer->answer.has_disk = holdings_.has_disk();
-    if (answer && each->request.asked.kind == StoreRequest::Kind::kRestore)
-      answer->answer.distance = earlier_jobs_distance(context_, latest_for(each->request));
+    if (answer && each->request.asked.kind == StoreRequest::Kind::kRestore) {
+      const record::Saved* latest = latest_for(each->request);
+      answer->answer.distance = earlier_jobs_distance(context_, latest);
+      answer->answer.passed_over = archive::PackedLabel::of(passed_over_in(context_, each->request, latest));
+    }
     if (answer && answer->part) {
       answer->answer.checksum = answer->part->label().checksum;
       answer->answer.block_bytes = kBlockBytes;
@@ -174,7 +198,8 @@ Time Store::poll(Time now) {
     each = answer ? waiting_.erase(each) : std::next(each);
   }
   drop_ended_uses();
-  const Time next = std::min({mover_.poll(), holdings_.poll(), waiting_.empty() ? kNever : now + kFirstRetry});
+  const Time next =
+      std::min({mover_.poll(), holdings_.poll(), handover_.poll(), waiting_.empty() ? kNever : now + kFirstRetry});
   return context_.to_self.empty() ? next : now;
 }
 
@@ -187,7 +212,7 @@ void Store::drop_ended_uses() {
     if (each.second.destroyed_by.empty() || awaits_acceptance(each.second)) return false;
     const record::StoredObject& object = context_.catalog().object(world, id);
     const auto key_of_waiting = [](const Waiting& waiting) { return key_of(waiting.request); };
-    if (!object.on_disk.empty()) return object.is_destroyed || !object.saved || object.saved->checkpoint.outer == 0;
+    if (!object.on_disk.empty()) return object.state != State::kLive || object.saved.value().checkpoint.outer == 0;
     return !(object.saved || object.failed || std::ranges::count(waiting_, each.first, key_of_waiting) > 0);
   });
 }
@@ -198,7 +223,7 @@ std::optional<Answer> Store::try_to_answer(Waiting& waiting) {
   const record::WorldCatalog& stored = context_.catalog().of(request.world);
   if (!stored.refusal.empty()) return Answer{.answer = refusal(HALYARD_NO_RESOURCES, stored.refusal)};
   for (const record::ObjectId id : names_of(request.asked))
-    if (const std::string& why = context_.catalog().object(request.world, id).refusal;
+    if (const std::string& why = context_.catalog().object(request.world, id).choice.refusal;
         !why.empty() && (id == request.asked.object || !latest_for(request)))
       return Answer{.answer = refusal(HALYARD_MISMATCH, why)};
   if (is_save && stored.run != 0)
@@ -213,7 +238,7 @@ std::optional<Answer> Store::try_to_answer(Waiting& waiting) {
   const auto is_open = [&](record::ObjectId id) { return awaits_choice(request, id); };
   if (stored.run == 0 || std::ranges::any_of(names_of(request.asked), is_open)) return std::nullopt;
   const record::Saved* latest = latest_for(request);
-  if (latest && context_.catalog().object(request.world, latest->checkpoint.id.object).claim == record::Claim::kNone)
+  if (latest && context_.catalog().object(request.world, latest->checkpoint.id.object).state == State::kFound)
     return sample(*latest);
   return latest ? advance_restore(waiting, *latest) : answer_with_nothing(request);
 }
@@ -222,6 +247,13 @@ Answer Store::answer_with_nothing(const Request& request) {
   const record::WorldCatalog& stored = context_.catalog().of(request.world);
   if (const record::Forgotten* last = stored.find_forgotten(request.asked.object))
     return Answer{.answer = {.found = Found::kForgotten, .count = last->stamp.count, .step = last->step}};
+  // A task that waits has no entry, so the loss of all its files shows only now.
+  if (context_.catalog().saved_tasks.contains(request.world) && stored.objects.empty() && stored.forgotten.empty())
+    return report_loss(request, {},
+                       fmt::format("task {} had saved, but the machines that held its files are no longer in this job; "
+                                   "run the survey again, with those machines if you can",
+                                   request.world),
+                       true);
   const auto is_earlier_jobs = [&](const auto& each) {
     return each.second.saved && each.second.saved->checkpoint.id.stamp.run != stored.run;
   };
@@ -267,7 +299,7 @@ Answer Store::sample(const record::Saved& saved) {
 }
 
 // Every member's store gives the same.
-Checkpoint Store::label_for(const Request& request, const CheckpointId& id) const {
+Checkpoint Store::checkpoint_for(const Request& request, const CheckpointId& id) const {
   const StoreRequest& asked = request.asked;
   const record::Record& record = *context_.record;
   // Shards that nothing could ever restore would only make a group wait for the hosts of other groups.
@@ -280,25 +312,18 @@ Checkpoint Store::label_for(const Request& request, const CheckpointId& id) cons
                         .world_ranks = record.worlds.at(request.world).ranks,
                         .redundancy = {needs_no_shards ? record::Redundancy::kNone : losses,
                                        asked.redundancy == HALYARD_REDUNDANCY_COPIES},
-                        .lineage = lineage_begun_in(record, request.incarnation),
+                        .label = asked.label.unpacked().value(),
                         .outer = asked.outer_object,
                         .outer_step = asked.outer_step,
                         .name = asked.name,
                         .command = record::SavedCommand::of(asked.command),
+                        .words = context_.config.words,
                         .is_task = record.has_tasks()};
-
-  const std::optional<record::Saved>& own = record.catalog.object(id.world, id.object).saved;
-  const bool has_saved = own && own->checkpoint.id.stamp >= record::Stamp{id.stamp.run, id.stamp.incarnation};
-  const auto use = uses_.find(key_of(request));
-  const bool starts_afresh = use != uses_.end() && use->second.starts_afresh;
-  if (const record::Saved* parent = has_saved ? &*own : starts_afresh ? nullptr : latest_for(request)) {
-    checkpoint.lineage = parent->checkpoint.lineage;
-    checkpoint.distance = parent->checkpoint.distance;
-    checkpoint.parent = parent->checkpoint.id.stamp;
+  if (const record::Saved* parent = latest_for(request);
+      parent && parent->checkpoint.label.work == checkpoint.label.work) {
+    checkpoint.parent_count = parent->checkpoint.label.point.count;
     checkpoint.parent_step = parent->checkpoint.step;
   }
-  checkpoint.distance +=
-      std::min(record::steps_between(checkpoint.parent_step, asked.step), UINT64_MAX - checkpoint.distance);
   return checkpoint;
 }
 
@@ -312,6 +337,8 @@ std::optional<StoreAnswer> Store::advance_save(Waiting& waiting) {
   const CheckpointId id{request.world, asked.object, stamp};
   if (const record::Saved* saved = context_.saved(id); saved && waiting.has_begun) return describe(request, *saved);
   if (!is_running(record, request.world, request.incarnation)) return std::nullopt;
+  if (const auto label = asked.label.unpacked(); !label || label->point.count != asked.count)
+    return refusal(HALYARD_MISMATCH, "the save has no label; use the library that came with this `halyard run`");
   if (!may_commit(record, id) || (!waiting.has_begun && mover_.is_saving({id, request.rank}))) {
     const bool has_failed = object.failed && stamp <= object.failed->stamp;
     return refusal(HALYARD_NO_RESOURCES, has_failed ? object.failed->reason : "the object has a save that is as new");
@@ -321,7 +348,7 @@ std::optional<StoreAnswer> Store::advance_save(Waiting& waiting) {
   if (use != uses_.end() && awaits_acceptance(use->second)) return std::nullopt;
   // So does that of another group, which resumes at the same time.
   const auto is_only_copied = [](const auto& each) {
-    return each.second.claim == record::Claim::kCopying && each.second.saved && !each.second.saved->is_missing();
+    return each.second.state == State::kCopying && each.second.saved && !each.second.saved->is_missing();
   };
   const bool is_first_save = object.saved && object.saved->checkpoint.id.stamp.run != stamp.run;
   if (is_first_save && object.is_accepted() && context_.now - waiting.since < patience_with_other_objects(context_) &&
@@ -329,7 +356,7 @@ std::optional<StoreAnswer> Store::advance_save(Waiting& waiting) {
     return std::nullopt;
   if (std::exchange(waiting.has_begun, true)) return std::nullopt;
 
-  const Checkpoint checkpoint = label_for(request, id);
+  const Checkpoint checkpoint = checkpoint_for(request, id);
   if (!request.part) {
     mover_.fail_save(checkpoint, request.rank,
                      fmt::format("{} cannot take rank {}'s part: {}", context_.name_of(context_.config.self),
@@ -341,12 +368,24 @@ std::optional<StoreAnswer> Store::advance_save(Waiting& waiting) {
   return std::nullopt;
 }
 
+// Until another object has been laid out anew, it has two sets of files, and this one's saves may find no room.
+// Another group of the same job may be just about to ask for its own.
+bool Store::awaits_other_objects(const Request& request, const Checkpoint& own) const {
+  const auto is_of_another_group = [&](const Checkpoint& other) {
+    return !has_restored_ && other.id.stamp.run == own.id.stamp.run && std::cmp_less(other.members, other.world_ranks);
+  };
+  return std::ranges::any_of(context_.catalog().of(request.world).objects, [&](const auto& each) {
+    const std::optional<record::Saved>& its = each.second.saved;
+    return its && its->layout == record::kNoSerial && !its->is_missing() && !each.second.failed &&
+           (each.second.state != State::kFound || is_of_another_group(its->checkpoint));
+  });
+}
+
 std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Saved& saved) {
   const Request& request = waiting.request;
   const auto rank = static_cast<Rank>(request.asked.other_rank < 0 ? request.rank : request.asked.other_rank);
   const PartId part{saved.checkpoint.id, rank % std::max(saved.checkpoint.world_ranks, 1)};
   const record::StoredObject& object = context_.catalog().object(request.world, part.checkpoint.object);
-  const auto lost = [&](std::string_view why) { return Answer{0, answer_about(saved.checkpoint, Found::kLost, why)}; };
   const bool has_other_copy = request.asked.count != 0 && part.checkpoint.stamp.count <= request.asked.count;
   const auto has_waited = [&](Time since, Duration most) {
     return context_.now - since >= (has_other_copy ? kPatienceWithOtherCopy : most);
@@ -363,40 +402,17 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
     const bool may_come_back = context_.record->has_lost_host();
     const Duration most = std::min(may_come_back ? Duration::max() : record::kLateDiskTimeout, context_.config.timeout);
     if (!has_waited(std::max(waiting.since, members_changed_at_), most)) return std::nullopt;
-    if (object.is_unreadable && !has_other_copy) return Answer{.answer = refusal(HALYARD_NO_RESOURCES, saved.remark)};
-    return lost(saved.remark);
+    if (object.choice.is_unreadable && !has_other_copy)
+      return Answer{.answer = refusal(HALYARD_NO_RESOURCES, saved.remark)};
+    return report_loss(request, saved, saved.remark, !has_other_copy);
   }
-  // Until another object has been laid out anew, it has two sets of files, and this one's saves may find no room.
-  // Another group of the same job may be just about to ask for its own.
-  const auto is_of_another_group = [&](const Checkpoint& other) {
-    return !has_restored_ && other.id.stamp.run == part.checkpoint.stamp.run &&
-           std::cmp_less(other.members, other.world_ranks);
-  };
-  const auto is_being_laid_out = [&](const auto& each) {
-    const std::optional<record::Saved>& its = each.second.saved;
-    return its && its->layout == record::kNoSerial && !its->is_missing() && !each.second.failed &&
-           (each.second.claim != record::Claim::kNone || is_of_another_group(its->checkpoint));
-  };
-  if (std::ranges::any_of(context_.catalog().of(request.world).objects, is_being_laid_out) &&
+  if (awaits_other_objects(request, saved.checkpoint) &&
       !has_waited(waiting.since, patience_with_other_objects(context_)))
     return std::nullopt;
   // A rank that cuts parts anew reads their files by windows, since each may be far larger than its own.
   const bool is_recut = request.asked.other_rank >= 0 || request.asked.members != saved.checkpoint.members;
-  if (std::shared_ptr<Blob> whole = is_recut ? holdings_.find_verified({part}) : holdings_.load(part)) {
-    if (request.asked.member == 0 && object.is_of_other_command)
-      context_.warn(
-          fmt::format("resuming from step {}, which a job with other arguments has saved; if the input has "
-                      "changed, stop this job and give it an empty --checkpoint-dir",
-                      saved.checkpoint.step));
-    has_restored_ = true;
-    Answer answer{.answer = describe(request, saved), .part = std::move(whole)};
-    answer.answer.pace = paces_[{request.world, request.asked.object}];
-    const RankNotes& notes = notes_[{request.world, request.asked.object}][request.rank];
-    answer.answer.exchanges = notes.exchanges;
-    answer.answer.own_program = notes.program;
-    answer.answer.bytes = answer.part->label().part_bytes;
-    return answer;
-  }
+  if (std::shared_ptr<Blob> whole = is_recut ? holdings_.find_verified({part}) : holdings_.load(part))
+    return hand_out(request, saved, std::move(whole));
   const Fetch& fetch = mover_.fetch(part);
   if (!fetch.error().empty()) return Answer{.answer = refusal(HALYARD_NO_RESOURCES, fetch.error())};
   if (!has_waited(std::max(waiting.since, fetch.progress_at()), context_.config.timeout)) return std::nullopt;
@@ -407,9 +423,32 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
       std::ranges::count_if(context_.catalog().holders(saved.checkpoint, saved.layout, part.rank), has_gone) >
       losses_survived(ring, saved.checkpoint.redundancy);
   if (!object.before || has_other_copy || request.asked.other_rank >= 0 || (saved.on_disk && lacks_holders))
-    return lost(name_missing_holders(saved, part.rank));
+    return report_loss(request, saved, name_missing_holders(saved, part.rank), lacks_holders && !has_other_copy);
   waiting.given_up = part.checkpoint;
   return std::nullopt;
+}
+
+// A restart would only wait as long again, unless the holders are merely silent.
+Answer Store::report_loss(const Request& request, const record::Saved& saved, std::string_view why, bool is_for_good) {
+  if (is_for_good) losses_.insert({request.world, request.incarnation});
+  return {.answer = answer_about(saved.checkpoint, Found::kLost, why)};
+}
+
+Answer Store::hand_out(const Request& request, const record::Saved& saved, std::shared_ptr<Blob> part) {
+  const record::StoredObject& object = context_.catalog().object(request.world, saved.checkpoint.id.object);
+  if (request.asked.member == 0 && object.choice.is_of_other_command)
+    context_.warn(
+        fmt::format("resuming from step {}, which a job with other arguments has saved; if the input has "
+                    "changed, stop this job and give it an empty --checkpoint-dir",
+                    saved.checkpoint.step));
+  has_restored_ = true;
+  Answer answer{.answer = describe(request, saved), .part = std::move(part)};
+  answer.answer.pace = paces_[{request.world, request.asked.object}];
+  const RankNotes& notes = notes_[{request.world, request.asked.object}][request.rank];
+  answer.answer.exchanges = notes.exchanges;
+  answer.answer.own_program = notes.program;
+  answer.answer.bytes = answer.part->label().part_bytes;
+  return answer;
 }
 
 StoreAnswer Store::describe(const Request& request, const record::Saved& saved) {
@@ -436,9 +475,12 @@ std::string Store::name_missing_holders(const record::Saved& saved, Rank rank) c
 }
 
 record::StoreReport Store::report() const {
-  record::StoreReport report{.spread = mover_.report()};
+  record::StoreReport report{.forces_resumption = context_.config.forces_resumption,
+                             .spread = mover_.report(),
+                             .losses = {losses_.begin(), losses_.end()}};
   mover_.add_complaints(report);
   holdings_.add_to(report);
+  handover_.add_to(report);
   std::set<std::pair<record::WorldId, record::ObjectId>> wished;
   for (const Waiting& waiting : waiting_) {
     const record::WorldId world = waiting.request.world;
@@ -451,7 +493,7 @@ record::StoreReport Store::report() const {
     for (const record::ObjectId id : names_of(asked))
       if (awaits_choice(waiting.request, id) && wished.emplace(world, id).second)
         report.wishes.push_back(
-            {world, id, {asked.command, asked.members, asked.takes_sample != 0, asked.is_same_work != 0}});
+            {world, id, {asked.command, asked.members, asked.takes_sample != 0, asked.is_same_work != 0, asked.wish}});
   }
   for (const auto& [key, use] : uses_) {
     const auto [world, incarnation, object] = key;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bootstrap/store_protocol.h"
+#include "launcher/store/handover.h"
 #include "launcher/store/mover.h"
 
 namespace halyard::launcher::store {
@@ -29,7 +30,10 @@ class Store {
  public:
   // `disk` may be null.
   Store(const Config& config, Memory& memory, Disk* disk)
-      : context_{config}, holdings_(context_, memory, disk), mover_(context_, holdings_) {}
+      : context_{config},
+        holdings_(context_, memory, disk),
+        mover_(context_, holdings_),
+        handover_(context_, holdings_) {}
   Store(const Store&) = delete;
 
   // Versions may be skipped.
@@ -59,7 +63,6 @@ class Store {
   // What this host's ranks have said of an object.
   struct Use {
     std::optional<uint64_t> first_step;
-    bool starts_afresh = false;
     std::optional<CheckpointId> accepted;
     uint32_t members = 0;
     std::set<Rank> destroyed_by;
@@ -79,9 +82,12 @@ class Store {
   bool awaits_acceptance(const Use& use) const;
   bool has_gone_on_from(const CheckpointId& former, record::ObjectId id) const;
   void note_acceptance(const Request& request, Use& use) const;
-  Checkpoint label_for(const Request& request, const CheckpointId& id) const;
+  Checkpoint checkpoint_for(const Request& request, const CheckpointId& id) const;
   std::optional<Answer> try_to_answer(Waiting& waiting);
   Answer answer_with_nothing(const Request& request);
+  Answer report_loss(const Request& request, const record::Saved& saved, std::string_view why, bool is_for_good);
+  Answer hand_out(const Request& request, const record::Saved& saved, std::shared_ptr<Blob> part);
+  bool awaits_other_objects(const Request& request, const Checkpoint& own) const;
   Answer sample(const record::Saved& saved);
   std::optional<StoreAnswer> advance_save(Waiting& waiting);
   std::optional<Answer> advance_restore(Waiting& waiting, const record::Saved& saved);
@@ -91,10 +97,12 @@ class Store {
   Context context_;
   Holdings holdings_;
   Mover mover_;
+  Handover handover_;
   std::vector<std::pair<Token, Body>> early_;  // pieces under layouts of which this host has yet to hear
   std::deque<Waiting> waiting_;
   Time members_changed_at_ = kLongAgo;
   bool has_restored_ = false;
+  std::set<record::StoreReport::Loss> losses_;
   std::map<UseKey, Use> uses_;
   std::map<std::pair<record::WorldId, record::ObjectId>, SavePace> paces_;
   std::map<std::pair<record::WorldId, record::ObjectId>, std::map<Rank, RankNotes>> notes_;

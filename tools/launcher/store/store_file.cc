@@ -7,13 +7,12 @@
 #include "archive/sealed_block.h"
 #include "base/digest.h"
 #include "launcher/store/blob.h"
-#include "launcher/store/format_3.h"
+#include "launcher/store/old_trailer.h"
 
 namespace halyard::launcher::store {
 namespace {
 
-constexpr archive::Magic kTrailerMagic{'H', 'A', 'L', 'Y', 'S', 'T', 'R', '4'};
-constexpr archive::Magic kFormat3Magic{'H', 'A', 'L', 'Y', 'S', 'T', 'R', '3'};
+constexpr archive::Magic kTrailerMagic{'H', 'A', 'L', 'Y', 'S', 'T', 'R', '5'};
 // So much of a file may wait in memory for its disk. The last sync is thus short, and the holder never long silent.
 constexpr off_t kMostUnwrittenBytes = 8 * kMiB;
 
@@ -27,6 +26,15 @@ Trailer decode_trailer(ByteView encoded) {
 
 }  // namespace
 
+Bytes encode_trailer(const Trailer& trailer) {
+  const Bytes encoded = encoding::encode(trailer);
+  archive::BlockWriter writer;
+  writer.put_text({reinterpret_cast<const char*>(encoded.data()), encoded.size()});
+  Bytes block = std::move(writer).seal(kTrailerMagic, sizeof(uint64_t));
+  encoding::put(block, uint64_t{block.size()});
+  return block;
+}
+
 std::optional<Trailer> read_trailer(const Fd& file) try {
   count_operation();
   uint64_t length = 0;
@@ -38,11 +46,9 @@ std::optional<Trailer> read_trailer(const Fd& file) try {
   const size_t start = size - sizeof length - length;
   if (!archive::read_at(file, start, block)) return std::nullopt;
   std::optional<archive::ValueReader> values = archive::unseal(kTrailerMagic, block);
-  const bool is_older = !values;
-  if (is_older) values = archive::unseal(kFormat3Magic, block);
-  if (!values) return std::nullopt;
+  if (!values) return decode_old_trailer(block);
   const std::string encoded = values->get_text();
-  Trailer trailer = (is_older ? decode_format_3 : decode_trailer)(std::as_bytes(std::span(encoded)));
+  Trailer trailer = decode_trailer(std::as_bytes(std::span(encoded)));
   const Label& label = trailer.label;
   if (!trailer.receipt && (label.shard.data == 0 || start != label.bytes() || trailer.digests.size() != label.blocks()))
     return std::nullopt;
@@ -113,12 +119,7 @@ void StoreFile::read_trailer_back() const try {
 
 void StoreFile::finish(const Trailer& trailer) try {
   count_operation();
-  const Bytes encoded = encoding::encode(trailer);
-  archive::BlockWriter writer;
-  writer.put_text({reinterpret_cast<const char*>(encoded.data()), encoded.size()});
-  Bytes block = std::move(writer).seal(kTrailerMagic, sizeof(uint64_t));
-  encoding::put(block, uint64_t{block.size()});
-  write(bytes_, block);
+  write(bytes_, encode_trailer(trailer));
   require_success(fsync(unfinished_.get()));
   if (!trailer.receipt) read_trailer_back();
   const int folder = place_.folder.get();

@@ -19,13 +19,14 @@ constexpr std::string_view kUnfinishedEnding = ".new";
 // know.
 struct Trailer {
   Label label;
-  uint64_t command = 0;  // a digest of the job's program and arguments
   std::optional<record::Receipt> receipt;
   std::vector<uint64_t> digests;
   Token writer = kNoToken;
-  HALYARD_FIELDS(label, command, receipt, digests, writer)
+  HALYARD_FIELDS(label, receipt, digests, writer)
 };
 
+// All that follows the part or shard in its file.
+Bytes encode_trailer(const Trailer& trailer);
 // Nothing if it is damaged.
 std::optional<Trailer> read_trailer(const Fd& file);
 // Reads all of the file's part or shard.
@@ -35,7 +36,6 @@ bool has_its_digests(const Fd& file, const Trailer& trailer);
 struct StoreFolder {
   Folder folder;
   std::string directory;  // for messages
-  uint64_t command = 0;
   Token writer = kNoToken;
 };
 
@@ -55,7 +55,7 @@ class StoreFile final : public Space {
   ByteView read(uint64_t offset, size_t bytes, Bytes& buffer) const override;
   void write(uint64_t offset, ByteView bytes) override;
   void seal(const Label& label, const std::vector<uint64_t>& digests) override {
-    finish({label, place_.command, std::nullopt, digests, place_.writer});
+    finish({label, std::nullopt, digests, place_.writer});
   }
   void remove() override;
   void drop_cache() const override;
