@@ -80,7 +80,7 @@ bool Connection::follow_lost_answers(Time now) {
   return are_lost;
 }
 
-void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
+void Connection::on_path(const Hello& hello, Fd socket, bool tcp, std::optional<Seals> seals, Time now) {
   const bool relayed = is_through_relay(hello.purpose);
   const bool own_call = hello.from.rank == shared_.self;
   if (own_call) --(relayed ? relay_connecting_ : connecting_);
@@ -97,19 +97,26 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
       (relayed ? kRelayedOrder : 0) | uint32_t{hello.from.rank > hello.to.rank} << 16 | hello.ordinal;
   const uint64_t salt =
       (uint64_t{order} << 47) ^ (static_cast<uint64_t>(shared_.self) << 34) ^ (static_cast<uint64_t>(rank_) << 21);
-  paths_.add(Path(std::move(socket), tcp, shared_.settings, salt, shared_.path_shared.staging), order, link_,
-             !shared_.settings.impairment.any(), now);
+  Path path(std::move(socket), tcp, shared_.settings, salt, shared_.path_shared.staging);
+  if (seals) path.seal_with(std::move(*seals), shared_.path_shared.records);
+  paths_.add(std::move(path), order, link_, !shared_.settings.impairment.any(), now);
   paths_.throttle(throttled_);
   if (shared_.link_shared.loss.heavy()) paths_.tune_for_loss();
 }
 
-void Connection::on_connect_failed(const Hello& hello, Time now) {
+void Connection::on_connect_failed(const Hello& hello, bool refused, Time now) {
+  if (refused) note_damage(now);
   if (is_through_relay(hello.purpose)) {
     --relay_connecting_;
     return;
   }
   --connecting_;
   connect_at_ = now + backed_off(thresholds::kReconnectAfterRefusal, failed_connects_);
+}
+
+void Connection::note_damage(Time now) {
+  damage_.note(stuck_since(), now);
+  if (is_cut_by_damage(now)) connect_at_ = std::max(connect_at_, now + thresholds::kReconnectAfterDamage);
 }
 
 void Connection::close_paths() {
@@ -171,7 +178,7 @@ void Connection::follow_relays(Time now) {
 // A relayed path takes what the direct ones have no room for, so under load it would never be idle.
 void Connection::leave_relays(Time now) {
   const Time lately = now - thresholds::kReviewPeriod;
-  if (now < relay_opened_at_ + thresholds::kPathIdleTimeout || stuck_since() < lately) return;
+  if (now < relay_opened_at_ + thresholds::kPathIdleTimeout || stuck_since() < lately || damage_.is_recent(now)) return;
   bool works = false;
   for (const PathId path : direct_paths()) works |= !link_.paths().is_suspect(path) && paths_.last_used(path) >= lately;
   for (const PathId path : paths_.open())
@@ -203,7 +210,7 @@ void Connection::service(Time now) {
   wants_path_ = wants_path(now);
   if (wants_path_ && connect_at_ <= now) start_connect(now);
   // A relay is no way round this host's own full link.
-  const bool wants_relay = !throttled_ && (lacks_path() || new_paths_are_in_vain());
+  const bool wants_relay = !throttled_ && (lacks_path() || new_paths_are_in_vain() || is_cut_by_damage(now));
   relay_connect_at_ = wants_relay ? std::min(relay_connect_at_, now + thresholds::kRelayAfter) : kNever;
   if (relay_connect_at_ <= now) start_relayed_connect(now);
 }
@@ -255,6 +262,7 @@ bool Connection::wants_path(Time now) const {
   if (lacks_path()) return true;
   if (paths_.count() == 0 || now - last_used() >= thresholds::kPathIdleTimeout) return false;
   const size_t direct = relay_opened_at_ == kLongAgo ? paths_.count() : direct_paths().count();
+  if (direct != paths_.count() && damage_.is_recent(now)) return false;  // the relay is the way round it
   if ((wants_untuned_path_ || direct == 0) && connecting_ == 0) return true;
   return shared_.self < rank_ && direct + connecting_ < wanted_paths_;
 }
@@ -280,7 +288,7 @@ void Connection::start_connect(Time now) {
 
 void Connection::start_relayed_connect(Time now) {
   relay_connect_at_ = now + thresholds::kRelayAfter;
-  if (failed_connects_ != 0 || new_paths_are_in_vain()) call_relay();
+  if (failed_connects_ != 0 || new_paths_are_in_vain() || is_cut_by_damage(now)) call_relay();
 }
 
 void Connection::call_relay() {
@@ -290,7 +298,8 @@ void Connection::call_relay() {
 
 void Connection::on_ready(int descriptor, uint32_t events) {
   if (!link_.in_flight()) unacked_since_ = shared_.poll_began;  // what is read may draw a reply
-  paths_.on_ready(descriptor, events, link_, shared_.poll_began);
+  const bool was_damaged = paths_.on_ready(descriptor, events, link_, shared_.poll_began);
+  if (link_.take_damage_notice() || was_damaged) note_damage(shared_.poll_began);
   // The puts that began a run may just have been acknowledged, and a quiet cannot see the rest in the combiner. This
   // cannot wait for `service`, since the poll may stop and release the lock before that.
   end_combining(shared_.poll_began);

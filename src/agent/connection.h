@@ -3,6 +3,7 @@
 #pragma once
 
 #include "agent/batching.h"
+#include "agent/damage_run.h"
 #include "agent/mailbox.h"
 #include "agent/path_set.h"
 #include "agent/write_combiner.h"
@@ -65,8 +66,8 @@ class Connection final : private Poller::Handler, private Target {
   // Does that if the peer keeps asking, and TCP cannot deliver the acknowledgements. Returns whether it did.
   bool follow_lost_answers(Time now);
 
-  void on_path(const Hello& hello, Fd socket, bool tcp, Time now);
-  void on_connect_failed(const Hello& hello, Time now);
+  void on_path(const Hello& hello, Fd socket, bool tcp, std::optional<Seals> seals, Time now);
+  void on_connect_failed(const Hello& hello, bool refused, Time now);
   void close_paths();
   // Called periodically. Closes paths that have long been suspect and spare ones that have long been idle, and keeps
   // the others' TCP options in step with the loss estimate.
@@ -84,6 +85,7 @@ class Connection final : private Poller::Handler, private Target {
   Time silent_since() const { return std::max(stuck_since(), last_heard()); }
   // Since when the oldest fragment has been unacknowledged, whatever else the peer has sent meanwhile.
   Time stuck_since() const { return link_.in_flight() ? unacked_since_ : kNever; }
+  const DamageRun& damage() const { return damage_; }
   // When data last moved to or from a relay, which explains why an acknowledgement is late.
   Time relay_busy_at() const { return relay_busy_at_; }
   // When the peer or its kernel was last heard directly, which shows that the network works. Through a relay only
@@ -120,6 +122,8 @@ class Connection final : private Poller::Handler, private Target {
   PathMask direct_paths() const;
   bool lacks_path() const;
   bool new_paths_are_in_vain() const;
+  void note_damage(Time now);
+  bool is_cut_by_damage(Time now) const { return damage_.blocks_since(stuck_since(), now) != kNever; }
   bool wants_path(Time now) const;
   void start_connect(Time now);
   void start_relayed_connect(Time now);
@@ -139,6 +143,7 @@ class Connection final : private Poller::Handler, private Target {
   Time unacked_since_{};
   Sequence oldest_unacked_ = 0;  // the oldest fragment in flight, as of the last `service`
 
+  DamageRun damage_;
   bool opening_ = false;
   bool throttled_ = false;
   bool wants_path_ = false;

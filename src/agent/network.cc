@@ -3,6 +3,8 @@
 #include <sys/resource.h>
 #include <xxhash.h>
 
+#include <cstdio>
+
 #include "agent/fair_lock.h"
 #include "agent/thresholds.h"
 #include "detector/thresholds.h"
@@ -31,11 +33,22 @@ Network::Network(Setup setup)
       path_shared_{setup_.poller, setup_.counters},
       shared_{*this,           path_shared_,     link_shared_, setup_.regions, setup_.mailbox,
               setup_.settings, setup_.self.rank, poll_began_,  burst_},
-      connection_manager_(
-          {setup_.job.secret, setup_.job.id, setup_.self, setup_.heap, setup_.mapping_handle, descriptor_limit() / 8},
-          setup_.listeners, setup_.poller, setup_.counters, *this),
+      connection_manager_({setup_.job.secret, setup_.job.id, setup_.self, setup_.heap, setup_.mapping_handle,
+                           descriptor_limit() / 8, setup_.settings.sealing},
+                          setup_.listeners, setup_.poller, setup_.counters, *this),
       send_batch_(setup_.settings.io_uring),
-      entries_(setup_.job.size()) {}
+      entries_(setup_.job.size()) {
+  // Loaded now, so that its absence is an error of the start-up, and no other thread needs the loader's lock.
+  const auto is_encrypted = [&](const Endpoint& each) { return sealing_for(each) == Sealing::kEncrypted; };
+  if (std::ranges::any_of(setup_.job.endpoints, is_encrypted)) CipherLibrary::fastest();
+}
+
+// Only a seal can catch what HALYARD_IMPAIR corrupts.
+Sealing Network::sealing_for(const Endpoint& endpoint) const {
+  const Settings& settings = setup_.settings;
+  const bool stays_here = same_machine(endpoint, setup_.listeners.endpoint);
+  return stays_here && !settings.seal_local && settings.impairment.corrupt == 0 ? Sealing::kNone : settings.sealing;
+}
 
 bool Network::is_local(const Endpoint& endpoint) const {
   return setup_.settings.use_shm && same_machine(endpoint, setup_.listeners.endpoint);
@@ -234,16 +247,29 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
   const ContactDeadlines grace = awaits_path || !ever_heard ? entry.first_contact : ContactDeadlines();
   const Time owed = std::max({since, grace.whatever_the_cause - timeout, connection.relay_busy_at() - timeout / 4});
   const bool connect_timing_out = std::exchange(entry.connect_timing_out, false);
-  if (timeout > Duration::zero() && owed < now - thresholds::ping_after(timeout))
+  const Time damaged = connection.damage().blocks_since(since, now);
+  if (connection.damage().is_habitual()) warn_of_damage(connection);
+  if (timeout > Duration::zero() && std::min(owed, damaged) < now - thresholds::ping_after(timeout))
     backlogs.push_back({connection.peer(), connection.endpoint(), owed, connection.host_last_heard(now),
                         connect_timing_out || connection.timing_out(),
-                        connection.has_waited_for_ack(thresholds::ping_after(timeout), now), grace.on_a_slow_route});
+                        connection.has_waited_for_ack(thresholds::ping_after(timeout), now), grace.on_a_slow_route,
+                        damaged});
   if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
     setup_.detector.heard(connection.peer(), connection.last_heard());
   if (now - entry.monitoring_renewed_at >= thresholds::kMonitoringRenewal) {
     setup_.detector.monitor_data_peer(connection.peer(), false, entry.first_contact.latest());
     entry.monitoring_renewed_at = now;
   }
+}
+
+void Network::warn_of_damage(const Connection& connection) {
+  const HostIndex host = connection.endpoint().host;
+  if (!warned_of_damage_.insert(host).second) return;
+  std::fprintf(
+      stderr,
+      "halyard: warning: the network between host %u (rank %d) and host %u (rank %d) keeps damaging data, which is "
+      "sent again; check their network cards, cables and switches\n",
+      setup_.listeners.endpoint.host, setup_.self.rank, host, connection.peer().rank);
 }
 
 Connection::ConnectResult Network::start_connect(const Connection& connection, uint16_t ordinal) {
@@ -261,7 +287,7 @@ Connection::ConnectResult Network::start_connect(const Connection& connection, u
   if (!socket) return Connection::ConnectResult::kRefused;
   shortage_since_ = kNever;
   connection_manager_.start_connect(std::move(socket), !is_local(connection.endpoint()), connection.peer(),
-                                    Purpose::kFrames, ordinal);
+                                    Purpose::kFrames, ordinal, sealing_for(connection.endpoint()));
   return Connection::ConnectResult::kStarted;
 }
 
@@ -287,7 +313,8 @@ bool Network::start_relayed_connect(const Connection& connection, uint16_t ordin
     return false;  // the direct calls meet the same shortage, and report it
   }
   if (!socket) return false;
-  connection_manager_.start_connect(std::move(socket), true, connection.peer(), Purpose::kRelay, ordinal);
+  connection_manager_.start_connect(std::move(socket), true, connection.peer(), Purpose::kRelay, ordinal,
+                                    setup_.settings.sealing);
   return true;
 }
 
@@ -347,13 +374,15 @@ bool Network::close_least_used(const Connection* except, bool even_if_busy) {
   return true;
 }
 
-void Network::on_path(const Hello& hello, Fd& socket, bool tcp) {
+void Network::on_path(const Hello& hello, Fd& socket, bool tcp, std::optional<Seals> seals) {
   const Identity peer = hello.from == setup_.self ? hello.to : hello.from;
   if (peer.rank == setup_.self.rank || !setup_.view.is_current(peer)) return setup_.counters.rejected.add();
+  if (!seals && !same_machine(setup_.view.endpoint(peer.rank), setup_.listeners.endpoint))
+    return setup_.counters.rejected.add();
   shortage_since_ = kNever;
   Connection& joined = connection(peer.rank);
   if (path_shared_.open_paths >= max_paths_) close_least_used(&joined, true);
-  joined.on_path(hello, std::move(socket), tcp, poll_began_);
+  joined.on_path(hello, std::move(socket), tcp, std::move(seals), poll_began_);
   needs_service(joined);
 }
 
@@ -372,11 +401,11 @@ void Network::on_granted(Identity owner, const Fd& heap, uint32_t writer_guard) 
   if (writer_guard < Segment::kWriterGuards) setup_.granted(owner, heap, writer_guard);
 }
 
-void Network::on_connect_failed(const Hello& hello) {
+void Network::on_connect_failed(const Hello& hello, bool refused) {
   if (hello.purpose == Purpose::kAttach) {
     attaching_.erase(hello.to.rank);
   } else if (Connection* failed = find(hello.to.rank)) {
-    failed->on_connect_failed(hello, now());
+    failed->on_connect_failed(hello, refused, now());
     needs_service(*failed);
   }
 }

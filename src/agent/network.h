@@ -105,14 +105,16 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   Connection::ConnectResult start_connect(const Connection& connection, uint16_t ordinal) override;
   bool start_relayed_connect(const Connection& connection, uint16_t ordinal) override;
   void needs_service(Connection& connection) override;
-  void on_path(const Hello& hello, Fd& socket, bool tcp) override;
+  void on_path(const Hello& hello, Fd& socket, bool tcp, std::optional<Seals> seals) override;
   std::optional<uint32_t> on_attach(Identity writer, pid_t pid) override;
   void on_mapping_handle(Identity writer, Fd handle) override;
   void on_granted(Identity owner, const Fd& heap, uint32_t writer_guard) override;
-  void on_connect_failed(const Hello& hello) override;
+  void on_connect_failed(const Hello& hello, bool refused) override;
   void on_out_of_descriptors() override;
 
   bool is_local(const Endpoint& endpoint) const;
+  Sealing sealing_for(const Endpoint& endpoint) const;
+  void warn_of_damage(const Connection& connection);
   Entry& activate(Connection& connection);
   Fd open_socket(const Endpoint& endpoint, size_t address);
   bool note_shortage();
@@ -142,6 +144,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   std::vector<Connection*> batched_;
   std::vector<Path*> dirty_;  // the paths of `batched_`, during `submit`
   std::set<Rank> attaching_;
+  std::set<HostIndex> warned_of_damage_;
   Time due_ = kNever;  // no active connection is due sooner
   Time review_at_ = kNever;
   Time overloaded_until_{};

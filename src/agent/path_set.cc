@@ -18,7 +18,7 @@ void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now
   path_shared_.poller.watch(path.socket(), EPOLLIN, handler_);
   const PathStats first = path.stats();
   const size_t packet_bytes = first.min_round_trip > kNearRoundTrip ? first.packet_bytes : 0;
-  link.set_packet_bytes(packet_bytes);
+  link.set_packet_bytes(packet_bytes - (path.is_sealed() ? std::min(packet_bytes, kRecordOverhead) : 0));
   slot->emplace(Slot{std::move(path), order, now, {packet_bytes, first.min_round_trip}});
   open_.add(id);
   ++path_shared_.open_paths;
@@ -41,21 +41,47 @@ void PathSet::release(PathId path) {
   path_shared_.counters.paths_closed.add();
 }
 
-void PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
+bool PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
   for (const PathId path : open_) {
     Slot& slot = *slots_[path];
     if (slot.path.socket().get() != descriptor) continue;
     if (events & EPOLLOUT) slot.path.flush();
-    if (!(events & ~EPOLLOUT) || slot.read_delay.should_wait([&] { return slot.path.readable(); }, now)) return;
+    if (!(events & ~EPOLLOUT) || slot.read_delay.should_wait([&] { return slot.path.readable(); }, now)) break;
     try {
-      const bool within_frame = link.payload_to_come(path) != 0;
-      slot.read_delay.on_read(read(path, link, now), within_frame);
+      const bool within_frame = is_within_frame(path, link);
+      const std::optional<size_t> bytes = slot.path.is_sealed() ? read_sealed(path, link, now) : read(path, link, now);
+      if (!bytes) {
+        path_shared_.counters.damaged_records.add();
+        link.on_damaged_record();
+        close(path, link);
+        return true;
+      }
+      if (link.paths().is_relayed(path)) bytes_read_from_relays_ += *bytes;
+      slot.read_delay.on_read(*bytes, within_frame);
     } catch (const MalformedFrame&) {
       path_shared_.counters.rejected.add();
       close(path, link);
     }
-    return;
+    break;
   }
+  return false;
+}
+
+bool PathSet::is_within_frame(PathId path, const Link& link) const {
+  return link.payload_to_come(path) != 0 || slots_[path]->path.within_record();
+}
+
+std::optional<size_t> PathSet::read_sealed(PathId id, Link& link, Time now) {
+  size_t total = 0;
+  for (bool more = true; more && total < thresholds::kMaxSealedBytesPerPoll;) {
+    const Path::Reading reading =
+        slots_[id]->path.receive_records([&](ByteView content) { link.on_bytes(id, content, now); });
+    if (reading.damaged) return std::nullopt;
+    total += reading.bytes;
+    more = reading.may_have_more;
+  }
+  if (total != 0) last_heard_ = slots_[id]->last_used = now;
+  return total;
 }
 
 size_t PathSet::read(PathId id, Link& link, Time now) {
@@ -84,7 +110,6 @@ size_t PathSet::read(PathId id, Link& link, Time now) {
     if (count < place.size() + scratch.size()) break;
     read_bytes = thresholds::kReadBufferBytes;
   }
-  if (link.paths().is_relayed(id)) bytes_read_from_relays_ += total;
   return total;
 }
 
@@ -96,7 +121,8 @@ PathStats PathSet::stats(PathId path) { return slots_[path]->path.stats(); }
 
 PooledBuffer PathSet::stage(size_t bytes, bool borrowed) {
   if (deferring_) return {};  // a staged frame is sent by sendfile, which cannot join a SendBatch
-  if (count() == 0 || !slots_[*open_.begin()]->path.is_tcp()) return {};
+  if (count() == 0) return {};
+  if (const Path& path = slots_[*open_.begin()]->path; !path.is_tcp() || path.is_sealed()) return {};
   return borrowed ? path_shared_.staging.take_for_borrowed(bytes, now()) : path_shared_.staging.take(bytes);
 }
 
@@ -120,7 +146,7 @@ void PathSet::follow_delivery(Time stuck_since, Time now) {
 }
 
 Time PathSet::last_carried(PathId path, const Link& link) const {
-  return link.payload_to_come(path) != 0 ? slots_[path]->last_used : slots_[path]->delivered_at;
+  return is_within_frame(path, link) ? slots_[path]->last_used : slots_[path]->delivered_at;
 }
 
 bool PathSet::overflowing() const {

@@ -19,6 +19,7 @@ struct PathShared {
   Poller& poller;
   Counters& counters;
   StagingBuffer staging;
+  BlockPool records;  // apart from the links' pool, whose blocks wait for acknowledgements and grow cold
   size_t open_paths = 0;
   // A sequence lock: odd while the kernel is reading straight into a region, where a waiter could see half of a word.
   std::atomic<uint64_t> direct_reads{0};
@@ -42,7 +43,8 @@ class PathSet final : public Transport {
   // If every slot is taken, the path that has been idle longest is closed.
   void add(Path path, uint32_t order, Link& link, bool reliable, Time now);
   void close(PathId path, Link& link);
-  void on_ready(int descriptor, uint32_t events, Link& link, Time now);
+  // Returns true if it closed the path because of a damaged record.
+  bool on_ready(int descriptor, uint32_t events, Link& link, Time now);
 
   Duration host_silence(PathId path) const { return slots_[path]->path.host_silence(); }
   bool timing_out(PathId path) const { return slots_[path]->path.timing_out(); }
@@ -92,6 +94,9 @@ class PathSet final : public Transport {
 
   // Returns how many bytes it read.
   size_t read(PathId path, Link& link, Time now);
+  // The same, or nothing if a record was damaged.
+  std::optional<size_t> read_sealed(PathId path, Link& link, Time now);
+  bool is_within_frame(PathId path, const Link& link) const;
   void update_events(Slot& slot, Time now);
   void release(PathId path);
 

@@ -137,6 +137,13 @@ constexpr size_t kMaxConnecting = 4;
 constexpr Duration kRelayAfter = 2 * kReconnectAfterNoAnswer;
 // So is one whose machine has sent nothing for this long while TCP waits for it, however long the round trip is.
 constexpr Duration kRelayAfterSilence = 2 * kRelayAfter;
+// So many damaged records or handshakes, with no progress between them, make a cut. A link that damages one in ten does
+// that once in a hundred million tries, and it must then go on for the failure timeout.
+constexpr uint64_t kDamageForCut = 8;
+// Damage has ended if there has been none for this long, which is over twice the longest wait before another call.
+constexpr Duration kDamageMemory = 1s;
+// While it amounts to a cut, a path is replaced only after this long, or the two ends would do nothing else.
+constexpr Duration kReconnectAfterDamage = 5ms;
 // A shortage of descriptors that closing idle paths has not cured in this long is reported as an error.
 constexpr Duration kDescriptorShortageTimeout = 1s;
 // A network link counts as overloaded when this many stuck connections overflow its queue. Fewer may have met random
@@ -160,5 +167,6 @@ constexpr size_t kMaxDelayedReadBytes = 96 * kKiB;
 constexpr size_t kMinPacketBytesToDelayRead = 4 * kKiB;
 // Reads from one path in one poll, so that one busy peer cannot starve the others.
 constexpr int kMaxReadsPerPoll = 8;
+constexpr size_t kMaxSealedBytesPerPoll = 1 * kMiB;
 
 }  // namespace halyard::thresholds

@@ -30,6 +30,7 @@ namespace halyard {
   X(paths_opened, "paths that completed their handshake")                                         \
   X(paths_closed, "paths that broke or were closed")                                              \
   X(rejected, "connections and frames refused as unauthenticated or malformed")                   \
+  X(damaged_records, "records that arrived damaged, and were thrown away")                        \
   X(window_stalls, "calls that waited for room in a send window")                                 \
   X(waits, "waits that were not satisfied at once")                                               \
   X(sleeps, "times that a wait went to sleep")                                                    \

@@ -50,7 +50,7 @@ void parse_ports(Settings& settings, Text text) {
 }
 
 void parse_impairment(Settings& settings, Text text) {
-  static constexpr std::array<Text, 7> kKeys{"drop", "dup", "reset", "history", "delay", "jitter", "seed"};
+  static constexpr std::array<Text, 8> kKeys{"drop", "dup", "reset", "corrupt", "history", "delay", "jitter", "seed"};
   Impairment& impairment = settings.impairment;
   for (const Text item : split(text, ',')) {
     const auto [key, value] = split_at(item, '=');
@@ -60,6 +60,8 @@ void parse_impairment(Settings& settings, Text text) {
       impairment.duplicate = parse_probability(value);
     else if (key == "reset")
       impairment.reset = parse_probability(value);
+    else if (key == "corrupt")
+      impairment.corrupt = parse_probability(value);
     else if (key == "history")
       impairment.history = parse_probability(value);
     else if (key == "delay")
@@ -92,7 +94,7 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.sealing = parse_switch(text) ? Sealing::kEncrypted : Sealing::kChecksum; }},
     // Shows on one machine what sealing costs between hosts. Off because those bytes cross no network, so the cost buys
     // nothing. Turn it on in tests and benchmarks, with HALYARD_PATHS=tcp. See journal/sealed-paths.md.
-    {"HALYARD_SEAL_LOCAL", "off", "treat TCP between ranks of one host as HALYARD_ENCRYPT says, for benchmarks",
+    {"HALYARD_SEAL_LOCAL", "off", "seal the sockets within a host too, as HALYARD_ENCRYPT says; for benchmarks",
      [](Settings& s, Text text) { s.seal_local = parse_switch(text); }},
     {"HALYARD_IPSEC_MB", "on", "encrypt with Intel's ipsec-mb where it is installed, and not with OpenSSL",
      [](Settings& s, Text text) { s.ipsec_mb = parse_switch(text); }},
@@ -125,7 +127,7 @@ constexpr SettingInfo kTable[] = {
     // Turn it on only in tests. See journal/receiver-applied-signal.md.
     {"HALYARD_IMPAIR", "",
      "inject faults into the traffic between ranks: drop=0.001,dup=0.001,delay=200us,jitter=2ms,reset=0.0001,seed=7; "
-     "history=0.01 damages compression histories",
+     "corrupt=0.001 flips bits; history=0.01 damages compression histories",
      parse_impairment},
     {"HALYARD_HEAP_SIZE", "auto",
      "the size of the symmetric heap, of which only touched pages cost memory; auto is 8GiB, or less under ulimit -v "

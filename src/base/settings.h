@@ -23,8 +23,11 @@ struct Impairment {
   Duration delay{};
   Duration jitter{};
   uint64_t seed = 0;
+  double corrupt = 0;  // that one bit is flipped in a sealed frame, a batch of small ones, or a datagram
 
-  bool any() const { return drop > 0 || duplicate > 0 || reset > 0 || delay + jitter > Duration::zero(); }
+  bool any() const {
+    return drop > 0 || duplicate > 0 || reset > 0 || corrupt > 0 || delay + jitter > Duration::zero();
+  }
 };
 
 struct PortRange {

@@ -15,6 +15,7 @@ struct Backlog {
   bool tcp_is_overdue = false;  // it has waited as long as a ping does for an acknowledgement, and has yet to resend
   // Until then a first contact may be waiting for a slow route, so it counts only while the route is seen to be open.
   Time slow_route_until{};
+  Time damaged_since = kNever;  // the network has damaged every attempt since, which no ping would show
 };
 
 }  // namespace halyard

@@ -98,9 +98,11 @@ void DatagramSocket::send_on_new_flow(const Endpoint& to, ByteView body, bool ur
     sendto(once.get(), packet.data(), packet.size(), MSG_DONTWAIT, address.get(), address.size());
 }
 
-void DatagramSocket::impair(const Packet& packet, Time now) {
+void DatagramSocket::impair(Packet packet, Time now) {
   const auto chance = [&] { return std::uniform_real_distribution<>()(random_); };
   if (chance() < impairment_.drop) return;
+  if (impairment_.corrupt > 0 && chance() < impairment_.corrupt)
+    packet.bytes[random_() % packet.bytes.size()] ^= std::byte{1} << random_() % 8;
   for (int copies = chance() < impairment_.duplicate ? 2 : 1; copies > 0; --copies) {
     const Duration delay = impairment_.delay + std::chrono::duration_cast<Duration>(impairment_.jitter * chance());
     if (delay > Duration::zero())

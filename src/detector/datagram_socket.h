@@ -47,7 +47,7 @@ class DatagramSocket {
   void prepare(const Fd& socket);
   void open_deferred_socket(const SocketAddress& local);
   size_t drain(const Fd& socket, Handler handle);
-  void impair(const Packet& packet, Time now);
+  void impair(Packet packet, Time now);
   void transmit(const Packet& packet);
 
   Fd socket_;

@@ -44,7 +44,7 @@ class BlockPool final : private BufferPoolOwner {
     kept_bytes_ += size;
   }
 
-  std::array<FreeBlock*, std::bit_width(kMaxPayload)> free_{};
+  std::array<FreeBlock*, std::bit_width(kMaxPayload) + 1> free_{};  // the largest holds a whole frame, sealed
   size_t kept_bytes_ = 0;
 };
 

@@ -155,6 +155,7 @@ void Link::send_ack(PathId path, std::optional<uint64_t> probe, Time now) {
              .flags = probe ? Header::kProbeAck : uint8_t{0},
              .length = static_cast<uint32_t>(bitmap.size()),
              .operand = probe.value_or(0)};
+  if (std::exchange(owes_damage_notice_, false)) ack.flags |= Header::kSawDamage;
   send_frame(path, ack, bitmap, now);
   receiver_.on_ack_sent();
   ack_due_ = kNever;
@@ -164,7 +165,7 @@ void Link::send_ack(PathId path, std::optional<uint64_t> probe, Time now) {
 void Link::send_acks(Time now) {
   for (const PathId path : std::exchange(probed_, {})) send_ack(path, parsers_[path].probe, now);
 
-  if (receiver_.owes_ack_now() || ack_due_ <= now) {
+  if (receiver_.owes_ack_now() || owes_damage_notice_ || ack_due_ <= now) {
     ack_due_ = kNever;  // if there is no path, the peer will open one and probe
     if (const auto path = selector_.up().has(last_read_path_) ? last_read_path_ : selector_.pick(transport_, true))
       send_ack(*path, std::nullopt, now);

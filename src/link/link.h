@@ -42,6 +42,12 @@ class Link final : private Receiver::Replies {
   ByteSpan direct_target(PathId path, size_t available);
   void on_placed(PathId path, size_t count);
 
+  // Only the sender of a damaged record can tell whether that keeps it from all progress, so it is told on the next
+  // path.
+  void on_damaged_record() { owes_damage_notice_ = true; }
+  // Whether the peer has said so since this was last asked.
+  bool take_damage_notice() { return std::exchange(has_damage_notice_, false); }
+
   // Sends whatever has become due. Call it after a batch of the calls above, when a path drains, and at `due()`.
   void service(Time now);
   Time due() const { return send_queue_.paused() ? Time() : std::min(ack_due_, recovery_.due()); }
@@ -94,6 +100,8 @@ class Link final : private Receiver::Replies {
   Receiver receiver_;
   PathMask probed_;  // paths with a probe that has yet to be answered
   PathId last_read_path_ = 0;
+  bool owes_damage_notice_ = false;
+  bool has_damage_notice_ = false;
   size_t packet_bytes_ = 0;
   Sequence ack_ = 0;        // the cumulative acknowledgement that frames carry
   Time ack_advanced_at_{};  // when it took that value

@@ -26,8 +26,10 @@ void ConnectionManager::PendingConnection::close() {
   if (socket && !tcp && !handshake.proven()) close_unproven(std::move(socket));
 }
 
-void ConnectionManager::start_connect(Fd socket, bool tcp, Identity to, Purpose purpose, uint16_t ordinal) {
-  const Hello hello{.purpose = purpose, .ordinal = ordinal, .job = setup_.job, .from = setup_.self, .to = to};
+void ConnectionManager::start_connect(Fd socket, bool tcp, Identity to, Purpose purpose, uint16_t ordinal,
+                                      Sealing sealing) {
+  const Hello hello{
+      .purpose = purpose, .ordinal = ordinal, .job = setup_.job, .from = setup_.self, .to = to, .sealing = sealing};
   add({std::move(socket), tcp, true, now(), HandshakePump(Handshake(setup_.secret, hello))});
 }
 
@@ -192,7 +194,10 @@ ConnectionManager::Outcome ConnectionManager::conclude(PendingConnection& pendin
     return Outcome::kPending;
   }
   if (hello.purpose == Purpose::kFrames || hello.purpose == Purpose::kRelayedFrames) {
-    client_.on_path(hello, pending.socket, pending.tcp);
+    const bool is_sealed = hello.sealing != Sealing::kNone;
+    if (is_sealed && hello.sealing != setup_.sealing) return Outcome::kFailed;
+    client_.on_path(hello, pending.socket, pending.tcp,
+                    is_sealed ? std::optional(pending.handshake.take_seals()) : std::nullopt);
     return Outcome::kDone;
   }
   if (hello.purpose != Purpose::kAttach || pending.tcp) return Outcome::kFailed;
@@ -240,8 +245,9 @@ ConnectionManager::PendingConnections::iterator ConnectionManager::end(PendingCo
   }
   pending.close();
   outgoing_ -= pending.outgoing;
+  const bool refused = pending.handshake.state() == Handshake::State::kRefused;
   if (outcome == Outcome::kFailed)
-    pending.outgoing ? client_.on_connect_failed(pending.handshake.hello()) : counters_.rejected.add();
+    pending.outgoing ? client_.on_connect_failed(pending.handshake.hello(), refused) : counters_.rejected.add();
   return pending_.erase(at);
 }
 

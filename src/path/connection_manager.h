@@ -18,14 +18,16 @@ class ConnectionManager final : private Poller::Handler {
   class Client {
    public:
     // A path has been authenticated. The hello says which end connected. The poller still watches the socket.
-    virtual void on_path(const Hello& hello, Fd& socket, bool tcp) = 0;
+    // There are no seals if the hello asks for none, which the client must judge.
+    virtual void on_path(const Hello& hello, Fd& socket, bool tcp, std::optional<Seals> seals) = 0;
     // An authenticated process on this host asks to map our heap. Returns its writer guard, or nothing to refuse.
     virtual std::optional<uint32_t> on_attach(Identity writer, pid_t pid) = 0;
     // That process has taken the heap, and sent its MappingHandle in return.
     virtual void on_mapping_handle(Identity writer, Fd handle) = 0;
     // The answer to our own request for a heap.
     virtual void on_granted(Identity owner, const Fd& heap, uint32_t writer_guard) = 0;
-    virtual void on_connect_failed(const Hello& hello) = 0;
+    // `refused`: there was an answer, but no proof. Within a job, that means that the network has damaged something.
+    virtual void on_connect_failed(const Hello& hello, bool refused) = 0;
     // The process has no descriptor left. The client should close one, so that a connection can be accepted.
     virtual void on_out_of_descriptors() = 0;
 
@@ -38,8 +40,9 @@ class ConnectionManager final : private Poller::Handler {
     JobId job;
     Identity self;
     const Fd& heap;
-    const Fd& mapping_handle;  // may be empty
-    size_t max_pending;        // in each direction
+    const Fd& mapping_handle;               // may be empty
+    size_t max_pending;                     // in each direction
+    Sealing sealing = Sealing::kEncrypted;  // a path that is sealed in another way is refused
   };
 
   ConnectionManager(const Setup& setup, Listeners& listeners, Poller& poller, Counters& counters, Client& client);
@@ -48,7 +51,8 @@ class ConnectionManager final : private Poller::Handler {
   bool can_connect() const { return outgoing_ < setup_.max_pending; }
   bool has_pending() const { return !pending_.empty(); }
   // Takes over a socket that is connecting. The client is told the outcome, unless `cancel_connects` comes first.
-  void start_connect(Fd socket, bool tcp, Identity to, Purpose purpose, uint16_t ordinal);
+  void start_connect(Fd socket, bool tcp, Identity to, Purpose purpose, uint16_t ordinal,
+                     Sealing sealing = Sealing::kNone);
   void cancel_connects(Rank rank);
   // Visits the target of each outgoing connection that began before `before`, has connected, and whose handshake TCP is
   // now retransmitting.

@@ -1,4 +1,5 @@
-// HALYARD_IMPAIR: a layer on a path's sending side that drops, duplicates, delays and so reorders whole frames.
+// HALYARD_IMPAIR: a layer on a path's sending side that drops, duplicates, delays and so reorders whole frames,
+// and flips bits in records.
 #pragma once
 
 #include <xxhash.h>
@@ -34,6 +35,13 @@ class Impairer {
       held_.emplace(now + delay, std::move(frame));
     }
     return true;
+  }
+
+  // Given the records of one frame, or of one batch.
+  void corrupt(ByteSpan records) {
+    if (impairment_.corrupt == 0 || draw() >= impairment_.corrupt) return;
+    const auto bit = static_cast<size_t>(draw() * static_cast<double>(8 * records.size()));
+    records[bit / 8] ^= std::byte{1} << bit % 8;
   }
 
   Duration delay() const { return impairment_.delay; }

@@ -25,19 +25,40 @@ void Path::hang_up() const { shutdown(socket_.get(), SHUT_RDWR); }
 
 void Path::send(ByteView head, ByteView body, bool borrowed) {
   if (broken_) return;
-  if (!impairer_) return write(head, body, borrowed);
+  if (!impairer_) return put(head, body, borrowed);
   const Time present = now();
-  if (impairer_->take(head, body, present, [&] { write(head, body, borrowed); })) return on_timer(present);
+  if (impairer_->take(head, body, present, [&] { put(head, body, borrowed); })) return on_timer(present);
   abort_on_close(socket_);
   broken_ = true;
 }
 
 void Path::on_timer(Time now) {
-  while (const auto frame = impairer_ ? impairer_->release(now) : std::nullopt) write({}, *frame, false);
+  while (const auto frame = impairer_ ? impairer_->release(now) : std::nullopt) put({}, *frame, false);
+}
+
+void Path::put(ByteView head, ByteView body, bool borrowed) {
+  if (!borrowed_.empty()) flush();
+  if (!sealed_) return write(head, body, borrowed);
+  if (sealed_->add_to_batch(head, body)) return;
+  if (blocked_) {
+    write({}, seal(head, body), false);
+    return sealed_->release();
+  }
+  borrowed_ = seal(head, body);
+  if (!borrowed) flush();
+}
+
+ByteView Path::seal(ByteView head, ByteView body) {
+  const ByteSpan records = sealed_->seal(head, body);
+  if (impairer_) impairer_->corrupt(records);
+  return records;
+}
+
+void Path::seal_batch() {
+  if (sealed_ && sealed_->has_batch()) borrowed_ = seal({}, {});
 }
 
 void Path::write(ByteView head, ByteView body, bool borrowed) {
-  if (!borrowed_.empty()) flush();
   if (!blocked_ && (body.size() > kMaxBatchedPayloadBytes || pending_.size() >= kFullBatchBytes)) {
     if (!borrowed || body.size() <= kMaxBatchedPayloadBytes || staging_->holds(body)) return push(head, body);
     borrowed_ = std::exchange(body, {});
@@ -50,10 +71,14 @@ void Path::write(ByteView head, ByteView body, bool borrowed) {
 
 void Path::flush() {
   if (draining_) stop_draining();
-  if (sent_ < pending_.size()) push({}, std::exchange(borrowed_, {}));
+  seal_batch();
+  if (holds_bytes()) push({}, std::exchange(borrowed_, {}));
 }
 
-Path::Unsent Path::unsent() const { return {part(ByteView(pending_).subspan(sent_)), part(borrowed_)}; }
+Path::Unsent Path::unsent() {
+  seal_batch();
+  return {part(ByteView(pending_).subspan(sent_)), part(borrowed_)};
+}
 
 void Path::on_sent(ssize_t result) {
   broken_ |= result < 0 && result != -EAGAIN && result != -EINTR;
@@ -66,8 +91,9 @@ void Path::push(ByteView head, ByteView body) {
   std::array parts{part(ByteView(pending_).subspan(sent_)), part(head), part(in_place ? ByteView() : body)};
   const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
   sanitizer::release_to_other_processes();
-  const ssize_t result = head.empty() && body.empty()
-                             ? ::send(socket_.get(), parts[0].iov_base, parts[0].iov_len, MSG_NOSIGNAL)
+  const iovec& only = parts[body.empty() ? 0 : 2];
+  const ssize_t result = only.iov_len == parts[0].iov_len + head.size() + body.size()
+                             ? ::send(socket_.get(), only.iov_base, only.iov_len, MSG_NOSIGNAL)
                              : sendmsg(socket_.get(), &message, MSG_NOSIGNAL | (in_place ? MSG_MORE : 0));
   broken_ |= result < 0 && !would_block();
 
@@ -85,6 +111,7 @@ void Path::keep_rest(size_t taken, ByteView head, ByteView body) {
   if (pending_.empty() && pending_.capacity() > kMaxIdleBufferBytes) pending_.shrink_to_fit();
   for (const ByteView bytes : {head, body})
     pending_.insert(pending_.end(), bytes.begin() + take_from(bytes.size()), bytes.end());
+  if (sealed_) sealed_->release();
   blocked_ = !pending_.empty();
   if (throttled_) block_until_drained();
 }
@@ -100,6 +127,20 @@ void Path::block_until_drained() {
 void Path::stop_draining() {
   set_writable_only_when_drained(socket_, false);
   draining_ = blocked_ = false;
+}
+
+// A record is opened where the kernel has put it, so the copy to its place is the only one.
+Path::Reading Path::receive_records(RecordReader::OnContent on_content) {
+  RecordReader& reader = sealed_->reader();
+  const SealedStream::Buffer buffer = sealed_->take_buffer(kSealedReadBytes);
+  const ByteSpan rest = reader.space();
+  const size_t count = rest.empty() ? receive(buffer.bytes) : receive(rest, buffer.bytes);
+  const size_t of_rest = std::min(count, rest.size());
+  if (reader.filled(of_rest, on_content) && reader.take(buffer.bytes.first(count - of_rest), on_content))
+    return {.bytes = count, .may_have_more = count - of_rest == buffer.bytes.size()};
+  abort_on_close(socket_);
+  broken_ = true;
+  return {.damaged = true};
 }
 
 size_t Path::receive(ByteSpan first, ByteSpan second) {
@@ -167,9 +208,9 @@ Path::Delivery Path::delivery() const {
 
 PathStats Path::stats() const {
   const Duration added_delay = impairer_ ? 2 * impairer_->delay() : Duration::zero();
-  if (!tcp_) return {.delivered = pending_.empty(), .min_round_trip = added_delay};
+  if (!tcp_) return {.delivered = !holds_bytes(), .min_round_trip = added_delay};
   const TcpInfo info(socket_);
-  return {.delivered = pending_.empty() && info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0,
+  return {.delivered = !holds_bytes() && info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0,
           .in_flight = info.tcpi_unacked != 0,
           .retransmitting = info.tcpi_lost != 0,
           .stranded = info.stranded(),

@@ -1,5 +1,5 @@
-// One authenticated connection, TCP or Unix, that carries frames. It buffers and batches bytes, and does not parse
-// them.
+// One authenticated connection, TCP or Unix, that carries frames. It buffers, batches and seals bytes, and does not
+// parse them.
 #pragma once
 
 #include <sys/uio.h>
@@ -10,6 +10,7 @@
 #include "base/handles.h"
 #include "base/path_stats.h"
 #include "path/impairer.h"
+#include "path/sealed_stream.h"
 #include "path/staging_buffer.h"
 
 namespace halyard {
@@ -18,6 +19,10 @@ class Path {
  public:
   Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const StagingBuffer& staging);
 
+  // Before anything is sent or received: from now on the bytes travel in records. The pool must outlive the path.
+  void seal_with(Seals seals, BlockPool& pool) { sealed_ = std::make_unique<SealedStream>(std::move(seals), pool); }
+  bool is_sealed() const { return sealed_ != nullptr; }
+
   const Fd& socket() const { return socket_; }
   bool is_tcp() const { return tcp_; }
   // The connection has failed or been closed. Frames given to it are dropped until its owner closes it.
@@ -25,7 +30,7 @@ class Path {
   // The socket is full, and nothing is written to it until it is reported writable.
   bool blocked() const { return blocked_; }
   // The path holds bytes that a flush would send.
-  bool dirty() const { return !blocked_ && sent_ < pending_.size(); }
+  bool dirty() const { return !blocked_ && holds_bytes(); }
   // Shuts the connection down. Closing would not do if the program had forked, since the child's copy of the descriptor
   // would keep the connection open with nobody reading it.
   void hang_up() const;
@@ -37,13 +42,23 @@ class Path {
   // A flush in two steps, for a caller that makes the system call itself. `result` is a count of bytes, or minus an
   // errno.
   using Unsent = std::array<iovec, 2>;
-  Unsent unsent() const;
+  Unsent unsent();
   void on_sent(ssize_t result);
   // Writes the frames whose delay under HALYARD_IMPAIR has passed.
   void on_timer(Time now);
   Time due() const { return impairer_ ? impairer_->due() : kNever; }
 
-  // Fills `first` and then `second`. Returns 0 if there is nothing to read, or the path has broken.
+  // For a sealed path: reads once, and hands on the content of each record that is now whole and has been checked.
+  struct Reading {
+    size_t bytes = 0;
+    bool may_have_more = false;
+    bool damaged = false;  // the path has broken for that reason
+  };
+  Reading receive_records(RecordReader::OnContent on_content);
+  bool within_record() const { return sealed_ && sealed_->reader().within_record(); }
+
+  // These two are for a path that is not sealed. Fills `first` and then `second`. Returns 0 if there is nothing to
+  // read, or the path has broken.
   size_t receive(ByteSpan first, ByteSpan second = {});
   // Reads a header but leaves it in the socket. The next `receive`, which must follow, removes those bytes and does not
   // return them again. TCP may send a window update after each read, so one read for header and payload saves a packet.
@@ -76,6 +91,12 @@ class Path {
 
  private:
   size_t check_read(ssize_t result);
+  bool holds_bytes() const {
+    return sent_ < pending_.size() || !borrowed_.empty() || (sealed_ && sealed_->has_batch());
+  }
+  void put(ByteView head, ByteView body, bool borrowed);
+  ByteView seal(ByteView head, ByteView body);
+  void seal_batch();
   void write(ByteView head, ByteView body, bool borrowed);
   void push(ByteView head, ByteView body);
   void keep_rest(size_t taken, ByteView head, ByteView body);
@@ -92,9 +113,10 @@ class Path {
   bool broken_ = false;
   bool blocked_ = false;
   ByteSpan peeked_;
-  Bytes pending_;      // bytes that the socket has yet to take, from `sent_` on
-  size_t sent_ = 0;    // of `pending_`
-  ByteView borrowed_;  // a frame's body, which follows `pending_`
+  Bytes pending_;                         // bytes that the socket has yet to take, from `sent_` on
+  size_t sent_ = 0;                       // of `pending_`
+  ByteView borrowed_;                     // a frame's body or some records, which follow `pending_`
+  std::unique_ptr<SealedStream> sealed_;  // it has a batch only while `borrowed_` is empty
   std::unique_ptr<Impairer> impairer_;
 };
 

@@ -27,6 +27,11 @@ constexpr Duration kStagingFillTime = 10ms;
 // Sends in one io_uring submission. It covers the six neighbours of a halo, with two paths each.
 constexpr size_t kMaxSendsPerBatch = 16;
 
+// Receiving.
+
+// One read of a sealed path. It takes three strips whole, and stays in the L2 cache until they have been stored.
+constexpr size_t kSealedReadBytes = 256 * kKiB - kCacheLine;
+
 // TCP.
 
 // The minimum retransmit timeout under heavy loss, in place of the kernel's 200 ms. Most kernels accept no less.

@@ -16,7 +16,7 @@ class End final : private Connection::Owner {
   End(Rank self, Fd socket) : shared_{*this, paths_, links_, regions_, mailbox_, settings_, self, time, burst_} {
     regions_.add(std::as_writable_bytes(std::span(words)));
     connection.emplace(shared_, 1 - self, Endpoint(), 1);
-    connection->on_path({.from = {1 - self, 0}, .to = {self, 0}}, std::move(socket), false, time);
+    connection->on_path({.from = {1 - self, 0}, .to = {self, 0}}, std::move(socket), false, {}, time);
   }
 
   void read() {

@@ -23,11 +23,13 @@ struct Exchange final : ConnectionManager::Client {
       : secret(passphrase),
         board({secret, job, self, heap, mapping_handle, kMaxCalls}, listeners, poller, counters, *this) {}
 
-  void on_path(const Hello& hello, Fd& /*socket*/, bool /*tcp*/) override { paths.push_back(hello); }
+  void on_path(const Hello& hello, Fd& /*socket*/, bool /*tcp*/, std::optional<Seals> /*seals*/) override {
+    paths.push_back(hello);
+  }
   std::optional<uint32_t> on_attach(Identity /*writer*/, pid_t /*pid*/) override { return ++attachments; }
   void on_mapping_handle(Identity /*writer*/, Fd /*handle*/) override { ++handles; }
   void on_granted(Identity /*owner*/, const Fd& /*heap*/, uint32_t writer_guard) override { granted = writer_guard; }
-  void on_connect_failed(const Hello& /*hello*/) override { ++failures; }
+  void on_connect_failed(const Hello& /*hello*/, bool /*refused*/) override { ++failures; }
   void on_out_of_descriptors() override { ++shortages; }
 
   Secret secret;

@@ -123,7 +123,7 @@ def strips_of_full_packets(setting, hosts=3, steps=600):
     only when a probe comes."""
     network = Network(hosts, whole_packets=True, mtu=9000)
     job = NetworkJob(setting, network, hosts, hosts, {"HALYARD_IMPAIR": "delay=100us"})  # which makes each peer far
-    strip = 2 * (9000 - 52) - 64  # two packets, less their headers and the frame's
+    strip = 2 * (9000 - 52) - 64 - 24  # two packets, less their headers, the frame's and the seal
     for host in range(hosts):
         job.launch(host, "bench", "halo", "--json", "--stamp", "--grid", f"{hosts}x1x1", "--bytes", strip, "--steps", steps)
     job.await_exit(120)
