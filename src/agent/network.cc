@@ -264,7 +264,7 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
 
 void Network::warn_of_damage(const Connection& connection) {
   const HostIndex host = connection.endpoint().host;
-  if (!warned_of_damage_.insert(host).second) return;
+  if (setup_.settings.impairment.corrupt > 0 || !warned_of_damage_.insert(host).second) return;
   std::fprintf(
       stderr,
       "halyard: warning: the network between host %u (rank %d) and host %u (rank %d) keeps damaging data, which is "

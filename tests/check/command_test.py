@@ -32,6 +32,11 @@ class Command(LaunchTest):
         for option in "--seconds", "--rate", "--round", "--skew":
             self.expect(self.check(f"-n 2 --faults none {option} nan"), 1, "must be finite")
 
+    def test_bits_that_it_flips_are_caught_and_counted(self):
+        job = self.check("-n 2 --seconds 2 --faults none --corrupt 0.05")
+        self.expect(job, 0)
+        self.assertRegex(job.out, r"\d+ records arrived damaged")
+
     def test_its_ranks_go_by_the_commands_name(self):
         job = self.check("-n 2 --seconds 200 --faults none")
         (pid,) = until(lambda: job.pids_of(0), "rank 0")

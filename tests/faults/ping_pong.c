@@ -24,6 +24,9 @@ int main(int count, char** arguments) {
       halyard_alloc(sizeof(uint64_t) + strip_bytes, 0, &memory) || halyard_barrier(HALYARD_WORLD))
     return 1;
   uint64_t* strokes = memory;
+  static const char pattern[] = "a pattern in the heap ";
+  for (size_t at = 0; at < strip_bytes && at < 64 * 1024; ++at)
+    ((char*)(strokes + 1))[at] = pattern[at % (sizeof pattern - 1)];
   const int distance = atoi(arguments[1]);
   const int partner = rank ^ distance;
   const int host = rank / (distance / 2);

@@ -67,6 +67,13 @@ Json json_of(const Outage& outage) {
           {"named", named}};
 }
 
+std::map<std::string, uint64_t> total_counters(const Records& records) {
+  std::map<std::string, uint64_t> counters;
+  for (const ProcessLog& log : records.logs)
+    for (const auto& [name, value] : log.events.back().counters) counters[name] += value;
+  return counters;
+}
+
 std::string fault_table(const Judgement& judgement) {
   struct Row {
     int count = 0;
@@ -114,6 +121,8 @@ std::string report_as_text(const Records& records, const JudgeOptions& options, 
     for (const auto& [origin, count] : judgement.restores) text += fmt::format(" {} {}", origin, count);
     text += '\n';
   }
+  if (const uint64_t damaged = total_counters(records)["damaged_records"])
+    text += fmt::format("{} records arrived damaged, and were sent again\n", damaged);
   for (const std::string& line : excuses(judgement)) text += "Excused by the disk of the records: " + line + '\n';
   for (const std::string& line : complaints(judgement)) text += line + '\n';
   return text + fmt::format("{} puts ({:.2f} GB), {} faults, {} violations, {} false failures\n", judgement.puts,
@@ -122,10 +131,6 @@ std::string report_as_text(const Records& records, const JudgeOptions& options, 
 }
 
 std::string report_as_json(const Records& records, const JudgeOptions& options, const Judgement& judgement) {
-  std::map<std::string, uint64_t> counters;
-  for (const ProcessLog& log : records.logs)
-    for (const auto& [name, value] : log.events.back().counters) counters[name] += value;
-
   Json report{{"puts", judgement.puts},
               {"faults", records.faults.size()},
               {"violations", judgement.violations.size()},
@@ -143,7 +148,7 @@ std::string report_as_json(const Records& records, const JudgeOptions& options, 
               {"apart_checks", judgement.apart_checks},
               {"processes",
                records.logs.size() - std::ranges::count(records.logs, Event::Ending::kRejoined, &ProcessLog::ending)},
-              {"counters", counters},
+              {"counters", total_counters(records)},
               {"excused", excuses(judgement)},
               {"complaints", complaints(judgement)}};
   Json details = Json::array();

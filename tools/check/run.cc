@@ -74,6 +74,13 @@ std::vector<Step> complete_workload(Options& options) {
   return schedule;
 }
 
+void impair_the_ranks(double corrupt) {
+  if (corrupt == 0) return;
+  const char* const given = std::getenv("HALYARD_IMPAIR");
+  const std::string others = given && *given ? fmt::format("{},", given) : "";
+  setenv("HALYARD_IMPAIR", fmt::format("{}corrupt={:.12f}", others, corrupt).c_str(), 1);
+}
+
 void print_report(const std::string& report) {
   if (std::fputs(report.c_str(), stdout) < 0 || std::fflush(stdout) != 0) fail_errno("write the report");
 }
@@ -98,6 +105,7 @@ int run(Options options) {
   std::vector<Step> schedule = complete_workload(options);
   Workload& workload = options.workload;
   if (options.job.host_index >= options.job.hosts) fail(HALYARD_INVALID_ARGUMENT, "--host-index must be below --hosts");
+  impair_the_ranks(options.corrupt);
   const bool keep = !workload.records.empty();
   workload.records = prepare_folder(workload.records);
   int status = 0;

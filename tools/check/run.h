@@ -17,6 +17,7 @@ struct Options {
   Workload workload{.groups = 0};                       // 0 groups lets `run` choose
   std::vector<std::string> faults;                      // empty for the load's default kinds
   std::vector<std::filesystem::path> records_to_judge;  // if there are any, no job is run
+  double corrupt = 0;                                   // is added to HALYARD_IMPAIR
   JudgeOptions judging;
   bool json = false;
   std::string worker;  // set only in a rank, to its workload as JSON

@@ -88,6 +88,9 @@ void halyard::add_check_command(CLI::App& app, int& exit_status) {
       ->type_name("KIND,...")
       ->delimiter(',')
       ->check(CLI::IsMember(kinds).description(""));
+  add_parsed(command, "--corrupt", options->corrupt, parse_probability,
+             "Also flip a bit in this share of the ranks' records and datagrams, such as 0.01")
+      ->type_name("P");
   add_json_flag(command, options->json, "Print the result as a last line of JSON");
   command.add_option("--records", options->workload.records, "Keep this host's records in an empty folder")
       ->type_name("DIR");
