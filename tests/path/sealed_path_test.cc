@@ -58,7 +58,7 @@ TEST_P(SealedPaths, CarryFramesOfEverySizeInOrderThroughAFullSocket) {
   for (uint64_t frame = 0; frame < 400; ++frame) {
     send(frame, kSizes[frame / 50 % 2 ? frame % 3 : frame % 8], frame % 5 < 2);
     was_blocked |= near->blocked();
-    if (frame % 7 == 0) read(), near->flush();
+    if (frame % 37 == 0) read(), near->flush();
   }
   EXPECT_TRUE(was_blocked);
   EXPECT_FALSE(near->stats().delivered);

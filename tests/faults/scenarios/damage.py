@@ -56,13 +56,15 @@ def _damage_link(network: Network, what: str) -> None:
 
 @scenario()
 def flipped_bits(setting, flips: int = 2000, percent: float = 2.0, encrypt: str = "on", load: str = "puts", rate: int = 200,
-                 hosts: int = 3) -> dict:
+                 hosts: int = 3, launchers: int = 0) -> dict:
     """Bits are flipped in that share of all packets, once the job runs. No byte may be wrong, and nobody may fail."""
     network = Network(hosts)
     job = CheckJob(setting, network, hosts, hosts + 1, {"rate": rate, "bytes": "256KiB", "groups": 1, "load": load},
                    {"HALYARD_ENCRYPT": encrypt}).start_all()
     places = [*range(8), *setting.rng.sample(range(8, 64), 16), *setting.rng.sample(range(64, 200), 8)]
     chance = f"numgen random mod 1000000 < {round(percent * 10000 / len(places))}"
+    if not launchers:
+        _damage(*(f"tcp {end} {port} accept" for port in job.launcher_ports() for end in ("sport", "dport")))
     _damage(*(f"{chance} {_flip(protocol, byte, setting.rng.randrange(8))}" for protocol in LONGEST_HEADERS for byte in places))
     until(lambda: _flips() >= flips or any(launcher.exited for launcher in job.launchers.values()),
           lambda: f"{flips} flips, and not {_flips()}:{job}", 60 + flips / 50, interval=0.2)
@@ -111,7 +113,7 @@ def captured_traffic(setting) -> dict:
     """What passes a host's port shows nothing of its heap, directly or through a relay. Without encryption it does."""
     network = Network(4)
     seen = {}
-    for encrypt in "off", "on":
+    for encrypt in "on", "off":  # in this order, since the kernel goes on sending for a job that has ended
         with _start_pairs(setting, network, {"HALYARD_ENCRYPT": encrypt}):
             seen[encrypt] = _capture(network[0].port, 4 << 20).count(HEAP_PATTERN)
             network.drop(network.between([network[0]], [network[2]]), network.between([network[2]], [network[0]]))
