@@ -125,24 +125,24 @@ SendQueue::Step SendQueue::admit_fragment(Stream& stream, Operation& operation, 
   if (operation.exceeds_cache && header.length > kSmallPayloadBytes)
     fragment.copy = transport_.stage(header.length, !operation.copy);
   const bool copy_first = fragment.copy || header.length <= fragment.small_copy.size();
-  if (copy_first) copy_payload(fragment);
+  if (copy_first) copy_payload(fragment, fragment.copy != nullptr);
   offer(fragment);
-  if (operation.copy && !copy_first) copy_payload(fragment);
+  if (operation.copy && !copy_first) copy_payload(fragment, operation.exceeds_cache);
 
   operation.source = operation.source.subspan(header.length);
   operation.header.address += header.length;
   return last ? Step::kDone : Step::kMore;
 }
 
-void SendQueue::copy_payload(Fragment& fragment) {
+// This process reads the copy again only for a resend.
+void SendQueue::copy_payload(Fragment& fragment, bool past_the_cache) {
   if (!fragment.source) return;
   const size_t length = fragment.header.length;
-  if (fragment.copy) {  // a staging buffer, which this process will not read again
+  if (!fragment.copy && length > fragment.small_copy.size()) fragment.copy = blocks_.take(length);
+  if (fragment.copy && past_the_cache)
     nontemporal_copy(fragment.copy.get(), {fragment.source, length});
-  } else {
-    if (length > fragment.small_copy.size()) fragment.copy = blocks_.take(length);
+  else
     std::memcpy(fragment.copy ? fragment.copy.get() : fragment.small_copy.data(), fragment.source, length);
-  }
   fragment.source = fragment.copy.get();
 }
 

@@ -50,7 +50,7 @@ class SendQueue {
   Stream& stream(StreamId id);
   bool claim_room(const Stream& stream, const Operation& operation, const Header& fragment);
   Step admit_fragment(Stream& stream, Operation& operation, Offer offer);
-  void copy_payload(Fragment& fragment);
+  void copy_payload(Fragment& fragment, bool past_the_cache);
 
   SendWindow& window_;
   Requests& requests_;

@@ -10,6 +10,7 @@
 #include "path/interfaces.h"
 #include "path/send_batch.h"
 #include "path/tcp_tuning.h"
+#include "seal/aes_gcm.h"
 
 namespace halyard {
 namespace {
@@ -41,6 +42,14 @@ void print_kernel_support() {
   row("batched sends", refusal.empty() ? "io_uring" : "io_uring was refused: " + refusal);
 }
 
+void print_cipher() {
+  try {
+    fmt::print("\nEncryption between hosts: AES-128-GCM, by {}\n", CipherLibrary::fastest().name());
+  } catch (const Error& error) {
+    fmt::print("\nEncryption between hosts: {}\n", error.what());
+  }
+}
+
 void print_settings() {
   fmt::print("\nSettings\n");
   for (const SettingInfo& setting : setting_table()) {
@@ -67,6 +76,7 @@ void add_info_command(CLI::App& app) {
     fmt::print("halyard {}\n", HALYARD_VERSION);
     print_interfaces();
     print_kernel_support();
+    print_cipher();
     print_settings();
     print_counters();
     std::fflush(stdout);
