@@ -55,7 +55,7 @@ def _damage_link(network: Network, what: str) -> None:
 
 
 @scenario()
-def flipped_bits(setting, flips: int = 2000, percent: float = 2.0, encrypt: str = "on", load: str = "puts", rate: int = 200,
+def flipped_bits(setting, flips: int = 1000, percent: float = 4.0, encrypt: str = "on", load: str = "puts", rate: int = 200,
                  hosts: int = 3, launchers: int = 0) -> dict:
     """Bits are flipped in that share of all packets, once the job runs. No byte may be wrong, and nobody may fail."""
     network = Network(hosts)
