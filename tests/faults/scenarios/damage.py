@@ -61,7 +61,8 @@ def flipped_bits(setting, flips: int = 1000, percent: float = 4.0, encrypt: str 
     network = Network(hosts)
     job = CheckJob(setting, network, hosts, hosts + 1, {"rate": rate, "bytes": "256KiB", "groups": 1, "load": load},
                    {"HALYARD_ENCRYPT": encrypt}).start_all()
-    places = [*range(8), *setting.rng.sample(range(8, 64), 16), *setting.rng.sample(range(64, 200), 8)]
+    # A record's length and its check; a frame's address, signal word and operand; and any others.
+    places = [*range(8), 8 + 34, 8 + 41, 8 + 48, *setting.rng.sample(range(8, 72), 13), *setting.rng.sample(range(72, 200), 8)]
     chance = f"numgen random mod 1000000 < {round(percent * 10000 / len(places))}"
     if not launchers:
         _damage(*(f"tcp {end} {port} accept" for port in job.launcher_ports() for end in ("sport", "dport")))
