@@ -6,6 +6,7 @@
 ! cells%p on its way to a bind(c) procedure, so a call gets a body in Fortran, which passes its own dummy on.
 module halyard
   use halyard_checkpoints
+  use halyard_state_functions
   use halyard_exchanges
   use halyard_grids
   use halyard_groups

@@ -11,7 +11,7 @@ module halyard_checkpoints
   public :: halyard_checkpoint_create, halyard_checkpoint_destroy, halyard_checkpoint_add_grid
   public :: halyard_checkpoint_loop, halyard_checkpoint_step, halyard_checkpoint_restore, halyard_checkpoint_save
   public :: halyard_checkpoint_wait, halyard_checkpoint_get_info, halyard_checkpoint_info
-  public :: halyard_checkpoint_track, halyard_checkpoint_changed
+  public :: halyard_checkpoint_add_input, halyard_checkpoint_track, halyard_checkpoint_changed
   public :: halyard_checkpoint_mark_field, halyard_checkpoint_mark_cells, halyard_checkpoint_mark_alike
 
   integer, parameter, public :: HALYARD_REDUNDANCY_DEFAULT = 0, HALYARD_REDUNDANCY_COPIES = 1, &
@@ -77,6 +77,13 @@ contains
     type(halyard_grid), intent(in) :: grid
     integer, intent(out), optional :: stat
     call report(c_checkpoint_add_grid(checkpoint%handle, grid_handle(grid)), stat)
+  end subroutine
+
+  subroutine halyard_checkpoint_add_input(checkpoint, path, stat)
+    type(halyard_checkpoint), intent(in) :: checkpoint
+    character(*), intent(in) :: path
+    integer, intent(out), optional :: stat
+    call report(c_checkpoint_add_input(checkpoint%handle, trim(path)//c_null_char), stat)
   end subroutine
 
   subroutine halyard_checkpoint_mark_field(checkpoint, name, grid, field, stat)

@@ -39,6 +39,12 @@ module halyard_checkpoints_c
       type(c_ptr), value :: checkpoint, grid
     end function
 
+    integer(c_int) function c_checkpoint_add_input(checkpoint, path) bind(c, name='halyard_checkpoint_add_input')
+      import
+      type(c_ptr), value :: checkpoint
+      character(kind=c_char), intent(in) :: path(*)
+    end function
+
     integer(c_int) function c_checkpoint_mark_field(checkpoint, name, grid, field) bind(c, name='halyard_checkpoint_mark_field')
       import
       type(c_ptr), value :: checkpoint, grid

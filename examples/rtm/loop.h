@@ -19,6 +19,7 @@ class Loop {
                                              .interval_steps = interval,
                                              .start_again_if_lost = 1};
     must(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint_));
+    must(halyard_checkpoint_add_input(checkpoint_, "/dev/null"));  // the description stands for them
   }
   Loop(const Loop&) = delete;
 

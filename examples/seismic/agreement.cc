@@ -48,6 +48,7 @@ void check_same_as_before(uint64_t digest) {
       .size = sizeof options, .name = "survey", .description = "the input's digest", .program = "halyard-seismic"};
   halyard_checkpoint checkpoint = nullptr;  // it is never destroyed, or the hosts would forget it
   must(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint));
+  must(halyard_checkpoint_add_input(checkpoint, "/dev/null"));
   must(halyard_checkpoint_add(checkpoint, "digest", &first, sizeof first));
   must(halyard_checkpoint_mark_alike(checkpoint, "digest"));
   uint64_t step = 0;

@@ -84,6 +84,7 @@ class Simulation {
         .start_again_if_lost = 1};
     halyard_checkpoint checkpoint = nullptr;
     must(halyard_checkpoint_create(team_.group, &options, &checkpoint));
+    must(halyard_checkpoint_add_input(checkpoint, "/dev/null"));  // the description has the digest of all that was read
     // Files keep the ghost cells, as they always have. So must steps that have no exchange to fill them.
     if (survey_.checkpoint_directory.empty() && survey_.exchange_every == 1) {
       for (Shot& shot : shots_) {

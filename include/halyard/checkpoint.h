@@ -90,6 +90,30 @@ HALYARD_API halyard_status halyard_checkpoint_add_pointer(halyard_checkpoint che
  * is bound now. A field that is later bound to memory which was never added makes the next save fail. */
 HALYARD_API halyard_status halyard_checkpoint_add_grid(halyard_checkpoint checkpoint, halyard_grid grid);
 
+/* Adds state that the library cannot address, such as an optimizer's or a GPU's. At each save, `save` gives its bytes
+ * to halyard_state_write, in any number of pieces, and their size may change from save to save. At a restore, `restore`
+ * gets them all together, aligned for any type, once the memory has been restored. It is not called for a start afresh.
+ *
+ * Both run on the program's thread, inside its checkpoint call. They must not use the object, or wait for other ranks.
+ * If one returns anything but 0, or throws, that call fails with HALYARD_INVALID_ARGUMENT. A restore then fails at
+ * every member, and a save breaks the group. Such a state resumes only on the same number of ranks. */
+typedef struct halyard_state_writer_s* halyard_state_writer;
+typedef int (*halyard_save_function)(void* context, halyard_state_writer writer);
+typedef int (*halyard_restore_function)(void* context, const void* data, size_t bytes);
+HALYARD_API halyard_status halyard_checkpoint_add_functions(halyard_checkpoint checkpoint, const char* name,
+                                                            halyard_save_function save,
+                                                            halyard_restore_function restore, void* context);
+/* It copies the bytes. `writer` lasts until the function that was given it returns. */
+HALYARD_API halyard_status halyard_state_write(halyard_state_writer writer, const void* data, size_t bytes);
+
+/* Declares a file that the work reads, or a folder with all below it. Its size and digest are saved, and a restore that
+ * finds others fails with HALYARD_MISMATCH, and names the file. It is read at the first restore, where the members that
+ * name one file share the work. Members may name different ones, and objects inside this one's loop inherit them.
+ *
+ * The checkpoint of a job that has ended with 0 is refused, unless it has inputs or a description. To say that the work
+ * reads no file, declare "/dev/null". */
+HALYARD_API halyard_status halyard_checkpoint_add_input(halyard_checkpoint checkpoint, const char* path);
+
 /* A job resumes on other numbers of ranks and hosts if all its state is grids' fields, or has been marked by these
  * calls. Otherwise such a restore fails with HALYARD_MISMATCH, and names the entry. `name` is as given to
  * halyard_checkpoint_add or halyard_checkpoint_add_pointer. Several marks for one entry describe its bytes in turn, and

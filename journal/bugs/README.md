@@ -10,12 +10,6 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [A machine's crash loses output from before a saved step](output-is-not-synced.md)
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [A save's flush raced with other threads, or missed their output](flushes-beside-threads.md)
-- [After a rejoin, a finished loop was repeated on a later loop's state](finished-loop-after-a-rejoin.md)
-- [Fortran kept an address that is not the variable's](fortran-unseen-addresses.md)
-- [Some mistakes with time levels are not reported](mistakes-that-a-restore-cannot-see.md)
-- [Swapped time levels pass if no grid exchanges them](swapped-levels-at-a-restart.md)
-- [A job resumes though its input has changed](another-commands-state.md)
-- [A survey of another script ran no task, and ended with 0](survey-of-a-linked-script.md)
 - [An inner loop's files of 0.2.0 can be restored under another description](old-inner-loop-under-a-new-description.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
@@ -91,6 +85,11 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Admitted faults of restores and of the launcher that stay](launcher-cases-that-stay.md)
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Time levels that swap were restored into the wrong roles](swapped-levels.md)
+- [A survey of another script ran no task, and ended with 0](survey-of-a-linked-script.md)
+- [A job resumes though its input has changed](another-commands-state.md)
+- [Swapped time levels pass if no grid exchanges them](swapped-levels-at-a-restart.md)
+- [Some mistakes with time levels are not reported](mistakes-that-a-restore-cannot-see.md)
+- [Fortran kept an address that is not the variable's](fortran-unseen-addresses.md)
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
 - [A program that is called by a link of another name does not resume](program-called-by-a-link.md)
 - [A forgotten bind exchanged the wrong array](forgotten-bind.md)
@@ -427,6 +426,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Ranks restored each other's blocks, or refused their own](blocks-dealt-by-other-hosts.md)
 - [Padding was dropped by a resumption on other ranks](padding-dropped-by-a-recut.md)
 - [A process that rejoined before the first save computed on a later state](rejoin-before-the-first-save.md)
+- [After a rejoin, a finished loop was repeated on a later loop's state](finished-loop-after-a-rejoin.md)
 - [A restore copied a part from the disk unchecked](part-read-unchecked.md)
 - [A save counted though it had not reached its disk](saved-but-not-on-the-disk.md)
 - [A shared directory misjudged its mounts, and made a name look absent](mounts-and-cached-names.md)

@@ -13,4 +13,13 @@
 
 **Cost.** A program that resumes with other arguments needs a `description`. A manifest grows by 296 bytes.
 
-**What is left.** Two runs that differ only in their environment or in an input file's contents still need a `description`: `known_bug.checkpoint.ChangedInput`.
+## An edited input
+
+**How it showed.** In the script `finished-job-resumes-on-new-input`, a job ended well, its input was edited, and the same command gave 110, where the two inputs give 100 and 200.
+
+**Fix.** [Inputs can be declared, and a finished job's checkpoints are refused without them](../declared-inputs.md).
+
+**Tests.** `checkpoint.DeclaredInputs`, `.LargeInputs`, `.FinishedJobs` and `.InputsOfSurveys`.
+
+**What has no fix.** An interrupted job whose undeclared input, or environment, is then changed. The right program is one that reads a file which does not decide its result, such as its own log or a list of hosts.
+It makes the same calls, and must resume. So such a resumption only says that it has not checked. `known_bug.checkpoint.ChangedInput` shows it, and its control declares the file.

@@ -32,7 +32,7 @@ These dummies were tried or weighed first:
 | `pointer, intent(in), volatile` | The two attributes conflict. With the module file edited to have both, the subscript is refused, but so is a plain section. |
 | `pointer, intent(in), contiguous` | By the standard it refuses strided fields, and pointers such as the manual's |
 
-## Open
+## What has no fix
 
 | Mistake | Expected failure | The right program that gives the module the same |
 |---|---|---|
@@ -41,3 +41,6 @@ These dummies were tried or weighed first:
 
 A second attempt was to refuse an address that lies in a temporary. But the copy of a passed-on `cells%p` lay among its caller's own local arrays if its size was a constant, and otherwise in a block from `malloc`,
 beside the program's allocatables. Its descriptor was that of a whole array. It is also a right argument for as long as that procedure runs. Only a hook in `free` would see it go, and not on the stack.
+
+Two more refusals were weighed, and not built. An address below the stack pointer is surely dead, but neither kind of copy lies there. A word that points into mapped memory may be a pointer component, but so may a right program's seed or checksum.
+A type with pointers can now be saved by `halyard_checkpoint_add_functions`.

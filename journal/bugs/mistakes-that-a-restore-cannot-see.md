@@ -30,3 +30,5 @@ A job that ends at a save has never made the step after it, so no record of that
 0.1 told [the second](forgotten-bind.md) by reference counts, and only warned of [the first](array-left-out.md). A rehearsal finds the first and the third, and `grid.exchange(u)` avoids the second.
 
 **Tests.** `known_bug.checkpoint.LevelLeftOut`, `.NewArrayIsNotExchanged` and `.SwappedInANewJob`, with their controls.
+
+[Declared time levels](../declared-state.md#time-levels) rule out the first and the third in C and Fortran too, since the checkpoint keeps them all and nothing is swapped.

@@ -9,4 +9,7 @@ Links to data do not count, since one to a scratch disk may change with every jo
 
 **Test.** `tasks.LinkedScripts`.
 
-**Still open.** The launcher does not see a program that is no word of the command, as inside a wrapper or `sh -c`, or behind `python3 -m`. To learn of it, it would have to run a task that is done. `known_bug.survey_of_a_hidden_script` shows it.
+**What has no fix.** The launcher does not see a program that is no word of the command, as inside a wrapper or `sh -c`, or behind `python3 -m`. To learn of it, it would have to run a task that is done.
+A survey whose link has not changed has the same words, and must skip those tasks. `known_bug.survey_of_a_hidden_script` shows it.
+
+Such a program can be [declared as an input](../declared-inputs.md), which follows links, and a resumed survey with no input says that it has not checked any. `checkpoint.InputsOfSurveys` tests both.

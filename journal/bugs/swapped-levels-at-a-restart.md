@@ -18,3 +18,5 @@ In `swapped-levels-pass-after-a-drain`, with `HOW=kill`, a failure came before t
 **Cost.** In that one step each exchange takes a lock. Each save then sends one more message to the store.
 
 **What is left.** It sees nothing with no grid, if any entry follows a pointer, if the steps go back, if every rank has moved, or if no rank had exchanged anything after the save. A rehearsal finds those. `known_bug.checkpoint.SwappedWithoutAGrid` shows the first. A drain and a new job have [another check](swapped-levels-with-no-note.md).
+
+With no grid that has no fix: `b = a + 1` followed by a swap shows the library the same arrays, with the same bytes at each step, as a right program that chooses them by the step's number. So [chosen saves prefer multiples of twelve steps](../declared-state.md#time-levels), at which the two agree.

@@ -52,6 +52,11 @@ HALYARD_API int halyard_private_flush_unless_held(int (*flush)(int descriptor, b
 HALYARD_API halyard_status halyard_private_checkpoint_add_pointer(halyard_checkpoint checkpoint, const char* name,
                                                                   const void* pointer, size_t bytes,
                                                                   size_t (*measure)(const void* pointer));
+/* As halyard_checkpoint_add_functions. `release` is given the context when the object has gone, or the call fails. */
+HALYARD_API halyard_status halyard_private_checkpoint_add_functions(halyard_checkpoint checkpoint, const char* name,
+                                                                    halyard_save_function save,
+                                                                    halyard_restore_function restore, void* context,
+                                                                    void (*release)(void* context));
 /* As halyard_checkpoint_mark_field, for an entry that has one byte for each of the field's elements. */
 HALYARD_API halyard_status halyard_private_checkpoint_mark_mask(halyard_checkpoint checkpoint, const char* name,
                                                                 halyard_grid grid, int field);

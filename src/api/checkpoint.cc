@@ -8,6 +8,7 @@
 #include "api/boundary.h"
 #include "api/checks.h"
 #include "api/process.h"
+#include "checkpoint/declared_inputs.h"
 #include "checkpoint/grid_fields.h"
 #include "checkpoint/loop.h"
 
@@ -44,9 +45,15 @@ inline constexpr HandleKind halyard::kHandleKind<CheckpointObject>{"checkpoint o
 
 namespace {
 
+CheckpointObject& outside_its_functions(CheckpointObject& object) {
+  if (object.checkpoint.is_in_a_function())
+    fail(HALYARD_INVALID_ARGUMENT, "a function that saves or restores state must not use its checkpoint object");
+  return object;
+}
+
 CheckpointObject& object(halyard_checkpoint handle) {
   process();  // after halyard_finalize the error is HALYARD_NOT_STARTED
-  return object_of<CheckpointObject>(handle);
+  return outside_its_functions(object_of<CheckpointObject>(handle));
 }
 
 CommandIdentity command_of(const char* program, std::span<const char* const> script) {
@@ -94,6 +101,7 @@ Options checked_options(const halyard_checkpoint_options* pointer, const Group& 
       .hosts_lost = static_cast<uint16_t>(given.hosts_lost),
       .start_again_if_lost = given.start_again_if_lost != 0,
       .is_named = given.name != nullptr};
+  options.inputs = std::make_shared<DeclaredInputs>(group.agent().settings(), options.place.inputs.get());
   if (group.members().self() == 0) options.command.contents = contents_of(given.program, script);
   options.command.has_disk_in_folder =
       !given.directory && options.command.folder == group.agent().bootstrap().launch().folder_around_disk;
@@ -166,6 +174,41 @@ halyard_status halyard_checkpoint_add_grid(halyard_checkpoint handle, halyard_gr
       [&] { add_grid(object(handle).checkpoint, [grid]() -> const Grid& { return object_of<Grid>(grid); }); });
 }
 
+halyard_status halyard_checkpoint_add_functions(halyard_checkpoint checkpoint, const char* name,
+                                                halyard_save_function save, halyard_restore_function restore,
+                                                void* context) {
+  return halyard_private_checkpoint_add_functions(checkpoint, name, save, restore, context, [](void*) {});
+}
+
+halyard_status halyard_private_checkpoint_add_functions(halyard_checkpoint checkpoint, const char* name,
+                                                        halyard_save_function save, halyard_restore_function restore,
+                                                        void* context, void (*release)(void*)) {
+  return guarded([&] {
+    const std::shared_ptr<void> own(context, release);
+    if (!save || !restore) fail(HALYARD_INVALID_ARGUMENT, "give both a function that saves and one that restores");
+    object(checkpoint)
+        .checkpoint.memory_to_add_to()
+        .add_functions({&required(name, "name"),
+                        [save, own](halyard_state_writer_s& writer) { return save(own.get(), &writer); },
+                        [restore, own](ByteView bytes) { return restore(own.get(), bytes.data(), bytes.size()); }});
+  });
+}
+
+halyard_status halyard_state_write(halyard_state_writer writer, const void* data, size_t bytes) {
+  return guarded([&] {
+    required(writer, "writer").has_failed |= !data && bytes > 0;
+    writer->write(items(static_cast<const std::byte*>(data), bytes, "data"));
+  });
+}
+
+halyard_status halyard_checkpoint_add_input(halyard_checkpoint handle, const char* path) {
+  return guarded([&] {
+    Checkpoint& checkpoint = object(handle).checkpoint;
+    checkpoint.memory_to_add_to();  // which throws if it is too late
+    checkpoint.options().inputs->add(&required(path, "path"), checkpoint.options().directory);
+  });
+}
+
 halyard_status halyard_checkpoint_mark_field(halyard_checkpoint checkpoint, const char* name, halyard_grid grid,
                                              int field) {
   return guarded([&] {
@@ -233,7 +276,7 @@ halyard_status halyard_checkpoint_step(halyard_checkpoint checkpoint, uint64_t s
 
 halyard_status halyard_checkpoint_restore(halyard_checkpoint checkpoint, uint64_t* step) {
   return guarded([&] {
-    Checkpoint& restoring = process().object_for<CheckpointObject>(checkpoint).checkpoint;
+    Checkpoint& restoring = outside_its_functions(process().object_for<CheckpointObject>(checkpoint)).checkpoint;
     restoring.group().check_arguments([&] { required(step, "step"); });
     *step = restoring.restore(Checkpoint::Use::kByHand);
   });

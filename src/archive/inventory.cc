@@ -44,6 +44,8 @@ std::optional<Layout> read_layout(const Fd& file, size_t part_bytes) {
   if (!length || *length > size_of(file)) return std::nullopt;
   preamble.resize(*length);
   std::optional<Layout> layout = read_at(file, 0, preamble) ? Layout::parse(preamble) : std::nullopt;
+  if (layout && layout->has_tail() && part_bytes > layout->part_bytes())
+    layout->set_tail_bytes(part_bytes - layout->part_bytes());
   return layout && layout->part_bytes() == part_bytes ? layout : std::nullopt;
 }
 
@@ -56,11 +58,11 @@ std::optional<PartFile> PartFile::open(const std::filesystem::path& object, cons
 }
 
 bool PartFile::show(UsePart use) const {
-  SavedState::Blocks blocks{layout_.preamble().size(), layout_.part_bytes()};
-  return read({}, &blocks.digests) && (use(layout_, SavedState(file_, blocks, blocks.begin)), true);
+  SavedState::Blocks blocks{layout_.preamble().size(), layout_.part_bytes() - layout_.tail_bytes()};
+  return read({}, nullptr, &blocks.digests) && (use(layout_, SavedState(file_, blocks, blocks.begin)), true);
 }
 
-bool PartFile::read(ByteSpan state, std::vector<uint64_t>* digests) const {
+bool PartFile::read(ByteSpan state, Bytes* tail, std::vector<uint64_t>* digests) const {
   constexpr size_t kSliceBytes = SavedState::kWindowBytes;  // which is hashed while it is still in the cache
   const size_t bytes = layout_.state_bytes();
   const ByteView preamble = layout_.preamble();
@@ -77,6 +79,10 @@ bool PartFile::read(ByteSpan state, std::vector<uint64_t>* digests) const {
     XXH3_64bits_update(hash.get(), slice.data(), slice.size());
     if (digests) digests->push_back(digest(slice));
   }
+  Bytes last(layout_.tail_bytes());
+  if (!read_at(file_, preamble.size() + bytes, last)) return false;
+  XXH3_64bits_update(hash.get(), last.data(), last.size());
+  if (tail) *tail = std::move(last);
   return XXH3_64bits_digest(hash.get()) == checksum_;
 }
 

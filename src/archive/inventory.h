@@ -32,12 +32,12 @@ class PartFile {
 
   const Layout& layout() const { return layout_; }
   // Returns whether the file is whole. `state` is of Layout::state_bytes, or empty if the state is not wanted.
-  bool read(ByteSpan state) const { return read(state, nullptr); }
+  bool read(ByteSpan state, Bytes* tail = nullptr) const { return read(state, tail, nullptr); }
   // The same, but gives the state to `use`, if it is whole.
   bool show(UsePart use) const;
 
  private:
-  bool read(ByteSpan state, std::vector<uint64_t>* digests) const;
+  bool read(ByteSpan state, Bytes* tail, std::vector<uint64_t>* digests) const;
 
   PartFile(Fd file, Layout layout, uint64_t checksum)
       : file_(std::move(file)), layout_(std::move(layout)), checksum_(checksum) {}

@@ -143,7 +143,12 @@ void Layout::seal() {
   if (!homes_.empty() || turn_) writer.put(static_cast<uint32_t>(homes_.size()));
   for (const HostIndex home : homes_) writer.put(home);
   if (turn_) writer.put(*turn_);
-  if (!notes_.empty()) writer.put_text({reinterpret_cast<const char*>(notes_.data()), notes_.size()});
+  if (!notes_.empty() || provenance_) writer.put_text({reinterpret_cast<const char*>(notes_.data()), notes_.size()});
+  if (provenance_) {
+    const Bytes inputs = encode_inputs(provenance_->inputs);
+    writer.put(provenance_->job), writer.put(provenance_->all_inputs);
+    writer.put_text({reinterpret_cast<const char*>(inputs.data()), inputs.size()});
+  }
   preamble_ = std::move(writer).seal(kPartMagic, kPreambleUnit);
 }
 
@@ -175,13 +180,24 @@ std::optional<Layout> Layout::parse(ByteView part) {
     const ByteView bytes = std::as_bytes(std::span(notes));
     layout.set_notes({bytes.begin(), bytes.end()});
   }
+  if (const auto job = reader->get<JobId>(); job != 0) {
+    const auto all_inputs = reader->get<uint64_t>();
+    const std::string inputs = reader->get_text();
+    layout.set_provenance({job, all_inputs, decode_inputs(std::as_bytes(std::span(inputs)))});
+  }
   if (order > Order::kAsAdded || layout.preamble_.size() != preamble_bytes(part)) return std::nullopt;
   return layout;
 }
 
+bool Layout::has_tail() const {
+  return std::ranges::any_of(
+      entries_, [](const Entry& each) { return each.bytes == 0 && each.name.starts_with(kFunctionsFact); });
+}
+
 bool Layout::has_unmarked_bytes() const {
-  return std::ranges::any_of(entries_,
-                             [](const Entry& each) { return each.bytes > 0 && !each.field && each.marks.empty(); });
+  return has_tail() || std::ranges::any_of(entries_, [](const Entry& each) {
+           return each.bytes > 0 && !each.field && each.marks.empty();
+         });
 }
 
 std::vector<std::string> Layout::blocks() const {

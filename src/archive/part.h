@@ -3,6 +3,7 @@
 //
 //   | preamble: the layout, under a checksum, padded to a page | the state: each entry's bytes in turn, with no gaps |
 //
+// If functions save some of the state, a *tail* follows, whose size may change from save to save.
 // journal/shared-directory.md has the format.
 #pragma once
 
@@ -13,6 +14,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/inputs.h"
 #include "base/box_copy.h"
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -63,6 +65,8 @@ struct Section {
 
 // An entry of no bytes whose name begins so says which block the member has in one of its grids.
 constexpr std::string_view kBlockFact = "a grid's block of ";
+// One whose name begins so stands for state that functions save, in the tail.
+constexpr std::string_view kFunctionsFact = "the functions of ";
 
 struct Entry {
   std::string name;
@@ -83,6 +87,13 @@ using GapValues = std::vector<Bytes>;
 
 // By the member that saved them: a member's own notes, or after a recut those of each member with its remainder.
 using NotesOfParts = std::map<size_t, Bytes>;
+
+// What a state was computed from, beyond its command. All zeros and no inputs stand for unknown.
+struct Provenance {
+  JobId job = 0;            // that has saved it
+  uint64_t all_inputs = 0;  // a digest of the members' different lists of inputs
+  Inputs inputs{};          // this member's
+};
 
 class Layout {
  public:
@@ -110,6 +121,9 @@ class Layout {
   // What checkpoint/file_notes.h has to say of the program's files. It follows the turn, and sets the preamble's size.
   const Bytes& notes() const { return notes_; }
   void set_notes(Bytes notes) { notes_ = std::move(notes), set_turn(turn()); }
+  // It follows the notes, and can change the preamble's size.
+  Provenance provenance() const { return provenance_.value_or(Provenance()); }
+  void set_provenance(Provenance provenance) { provenance_ = std::move(provenance), turn_ = turn(), seal(); }
   // Whether it has bytes of which only the program knows to which block they belong.
   bool has_unmarked_bytes() const;
   // The names of the entries that begin with kBlockFact, which are in order.
@@ -117,7 +131,11 @@ class Layout {
   // A part begins with these bytes, and its state follows them at once.
   ByteView preamble() const { return preamble_; }
   size_t state_bytes() const { return state_bytes_; }
-  size_t part_bytes() const { return preamble_.size() + state_bytes_; }
+  bool has_tail() const;
+  // The preamble does not have this. It is the size of one part's tail, or the room for one.
+  size_t tail_bytes() const { return tail_bytes_; }
+  void set_tail_bytes(size_t bytes) { tail_bytes_ = bytes; }
+  size_t part_bytes() const { return preamble_.size() + state_bytes_ + tail_bytes_; }
   uint64_t digest() const;  // of the preamble
 
  private:
@@ -127,9 +145,11 @@ class Layout {
   Order order_;
   std::vector<HostIndex> homes_;
   std::optional<uint64_t> turn_;
+  std::optional<Provenance> provenance_;
   Bytes notes_;
   Bytes preamble_;
   size_t state_bytes_ = 0;
+  size_t tail_bytes_ = 0;
 };
 
 // An upgrade from format 1 cuts a table out after each grid's fields, and leaves an entry of this name. The state is

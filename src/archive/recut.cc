@@ -314,6 +314,7 @@ std::optional<std::string> obstacle_to_recut(const Cut& found, const Cut& wanted
   for (const Entry& entry : wanted.layout.entries())
     if (entry.is_of_other_group) return since(stem_of(entry), "is of another group's grid");
   const std::vector<Piece> held = pieces_in(found.layout), kept = pieces_in(wanted.layout);
+  if (found.layout.has_tail() || wanted.layout.has_tail()) return since("some of the state", "is saved by functions");
   if (kept.empty()) return since("this member", "keeps no state");
   for (const Piece& piece : kept)
     if (!piece.section)

@@ -66,6 +66,7 @@ class SharedDirectory::Protocol {
   const GapValues& gaps() const { return gaps_; }
   const Layout& restored_layout() const { return restored_layout_; }
   const NotesOfParts& restored_notes() const { return restored_notes_; }
+  Bytes take_restored_tail() { return std::exchange(restored_tail_, {}); }
   void save(uint64_t count, uint64_t step, ByteView part);
   void release() {
     if (claim_) claim_->release();
@@ -149,6 +150,7 @@ class SharedDirectory::Protocol {
   GapValues gaps_;
   Layout restored_layout_;
   NotesOfParts restored_notes_;
+  Bytes restored_tail_;
 
   // These are the same at every member.
   bool is_open_ = false;  // not if the latest opening has failed
@@ -321,7 +323,7 @@ std::optional<PartFile> SharedDirectory::Protocol::open_part(const Manifest& man
 // Collective. Returns whether the checkpoint is whole.
 bool SharedDirectory::Protocol::read_state(const Manifest& manifest, ByteSpan state) {
   const auto read = [&](const PartFile& part, size_t member, ByteSpan into) {
-    return reading(part_path(object(), manifest.id, member), [&] { return part.read(into); });
+    return reading(part_path(object(), manifest.id, member), [&] { return part.read(into, &restored_tail_); });
   };
   enum Outcome : uint8_t { kDamaged, kCutOtherwise, kRestored };
   const auto read_own = [&] {
@@ -396,7 +398,7 @@ std::optional<CheckpointId> SharedDirectory::Protocol::restore(ByteSpan state) {
 }
 
 void SharedDirectory::Protocol::save(uint64_t count, uint64_t step, ByteView part) {
-  HALYARD_ASSERT(part.size() >= options_.layout.part_bytes());
+  HALYARD_ASSERT(part.size() >= options_.layout.part_bytes() - options_.layout.tail_bytes());
   const auto id = [&] { return CheckpointId{run_, options_.incarnation, count, step}; };
   if (!std::exchange(has_made_room_, true)) make_room();
   try {
@@ -524,6 +526,7 @@ bool SharedDirectory::has_recut() const { return protocol_->has_recut(); }
 const GapValues& SharedDirectory::gaps() const { return protocol_->gaps(); }
 const Layout& SharedDirectory::restored_layout() const { return protocol_->restored_layout(); }
 const NotesOfParts& SharedDirectory::restored_notes() const { return protocol_->restored_notes(); }
+Bytes SharedDirectory::take_restored_tail() const { return protocol_->take_restored_tail(); }
 void SharedDirectory::save(uint64_t count, uint64_t step, ByteView part) { protocol_->save(count, step, part); }
 void SharedDirectory::accept() const { protocol_->accept(); }
 void SharedDirectory::release() { protocol_->release(); }

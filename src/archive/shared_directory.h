@@ -84,6 +84,7 @@ class SharedDirectory {
   // The layout with which it was saved, or that of one of the parts from which it was cut.
   const Layout& restored_layout() const;
   const NotesOfParts& restored_notes() const;
+  Bytes take_restored_tail() const;
   // The members go on from this work, so what HALYARD_SAME_WORK has said of it is kept. It is not collective.
   void accept() const;
 

@@ -17,15 +17,6 @@ constexpr const char* kCureForNotSharing =
     "give the program a directory that all the hosts share, or give it none and keep the checkpoints on their own "
     "disks with halyard run --checkpoint-dir";
 
-bool is_of_a_local_kind(std::filesystem::path folder) {
-  constexpr uint32_t kZfsMagic = 0x2fc12fc1;
-  constexpr std::array<uint32_t, 8> kLocal{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,     F2FS_SUPER_MAGIC,
-                                           TMPFS_MAGIC,      RAMFS_MAGIC,     OVERLAYFS_SUPER_MAGIC, kZfsMagic};
-  struct statfs system {};
-  while (statfs(folder.c_str(), &system) != 0 && folder.has_relative_path()) folder = folder.parent_path();
-  return std::ranges::count(kLocal, static_cast<uint32_t>(system.f_type)) != 0;
-}
-
 bool meets_another_host(const SharedDirectory::Options& options, const Folder& directory) {
   const std::string prefix = fmt::format("seen-{:x}-{}-host-", options.job, options.incarnation);
   const std::string of_this_host = fmt::format("{}{}-", prefix, options.host);
@@ -42,6 +33,15 @@ bool meets_another_host(const SharedDirectory::Options& options, const Folder& d
 }
 
 }  // namespace
+
+bool is_of_a_local_kind(std::filesystem::path folder) {
+  constexpr uint32_t kZfsMagic = 0x2fc12fc1;
+  constexpr std::array<uint32_t, 8> kLocal{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,     F2FS_SUPER_MAGIC,
+                                           TMPFS_MAGIC,      RAMFS_MAGIC,     OVERLAYFS_SUPER_MAGIC, kZfsMagic};
+  struct statfs system {};
+  while (statfs(folder.c_str(), &system) != 0 && folder.has_relative_path()) folder = folder.parent_path();
+  return std::ranges::count(kLocal, static_cast<uint32_t>(system.f_type)) != 0;
+}
 
 void await_file(const SharedDirectory::Options& options, const std::filesystem::path& file) {
   const Duration patience = is_of_a_local_kind(options.directory) ? kLateNameOnADisk : kLateNameOnANetwork;

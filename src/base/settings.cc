@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdio>
 #include <cstdlib>
+#include <sstream>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -80,6 +81,26 @@ void parse_compress(Settings& settings, Text text) {
   settings.compress = text == "auto" ? Compress::kAuto : text == "on" ? Compress::kOn : Compress::kOff;
 }
 
+// A backslash keeps the character after it from parting two.
+std::vector<std::string> parse_paths(Text text) {
+  std::vector<std::string> paths(1);
+  for (size_t at = 0; at < text.size(); ++at) {
+    if (text[at] == ':')
+      paths.emplace_back();
+    else
+      paths.back() += text[at] == '\\' && at + 1 < text.size() ? text[++at] : text[at];
+  }
+  std::erase(paths, "");
+  return paths;
+}
+
+std::vector<SurveyedInput> parse_surveyed_inputs(Text text) {
+  std::vector<SurveyedInput> inputs;
+  std::istringstream words{std::string(text)};
+  for (SurveyedInput each; words >> std::hex >> each.stamp >> each.digest >> each.locator;) inputs.push_back(each);
+  return inputs;
+}
+
 constexpr SettingInfo kTable[] = {
     {"HALYARD_PATHS", "shm,tcp", "whether to use shared memory and TCP; tcp alone sends same-host traffic by TCP too",
      parse_paths},
@@ -150,6 +171,8 @@ constexpr SettingInfo kTable[] = {
     // later work. Turn it on for one job, once it has been refused. See journal/bugs/one-of-two-disks.md.
     {"HALYARD_FORCE_RESUME", "off", "resume from --checkpoint-dir though half of the disks, or more, are missing",
      [](Settings& s, Text text) { s.force_resume = parse_switch(text); }},
+    {"HALYARD_INPUTS", "", "files and folders that the work reads, with ':' between; as halyard run --input",
+     [](Settings& s, Text text) { s.inputs = parse_paths(text); }},
     {"HALYARD_TRUST_LEVELS", "off", "let a restored step exchange another time level than was next in turn",
      [](Settings& s, Text text) { s.trust_levels = parse_switch(text); }},
     {"HALYARD_FAILURE_TIMEOUT", "2s", "how long a process may be silent before it has failed; off for a debugger",
@@ -197,6 +220,8 @@ constexpr SettingInfo kTable[] = {
        if (!text.empty()) s.task = parse_integer(text, 0, UINT32_MAX);
      }},
     {"HALYARD_TASKS", "", "set by the launcher: in a job of tasks, how many there are", nullptr},
+    {"HALYARD_SURVEYED", "", "set by the launcher: in a job of tasks, the digests of the inputs",
+     [](Settings& s, Text text) { s.surveyed_inputs = parse_surveyed_inputs(text); }},
     {"HALYARD_REHEARSAL", "", "set by the launcher: under --rehearse, the folder for the run's notes and checkpoints",
      [](Settings& s, Text text) { s.rehearsal = text; }},
     {"HALYARD_LAUNCHER_FD", "", "set by the launcher: the socket on which a rank talks to it", nullptr},

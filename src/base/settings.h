@@ -43,6 +43,11 @@ struct Misspelling {
 
 enum class Compress { kAuto, kOn, kOff };
 
+// An input as a launcher of tasks has found it. See archive/inputs.h.
+struct SurveyedInput {
+  uint64_t stamp = 0, digest = 0, locator = 0;
+};
+
 struct Settings {
   bool use_shm{};
   bool use_tcp{};
@@ -78,6 +83,8 @@ struct Settings {
   std::optional<uint64_t> task;
   bool same_work{};
   bool force_resume{};
+  std::vector<std::string> inputs;
+  std::vector<SurveyedInput> surveyed_inputs;  // as many, under --tasks
   bool trust_levels{};
   std::string rehearsal;
   // Only the program can ask for these five.

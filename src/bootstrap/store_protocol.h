@@ -67,6 +67,12 @@ struct StoreRequest {
     kLastMount,
     // Asks for the answer that was put off with the ticket `count`. It may be put off again.
     kCollect,
+    // It is answered at once, with a `count` of 1 if this host's disk marks what the job `count` has saved as finished.
+    kIsFinished,
+    // If this job ends with 0, the launcher is to mark that so: on its disk, and in the shared directory whose path
+    // lies
+    // in the socket that this may carry. It is answered at once.
+    kMarkAtEnd,
   };
   enum class Accepted : uint32_t {
     kAfresh,     // from the initial state, whatever the store has

@@ -6,10 +6,12 @@
 #include "base/mpi_progress.h"
 #include "base/threads.h"
 #include "checkpoint/agreement.h"
+#include "checkpoint/declared_inputs.h"
 #include "checkpoint/identity_vote.h"
 #include "checkpoint/initial_state.h"
 #include "checkpoint/output.h"
 #include "checkpoint/own_work.h"
+#include "checkpoint/resumption.h"
 #include "collective/operations.h"
 
 namespace halyard::checkpoint {
@@ -90,6 +92,8 @@ uint64_t Checkpoint::restore(Use use) {
   const bool renews = start != Start::kFromTheTop && vouch_for_initial_state(agreement, starts, is_lost) &&
                       start == Start::kBeforeARejoin && loaded.origin == HALYARD_ORIGIN_START;
   const bool saves_start = renews || (starts && start != Start::kFromTheTop);
+  Resumption resumption(session_, options_, storage_->layout().provenance(), are_inputs_declared_);
+  if (loaded.state && !renews) resumption.judge(agreement, loaded);
   levels_.on_restored(storage_->earlier_exchanges(), loaded.step,
                       loaded.state && loaded.layout ? loaded.layout->turn() : 0,
                       world_incarnation == 0 && loaded.origin == HALYARD_ORIGIN_DIRECTORY);
@@ -105,6 +109,7 @@ uint64_t Checkpoint::restore(Use use) {
     task_ = std::make_unique<BackgroundTask>(messenger_, "halyard-disk", [this] { storage_->note_same_work(); });
     task_->wait([] {});
   }
+  resumption.accept();
   info_.origin = loaded.origin;
   is_from_format_3_ = loaded.is_of_format_3;
   step_in_hand_ = present_step_ = loaded.state ? loaded.step : 0;
@@ -164,11 +169,14 @@ void Checkpoint::take_state(Storage::Loaded& loaded) {
   initial_state::note_left(stored_object());
   if (!loaded.recut.empty()) memory_.fill_gaps(loaded.recut, storage_->layout(), loaded.gaps);
   const auto check = [&] { session_.check(); };
+  const ByteView tail = loaded.tail.empty() ? memory_.functions().split_from(*loaded.state) : loaded.tail;
   if (loaded.recut.empty() && loaded.layout && loaded.layout->order() == archive::Layout::Order::kAsPacked)
     memory_.copy_from(*loaded.state, *loaded.layout, check);
   else
     memory_.copy_from(*loaded.state, check);
+  memory_.functions().restore(tail);
   loaded.state = loaded.recut = ByteSpan();
+  loaded.tail = Bytes();
   loaded.part = {};
   loaded.buffer = Bytes();
 }
@@ -181,11 +189,12 @@ Checkpoint::Start Checkpoint::begin(Use use) {
   struct {
     Unanimous options;
     IdentityVote identity;
-    uint64_t follows_a_loop, will_rejoin, is_symmetric = 0;
+    uint64_t follows_a_loop, will_rejoin, is_symmetric = 0, declares_inputs = 0;
   } words{Unanimous(mix(options_.digest(), use)), IdentityVote(session_, options_),
           use == Use::kInLoop && registry_.identities.begin_loop(),
           use == Use::kInLoop && agent.settings().will_rejoin};
   const uint64_t own_options = words.options.greatest;
+  words.declares_inputs = options_.inputs->are_declared();
 
   std::unique_ptr<Storage> storage;
   Agreement agreement(group());
@@ -215,7 +224,10 @@ Checkpoint::Start Checkpoint::begin(Use use) {
     fail_different_options(agreement, agent.self().rank, own_options == words.options.greatest);
   words.identity.combine_commands(agreement, session_, options_);
   if (storage) session_.set_stored(words.identity.result(session_, options_));
+  if (storage && words.declares_inputs) options_.inputs->read(agreement, session_);
+  if (storage) storage->set_provenance(options_.inputs->provenance(session_.launch().job));
   if (storage) storage_ = std::move(storage);
+  are_inputs_declared_ = words.declares_inputs != 0;
   is_symmetric_ = words.is_symmetric != 0;
   if (words.follows_a_loop) return Start::kAfterALoop;
   return words.will_rejoin ? Start::kBeforeARejoin : Start::kFromTheTop;

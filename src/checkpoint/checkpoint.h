@@ -39,6 +39,7 @@ class Checkpoint {
   // The list to which the program adds memory. Throws once the first restore has fixed the layout.
   KeptMemory& memory_to_add_to();
   void note_change(ByteView range) { memory_.note_change(range); }
+  bool is_in_a_function() { return memory_.functions().are_running(); }
   // `check` runs before each snapshot, and throws if the kept memory is not the whole state.
   void add_check(std::function<void(const KeptMemory&)> check) { checks_.push_back(std::move(check)); }
   // The latest that a restore has given, or that the program has.
@@ -114,6 +115,7 @@ class Checkpoint {
   bool is_symmetric_ = false;                 // some member keeps memory that others can write
   bool is_saving_ = false;                    // until the program's thread has seen the outcome
   std::atomic<bool> is_task_saving_ = false;
+  bool are_inputs_declared_ = false;  // by some member
   bool has_reported_break_ = false;
   bool is_from_format_3_ = false;   // by its latest restore
   bool is_error_of_flush_ = false;  // `save_error_`

@@ -30,6 +30,7 @@ Place Identities::place_here(std::optional<uint64_t> task) const {
   for (const Body& body : bodies_) {
     if (body.thread != std::this_thread::get_id()) continue;
     const Options& outer = *body.options;
+    place.inputs = outer.inputs;
     place.outer_object = body.stored_object;
     place.outer_step = body.step->load();
     place.text += fmt::format(".step-{}", place.outer_step);

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -14,6 +15,8 @@
 #include "base/time.h"
 
 namespace halyard::checkpoint {
+
+class DeclaredInputs;
 
 // What the hosts' stores know an object by. It is the same at every member. StoreRequest explains each.
 struct StoredIdentity {
@@ -33,7 +36,8 @@ struct Place {
   std::string text;           // the task, and each loop's step, outermost first, as in ".task-3.step-17"
   uint64_t names = 0;         // a digest of the loops' names; 0 outside all loops
   uint64_t descriptions = 0;  // a digest of their descriptions; 0 if none has one
-  uint64_t outer_object = 0;  // as in StoreRequest
+  std::shared_ptr<const DeclaredInputs> inputs{};  // of the innermost
+  uint64_t outer_object = 0;                       // as in StoreRequest
   uint64_t outer_step = 0;
   // An inner loop's files of format 3 do not say which descriptions were around it. Only a loop that has resumed from
   // that format itself shows that they were the present ones, as far in as its own.
@@ -48,6 +52,7 @@ struct Options {
   std::string program;
   CommandIdentity command;
   Place place;
+  std::shared_ptr<DeclaredInputs> inputs{};
   uint64_t interval_steps = 0;
   std::optional<Duration> time_between_failures;
   uint16_t redundancy = 0;

@@ -3,6 +3,8 @@
 #include <map>
 #include <mutex>
 
+#include "base/digest.h"
+
 namespace halyard::checkpoint::initial_state {
 namespace {
 
@@ -14,10 +16,16 @@ struct Noted {
 std::mutex mutex;
 std::map<uint64_t, Noted>* noted = nullptr;  // it is never freed, since an exit handler may yet run a loop
 
+std::vector<uint64_t> digests_of_all(KeptMemory& memory) {
+  std::vector<uint64_t> digests = memory.digests();
+  digests.push_back(digest(memory.functions().save()));
+  return digests;
+}
+
 }  // namespace
 
 void note(uint64_t object, KeptMemory& memory) {
-  std::vector<uint64_t> digests = memory.digests();
+  std::vector<uint64_t> digests = digests_of_all(memory);
   const std::lock_guard lock(mutex);
   if (!noted) noted = new std::map<uint64_t, Noted>;
   (*noted)[object].digests = std::move(digests);
@@ -34,7 +42,7 @@ bool was_left(uint64_t object) {
 }
 
 bool is_in(uint64_t object, KeptMemory& memory) {
-  const std::vector<uint64_t> digests = memory.digests();
+  const std::vector<uint64_t> digests = digests_of_all(memory);
   const std::lock_guard lock(mutex);
   return noted->at(object).digests == digests;
 }

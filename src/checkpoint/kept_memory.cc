@@ -66,6 +66,12 @@ void KeptMemory::add_pointer(std::string_view name, const void* pointer, size_t 
   kept_.push_back({entry, {follow(pointer, measure, entry)}, pointer, measure});
 }
 
+void KeptMemory::add_functions(StateFunctions::Pair pair) {
+  const std::string name = fmt::format("{}'{}'", archive::kFunctionsFact, pair.name);
+  functions_.add(std::move(pair));
+  add(name, {});
+}
+
 KeptMemory::Kept& KeptMemory::named(std::string_view name, const char* verb) {
   const auto has_name = [&](const Kept& kept) { return kept.entry.name == name; };
   if (const auto count = std::ranges::count_if(kept_, has_name); count != 1)

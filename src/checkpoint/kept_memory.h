@@ -7,6 +7,7 @@
 #include "archive/part.h"
 #include "base/function_ref.h"
 #include "checkpoint/field_codec.h"
+#include "checkpoint/state_functions.h"
 #include "checkpoint/tracked_memory.h"
 
 namespace halyard::checkpoint {
@@ -21,6 +22,9 @@ class KeptMemory {
   // `measure`.
   using Measure = size_t (*)(const void* pointer);
   void add_pointer(std::string_view name, const void* pointer, size_t bytes, Measure measure = nullptr);
+  // Its entry has no bytes. Nothing here but `functions` saves or restores it.
+  void add_functions(StateFunctions::Pair pair);
+  StateFunctions& functions() { return functions_; }
   // As in TimeLevels. `end_choices` clears them all.
   void add_choice(std::shared_ptr<bool> is_chosen) { choices_.push_back(std::move(is_chosen)); }
   void end_choices() const {
@@ -88,6 +92,7 @@ class KeptMemory {
   // Those that follow pointers come last, and so are restored last. A pointer may lead to an array that is also kept by
   // its address, such as a grid's field, and that array must then get the contents of the pointer's role.
   std::vector<Kept> kept_;
+  StateFunctions functions_;
   std::vector<std::shared_ptr<bool>> choices_;
   std::vector<uint32_t> coded_;  // the indices of those that have a codec, in the order of the next compressed copy
   Generation generation_ = 1;    // of the next copy

@@ -32,6 +32,9 @@ bool Snapshot::copy(KeptMemory& memory, bool may_compress, FunctionRef<void()> c
   if (!used && may_compress) generation_ = 0;
   if (!used) memory.copy_to(state_, generation_, check);
   used_ = used.value_or(state_.size());
+  const ByteView tail = memory.functions().latest();
+  copy_bytes(tail, {state_.data() + used_, layout_.tail_bytes()});
+  tail_bytes_ = tail.size();
   return used.has_value();
 }
 

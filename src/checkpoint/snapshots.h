@@ -23,13 +23,15 @@ class Snapshot {
 
   const Fd& file() const { return file_; }
   // These two end with the latest copy.
-  ByteView part() const { return {mapping_->data(), state_.data() + used_}; }
-  ByteView state() const { return state_.first(used_); }
+  ByteView part() const { return {mapping_->data(), state_.data() + used_ + tail_bytes_}; }
+  ByteView state() const { return {state_.data(), used_ + tail_bytes_}; }
   ByteSpan room() const { return state_; }
   // Those three stay valid for as long as this is held.
   std::shared_ptr<const Mapping> memory() const { return mapping_; }
-  // The layout's preamble may have grown since this was made.
-  bool fits_layout() const { return state_.data() == mapping_->data() + layout_.preamble().size(); }
+  // The layout's preamble or tail may have grown since this was made.
+  bool fits_layout() const {
+    return state_.data() == mapping_->data() + layout_.preamble().size() && mapping_->size() >= layout_.part_bytes();
+  }
   void copy_preamble() { std::ranges::copy(layout_.preamble(), mapping_->data()); }
   // Returns false if the host has run short of memory for its pages.
   bool await_pages(FunctionRef<void()> check) const;
@@ -46,6 +48,7 @@ class Snapshot {
   std::shared_ptr<const Mapping> mapping_;
   ByteSpan state_;
   size_t used_ = state_.size();
+  size_t tail_bytes_ = 0;  // which follow those
   Generation generation_ = 0;
   std::atomic<Pages> pages_ = Pages::kComing;
   std::atomic<bool> is_unwanted_ = false;

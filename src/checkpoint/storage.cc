@@ -314,6 +314,7 @@ void Storage::prefer_directory(Loaded& loaded) {
     loaded.gaps = directory_.files()->gaps();
     loaded.layout = directory_.files()->restored_layout();
     loaded.notes = directory_.files()->restored_notes();
+    loaded.tail = directory_.files()->take_restored_tail();
   } else if (loaded.state) {
     session_.warn(fmt::format("the latest checkpoint in {} is damaged; going back to step {}, which the hosts have",
                               options_.directory.c_str(), loaded.step));
@@ -331,6 +332,8 @@ void Storage::prepare_spare() {
 
 // Fields that do not compress would be read twice at every save.
 void Storage::take_snapshot(KeptMemory& memory, uint64_t turn, size_t notes_bytes) {
+  if (const size_t tail = memory.functions().save().size(); tail > layout_.tail_bytes())
+    layout_.set_tail_bytes(tail + tail / kSlackOfTail), restored_file_ = {};
   if (turn != layout_.turn()) layout_.set_turn(turn);
   if (notes_bytes > layout_.notes().size()) layout_.set_notes(Bytes(2 * notes_bytes)), restored_file_ = {};
   const auto check = [&] { session_.check(); };

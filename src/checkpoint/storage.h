@@ -39,6 +39,7 @@ class Storage {
     StoredPart part;                        // may hold `state`
     std::optional<archive::Layout> layout;  // as it was saved
     archive::NotesOfParts notes;
+    Bytes tail;                // if it is empty, `state` ends with any that there is
     size_t members = 0;        // of the group that saved it
     bool needs_recut = false;  // `state` is of another cut
     bool is_sample = false;    // as in StoreAnswer
@@ -67,9 +68,13 @@ class Storage {
   const archive::Layout& layout() const { return layout_; }
   // As many as before.
   void set_homes(std::vector<HostIndex> homes) {
+    archive::Provenance provenance = layout_.provenance();
     layout_ = archive::Layout(layout_.entries(), layout_.order(), std::move(homes));
     layout_.set_notes(Bytes(kFirstRoomForNotes));
+    set_provenance(std::move(provenance));
   }
+  // Before the first load.
+  void set_provenance(archive::Provenance provenance) { layout_.set_provenance(std::move(provenance)); }
 
   Snapshots& snapshots() { return snapshots_; }
   // Makes the spare snapshot ahead of its use. If that fails, the use tries again, and reports the error.

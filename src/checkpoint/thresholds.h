@@ -25,6 +25,9 @@ constexpr size_t kFewestCodedPlanes = 16;
 constexpr size_t kSmallestCodedPlane = 2 * kKiB;
 constexpr size_t kLongestCodedStrip = 32 * kKiB;
 
+// A snapshot is made anew when the tail outgrows it, with one part in so many to spare.
+constexpr size_t kSlackOfTail = 4;
+
 // The most hosts whose loss at once a program may ask a checkpoint to survive.
 constexpr int kMaxHostsLost = 4;
 
@@ -92,6 +95,8 @@ constexpr Duration kLongestWaitForTurn = 500ms;
 // After twelve steps, two, three or four levels that a program swaps unseen are back in their first roles. Slower steps
 // get the next best.
 constexpr std::array<int64_t, 3> kPreferredTurns{12, 6, 2};
+// Up to this size, each member reads all of an input itself.
+constexpr uint64_t kInputBytesReadAlone = 256 * kKiB;
 // So many hosts keep a job's claim on a shared directory. No loss of under two thirds of adjacent hosts takes them all.
 constexpr size_t kClaimKeepers = 3;
 

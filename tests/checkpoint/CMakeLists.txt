@@ -7,7 +7,7 @@ halyard_job_test(checkpoint.calls.shm RANKS 11 COMMAND $<TARGET_FILE:checkpoint_
 halyard_job_test(checkpoint.calls.impaired_tcp RANKS 4 COMMAND $<TARGET_FILE:checkpoint_job_test>
                  ENV HALYARD_PATHS=tcp HALYARD_IMPAIR=drop=0.01,dup=0.01,jitter=300us,reset=0.001)
 
-foreach(source workload.cc moves_workload.cc cases.cc edges.c evicted.c evicted_exit.c levels.c rejoin.c slow_copy.c swapping.c woken.c)
+foreach(source workload.cc moves_workload.cc cases.cc edges.c evicted.c evicted_exit.c functions.cc levels.c rejoin.c slow_copy.c swapping.c woken.c)
   cmake_path(GET source STEM name)
   add_executable(checkpoint_${name} ${source})
   target_link_libraries(checkpoint_${name} PRIVATE halyard Threads::Threads)
@@ -41,6 +41,9 @@ checkpoint_script_tests(deadlines_test.py Hangs NoHangs)
 checkpoint_script_tests(memory_test.py Memory)
 checkpoint_script_tests(turns_test.py Turns TurnsAtAMove)
 checkpoint_script_tests(levels_test.py DeclaredLevels UnseenLevels)
+checkpoint_script_tests(functions_test.py FunctionsInC FunctionsOfChangingSize FunctionsInPython)
+checkpoint_script_tests(inputs_test.py DeclaredInputs LargeInputs FinishedJobs InputsOfSurveys)
+set_tests_properties(checkpoint.DeclaredLevels checkpoint.FunctionsInC PROPERTIES LABELS "") # these run no interpreter
 checkpoint_script_tests(format_3_test.py Format3)
 halyard_known_bug(checkpoint.OldInnerLoopOfAnotherModel SHOWS "the old model's state was restored"
                   ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python

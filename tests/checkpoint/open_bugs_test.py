@@ -129,16 +129,17 @@ class SwappedWithoutAGrid(Test):
 
 
 class ChangedInput(Test):
-    def test_is_refused(self, description: str = "None") -> None:
-        self.write(COUNT.replace("sys.argv.pop()", "open('input').read()").replace('os.environ.get("DESCRIPTION")', description))
+    def test_is_refused(self, inputs: str = "") -> None:
+        """The first job fails at its end. checkpoint.FinishedJobs has one that does not."""
+        self.write(COUNT.replace("sys.argv.pop()", "open('input').read()") + "sys.exit(gain == 1)")
         (self.folder / "input").write_text("1")
-        self.lines(self.start(ranks=1))
+        self.assert_fails(self.start(ranks=1, HALYARD_INPUTS=inputs), "status 1")
         (self.folder / "input").write_text("2")
-        _, lines, errors = self.outcome(self.start(ranks=1))
+        _, lines, errors = self.outcome(self.start(ranks=1, HALYARD_INPUTS=inputs))
         self.assertTrue("result 24" in lines or "Mismatch" in errors, f"{lines} is not the right outcome: {errors}")
 
     def control(self) -> None:
-        self.test_is_refused("str(gain)")
+        self.test_is_refused("input")
 
 
 class TurnsFirstBrokenAtTheSave(TurnsTest):

@@ -28,6 +28,11 @@ if(TARGET halyard_fortran)
                                            $<TARGET_FILE:fortran_checkpoint_test>)
   set_tests_properties(fortran.checkpoint PROPERTIES TIMEOUT 300 FAIL_REGULAR_EXPRESSION WRONG)
 
+  add_executable(fortran_declared_test declared_test.f90)
+  target_link_libraries(fortran_declared_test PRIVATE halyard_fortran)
+  add_test(NAME fortran.declared COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 -- $<TARGET_FILE:fortran_declared_test>)
+  set_tests_properties(fortran.declared PROPERTIES TIMEOUT 300 FAIL_REGULAR_EXPRESSION WRONG)
+
   foreach(runtime shared static)
     add_executable(fortran_output_${runtime} output.f90)
     target_link_libraries(fortran_output_${runtime} PRIVATE halyard_fortran)

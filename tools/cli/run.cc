@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "launcher/hostfile/front.h"
+#include "launcher/job_inputs.h"
 #include "rehearsal/rehearse.h"
 
 namespace halyard {
@@ -64,6 +65,10 @@ void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_l
   // stopped, and is then to resume. See journal/the-store.md.
   run->add_option("--checkpoint-dir", options->checkpoint_dir, "Keep this host's checkpoints in a directory too")
       ->type_name("DIR");
+  const auto inputs = std::make_shared<std::vector<std::string>>();
+  run->add_option("--input", *inputs, "Resume only while this file or folder is the same; may be repeated")
+      ->type_name("PATH")
+      ->allow_extra_args(false);
   // Finds state that a checkpoint lacks. Off because it runs the program five times, and keeps no checkpoint. Turn it
   // on for a small model, whenever the program's state has changed. See journal/rehearsal.md.
   const CLI::Option* rehearse =
@@ -106,7 +111,7 @@ void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_l
   run->callback([=, &exit_status] {
     // CLI11's own copy of the words will not do, since it takes one such as "[a,b]" for a list.
     const std::span<char*> words = command_line.last(std::ranges::count(run->parse_order(), program));
-    if (!*mixed) options->work = describe_work(*run, {"--tag-output", "--checkpoint-dir", "--metrics"});
+    if (!*mixed) options->work = describe_work(*run, {"--tag-output", "--checkpoint-dir", "--metrics", "--input"});
     for (const std::string_view word : *mixed ? words : std::span<char*>())
       options->command = mix(options->command, digest(std::as_bytes(std::span(word))));
     const std::vector<std::string> command(words.begin(), words.end());
@@ -115,6 +120,7 @@ void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_l
       request->arguments = arguments_to_pass_on(*run, command);
       exit_status = hostfile::run_front(*request, *options);
     } else {
+      launcher::declare_job_inputs(*options, *inputs);
       exit_status = *rehearse ? rehearsal::rehearse(*options, command) : launch_before_exit(*options, command);
     }
   });

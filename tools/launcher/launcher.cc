@@ -224,6 +224,7 @@ int Launcher::finish(Cause outcome) {
     output_.say(output_.loss());
   if (outcome.exit_status == 0 && !flush_output()) outcome = {.text = "some output was lost: nothing was reading it"};
   if (outcome.exit_status == 0 && !output_.loss().empty()) outcome = {.text = output_.loss()};
+  if (outcome.exit_status == 0 && outcome.kind != Cause::Kind::kMove) store_.mark_finished();
   if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);
   say_last_line(outcome);
   output_.events().record("ended {}", outcome.exit_status);

@@ -57,6 +57,8 @@ TaskClerk::TaskClerk(const Host& host, const std::vector<std::string>& command) 
                                    host.options.hosts > 1 && !host.options.spare};
   survey.command.has_disk_in_folder = host.has_disk_in_folder;
   survey.links = linked_programs(command);
+  survey.inputs = host.options.surveyed_inputs;
+  survey.has_no_input = survey.inputs.empty() && !host.settings.inputs.empty();
   ledger_.emplace(host.options.checkpoint_dir, host.token, survey);
 }
 
@@ -76,6 +78,10 @@ void TaskClerk::settle_doubts(const Record& record) {
 void TaskClerk::follow(const Record& record) {
   if (followed_ == 0) failed_ = record.tasks.failed;
   follow_members(record);
+  if (speaks_ && ledger_ && ledger_->has_unchecked_tasks() && !std::exchange(has_noted_inputs_, true))
+    host_.output.say(
+        "note: the input has not been checked against that of the done tasks; to have that done, declare it from the "
+        "first job on, with --input");
   follow_endings(record);
   follow_drains(record);
   for (const auto& [id, world] : record.worlds) follow_task(record, id, world);

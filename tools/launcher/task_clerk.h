@@ -60,6 +60,7 @@ class TaskClerk {
   record::Version told_store_ = 0;  // the last version waits for the ledger, so that no files are left
   bool speaks_ = false;             // for the whole pool, as the member with the lowest index
   bool is_leaving_ = false;
+  bool has_noted_inputs_ = false;
   bool has_drain_ = false;                     // of any host
   std::optional<record::TaskSet> to_hand_on_;  // as in LedgerReport
   uint32_t blames_ = 0;

@@ -19,6 +19,7 @@ from numpy.typing import ArrayLike
 from . import _job
 from ._arrays import Array, address_of, checked
 from ._errors import Error, check, result_of
+from ._functions import Functions
 from ._grid import Field, Grid
 from ._group import Group, world
 from ._library import c_string, choose, ffi, lib, private, sized
@@ -86,6 +87,21 @@ class Checkpoint:
         for part_name, part in self._parts:
             check(lib.halyard_checkpoint_add(self._handle, c_string(part_name), ffi.cast("void*", address_of(part)), part.nbytes))
         self._marked: set[str] = set()  # the parts that need no search for fields
+        self._functions = Functions()
+
+    def add_functions(self, name: str, save: Callable[[], Any], restore: Callable[[bytes], object]) -> None:
+        """Adds state that is no array, such as an optimizer's. ``save`` returns it as bytes, of any size, and ``restore`` gets those.
+
+        They run inside this object's calls, which raise whatever they raise. Call it before :meth:`run` or :meth:`restore`.
+        """
+        self._functions.add(self._handle, name, save, restore)
+
+    def add_input(self, path: str | os.PathLike[str]) -> None:
+        """Declares a file or folder that the work reads. A restore raises :class:`Mismatch` if it has changed since the save.
+
+        Call it before :meth:`run` or :meth:`restore`. To say that the work reads no file, give ``os.devnull``.
+        """
+        check(lib.halyard_checkpoint_add_input(self._handle, c_string(os.fsdecode(path))))
 
     def mark_alike(self, name: str) -> None:
         """Says that every member holds this entry alike, so that a job of any size can resume with it."""
@@ -202,12 +218,12 @@ class Checkpoint:
     def step(self, step: int) -> None:
         """Every member calls it when the state is that from which ``step`` is computed. It saves if that is due."""
         self._state.prepare()
-        check(lib.halyard_checkpoint_step(self._handle, step))
+        self._check(lib.halyard_checkpoint_step(self._handle, step))
 
     def save(self, step: int) -> None:
         """Copies the state now, and starts to save it in the background. Collective."""
         self._state.prepare()
-        check(lib.halyard_checkpoint_save(self._handle, step))
+        self._check(lib.halyard_checkpoint_save(self._handle, step))
 
     def wait(self) -> None:
         """Returns when the latest checkpoint has been saved by every member. Collective."""
@@ -219,9 +235,10 @@ class Checkpoint:
         Collective. Call it before the first save.
         """
         self._prepare_restore()
-        step = int(result_of("uint64_t", lib.halyard_checkpoint_restore, self._handle))
+        step = ffi.new("uint64_t*")
+        self._check(lib.halyard_checkpoint_restore(self._handle, step))
         self._state.finish_restore()
-        return step
+        return int(step[0])
 
     @property
     def info(self) -> CheckpointInfo:
@@ -236,7 +253,12 @@ class Checkpoint:
         _job.flush_streams()  # the library may end the process, even if it learns of a failure only in this call
         self._is_in_work = True  # in case Ctrl-C is raised as the call returns
         self._is_in_work = bool(lib.halyard_checkpoint_loop(self._handle, status, first))
+        self._functions.raise_any()
         return self._is_in_work
+
+    def _check(self, status: int) -> None:
+        self._functions.raise_any()
+        check(status)
 
 
 def _program() -> str:

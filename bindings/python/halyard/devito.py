@@ -10,6 +10,7 @@ import ctypes
 import hashlib
 import inspect
 import math
+import os
 import traceback
 import weakref
 from typing import Any, Iterator
@@ -80,6 +81,7 @@ def _apply(operator: Any, overrides: dict[str, Any], options: dict[str, Any]) ->
     ranks = _job_ranks(arguments.comm)
     state = {name: arrays[name] for name in kernel.state if name in arrays and arrays[name].size}
     checkpoint = Checkpoint(state, name=_name_of_run(operator, kernel, arrays, values), **options)
+    checkpoint.add_input(os.devnull)  # the name has a digest of all that the operator reads
     halos = []
     for exchange in operator.parameters:
         if isinstance(exchange, MPIMsgEnriched):

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "archive/inputs.h"
 #include "base/time.h"
 #include "launcher/core/blocks.h"
 
@@ -36,7 +37,8 @@ struct JobOptions {
   bool front_has_terminal = false;  // that command's output is one
   // What the job is to do, in any words. Hosts that differ in this are not of one job, and do not meet.
   std::string work;
-  uint64_t command = 0;  // with --mixed, a digest of this host's own program and arguments
+  uint64_t command = 0;               // with --mixed, a digest of this host's own program and arguments
+  archive::Inputs surveyed_inputs{};  // with tasks, as this host has read them
 
   RankRange block_of(HostIndex host) const { return halyard::block_of(host, ranks, hosts); }
   Rank world_ranks() const { return tasks > 0 ? ranks_per_task : ranks; }

@@ -104,8 +104,9 @@ std::string Hub::describe_mismatch(const Fit& fit, HostIndex index) const {
                        fit_.hosts, fit.ranks, fit.hosts);
   if (fit.work != fit_.work)
     return fmt::format(
-        "{} and {} were started with different commands; if that is meant, give halyard run --mixed on every host", own,
-        name_of(index));
+        "{} and {} were started with different commands or inputs; if that is meant, give halyard run --mixed on every "
+        "host",
+        own, name_of(index));
   if (fit.failure_timeout != fit_.failure_timeout)
     return describe_timeout_mismatch(name_of(index), fit.failure_timeout, own, fit_.failure_timeout);
   if (fit.rejoin_timeout != fit_.rejoin_timeout)

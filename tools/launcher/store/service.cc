@@ -14,6 +14,7 @@
 #include "launcher/core/descriptors.h"
 #include "launcher/store/calls.h"
 #include "launcher/store/directory.h"
+#include "launcher/store/finish_notes.h"
 #include "launcher/store/host_memory.h"
 #include "launcher/store/kept_claims.h"
 #include "launcher/store/own_clock.h"
@@ -70,11 +71,13 @@ class StoreThread {
                 digest(std::as_bytes(std::span(options.command))), options.forces_resumption},
                memory_, directory_.get()),
         clock_(now(), options.timing.startup_timeout / kStepsInTimeout),
-        same_work_(options.directory) {}
+        same_work_(options.directory),
+        finish_notes_(options.directory) {}
 
   Mailboxes& mail() { return mail_; }
   Calls& calls() { return calls_; }
   HostMemory& memory() { return memory_; }
+  FinishNotes& finish_notes() { return finish_notes_; }
 
   void run() {
     mallopt(M_MMAP_THRESHOLD, kChunkBytes);
@@ -162,6 +165,7 @@ class StoreThread {
   Store store_;
   OwnClock clock_;
   SameWorkNotes same_work_;
+  FinishNotes finish_notes_;  // only the loop uses it, but making it may wait for the disk
   Time turn_began_{};
   std::deque<StoreInput> inputs_;
   record::Version version_ = 0;
@@ -219,6 +223,7 @@ class Service::Worker {
     unposted_ = std::make_shared<record::Record>(record);
     version_ = record.version;
     claims_.drop_ended(record);
+    store_->finish_notes().follow(record);
     const record::Member* self = record.member(self_);
     should_yield_ranks_ = self && self->sick && record.restarts > 0;
     Rank ranks = 0;
@@ -243,6 +248,10 @@ class Service::Worker {
       if (store_->calls().call_again(std::move(socket), request)) post(CallerIsBack{});
       return;
     }
+    if (const auto answer = store_->finish_notes().serve(request.asked, file)) {
+      send_packet(socket, bytes_of(*answer));
+      return;
+    }
     auto& [former, oldest] = request.asked.former_objects;
     for (uint64_t* object : {&request.asked.object, &former, &oldest, &request.asked.outer_object, &request.asked.name})
       if (series != 0 && *object != 0) *object = mix(*object, series);
@@ -261,6 +270,9 @@ class Service::Worker {
   }
 
   void drop_claims() { claims_.drop_all(); }
+  void mark_finished() {
+    for (const std::string& warning : store_->finish_notes().write()) listener_.on_warning(warning);
+  }
 
   void post(StoreInput input) {
     if (!thread_.joinable()) thread_ = start_thread("halyard-store", [store = store_] { store->run(); });
@@ -367,6 +379,7 @@ std::string_view Service::obstacle_to(record::WorldId world, Incarnation incarna
 
 record::StoreReport Service::report() { return worker_->report(); }
 void Service::drop_claims() { worker_->drop_claims(); }
+void Service::mark_finished() { worker_->mark_finished(); }
 bool Service::is_writing() const { return worker_->is_writing(); }
 
 }  // namespace halyard::launcher::store

@@ -52,6 +52,8 @@ class Service {
   bool is_writing() const;
   // A launcher that is cut off does not know whether its job lives, and so must keep no other out of a directory.
   void drop_claims();
+  // The job has ended with 0. This alone may wait for a disk, for a few seconds.
+  void mark_finished();
 
  private:
   class Worker;

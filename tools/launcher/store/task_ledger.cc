@@ -17,12 +17,18 @@ struct LedgerPage {
   CommandIdentity command{};  // from format 2 on, it follows the fields
   // As in Survey. It comes next, unless the file is too old to say; a reader ignores whatever comes after it.
   std::optional<std::string> links{};
+  archive::Inputs inputs{};  // they follow the links, unless the file is too old
   HALYARD_FIELDS(format, work, done)
 
   // For notes of the same work.
   CommandIdentity with_links() const {
     CommandIdentity whole = command;
     if (links && !links->empty()) whole.program = mix(whole.program, digest(std::as_bytes(std::span(*links))));
+    return whole;
+  }
+  CommandIdentity with_inputs() const {
+    CommandIdentity whole = with_links();
+    if (!inputs.empty()) whole.program = mix(whole.program, archive::digest_of_inputs(inputs));
     return whole;
   }
 };
@@ -38,6 +44,7 @@ std::optional<LedgerPage> parse_page(ByteView bytes) {
   auto page = encoding::taken<LedgerPage>(body);
   if (page.format > 1) encoding::take(body, page.command);
   if (page.format > 1 && !body.empty()) encoding::take(body, page.links.emplace());
+  page.inputs = archive::decode_inputs(body);
   return page;
 }
 
@@ -78,6 +85,7 @@ struct TaskLedger::State {
   std::map<std::string, LedgerPage> doubted;  // by their files' names
   std::vector<SameWork> followed;             // to be noted for the machines that are away
   uint64_t serial = 0;
+  bool has_unchecked_tasks = false;
 
   std::mutex mutex;  // for the rest
   std::condition_variable changed;
@@ -100,11 +108,14 @@ struct TaskLedger::State {
 
   void take_up(const std::string& name, const LedgerPage& earlier) {
     page.done.add(earlier.done);
+    has_unchecked_tasks |= earlier.done != record::TaskSet() && earlier.inputs.empty() && !survey.has_no_input;
     covered.push_back(name);
   }
 
   std::optional<std::string> difference_from(const LedgerPage& earlier) const {
     if (auto words = difference(earlier.command, page.command)) return words;
+    if (const auto words = earlier.inputs.empty() ? std::nullopt : archive::difference(earlier.inputs, page.inputs))
+      return fmt::format("{}. {}", *words, archive::kCureForOtherInput);
     if (!earlier.links || *earlier.links == survey.links) return std::nullopt;
     const auto named = [](const std::string& links) { return links.empty() ? "no link" : links; };
     return fmt::format(
@@ -115,8 +126,10 @@ struct TaskLedger::State {
 
   bool has_followed(const LedgerPage& earlier, std::span<const SameWork> known) const {
     const auto leads_to = [&](const CommandIdentity& own) {
-      return std::ranges::count(former_commands(own, known), earlier.with_links().key()) > 0;
+      return std::ranges::count(former_commands(own, known), earlier.with_inputs().key()) > 0;
     };
+    if (leads_to(page.with_inputs())) return true;
+    if (!earlier.inputs.empty() && archive::difference(earlier.inputs, page.inputs)) return false;
     return leads_to(page.with_links()) || (!earlier.links && leads_to(page.command));
   }
 
@@ -142,7 +155,7 @@ struct TaskLedger::State {
     doubted.emplace(name, *earlier);
     if (!survey.is_same_work) return;
     const SameWork of_tasks{earlier->command.key(), page.command.key()};  // their checkpoints know of no links
-    const SameWork of_survey{earlier->with_links().key(), page.with_links().key()};
+    const SameWork of_survey{earlier->with_inputs().key(), page.with_inputs().key()};
     followed.push_back(of_survey);
     if (of_tasks != of_survey && of_tasks.earlier != of_tasks.later) followed.push_back(of_tasks);
   }
@@ -156,6 +169,7 @@ struct TaskLedger::State {
     Bytes body = encoding::encode(page);
     encoding::put(body, page.command);
     encoding::put(body, survey.links);
+    std::ranges::copy(archive::encode_inputs(page.inputs), std::back_inserter(body));
     const uint64_t checksum = digest(body);
     archive::write_new_file(folder, unfinished, {body, bytes_of(checksum)});
     require_success(renameat(folder.get(), unfinished.c_str(), folder.get(), name.c_str()));
@@ -192,6 +206,7 @@ TaskLedger::TaskLedger(const std::filesystem::path& directory, Token self, const
   state_->survey = survey;
   state_->page.work = fmt::format("{}{:?}", options_of(survey), fmt::join(survey.words, " "));
   state_->page.command = survey.command;
+  state_->page.inputs = survey.inputs;
   try {
     for (const std::string& name : names_in(state_->directory))
       if (is_ledger(name)) state_->read(name);
@@ -211,6 +226,7 @@ TaskLedger::~TaskLedger() {
 }
 
 bool TaskLedger::has_doubts() const { return !state_->doubted.empty(); }
+bool TaskLedger::has_unchecked_tasks() const { return state_->has_unchecked_tasks; }
 
 // The thread has had nothing to write.
 void TaskLedger::settle(std::span<const SameWork> known) {

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <mutex>
 
+#include "archive/inputs.h"
 #include "base/command.h"
 #include "base/threads.h"
 #include "launcher/record/tasks.h"
@@ -24,6 +25,8 @@ class TaskLedger {
     bool is_same_work = false;  // as that of any command whose files it finds
     bool may_doubt = false;     // other hosts' disks may show that another command was the same work
     std::string links{};        // by which its arguments name programs
+    archive::Inputs inputs{};
+    bool has_no_input = false;  // and has said so
   };
 
   // Reads what earlier launchers have written. Throws if any of it is for another survey.
@@ -36,6 +39,8 @@ class TaskLedger {
   void settle(std::span<const SameWork> known);
 
   const record::TaskSet& found() const { return found_; }
+  // Some of those were done on inputs that were not declared.
+  bool has_unchecked_tasks() const;
   // A thread writes it, with all that was found, even if it is empty. One that fails is tried again with the next.
   void write(const record::TaskSet& done);
   bool is_writing() const;

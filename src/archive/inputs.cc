@@ -1,0 +1,179 @@
+#include "archive/inputs.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "archive/durable_files.h"
+#include "base/digest.h"
+#include "base/error.h"
+
+namespace halyard::archive {
+namespace {
+
+constexpr Magic kInputsMagic{'H', 'A', 'L', 'Y', 'I', 'N', 'P', '1'};
+// Stored digests depend on it.
+constexpr uint64_t kInputBlockBytes = 1 * kMiB;
+// Some file systems keep times in steps of two seconds.
+constexpr int64_t kSecondsToSettle = 3;
+
+uint64_t number_of_name(std::string_view name) { return digest(std::as_bytes(std::span(name))) | 1; }
+uint64_t blocks_in(uint64_t bytes) { return (bytes + kInputBlockBytes - 1) / kInputBlockBytes; }
+
+[[noreturn]] void fail_to_read_input(const std::filesystem::path& path, std::string_view why) {
+  fail(HALYARD_NO_RESOURCES, "cannot read the input {}: {}", path.c_str(), why);
+}
+
+Fd open_input(const std::filesystem::path& path) {
+  Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!file) fail_to_read_input(path, std::generic_category().message(errno));
+  return file;
+}
+
+std::string describe_change(const Input& saved, const Input& present) {
+  std::string what = present.path;
+  try {
+    what = InputListing(present.path).changed_file(saved.sum, present.sum).value_or(present.path);
+  } catch (const Error&) {
+    what += ", which is still changing,";
+  }
+  const std::string sizes = saved.bytes == present.bytes
+                                ? "the same size"
+                                : fmt::format("{} bytes then, and {} now", saved.bytes, present.bytes);
+  if (saved.path == present.path) return fmt::format("was saved with another input: {} has changed ({})", what, sizes);
+  return fmt::format("was saved with another input: {} differs from {} ({})", what, saved.path, sizes);
+}
+
+}  // namespace
+
+InputListing::InputListing(const std::filesystem::path& path) : path_(path) {
+  std::vector<std::pair<uint64_t, uint64_t>> around;
+  list("", around);
+}
+
+// Links are followed, but not back into a folder `around`. What is neither a file nor a folder holds no data.
+void InputListing::list(const std::string& name, std::vector<std::pair<uint64_t, uint64_t>>& around) {
+  const std::filesystem::path path = path_of(name);
+  struct stat facts {};
+  if (stat(path.c_str(), &facts) != 0 && (name.empty() || (errno != ENOENT && errno != ELOOP)))
+    fail_to_read_input(path, std::generic_category().message(errno));
+  if (S_ISREG(facts.st_mode)) {
+    fstat(open_input(path).get(), &facts);  // NFS asks its server only when a file is opened
+    files_.push_back({name, static_cast<uint64_t>(facts.st_size)});
+    bytes_ += facts.st_size;
+    outline_ = mix(outline_, number_of_name(name), facts.st_size);
+    stamp_ = mix(stamp_, outline_, facts.st_dev, facts.st_ino, facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec,
+                 facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
+    changed_at_ = std::max<int64_t>(changed_at_, facts.st_ctim.tv_sec);
+  }
+  const std::pair<uint64_t, uint64_t> folder(facts.st_dev, facts.st_ino);
+  if (!S_ISDIR(facts.st_mode) || std::ranges::count(around, folder) != 0) return;
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator each(path, error), end; !error && each != end; each.increment(error))
+    names.push_back(std::filesystem::path(name) / each->path().filename());
+  if (error) fail_to_read_input(path, error.message());
+  std::ranges::sort(names);
+  around.push_back(folder);
+  for (const std::string& each : names) list(each, around);
+  around.pop_back();
+}
+
+Duration InputListing::time_to_settle() const {
+  return std::chrono::seconds(std::clamp<int64_t>(changed_at_ + kSecondsToSettle - time(nullptr), 0, kSecondsToSettle));
+}
+
+InputSum InputListing::read_share(size_t share, size_t shares, FunctionRef<void()> check) const {
+  uint64_t blocks = 0;
+  for (const File& file : files_) blocks += blocks_in(file.bytes);
+  const uint64_t first = blocks * share / shares, end = blocks * (share + 1) / shares;
+  InputSum sum;
+  Bytes buffer(std::min(bytes_, kInputBlockBytes));
+  for (uint64_t next = 0; const File& file : files_) {
+    const uint64_t name = number_of_name(file.name), start = std::exchange(next, next + blocks_in(file.bytes));
+    const auto add = [&](uint64_t term) { sum += {term, term * name}; };
+    if (share == 0) add(mix(name, file.bytes));
+    if (std::max(first, start) >= std::min(end, next)) continue;
+    const Fd opened = open_input(path_of(file.name));
+    for (uint64_t block = std::max(first, start); block < std::min(end, next); ++block) {
+      check();
+      const uint64_t offset = (block - start) * kInputBlockBytes;
+      const ByteSpan piece = ByteSpan(buffer).first(std::min(kInputBlockBytes, file.bytes - offset));
+      try {
+        if (!read_at(opened, offset, piece)) fail_to_read_input(path_of(file.name), "it is being changed");
+      } catch (const std::system_error& error) {
+        fail_to_read_input(path_of(file.name), error.code().message());
+      }
+      add(mix(name, offset, digest(piece)));
+    }
+  }
+  return sum;
+}
+
+std::optional<std::filesystem::path> InputListing::changed_file(const InputSum& before, const InputSum& after) const {
+  for (const File& file : files_)
+    if ((after.digest - before.digest) * number_of_name(file.name) == after.locator - before.locator)
+      return path_of(file.name);
+  return std::nullopt;
+}
+
+void require_input(const std::filesystem::path& path, const std::filesystem::path& directory) {
+  namespace fs = std::filesystem;
+  if (path.native() == kNoInput) return;
+  std::error_code error;
+  const fs::file_status status = fs::status(path, error);
+  if (error) fail(HALYARD_INVALID_ARGUMENT, "cannot read the input '{}': {}", path.c_str(), error.message());
+  if (!is_regular_file(status) && !is_directory(status))
+    fail(HALYARD_INVALID_ARGUMENT, "the input {} must be a file or a folder, since it is read again", path.c_str());
+  const fs::path within = directory.empty() ? fs::path() : fs::relative(fs::absolute(directory), path, error);
+  if (!within.empty() && *within.begin() != "..")
+    fail(HALYARD_INVALID_ARGUMENT,
+         "the input {} holds the checkpoint directory {}, so each save would change it; declare the files in it",
+         path.c_str(), directory.c_str());
+}
+
+std::optional<std::string> difference(const Inputs& saved, const Inputs& present) {
+  Inputs unpaired = saved;
+  std::vector<std::pair<Input, Input>> pairs;
+  Inputs moved;
+  for (const Input& input : present) {
+    if (const auto same = std::ranges::find(unpaired, input.path, &Input::path); same == unpaired.end())
+      moved.push_back(input);
+    else
+      pairs.emplace_back(*same, input), unpaired.erase(same);
+  }
+  if (unpaired.size() > moved.size())
+    return fmt::format("was saved with the input {}, which is not declared now", unpaired.back().path);
+  if (unpaired.size() < moved.size()) return fmt::format("was saved without the input {}", moved.back().path);
+  for (size_t index = 0; index < moved.size(); ++index) pairs.emplace_back(unpaired[index], moved[index]);
+  for (const auto& [before, after] : pairs)
+    if (before.bytes != after.bytes || before.sum.digest != after.sum.digest) return describe_change(before, after);
+  return std::nullopt;
+}
+
+uint64_t digest_of_inputs(const Inputs& inputs) {
+  uint64_t all = 0;
+  for (const Input& input : inputs)
+    all += mix(number_of_name(std::filesystem::path(input.path).filename().native()), input.sum.digest);
+  return all;
+}
+
+Bytes encode_inputs(const Inputs& inputs) {
+  BlockWriter writer;
+  writer.put(uint64_t{inputs.size()});
+  for (const Input& input : inputs) writer.put_text(input.path), writer.put(input.bytes), writer.put(input.sum);
+  return std::move(writer).seal(kInputsMagic, 1);
+}
+
+Inputs decode_inputs(ByteView bytes) {
+  Inputs inputs;
+  std::optional<ValueReader> reader = unseal(kInputsMagic, bytes);
+  if (!reader) return inputs;
+  for (auto left = reader->get<uint64_t>(); left > 0 && !reader->has_overrun(); --left)
+    inputs.push_back({reader->get_text(), reader->get<uint64_t>(), reader->get<InputSum>()});
+  return inputs;
+}
+
+}  // namespace halyard::archive

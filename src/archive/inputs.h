@@ -1,0 +1,82 @@
+// An *input* is a file, or a folder with all that lies below it, on which the work depends. It is known by its size and
+// digest alone, since times and inodes differ between hosts. journal/declared-inputs.md has the reasons.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "archive/sealed_block.h"
+#include "base/function_ref.h"
+#include "base/time.h"
+
+namespace halyard::archive {
+
+// To declare this is to say that there is no input.
+constexpr std::string_view kNoInput = "/dev/null";
+
+// Each block of each file adds a term, so any number of readers can share the work, and get the same.
+struct InputSum {
+  uint64_t digest = 0;
+  uint64_t locator = 0;  // each term times a number for its file's name, which shows the file if only one has changed
+
+  void operator+=(const InputSum& more) { digest += more.digest, locator += more.locator; }
+};
+
+struct Input {
+  std::string path;
+  uint64_t bytes = 0;
+  InputSum sum{};
+};
+using Inputs = std::vector<Input>;
+
+// The files of an input. Each function throws an Error that names the file.
+class InputListing {
+ public:
+  explicit InputListing(const std::filesystem::path& path);
+
+  uint64_t bytes() const { return bytes_; }
+  // Of the files' names and sizes.
+  uint64_t outline() const { return outline_; }
+  // Of their inodes and times too. It means something only on this machine, where it may save reading them again.
+  uint64_t stamp() const { return stamp_; }
+  // Until a further change is sure to alter the stamp.
+  Duration time_to_settle() const;
+
+  // `check` runs between blocks, and may throw.
+  InputSum read_share(size_t share, size_t shares, FunctionRef<void()> check) const;
+  // The one file by which the two differ, if that can be told.
+  std::optional<std::filesystem::path> changed_file(const InputSum& before, const InputSum& after) const;
+
+ private:
+  struct File {
+    std::string name;  // within the folder, or else empty
+    uint64_t bytes = 0;
+  };
+
+  void list(const std::string& name, std::vector<std::pair<uint64_t, uint64_t>>& around);
+  std::filesystem::path path_of(const std::string& name) const { return name.empty() ? path_ : path_ / name; }
+
+  std::filesystem::path path_;
+  std::vector<File> files_;
+  uint64_t bytes_ = 0, outline_ = 0, stamp_ = 0;
+  int64_t changed_at_ = 0;  // the latest, in seconds of the calendar
+};
+
+// Throws unless the path can be an input of work that keeps its checkpoints in `directory`, which may be empty.
+void require_input(const std::filesystem::path& path, const std::filesystem::path& directory);
+
+// Nothing if they are the same. Otherwise it completes "the checkpoint ...". Inputs are paired by their paths, and the
+// rest in their order, so a file may move.
+std::optional<std::string> difference(const Inputs& saved, const Inputs& present);
+constexpr std::string_view kCureForOtherInput =
+    "Put that input back, or give this work a directory of its own. If the change does not matter, run it with "
+    "HALYARD_SAME_WORK=on";
+// It is 0 for none, and does not depend on their order or folders.
+uint64_t digest_of_inputs(const Inputs& inputs);
+
+Bytes encode_inputs(const Inputs& inputs);
+Inputs decode_inputs(ByteView bytes);
+
+}  // namespace halyard::archive

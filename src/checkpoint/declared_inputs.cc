@@ -1,0 +1,149 @@
+#include "checkpoint/declared_inputs.h"
+
+#include <map>
+
+#include "archive/sharing.h"
+#include "checkpoint/agreement.h"
+#include "checkpoint/own_work.h"
+#include "checkpoint/thresholds.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+using archive::Input;
+using archive::InputListing;
+using archive::InputSum;
+
+// What this process has read, and under --tasks its launcher, by the stamps that the files then had.
+class KnownSums {
+ public:
+  static KnownSums& of_process() {
+    static KnownSums& known = *new KnownSums;  // an exit handler may yet run a loop
+    return known;
+  }
+
+  std::optional<InputSum> find(uint64_t stamp, const Settings& settings) const {
+    for (const SurveyedInput& each : settings.surveyed_inputs)
+      if (each.stamp == stamp) return InputSum{each.digest, each.locator};
+    const std::lock_guard lock(mutex_);
+    return sums_.contains(stamp) ? std::optional(sums_.at(stamp)) : std::nullopt;
+  }
+  void note(uint64_t stamp, const InputSum& sum) {
+    const std::lock_guard lock(mutex_);
+    sums_[stamp] = sum;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<uint64_t, InputSum> sums_;
+};
+
+// A large input that this member has yet to read.
+struct SharedReading {
+  Input* input;
+  InputListing listing;
+  bool has_settled = listing.time_to_settle() == 0s;
+};
+
+// The same for all who have the very same files. A file on a host's own disk may differ from its namesakes.
+uint64_t team_of(const SharedReading& reading, const Session& session) {
+  const std::string& path = reading.input->path;
+  const Agent& agent = session.agent();
+  if (archive::is_of_a_local_kind(path))
+    return mix(machine_of(agent.view().endpoint(agent.self().rank)), reading.listing.stamp()) | 1;
+  return mix(digest(std::as_bytes(std::span(path))), reading.listing.outline()) | 1;
+}
+
+// Collective. Every member gives as many words, and gets them all, by member.
+std::vector<uint64_t> gather_words(Agreement& agreement, const Members& members, std::span<const uint64_t> own) {
+  std::vector<uint64_t> all(members.size() * own.size());
+  std::ranges::copy(own, all.begin() + members.self() * std::ssize(own));
+  agreement.maximum_of_each(all);
+  return all;
+}
+
+// Collective. Each member has no more than `most` readings.
+void read_in_teams(Agreement& agreement, const Session& session, std::span<SharedReading> readings, size_t most) {
+  const Members& members = session.group().members();
+  std::vector<uint64_t> own_teams(most), own_sums(2 * most);
+  for (size_t index = 0; index < readings.size(); ++index) own_teams[index] = team_of(readings[index], session);
+  const std::vector<uint64_t> teams = gather_words(agreement, members, own_teams);
+  agreement.attempt([&] {
+    for (size_t index = 0; index < readings.size(); ++index) {
+      const auto own = teams.begin() + static_cast<ptrdiff_t>(members.self() * most + index);
+      const InputSum share = readings[index].listing.read_share(
+          std::count(teams.begin(), own, *own), std::ranges::count(teams, *own), [&] { session.check(); });
+      own_sums[2 * index] = share.digest, own_sums[2 * index + 1] = share.locator;
+    }
+  });
+  const std::vector<uint64_t> sums = gather_words(agreement, members, own_sums);
+  for (size_t index = 0; const SharedReading& reading : readings) {
+    InputSum sum;
+    for (size_t place = 0; place < teams.size(); ++place)
+      if (teams[place] == own_teams[index]) sum += {sums[2 * place], sums[2 * place + 1]};
+    reading.input->sum = sum;
+    if (reading.has_settled) KnownSums::of_process().note(reading.listing.stamp(), sum);
+    ++index;
+  }
+}
+
+}  // namespace
+
+DeclaredInputs::DeclaredInputs(const Settings& settings, const DeclaredInputs* outer) {
+  if (outer) *this = *outer, all_inputs_ = 0;
+  for (const std::string& path : settings.inputs) note(path);
+}
+
+void DeclaredInputs::add(const std::filesystem::path& path, const std::filesystem::path& directory) {
+  archive::require_input(path, directory);
+  note(path);
+}
+
+void DeclaredInputs::note(const std::string& path) {
+  are_declared_ = true;
+  const std::string whole = std::filesystem::absolute(path);
+  if (path != archive::kNoInput && std::ranges::count(inputs_, whole, &Input::path) == 0) inputs_.push_back({whole});
+}
+
+void DeclaredInputs::read(Agreement& agreement, const Session& session) {
+  const Settings& settings = session.agent().settings();
+  const OwnWork work(session);
+  std::vector<SharedReading> readings;
+  agreement.attempt([&] {
+    for (Input& input : std::span(inputs_).subspan(known_)) {
+      InputListing listing(input.path);
+      input.bytes = listing.bytes();
+      if (input.bytes <= kInputBytesReadAlone)
+        input.sum = listing.read_share(0, 1, [] {});
+      else if (const std::optional<InputSum> known = KnownSums::of_process().find(listing.stamp(), settings))
+        input.sum = *known;
+      else
+        readings.push_back({&input, std::move(listing)});
+    }
+  });
+  uint64_t most = readings.size();
+  agreement.maximum(most);
+  if (most > 0) read_in_teams(agreement, session, readings, most);
+  known_ = inputs_.size();
+
+  agreement.attempt([&] { compare_with_survey(settings); });
+  const uint64_t own = archive::digest_of_inputs(inputs_);
+  Unanimous lists(own);
+  agreement.maximum(lists);
+  all_inputs_ = own;
+  if (lists.holds()) return;
+  const std::vector<uint64_t> each = gather_words(agreement, session.group().members(), {&own, 1});
+  all_inputs_ = 0;
+  for (const uint64_t list : std::set(each.begin(), each.end())) all_inputs_ += list;
+}
+
+// The list of done tasks has what the launcher read.
+void DeclaredInputs::compare_with_survey(const Settings& settings) const {
+  for (size_t index = 0; index < std::min(settings.inputs.size(), settings.surveyed_inputs.size()); ++index)
+    for (const Input& input : inputs_)
+      if (input.path == settings.inputs[index] && input.sum.digest != settings.surveyed_inputs[index].digest)
+        fail(HALYARD_MISMATCH, "the input {} has changed since the survey began; put it back, and run the survey again",
+             input.path);
+}
+
+}  // namespace halyard::checkpoint

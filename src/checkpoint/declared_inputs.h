@@ -1,0 +1,37 @@
+// The inputs of one checkpoint object: its own, those of the loops around it, and the job's.
+#pragma once
+
+#include <memory>
+
+#include "archive/part.h"
+#include "base/settings.h"
+
+namespace halyard::checkpoint {
+
+class Agreement;
+class Session;
+
+class DeclaredInputs {
+ public:
+  // `outer` is that of the innermost loop around the object, if any, which has read its inputs already.
+  DeclaredInputs(const Settings& settings, const DeclaredInputs* outer);
+
+  void add(const std::filesystem::path& path, const std::filesystem::path& directory);
+  // It is true, too, if the program has said that there are none.
+  bool are_declared() const { return are_declared_; }
+
+  // Collective, if any member has some. Members that name one large file each read a share of it.
+  void read(Agreement& agreement, const Session& session);
+  archive::Provenance provenance(JobId job) const { return {job, all_inputs_, inputs_}; }
+
+ private:
+  void note(const std::string& path);
+  void compare_with_survey(const Settings& settings) const;
+
+  archive::Inputs inputs_;
+  size_t known_ = 0;  // so many of the first have been read
+  uint64_t all_inputs_ = 0;
+  bool are_declared_ = false;
+};
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,37 @@
+// Whether a checkpoint is of this work's input. Its command has been compared already.
+//
+// Declared inputs must be the same. With none, the library cannot tell an interrupted job from one that is run again on
+// an edited file, except that the first has not ended with 0. So a finished checkpoint is refused, and any other is
+// restored with a note.
+#pragma once
+
+#include "checkpoint/agreement.h"
+#include "checkpoint/storage.h"
+
+namespace halyard::checkpoint {
+
+class Resumption {
+ public:
+  // `own` is what this job saves. `are_inputs_declared` is the same at every member.
+  Resumption(const Session& session, const Options& options, archive::Provenance own, bool are_inputs_declared)
+      : session_(session), options_(options), own_(std::move(own)), are_inputs_declared_(are_inputs_declared) {}
+
+  // Collective, before any memory is changed. It throws at every member, or at none.
+  void judge(Agreement& agreement, const Storage::Loaded& loaded);
+  // Once every member goes on, from that or afresh.
+  void accept() const;
+
+ private:
+  std::optional<std::string> other_input(const archive::Provenance& saved, bool is_recut) const;
+  bool is_finished() const;
+  void mark_at_end(JobId saver) const;
+
+  const Session& session_;
+  const Options& options_;
+  const archive::Provenance own_;
+  const bool are_inputs_declared_;
+  std::optional<JobId> unchecked_saver_;  // the earlier job whose checkpoint is restored with no input compared
+  uint64_t step_ = 0;
+};
+
+}  // namespace halyard::checkpoint

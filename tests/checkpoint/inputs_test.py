@@ -1,0 +1,239 @@
+"""Work goes on only from what was computed from the same input, or says that it cannot tell."""
+import os
+import re
+import shutil
+import signal
+import subprocess
+import unittest
+from typing import Any
+
+from harness import Job
+from scripts import PYTHON, Test
+
+os.environ.pop("HALYARD_INPUTS")
+
+# Adds the input's first byte at each step. DECLARE is a list of paths, in Python.
+READER = """
+halyard.init(resilient=True)
+gain, u = int(open("data/gain").read(1)), np.zeros(1, int)
+checkpoint = halyard.Checkpoint({"u": u}, directory=os.environ.get("DIRECTORY"), interval_steps=5,
+                                description=os.environ.get("DESCRIPTION"))
+checkpoint.mark_alike("u")
+for path in eval(os.environ.get("DECLARE", "[]")):
+    checkpoint.add_input(path)
+def advance(step):
+    if str(step) == os.environ.get("HOLD") and halyard.incarnation() == 0:
+        hold("go")
+        die_once()
+        halyard.world.barrier()
+    u[...] += gain
+loop(checkpoint, advance)
+say("result", u[0])
+halyard.finalize()
+sys.exit(int(os.environ.get("STATUS", 0)))
+"""
+PLACES: list[dict[str, Any]] = [{"DIRECTORY": "saved"}, {"options": "--checkpoint-dir disk-{host} --restarts 2", "hosts": 2}]
+FINISHED, UNCHECKED = "is of a job that has finished", "the input has not been checked"
+
+
+class InputTest(Test):
+    def setUp(self) -> None:
+        super().setUp()
+        self.write(READER)
+        (self.folder / "data/more").mkdir(parents=True)
+        self.set("gain", "1")
+
+    def set(self, name: str, text: str) -> None:
+        """The file keeps its time."""
+        (self.folder / "data" / name).write_text(text)
+        os.utime(self.folder / "data" / name, (0, 0))
+
+    def assert_resumes(self, job: Job, says_unchecked: bool = False) -> None:
+        status, lines, errors = self.outcome(job)
+        self.assertEqual((status, lines, errors.count(UNCHECKED)), (0, ["from 10", "result 12"], says_unchecked), errors)
+
+
+class DeclaredInputs(InputTest):
+    def test_a_changed_one_is_refused_until_it_is_put_back(self) -> None:
+        for place in PLACES:
+            self.lines(self.start(DECLARE="['data/gain']", **place))
+            self.set("gain", "2")
+            job = self.start(DECLARE="['data/gain']", **place)
+            self.assert_fails(job, "another input: /.*/data/gain has changed")
+            self.assertEqual("a restart could hide" in str(job), "options" in place, job)
+            self.assert_fails(self.start(DECLARE="['data/gain']", ranks=4, **place), "data/gain has changed")
+            self.assert_fails(self.start(**place), "data/gain, which is not declared now")
+            (self.folder / "data/gain").unlink()
+            (self.folder / "data/gain").write_text("1")
+            self.assert_resumes(self.start(DECLARE="['data/gain']", ranks=4, **place))
+
+    def test_a_folder_on_the_command_line_names_the_file(self) -> None:
+        place: dict[str, Any] = {"options": "--input data", "DIRECTORY": "saved"}
+        self.set("more/a:b", "x" * 3_000_000)
+        (self.folder / "data/more/around").symlink_to("..")
+        self.lines(self.start(**place))
+        self.set("more/a:b", "x" * 2_999_999 + "y")
+        self.assert_fails(self.start(**place), r"data/more/a:b has changed \(the same size\)")
+        self.set("more/a:b", "x" * 3_000_000)
+        self.set("new", "")
+        self.assert_fails(self.start(**place), "data/new has changed")
+        self.assert_resumes(self.start(HALYARD_SAME_WORK="on", **place))
+        (self.folder / "data/new").unlink()
+        self.assert_resumes(self.start(ranks=5, **place))
+
+    def test_a_file_may_move_but_two_may_not_trade_places(self) -> None:
+        self.set("a:b", "a"), self.set("b", "b")
+        self.lines(self.start(options="--input data/a:b --input data/b", DIRECTORY="saved"))
+        self.assert_resumes(self.start(options="--input data/b --input data/a:b", DIRECTORY="saved"))
+        self.set("c", "a")
+        self.assert_resumes(self.start(options="--input data/c --input data/b", DIRECTORY="saved"))
+        self.set("a:b", "b"), self.set("b", "a")
+        self.assert_fails(self.start(options="--input data/a:b --input data/b", DIRECTORY="saved"), "data/a:b has changed")
+
+    def test_members_may_name_different_ones(self) -> None:
+        place: dict[str, Any] = {"DECLARE": "['data/gain'] * (halyard.rank() == 1)", "DIRECTORY": "saved"}
+        self.lines(self.start(**place))
+        self.set("gain", "2")
+        for ranks in 2, 3:
+            self.assert_fails(self.start(ranks=ranks, **place), "had other inputs|data/gain")
+        self.set("gain", "1")
+        self.assert_resumes(self.start(ranks=3, **place))
+
+    def test_a_restart_is_refused_too(self) -> None:
+        job = self.start(options="--restarts 3 --input data/gain", HOLD=7)
+        job.await_matches("holding", 1)
+        self.set("gain", "2")
+        (self.folder / "go").touch()
+        self.assert_fails(job, "data/gain has changed")
+
+    def test_an_inner_loop_inherits_those_of_an_outer_one_that_has_not_saved(self) -> None:
+        self.write("""
+            halyard.init(resilient=True)
+            outer = halyard.Checkpoint(dict(), directory="saved", name="outer", interval_steps=100)
+            outer.add_input("data/gain")
+            loop(outer, lambda _: loop(halyard.Checkpoint(dict(u=np.ones(1)), directory="saved", interval_steps=5), int), 1)""")
+        self.lines(self.start())
+        self.set("gain", "2")
+        self.assert_fails(self.start(), "step 10 was saved with another input")
+
+    def test_what_cannot_be_an_input_is_refused_at_once(self) -> None:
+        os.mkfifo(self.folder / "pipe")
+        for options, words in (("--input absent", "cannot read the input 'absent'"), ("--input pipe", "must be a file or a folder"),
+                               ("--input . --checkpoint-dir disk", "holds the checkpoint directory")):
+            self.assert_fails(self.start(options=options), words)
+        self.assert_fails(self.start(DECLARE="['data']", DIRECTORY="data/saved"), "holds the checkpoint directory")
+
+
+class LargeInputs(InputTest):
+    def test_the_members_of_a_host_read_one_once_between_them(self) -> None:
+        self.set("model", "x" * 2**26)
+        self.write("""
+            halyard.init(resilient=True)
+            read = lambda: int(open("/proc/self/io").readline().split()[1])
+            checkpoint, before = halyard.Checkpoint(dict()), read()
+            checkpoint.run(int)
+            say(halyard.world.allreduce(read() - before) // 2**26)""")
+        self.assertEqual(self.lines(self.start(ranks=4, options="--input data/model")), ["1"])
+        survey = self.start(ranks=2, options="--input data/model --tasks 2 --ranks-per-task 2")
+        self.assertEqual(self.lines(survey), ["[task 0] 0", "[task 1] 0"])
+
+    def test_a_change_to_one_hosts_own_copy_is_seen(self) -> None:
+        """Each rank mounts its own over one path."""
+        for name in "0", "1", "model":
+            self.set(name, "x" * 2**22)
+        words = "-m", "sh", "-c", f"mount --bind data/$HALYARD_RANK data/model && exec {PYTHON} main.py"
+        place: dict[str, Any] = {"program": "unshare", "hosts": 2, "options": "--input data/model", "DIRECTORY": "saved"}
+        if subprocess.run(["unshare", "-m", "true"]).returncode != 0:
+            self.skipTest("this needs a mount namespace")
+        self.lines(self.start(*words, **place))
+        self.set("1", "y" + "x" * (2**22 - 1))
+        self.assert_fails(self.start(*words, **place), "at rank 1, .*data/model has changed")
+
+
+class FinishedJobs(InputTest):
+    def test_resume_only_if_they_are_said_to_be_the_same_work(self) -> None:
+        for place in PLACES:
+            self.lines(self.start(**place))
+            saved = self.files()
+            self.assert_fails(self.start(**place), FINISHED)
+            self.assert_fails(self.start(DECLARE="['data/gain']", ranks=4, **place), FINISHED)
+            self.assertEqual(self.files(), saved)
+            self.assert_resumes(self.start(HALYARD_SAME_WORK="on", **place), says_unchecked=True)
+            self.assert_resumes(self.start(DECLARE="[os.devnull]", **place))
+
+    def test_or_have_a_description(self) -> None:
+        for place in PLACES:
+            self.lines(self.start(DESCRIPTION="gain 1", **place))
+            self.assert_resumes(self.start(DESCRIPTION="gain 1", **place), says_unchecked=True)
+
+    def test_one_that_was_killed_resumes_and_is_then_finished_without_a_save(self) -> None:
+        for place in PLACES:
+            job = self.start(HOLD=11, **place)
+            job.await_matches("holding", 1)
+            for each in signal.SIGSTOP, signal.SIGKILL:
+                for launcher in job.launchers.values():
+                    launcher.signal_all(each)
+            self.outcome(job)
+            self.assert_resumes(self.start(**place), says_unchecked=True)
+            self.assert_fails(self.start(**place), FINISHED)
+
+    def test_one_that_fails_after_its_program_has_finalized_is_not_finished(self) -> None:
+        for place in PLACES:
+            self.assert_fails(self.start(STATUS=3, **place), "status 3")
+            self.assert_resumes(self.start(**place), says_unchecked=True)
+
+    def test_with_no_launcher_the_programs_own_status_counts(self) -> None:
+        def run(status: int) -> subprocess.CompletedProcess[str]:
+            return subprocess.run([PYTHON, "main.py"], cwd=self.folder, capture_output=True, text=True,
+                                  env=os.environ | {"DIRECTORY": "saved", "STATUS": str(status)})
+        self.assertEqual(run(3).returncode, 3)
+        self.assertEqual(run(0).stdout, "from 10\nresult 12\n")
+        self.assertIn(FINISHED, run(0).stderr)
+
+
+class InputsOfSurveys(InputTest):
+    def survey(self, tasks: int, options: str = "--input data/gain", **variables: Any) -> Job:
+        return self.start("-c", "echo task $HALYARD_TASK", program="sh", ranks=1,
+                          options=f"--tasks {tasks} --ranks-per-task 1 --checkpoint-dir disk {options}", **variables)
+
+    def test_a_finished_one_takes_more_tasks_while_the_input_is_the_same(self) -> None:
+        self.lines(self.survey(1))
+        job = self.survey(2)
+        self.assertEqual(self.lines(job), ["[task 1] task 1"])
+        self.assertNotIn(UNCHECKED, self.outcome(job)[2])
+        self.set("gain", "2")
+        self.assert_fails(self.survey(3), "data/gain has changed")
+        self.assert_fails(self.survey(3, ""), "data/gain, which is not declared now")
+        self.assertEqual(self.lines(self.survey(3, HALYARD_SAME_WORK="on")), ["[task 2] task 2"])
+        self.assertEqual(self.lines(self.survey(4)), ["[task 3] task 3"])
+
+    def test_with_none_it_says_so(self) -> None:
+        self.assertNotIn(UNCHECKED, self.outcome(self.survey(1, ""))[2])
+        status, lines, errors = self.outcome(self.survey(2, ""))
+        self.assertEqual((status, lines, errors.count(UNCHECKED)), (0, ["[task 1] task 1"], 1), errors)
+
+    def test_a_program_behind_a_link_can_be_declared(self) -> None:
+        self.set("one", "1"), self.set("two", "2")
+        (self.folder / "current").symlink_to("data/one")
+        self.lines(self.survey(1, "--input current"))
+        (self.folder / "current").unlink()
+        (self.folder / "current").symlink_to("data/two")
+        self.assert_fails(self.survey(1, "--input current"), "current has changed")
+
+    def test_a_task_is_refused_once_the_input_has_changed(self) -> None:
+        job = self.start("-c", f"{PYTHON} main.py && echo 2 >data/gain", program="sh", ranks=1,
+                         options="--tasks 2 --ranks-per-task 1 --input data/gain")
+        self.assert_fails(job, "data/gain has changed since the survey began")
+        self.assertEqual(re.findall(r"result \d+", job.launchers[0].out), ["result 12"])
+
+    def test_a_host_with_another_copy_does_not_join(self) -> None:
+        shutil.copytree(self.folder / "data", self.folder / "data1")
+        (self.folder / "data").rename(self.folder / "data0")
+        place: dict[str, Any] = {"program": "true", "hosts": 2, "options": "--tasks 2 --ranks-per-task 1 --input data{host}"}
+        self.lines(self.start("x", **place))
+        (self.folder / "data1/gain").write_text("2")
+        self.assert_fails(self.start("x", HALYARD_STARTUP_TIMEOUT="3s", **place), "different commands or inputs")
+
+
+if __name__ == "__main__":
+    unittest.main()
