@@ -2,83 +2,124 @@
 
 #include <algorithm>
 
-#include "archive/inventory.h"
-#include "archive/patience.h"
-#include "base/digest.h"
+#include "archive/sealed_block.h"
+#include "base/assert.h"
 
 namespace halyard::archive {
+namespace {
 
-// A manifest with no lineage is given one from all that it has in common with those before it.
-History::Place History::Place::of(const Manifest& manifest) {
-  const std::string owner = manifest.owner.program + '\n' + manifest.owner.description;
-  const uint64_t presumed = mix(manifest.first_run, digest(std::as_bytes(std::span(owner))), manifest.command.key());
-  return {manifest.id, manifest.lineage != 0 ? manifest.lineage : presumed, manifest.distance};
+using enum Held::Standing;
+
+// Some of a history's labels, in the form that the rule takes.
+struct Selection {
+  Selection(const std::vector<Held>& all, const std::optional<Label>& first, auto is_wanted) {
+    if (first) labels.push_back(*first), held.push_back(nullptr);
+    for (const Held& each : all)
+      if (each.label && is_wanted(each)) labels.push_back(*each.label), held.push_back(&each);
+  }
+
+  const Held* preferred(const Wish& wish) const {
+    const std::vector<size_t> order = choose(labels, wish);
+    return order.empty() ? nullptr : held[order[0]];
+  }
+
+  std::vector<Label> labels;
+  std::vector<const Held*> held;
+};
+
+}  // namespace
+
+Bytes History::encode() const {
+  BlockWriter writer;
+  writer.put(uint64_t{held_.size()});
+  for (const auto& [id, standing, label] : held_) {
+    put_id(writer, id);
+    writer.put(standing);
+    writer.put(uint64_t{label.has_value()});
+    if (label) put_label(writer, *label);
+  }
+  return std::move(writer).seal({}, 1);
 }
 
-void History::read(const std::filesystem::path& object, std::vector<CheckpointId> committed, uint64_t job,
-                   bool may_resize) {
-  ids_ = std::move(committed);
-  found_.clear();
-  std::optional<Manifest> latest;
-  std::vector<CheckpointId> further;
-  for (const CheckpointId& id : ids_) {
-    std::optional<Manifest> manifest;
-    if_possible([&] { manifest = read_manifest(object, id); });  // a restore that needs it reports the error
-    if (!manifest) continue;
-    found_[id] = Place::of(*manifest);
-    if (!latest) latest = manifest;
-    // A writer counts on from all that it finds, so one with a higher count has come since the latest was saved.
-    if (id.count > latest->id.count && found_[id].reach() > found_[latest->id].reach() && latest->job != job &&
-        (manifest->outer == 0 || manifest->outer == latest->outer) &&
-        !difference(manifest->owner, latest->owner, may_resize) && !difference(manifest->command, latest->command))
-      further.push_back(id);
-  }
-  std::stable_partition(ids_.begin(), ids_.end(),
-                        [&](const CheckpointId& id) { return std::ranges::count(further, id) > 0; });
-  // If the first is damaged, the one that it went on from comes next.
-  const auto first = std::ranges::find_if(ids_, [&](const CheckpointId& id) { return found_.contains(id); });
-  if (first == ids_.end()) return;
-  std::stable_partition(ids_.begin(), ids_.end(), [&, lineage = found_[*first].lineage](const CheckpointId& id) {
-    return !found_.contains(id) || found_[id].lineage == lineage;
+History History::decode(ByteView bytes) {
+  ValueReader reader(bytes.subspan(sizeof(BlockHead)));
+  std::vector<Held> held(reader.get<uint64_t>());
+  for (Held& each : held)
+    each = {get_id(reader), reader.get<Held::Standing>(), reader.get<uint64_t>() ? get_label(reader) : std::nullopt};
+  HALYARD_ASSERT(!reader.has_overrun());
+  return History(std::move(held));
+}
+
+bool History::has(const CheckpointId& id) const { return std::ranges::count(held_, id, &Held::id) > 0; }
+
+uint64_t History::highest_count() const {
+  uint64_t count = 0;
+  for (const Held& each : held_) count = std::max(count, each.label ? each.label->point.count : each.id.count);
+  return count;
+}
+
+uint64_t History::highest_choice() const {
+  uint64_t choice = 0;
+  for (const Held& each : held_) choice = std::max(choice, each.label ? each.label->choice : 0);
+  return choice;
+}
+
+const Held* History::best(const Wish& wish, const std::optional<Rival>& rival) const {
+  const bool wants_copy = rival && !rival->is_whole && has_copy_of(rival->label);
+  const auto first = rival && !wants_copy ? std::optional(rival->label) : std::nullopt;
+  return Selection(held_, first, [](const Held& each) { return each.standing == kUsable; }).preferred(wish);
+}
+
+bool History::has_copy_of(const Label& label) const {
+  return std::ranges::any_of(held_, [&](const Held& each) {
+    return each.standing == kUsable && each.label && each.label->point == label.point;
   });
 }
 
-std::optional<CheckpointId> History::passed_over() const {
-  if (ids_.empty() || !found_.contains(ids_[0])) return std::nullopt;
-  const Place& first = found_.at(ids_[0]);
-  for (const CheckpointId& id : ids_) {
-    if (!found_.contains(id)) continue;
-    const Place& other = found_.at(id);
-    const bool may_have_counted_down =
-        other.distance == 0 && other.lineage == first.lineage && id.count < first.id.count;
-    if (other.reach() > first.reach() && !may_have_counted_down) return id;
-  }
-  return std::nullopt;
+// Without a label only the counts can tell, and only that this job has gone on beyond it.
+const Held* History::missed(const std::optional<Label>& chosen, const Wish& wish) const {
+  const auto is_damaged = [](const Held& each) { return each.standing == kDamaged; };
+  if (const Held* further = Selection(held_, chosen, is_damaged).preferred(wish)) return further;
+  const auto unknown = std::ranges::find_if(held_, [&](const Held& each) {
+    return !each.label && (!chosen || chosen->job != wish.job || each.id.count > chosen->point.count);
+  });
+  return unknown == held_.end() ? nullptr : &*unknown;
 }
 
-// Any save then overtakes it, since it takes the room of the next.
+const Held* History::passed_over(const Label& chosen, const Held* except) const {
+  const Selection rest(held_, std::nullopt, [&](const Held& each) { return &each != except; });
+  const std::optional<size_t> index = archive::passed_over(rest.labels, chosen);
+  return index ? rest.held[*index] : nullptr;
+}
+
+std::vector<Held> History::with_fate(Fate fate, const Label& latest) const {
+  const Selection all(held_, std::nullopt, [](const Held&) { return true; });
+  const std::vector<Fate> fates = retain(all.labels, latest);
+  std::vector<Held> found;
+  for (size_t index = 0; index < fates.size(); ++index)
+    if (fates[index] == fate) found.push_back(*all.held[index]);
+  return found;
+}
+
+const Held* History::nearest_ancestor_of(const Label& next) const {
+  const auto is_wanted = [&](const Held& each) { return each.standing == kUsable && is_ancestor(*each.label, next); };
+  return Selection(held_, std::nullopt, is_wanted).preferred({});
+}
+
+bool History::has_fallback_for(const Label& next) const {
+  const Held* latest = nearest_ancestor_of(next);
+  return latest && latest->label && !with_fate(Fate::kFallback, *latest->label).empty();
+}
+
+void History::add(const CheckpointId& id, const Label& label) { held_.insert(held_.begin(), {id, kUsable, label}); }
+
+void History::remove(const CheckpointId& id) {
+  std::erase_if(held_, [&](const Held& each) { return each.id == id; });
+}
+
 void History::note_damage(const CheckpointId& id) {
-  if (const auto found = found_.find(id); found != found_.end()) found->second.distance = 1;
-}
-
-void History::label(Manifest& manifest) const {
-  const uint64_t steps = std::min(manifest.id.step - present_.id.step, present_.id.step - manifest.id.step);
-  manifest.lineage = present_.lineage;
-  manifest.distance = present_.reach() + std::min(steps, UINT64_MAX - present_.reach());
-}
-
-void History::add(const Manifest& manifest) {
-  ids_.insert(ids_.begin(), manifest.id);
-  counts_down_ = static_cast<int64_t>(manifest.id.step - present_.id.step) < 0;
-  go_on_from(manifest);
-}
-
-bool History::is_overtaken(const CheckpointId& id) const {
-  if (!found_.contains(id)) return id.count <= present_.id.count;
-  const Place& other = found_.at(id);
-  if (other.lineage != present_.lineage) return false;
-  if (other.distance != 0) return other.distance <= present_.reach();
-  return id.count <= present_.id.count && (counts_down_ || id.step <= present_.id.step);
+  for (Held& each : held_)
+    if (each.id == id) each.standing = kDamaged;
 }
 
 }  // namespace halyard::archive

@@ -1,51 +1,62 @@
-// Member 0's list of an object's committed checkpoints. Their ids order only those that were saved in one folder in
-// turn. A backup that has been put back may have a lower id than the latest, and yet hold more work, or other work.
+// An object's committed checkpoints in a shared directory, as one job sees them. It does no I/O, and every member has
+// the same.
 #pragma once
 
-#include <filesystem>
-#include <map>
-
 #include "archive/manifest.h"
-#include "base/function_ref.h"
+#include "archive/rule.h"
 
 namespace halyard::archive {
 
-class History {
- public:
-  // `committed` is as in Inventory.
-  void read(const std::filesystem::path& object, std::vector<CheckpointId> committed, uint64_t job, bool may_resize);
-
-  // In the order in which a restore tries them.
-  const std::vector<CheckpointId>& ids() const { return ids_; }
-  // One that is further on than the first of those.
-  std::optional<CheckpointId> passed_over() const;
-
-  void go_on_from(const Manifest& manifest) { present_ = Place::of(manifest); }
-  void start_afresh(uint64_t lineage) { present_ = {.lineage = lineage}; }
-  void note_damage(const CheckpointId& id);
-  // Gives the next checkpoint its lineage and distance.
-  void label(Manifest& manifest) const;
-  void add(const Manifest& manifest);
-
-  // Whether the checkpoint that the job goes on from holds all of that one's work.
-  bool is_overtaken(const CheckpointId& id) const;
-  void remove_if(FunctionRef<bool(const CheckpointId&)> is_removed) { std::erase_if(ids_, is_removed); }
-
- private:
-  struct Place {
-    static Place of(const Manifest& manifest);
-    // In format 3 the step stands for the distance, though steps may have counted down.
-    uint64_t reach() const { return distance != 0 ? distance : id.step; }
-
-    CheckpointId id{};
-    uint64_t lineage = 0;
-    uint64_t distance = 0;
+struct Held {
+  enum class Standing : uint64_t {
+    kUsable,     // as far as is known
+    kDamaged,    // its manifest or a part is
+    kForeign,    // it is another command's, or another owner's
+    kIntruders,  // another job has saved it between two incarnations of this one
   };
 
-  std::vector<CheckpointId> ids_;
-  std::map<CheckpointId, Place> found_;  // those of earlier writers that have whole manifests
-  Place present_;
-  bool counts_down_ = false;  // as the latest save has shown
+  CheckpointId id;
+  Standing standing = Standing::kUsable;
+  std::optional<Label> label;  // a damaged one may have none, and is then never removed
+};
+
+// A checkpoint that the hosts have, or have had.
+struct Rival {
+  Label label;
+  bool is_whole = true;  // it is then preferred to a copy of it
+};
+
+class History {
+ public:
+  // The latest id comes first.
+  explicit History(std::vector<Held> held = {}) : held_(std::move(held)) {}
+  Bytes encode() const;
+  static History decode(ByteView bytes);
+
+  const std::vector<Held>& held() const { return held_; }
+  bool has(const CheckpointId& id) const;
+  uint64_t highest_count() const;
+  uint64_t highest_choice() const;
+
+  // The usable one that the rule prefers, unless it prefers the rival.
+  const Held* best(const Wish& wish, const std::optional<Rival>& rival = std::nullopt) const;
+  bool has_copy_of(const Label& label) const;
+  // The best damaged one that would have been taken in place of `chosen`, or may have been.
+  const Held* missed(const std::optional<Label>& chosen, const Wish& wish) const;
+  // The best whose work `chosen` does not hold.
+  const Held* passed_over(const Label& chosen, const Held* except) const;
+  // Those that have this fate once `latest`, which is one of them, is the job's own.
+  std::vector<Held> with_fate(Fate fate, const Label& latest) const;
+  // Among the usable ones.
+  const Held* nearest_ancestor_of(const Label& next) const;
+  bool has_fallback_for(const Label& next) const;
+
+  void add(const CheckpointId& id, const Label& label);
+  void remove(const CheckpointId& id);
+  void note_damage(const CheckpointId& id);
+
+ private:
+  std::vector<Held> held_;
 };
 
 }  // namespace halyard::archive

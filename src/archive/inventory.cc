@@ -6,6 +6,7 @@
 #include "archive/durable_files.h"
 #include "archive/gated_folder.h"
 #include "archive/names.h"
+#include "archive/old_manifest.h"
 #include "base/assert.h"
 #include "base/digest.h"
 
@@ -34,8 +35,15 @@ uint64_t highest_run(const std::filesystem::path& object) {
 
 std::optional<Manifest> read_manifest(const std::filesystem::path& object, const CheckpointId& id) {
   const Fd file = open_if_there(object / file_name(id, kManifestSuffix));
-  std::optional<Manifest> manifest = file ? Manifest::decode(read_whole(file)) : std::nullopt;
+  const Bytes bytes = file ? read_whole(file) : Bytes();
+  std::optional<Manifest> manifest = Manifest::decode(bytes);
+  if (!manifest) manifest = decode_old_manifest(bytes);
   return manifest && manifest->id == id ? manifest : std::nullopt;
+}
+
+std::optional<Label> read_mark(const std::filesystem::path& object, const CheckpointId& id) {
+  const Fd file = open_if_there(member_folder(object, 0) / file_name(id, kMarkSuffix));
+  return file ? decode_mark(read_whole(file)) : std::nullopt;
 }
 
 std::optional<Layout> read_layout(const Fd& file, size_t part_bytes) {

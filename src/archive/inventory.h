@@ -22,6 +22,7 @@ struct Inventory {
 uint64_t highest_run(const std::filesystem::path& object);
 
 std::optional<Manifest> read_manifest(const std::filesystem::path& object, const CheckpointId& id);
+std::optional<Label> read_mark(const std::filesystem::path& object, const CheckpointId& id);
 // Of a file that begins with a part of that size.
 std::optional<Layout> read_layout(const Fd& file, size_t part_bytes);
 

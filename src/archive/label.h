@@ -83,6 +83,7 @@ class Timeline {
 
   // Its checkpoints then beat those of every branch that has only earlier choices.
   void follow_choice(uint64_t choice, uint64_t chosen_step);
+  uint64_t choice() const { return start_.choice; }
   Label label(uint64_t count, uint64_t step, uint64_t distance) const;
 
  private:

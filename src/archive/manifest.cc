@@ -10,7 +10,8 @@
 namespace halyard::archive {
 namespace {
 
-constexpr Magic kManifestMagic{'H', 'A', 'L', 'Y', 'M', 'A', 'N', '3'};
+constexpr Magic kManifestMagic{'H', 'A', 'L', 'Y', 'M', 'A', 'N', '5'};
+constexpr Magic kMarkMagic{'H', 'A', 'L', 'Y', 'M', 'R', 'K', '5'};
 
 bool has_ranks(const Owner& found, const std::vector<Rank>& ranks) {
   if (found.digest_of_unknown_ranks != 0)
@@ -27,6 +28,15 @@ std::optional<CheckpointId> CheckpointId::parse(std::string_view text) {
                         number_in(text, 4)};
   const bool has_later_runs = id.run <= INT64_MAX;
   return has_later_runs && id.text() == text ? std::optional(id) : std::nullopt;
+}
+
+void put_id(BlockWriter& writer, const CheckpointId& id) {
+  for (const uint64_t number : {id.run, uint64_t{id.incarnation}, id.count, id.step}) writer.put(number);
+}
+
+CheckpointId get_id(ValueReader& reader) {
+  const auto number = [&] { return reader.get<uint64_t>(); };
+  return {number(), static_cast<Incarnation>(number()), number(), number()};
 }
 
 std::optional<std::string> difference(const Owner& found, const Owner& wanted, bool may_resize) {
@@ -50,7 +60,8 @@ PartSummary PartSummary::of(ByteView part) {
 
 Bytes Manifest::encode() const {
   BlockWriter writer;
-  for (const uint64_t number : {id.run, uint64_t{id.incarnation}, id.count, id.step, first_run}) writer.put(number);
+  put_id(writer, id);
+  put_label(writer, label);
   writer.put_text(owner.program);
   writer.put_text(owner.description);
   writer.put(owner.digest_of_unknown_ranks);
@@ -59,9 +70,8 @@ Bytes Manifest::encode() const {
     writer.put(owner.ranks.at(member));
     writer.put(parts[member]);
   }
-  writer.put(job);
   writer.put(command);
-  for (const uint64_t number : {outer, lineage, distance}) writer.put(number);
+  writer.put(outer);
   return std::move(writer).seal(kManifestMagic, 1);
 }
 
@@ -70,21 +80,27 @@ std::optional<Manifest> Manifest::decode(ByteView bytes) {
   if (!reader || length_of_block(kManifestMagic, bytes) != bytes.size()) return std::nullopt;
   ValueReader& values = *reader;
   const auto number = [&] { return values.get<uint64_t>(); };
-  Manifest manifest;
-  manifest.id = {number(), static_cast<Incarnation>(number()), number(), number()};
-  manifest.first_run = number();
+  Manifest manifest{get_id(values), get_label(values).value_or(Label())};
   manifest.owner = {values.get_text(), values.get_text(), {}, number()};
   for (uint64_t left = number(); left > 0 && !values.has_overrun(); --left) {
     manifest.owner.ranks.push_back(values.get<Rank>());
     manifest.parts.push_back(values.get<PartSummary>());
   }
-  if (values.has_overrun() || manifest.parts.empty()) return std::nullopt;
-  manifest.job = number();
   manifest.command = values.get<CommandIdentity>();
   manifest.outer = number();
-  manifest.lineage = number();
-  manifest.distance = number();
+  if (values.has_overrun() || manifest.parts.empty()) return std::nullopt;
   return manifest;
+}
+
+Bytes encode_mark(const Label& label) {
+  BlockWriter writer;
+  put_label(writer, label);
+  return std::move(writer).seal(kMarkMagic, 1);
+}
+
+std::optional<Label> decode_mark(ByteView bytes) {
+  std::optional<ValueReader> reader = unseal(kMarkMagic, bytes);
+  return reader ? get_label(*reader) : std::nullopt;
 }
 
 }  // namespace halyard::archive

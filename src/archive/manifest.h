@@ -7,13 +7,15 @@
 #include <string>
 #include <vector>
 
+#include "archive/label.h"
 #include "base/bytes.h"
 #include "base/command.h"
 #include "base/ids.h"
 
 namespace halyard::archive {
 
-// A checkpoint never changes, and no two of one object have the same run, incarnation and count. Those order them.
+// A checkpoint never changes, and no two of one object have the same run, incarnation and count. Those order them
+// in time.
 struct CheckpointId {
   uint64_t run = 0;  // from 1; a job that resumes takes a higher one than any that it finds
   Incarnation incarnation = 0;
@@ -27,6 +29,9 @@ struct CheckpointId {
 
   auto operator<=>(const CheckpointId&) const = default;
 };
+
+void put_id(BlockWriter& writer, const CheckpointId& id);
+CheckpointId get_id(ValueReader& reader);
 
 // A job uses only checkpoints in which all of this is what it would write itself.
 struct Owner {
@@ -49,21 +54,22 @@ struct PartSummary {
   uint64_t layout = 0;    // Layout::digest
 };
 
+// A new field goes at the end, and needs no new format: what a manifest lacks there is read as zeros.
 struct Manifest {
   CheckpointId id;
-  uint64_t first_run = 0;  // the run that began this work from its initial state
+  Label label;
   Owner owner;
   std::vector<PartSummary> parts;  // by member
-  // Format 4 has added these at the end. What a manifest lacks there is read as zeros.
-  uint64_t job = 0;
   CommandIdentity command{};
-  uint64_t outer = 0;     // a digest of the names and descriptions of the loops around the object, or 0
-  uint64_t lineage = 0;   // each start from the initial state begins another
-  uint64_t distance = 0;  // the steps from that start, whichever way they count
+  uint64_t outer = 0;  // a digest of the names and descriptions of the loops around the object, or 0
 
   Bytes encode() const;
   // Returns nothing if the bytes are torn, damaged or no manifest.
   static std::optional<Manifest> decode(ByteView bytes);
 };
+
+// A mark holds a second copy of the label, by which a checkpoint whose manifest is damaged is still known.
+Bytes encode_mark(const Label& label);
+std::optional<Label> decode_mark(ByteView bytes);
 
 }  // namespace halyard::archive

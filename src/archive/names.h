@@ -16,7 +16,7 @@ namespace halyard::archive {
 constexpr std::string_view kObjectSuffix = ".checkpoints";
 constexpr std::string_view kManifestSuffix = ".manifest";
 constexpr std::string_view kPartSuffix = ".part";
-// The *mark* is an empty file that is made after the manifest has been synced. A manifest that is not whole was
+// The *mark* is a small file that is made after the manifest has been synced. A manifest that is not whole was
 // therefore damaged if it has a mark, and otherwise torn by a crash. The two lie apart, so that no one mishap takes
 // both.
 constexpr std::string_view kMarkSuffix = ".saved";

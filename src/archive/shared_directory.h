@@ -10,7 +10,7 @@
 #include <memory>
 
 #include "archive/claim.h"
-#include "archive/manifest.h"
+#include "archive/history.h"
 #include "archive/part.h"
 #include "base/handles.h"
 
@@ -65,19 +65,13 @@ class SharedDirectory {
   SharedDirectory(Options options, Team& team);
   ~SharedDirectory();
 
-  // The latest checkpoint that was committed, whether or not its files are still whole.
-  std::optional<CheckpointId> latest() const;
-  // As in Manifest, of that one or of the one that has been restored.
-  uint64_t distance() const;
-  bool is_latest_of_this_job() const;
-  // Another job has saved it between two incarnations of this one. No such checkpoint is restored.
-  bool is_latest_an_intruders() const;
+  const History& history() const;
 
-  // Reads this member's state, of Layout::state_bytes, from the latest checkpoint that is whole at every member. Member
-  // 0 warns if that is not the latest. It returns nothing only if none was ever committed. It throws
-  // HALYARD_NO_CHECKPOINT, with the step, if all are damaged; saves may follow, and then leave those files alone. It
-  // throws HALYARD_NO_RESOURCES if a file cannot be read. Unless it returns a checkpoint, `state` holds anything.
-  std::optional<CheckpointId> restore(ByteSpan state);
+  // Reads this member's state, of Layout::state_bytes, from the best checkpoint that is whole at every member, unless
+  // the rival is better. Those that prove damaged are noted in the history. It throws HALYARD_NO_RESOURCES if a file
+  // cannot be read, or if there is no rival and an intruder has saved last. Unless it returns a label, `state` holds
+  // anything.
+  std::optional<Label> restore(ByteSpan state, const Wish& wish, const std::optional<Rival>& rival = std::nullopt);
   // Whether that state has been cut anew, and so has gaps. See recut.h.
   bool has_recut() const;
   const GapValues& gaps() const;
@@ -88,10 +82,10 @@ class SharedDirectory {
   // The members go on from this work, so what HALYARD_SAME_WORK has said of it is kept. It is not collective.
   void accept() const;
 
-  // Writes this member's whole part, commits the checkpoint, and removes all but it and the one before. `count` must
-  // grow from call to call. It throws HALYARD_NO_RESOURCES if any member cannot write. The older checkpoints are then
-  // untouched, and a later save tries again.
-  void save(uint64_t count, uint64_t step, ByteView part);
+  // Writes this member's whole part, commits the checkpoint, and removes its ancestors but the nearest. It throws
+  // HALYARD_NO_RESOURCES if any member cannot write. The latest checkpoint is then untouched, and a later save tries
+  // again. So is the one before, unless the disk is full and another branch has taken the room for a third.
+  void save(const Label& label, ByteView part);
 
   // Says that the job has finished with the object. Do not call it after a failure: the claim that stays gives the
   // job's next incarnation the right of way over a job that has been submitted meanwhile. It does not throw.

@@ -173,6 +173,10 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.force_resume = parse_switch(text); }},
     {"HALYARD_INPUTS", "", "files and folders that the work reads, with ':' between; as halyard run --input",
      [](Settings& s, Text text) { s.inputs = parse_paths(text); }},
+    // Lets a job go back behind a save that went wrong. It is off because the job then repeats saved work. Turn it on
+    // for one job. See journal/one-label-one-rule.md.
+    {"HALYARD_RESUME_STEP", "", "resume from the checkpoint of this step, and not the furthest: STEP, or NAME:STEP,...",
+     [](Settings& s, Text text) { s.resume_steps = parse_resume_steps(text); }},
     {"HALYARD_TRUST_LEVELS", "off", "let a restored step exchange another time level than was next in turn",
      [](Settings& s, Text text) { s.trust_levels = parse_switch(text); }},
     {"HALYARD_FAILURE_TIMEOUT", "2s", "how long a process may be silent before it has failed; off for a debugger",
@@ -251,6 +255,19 @@ void note_if_misspelt(Settings& settings, Text name) {
 }
 
 }  // namespace
+
+std::vector<ResumeStep> parse_resume_steps(Text text) {
+  std::vector<ResumeStep> steps;
+  const std::vector<Text> items = split(text, ',');
+  for (const Text item : items) {
+    const size_t colon = item.rfind(':');
+    const Text name = colon == Text::npos ? "" : item.substr(0, colon);
+    if ((name.empty() && items.size() > 1) || std::ranges::count(steps, name, &ResumeStep::name) > 0)
+      fail(HALYARD_BAD_SETTING, "'{}' must give each step another object's name, as in forward:900,backward:40", text);
+    steps.push_back({std::string(name), parse_integer(item.substr(colon + 1), 0, UINT64_MAX)});
+  }
+  return steps;
+}
 
 std::span<const SettingInfo> setting_table() { return kTable; }
 

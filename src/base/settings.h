@@ -41,6 +41,13 @@ struct Misspelling {
   std::string meant;
 };
 
+// A checkpoint that the user has chosen.
+struct ResumeStep {
+  std::string name;  // of its object, or empty for the first that is restored
+  uint64_t step = 0;
+};
+std::vector<ResumeStep> parse_resume_steps(std::string_view text);
+
 enum class Compress { kAuto, kOn, kOff };
 
 // An input as a launcher of tasks has found it. See archive/inputs.h.
@@ -85,6 +92,7 @@ struct Settings {
   bool force_resume{};
   std::vector<std::string> inputs;
   std::vector<SurveyedInput> surveyed_inputs;  // as many, under --tasks
+  std::vector<ResumeStep> resume_steps;
   bool trust_levels{};
   std::string rehearsal;
   // Only the program can ask for these five.

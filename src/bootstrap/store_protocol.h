@@ -75,9 +75,9 @@ struct StoreRequest {
     kMarkAtEnd,
   };
   enum class Accepted : uint32_t {
-    kAfresh,     // from the initial state, whatever the store has
+    kAfresh,     // from the initial state, or from another branch than the store has
     kStored,     // from the checkpoint that the store gave
-    kElsewhere,  // from one in the program's shared directory
+    kElsewhere,  // from a descendant of that, in the program's shared directory
   };
 
   Kind kind{};

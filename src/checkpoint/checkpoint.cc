@@ -105,6 +105,7 @@ uint64_t Checkpoint::restore(Use use) {
   agreement.maximum_of_each({});
 
   if (loaded.state || starts) storage_->accept(loaded);
+  registry_.choices.note(storage_->choice());
   if (loaded.state && session_.stored().is_same_work) {
     task_ = std::make_unique<BackgroundTask>(messenger_, "halyard-disk", [this] { storage_->note_same_work(); });
     task_->wait([] {});
@@ -190,6 +191,7 @@ Checkpoint::Start Checkpoint::begin(Use use) {
     Unanimous options;
     IdentityVote identity;
     uint64_t follows_a_loop, will_rejoin, is_symmetric = 0, declares_inputs = 0;
+    WishVote wish{};
   } words{Unanimous(mix(options_.digest(), use)), IdentityVote(session_, options_),
           use == Use::kInLoop && registry_.identities.begin_loop(),
           use == Use::kInLoop && agent.settings().will_rejoin};
@@ -202,6 +204,7 @@ Checkpoint::Start Checkpoint::begin(Use use) {
     words.is_symmetric = group().members().size() > 1 && is_symmetric(memory_, agent.regions());
     if (storage_) return;
     memory_.require_whole_marks();
+    words.wish = registry_.choices.wish_for(options_, agent.settings());
     if (const std::optional<Error> error = error_of([&] { registry_.identities.claim(options_, members); })) {
       if (error->status() == HALYARD_INVALID_ARGUMENT)
         agent.bootstrap().report({.kind = Report::Kind::kMustNotRestart}, {});
@@ -226,6 +229,7 @@ Checkpoint::Start Checkpoint::begin(Use use) {
   if (storage) session_.set_stored(words.identity.result(session_, options_));
   if (storage && words.declares_inputs) options_.inputs->read(agreement, session_);
   if (storage) storage->set_provenance(options_.inputs->provenance(session_.launch().job));
+  if (storage) storage->set_wish(words.wish);
   if (storage) storage_ = std::move(storage);
   are_inputs_declared_ = words.declares_inputs != 0;
   is_symmetric_ = words.is_symmetric != 0;

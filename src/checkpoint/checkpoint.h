@@ -17,6 +17,7 @@ class Agreement;
 // What the checkpoint objects of one process share, in one incarnation.
 struct Registry {
   Identities identities;
+  Choices choices;
   Moves moves;
   Placement placement;
   SnapshotBarriers barriers;

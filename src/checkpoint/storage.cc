@@ -38,6 +38,12 @@ std::optional<StoredPart> take_part(Fd& file, const StoreAnswer& answer, const a
   return part;
 }
 
+archive::Offer offer_of(const Storage::Loaded& loaded) {
+  using enum archive::Offer::Kind;
+  const auto if_stateless = loaded.origin == HALYARD_ORIGIN_LOST ? kLost : kNothing;
+  return {loaded.state ? kWhole : if_stateless, loaded.count, loaded.label, loaded.passed_over, loaded.loss};
+}
+
 // For collective work, whose errors every member has. A failed allocation is one member's, and must break the session.
 std::optional<Error> shared_error_of(FunctionRef<void()> work) {
   try {
@@ -50,16 +56,16 @@ std::optional<Error> shared_error_of(FunctionRef<void()> work) {
 
 }  // namespace
 
+void Storage::set_wish(const WishVote& vote) {
+  wish_ = {session_.launch().job, vote.has_step, vote.step, vote.least_choice};
+  is_unnamed_ = vote.is_unnamed != 0;
+}
+
 Storage::Loaded Storage::load() {
   Loaded loaded;
   if (const std::optional<Error> error = shared_error_of([&] { find(loaded); })) loaded.error = error;
   session_.check();
   if (loaded.error) return loaded;
-  const uint64_t job = session_.launch().job;
-  const bool goes_on = loaded.state && loaded.label;
-  timeline_ =
-      goes_on ? archive::Timeline::after(*loaded.label, job, fresh_id_) : archive::Timeline::afresh(job, fresh_id_);
-  odometer_ = goes_on ? archive::Odometer(*loaded.label) : archive::Odometer();
   if (loaded.origin != HALYARD_ORIGIN_MEMORY || loaded.is_unwritten)
     notify({.kind = StoreRequest::Kind::kBegin, .count = count_, .step = loaded.state ? loaded.step : 0});
   if (loaded.state && is_initial_state(loaded)) loaded.origin = HALYARD_ORIGIN_START;
@@ -73,7 +79,7 @@ void Storage::accept(const Loaded& loaded) {
                        .accepted = kAfresh,
                        .own_program = {options_.program_digest(), session_.stored().commands}};
   std::ranges::replace(request.own_program.other_commands, options_.command_digest(), uint64_t{0});
-  if (loaded.state) {
+  if (loaded.state && loaded.continues_store) {
     request.count = loaded.count;
     request.step = loaded.step;
     request.accepted = loaded.is_from_files ? kElsewhere : kStored;
@@ -96,38 +102,63 @@ void Storage::find(Loaded& loaded) {
     session_.check();
     if (!was_used || !loaded.state || error->status() != HALYARD_NO_RESOURCES) throw Error(*error);
   }
+  const auto await_hosts = [&] {
+    return agree_on_memory(loaded, true) ? std::optional(offer_of(loaded)) : std::nullopt;
+  };
+  const auto read = [&](const std::optional<archive::Rival>& rival) { return read_directory(loaded, rival); };
   const archive::SharedDirectory* files = directory_.files();
-  const std::optional<archive::CheckpointId> in_directory = files ? files->latest() : std::nullopt;
-  const auto lags = [&] { return std::is_lt(compare_directory(in_directory, loaded)); };
-  const bool needs_holders =
-      has_directory && loaded.origin == HALYARD_ORIGIN_LOST && (lags() || (files && files->is_latest_an_intruders()));
-  if (needs_holders && !agree_on_memory(loaded, true)) return;
+  const archive::Quest quest{wish_, options_.full_name(), options_.directory, options_.place.names != 0, fresh_id_,
+                             clock_};
+  if (const auto found =
+          archive::resume(quest, {offer_of(loaded), files ? &files->history() : nullptr, await_hosts, read}))
+    go_on_from(*found, loaded);
+}
 
-  // What hosts with no disk have is this job's own. Another job may have got into the directory since it was saved.
-  const bool has_intruder =
-      in_directory && loaded.state &&
-      (has_disk_ || on_disks_.distance != 0 ? files->is_latest_an_intruders() : !files->is_latest_of_this_job());
-  if (in_directory && !has_intruder && (!loaded.state || std::is_gt(compare_directory(in_directory, loaded))))
-    prefer_directory(loaded);
-  if (has_directory) loaded.is_unwritten = lags() || has_intruder;
-  loaded.is_unwritten &= loaded.state && !is_initial_state(loaded);
+// Collective. Unless it returns a label, `loaded` is as it was.
+std::optional<archive::Label> Storage::read_directory(Loaded& loaded, const std::optional<archive::Rival>& rival) {
+  ByteSpan state;
+  if (const std::optional<Error> error = error_of([&] { state = snapshots_.spare().room(); })) session_.fail(*error);
+  session_.check();
+  const auto read = std::make_shared<std::optional<archive::Label>>();
+  use_directory([read, state, rival, wish = wish_, memory = snapshots_.spare().memory()](Files& files, auto&) {
+    *read = files->restore(state, wish, rival);
+  });
+  const std::optional<archive::Label>& label = *read;
+  if (!label) return label;
+  loaded = {.origin = HALYARD_ORIGIN_DIRECTORY,
+            .state = state,
+            .count = label->point.count,
+            .step = label->step,
+            .label = label,
+            .is_from_files = true};
+  if (directory_.files()->has_recut()) loaded.recut = state;
+  loaded.gaps = directory_.files()->gaps();
+  loaded.layout = directory_.files()->restored_layout();
+  loaded.notes = directory_.files()->restored_notes();
+  loaded.tail = directory_.files()->take_restored_tail();
+  return label;
+}
+
+void Storage::go_on_from(const archive::Resumption& resumption, Loaded& loaded) {
+  const std::optional<archive::Label>& label = resumption.label;
+  if (!label && loaded.origin != HALYARD_ORIGIN_START) loaded = {};
+  timeline_ = resumption.timeline;
+  odometer_ = label ? archive::Odometer(*label) : archive::Odometer();
+  count_ = std::max(count_, resumption.highest_count);
+  loaded.continues_store = resumption.continues_offer;
+  if (resumption.loss) loaded = {.origin = HALYARD_ORIGIN_LOST, .loss = *resumption.loss};
+  loaded.is_unwritten = resumption.is_unwritten || (options_.directory.empty() && loaded.is_unwritten);
+  loaded.is_unwritten &= label && !is_initial_state(loaded);
+
+  for (const std::string& warning : resumption.warnings) session_.warn(warning);
+  if (is_unnamed_ && label && label->job != wish_.job)
+    session_.warn(fmt::format("--resume-step does not name '{}', so that resumes as usual, from step {}",
+                              options_.full_name(), label->step));
   if (loaded.is_forgotten && loaded.origin == HALYARD_ORIGIN_START)
     session_.warn(fmt::format(
         "the checkpoint object '{}' had been destroyed before the restart, so its work runs again; to keep its "
         "checkpoint, destroy it later or give it a directory",
         options_.full_name()));
-}
-
-// Counts order the saves of jobs that have seen each other's. An earlier job may have had other disks, or no directory.
-std::strong_ordering Storage::compare_directory(const std::optional<archive::CheckpointId>& id,
-                                                const Loaded& loaded) const {
-  if (!id) return uint64_t{0} <=> loaded.count;
-  if (!loaded.is_from_files && !directory_.files()->is_latest_of_this_job()) {
-    const Reach reach{id->step, directory_.files()->distance()};
-    if (reach.is_surely_beyond(on_disks_)) return std::strong_ordering::greater;
-    if (on_disks_.is_surely_beyond(reach)) return std::strong_ordering::less;
-  }
-  return id->count <=> loaded.count;
 }
 
 bool Storage::leaves_claim_with_launcher() const { return session_.launch().restarts && is_claim_keeper(session_); }
@@ -152,7 +183,7 @@ void Storage::open_directory(bool was_used, bool has_state) {
       };
     files = std::make_unique<archive::SharedDirectory>(std::move(options), link);
   });
-  if (const auto latest = directory_.files()->latest()) count_ = std::max(count_, latest->count);
+  count_ = std::max(count_, directory_.files()->history().highest_count());
 }
 
 Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank, int bad_reads) {
@@ -168,14 +199,15 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
   StoreCall call(session_, {.kind = StoreRequest::Kind::kRestore,
                             .count = waits_for_holders ? 0 : UINT64_MAX,
                             .other_rank = other_rank,
-                            .takes_sample = takes_sample_ && other_rank < 0});
+                            .takes_sample = takes_sample_ && other_rank < 0,
+                            .wish = wish_});
   const StoreAnswer answer = call.await();
   if (answer.status != HALYARD_OK) throw Error(answer.status, answer.reason.data());
   Loaded loaded{.origin = answer.found == Found::kLost ? HALYARD_ORIGIN_LOST : HALYARD_ORIGIN_START,
                 .count = answer.count,
                 .step = answer.step,
                 .label = answer.label.unpacked(),
-                .distance = answer.distance,
+                .passed_over = answer.passed_over.unpacked(),
                 .is_of_format_3 = answer.is_of_format_3 != 0,
                 .is_forgotten = answer.found == Found::kForgotten,
                 .loss = answer.reason.data(),
@@ -231,34 +263,46 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
 // members' parts.
 bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_again) {
   const std::optional<Error> error = error_of([&] { loaded = find_in_memory(waits_for_holders); });
+  const bool leads = session_.group().members().self() == 0;
   struct {
-    Unanimous count;
-    uint64_t step, distance, exists, is_missing, is_forgotten, has_error, needs_recut, is_sample, is_unwritten,
-        lacks_disk;
-    uint64_t fresh_id = random_word();
-  } words{Unanimous(loaded.count), loaded.step,         loaded.distance,   loaded.origin != HALYARD_ORIGIN_START,
-          !loaded.state,           loaded.is_forgotten, error.has_value(), loaded.needs_recut,
-          loaded.is_sample,        loaded.is_unwritten, !has_disk_};
+    Unanimous checkpoint;
+    uint64_t count, step, exists, is_missing, is_forgotten, has_error, needs_recut, is_sample, is_unwritten, lacks_disk;
+    archive::PackedLabel label, passed_over;
+    uint64_t fresh_id = random_word(), clock = std::max<time_t>(time(nullptr), 0);
+  } words{Unanimous(mix(loaded.count, loaded.label ? loaded.label->point.timeline : 0)),
+          loaded.count,
+          loaded.step,
+          loaded.origin != HALYARD_ORIGIN_START,
+          !loaded.state,
+          loaded.is_forgotten,
+          error.has_value(),
+          loaded.needs_recut,
+          loaded.is_sample,
+          loaded.is_unwritten,
+          !has_disk_,
+          archive::PackedLabel::of(loaded.label),
+          archive::PackedLabel::of(leads ? loaded.passed_over : std::nullopt)};
   messenger_.maximum(words);
   has_disk_ = words.lacks_disk == 0;
   fresh_id_ = words.fresh_id;
-  on_disks_ = {words.step, words.distance};
+  clock_ = words.clock;
   if (words.is_sample) {
     loaded = {.error = error};
     takes_sample_ = words.has_error != 0;
     return !words.has_error && agree_on_memory(loaded, waits_for_holders);
   }
-  count_ = std::max(count_, words.count.greatest);
   // The store has gone back to the checkpoint before, when some members already had their parts of the latest.
-  if (!words.count.holds() && !words.is_missing && !words.has_error && !asks_again) {
+  if (!words.checkpoint.holds() && !words.is_missing && !words.has_error && !asks_again) {
     restored_file_ = {};
     return agree_on_memory(loaded, waits_for_holders, true);
   }
-  if (words.exists && (words.is_missing || !words.count.holds()))
+  if (words.exists && (words.is_missing || !words.checkpoint.holds()))
     loaded = {.origin = HALYARD_ORIGIN_LOST,
               .loss = fmt::format("the checkpoint of step {} has been lost: {}", words.step,
                                   loaded.loss.empty() ? "another member's part cannot be rebuilt" : loaded.loss)};
-  loaded.count = words.count.greatest;
+  loaded.count = words.count;
+  loaded.label = words.checkpoint.holds() ? words.label.unpacked() : std::nullopt;
+  loaded.passed_over = words.passed_over.unpacked();
   loaded.is_forgotten = words.is_forgotten != 0;
   loaded.is_unwritten = has_disk_ && words.is_unwritten != 0;
   loaded.error = error;
@@ -285,42 +329,8 @@ void Storage::recut_from_store(Loaded& loaded) {
   if (archive::recut(rounds, loaded.members, layout_, loaded.recut, read, loaded.gaps)) return;
   loaded = {.origin = HALYARD_ORIGIN_LOST,
             .count = loaded.count,
+            .label = loaded.label,
             .loss = fmt::format("the checkpoint of step {} has been lost: a part cannot be rebuilt", loaded.step)};
-}
-
-void Storage::prefer_directory(Loaded& loaded) {
-  ByteSpan state;
-  if (const std::optional<Error> error = error_of([&] { state = snapshots_.spare().room(); })) session_.fail(*error);
-  session_.check();
-  std::optional<archive::CheckpointId> read;
-  const std::optional<Error> error = shared_error_of([&] {
-    const auto result = std::make_shared<std::optional<archive::CheckpointId>>();
-    use_directory([result, state, memory = snapshots_.spare().memory()](Files& files, auto&) {
-      *result = files->restore(state);
-    });
-    read = *result;
-  });
-  if (error && error->status() != HALYARD_NO_CHECKPOINT) throw Error(*error);
-
-  if (read && (!loaded.state || std::is_gt(compare_directory(read, loaded)))) {
-    if (loaded.origin == HALYARD_ORIGIN_LOST && std::is_lt(compare_directory(read, loaded)))
-      session_.warn(fmt::format("{}; going back to step {}, from the directory", loaded.loss, read->step));
-    loaded = {.origin = HALYARD_ORIGIN_DIRECTORY,
-              .state = state,
-              .count = read->count,
-              .step = read->step,
-              .is_from_files = true};
-    if (directory_.files()->has_recut()) loaded.recut = state;
-    loaded.gaps = directory_.files()->gaps();
-    loaded.layout = directory_.files()->restored_layout();
-    loaded.notes = directory_.files()->restored_notes();
-    loaded.tail = directory_.files()->take_restored_tail();
-  } else if (loaded.state) {
-    session_.warn(fmt::format("the latest checkpoint in {} is damaged; going back to step {}, which the hosts have",
-                              options_.directory.c_str(), loaded.step));
-  } else if (error) {
-    loaded = {.origin = HALYARD_ORIGIN_LOST, .loss = error->what()};
-  }
 }
 
 // Waiting for the pages keeps the first pauses as short as later ones. A restart is in too much of a hurry for that.
@@ -367,8 +377,8 @@ Storage::Saved Storage::save(uint64_t step, uint64_t distance, bool is_initial) 
                  &snapshot.file());
   if (std::exchange(expects_two_snapshots_, false))
     error_of([&] { snapshots_.make_second(std::exchange(restored_file_, {})); });
-  const auto write = [count = count_, step, part = snapshot.part(), memory = snapshot.memory()](Files& files, auto&) {
-    files->save(count, step, part);
+  const auto write = [label, part = snapshot.part(), memory = snapshot.memory()](Files& files, auto&) {
+    files->save(label, part);
   };
   if (directory_.files()) saved.error = shared_error_of([&] { use_directory(write); });
   if (saved.error) session_.check();

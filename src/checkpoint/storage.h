@@ -1,6 +1,8 @@
 // Where one member's checkpoints go, and come back from: its host's store, and the program's directory.
 #pragma once
 
+#include "archive/resumption.h"
+#include "checkpoint/choices.h"
 #include "checkpoint/directory_thread.h"
 #include "checkpoint/snapshots.h"
 #include "checkpoint/store_call.h"
@@ -13,31 +15,22 @@ namespace halyard::checkpoint {
 // `load` and `save` are collective, may wait for a disk until the session breaks, and run on the messenger's thread.
 class Storage {
  public:
-  // How far a checkpoint has got.
-  struct Reach {
-    uint64_t step = 0;
-    uint64_t distance = 0;  // the steps from the initial state, or 0 if that is unknown
-
-    // The distance of steps that have counted down depends on which of them was saved first.
-    bool is_surely_beyond(const Reach& other) const {
-      return distance == step && other.distance != 0 && distance > other.distance;
-    }
-  };
   struct Loaded {
     halyard_origin origin = HALYARD_ORIGIN_START;
     std::optional<ByteView> state;  // valid until the next snapshot
     uint64_t count = 0;
     uint64_t step = 0;
-    std::optional<archive::Label> label;    // of that checkpoint, even if it has been lost
-    uint64_t distance = 0;                  // as in StoreAnswer
-    bool is_from_files = false;             // of the program's directory
-    bool is_of_format_3 = false;            // and from the store
-    bool is_unwritten = false;              // it is not on the disk where the user wants it; alike at every member
-    bool is_forgotten = false;              // an earlier incarnation has destroyed the object
-    std::string loss;                       // with HALYARD_ORIGIN_LOST, what is missing
-    std::optional<Error> error;             // not every member need have it
-    StoredPart part;                        // may hold `state`
-    std::optional<archive::Layout> layout;  // as it was saved
+    std::optional<archive::Label> label;        // of that checkpoint, even if it has been lost
+    std::optional<archive::Label> passed_over;  // as in StoreAnswer
+    bool is_from_files = false;                 // of the program's directory
+    bool continues_store = false;               // it is the checkpoint that the store has, or descends from that
+    bool is_of_format_3 = false;                // and from the store
+    bool is_unwritten = false;                  // it is not on the disk where the user wants it; alike at every member
+    bool is_forgotten = false;                  // an earlier incarnation has destroyed the object
+    std::string loss;                           // with HALYARD_ORIGIN_LOST, what is missing
+    std::optional<Error> error;                 // not every member need have it
+    StoredPart part;                            // may hold `state`
+    std::optional<archive::Layout> layout;      // as it was saved
     archive::NotesOfParts notes;
     Bytes tail;                // if it is empty, `state` ends with any that there is
     size_t members = 0;        // of the group that saved it
@@ -80,7 +73,9 @@ class Storage {
   // Makes the spare snapshot ahead of its use. If that fails, the use tries again, and reports the error.
   void prepare_spare();
 
-  // Finds the latest checkpoint, which is the same at every member.
+  // Before the first `load`, alike at every member.
+  void set_wish(const WishVote& vote);
+  // Finds the checkpoint that the rule prefers, which is the same at every member, and begins a timeline after it.
   Loaded load();
   // Tells the store that every member goes on from that, or afresh if it has no state.
   void accept(const Loaded& loaded);
@@ -90,6 +85,8 @@ class Storage {
   void take_snapshot(KeptMemory& memory, uint64_t turn, size_t notes_bytes);
   // Fills that room, before the save.
   void set_notes(Bytes notes);
+  // The user's latest choice that the present timeline follows, or 0.
+  uint64_t choice() const { return timeline_.choice(); }
   // For the program's thread, which tells it each step. `load` sets it.
   archive::Odometer& odometer() { return odometer_; }
   // Saves the spare snapshot. An initial state is given back by `load` as HALYARD_ORIGIN_START.
@@ -117,8 +114,8 @@ class Storage {
   void recut_from_store(Loaded& loaded);
   void use_directory(DirectoryThread::Call call);
   void open_directory(bool was_used, bool has_state);
-  std::strong_ordering compare_directory(const std::optional<archive::CheckpointId>& id, const Loaded& loaded) const;
-  void prefer_directory(Loaded& loaded);
+  std::optional<archive::Label> read_directory(Loaded& loaded, const std::optional<archive::Rival>& rival);
+  void go_on_from(const archive::Resumption& resumption, Loaded& loaded);
   bool leaves_claim_with_launcher() const;
   // The answer is all zeros if none comes.
   StoreAnswer notify(const StoreRequest& request, const Fd* attachment = nullptr) const;
@@ -137,12 +134,14 @@ class Storage {
   bool store_has_closed_ = false;
   bool takes_sample_ = true;
   bool has_accepted_ = false;
-  Reach on_disks_;  // of what the store has, if that is an earlier job's; the same at every member
+  archive::Wish wish_;
+  bool is_unnamed_ = false;  // as in WishVote
   SavePace earlier_pace_;
   ExchangeNotes earlier_exchanges_{};
   uint64_t count_ = 0;     // the highest that any checkpoint of the object is known to have had
   archive::Label latest_;  // of the latest snapshot
   uint64_t fresh_id_ = 0;  // a random number that the members have agreed on, for the next timeline
+  uint64_t clock_ = 0;     // likewise agreed, as in archive::Quest
   archive::Timeline timeline_;
   archive::Odometer odometer_;
 };

@@ -16,10 +16,9 @@ halyard_python_tests(archive.local local_disks_test.py OtherMachines MachinesLef
                      SmallerHeap BackupOnASpare OtherKindOnAnotherHost Commands OlderFormat EveryLauncherSignalled
                      EveryLauncherSignalledOnSmallDisks GroupsWithoutRestarts SavesWithoutRestarts UnreadableFiles)
 set_tests_properties(archive.local.SavesWithoutRestarts PROPERTIES LABELS unsanitized)
-halyard_python_tests(archive both_places_test.py BothPlaces)
-set_tests_properties(archive.BothPlaces PROPERTIES LABELS unsanitized)
-halyard_known_bug(countdown_prefers_stale_disks SHOWS ": it went back" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/both_places_test.py
-                  TRIGGER Countdown.test_on_stale_disks CONTROL Countdown.test_on_empty_disks)
+halyard_python_tests(archive both_places_test.py BothPlaces Countdown)
+set_tests_properties(archive.BothPlaces archive.Countdown PROPERTIES LABELS unsanitized)
+halyard_python_tests(archive.chosen chosen_step_test.py InADirectory OnDisks InBothPlaces Setting)
 halyard_python_tests(archive.later later_jobs_test.py Format3 Backups Strangers FullDisks)
 
 foreach(program plain grid mixed nested)

@@ -11,6 +11,7 @@ class Jobs(Test):
         job = self.enterContext(OnLocalDisks(2, 1, 0, None, arguments | {"directory": "saved"}))
         job.add(self.folder / machine, 0, **{"directory": self.folder / "shared"} if is_shared else {})
         (step, _), = job.finish().first_restores()
+        self.said = job.warnings()
         return step
 
 
@@ -26,6 +27,28 @@ class BothPlaces(Jobs):
         self.restored("a", False, every=20, steps=45)
         self.assertEqual(self.restored("a", True, every=10, steps=45), 40)
         self.assertEqual(self.restored("b", True, every=10, steps=45), 40)
+
+    def test_a_damaged_manifest_does_not_let_stale_disks_win_and_neither_branch_is_removed(self) -> None:
+        self.restored("a", False, every=2, steps=11)
+        self.restored("b", True, every=20, steps=65)
+        manifest, = self.folder.glob("shared/*/*-step-60.manifest")
+        whole = manifest.read_bytes()
+        manifest.write_bytes(whole[:40] + b"!" + whole[41:])
+        self.assertEqual(self.restored("a", True, every=2, steps=49), 40)
+        self.assertRegex(self.said, "(?s)step 60 .* damaged.*--checkpoint-dir also holds step 10")
+        manifest.write_bytes(whole)
+        self.assertEqual(self.restored("c", True, every=20, steps=65), 60)
+        self.assertTrue(list(self.folder.glob("a/saved/*/*-step-10.rank-1.part")))
+
+    def test_going_back_to_the_directory_leaves_the_further_step_of_a_damaged_disk(self) -> None:
+        self.restored("a", True, every=10, steps=15)
+        self.restored("a", False, every=100, steps=205)
+        parts = {path: path.read_bytes() for path in self.folder.glob("a/saved/*/*.rank-1.part")}
+        for path, whole in parts.items():
+            path.write_bytes(b"!" + whole[1:])
+        self.assertEqual(self.restored("a", True, every=100, steps=405), 10)
+        self.assertIn("going back to step 10, from the directory", self.said)
+        self.assertLessEqual({path.name for path in parts}, {path.name for path in self.files()})
 
 
 class Countdown(Jobs):

@@ -247,7 +247,7 @@ class RoomForThree(Test):
             damaged.write(b"damage")
         for more, start in ({"steps": 21}, 20), ({"steps": 27, "every": 2}, 20), ({"steps": 55}, 26):
             self.assertEqual(self.job(3, **SHORT | more).finish().first_restores(), {(start, "directory")})
-        self.assertEqual(sorted(path.stem[-2:] for path in self.files()), ["40"] * 3 + ["50"] * 3)
+        self.assertEqual(sorted(path.stem[-2:] for path in self.files()), ["30"] * 3 + ["40"] * 3 + ["50"] * 3)
 
 
 class StepsThatCountDown(Test):
@@ -426,7 +426,7 @@ class ReturnedBackups(Test):
     def test_so_it_is_beside_work_that_went_on_from_an_older_backup(self) -> None:
         self.put_back_after_two_jobs(older_backup=True)
         self.assertEqual(self.job(3, **SHORT | {"steps": 115}).finish().first_restores(), {(90, "directory")})
-        self.assertEqual({step_of(path) for path in self.files()}, {100, 110})
+        self.assertEqual({step_of(path) for path in self.files()}, {20, 100, 110})
 
     def test_damage_to_the_next_save_leads_back_to_the_backup(self) -> None:
         self.put_back_after_two_jobs()
@@ -445,8 +445,13 @@ class ReturnedBackups(Test):
         del os.environ["DESCRIPTION"]
         self.assert_is_named_and_left(self.put_back_after_two_jobs())
 
-    def test_so_is_further_work_that_was_saved_less_often(self) -> None:
-        self.assert_is_named_and_left(self.put_back_after_two_jobs(every=90))
+    def test_further_work_wins_though_it_was_saved_less_often_and_the_other_branch_is_named_and_left(self) -> None:
+        self.put_back_after_two_jobs(every=90)
+        parts = self.files()
+        job = self.job(3, **SHORT | {"steps": 105}).finish()
+        self.assertEqual(job.first_restores(), {(90, "directory")})
+        self.assertIn("also holds step 20 of another job", job.launchers["a"].err)
+        self.assertLessEqual(parts.items(), self.files().items())
 
 
 class Destruction(Test):

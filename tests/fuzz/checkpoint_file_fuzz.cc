@@ -73,7 +73,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const ByteView input = script.bytes(size);
   parse_store_file(store_file(shard_bytes, input, "HALYSTR3"));
   parse_manifest(input);
-  parse_manifest(sealed("HALYMAN3", input, 1));
+  parse_manifest(sealed("HALYMAN5", input, 1));
   parse_part(input);
   parse_part(sealed("HALYPRT3", input, 4 * kKiB));
   parse_store_file(input);

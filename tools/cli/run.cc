@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/digest.h"
+#include "base/settings.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "launcher/hostfile/front.h"
@@ -69,11 +70,24 @@ void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_l
   run->add_option("--input", *inputs, "Resume only while this file or folder is the same; may be repeated")
       ->type_name("PATH")
       ->allow_extra_args(false);
+  // Sets HALYARD_RESUME_STEP; base/settings.cc says what that gains, and when.
+  const auto resume_from = [](const std::string& text) {
+    try {
+      parse_resume_steps(text);
+    } catch (const Error& error) {
+      throw CLI::ValidationError("--resume-step", error.what());
+    }
+    setenv("HALYARD_RESUME_STEP", text.c_str(), 1);
+  };
+  CLI::Option* resume =
+      run->add_option_function<std::string>("--resume-step", resume_from,
+                                            "Resume from the checkpoint of this step, and not from the furthest")
+          ->type_name("[NAME:]STEP[,...]");
   // Finds state that a checkpoint lacks. Off because it runs the program five times, and keeps no checkpoint. Turn it
   // on for a small model, whenever the program's state has changed. See journal/rehearsal.md.
-  const CLI::Option* rehearse =
-      run->add_flag("--rehearse")
-          ->description("Run the program with and without restarts; fail if they change anything");
+  CLI::Option* rehearse = run->add_flag("--rehearse")
+                              ->description("Run the program with and without restarts; fail if they change anything");
+  resume->excludes(rehearse);
   // Shows which rank said what; that gain was not measured. Off because it changes the program's output, which a script
   // may read. Turn it on to debug. No journal entry covers it.
   run->add_flag("--tag-output", options->tag_output, "Start each line of output with its rank, as in [3]");
@@ -111,7 +125,9 @@ void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_l
   run->callback([=, &exit_status] {
     // CLI11's own copy of the words will not do, since it takes one such as "[a,b]" for a list.
     const std::span<char*> words = command_line.last(std::ranges::count(run->parse_order(), program));
-    if (!*mixed) options->work = describe_work(*run, {"--tag-output", "--checkpoint-dir", "--metrics", "--input"});
+    if (!*mixed)
+      options->work =
+          describe_work(*run, {"--tag-output", "--checkpoint-dir", "--metrics", "--input", "--resume-step"});
     for (const std::string_view word : *mixed ? words : std::span<char*>())
       options->command = mix(options->command, digest(std::as_bytes(std::span(word))));
     const std::vector<std::string> command(words.begin(), words.end());

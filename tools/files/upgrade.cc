@@ -169,7 +169,9 @@ void ObjectUpgrade::remove_unfinished(const std::vector<Candidate>& candidates, 
 // Returns the first member whose state cannot be had, if there is one, and has then left nothing behind.
 std::optional<int> ObjectUpgrade::convert(const Candidate& candidate, const CheckpointId& id) const {
   const OldCheckpoint old(candidate.files);
-  Manifest manifest{.id = id, .first_run = 1, .owner = old.owner()};
+  // All attempts are one timeline, so that the latest wins.
+  const Label label{.work = 1, .point = {1, (id.run << 20) + id.count}, .step = id.step, .distance = id.step};
+  Manifest manifest{.id = id, .label = label, .owner = old.owner()};
   std::optional<int> rebuilt;
   for (int member = 0; member == 0 || member < std::ssize(manifest.owner.ranks); ++member) try {
       const std::optional<OldState> state = old.state_of(member);

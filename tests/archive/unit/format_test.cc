@@ -100,7 +100,8 @@ TEST_F(Files, WhoseStateIsShortGiveAnErrorAndNoAbortThoughTheirChecksumsAreRight
   const auto forge = [&](const Layout& layout, size_t state_bytes) {
     Bytes part(layout.preamble().size() + state_bytes);
     copy_bytes(layout.preamble(), part);
-    const Manifest manifest{{1, 0, 1, 42}, 1, {"wave", "a model", {0}}, {PartSummary::of(part)}};
+    const Manifest manifest{
+        {1, 0, 1, 42}, {.point = {1, 1}, .step = 42}, {"wave", "a model", {0}}, {PartSummary::of(part)}};
     for (const auto& [path, bytes] : {std::pair(file(".part"), part), {file(".manifest"), manifest.encode()}}) {
       fs::remove(path);
       write_new_file(Folder::reach(path.parent_path()), path.filename(), {bytes});

@@ -52,6 +52,50 @@ TEST_F(Saving, AfterGoingBackKeepsTheCheckpointThatWasWhole) {
   EXPECT_EQ(restored(), "step 10");
 }
 
+TEST_F(Saving, LeavesADamagedCheckpointThatIsNoAncestorHoweverFarItGoes) {
+  save_steps({10, 20});
+  fs::rename(file("step-20.part"), scratch_ / "away");
+  save_steps({15, 25, 35});
+  EXPECT_EQ(files("step-20.part").size() + files("step-20.manifest").size(), 2 + 1);
+  EXPECT_EQ(files(".manifest").size(), 3);
+}
+
+TEST_F(Saving, KnowsAnAncestorByItsMarkIfItsManifestIsDamaged) {
+  save_steps({10, 20});
+  fs::resize_file(file("step-10.manifest"), 30);
+  testing::internal::CaptureStderr();
+  save_steps({30});
+  EXPECT_EQ(testing::internal::GetCapturedStderr(), "");
+  EXPECT_EQ(files(".part").size() + files(".manifest").size(), 2 * 4);
+}
+
+TEST_F(Saving, NamesAndLeavesACheckpointThatHasLostBothItsLabels) {
+  save_steps({10, 20});
+  for (const char* ending : {"step-20.manifest", "step-20.saved"}) fs::resize_file(file(ending), 30);
+  save_steps({30, 40, 50});
+  EXPECT_EQ(files("step-20.part").size(), 3);
+  testing::internal::CaptureStderr();
+  EXPECT_EQ(restored(), "step 50");
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::ContainsRegex("warning: .*step 20 .*damaged"));
+}
+
+TEST_F(Saving, OnAFullDiskGivesUpItsFallbackOnlyForTheSakeOfAnotherBranch) {
+  for (const bool has_branch : {false, true}) {
+    fs::remove_all(directory_);
+    save_steps({10, 20});
+    ThreadedJob job(directory_, 1);
+    job.wish = {.has_step = has_branch, .step = 10};
+    job.restore();
+    for (const uint64_t step : {21, 22}) ASSERT_EQ(job.save(step), "");
+    job.hook = [&](const DiskCall& call) {
+      return call.name == "write" && !files("step-21.manifest").empty() ? ENOSPC : 0;
+    };
+    EXPECT_THAT(job.save(23), has_branch ? testing::Matcher<std::string>("") : Fails(HALYARD_NO_RESOURCES, "No space"));
+    EXPECT_EQ(files("step-20.part").size() + files("step-21.part").size() + files("step-22.part").size(), 2 * 3);
+    EXPECT_EQ(files("step-23.part").size(), has_branch ? 3 : 0);
+  }
+}
+
 TEST_F(Saving, ThatFailsAtAnyCallLeavesTheOlderCheckpointsAndCanBeTriedAgain) {
   save_steps({1, 2});
   ThreadedJob job(directory_, 1);

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "archive/resumption.h"
 #include "base/digest.h"
 
 namespace halyard::archive {
@@ -22,6 +23,11 @@ bool is_refused(std::string_view call, int descriptor, const char* name = nullpt
   own_hook = hook;
   errno = error;
   return error != 0;
+}
+
+uint64_t new_timeline() {
+  static std::atomic<uint64_t> last = 0;
+  return ++last;
 }
 
 Bytes state_at(uint64_t step, int member) {
@@ -104,22 +110,42 @@ std::string ThreadedJob::open() {
 
 std::string ThreadedJob::restore() {
   if (std::string error = open(); !error.empty()) return error;
+  wish.job = options.job;
+  const Quest quest{.wish = wish, .directory = options.directory, .timeline = new_timeline()};
   return at_every_member([&](Member& member) {
     Bytes state(options.layout.state_bytes());
-    const std::optional<CheckpointId> id = member.directory->restore(state);
-    EXPECT_TRUE(!id || state == state_at(id->step, member.index));
-    return id ? fmt::format("step {}", id->step) : "";
+    const auto no_hosts = [] { return std::optional<Offer>(); };
+    const auto read = [&](const std::optional<Rival>& rival) { return member.directory->restore(state, wish, rival); };
+    const Resumption found = resume(quest, {{}, &member.directory->history(), no_hosts, read}).value();
+    const std::optional<Label>& label = found.label;
+    EXPECT_TRUE(!label || state == state_at(label->step, member.index));
+    if (member.index == 0) {
+      timeline_ = found.timeline;
+      odometer_ = label ? Odometer(*label) : Odometer();
+      for (const std::string& warning : found.warnings) fmt::print(stderr, "warning: {}\n", warning);
+    }
+    if (found.loss) throw Error(HALYARD_NO_CHECKPOINT, *found.loss);
+    return label ? fmt::format("step {}", label->step) : "";
   });
 }
 
 std::string ThreadedJob::save(uint64_t step) {
   if (std::string error = open(); !error.empty()) return error;
-  ++count_;
+  const History& history = members_[0]->directory->history();
+  if (!timeline_) {  // as if the state had come from the hosts
+    const Held* latest = history.best({options.job});
+    timeline_ = latest ? Timeline::after(latest->label.value(), options.job, new_timeline())
+                       : Timeline::afresh(options.job, new_timeline());
+    if (latest) odometer_ = Odometer(latest->label.value());
+  }
+  count_ = std::max(count_, history.highest_count()) + 1;
+  odometer_.pass(step);
+  const Label label = timeline_->label(count_, step, odometer_.distance());
   return at_every_member([&](Member& member) {
     Bytes part(options.layout.part_bytes());
     copy_bytes(options.layout.preamble(), part);
     copy_bytes(state_at(step, member.index), ByteSpan(part).last(kStateBytes));
-    member.directory->save(count_, step, part);
+    member.directory->save(label, part);
     return "";
   });
 }

@@ -37,6 +37,7 @@ class ThreadedJob {
 
   SharedDirectory::Options options;
   DiskHook hook;
+  Wish wish;
 
  private:
   class Member;
@@ -46,6 +47,8 @@ class ThreadedJob {
   std::vector<ByteView> offers_;
   std::vector<std::shared_ptr<Member>> members_;
   uint64_t count_ = 0;
+  std::optional<Timeline> timeline_;
+  Odometer odometer_;
 };
 
 testing::Matcher<std::string> Fails(halyard_status status, const std::string& pattern);

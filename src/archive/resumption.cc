@@ -1,0 +1,155 @@
+#include "archive/resumption.h"
+
+#include <algorithm>
+
+#include "base/assert.h"
+#include "base/error.h"
+
+namespace halyard::archive {
+namespace {
+
+bool holds_work_of(const Label& chosen, const Label& other) {
+  return other.point == chosen.point || is_ancestor(other, chosen) || other.distance == 0;
+}
+
+class Resumer {
+ public:
+  Resumer(const Quest& quest, const Places& places)
+      : quest_(quest), places_(places), history_(places.history ? *places.history : nothing_) {}
+
+  std::optional<Resumption> run() && {
+    if (!find()) return std::nullopt;
+    if (result_.label)
+      warn_of_damage(*result_.label), warn_of_branches(*result_.label);
+    else
+      explain_absence();
+    begin_timeline();
+    return std::move(result_);
+  }
+
+ private:
+  void take_offer(const Offer& offer);
+  bool find();
+  bool read_directory(const std::optional<Rival>& rival);
+  void explain_absence();
+  void warn_of_damage(const Label& chosen);
+  void warn_of_branches(const Label& chosen);
+  void begin_timeline();
+
+  const Quest& quest_;
+  const Wish& wish_ = quest_.wish;
+  const Places& places_;
+  const History nothing_{};
+  const History& history_;
+  Offer offer_;
+  Resumption result_;
+};
+
+bool Resumer::read_directory(const std::optional<Rival>& rival) {
+  if (rival ? !history_.best(wish_, rival) : history_.held().empty()) return false;
+  result_.label = places_.read_directory(rival);
+  return result_.is_from_directory = result_.label.has_value();
+}
+
+// A checkpoint that a store has taken up already is offered whatever the wish.
+void Resumer::take_offer(const Offer& offer) {
+  offer_ = offer;
+  if (offer.label && choose({&*offer.label, 1}, wish_).empty())
+    offer_ = {.count = offer.count, .passed_over = offer.label};
+}
+
+bool Resumer::find() {
+  take_offer(places_.offer);
+  // The hosts need not be waited for, if the directory has as much as they have lost.
+  if (offer_.kind == Offer::Kind::kLost && !quest_.directory.empty()) {
+    if (offer_.label ? read_directory(Rival{*offer_.label, false})
+                     : history_.highest_count() >= offer_.count && read_directory(std::nullopt))
+      return true;
+    const std::optional<Offer> late = places_.await_hosts();
+    if (!late) return false;
+    take_offer(*late);
+  }
+  const bool is_whole = offer_.kind == Offer::Kind::kWhole;
+  HALYARD_ASSERT(!is_whole || offer_.label);
+  if (!read_directory(is_whole ? std::optional(Rival{*offer_.label}) : std::nullopt) && is_whole)
+    result_.label = offer_.label;
+  return true;
+}
+
+// A chosen step that is missing gives no HALYARD_NO_CHECKPOINT, after which a program may well start afresh.
+void Resumer::explain_absence() {
+  if (const Held* missed = history_.missed(std::nullopt, wish_))
+    result_.loss = fmt::format(
+        "files of the checkpoint of step {} in {} are missing or damaged, and no earlier one is whole; 'halyard "
+        "checkpoint verify' names them; put them back, or give another directory to start afresh",
+        missed->id.step, quest_.directory);
+  else if (offer_.kind == Offer::Kind::kLost)
+    result_.loss = offer_.loss;
+  if (wish_.has_step)
+    fail(HALYARD_MISMATCH, "--resume-step asks for step {} of '{}', but {}", wish_.step, quest_.name,
+         result_.loss.value_or("there is no such checkpoint; 'halyard checkpoint list' shows the names and steps, and "
+                               "NAME:STEP chooses another object's"));
+  if (wish_.least_choice != 0 && !result_.loss && !quest_.is_inner && (offer_.passed_over || !history_.held().empty()))
+    result_.warnings.push_back(
+        fmt::format("'{0}' starts afresh, since --resume-step has taken a loop before it back; its files stay, and "
+                    "--resume-step {0}:STEP resumes from them",
+                    quest_.name));
+}
+
+void Resumer::warn_of_damage(const Label& chosen) {
+  if (const Held* missed = history_.missed(chosen, wish_))
+    result_.warnings.push_back(fmt::format(
+        "files of the checkpoint of step {} in {} are missing or damaged, so the one of step {} is restored",
+        missed->id.step, quest_.directory, chosen.step));
+  if (offer_.kind != Offer::Kind::kLost) return;
+  const std::optional<Label>& lost = offer_.label;
+  if (lost && (lost->point == chosen.point || choose({{chosen, *lost}}, wish_).at(0) == 0)) return;
+  result_.warnings.push_back(fmt::format("{}; going back to step {}, from the directory", offer_.loss, chosen.step));
+}
+
+// A job says so once, and not at each restart.
+void Resumer::warn_of_branches(const Label& chosen) {
+  if (chosen.job == wish_.job) return;
+  const auto name = [&](std::string_view place, const std::optional<Label>& other) {
+    if (!other || holds_work_of(chosen, *other)) return false;
+    result_.warnings.push_back(
+        fmt::format("{} also holds step {} of another job, which this one leaves as it resumes from step {}; "
+                    "--resume-step chooses another, and 'halyard checkpoint remove' frees the room",
+                    place, other->step, chosen.step));
+    return true;
+  };
+  if (const Held* other = history_.passed_over(chosen, history_.missed(chosen, wish_)))
+    name(quest_.directory, other->label);
+  if (offer_.kind != Offer::Kind::kWhole || !name("--checkpoint-dir", offer_.label))
+    name("--checkpoint-dir", offer_.passed_over);
+  if (wish_.has_step && chosen.step != wish_.step)
+    result_.warnings.push_back(
+        fmt::format("an earlier job has gone on from step {}, as --resume-step asks, so this one resumes from step {}",
+                    wish_.step, chosen.step));
+}
+
+void Resumer::begin_timeline() {
+  constexpr uint64_t kStepOfAnotherObject = UINT64_MAX;
+  uint64_t highest_choice = std::max(history_.highest_choice(), wish_.least_choice);
+  result_.highest_count = std::max(history_.highest_count(), offer_.count);
+  for (const std::optional<Label>& each : {offer_.label, offer_.passed_over}) {
+    if (!each) continue;
+    highest_choice = std::max(highest_choice, each->choice);
+    result_.highest_count = std::max(result_.highest_count, each->point.count);
+  }
+  const std::optional<Label>& label = result_.label;
+  result_.timeline =
+      label ? Timeline::after(*label, wish_.job, quest_.timeline) : Timeline::afresh(wish_.job, quest_.timeline);
+  result_.timeline.follow_choice(wish_.least_choice, kStepOfAnotherObject);
+  if (!label) return;
+  result_.continues_offer = offer_.label && (offer_.label->point == label->point || is_ancestor(*offer_.label, *label));
+  const bool is_choice = wish_.has_step && label->job != wish_.job && label->step == wish_.step;
+  if (is_choice) result_.timeline.follow_choice(std::max(highest_choice + 1, quest_.clock), wish_.step);
+  result_.is_unwritten = is_choice || (!quest_.directory.empty() && !history_.has_copy_of(*label));
+}
+
+}  // namespace
+
+std::optional<Resumption> resume(const Quest& quest, const Places& places) { return Resumer(quest, places).run(); }
+
+}  // namespace halyard::archive
