@@ -1,0 +1,64 @@
+// What really descends from what, as a test knows it without labels. A state is known by its number here.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <vector>
+
+namespace halyard::launcher::store {
+
+class TrueHistory {
+ public:
+  using Id = uint64_t;
+  struct State {
+    std::optional<Id> parent;
+    uint64_t job = 0;
+    uint64_t step = 0;
+    uint64_t steps_made = 0;
+    uint64_t chosen_by = 0;  // the latest job in its past that was told to go back
+  };
+  // What one place has.
+  struct Contents {
+    std::set<Id> complete;  // every part is there
+    std::set<Id> saved;     // a save there was confirmed
+    std::set<Id> damaged;
+  };
+
+  Id add(const State& state) { return states_.push_back(state), states_.size() - 1; }
+  const State& operator[](Id id) const { return states_.at(id); }
+
+  bool descends(Id later, Id earlier) const {
+    for (auto each = states_[later].parent; each; each = states_[*each].parent)
+      if (*each == earlier) return true;
+    return false;
+  }
+
+  // Whether the user of that job would rather have had `one`.
+  bool is_better(Id one, Id other, uint64_t job) const {
+    const auto merit = [&](const State& state) {
+      return std::tuple(state.job == job, state.chosen_by, state.steps_made);
+    };
+    return merit(states_[one]) > merit(states_[other]);
+  }
+
+  // A saved checkpoint may go only for a whole descendant in the same place, and only if the job's own state descends
+  // from it too.
+  void judge_removals(Contents& place, const std::set<Id>& complete, std::optional<Id> own) const {
+    for (const Id gone : std::set(place.saved)) {
+      if (complete.contains(gone)) continue;
+      const auto replaces = [&](Id each) { return descends(each, gone) && !place.damaged.contains(each); };
+      EXPECT_TRUE(own && descends(*own, gone) && std::ranges::any_of(complete, replaces))
+          << "step " << states_[gone].step << " of job " << states_[gone].job << " was wanted, and has been removed";
+      place.saved.erase(gone);
+    }
+    place.complete = complete;
+  }
+
+ private:
+  std::vector<State> states_;
+};
+
+}  // namespace halyard::launcher::store
