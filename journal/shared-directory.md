@@ -93,7 +93,7 @@ others, say so by making the empty file `is-shared` in the directory.
 | A second job comes while the first is restarting, and sees [no sign of its launchers](bugs/second-job-that-sees-no-lock.md) | It gets in. If the first has a checkpoint on its hosts it takes the directory again, and the second's saves fail. |
 | A second job comes while the first is suspended, and cannot see its lock | It takes the first for dead. The first's saves fail once it continues. |
 
-## Format 3
+## Format 5
 
 Each object has the folder `NAME.checkpoints`, which only the job's user can read. No file in it is ever changed or renamed.
 
@@ -101,12 +101,12 @@ Each object has the folder `NAME.checkpoints`, which only the job's user can rea
 |---|---|
 | `members/M/ID.part` | Member M's state |
 | `ID.manifest` | Whose the checkpoint is, and each part's size and checksum. It is written after all the parts have been synced. Once it is synced itself, the checkpoint is committed. |
-| `members/0/ID.saved` | An empty mark, made next. A manifest that is not whole is damaged if it has a mark, and otherwise was never finished. |
+| `members/0/ID.saved` | A mark, made next. It is a block with the label, or empty after an upgrade. A manifest that is not whole is damaged if it has a mark, and otherwise was never finished. |
 | `writer-*`, here and in each member's folder | An empty folder through which its process reaches the files. A later process removes it, and so fences the earlier one. |
 | `claim-*`, `lock` | Empty files by which a job shows that it lives |
 | `upgraded-*` | An empty note of each old checkpoint that `upgrade` has seen |
 
-`ID` is `RUN-INCARNATION-COUNT-step-STEP`. The first three numbers order the checkpoints, and the step is a label. Each start of a job, and each
+`ID` is `RUN-INCARNATION-COUNT-step-STEP`. The first three numbers order the checkpoints in time, and [the label](one-label-one-rule.md) says which is best. Each start of a job, and each
 restart, takes a higher run than any that it finds.
 
 Numbers are little-endian, with no padding between them. A *digest* is XXH3's of 64 bits. A *text* is its length in 8 bytes, and then its
@@ -114,7 +114,7 @@ characters. A manifest is one *block*, and a part begins with one:
 
 | Bytes | A block |
 |--:|---|
-| 8 | `HALYMAN3` for a manifest, or `HALYPRT3` for a part |
+| 8 | `HALYMAN5` for a manifest, `HALYMRK5` for a mark, or `HALYPRT3` for a part |
 | 8 | The digest of the rest of the block |
 | 8 | The length of the whole block |
 | | The values below. A part's block is then padded with zeros to a multiple of 4,096 bytes. |
@@ -122,11 +122,16 @@ characters. A manifest is one *block*, and a part begins with one:
 | Bytes | A manifest's values |
 |--:|---|
 | 4 x 8 | The run, incarnation, count and step |
-| 8 | The run that began this work from its initial state. Checkpoints of earlier runs are never removed. |
+| 8 x 8 | The label: its work, job, timeline, count, step, distance, choice and chosen step |
+| 8, and 16 each | The length of its ancestry, and for each earlier timeline its id and the last count taken from it |
 | | Two texts: the program and the description |
 | 8 | After an upgrade from format 2, the digest of the ranks; otherwise 0 |
 | 8 | The number of members |
 | 28 each | For each member: its rank (4 bytes, and -1 after an upgrade), its part's size, its part's digest, and the digest of its part's block |
+| 280 | The command, as `CommandIdentity` lies in memory |
+| 8 | A digest of the names and descriptions of the loops around the object, or 0 |
+
+A new value goes at the end of a manifest, or of a part's block, and needs no new format: what a file lacks there is read as zeros. Formats 3 and 4 had `HALYMAN3`, no label and empty marks. Their parts are the same.
 
 | Bytes | A part's values |
 |--:|---|

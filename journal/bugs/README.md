@@ -16,7 +16,6 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
 - [After an upgrade, a loop that counts down preferred an old file](upgraded-countdown.md)
 - [A job with half of the disks can resume from an old step](one-of-two-disks.md)
-- [Stale local disks won over a further shared directory, and the reverse](stale-disks-beside-a-directory.md)
 - [A Devito operator's last bits can differ from those with MPI](devito-rounds-otherwise.md)
 - [Someone on the network's path can read and write a rank's memory](traffic-can-be-changed.md)
 
@@ -108,6 +107,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [Stale local disks won over a further shared directory, and the reverse](stale-disks-beside-a-directory.md)
 - [The library's threads had no stack beside large thread-local data](large-thread-local-data.md)
 - [Builds that read `oshcc -show` did not link](oshcc-show.md)
 - [A sum had other bits on other hosts](sum-follows-the-hosts.md)

@@ -15,6 +15,8 @@ A model tester of that fix showed, in `backups`, that manifests with no lineage 
 Such a manifest's lineage now comes from its owner, command and first run, and it stays until its step is passed. A restore tries the latest one's own lineage first.
 Format 3 does not record the arguments. So if the backup and the files beside it are both of that format, it counts as the same work, and is not named if it has fewer saves.
 
-**Test.** `archive.ReturnedBackups`, and `OldHistory` in `archive`.
+[One label and one rule](../one-label-one-rule.md) have since replaced all that: the further backup wins whatever its saves, and no other branch is removed.
+
+**Test.** `archive.ReturnedBackups`.
 
 **Cost.** Each opening reads two more manifests. The checkpoints of a start that a backup has outdone stay until the user removes them.

@@ -6,16 +6,16 @@
 
 **Cause.** The two were compared by their counts of saves. Those order only the checkpoints of jobs that have seen each other's.
 
-**Fix.** The store says how many steps an earlier job's checkpoint is from the start. One whose steps have only counted up wins over one that has made fewer. A job's own saves still go by count.
+**The first fix** had the store say how many steps an earlier job's checkpoint was from the start. One whose steps had only counted up won over one that had made fewer, and counts decided the rest. Three cases were left:
 
-**Test.** `archive.BothPlaces`.
-
-**Still open,** in `known_bug.countdown_prefers_stale_disks`: counts decide if the further one's steps have ever gone down, or if either is of format 3. The files do not say at which step a loop began,
-so a countdown's distance depends on which step was saved first. A higher step with a greater distance can then be the older checkpoint.
-
-A model tester of the fix found two more cases. No fix has been tried, and they have no test.
-
-| Script | Cause |
+| Case | Cause |
 |---|---|
-| `damaged-manifest-lets-stale-disks-win` | The latest manifest's step is paired with the distance of the one before, so counts decide |
-| `going-back-to-the-directory-deletes-the-local-step` | Saves after going back to the directory join the lineage of the local checkpoint that lacked disks, and so seem to overtake it |
+| `countdown_prefers_stale_disks` | Each place measured the distance from save to save, so a countdown's depended on which step was saved first. Counts decided. |
+| `damaged-manifest-lets-stale-disks-win` | The latest manifest's step was paired with the distance of the one before. Counts decided, and the next saves removed steps 40 and 60. |
+| `going-back-to-the-directory-deletes-the-local-step` | Saves after going back to the directory joined the lineage of the local checkpoint that lacked disks, and so seemed to overtake it. |
+
+**Fix.** [One label and one rule](../one-label-one-rule.md). The ranks count the distance at their step calls and write the ancestry, and a job removes only its own ancestors.
+
+**Tests.** `archive.BothPlaces`, `archive.Countdown`, and `Places` in `store_simulation`.
+
+**Cost.** A branch that has lost takes room until the user removes it.

@@ -175,7 +175,8 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.inputs = parse_paths(text); }},
     // Lets a job go back behind a save that went wrong. It is off because the job then repeats saved work. Turn it on
     // for one job. See journal/one-label-one-rule.md.
-    {"HALYARD_RESUME_STEP", "", "resume from the checkpoint of this step, and not the furthest: STEP, or NAME:STEP,...",
+    {"HALYARD_RESUME_STEP", "",
+     "resume from the checkpoint of this step, and not the furthest: STEP, or a list of NAME:STEP",
      [](Settings& s, Text text) { s.resume_steps = parse_resume_steps(text); }},
     {"HALYARD_TRUST_LEVELS", "off", "let a restored step exchange another time level than was next in turn",
      [](Settings& s, Text text) { s.trust_levels = parse_switch(text); }},
