@@ -15,6 +15,7 @@
 #define HALYARD_H
 
 #include "halyard/checkpoint.h"
+#include "halyard/file.h"
 #include "halyard/grid.h"
 #include "halyard/group.h"
 #include "halyard/halo.h"

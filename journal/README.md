@@ -130,6 +130,7 @@ describe the old one, which commit d20d084 has.
 | [useful-steps](useful-steps.md) | Where does the time go when a host is lost every minute? |
 | [checkpoint-directory](checkpoint-directory.md) | How do files survive a power loss, local disks and a process that wakes? |
 | [files](files.md) | Whose is a checkpoint file, who may remove it, and how is it found on another machine? |
+| [files-go-back](files-go-back.md) | How does a program's output go back with its checkpoint, and when is a file in doubt? |
 | [fields](fields.md) | How does a job resume on other ranks, and how is a whole field moved? |
 | [command-identity](command-identity.md) | When is saved work this command's own? |
 | [one-label-one-rule](one-label-one-rule.md) | Which checkpoint does a job take, and which may it remove, wherever they lie? |

@@ -8,6 +8,7 @@ module halyard
   use halyard_checkpoints
   use halyard_state_functions
   use halyard_exchanges
+  use halyard_files
   use halyard_grids
   use halyard_groups
   use halyard_halos

@@ -1,33 +1,71 @@
-! Flushing the program's units, which the library asks for at each save: see units.c.
+! What the library asks of the program's units: see units.c.
 module halyard_units
   use, intrinsic :: iso_c_binding
-  use, intrinsic :: iso_fortran_env, only: compiler_version, output_unit
+  use, intrinsic :: iso_fortran_env, only: output_unit
   implicit none
+
+  type :: file_name
+    character(:), allocatable :: text
+  end type
 
 contains
 
   ! Fortran has no list of its units, and those from NEWUNIT have any number, so each is found by its file.
-  ! It returns false if the unit can be flushed only while the other threads rest.
-  logical(c_bool) function flush_unit(descriptor, do_others_rest) result(is_done) bind(c, name='halyard_fortran_flush_unit')
+  ! The result is as in checkpoint/flush.h.
+  integer(c_int) function flush_unit(descriptor, is_only_thread) result(flushed) bind(c, name='halyard_fortran_flush_unit')
     integer(c_int), value :: descriptor
-    logical(c_bool), value :: do_others_rest
+    logical(c_bool), value :: is_only_thread
+    integer, parameter :: UNKNOWN = 0, YES = 1, SEQUENTIAL = 2, NO = 3
     character(40) :: path
     character(3) :: asynchronous, access, form
     integer :: unit, status
-    integer(c_int64_t) :: bytes
-    is_done = .true.
-    if (descriptor == 1) flush (output_unit, iostat=status)  ! which may share its file with the error unit
+    integer(c_int64_t) :: bytes, position
+    flushed = UNKNOWN
+    if (descriptor == 1) then  ! which may share its file with the error unit
+      flush (output_unit, iostat=status)
+      return
+    end if
     write (path, '(a, i0)') '/proc/thread-self/fd/', descriptor
     inquire (file=path, number=unit, asynchronous=asynchronous, access=access, form=form, iostat=status)
     if (status /= 0 .or. unit == -1) return
+    flushed = merge(SEQUENTIAL, YES, access == 'SEQ')
     ! By now another thread may have closed it, and gfortran crashes on a number that a write to a string has taken since.
     ! But it flushes a unit to tell its file's size, which needs no number. That leaves out asynchronous writes, and a text
     ! stream's unfinished line.
-    if (index(compiler_version(), 'GCC') == 1) then
-      if (asynchronous /= 'YES') inquire (file=path, size=bytes, iostat=status)
-      if (asynchronous /= 'YES' .and. access//form /= 'STRFOR') return
-      is_done = unit >= 0 .or. do_others_rest
+    if (unit >= 0 .or. is_only_thread) then
+      flush (unit, iostat=status)
+    else if (asynchronous == 'YES') then
+      flushed = NO
+    else
+      inquire (file=path, size=bytes, pos=position, iostat=status)
+      if (access//form == 'STRFOR' .and. position /= bytes + 1) flushed = NO
     end if
-    if (is_done) flush (unit, iostat=status)
   end function
+
+  subroutine flush_own_unit(unit) bind(c, name='halyard_fortran_flush_own_unit')
+    integer(c_int), value :: unit
+    integer :: status
+    flush (unit, iostat=status)
+  end subroutine
+
+  subroutine flush_named_unit(address) bind(c, name='halyard_fortran_flush_named_unit')
+    type(c_ptr), value :: address
+    type(file_name), pointer :: name
+    integer :: unit, status
+    call c_f_pointer(address, name)
+    inquire (file=name%text, number=unit, iostat=status)
+    if (status == 0 .and. unit /= -1) flush (unit, iostat=status)
+  end subroutine
+
+  ! A stream counts its position apart from its offset. A text's is set by a read, since a write would begin a line.
+  subroutine seek_unit(unit, offset) bind(c, name='halyard_fortran_seek_unit')
+    integer(c_int), value :: unit
+    integer(c_int64_t), value :: offset
+    character(3) :: access, form
+    integer :: status
+    inquire (unit, access=access, form=form)
+    if (access//form == 'STRFOR') read (unit, '()', advance='no', pos=offset + 1, iostat=status)
+    if (access//form == 'STRUNF') write (unit, pos=offset + 1, iostat=status)
+    call fseek(unit, offset, 0, status)
+  end subroutine
 end module

@@ -13,7 +13,7 @@ file(WRITE ${package}/library.path "../../lib/${soname}\n")
 # cffi knows the standard types itself, and -imacros keeps their headers out of the output.
 file(GLOB headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/include/halyard/*.h)
 add_custom_command(OUTPUT ${package}/halyard.cdef
-                   COMMAND ${CMAKE_C_COMPILER} -E -P -imacros stddef.h -imacros stdint.h "-D__attribute__(x)="
+                   COMMAND ${CMAKE_C_COMPILER} -E -P -imacros stddef.h -imacros stdint.h -imacros stdio.h "-D__attribute__(x)="
                            -I${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/include/halyard.h -o ${package}/halyard.cdef
                    DEPENDS ${PROJECT_SOURCE_DIR}/include/halyard.h ${headers} VERBATIM)
 add_library(halyard_python_at_exit MODULE at_exit.c)

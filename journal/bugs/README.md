@@ -7,9 +7,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 Each page names its expected failures, which `ctest -R known_bug` runs. These can lose data, or give a wrong result:
 
-- [A machine's crash loses output from before a saved step](output-is-not-synced.md)
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
-- [A save's flush raced with other threads, or missed their output](flushes-beside-threads.md)
 - [An inner loop's files of 0.2.0 can be restored under another description](old-inner-loop-under-a-new-description.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
@@ -140,6 +138,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A call on a living rank outlasted its incarnation](call-outlasts-its-incarnation.md)
 - [`HALYARD_SAME_WORK` was forgotten by a loop that did not save](same-work-is-forgotten.md)
+- [A restart doubled, emptied or lost a file's output, with status 0](files-at-a-restart.md)
+- [A machine's crash loses output from before a saved step](output-is-not-synced.md)
+- [A save's flush raced with other threads, or missed their output](flushes-beside-threads.md)
 - [One member's failed flush broke its group](failed-flush-breaks-the-group.md)
 - [Under cProfile every script was one program](python-under-a-profiler.md)
 - [Machines with working directories of their own were refused in another order](machines-with-own-folders.md)

@@ -41,7 +41,7 @@ Neither has a lock, so that is done only while every other thread is parked. A s
 A model tester of this found that `unitbuf`, which `cout` got otherwise, broke up a logger's lines (`save-garbles-a-logger-behind-cout`). And the search had missed `malloc`'s own mappings (`vector-of-ofstreams-is-not-flushed`) and pipes (`ofstream-on-a-pipe-is-not-flushed`).
 That wait also lasts until each thread has had a core, and at first one that was blocked in a write cost each save 5 s.
 
-**Open.** Beside a thread of the program's that can wake by itself, or that spins (`ofstream-beside-spinning-workers-is-not-flushed`), neither is flushed: `known_bug.streams.OwnBuffer` and `SpinningWorker`. Flushing under such a thread is what [garbled files with no fault](flushes-beside-threads.md), which is worse.
+**That left a gap.** Beside a thread of the program's that can wake by itself, or that spins (`ofstream-beside-spinning-workers-is-not-flushed`), neither is flushed. Flushing under such a thread is what [garbled files with no fault](flushes-beside-threads.md), which is worse.
 
 MPI's threads no longer count, and the search takes in OpenSHMEM's static variables, which lie in shared memory (`global-ofstream-of-an-openshmem-program-is-not-flushed`). `streams.files.mpich` and `streams.files.shmem` failed before.
 A model tester of the clients put a stream behind 80 MB of small blocks (`ofstream-after-a-large-heap-is-not-flushed`). The search now ends with the rest of that heap: `streams.files.large_heap`. So a C stream that is yet to be written costs one pass over it.
@@ -51,4 +51,7 @@ a profile had three quarters of the time in the search. The notes now use a desc
 
 
 [A later page](flushes-beside-threads.md) has what went wrong beside threads, and with named pipes.
-Two cases of Fortran's are open too. `known_bug.fortran.TwoWayReaderOfAPipe` has a named pipe whose reader could also write, and `.KernelWithAStaticRuntime` has a static runtime with no `use halyard`.
+
+**The search has since been deleted.** [A program now declares such a file](../files-go-back.md), or the job names it. So it is with a static Fortran runtime and no `use halyard`: `streams.files.*` and `fortran.Output`.
+
+**Open.** A named pipe that Fortran has open for both directions is not flushed if its reader could also write, since it then looks like the program's input: `known_bug.fortran.TwoWayReaderOfAPipe`. Open it with `action='write'`.

@@ -47,7 +47,5 @@ The test's formatted asynchronous writes crashed in gfortran's own thread once n
 **Cost.** Beside a thread that is awake, these buffers used to be flushed nearly always, and now are not, as in 3db911ab. A save that finds one with output waits for 1 ms, and for 50 ms once in 5 s.
 Other C streams no longer cost a wait. A named pipe that is open for both directions costs each save a search of `/proc`.
 
-**What is left.** [The limits](../../docs/limits.md) name the buffers.
-
-- A restart can lose their output: `known_bug.streams.PastTheStream`, `known_bug.streams.UnlockedCalls` and `known_bug.fortran.UnitsThatNeedTheirNumber`.
-- A parked thread could be woken during a flush by a signal's handler, or by a thread of MPI's. An `_unlocked` function that is found by `dlsym` is not seen. Python's `sys.stdout` is flushed whatever it is. No run has shown harm from these.
+**The wait for threads to rest has since been deleted.** Such a buffer is flushed only in a program of one thread. Otherwise [the program declares its flush, or the job names the file](../files-go-back.md).
+`streams.Standard` and `fortran.Output` test both ways, for the cases that had been expected failures. An `_unlocked` function that is found by `dlsym` is still not seen, and Python's `sys.stdout` is flushed whatever it is. No run has shown harm from these.

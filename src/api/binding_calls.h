@@ -41,13 +41,17 @@ HALYARD_API halyard_status halyard_private_checkpoint_create(halyard_group group
                                                              halyard_checkpoint* checkpoint);
 /* MPI is about to be loaded, and waits are to keep its messages moving. */
 HALYARD_API void halyard_private_expect_mpi(void);
-/* Each save first calls the flushers, on the program's thread, with the files that the process has open for writing.
- * Each returns 0 or an errno. */
-HALYARD_API void halyard_private_add_flusher(int (*flusher)(const int* descriptors, size_t count));
-HALYARD_API void halyard_private_remove_flusher(int (*flusher)(const int* descriptors, size_t count));
-/* Returns what `flush` does, on another thread, or 0 if that stays blocked on a lock. After EBUSY it is called
- * again if the program's other threads come to rest. */
-HALYARD_API int halyard_private_flush_unless_held(int (*flush)(int descriptor, bool do_others_rest), int descriptor);
+/* Each save calls the flushers, on the program's thread, with the files and pipes that the process has open for
+ * writing. Each sets `flushed` as in checkpoint/flush.h for those that it knows, and returns 0 or an errno. */
+HALYARD_API void halyard_private_add_flusher(int (*flusher)(const int* descriptors, uint8_t* flushed, size_t count));
+HALYARD_API void halyard_private_remove_flusher(int (*flusher)(const int* descriptors, uint8_t* flushed, size_t count));
+/* See checkpoint/unit_flush.h. */
+HALYARD_API void halyard_private_set_unit_flusher(int (*flusher)(int descriptor, bool is_only_thread));
+/* As halyard_file_open_descriptor, for a runtime that has the `descriptor` already, of an empty file with no name, and
+ * keeps its own idea of the offset. The second is as halyard_file_close_descriptor, but leaves the closing to it. */
+HALYARD_API halyard_status halyard_private_file_adopt(const char* path, int descriptor, halyard_flush_function flush,
+                                                      void (*seek)(void* argument, uint64_t offset), void* argument);
+HALYARD_API halyard_status halyard_private_file_release(int descriptor);
 /* As halyard_checkpoint_add_pointer, where `measure` gives the bytes that lie side by side in the present array. */
 HALYARD_API halyard_status halyard_private_checkpoint_add_pointer(halyard_checkpoint checkpoint, const char* name,
                                                                   const void* pointer, size_t bytes,

@@ -6,8 +6,8 @@
 #include "base/program_threads.h"
 #include "base/threads.h"
 #include "checkpoint/loop.h"
-#include "checkpoint/output.h"
 #include "checkpoint/session.h"
+#include "checkpoint/unit_flush.h"
 
 using namespace halyard;
 
@@ -48,11 +48,6 @@ void halyard_private_expect_mpi() { expect_mpi(); }
 
 void halyard_private_add_flusher(checkpoint::FileFlusher* flusher) { checkpoint::add_file_flusher(flusher); }
 void halyard_private_remove_flusher(checkpoint::FileFlusher* flusher) { checkpoint::remove_file_flusher(flusher); }
-
-int halyard_private_flush_unless_held(checkpoint::UnitFlusher* flush, int descriptor) {
-  int error = EAGAIN;  // if no thread can be started
-  checkpoint::error_of([&] { error = checkpoint::flush_unless_held(flush, descriptor); });
-  return error;
-}
+void halyard_private_set_unit_flusher(checkpoint::UnitFlusher* flusher) { checkpoint::set_unit_flusher(flusher); }
 
 HALYARD_END

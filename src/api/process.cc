@@ -196,9 +196,13 @@ void Process::leave() {
   std::exception_ptr error;
   for (const auto& each : std::exchange(owned_, {}))
     if (const std::exception_ptr own = capture_error([&] { each.second.close(false); }); !error) error = own;
+  if (const std::exception_ptr own = capture_error([&] { checkpoint::OutputFiles::of_process().finalize(agent_); });
+      !error)
+    error = own;
   try {
     checkpoints_.moves.while_finalizing(agent_, [&] { finalize_barrier(groups_); });
   } catch (...) {
+    checkpoint::OutputFiles::of_process().note_failure();
     // Local peers may still be running, and the shared variables outlive the library, so their direct writes must stop.
     // Another thread's call would keep the heartbeats going, and those peers would then wait for a verdict in vain.
     is_another_thread_inside_a_call() ? agent_.resign() : agent_.fencing().revoke_all();

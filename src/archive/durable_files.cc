@@ -27,7 +27,7 @@ void write_all(const Fd& file, ByteView bytes) {
 }  // namespace
 
 void write_new_file(const Folder& folder, const std::filesystem::path& name, std::initializer_list<ByteView> pieces) {
-  Fd file = folder.open(name, O_WRONLY | O_CREAT | O_EXCL);
+  Fd file = folder.open(name, O_WRONLY | O_CREAT | O_EXCL | O_NOFOLLOW);
   try {
     for (const ByteView piece : pieces) write_all(file, piece);
     require_success(fsync(file.get()));

@@ -122,7 +122,7 @@ void Folder::require_own(uid_t owner, const fs::path& name) const {
   if (owner == geteuid()) return;
   const auto moment = std::chrono::steady_clock::now().time_since_epoch().count();
   const fs::path probe = (name.empty() ? ".." : name.parent_path()) / fmt::format("owner-{}-{}", gettid(), moment);
-  const Fd file(openat(get(), probe.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const Fd file(openat(get(), probe.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW, 0600));
   struct stat own {};
   const bool is_own = file && fstat(file.get(), &own) == 0 && own.st_uid == owner;
   if (file) unlinkat(get(), probe.c_str(), 0);

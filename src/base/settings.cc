@@ -178,6 +178,10 @@ constexpr SettingInfo kTable[] = {
     {"HALYARD_RESUME_STEP", "",
      "resume from the checkpoint of this step, and not the furthest: STEP, or a list of NAME:STEP",
      [](Settings& s, Text text) { s.resume_steps = parse_resume_steps(text); }},
+    {"HALYARD_IGNORE_FILES", "", "output files that a restart may spoil, such as *.log,scratch/*",
+     [](Settings& s, Text text) {
+       for (const Text pattern : split(text, ',')) s.ignored_files.emplace_back(pattern);
+     }},
     {"HALYARD_TRUST_LEVELS", "off", "let a restored step exchange another time level than was next in turn",
      [](Settings& s, Text text) { s.trust_levels = parse_switch(text); }},
     {"HALYARD_FAILURE_TIMEOUT", "2s", "how long a process may be silent before it has failed; off for a debugger",

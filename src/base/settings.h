@@ -94,6 +94,7 @@ struct Settings {
   std::vector<SurveyedInput> surveyed_inputs;  // as many, under --tasks
   std::vector<ResumeStep> resume_steps;
   bool trust_levels{};
+  std::vector<std::string> ignored_files;
   std::string rehearsal;
   // Only the program can ask for these five.
   bool leaves_sigterm{};

@@ -42,7 +42,7 @@ std::string describe_skip(uint64_t step) {
       step);
 }
 
-Error failed_flush(uint64_t step, int error) {
+Error error_of_flush(uint64_t step, int error) {
   return Error(HALYARD_NO_RESOURCES,
                fmt::format("step {} is not saved, since one of a member's own files cannot be flushed ({}), and a "
                            "restart would not write that output again",
@@ -94,13 +94,17 @@ uint64_t Checkpoint::restore(Use use) {
   const bool saves_start = renews || (starts && start != Start::kFromTheTop);
   Resumption resumption(session_, options_, storage_->layout().provenance(), are_inputs_declared_);
   if (loaded.state && !renews) resumption.judge(agreement, loaded);
+  if (loaded.state && !renews) files_.compare(agreement, loaded.notes, !loaded.recut.empty());
   levels_.on_restored(storage_->earlier_exchanges(), loaded.step,
                       loaded.state && loaded.layout ? loaded.layout->turn() : 0,
                       world_incarnation == 0 && loaded.origin == HALYARD_ORIGIN_DIRECTORY);
   agreement.attempt([&] {
-    if (loaded.state && !renews) take_state(loaded);
+    if (loaded.state && !renews)
+      take_state(loaded), files_.restore(loaded.step);
+    else if (renews || starts || use == Use::kByHand)
+      files_.start();
     storage_->prepare_spare();
-    if (saves_start || loaded.is_unwritten) copy_time_ = copy_state();
+    if (saves_start || loaded.is_unwritten) files_.begin_save(), copy_time_ = copy_state();
   });
   agreement.maximum_of_each({});
 
@@ -275,6 +279,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
   const bool is_new_step = step != present_step_;
   in_session([&] {
     present_step_ = step;
+    files_.on_call(step, is_step);
     storage_->odometer().pass(step);
     memory_.end_choices();
     Counters& counters = session_.agent().counters();
@@ -317,7 +322,7 @@ Duration Checkpoint::copy_state() {
   const OwnWork work(session_);
   const Duration began = thread_processor_time();
   for (const auto& check : checks_) check(memory_);
-  storage_->take_snapshot(memory_, levels_.turn_to_save(outcome_.reason == Reason::kMove), 0);
+  storage_->take_snapshot(memory_, levels_.turn_to_save(outcome_.reason == Reason::kMove), files_.notes_bytes());
   return thread_processor_time() - began;
 }
 
@@ -328,7 +333,7 @@ void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move) {
   if (reason != Reason::kLook) {
     const OwnWork work(session_);
     pacer_->on_save_began();
-    outcome_.flush_error = flush_output();
+    if (reason != Reason::kInitialState && reason != Reason::kAgain) files_.begin_save();  // before their copy
     step_in_hand_ = step;
   }
   const bool meets =
@@ -352,12 +357,15 @@ void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move) {
 
 // On the background thread. Nothing leaves any member until all are known to have a good snapshot of one step.
 void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets) {
+  const SnapshotBarrier::Outcome met = meets ? barrier_->meet() : SnapshotBarrier::Outcome();
+  FileSave& files = files_.save();
+  if (const OwnWork work(session_); outcome_.reason != Reason::kLook) files.complete([&] { session_.check(); });
+  const uint64_t warner = files.warning.empty() ? 0 : ~static_cast<uint64_t>(group().members().self());
   struct {
     Unanimous position, siblings;
     SnapshotBarrier::Outcome barrier;
-    uint64_t distance, flush_error;
-  } vote{Unanimous(position), Unanimous(siblings), meets ? barrier_->meet() : SnapshotBarrier::Outcome(),
-         outcome_.distance, static_cast<uint64_t>(outcome_.flush_error)};
+    uint64_t distance, flush_error, first_warner;
+  } vote{Unanimous(position), Unanimous(siblings), met, outcome_.distance, static_cast<uint64_t>(files.error), warner};
   messenger_.maximum(vote);
   const OwnWork work(session_);
   if (!vote.position.holds())
@@ -373,9 +381,10 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   const Duration began = storage_->processor_time();
   outcome_.flush_error = static_cast<int>(vote.flush_error);
   if (outcome_.flush_error != 0)
-    outcome_.saved.error = failed_flush(outcome_.step, outcome_.flush_error);
+    outcome_.saved.error = error_of_flush(outcome_.step, outcome_.flush_error);
   else if (!outcome_.has_missed_barrier || !is_symmetric_)
-    outcome_.saved = storage_->save(outcome_.step, vote.distance, outcome_.reason == Reason::kInitialState);
+    storage_->set_notes(files.notes.encode()),
+        outcome_.saved = storage_->save(outcome_.step, vote.distance, outcome_.reason == Reason::kInitialState);
   else if (vote.barrier.wasted != 0 && vote.barrier.is_hopeless != 0 && outcome_.reason == Reason::kUsual &&
            vote.barrier.earlier_misses + 1 >= kMostMissedBarriers)
     outcome_.saved.error =
@@ -383,6 +392,8 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
                                              vote.barrier.earlier_misses));
   else if (vote.barrier.wasted != 0)
     session_.warn(describe_skip(outcome_.step) + "; while that goes on, saves are tried ever more seldom");
+  if (warner != 0 && warner == vote.first_warner && (session_.launch().restarts || outcome_.saved.in_directory))
+    std::fprintf(stderr, "halyard: warning: %s\n", files.warning.c_str());
   if (!outcome_.saved.is_saved) return pacer_->on_save_ended(std::nullopt);
   pacer_->on_save_ended(copy_time_ + storage_->processor_time() - began);
   if (const Timings timings = pacer_->schedule().timings(now()); options_.interval_steps == 0)
@@ -447,6 +458,7 @@ void Checkpoint::finish() {
     group().agree({CollectiveCall::kCheckpointLoopEnd});
     finish_save();
     stop();
+    files_.finish();
     if (rehearsal_) rehearsal_->look(), rehearsal_->note(kEnd);
     barrier(group());
     if (rehearsal_) rehearsal_->before(kEnd, false, [] {}), rehearsal_->after(kEnd, [] {});
@@ -467,6 +479,7 @@ void Checkpoint::stop() {
   info();
   if (pacer_) pacer_->leave();
   seat_.reset();
+  files_.leave();
 }
 
 // After a failure the next incarnation needs the checkpoint and the directory, whatever this one does on its way out.

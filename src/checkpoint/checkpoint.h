@@ -3,6 +3,7 @@
 
 #include "checkpoint/kept_memory.h"
 #include "checkpoint/level_watch.h"
+#include "checkpoint/loop_files.h"
 #include "checkpoint/moves.h"
 #include "checkpoint/pacer.h"
 #include "checkpoint/placement.h"
@@ -75,7 +76,7 @@ class Checkpoint {
     uint64_t distance = 0;
     Reason reason = Reason::kUsual;
     Storage::Saved saved;
-    int flush_error = 0;  // this member's errno, and after the vote any member's
+    int flush_error = 0;  // any member's errno
     bool has_missed_barrier = false;
     bool have_same_siblings = false;
   };
@@ -105,6 +106,7 @@ class Checkpoint {
   Session session_;
   Messenger messenger_{session_, Topic::kSave};
   LevelWatch levels_{session_, memory_};
+  LoopFiles files_{session_};
   halyard_checkpoint_info info_{};
 
   std::atomic<uint64_t> present_step_ = 0;

@@ -6,7 +6,7 @@
 #include <cstring>
 #include <fstream>
 
-#include "checkpoint/other_writers.h"
+#include "checkpoint/flush.h"
 
 // <iostream> would construct these as the library is loaded, which is before the C library has started.
 extern std::ostream standard_output __asm__("_ZSt4cout");
@@ -49,28 +49,28 @@ bool is_of_the_cxx_library(const void* table) {
 
 // Beside threads that run, a stream is made to flush itself from now on. That would break up a logger's lines.
 template <typename Letter>
-int flush_cxx_stream(std::basic_ostream<Letter>& stream) {
+bool flush_cxx_stream(std::basic_ostream<Letter>& stream) {
   const std::basic_streambuf<Letter>* const buffer = stream.rdbuf();
-  if (!buffer) return 0;
+  if (!buffer) return true;
   const bool is_empty = PutArea<Letter>::letters_in(buffer) == 0;
-  if (is_empty && PutArea<Letter>::exists_in(buffer)) return 0;
+  if (is_empty && PutArea<Letter>::exists_in(buffer)) return true;
   const bool is_plain = is_of_the_cxx_library<Letter>(class_of(buffer));
-  if (is_empty && is_plain) return 0;
-  if (!do_other_threads_come_to_rest()) {
+  if (is_empty && is_plain) return true;
+  if (!is_only_thread()) {
     if (is_plain) StreamFlags::add_unitbuf(stream);
-    return 0;
+    return false;
   }
-  if (!stream.rdbuf()) return 0;  // one of them may have changed it meanwhile
   errno = EIO;
-  return stream.rdbuf()->pubsync() == 0 || errno == EPIPE ? 0 : errno;
+  if (stream.rdbuf()->pubsync() != 0 && errno != EPIPE) note_failed_flush(errno);
+  return true;
 }
 
 }  // namespace
 
-int flush_cxx_streams() {
+bool flush_cxx_streams() {
   [[maybe_unused]] static const std::ios_base::Init standard_streams;
-  return std::max({flush_cxx_stream(standard_output), flush_cxx_stream(standard_log),
-                   flush_cxx_stream(wide_standard_output), flush_cxx_stream(wide_standard_log)});
+  flush_cxx_stream(standard_log), flush_cxx_stream(wide_standard_log);
+  return std::min(flush_cxx_stream(standard_output), flush_cxx_stream(wide_standard_output));
 }
 
 }  // namespace halyard::checkpoint

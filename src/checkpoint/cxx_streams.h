@@ -4,7 +4,7 @@
 
 namespace halyard::checkpoint {
 
-// Returns 0 or an errno. Unless the other threads rest, a buffer is left to its next writer.
-int flush_cxx_streams();
+// Returns false if output may be left. Beside other threads, a buffer is left to its next writer.
+bool flush_cxx_streams();
 
 }  // namespace halyard::checkpoint

@@ -3,7 +3,7 @@
 #include <dlfcn.h>
 
 #include "base/threads.h"
-#include "checkpoint/output.h"
+#include "checkpoint/flush.h"
 #include "checkpoint/session.h"
 #include "checkpoint/thresholds.h"
 

@@ -8,17 +8,18 @@
 #include <cerrno>
 #include <climits>
 #include <cstdint>
-#include <new>
 #include <string>
 #include <string_view>
 
+#include "checkpoint/flush.h"
+
 namespace halyard::checkpoint {
-namespace {
 
 // What the compiler passes to version 5 of its runtime for an INQUIRE. A FLUSH takes the same, as far as `status`.
 struct UnitInquiry {
-  static constexpr uint32_t kHasStatus = 1 << 5, kHasNumber = 1 << 9, kHasRecordLength = 1 << 12, kHasFile = 1 << 14,
-                            kHasAccess = 1 << 15, kHasForm = 1 << 16, kHasMoreFlags = 1U << 31;
+  static constexpr uint32_t kHasStatus = 1 << 5, kHasNumber = 1 << 9, kHasRecordLength = 1 << 12,
+                            kHasPosition = 1 << 13, kHasFile = 1 << 14, kHasAccess = 1 << 15, kHasForm = 1 << 16,
+                            kHasMoreFlags = 1U << 31;
   static constexpr uint32_t kHasAsynchronous = 1 << 0, kHasSize = 1 << 6;
 
   uint32_t flags = kHasStatus;
@@ -29,7 +30,7 @@ struct UnitInquiry {
   int32_t* number = nullptr;
   std::array<void*, 2> before_record_length{};
   int64_t* record_length = nullptr;
-  void* before_file = nullptr;
+  int64_t* position = nullptr;
   const char* file = nullptr;
   size_t file_length = 0;
   size_t access_length = 0;
@@ -51,6 +52,8 @@ struct UnitCalls {
   int32_t (*descriptor_of)(int32_t*);
 };
 
+namespace {
+
 // A Python package may bring a copy of its own, under another name.
 const char* gfortran_runtime(size_t index) {
   struct Search {
@@ -71,7 +74,7 @@ const char* gfortran_runtime(size_t index) {
 // Of each word, only the first three letters.
 struct UnitFacts {
   int32_t number = -1;
-  int64_t record_length = 0;
+  int64_t record_length = 0, position = 0, size = 0;
   std::string access = "   ", form = "   ", asynchronous = "   ";
 
   // A write to a string takes a number from NEWUNIT, and leaves a unit with no file behind. FNUM and FLUSH crash on
@@ -79,14 +82,14 @@ struct UnitFacts {
   bool has_file() const {
     return number != -1 && (access == "STR" || access == "DIR" || form == "UNF" || record_length >= 1 << 30);
   }
+  Flushed flushed() const { return access == "SEQ" ? Flushed::kSequential : Flushed::kYes; }
 };
 
 UnitFacts inquire_of_unit(const UnitCalls& calls, UnitInquiry inquiry) {
   UnitFacts facts;
   int32_t status = 0;
-  int64_t size = 0;
-  inquiry.flags |= UnitInquiry::kHasNumber | UnitInquiry::kHasRecordLength | UnitInquiry::kHasAccess |
-                   UnitInquiry::kHasForm | UnitInquiry::kHasMoreFlags;
+  inquiry.flags |= UnitInquiry::kHasPosition | UnitInquiry::kHasNumber | UnitInquiry::kHasRecordLength |
+                   UnitInquiry::kHasAccess | UnitInquiry::kHasForm | UnitInquiry::kHasMoreFlags;
   inquiry.status = &status;
   inquiry.number = &facts.number;
   inquiry.record_length = &facts.record_length;
@@ -94,7 +97,8 @@ UnitFacts inquire_of_unit(const UnitCalls& calls, UnitInquiry inquiry) {
   inquiry.form = facts.form.data();
   inquiry.asynchronous = facts.asynchronous.data();
   inquiry.access_length = inquiry.form_length = inquiry.asynchronous_length = facts.access.size();
-  inquiry.size = &size;
+  inquiry.position = &facts.position;
+  inquiry.size = &facts.size;
   calls.inquire(&inquiry);
   return status == 0 ? facts : UnitFacts();
 }
@@ -115,75 +119,73 @@ void flush_by_number(const UnitCalls& calls, int32_t unit) {
 }
 
 // Another thread may close a unit from NEWUNIT at any time, and a write to a string then takes its number. So such a
-// number is used only while the others rest. These two return false if they need that.
+// number is used only if there is no other thread.
 //
 // The runtime flushes a unit to tell its size, which takes no number. But that leaves out asynchronous writes, and a
 // text stream's unfinished line.
-bool flush_found_unit(const UnitCalls& calls, const UnitFacts& unit, int descriptor, bool do_others_rest) {
-  if (unit.asynchronous != "YES") {
-    inquire_by_file(calls, descriptor, UnitInquiry::kHasSize);
-    if (unit.access != "STR" || unit.form != "FOR") return true;
-  }
-  if (unit.number < 0 && !do_others_rest) return false;
-  flush_by_number(calls, unit.number);
-  return true;
+Flushed flush_found_unit(const UnitCalls& calls, const UnitFacts& unit, int descriptor, bool is_only_thread) {
+  if (unit.number >= 0 || is_only_thread) return flush_by_number(calls, unit.number), unit.flushed();
+  if (unit.asynchronous == "YES") return Flushed::kNo;
+  const UnitFacts after = inquire_by_file(calls, descriptor, UnitInquiry::kHasSize);
+  return unit.access == "STR" && unit.form == "FOR" && after.position != after.size + 1 ? Flushed::kNo : unit.flushed();
 }
 
 // The standard units are passed over, since a statement may be holding them.
-bool flush_other_unit(const UnitCalls& calls, int descriptor, bool do_others_rest) {
+Flushed flush_unit_by_descriptor(const UnitCalls& calls, int descriptor, bool is_only_thread) {
   constexpr int32_t kFurthestUnit = 10'000, kFirstNewUnit = -10;
+  const auto flush = [&](int32_t unit) {
+    return flush_by_number(calls, unit), inquire_of_unit(calls, {.unit = unit}).flushed();
+  };
   for (int32_t unit = 1; unit <= kFurthestUnit; ++unit)
-    if (unit != 5 && unit != 6 && calls.descriptor_of(&unit) == descriptor) return flush_by_number(calls, unit), true;
-  if (!do_others_rest) return false;
-  for (int32_t unit = kFirstNewUnit; unit >= -kFurthestUnit; --unit)
+    if (unit != 5 && unit != 6 && calls.descriptor_of(&unit) == descriptor) return flush(unit);
+  for (int32_t unit = kFirstNewUnit; is_only_thread && unit >= -kFurthestUnit; --unit)
     if (inquire_of_unit(calls, {.unit = unit}).has_file() && calls.descriptor_of(&unit) == descriptor)
-      return flush_by_number(calls, unit), true;
-  return true;
+      return flush(unit);
+  return Flushed::kUnknown;
 }
 
-// Only errno shows that a flush has failed.
-int error_of_unit_flush() { return errno == ENOSPC || errno == EDQUOT || errno == EFBIG || errno == EIO ? errno : 0; }
-
-int flush_unit_in(void* runtime, int descriptor, bool is_shared, bool do_others_rest) try {
-  const UnitCalls calls{reinterpret_cast<void (*)(UnitInquiry*)>(dlsym(runtime, "_gfortran_st_inquire")),
-                        reinterpret_cast<void (*)(UnitInquiry*)>(dlsym(runtime, "_gfortran_st_flush")),
-                        reinterpret_cast<int32_t (*)(int32_t*)>(dlsym(runtime, "_gfortran_fnum_i4"))};
-  if (!calls.inquire || !calls.flush || !calls.descriptor_of) return 0;
-  errno = 0;
-  if (descriptor == STDOUT_FILENO) flush_by_number(calls, 6);  // which may share its file with the error unit
+Flushed flush_unit_in(const UnitCalls& calls, int descriptor, bool is_open_twice, bool is_only_thread) {
+  // It may share its file with the error unit.
+  if (descriptor == STDOUT_FILENO) return flush_by_number(calls, 6), Flushed::kYes;
   const UnitFacts unit = inquire_by_file(calls, descriptor, UnitInquiry::kHasAsynchronous);
-  if (unit.number == -1) return error_of_unit_flush();
-  bool is_done = flush_found_unit(calls, unit, descriptor, do_others_rest);
-  if (is_shared && error_of_unit_flush() == 0) is_done &= flush_other_unit(calls, descriptor, do_others_rest);
-  const int error = error_of_unit_flush();
-  return error != 0 || is_done ? error : EBUSY;
-} catch (const std::bad_alloc&) {
-  return ENOMEM;
-}
-
-int flush_unit_in_each_runtime(int descriptor, bool is_shared, bool do_others_rest) {
-  bool is_done = true;
-  for (size_t index = 0; const char* path = gfortran_runtime(index); ++index) {
-    void* const runtime = dlopen(path, RTLD_LAZY | RTLD_NOLOAD);
-    if (!runtime) continue;
-    const int error = flush_unit_in(runtime, descriptor, is_shared, do_others_rest);
-    dlclose(runtime);
-    if (error != 0 && error != EBUSY) return error;
-    is_done &= error == 0;
-  }
-  return is_done ? 0 : EBUSY;
+  if (unit.number == -1) return Flushed::kUnknown;
+  const Flushed found = flush_found_unit(calls, unit, descriptor, is_only_thread);
+  return is_open_twice ? flush_unit_by_descriptor(calls, descriptor, is_only_thread) : found;
 }
 
 }  // namespace
 
 bool has_gfortran_runtime() { return gfortran_runtime(0) != nullptr; }
 
-int flush_gfortran_unit(int descriptor, bool do_others_rest) {
-  return flush_unit_in_each_runtime(descriptor, false, do_others_rest);
+struct GfortranRuntimes::Runtime {
+  std::unique_ptr<void, int (*)(void*)> library;
+  UnitCalls calls;
+};
+
+GfortranRuntimes::GfortranRuntimes() {
+  for (size_t index = 0; const char* path = gfortran_runtime(index); ++index) {
+    Runtime runtime{{dlopen(path, RTLD_LAZY | RTLD_NOLOAD), dlclose}};
+    void* const library = runtime.library.get();
+    if (!library) continue;
+    const UnitCalls calls{reinterpret_cast<void (*)(UnitInquiry*)>(dlsym(library, "_gfortran_st_inquire")),
+                          reinterpret_cast<void (*)(UnitInquiry*)>(dlsym(library, "_gfortran_st_flush")),
+                          reinterpret_cast<int32_t (*)(int32_t*)>(dlsym(library, "_gfortran_fnum_i4"))};
+    runtime.calls = calls;
+    if (calls.inquire && calls.flush && calls.descriptor_of) runtimes_.push_back(std::move(runtime));
+  }
 }
 
-int flush_gfortran_unit_of_shared_file(int descriptor, bool do_others_rest) {
-  return flush_unit_in_each_runtime(descriptor, true, do_others_rest);
+GfortranRuntimes::~GfortranRuntimes() = default;
+
+// Only errno shows that a flush has failed.
+int GfortranRuntimes::flush(int descriptor, bool is_open_twice, bool is_only_thread) const {
+  Flushed flushed = Flushed::kUnknown;
+  for (const Runtime& runtime : runtimes_) {
+    errno = 0;
+    flushed = std::max(flushed, flush_unit_in(runtime.calls, descriptor, is_open_twice, is_only_thread));
+    if (errno == ENOSPC || errno == EDQUOT || errno == EFBIG || errno == EIO) return -errno;
+  }
+  return static_cast<int>(flushed);
 }
 
 }  // namespace halyard::checkpoint

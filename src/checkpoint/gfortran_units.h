@@ -1,13 +1,26 @@
 // The units of GNU Fortran code in a program that need not use Halyard's module, such as a kernel under C or Python.
 #pragma once
 
+#include <memory>
+#include <vector>
+
 namespace halyard::checkpoint {
 
 bool has_gfortran_runtime();
-// Flushes the unit that has this file open, in each such runtime. It waits for the unit's lock, and returns 0 or an
-// errno, as flush_unless_held expects.
-int flush_gfortran_unit(int descriptor, bool do_others_rest);
-// The same for a file that is open more than once, which takes a search.
-int flush_gfortran_unit_of_shared_file(int descriptor, bool do_others_rest);
+
+// The shared ones that are loaded now.
+class GfortranRuntimes {
+ public:
+  GfortranRuntimes();
+  GfortranRuntimes(const GfortranRuntimes&) = delete;
+  ~GfortranRuntimes();
+
+  // As a UnitFlusher. It waits for the unit's lock. A file that is open twice takes a search.
+  int flush(int descriptor, bool is_open_twice, bool is_only_thread) const;
+
+ private:
+  struct Runtime;
+  std::vector<Runtime> runtimes_;
+};
 
 }  // namespace halyard::checkpoint

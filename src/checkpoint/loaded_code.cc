@@ -1,18 +1,15 @@
 #include "checkpoint/loaded_code.h"
 
-#include <dlfcn.h>
 #include <link.h>
-#include <pthread.h>
-#include <sys/syscall.h>
-#include <sys/uio.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <cstdint>
+#include <mutex>
 #include <span>
 #include <string_view>
+
+#include "base/function_ref.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -44,64 +41,50 @@ uintptr_t dynamic_value(const dl_phdr_info& object, int tag) {
   return 0;
 }
 
-// Halyard and fmt hold the lock around such calls.
-bool imports_a_writer_with_no_lock(const dl_phdr_info& object) {
-  const std::string_view file = without_folder(object.dlpi_name);
-  if (file.starts_with("libhalyard.") || file.starts_with("libfmt.")) return false;
+void for_each_import(const dl_phdr_info& object, FunctionRef<void(std::string_view)> visit) {
   const auto* const symbols = items_at<Elf64_Sym>(object, dynamic_value(object, DT_SYMTAB));
   const auto* const names = items_at<char>(object, dynamic_value(object, DT_STRTAB));
-  const auto is_among = [&](int table, int size) {
-    const std::span relocations(items_at<Elf64_Rela>(object, dynamic_value(object, table)),
-                                dynamic_value(object, size) / sizeof(Elf64_Rela));
-    return std::ranges::any_of(relocations, [&](const Elf64_Rela& relocation) {
-      const size_t index = ELF64_R_SYM(relocation.r_info);
-      return index != 0 && symbols[index].st_shndx == SHN_UNDEF && writes_with_no_lock(names + symbols[index].st_name);
-    });
-  };
-  return is_among(DT_JMPREL, DT_PLTRELSZ) || is_among(DT_RELA, DT_RELASZ);
+  for (const auto& [table, size] : {std::pair(DT_JMPREL, DT_PLTRELSZ), std::pair(DT_RELA, DT_RELASZ)})
+    for (const Elf64_Rela& relocation : std::span(items_at<Elf64_Rela>(object, dynamic_value(object, table)),
+                                                  dynamic_value(object, size) / sizeof(Elf64_Rela)))
+      if (const size_t index = ELF64_R_SYM(relocation.r_info); index != 0 && symbols[index].st_shndx == SHN_UNDEF)
+        visit(names + symbols[index].st_name);
 }
 
-// Each thread's lies at the same place in the C library's record of that thread.
-uintptr_t robust_list_of(pid_t thread) {
-  uintptr_t head = 0;
-  size_t bytes = 0;
-  return syscall(SYS_get_robust_list, thread, &head, &bytes) == 0 ? head : 0;
+// Halyard and fmt hold a stream's lock, and keep no file open. A program that has a static copy of the C++ library
+// shows only what that imports for its files.
+void look_at_object(const dl_phdr_info& object, LoadedCode& code) {
+  const std::string_view file = without_folder(object.dlpi_name);
+  if (file.starts_with("libhalyard.") || file.starts_with("libfmt.") || file.starts_with("libstdc++.")) return;
+  code.has_cxx_files_over_streams |= file.starts_with("libc++.");
+  int calls_of_static_copy = 0;
+  for_each_import(object, [&](std::string_view function) {
+    code.bypasses_stream_locks |= writes_with_no_lock(function);
+    calls_of_static_copy += function == "fopen64" || function == "writev";
+    if (!function.starts_with("_Z")) return;
+    for (const char* name : {"basic_filebuf", "basic_ofstream", "basic_fstream"})
+      code.has_cxx_files |= function.find(name) != function.npos;
+  });
+  code.has_cxx_files |= file.empty() && calls_of_static_copy >= 2;
 }
 
 }  // namespace
 
 // The loader's lock is held throughout a search, which is made again only when it has loaded more.
-bool can_bypass_stream_locks() {
-  static std::atomic<uint64_t> loads_found_clean = 0;
+LoadedCode look_at_loaded_code() {
+  static std::mutex mutex;
+  static LoadedCode code;
+  static uint64_t loads_seen = 0;
+  const std::lock_guard lock(mutex);
   uint64_t loads = 0;
-  enum Finding { kGoOn, kAsBefore, kImported };
   const auto look = [](dl_phdr_info* object, size_t, void* count) -> int {
     *static_cast<uint64_t*>(count) = object->dlpi_adds;
-    if (object->dlpi_adds == loads_found_clean) return kAsBefore;
-    return imports_a_writer_with_no_lock(*object) ? kImported : kGoOn;
+    if (object->dlpi_adds != loads_seen) look_at_object(*object, code);
+    return object->dlpi_adds == loads_seen;
   };
-  static std::atomic<bool> is_imported = false;
-  if (is_imported || dl_iterate_phdr(look, &loads) == kImported)
-    is_imported = true;
-  else
-    loads_found_clean = loads;
-  return is_imported;
-}
-
-// For debuggers, the C library exports the size, the count and the offset of that field of a thread's record. It is
-// read through the kernel, since the thread may have ended.
-std::string library_in_which_began(pid_t thread) {
-  static const auto* const field =
-      static_cast<const uint32_t*>(dlsym(RTLD_DEFAULT, "_thread_db_pthread_start_routine"));
-  const uintptr_t own = robust_list_of(0), other = robust_list_of(thread);
-  if (!field || own == 0 || other == 0) return "";
-  void* function = nullptr;
-  const iovec to{static_cast<void*>(&function), sizeof function};
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  const iovec from{reinterpret_cast<void*>(other - own + pthread_self() + field[2]), sizeof function};
-  Dl_info home{};
-  if (process_vm_readv(gettid(), &to, 1, &from, 1, 0) <= 0 || dladdr(function, &home) == 0) return "";
-  return std::string(without_folder(home.dli_fname));
+  dl_iterate_phdr(look, &loads);
+  loads_seen = loads;
+  return code;
 }
 
 }  // namespace halyard::checkpoint

@@ -1,17 +1,16 @@
-// What the loader and the C library can tell of the code in this process.
+// What the loader can tell of the code in this process, by the functions that it imports.
 #pragma once
-
-#include <sys/types.h>
-
-#include <string>
 
 namespace halyard::checkpoint {
 
-// Whether the program or a library of its calls putc_unlocked or the like. If none does, a C stream's lock keeps every
-// writer out.
-bool can_bypass_stream_locks();
-
-// The name of the file, without its folder, that has the function which pthread_create was given. Empty if unknown.
-std::string library_in_which_began(pid_t thread);
+struct LoadedCode {
+  // Some code calls putc_unlocked or the like. Otherwise a C stream's lock keeps every writer out.
+  bool bypasses_stream_locks = false;
+  // Some may have a std::ofstream, whose FILE looks like a C stream that is yet to be used.
+  bool has_cxx_files = false;
+  // That of LLVM's library looks like any C stream.
+  bool has_cxx_files_over_streams = false;
+};
+LoadedCode look_at_loaded_code();
 
 }  // namespace halyard::checkpoint

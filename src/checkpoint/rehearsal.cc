@@ -8,7 +8,7 @@
 
 #include "bootstrap/lone_ranks.h"
 #include "checkpoint/exit.h"
-#include "checkpoint/output.h"
+#include "checkpoint/flush.h"
 #include "checkpoint/thresholds.h"
 
 namespace halyard::checkpoint {

@@ -46,10 +46,24 @@ constexpr Duration kForDiskAfterFailure = 300ms;
 constexpr Duration kFlushTimeout = 1s;
 // How often a flush tries again for a stream to which another thread is writing.
 constexpr Duration kHeldStreamCheckPeriod = 100us;
-// A thread that has run for this long was not about to park.
-constexpr Duration kTimeToPark = 1ms;
-// How long a save waits for workers to stop spinning, so that it can flush a buffer that has no lock.
-constexpr Duration kWaitForRest = 50ms;
+// The library's own threads can spoil a count of the program's.
+constexpr int kMostCountsOfThreads = 100;
+constexpr size_t kMostInheritedFiles = 64;
+
+// A declared file is read and copied in such blocks.
+constexpr uint64_t kFileBlockBytes = 256 * kKiB;
+// Its stage is memory, and is committed without waiting for a save once it holds this much.
+constexpr uint64_t kMostStagedBytes = 16 * kMiB;
+// Each loop that is under way asks again and again for the digests at two lengths.
+constexpr size_t kMostKnownDigests = 16;
+// So much of an undeclared file is compared on each side of the noted length.
+constexpr uint64_t kFileSampleBytes = 256;
+// Two changes of a file that are closer than this may get the same time.
+constexpr std::chrono::seconds kCoarsestFileTime = 3s;
+// By one rank's message.
+constexpr size_t kMostNamedFiles = 4;
+// After this a doubt is named again at the end.
+constexpr Duration kTimeToOverlookADoubt = 10s;
 
 // A member that has waited so long for the others at a snapshot says so, and they have heard it after the second time.
 constexpr Duration kLongSnapshotWait = 50ms;

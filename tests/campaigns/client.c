@@ -90,6 +90,7 @@ int main(int count, char** given) {
   if (count < 2 || !path || !own_rank) return 2;
   arguments = given + 1;
   events = open(path, O_WRONLY | O_APPEND);
+  halyard_file_ignore(path);
   rank = atoi(own_rank);
   salt = number_of("salt");
   const char* hidden = getenv("INPUT"); /* as a file that neither the command nor the description names */

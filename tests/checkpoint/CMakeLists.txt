@@ -59,7 +59,6 @@ foreach(bug LevelLeftOut NewArrayIsNotExchanged SwappedInANewJob SuspendedJob Sw
   checkpoint_known_bug(${bug} "is not the right outcome")
 endforeach()
 checkpoint_known_bug(LoopThatWaitsForAnotherGroup "steps were repeated")
-checkpoint_known_bug(PowerCut ": that is not the right outcome" SOMETIMES) # the kernel may write the file back by itself
 checkpoint_known_bug(EmptiedLocalDisk ": that is not the right outcome")
 checkpoint_known_bug(TurnsFirstBrokenAtTheSave "other arrays than were next in turn")
 set(groups ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python

@@ -6,7 +6,6 @@ import shutil
 import signal
 import unittest
 
-from faults.disk import Disk
 from harness import enter_private_namespaces, until
 from scripts import COUNT, Test
 from turns_test import TurnsTest
@@ -179,32 +178,6 @@ class LoopThatWaitsForAnotherGroup(Test):
 
     def control(self) -> None:
         self.test_repeats_no_step_at_a_move(waits=False)
-
-
-class PowerCut(Test):
-    def test_loses_no_output_of_a_saved_step(self, sync: str = "pass") -> None:
-        try:
-            disk = Disk(self.folder)
-        except SystemExit:
-            self.skipTest("this needs loop devices and ext4")
-        self.write(f"""
-            halyard.init(resilient=True)
-            samples = open("{disk.path}/samples", "r+b", 0)
-            os.fsync(samples)
-            def advance(step):
-                samples.seek(step)
-                samples.write(b"x")
-                {sync}
-            loop(halyard.Checkpoint(dict(u=np.ones(1)), directory="{disk.path}/saved", interval_steps=5), advance)""")
-        (disk.path / "samples").write_text("." * 12)
-        self.lines(self.start(ranks=1, STEPS=7))
-        disk.lose_power()
-        disk.restart()
-        self.assertEqual(self.lines(self.start(ranks=1)), ["from 5"])
-        self.assertEqual((disk.path / "samples").read_text(), "x" * 12, "that is not the right outcome")
-
-    def control(self) -> None:
-        self.test_loses_no_output_of_a_saved_step("os.fsync(samples)")
 
 
 class EmptiedLocalDisk(Test):

@@ -50,9 +50,6 @@ if(TARGET halyard_fortran)
   target_link_libraries(fortran_kernels_caller PRIVATE halyard ${CMAKE_DL_LIBS})
   halyard_python_tests(fortran output_test.py Output)
   set_tests_properties(fortran.Output PROPERTIES LABELS unsanitized)
-  halyard_known_bug(fortran.UnitsThatNeedTheirNumber SHOWS "AssertionError: Lists differ: .1000,"
-                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/output_test.py
-                    TRIGGER UnitsThatNeedTheirNumber CONTROL Output.test_every_kind_of_unit_once_that_thread_has_ended)
 
   add_executable(fortran_arguments_test arguments_test.f90)
   target_link_libraries(fortran_arguments_test PRIVATE fortran_expectations)
@@ -90,10 +87,8 @@ if(TARGET halyard_fortran)
   target_compile_definitions(fortran_static_kernels_caller PRIVATE KERNEL=NULL)
   target_link_libraries(fortran_static_kernels_caller PRIVATE halyard ${CMAKE_DL_LIBS})
   target_link_options(fortran_static_kernels_caller PRIVATE -static-libgfortran LINKER:--export-dynamic-symbol=write_sample)
-  foreach(bug TwoWayReaderOfAPipe KernelWithAStaticRuntime)
-    halyard_known_bug(fortran.${bug} SHOWS ": output is missing"
-                      COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER ${bug} CONTROL ${bug}.control)
-  endforeach()
+  halyard_known_bug(fortran.TwoWayReaderOfAPipe SHOWS ": output is missing" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
+                    TRIGGER TwoWayReaderOfAPipe CONTROL TwoWayReaderOfAPipe.control)
   halyard_python_tests(fortran compiling_test.py Compiling)
   set_tests_properties(fortran.Compiling PROPERTIES ENVIRONMENT_MODIFICATION
                        "FC=set:${CMAKE_Fortran_COMPILER};MODULES=set:${PROJECT_BINARY_DIR}/modules")

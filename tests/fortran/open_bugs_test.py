@@ -33,14 +33,5 @@ class TwoWayReaderOfAPipe(Test):
         self.test_gets_what_came_before_the_save(os.O_RDONLY)
 
 
-class KernelWithAStaticRuntime(Test):
-    def test_has_its_file_flushed(self, program: str = "fortran_static_kernels_caller") -> None:
-        self.run_program(program)
-        self.assertEqual(list((self.folder / "trace").read_bytes()), [1, 2, 3, 4, 5], "output is missing")
-
-    def control(self) -> None:
-        self.test_has_its_file_flushed("fortran_kernels_caller")
-
-
 if __name__ == "__main__":
     unittest.main()

@@ -1,24 +1,34 @@
 """What a program wrote before a checkpoint is in its files after a restart."""
 import os
+import re
 import subprocess
 import tempfile
 import unittest
 from pathlib import Path
 
-from harness import program, test_program
+from harness import expect, program, test_program
 
 
-def letters_beside_a_writer(way: str) -> list[int]:
+def letters_beside_a_writer(way: str, in_doubt: tuple[str, ...] | None = None) -> list[int]:
+    """A second run must name the files that are `in_doubt`, and no other of these."""
+    names = "log", "asynchronous", "line", "twice"
     with tempfile.TemporaryDirectory() as folder:
-        subprocess.run([test_program("fortran_writer_thread"), way], cwd=folder, stdout=subprocess.PIPE, check=True, timeout=240)
-        return [Path(folder, name).read_bytes().count(b"x") for name in ("log", "asynchronous", "line", "twice")]
+        command = [test_program("fortran_writer_thread"), way]
+        subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, check=True, timeout=240)
+        letters = [Path(folder, name).read_bytes().count(b"x") for name in names]
+        if in_doubt is not None:
+            ended = subprocess.run(command, cwd=folder, capture_output=True, text=True, timeout=240, env=os.environ | {"HALYARD_IGNORE_FILES": "snapshot*"})
+            named = tuple(name for name in names if f"the file '{name}' may lack output" in ended.stderr)
+            expect((ended.returncode, named) == (65 if in_doubt else 0, in_doubt), f"status {ended.returncode}: {ended.stderr}")
+        return letters
 
 
 class Output(unittest.TestCase):
     def keeps_every_sample(self, runtime):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        subprocess.run([program("halyard"), "run", "-n", "2", "--restarts", "1", "--", test_program(f"fortran_output_{runtime}")],
-                       cwd=folder, stdin=subprocess.DEVNULL, check=True, timeout=120)
+        ended = subprocess.run([program("halyard"), "run", "-n", "2", "--restarts", "1", "--", test_program(f"fortran_output_{runtime}")],
+                               cwd=folder, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, timeout=120)
+        self.assertEqual((ended.returncode, set(re.findall(r"at rank \d, the file '(\w+)", ended.stderr))), (65, {"appended"}), ended.stderr)
         for name in (f"{kind}.{rank}" for kind in ("numbered", "new", "appended") for rank in (0, 1)):
             with self.subTest(name):
                 self.assertEqual(set((folder / name).read_bytes()), set(range(1, 101)))
@@ -35,11 +45,24 @@ class Output(unittest.TestCase):
         self.assertEqual(list(output), sorted([1, 2, 3, 4, 5] * 2))
         self.assertEqual(list((folder / "trace").read_bytes()), [1, 2, 3, 4, 5])
 
+    def test_that_of_a_kernel_with_a_static_runtime_is_named(self) -> None:
+        for name, outcome in ("fortran_static_kernels_caller", (65, True)), ("fortran_kernels_caller", (0, False)):
+            with self.subTest(name), tempfile.TemporaryDirectory() as folder:
+                for _ in "first", "resumed":
+                    ended = subprocess.run([test_program(name)], cwd=folder, env=os.environ | {"DIRECTORY": "saved"}, capture_output=True, timeout=60)
+                self.assertEqual((ended.returncode, b"the file 'trace' may lack output" in ended.stderr), outcome, ended.stderr)
+
     def test_beside_a_thread_that_opens_and_closes_units(self):
         self.assertEqual(letters_beside_a_writer("often")[0], 1000)
 
     def test_every_kind_of_unit_once_that_thread_has_ended(self) -> None:
-        self.assertEqual(letters_beside_a_writer("ends"), [1000] * 4)
+        self.assertEqual(letters_beside_a_writer("ends", ()), [1000] * 4)
+
+    def test_every_kind_of_unit_beside_that_thread_if_it_is_declared(self) -> None:
+        self.assertEqual(letters_beside_a_writer("declared", ()), [1000] * 4)
+
+    def test_otherwise_those_that_need_their_number_are_named(self) -> None:
+        self.assertEqual(letters_beside_a_writer("once", ("asynchronous", "line", "twice"))[0], 1000)
 
     def test_no_save_crashes_on_a_unit_that_has_just_been_closed(self) -> None:
         subprocess.run([test_program("fortran_closing_thread")], cwd=self.enterContext(tempfile.TemporaryDirectory()), check=True, timeout=240)
@@ -75,13 +98,6 @@ class Output(unittest.TestCase):
     def test_a_save_fails_if_a_file_cannot_be_flushed(self):
         for how in "full-unit", "full-stream":
             self.assertIn("cannot be flushed (File too large)", self.troubled(how))
-
-
-class UnitsThatNeedTheirNumber(unittest.TestCase):
-    """An open bug."""
-
-    def test_beside_a_thread_that_is_awake(self) -> None:
-        self.assertEqual(letters_beside_a_writer("once"), [1000] * 4, "output is missing")
 
 
 if __name__ == "__main__":

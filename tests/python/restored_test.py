@@ -4,6 +4,8 @@ import unittest
 
 from programs_test import WithFolder, script, start
 
+IN_DOUBT = 65
+
 LOOP = """
 halyard.init(resilient=True)
 os.chdir({folder!r})
@@ -26,15 +28,19 @@ print({result})
 
 
 class Restarted(WithFolder):
-    def results(self, **parts):
+    def results(self, status=lambda: 0, **parts):
         with start(2, script(LOOP.format(folder=str(self.folder), **parts)), restarts=1) as job:
-            self.assertEqual(job.finish(), 0, job)
+            self.assertEqual(job.finish(), status(), job)
             return job.lines
 
 
 class BufferedFiles(Restarted):
     def keeps_every_line(self, **parts):
-        self.results(result="file.close()", **parts)
+        def status():
+            """The files are appended to, and the job must say so if that has repeated a line."""
+            return IN_DOUBT if any(len((self.folder / rank).read_text().split()) > 60 for rank in "01") else 0
+
+        self.results(result="file.close()", status=status, **parts)
         for rank in "01":
             self.assertEqual(set(map(int, (self.folder / rank).read_text().split())), set(range(60)))
 
@@ -110,6 +116,7 @@ builder.start()"""
     def test_a_compressed_file_is_left_to_the_thread_that_writes_it(self):
         set_up = """
 import gzip, threading
+halyard.ignore_files(str(halyard.rank()))  # each start writes it whole, which no save can know
 state, lines = {'u': np.zeros(1)}, [f'{each}\\n' for each in range(1_000_000)]
 def dump():
     with gzip.open(str(halyard.rank()), 'wt') as file:

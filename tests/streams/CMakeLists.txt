@@ -1,13 +1,8 @@
 add_executable(streams_own_buffer own_buffer.cc)
 target_link_libraries(streams_own_buffer PRIVATE halyard Threads::Threads)
-foreach(way alone parked large_heap)
+foreach(way alone parked waking spinning)
   halyard_job_test(streams.files.${way} RANKS 1 COMMAND $<TARGET_FILE:streams_own_buffer> ${way})
-  set_tests_properties(streams.files.${way} PROPERTIES LABELS unsanitized) # a sanitizer has a heap of its own
 endforeach()
-halyard_known_bug(streams.OwnBuffer SHOWS "output is missing" COMMAND $<TARGET_FILE:streams_own_buffer>
-                  TRIGGER waking CONTROL waking-flushed)
-halyard_known_bug(streams.SpinningWorker SHOWS "output is missing" COMMAND $<TARGET_FILE:streams_own_buffer>
-                  TRIGGER spinning CONTROL spinning-flushed)
 
 function(own_buffer_test name definitions)
   add_executable(streams_own_buffer_${name} own_buffer.cc)
@@ -38,7 +33,3 @@ foreach(way locking_by_caller cout dprintf)
 endforeach()
 halyard_python_tests(streams standard_test.py Standard)
 set_tests_properties(streams.Standard PROPERTIES LABELS unsanitized) # the library looks at a buffer that has no lock
-foreach(bug PastTheStream UnlockedCalls)
-  halyard_known_bug(streams.${bug} SHOWS "is not true : not every line" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/standard_test.py
-                    TRIGGER ${bug} CONTROL ${bug}.control)
-endforeach()

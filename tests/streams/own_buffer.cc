@@ -1,5 +1,5 @@
-// What a C++ stream holds at a save should be in its file. The argument may name another thread, and say that the
-// program flushes for itself.
+// What C++ streams hold at a save is in their file, whose flush has been declared. The argument may name another
+// thread.
 #include <halyard.h>
 #include <unistd.h>
 
@@ -50,22 +50,23 @@ int main(int argc, char** argv) {
 
   static std::ofstream lasting = open();
   std::ofstream local = open();
-  const std::vector<std::string> rows(way == "large_heap" ? 10'000 : 0, std::string(8000, ' '));
   std::vector<std::ofstream> moving;
-  if (!rows.empty()) moving.reserve(100);  // which fits no gap before them
+  std::vector<std::ofstream*> streams;
+  const auto flush = [](void* all) {
+    for (std::ofstream* stream : *static_cast<std::vector<std::ofstream*>*>(all))
+      if (!stream->flush()) return EIO;
+    return 0;
+  };
+  if (halyard_file_add(name.c_str(), flush, &streams)) return 2;
   for (off_t written = 0; ++step <= 5;) {
-    if (step == 4) moving.reserve(1000);  // which malloc gives a mapping of its own
     moving.push_back(open());
-    std::vector<std::ofstream*> streams{&lasting, &local};
+    streams = {&lasting, &local};
     for (std::ofstream& stream : moving) streams.push_back(&stream);
-    for (std::ofstream* stream : streams) {
-      *stream << 'x';
-      ++written;
-      if (way.ends_with("flushed")) stream->flush();
-    }
+    for (std::ofstream* stream : streams) *stream << 'x', ++written;
     if (halyard_checkpoint_save(checkpoint, step)) return 2;
     if (lseek(file, 0, SEEK_END) != written) return std::puts("output is missing"), 1;
   }
+  if (halyard_file_remove(name.c_str())) return 2;
 #ifdef WITH_SHMEM
   shmem_finalize();
 #else

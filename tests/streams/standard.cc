@@ -1,4 +1,5 @@
 // Writes numbered lines to the standard stream that the argument names, saves, and ends as if it had been killed.
+// With FLUSH it declares the stream's flush. With DIRECTORY it saves there, and a second run only resumes.
 #include <halyard.h>
 #include <unistd.h>
 
@@ -31,11 +32,19 @@ int main(int, char** argv) {
   const std::string_view way = argv[1];
   uint64_t state = 0, step = 0;
   halyard_checkpoint checkpoint = nullptr;
-  if (halyard_init(nullptr) || halyard_checkpoint_create(HALYARD_WORLD, nullptr, &checkpoint) ||
-      halyard_checkpoint_add(checkpoint, "state", &state, sizeof state) ||
-      halyard_checkpoint_restore(checkpoint, &step) != HALYARD_NO_CHECKPOINT)
+  const halyard_checkpoint_options options{.size = sizeof options, .directory = std::getenv("DIRECTORY")};
+  if (halyard_init(nullptr) || halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint) ||
+      halyard_checkpoint_add(checkpoint, "state", &state, sizeof state))
     return 2;
-  std::ofstream file("/dev/stdout", std::ios::app);
+  if (const halyard_status status = halyard_checkpoint_restore(checkpoint, &step); status != HALYARD_NO_CHECKPOINT)
+    return status ? 2 : halyard_finalize();
+  std::ofstream file;
+  if (way == "redirected" || way == "ofstream") file.open("/dev/stdout", std::ios::app);
+  const auto flush = [](void* own) {
+    static_cast<std::ofstream*>(own)->flush(), std::cout.flush();
+    return std::fflush(stdout) == 0 ? 0 : errno;
+  };
+  if (std::getenv("FLUSH") && halyard_file_add("/dev/stdout", flush, &file)) return 2;
   if (way == "redirected")
     std::cout.rdbuf(file.rdbuf());
   else
@@ -96,6 +105,7 @@ int main(int, char** argv) {
       (way == "clog" ? std::clog : std::cout) << line << '\n';
     if (halyard_checkpoint_save(checkpoint, line + 1)) _exit(3);
   }
+  if (options.directory && halyard_checkpoint_wait(checkpoint)) _exit(3);
   is_done = true;
   if (other.joinable()) other.join(), std::cout.flush();
   _exit(0);

@@ -41,6 +41,7 @@ int main(int count, char** words) {
   task = atoi(own_task);
   rank = atoi(own_rank);
   trail = open("trail", O_WRONLY | O_APPEND | O_CREAT, 0600);
+  halyard_file_ignore("trail");
   char hold[64];
   snprintf(hold, sizeof hold, "hold-%d", task);
   note("started", 0);

@@ -118,6 +118,7 @@ void StencilLoad::make_checkpoint() {
       .description = "the check's stencil",  // a worker's arguments differ from job to job
       .interval_steps = workload_.checkpoint_every,
       .start_again_if_lost = 1};
+  halyard_file_ignore("*");  // the records, which tell of every incarnation
   recorder_.call(ApiCall::set_up, [&] { return halyard_checkpoint_create(group_, &options, &checkpoint_); });
   recorder_.call(ApiCall::set_up, [&] {
     return halyard_checkpoint_add(checkpoint_, "header", &state_.header(), sizeof state_.header());

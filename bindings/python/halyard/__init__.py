@@ -16,6 +16,7 @@ from ._checkpoint import Checkpoint, CheckpointInfo
 from ._errors import (BadSetting, Cause, Error, HeapFull, InvalidArgument, LaunchFailed, Mismatch, NoCheckpoint,
                       NoResources, NotStarted, PeerFailed, TimedOut)
 from ._exit import finalize
+from ._files import add_file, ignore_files, open_file, remove_file
 from ._grid import Block, Field, Grid
 from ._group import Group, world
 from ._halo import Edge, Halo
@@ -35,6 +36,7 @@ put, signal, get, atomic, fence, quiet = (
 __all__ = [
     "init", "rejoin", "finalize", "abort", "rank", "size", "incarnation", "host_of", "is_out", "connect", "counter",
     "Grid", "Field", "Block", "Levels", "Checkpoint", "CheckpointInfo", "SavedField", "Group", "world", "Halo", "Edge",
+    "open_file", "add_file", "remove_file", "ignore_files",
     "zeros", "signals", "free", "register", "put", "signal", "get", "atomic", "fence", "quiet", "Context",
     "wait", "wait_any", "wait_all", "test",
     "Error", "PeerFailed", "TimedOut", "InvalidArgument", "HeapFull", "NoResources", "Mismatch", "BadSetting",

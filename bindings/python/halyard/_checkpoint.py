@@ -190,7 +190,7 @@ class Checkpoint:
         :meth:`step` before each step, and should write the results.
 
         When a member fails, ``work`` is left by :class:`PeerFailed`. Under ``halyard run --restarts`` the process then
-        ends inside this call, with only its standard streams flushed, so open files in a ``with`` inside ``work``.
+        ends inside this call, with only its standard streams flushed, so open files with :func:`open_file`.
         Otherwise, or after ``init(will_rejoin=True)``, this call raises the error.
         """
         status, first = ffi.new("halyard_status*"), ffi.new("uint64_t*")

@@ -12,7 +12,9 @@ import sys
 import threading
 from typing import Any, Callable, Iterator
 
-from . import _clauses, _interrupt, _job, _status
+import numpy as np
+
+from . import _clauses, _interrupt, _job, _output, _status
 from ._errors import Error, NotStarted, PeerFailed
 from ._library import at_exit, ffi, lib
 
@@ -112,13 +114,25 @@ def _leave() -> None:
         elif _mpi_will_wait():
             _finalize_before_mpi()
         else:
-            in_use = _job.open_grids, _job.open_checkpoints, _job._keep_alive, _job.open_contexts
-            ctypes.pythonapi.Py_IncRef(ctypes.py_object(in_use))  # their arrays must outlive the interpreter
+            _keep_arrays_beyond_the_interpreter()
             at_exit.halyard_python_finalize_at_exit()
     elif _job.has_failed_to_finalize:
         _leave_mpi_unfinished(_error_status())
     if _job.has_lost_a_thread and os.getpid() == _pid:
         at_exit.halyard_python_fail_at_exit()
+
+
+def _keep_arrays_beyond_the_interpreter() -> None:
+    """Those that other ranks can write. A checkpoint's are not among them, since a save works on a copy."""
+    _job.open_checkpoints.clear()
+    in_use: list[object] = [_job.open_grids, _job._keep_alive, _job.open_contexts]
+    # An array's class keeps its module's variables, and so their files, alive. Python clears those only if the module lives on too.
+    kinds = [kind for kind in _output.with_subclasses(np.ndarray) if not kind.__module__.startswith(("numpy", "halyard"))]
+    if kinds and (_job.open_grids or _job._keep_alive):
+        in_use += [sys.modules.get(kind.__module__) for kind in kinds]
+    if kinds:
+        _output.flush_at_exit()  # an array may hold a file too
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object(in_use))
 
 
 def _mpi_will_wait() -> bool:

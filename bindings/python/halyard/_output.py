@@ -2,27 +2,33 @@
 from __future__ import annotations
 
 import atexit
+import contextlib
 import errno
 import gc
 import io
 import itertools
+import logging
 import os
+import stat
 import sys
 import threading
 import weakref
 from typing import Any, Iterator
 
-from . import _interrupt, _job
+from . import _files, _interrupt, _job
 from ._library import ffi, private
+
+_FLUSHED, _NOT_FLUSHED, _DOES_NOT_MATTER = 1, 3, 4  # as in src/checkpoint/flush.h
+_OWN_BUFFERS = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO
 
 _streams: list[weakref.ref[Any]] = []  # the collector lists none that it has frozen since
 _frozen = 0  # how many objects it had frozen at the last search
 
 
-def _with_subclasses(*kinds: type) -> Iterator[type]:
+def with_subclasses(*kinds: type) -> Iterator[type]:
     for kind in kinds:
         yield kind
-        yield from _with_subclasses(*type.__subclasses__(kind))
+        yield from with_subclasses(*type.__subclasses__(kind))
 
 
 def _reachable_after_a_freeze() -> list[Any]:
@@ -46,7 +52,7 @@ def _reachable_after_a_freeze() -> list[Any]:
 
 def _buffered_streams() -> list[Any]:
     """Python keeps no list of them, and nothing shows that one has been made for a file that was open already."""
-    kinds = set(_with_subclasses(io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom))
+    kinds = set(with_subclasses(*_OWN_BUFFERS, io.BufferedIOBase, logging.StreamHandler))
     objects = _reachable_after_a_freeze() + [stream() for stream in _streams]
     # A thread that is building a tuple fails if another refers to that. So the list is filled, searched and emptied
     # within one call into C, which keeps the GIL.
@@ -66,26 +72,47 @@ def _is_safe_beside_threads(stream: Any) -> bool:
     return getattr(type(stream.buffer), "write", None) in (io.BufferedWriter.write, io.BufferedRandom.write)
 
 
-def _flush(descriptors: Any, count: int) -> int:
-    files = set(descriptors[0:count] if count else [])
+def _flush_stream(stream: Any, is_alone: bool) -> int:
+    if not isinstance(stream, _OWN_BUFFERS) or not (is_alone or _is_safe_beside_threads(stream)):
+        return _NOT_FLUSHED  # such as a compressor, whose file would be of no use if it were cut here
+    with contextlib.suppress(BrokenPipeError, BlockingIOError):  # a pipe's reader has gone, or the program does not wait for it
+        stream.flush()
+    return _FLUSHED
+
+
+def _flush(descriptors: Any, flushed: Any, count: int) -> int:
+    places = {descriptor: place for place, descriptor in enumerate(descriptors[0:count] if count else [])}
     is_alone = sum(each.name != "halyard-interrupt" for each in threading.enumerate()) == 1
     for stream in _buffered_streams():
-        with _job.despite_a_lost_stream():
-            if not is_alone and not _is_safe_beside_threads(stream):
-                continue
-            if stream.fileno() in files:
-                try:
-                    stream.flush()
-                except (BrokenPipeError, BlockingIOError):
-                    pass  # a pipe's reader has gone, or the program does not wait for it
-                except OSError as error:
-                    return error.errno or errno.EIO
-            elif stream.writable() and os.path.sameopenfile(stream.fileno(), 1):
-                stream.flush()
+        try:  # a context manager would double the time that thousands of files take
+            is_log = isinstance(stream, logging.StreamHandler)
+            descriptor = (stream.stream if is_log else stream).fileno()
+        except (AttributeError, ValueError, OSError):
+            continue
+        if descriptor not in places and (is_log or descriptor not in _files.declared):
+            continue
+        try:
+            outcome = _DOES_NOT_MATTER if is_log else _flush_stream(stream, is_alone)
+        except (AttributeError, ValueError):
+            continue  # another thread has closed it
+        except OSError as error:
+            if descriptor != 1 or stat.S_ISREG(os.fstat(1).st_mode):
+                return error.errno or errno.EIO
+            continue
+        if descriptor in places and descriptor > 2:
+            flushed[places[descriptor]] = max(flushed[places[descriptor]], outcome)
     _job.flush_streams()
     return 0
 
 
-_flusher = ffi.callback("int(const int*, size_t)", _flush, onerror=_interrupt.raise_after_call)
+def flush_at_exit() -> None:
+    """For files that the interpreter may never get to close."""
+    for stream in _buffered_streams():
+        with _job.despite_a_lost_stream():
+            if isinstance(stream, _OWN_BUFFERS) and stream.writable() and stat.S_ISREG(os.fstat(stream.fileno()).st_mode):
+                _flush_stream(stream, False)
+
+
+_flusher = ffi.callback("int(const int*, uint8_t*, size_t)", _flush, onerror=_interrupt.raise_after_call)
 private.halyard_private_add_flusher(_flusher)
 atexit.register(private.halyard_private_remove_flusher, _flusher)

@@ -34,6 +34,7 @@ Recorder::Recorder(const std::string& folder, int rank) {
       folder + "/" + std::to_string(rank) + "-" + std::to_string(now()) + "-" + std::to_string(getpid()) + ".record";
   file_ = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_APPEND | O_CLOEXEC, 0644);
   if (file_ < 0) throw std::system_error(errno, std::generic_category(), path);
+  halyard_file_ignore("*.record");
   note("started", R"("rank":%d,"pid":%d)", rank, getpid());
 }
 

@@ -25,6 +25,7 @@ program ring_client
   counting = [(i, i = 1, words)]
   rank = from_environment('HALYARD_RANK')
   open (newunit=record, file=trim(folder)//'/'//text(rank)//'-'//text(microseconds())//'.record', status='new')
+  call halyard_file_ignore('*.record')
   call note('started', field('rank', rank)//field('pid', getpid()))
   call note('placed', field('machine', from_environment('AUDIT_MACHINE'))//field('job', from_environment('AUDIT_JOB')))
   call set_up()

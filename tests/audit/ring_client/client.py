@@ -13,6 +13,7 @@ import numpy as np
 FOLDER, RANK = sys.argv[1], int(os.environ["HALYARD_RANK"])
 OPTIONS = {name: int(value) for name, _, value in (word.partition("=") for word in sys.argv[2:])}
 RECORD = open(f"{FOLDER}/{RANK}-{time.time():.6f}.record", "x", buffering=1)
+halyard.ignore_files("*.record")
 ORIGINS = ["start", "memory", "directory", "lost"]
 WORDS = np.arange(1024)
 

@@ -1,0 +1,55 @@
+# Files go back with the checkpoint
+
+**The problem.** A program that kept the five rules, and appended a line at each step, had 107 lines for 100 steps after a restart, with status 0. One that opened its report in the set-up lost half of it.
+An HDF5 file lost 700 of 1,000 rows, and a power cut 50 of 100 samples. The round before had tried to find every buffer by itself, by [searching the heap and watching threads](bugs/flushes-beside-threads.md).
+That could never say what a restart does to a file, and it failed with other runtimes.
+
+**The choice.** The program declares a file, and the library takes that one back. Of any other it says whether going back may have harmed it. [The manual](../docs/files.md) has the calls.
+
+## Taking a file back
+
+Each save notes a declared file's length and CRC. The calling thread only flushes and asks for the length. The new bytes are read and synced in the background, before the vote that lets any part leave.
+
+| Rule | What broke it |
+|---|---|
+| Cut the file at each restore | An outer or finished loop restores first, and cuts off what the inner or later one has saved. So does a job that resumes an old step. |
+| Only seek, and cut at the end | The set-up writes its heading again before any restore. With a date in it, the digest then differs, and a longer one overwrites the first saved line. A sequential Fortran unit cuts its file at its first write. |
+| Always write to a scratch file, and copy at saves | Nothing, but all output is written twice, and nobody can watch the report grow. Not built. |
+| Move the tail to a side file | It needs one for each going back, which must outlive the job. Not built. |
+| **Write to a *stage* only while the file has a tail** | Chosen |
+
+The stage is a memory file with the same offsets, and `dup3` switches the program's descriptor. A restore drops it. A save commits it, as does passing the file's end or 16 MiB. A new job that finds no checkpoint commits at once.
+
+- **The first step call drops the stage again,** if the save was made in that call. So "resuming from step 50", or a heading at the top of the loop's body, is not added.
+- **A finished loop may save while it repeats its last steps,** and so overwrite bytes that a later loop has noted. With times in them, that loop's digest would fail. So a note also has the length and CRC at which its loop began.
+  If the position is the same and the bytes since then are whole, the file is right. That is why the digest is a CRC: it can start from any earlier value. If the position differs, the file is in doubt, which costs less than a refusal.
+- **The tail is dropped only at an exit with 0.** The first plan was `halyard_finalize`, or the close. But a program also does both after an error in its set-up, which would have cut the file to its heading.
+  A job that has found no checkpoint drops it at the close, since it may read the file back.
+- **A closed file keeps its note,** because the set-up of a restart opens it again.
+- **There is no append mode.** After a restart from before the first save, nothing says how long the file was.
+- **A second rank is refused** by a lock on one byte far beyond the end, whose place depends on the incarnation. A lock on the whole file would let a paused rank keep its successor out.
+- **On another host's own disk** the file is in doubt, and not refused: the work is worth more than the report. The launcher makes no unasked move of such a rank.
+
+In C the stream comes from `fopencookie`, since nothing else tells of an `fclose`. A Fortran unit is opened on an empty file, so that the runtime never believes in a tail. A formatted stream is positioned by a read of nothing, since a write would leave a line open.
+
+## Where the notes lie
+
+They are in the part's preamble, which can now grow. An entry of the state would have had a fixed size, and would have stopped every resumption on other ranks. After a recut each member reads the notes of some parts, and those of declared files
+are gathered, since the last rank's file now belongs to another. A part with no notes, as from an upgrade, leaves an existing file's bytes alone and puts it in doubt.
+
+## Undeclared files
+
+The plan was to judge at the restore: shorter, or longer and in append mode. That misses a file opened with "w" at step 0 and "a" afterwards, and a Fortran unit, which appends with no `O_APPEND`.
+And it blames a program that cuts its own file back just after the restore. So a file is watched until the steps have gone on: at the first call, after one step, and at the next save.
+
+A `std::ofstream`'s `FILE` looks like a C stream that is yet to be used, and results that are written after the steps must need no new line. The loader's tables tell them apart, as far as they show that a program has no such stream at all.
+
+A save syncs through the program's own descriptor. Opening the file again would be simpler, but closing it drops the program's `fcntl` locks.
+
+**Deleted:** the search of the heap, the wait for threads to rest, and the guess at which threads are MPI's. A buffer with no lock is flushed only in a program of one thread. Otherwise its file is named.
+
+**Not seen:** a file that a step opens and closes; one that a restart empties and fills to its old length again; and a buffer of the program's own above a stream that the library has flushed.
+
+## The pause
+
+`tests/files/many_files.f90` and `many_files.py` time it.

@@ -1,0 +1,83 @@
+// What a checkpoint records of the program's files. journal/files-go-back.md has the reasons.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+
+namespace halyard::checkpoint {
+
+// A file's length, and the CRC of that many of its bytes.
+struct FileMark {
+  uint64_t length = 0;
+  uint64_t digest = 0;
+};
+
+struct FileNote {
+  enum class Kind : uint32_t {
+    kOpened,     // by halyard_file_open, and so it has digests
+    kClosed,     // likewise, and it is complete
+    kFlushed,    // the program has opened it, and held nothing back
+    kUnflushed,  // it may have
+  };
+
+  Kind kind{};
+  uint16_t appends = 0;    // it can be written only at its end
+  uint16_t is_at_end = 0;  // where its descriptor stood
+  FileMark end{};
+  FileMark begin{};      // when the loop that saves began
+  uint64_t machine = 0;  // see local_machine_of
+  uint64_t inode = 0;
+
+  bool has_digest() const { return kind <= Kind::kClosed; }
+  // Whether `found` is some other file, since the noted one is on another machine's disk.
+  bool is_elsewhere(const struct stat& found) const;
+};
+
+// Why a file may not be that of a calm run.
+enum class FileDoubt : uint32_t {
+  kUnflushed,
+  kShorter,
+  kAppended,
+  kOverwritten,
+  kElsewhere,
+  kUnnoted,
+  kRepeatedOtherwise,
+  kChanged,
+  kOutOfOrder,
+  kUnwritten,
+  kOfFormerRank,
+};
+// The file's name, what has happened, and the cure.
+std::string describe_doubt(const std::string& name, FileDoubt doubt);
+
+// Each by the file's name.
+using FileDoubts = std::map<std::string, FileDoubt>;
+struct FileNotes {
+  bool is_of_step_call = false;  // so all that was written before that call is in the files
+  std::map<std::string, FileNote> files;
+  FileDoubts doubts;
+
+  // Its size does not depend on the digests.
+  Bytes encode() const;
+  // Nothing for a checkpoint that was saved with no notes.
+  static std::optional<FileNotes> decode(ByteView bytes);
+};
+
+// A file's name is its path with no links, and is relative if it lies within the folder in which the process began. So
+// a job may be moved together with its files.
+constexpr const char* kNameOfStandardOutput = "/dev/stdout";  // and of any file that the process has inherited
+std::string name_of_file(const std::string& path);
+std::string name_of_resolved_file(const std::string& path);
+std::string path_of_file(const std::string& name);
+// All zeros if it is missing.
+struct stat facts_of_file(const std::string& name);
+// This machine, if the file is on a disk of its own. Otherwise 0.
+uint64_t local_machine_of(const std::string& name);
+
+}  // namespace halyard::checkpoint

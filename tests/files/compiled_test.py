@@ -1,0 +1,85 @@
+"""Output files of programs in C, C++ and Fortran, through restarts."""
+import unittest
+
+from harness import test_program
+from scripts import Test
+
+IN_DOUBT = 65
+REPORT = "begun in incarnation +\nfrom 0\n" + "".join(f"{step}{'.' * 20 * step}\n" for step in range(100))
+
+
+class Compiled(Test):
+    def run_program(self, name: str, *words: object, **variables: object) -> tuple[int, str]:
+        status, _, errors = self.outcome(self.start(*words, program=test_program(name), options="--restarts 3", **variables))
+        return status, errors
+
+
+class FromCxx(Compiled):
+    def test_a_declared_file_is_that_of_a_calm_run(self) -> None:
+        for way in "stream", "ofstream", "descriptor":
+            with self.subTest(way):
+                (self.folder / "report").write_text("an earlier job's\n" * 10_000)
+                status, errors = self.run_program("files_report", way, 17, 18, 57, 90)
+                self.assertEqual(status, 0, errors)
+                self.assertNotIn("warning", errors)
+                self.assertEqual((self.folder / "report").read_text(), REPORT)
+
+    def test_an_undeclared_one_is_named(self) -> None:
+        for way, words in ("emptied", "is shorter"), ("appended", "has the output of the repeated steps twice"), ("plain ofstream", "may lack"):
+            with self.subTest(way):
+                status, errors = self.run_program("files_report", way, 57)
+                self.assertEqual(status, IN_DOUBT, errors)
+                self.assertRegex(errors, f"the file 'report' {words}.*halyard_file_open")
+
+    def test_with_no_restart_it_draws_only_a_warning(self) -> None:
+        status, errors = self.run_program("files_report", "plain ofstream")
+        self.assertEqual((status, errors.count("warning: a restart could lose output of the file 'report'")), (0, 1), errors)
+        self.assertEqual((self.folder / "report").read_text(), REPORT)
+
+    def test_unless_it_does_not_matter(self) -> None:
+        for way, pattern in ("plain ofstream, ignored", ""), ("plain ofstream", "other,report"), ("appended", str(self.folder / "r*")):
+            with self.subTest(way):
+                status, errors = self.run_program("files_report", way, 57, HALYARD_IGNORE_FILES=pattern)
+                self.assertEqual((status, "'report'" in errors), (0, False), errors)
+
+    def test_results_that_are_written_after_the_steps_need_no_new_line(self, program: str = "files_late_results") -> None:
+        status, errors = self.run_program(program, "-")
+        self.assertEqual((status, "the file" in errors), (0, False), errors)
+        self.assertEqual((self.folder / "results").read_text(), "30 from 20\n")
+
+
+class BesideMpi(Compiled):
+    def test_its_own_files_are_not_in_doubt(self) -> None:
+        for mpi in "mpich", "ompi":
+            with self.subTest(mpi):
+                FromCxx.test_results_that_are_written_after_the_steps_need_no_new_line(self, f"files_late_results_{mpi}")
+
+
+class FromFortran(Compiled):
+    NAMES = "text", "stream", "records", "bytes"
+
+    def contents(self) -> list[bytes]:
+        return [(self.folder / name).read_bytes() for name in self.NAMES]
+
+    def test_each_kind_of_unit_is_as_after_a_plain_open_and_a_calm_run(self) -> None:
+        self.assertEqual(self.run_program("files_units", "rewind")[0], 0)
+        calm = self.contents()
+        for deaths in (), (17, 18, 57, 100), (99,):
+            with self.subTest(deaths):
+                for name, content in zip(self.NAMES, calm):
+                    (self.folder / name).write_bytes(b"old" + content)
+                status, errors = self.run_program("files_units", "declared", *deaths)
+                self.assertEqual(status, 0, errors)
+                self.assertEqual([name for name, one, other in zip(self.NAMES, calm, self.contents()) if one != other], [])
+
+    def test_each_is_named_if_it_is_not_declared(self) -> None:
+        for way in "rewind", "append":
+            with self.subTest(way):
+                status, errors = self.run_program("files_units", way, 57)
+                self.assertEqual((status, [name for name in self.NAMES if f"at rank 0, the file '{name}'" not in errors]), (IN_DOUBT, []), errors)
+                for name in self.NAMES:
+                    (self.folder / name).unlink()
+
+
+if __name__ == "__main__":
+    unittest.main()

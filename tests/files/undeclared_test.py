@@ -1,0 +1,138 @@
+"""A file that is not declared is right after a restart, or the job names it and ends with a status of its own."""
+import os
+import subprocess
+import sys
+import unittest
+
+from faults.disk import Disk
+from harness import enter_private_namespaces
+from programs import IN_DOUBT, FilesTest, numbers
+from scripts import PYTHON
+
+
+class Undeclared(FilesTest):
+    def writing(self, opening: str, each_step: str = "print(step, file=file)", set_up: str = "") -> None:
+        self.program(f"""
+            name = "report" if WRITES else os.devnull
+            {set_up}
+            def work(first):
+                file = {opening}
+                for step in range(first, 12):
+                    checkpoint.step(step), checkpoint.wait()
+                    {each_step}
+                    reach(step, hasattr(file, "flush") and file)
+                say("done from", first)
+            checkpoint = saving()
+            checkpoint.run(work)""")
+        (self.folder / "report").write_text("")
+
+
+class InDoubt(Undeclared):
+    def test_each_way_to_spoil_it(self) -> None:
+        for words, *parts in [
+                ("is shorter", "early", "print(step, file=file)", "early = open(name, 'w')"),
+                ("is shorter", "open(name, 'w')"),
+                ("has the output of the repeated steps twice", "open(name, 'a' if first else 'w')"),
+                ("has the output of the repeated steps twice", "open(name, 'r+'); file.seek(0, 2)", "print(time.time(), file=file)"),
+                ("has the output of the repeated steps twice", "open(name, 'r+')", "file.seek(0, 2), print(step, file=file)"),
+                ("has had output of the saved steps overwritten", "open(name, 'r+')"),
+                ("may lack output", "os.open(name, os.O_WRONLY)", "os.pwrite(file, b'x', step)"),
+                ("may lack output", "__import__('gzip').open(name, 'at')")]:
+            with self.subTest(parts):
+                self.writing(*parts)
+                self.assertEqual(self.assert_in_doubt(self.job("8"), f"at rank 0, the file 'report' {words}"), ["done from 5"])
+
+    def test_later_checkpoints_remember_it_until_it_is_said_not_to_matter(self) -> None:
+        self.writing("open(name, 'a')")
+        self.assert_in_doubt(self.job("8", DIRECTORY="saved"), "twice")
+        self.writing("open(os.devnull, 'w')")
+        self.assert_in_doubt(self.job(DIRECTORY="saved"), "the file 'report' has the output of the repeated steps twice")
+        self.lines(self.job(DIRECTORY="saved", HALYARD_IGNORE_FILES="report"))
+
+    def test_with_no_launcher_the_process_gives_the_status(self) -> None:
+        self.writing("open(name, 'a')")
+        for deaths, status in ("8", -9), ("", IN_DOUBT):
+            ended = subprocess.run([PYTHON, "main.py"], cwd=self.folder, env=os.environ | {"DIRECTORY": "saved", "DEATHS": deaths}, timeout=120)
+            self.assertEqual(ended.returncode, status)
+
+    def test_a_task_is_done_all_the_same(self) -> None:
+        self.writing("open(name, 'a')")
+        options = "--tasks 1 --ranks-per-task 2 --restarts 1 --checkpoint-dir disk"
+        self.assertRegex(self.assert_in_doubt(self.job("8", options=options), "twice")[0], "done from 5")
+        self.assertEqual(self.outcome(self.job(options=options))[1], [])
+
+
+class NotInDoubt(Undeclared):
+    def test_each_step_writes_at_its_own_place(self) -> None:
+        for each_step, expected in ("file.write(f'{step:x}')", "0123456789ab"), ("file.write('x')", "x" * 12):
+            self.writing("open(name, 'r+')", f"file.seek(step), {each_step}")
+            self.assert_right(self.job("8 11"), expected)
+
+    def test_the_program_cuts_the_file_back_itself(self) -> None:
+        self.writing("open(name, 'a'); WRITES and file.truncate(2 * first)")
+        self.assert_right(self.job("8"), numbers(12))
+
+    def test_the_ranks_were_stopped_at_the_save(self) -> None:
+        self.writing("open(name, 'a')", "reach(f'before-{step}'), print(step, file=file)")
+        self.assert_right(self.job("before-5"), numbers(12))
+
+    def test_a_log_and_a_file_that_the_work_says_does_not_matter(self) -> None:
+        self.writing("open(name, 'a'); halyard.ignore_files('report')", "print(step, file=file), logging.error(step)",
+                     "import logging; logging.basicConfig(filename='log')")
+        self.lines(self.job("8"))
+        self.assertEqual(self.text("log").count(":7\n"), 4)
+
+    def test_an_inherited_descriptor(self) -> None:
+        self.writing("open(7, 'a')")
+        self.lines(self.start("-c", f"exec {PYTHON} main.py 7>>report 2>>errors", program="sh", options="--restarts 1", DEATHS=8))
+        self.assertEqual(self.text().count("7\n"), 4)
+
+    def test_a_save_leaves_the_programs_lock(self) -> None:
+        self.writing("open(name, 'w'); WRITES and fcntl.lockf(file, fcntl.LOCK_EX)",
+                     "print(step, file=file); assert not WRITES or f' {os.getpid()} ' in open('/proc/locks').read()", "import fcntl")
+        self.lines(self.job())
+
+
+class PowerCut(FilesTest):
+    def test_loses_no_output_of_a_saved_step(self) -> None:
+        try:
+            disk = Disk(self.folder)
+        except SystemExit:
+            self.skipTest("this needs loop devices and ext4")
+        self.write(f"""
+            halyard.init(resilient=True)
+            samples = open("{disk.path}/samples", "r+b", 0)
+            os.fsync(samples)
+            def advance(step):
+                samples.seek(step)
+                samples.write(b"x")
+            loop(halyard.Checkpoint(dict(u=np.ones(1)), directory="{disk.path}/saved", interval_steps=5), advance)""")
+        (disk.path / "samples").write_text("." * 12)
+        self.lines(self.start(ranks=1, STEPS=7))
+        disk.lose_power()
+        disk.restart()
+        self.assertEqual(self.lines(self.start(ranks=1)), ["from 5"])
+        self.assertEqual((disk.path / "samples").read_text(), "x" * 12)
+
+
+class AtTheExit(FilesTest):
+    def test_an_array_of_the_programs_class_keeps_no_file_from_being_closed(self) -> None:
+        self.write("""
+            import gzip
+            class Wave(np.ndarray):
+                def energy(self):
+                    return self.sum()
+            halyard.init()
+            u = np.ones(3).view(Wave)
+            plain, u.own, packed = open("plain", "w"), open("own", "w"), gzip.open("packed.gz", "wt")
+            checkpoint = halyard.Checkpoint({"u": u}, interval_steps=100)
+            loop(checkpoint, lambda step: [print(step, file=file) for file in (plain, u.own, packed)])""")
+        self.lines(self.start(ranks=1))
+        self.assertEqual([self.text("plain"), self.text("own"), subprocess.check_output(["zcat", self.folder / "packed.gz"], text=True)],
+                         [numbers(12)] * 3)
+
+
+if __name__ == "__main__":
+    if any(word.startswith("PowerCut") for word in sys.argv):
+        enter_private_namespaces()
+    unittest.main()

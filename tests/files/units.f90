@@ -1,0 +1,59 @@
+! Rank 0 writes a heading in the set-up, and a record at each of 100 steps, to a unit of each kind. The first argument says how
+! they are opened. In each incarnation a rank dies at the step that the next argument gives: at an odd one, rank 1.
+program units
+  use halyard
+  implicit none
+  integer :: rank, incarnation, stat, done, step, last, each, text, stream, records, bytes
+  integer, target :: state = 0
+  character(20) :: way, word
+  type(halyard_checkpoint) :: checkpoint
+
+  call halyard_init_resilient()
+  call halyard_rank(rank)
+  call halyard_incarnation(incarnation)
+  call get_command_argument(1, way)
+  call get_command_argument(2 + incarnation, word)
+  last = 1000
+  if (word /= '') read (word, *) last
+  text = 21
+  if (rank == 0 .and. way == 'declared') then
+    call halyard_file_open(text, 'text')
+    call halyard_file_open(newunit=stream, file='stream', access='stream', form='formatted')
+    call halyard_file_open(newunit=records, file='records', form='unformatted')
+    call halyard_file_open(newunit=bytes, file='bytes', access='stream')
+  else if (rank == 0) then
+    open (text, file='text', position=way)
+    open (newunit=stream, file='stream', access='stream', form='formatted', position=way)
+    open (newunit=records, file='records', form='unformatted', position=way)
+    open (newunit=bytes, file='bytes', access='stream', position=way)
+  end if
+  if (rank == 0 .and. (way == 'declared' .or. incarnation == 0)) call write_all(-1, 1 + 50 * incarnation)
+
+  call halyard_checkpoint_create(HALYARD_WORLD, checkpoint, interval_steps=10)
+  call halyard_checkpoint_add(checkpoint, 'state', state)
+  do while (halyard_checkpoint_loop(checkpoint, stat, done))
+    do step = done, 100
+      call halyard_checkpoint_step(checkpoint, step, stat)
+      if (stat == HALYARD_OK) call halyard_checkpoint_wait(checkpoint, stat)
+      if (step == last .and. rank == mod(last, 2)) call kill(getpid(), 9)
+      if (stat == HALYARD_OK) call halyard_barrier(HALYARD_WORLD, stat)
+      if (stat /= HALYARD_OK) exit
+      if (rank == 0 .and. step < 100) call write_all(step, merge(40000, 3, mod(step, 7) == 0))
+    end do
+  end do
+  if (stat /= HALYARD_OK) error stop halyard_message(stat)
+  if (rank == 0) close (stream)
+  if (rank == 0) close (records)
+  if (rank == 0 .and. way == 'declared') call halyard_file_close(bytes)
+  call halyard_finalize()
+
+contains
+
+  subroutine write_all(number, length)
+    integer, intent(in) :: number, length
+    write (text, *) number, repeat('.', length)
+    write (stream, '(i0, a)') number, repeat('.', length)
+    write (records) (number + each, each=1, length)
+    write (bytes) (number + each, each=1, length)
+  end subroutine
+end program
