@@ -37,6 +37,8 @@ A folder is one input, or each of 4,096 parts would list its files. To name the 
 
 A survey's launchers read the inputs whole, since the list of done tasks is judged before any rank exists. The digests go into what hosts compare when they meet.
 
+The library reads an input when the loop begins, and the program has read it earlier. An edit between the two is not seen. A file's time cannot show one, since the set-up may itself write the file, and a server has its own clock.
+
 ## Finished jobs
 
 With no declaration, a finished job's checkpoint is refused. Otherwise the commonest case would stay wrong, and a killed job must still resume with no option.
@@ -50,6 +52,8 @@ With no declaration, a finished job's checkpoint is refused. Otherwise the commo
 A job may resume from step 90 and finish without saving, so it also marks the checkpoint that it went on from. Work with a description or an input gets no mark, since nobody would ask for it.
 
 **Cost.** A program that stops early with 0, to be run again, must now declare something. Our own tests do that throughout, so the harness declares `/dev/null`, and `inputs_test.py` takes that away.
+So do the scripts of three fixed bugs, which now need `HALYARD_INPUTS=/dev/null`: `restart-leaves-the-last-save-out-of-the-directory`, `masked-field-cannot-resume-on-other-ranks` and `restored-backup-is-overwritten-by-the-damaged-file`.
+Their programs make the same calls as that of `finished-job-resumes-on-new-input`.
 A launcher that is killed between the job's end and its mark leaves a job that counts as interrupted.
 
 ## The examples

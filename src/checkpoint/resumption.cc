@@ -51,16 +51,19 @@ void Resumption::judge(Agreement& agreement, const Storage::Loaded& loaded) {
   try {
     agreement.maximum(found);
     if (!found.exists) return;  // it is this process's own snapshot
-    agreement.attempt([&] {
-      if (found.all_inputs != 0 && !is_same_work) {
-        if (const auto words = other_input({found.job, found.all_inputs, saved.inputs}, !loaded.recut.empty()))
-          refuse(fmt::format("{}. {}", *words, archive::kCureForOtherInput));
-      }
-    });
     // A script may run one program twice in a job.
     const bool is_earlier = found.job != own_.job || (world_incarnation == 0 && loaded.is_from_files);
-    const bool is_checked = are_inputs_declared_ && (found.all_inputs != 0 || own_.all_inputs == 0);
-    if (is_earlier && !is_checked && found.all_inputs == 0) unchecked_saver_ = found.job, step_ = loaded.step;
+    agreement.attempt([&] {
+      if (found.all_inputs == 0) return;
+      const auto words = other_input({found.job, found.all_inputs, saved.inputs}, !loaded.recut.empty());
+      if (words && !is_earlier) refuse(*words + "; it was changed while the job ran, so put it back, or start afresh");
+      if (words && !is_same_work) refuse(fmt::format("{}. {}", *words, archive::kCureForOtherInput));
+      if (words)
+        session_.warn(
+            fmt::format("the checkpoint of step {} {}; HALYARD_SAME_WORK lets it go on", loaded.step, *words));
+    });
+    const bool has_no_input = are_inputs_declared_ && own_.all_inputs == 0;
+    if (is_earlier && found.all_inputs == 0 && !has_no_input) unchecked_saver_ = found.job, step_ = loaded.step;
     agreement.attempt([&] {
       if (unchecked_saver_ && !is_same_work && !session_.stored().command.is_described && is_finished())
         refuse(
@@ -79,9 +82,11 @@ void Resumption::judge(Agreement& agreement, const Storage::Loaded& loaded) {
 // After a recut, the part that this member has read may be any other's.
 std::optional<std::string> Resumption::other_input(const archive::Provenance& saved, bool is_recut) const {
   const std::optional<std::string> words = archive::difference(saved.inputs, own_.inputs);
-  if (!is_recut || words) return is_recut && saved.all_inputs == own_.all_inputs ? std::nullopt : words;
-  if (saved.all_inputs == own_.all_inputs || saved.all_inputs == archive::digest_of_inputs(saved.inputs))
-    return std::nullopt;
+  if (!is_recut) return words;
+  if (saved.all_inputs == own_.all_inputs) return std::nullopt;
+  if (words) return words;
+  if (saved.all_inputs == archive::digest_of_inputs(saved.inputs))
+    return std::nullopt;  // all had these, and have moved
   return "was saved by members that had other inputs";
 }
 

@@ -3,6 +3,7 @@
 #include <cxxabi.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "archive/sealed_block.h"
 #include "base/digest.h"

@@ -99,8 +99,8 @@ class DeclaredInputs(InputTest):
         self.set("gain", "1")
         self.assert_resumes(self.start(ranks=3, **place))
 
-    def test_a_restart_is_refused_too(self) -> None:
-        job = self.start(options="--restarts 3 --input data/gain", HOLD=7)
+    def test_a_restart_is_refused_even_as_the_same_work(self) -> None:
+        job = self.start(options="--restarts 3 --input data/gain", HOLD=7, HALYARD_SAME_WORK="on")
         job.await_matches("holding", 1)
         self.set("gain", "2")
         (self.folder / "go").touch()

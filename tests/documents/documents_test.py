@@ -44,6 +44,7 @@ class Programs(unittest.TestCase):
             "PATH": f"{prefix}/bin:{os.environ['PATH']}", "PKG_CONFIG_PATH": str(next(prefix.rglob("pkgconfig"))),
             "TMPDIR": str(home), "OMPI_MCA_rmaps_base_oversubscribe": "1", "OMPI_MCA_btl": "self,vader",
             "OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1"}
+        del environment["HALYARD_INPUTS"]  # a reader has not set it
         (prefix / "bin/python3").symlink_to(os.environ["PYTHON"])  # the one that has NumPy
         environment["PYTHONPATH"] = str(next(prefix.glob("lib/python*/*-packages")))
         programs = [(where, block) for where, block in blocks() if block["console"]]
