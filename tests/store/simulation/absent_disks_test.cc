@@ -80,6 +80,22 @@ TEST_F(AbsentDisks, HalfAreTooFewUnlessTheUserInsists) {
   }
 }
 
+TEST_F(AbsentDisks, AnotherBranchKeepsAFileThatHasNoReceipt) {
+  run(on({0}), {}, {10});
+  *disks[1] = *disks[0];
+  run(on({1, 2, 3, 4, 5, 6}), {}, {11, 12});
+  std::erase_if(disks[2]->files,
+                [](const auto& each) { return each.second->receipt && each.second->label.checkpoint.step == 12; });
+  group = Group::of_all(6);
+  run(on({0}), {}, {100});
+  for (const bool comes_late : {false, true}) {
+    run(on({0}), comes_late ? Disks() : on({2}), {group.step + 1});
+    if (comes_late) job->add_spare(disks[2]);
+    save(group, {group.step + 1, group.step + 2});
+    EXPECT_EQ(files_of(12), 36U);
+  }
+}
+
 TEST_F(AbsentDisks, AsManyAsWerePromisedNeedNoOption) {
   for (size_t hosts = 1; hosts <= 6; ++hosts) {
     for (size_t first = 0; first < hosts; ++first) {

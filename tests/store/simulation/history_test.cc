@@ -104,6 +104,23 @@ TEST_F(TrialRun, OfUnmarkedStateNeitherEndsAJobNorHidesItsCheckpoint) {
   EXPECT_EQ(files_of(500), 2U);
 }
 
+TEST_F(TrialRun, LeavesNoInnerLoopForTheJobToBeRefusedBy) {
+  const auto inside = [](Group loop) { return loop.outer_object = 1, loop.outer_step = 100, loop; };
+  const archive::Layout layout({archive::Entry{.name = "u", .bytes = 100}});
+  Group outer = Group::of_all(2, 100), inner = inside(Group::of_all(2, 100, 7));
+  for (Group* each : {&outer, &inner}) each->preamble.assign(layout.preamble().begin(), layout.preamble().end());
+  job = std::make_unique<Job>(++jobs, Job::Shape{.hosts = 1, .ranks = 2, .disks = on({3}), .command = "solver"});
+  outer.restore(*job), save(outer, {100});
+  inner.restore(*job), save(inner, {500});
+  run(on({0, 1, 2}), {}, {100});
+  run(on({0, 1, 2, 3}), {}, {});
+  const Ticket ticket =
+      job->ask(0, 0, {.kind = Group::Kind::kRestore, .members = 6, .object = 7, .outer_object = 1, .outer_step = 100});
+  ASSERT_TRUE(job->run_until([&] { return ticket->has_value(); }));
+  EXPECT_EQ(ticket->value().found, Found::kNothing);
+  EXPECT_EQ(files_of(500), 2U);
+}
+
 TEST_F(TrialRun, OfMarkedStateStopsIt) {
   bring_one(true);
   EXPECT_TRUE(job->record().ending);

@@ -237,7 +237,7 @@ class Life {
       for (const auto& [name, file] : host->disk->files)
         if (const Checkpoint& its = file->label.checkpoint; its.id.object == 1 && its.label.work == latest.label.work)
           stamps.insert(its.id.stamp);
-      EXPECT_LE(stamps.size(), 2U);
+      EXPECT_LE(stamps.size(), 2U) << host->disk->describe();
     }
     size_t needed = 0;
     for (const Group& group : groups_) needed += group.bytes_held_in_memory(*job_);

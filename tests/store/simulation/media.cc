@@ -1,5 +1,7 @@
 #include "store/simulation/media.h"
 
+#include <fmt/format.h>
+
 #include "base/digest.h"
 
 namespace halyard::launcher::store {
@@ -106,6 +108,21 @@ Disk::Contents FakeDisk::open(JobId, HostIndex) {
 
 void FakeDisk::note_tenancy() {
   if (!tenants.contains(tenant) && spend_write()) tenants.insert(tenant);
+}
+
+std::string FakeDisk::describe() const {
+  std::set<std::string> lines;
+  for (const auto& [name, file] : files) {
+    const Checkpoint& its = file->label.checkpoint;
+    std::string line =
+        fmt::format("object {}, step {}, run {}, {}:", its.id.object, its.step, its.id.stamp.run,
+                    file->receipt ? fmt::format("receipt {}", static_cast<int>(file->receipt->kind)) : "shards");
+    line += fmt::format(" {:04x}/{}", its.label.point.timeline >> 48, its.label.point.count);
+    for (const archive::Point& last : its.label.ancestry)
+      line += fmt::format(" {:04x}/{}", last.timeline >> 48, last.count);
+    lines.insert(line);
+  }
+  return fmt::format("{}\n", fmt::join(lines, "\n"));
 }
 
 size_t FakeDisk::used() const {

@@ -37,6 +37,7 @@ class FakeDisk final : public Disk {
 
   void sync() { unsynced_removals_.clear(); }
   size_t used() const;
+  std::string describe() const;
   bool has_power() const { return writes_left > 0; }
 
   std::map<Bytes, std::shared_ptr<File>> files;

@@ -6,6 +6,10 @@ bool is_ahead(const archive::Label& one, const archive::Label& other) {
   return beats(one, other) && std::tie(one.choice, one.distance) != std::tie(other.choice, other.distance);
 }
 
+bool are_of_one_branch(const archive::Label& one, const archive::Label& other) {
+  return one.point == other.point || is_ancestor(one, other) || is_ancestor(other, one);
+}
+
 SavedCommand SavedCommand::of(const CommandIdentity& identity) {
   const auto& [program, arguments, folder, contents, is_described, has_disk_in_folder, text, folders] = identity;
   return {program,

@@ -29,6 +29,9 @@ struct CheckpointId {
 // Whether the rule prefers `one` for more than a tie, so that going on from `other` would lose work.
 bool is_ahead(const archive::Label& one, const archive::Label& other);
 
+// Whether they are one checkpoint, or one descends from the other.
+bool are_of_one_branch(const archive::Label& one, const archive::Label& other);
+
 // A CommandIdentity without the unused room for its text, since every piece of a shard carries one.
 struct SavedCommand {
   static SavedCommand of(const CommandIdentity& identity);

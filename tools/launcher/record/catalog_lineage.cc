@@ -27,6 +27,8 @@ struct Candidate {
   std::map<Rank, std::vector<Token>> sources;  // empty unless every part can be had
   bool may_be_committed = false;               // though it has no `disks`
   bool has_quorum_by_intent = false;
+
+  bool is_unproven() const { return !disks && !may_be_committed && sources.empty(); }
 };
 
 // `replicas` are of one checkpoint. A disk that has nothing of it, or of the next, is an old or an empty one, whoever
@@ -184,14 +186,15 @@ Saved as_saved(const Candidate& whole) {
   return {.checkpoint = whole.checkpoint, .ranks = as_rank_ranges(std::move(ranks)), .sources = whole.sources};
 }
 
-// A checkpoint that is whole needs no receipt, since every member has given its part. With a quorum of the disks here,
-// one that has neither all its parts nor a receipt was never committed.
+// A checkpoint that is whole needs no receipt, since every member has given its part.
 StoredObject resume_from(const std::vector<Candidate>& candidates, const Candidate& whole) {
   StoredObject object{.saved = as_saved(whole), .on_disk = {whole.checkpoint.id.stamp}};
   std::vector<const Candidate*> committed;
   std::vector<archive::Label> labels;
   for (const Candidate& each : candidates)
-    if (each.disks) committed.push_back(&each), labels.push_back(each.checkpoint.label);
+    if (each.disks || each.may_be_committed ||
+        (!each.sources.empty() && beats(each.checkpoint.label, whole.checkpoint.label)))
+      committed.push_back(&each), labels.push_back(each.checkpoint.label);
   const std::vector<archive::Fate> fates = retain(labels, whole.checkpoint.label);
   for (size_t each = 0; each < fates.size(); ++each) {
     const Candidate& other = *committed[each];
@@ -200,10 +203,22 @@ StoredObject resume_from(const std::vector<Candidate>& candidates, const Candida
     object.on_disk.push_back(other.checkpoint.id.stamp);
     if (!other.sources.empty()) object.before = as_saved(other);
   }
-  for (const Candidate& each : candidates)
-    if (!committed.empty() && !each.disks && !each.may_be_committed && each.sources.empty())
-      object.choice.leftovers.push_back(each.checkpoint.id.stamp);
   return object;
+}
+
+// With a quorum of the disks here, one that has neither all its parts nor a receipt was never committed. That says
+// nothing of another branch, which may have had other disks.
+std::vector<Stamp> unfinished_among(const std::vector<Candidate>& candidates, const std::vector<Stamp>& abandoned) {
+  std::vector<Stamp> unfinished;
+  for (const Candidate& each : candidates) {
+    const auto is_its_branch = [&](const Candidate& other) {
+      return std::ranges::count(abandoned, other.checkpoint.id.stamp) > 0 &&
+             are_of_one_branch(other.checkpoint.label, each.checkpoint.label);
+    };
+    if (each.is_unproven() && std::ranges::none_of(candidates, is_its_branch))
+      unfinished.push_back(each.checkpoint.id.stamp);
+  }
+  return unfinished;
 }
 
 // The job that gave it up has gone on from another, and that one's receipts say so.
@@ -229,10 +244,11 @@ StoredObject choose_checkpoint(const Replicas& work, const Replicas& unreadable,
     const bool goes_back = each < best;
     if (!committed.disks || (goes_back && was_given_up(committed, {each + 1, order.end()}))) continue;
     const Attendance& disks = *committed.disks;
-    const bool are_enough = disks.is_quorum() || terms.is_forced ||
-                            (!goes_back && std::ranges::any_of(best, each + 1, &Candidate::has_quorum_by_intent));
-    if (!whole || !are_enough || (goes_back && !disks.is_full() && !terms.has_waited))
+    const bool are_enough =
+        disks.is_quorum() || (!goes_back && std::ranges::any_of(best, each + 1, &Candidate::has_quorum_by_intent));
+    if (!whole || !(are_enough || terms.is_forced) || (goes_back && !disks.is_full() && !terms.has_waited))
       return {.saved = as_missing(committed.checkpoint, disks, whole)};
+    if (are_enough) object.choice.leftovers = unfinished_among(candidates, object.abandoned);
     const std::string lack = describe_lack(disks, committed.checkpoint.step);
     if (goes_back)
       object.saved.value().remark = fmt::format("{}, so the job goes back to step {}", lack, whole->checkpoint.step);

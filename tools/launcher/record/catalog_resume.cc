@@ -143,7 +143,8 @@ std::vector<Offer> offers_in(const Evidence& evidence, const Circumstances& job,
       continue;
     }
     const auto is_stray = [&](const Replica& each) { return is_inside_other_work(each.finding->checkpoint, catalog); };
-    if (evidence.asker && (!saved || saved->is_missing()) && std::ranges::all_of(work, is_stray)) continue;
+    if (evidence.asker && (!saved || saved->is_missing() || !offer.fits) && std::ranges::all_of(work, is_stray))
+      continue;
     offers.push_back(std::move(offer));
   }
   return offers;

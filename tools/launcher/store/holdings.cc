@@ -103,7 +103,7 @@ std::optional<Removal> Holdings::reason_to_drop(const Held& held) const {
     return is_wanted_of_latest(held, *saved) ? std::nullopt : std::optional(Removal::kSurplus);
   if (!held.blob->space().on_disk() || !held.blob->is_complete())
     return may_commit(*context_.record, checkpoint.id) ? std::nullopt : std::optional(Removal::kUnfinished);
-  return reason_to_remove(context_, checkpoint, receipts_.has_any_of_work(checkpoint));
+  return reason_to_remove(context_, checkpoint, receipts_.has_any_of_branch(checkpoint));
 }
 
 // What is in memory, or half written, needs no removing. An earlier job's file is surplus only to a job that has

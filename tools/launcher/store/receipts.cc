@@ -169,10 +169,14 @@ void Receipts::replace(Disk& disk, Filed filed) {
   filed_.emplace(std::pair(id.world, id.object), std::move(filed));
 }
 
-bool Receipts::has_any_of_work(const Checkpoint& checkpoint) const {
+bool Receipts::has_any_of_branch(const Checkpoint& checkpoint) const {
+  const record::Saved* own = context_.catalog().object(checkpoint.id.world, checkpoint.id.object).latest_on_disk();
   const auto [first, last] = filed_.equal_range({checkpoint.id.world, checkpoint.id.object});
-  return std::any_of(first, last,
-                     [&](const auto& each) { return each.second.checkpoint.label.work == checkpoint.label.work; });
+  return std::any_of(first, last, [&](const auto& each) {
+    const archive::Label& label = each.second.checkpoint.label;
+    return record::are_of_one_branch(label, checkpoint.label) &&
+           !(own && (label.point == own->checkpoint.label.point || is_ancestor(label, own->checkpoint.label)));
+  });
 }
 
 void Receipts::drop_old() {

@@ -44,7 +44,8 @@ class Receipts {
   Time retry_at() const { return retry_at_; }
   // Why it has.
   const std::string& error() const { return error_; }
-  bool has_any_of_work(const Checkpoint& checkpoint) const;
+  // Of that checkpoint, or of an ancestor or a descendant of it that is no ancestor of the job's own.
+  bool has_any_of_branch(const Checkpoint& checkpoint) const;
 
  private:
   record::Receipt receipt_for(const record::Saved& saved, record::Serial serial) const;

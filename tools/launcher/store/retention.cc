@@ -16,12 +16,16 @@ bool is_of_done_task(const Context& context, const Checkpoint& checkpoint) {
          context.record->tasks.done.contains(checkpoint.id.world);
 }
 
-// A job that was killed in its first save has left no receipt by which the leader could judge it.
-bool is_overtaken_first_save(const Context& context, const StoredObject& object, const Checkpoint& checkpoint) {
+// The leader judges the saves that it hears of in time. This is for a disk that comes later, and for a job that was
+// killed in its first save. The caller has seen no receipt of the checkpoint's branch.
+bool was_cut_short(const Context& context, const StoredObject& object, const Checkpoint& checkpoint) {
   const record::Saved* latest = object.latest_on_disk();
-  return object.is_accepted() && latest && checkpoint.parent_count == 0 && checkpoint.label.ancestry.empty() &&
-         context.has_own_words(checkpoint) && checkpoint.command == latest->checkpoint.command &&
-         checkpoint.label.distance < latest->checkpoint.label.distance;
+  if (!object.is_accepted() || !latest) return false;
+  const archive::Label& label = checkpoint.label;
+  const archive::Label& own = latest->checkpoint.label;
+  const bool is_first_save = checkpoint.parent_count == 0 && label.ancestry.empty() &&
+                             context.has_own_words(checkpoint) && checkpoint.command == latest->checkpoint.command;
+  return (label.work == own.work || is_first_save) && label.choice == own.choice && label.distance < own.distance;
 }
 
 // What must be so for each reason, whichever way the caller has come to it.
@@ -60,8 +64,7 @@ std::optional<Removal> reason_to_remove(const Context& context, const Checkpoint
   if (id.stamp.run == stored.run)
     return if_so(!may_commit(*context.record, id),
                  checkpoint.outer != 0 && !object.saved ? Removal::kLoopPassed : Removal::kUnfinished);
-  if (object.saved)
-    return if_so(!has_receipts && is_overtaken_first_save(context, object, checkpoint), Removal::kUnfinished);
+  if (object.saved) return if_so(!has_receipts && was_cut_short(context, object, checkpoint), Removal::kUnfinished);
   return if_so(is_left_behind(stored, checkpoint, true) &&
                    !context.catalog().object(id.world, checkpoint.outer).choice.is_by_stranger(checkpoint),
                Removal::kLoopPassed);

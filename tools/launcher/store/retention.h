@@ -14,7 +14,7 @@ enum class Removal : uint8_t {
   kLoopPassed,  // the loop around its object has been saved beyond it
 };
 
-// Why all of that checkpoint's files may go, if they may. `has_receipts` says whether this disk has any of its work.
+// Why all of that checkpoint's files may go, if they may. `has_receipts` says whether this disk has any of its branch.
 std::optional<Removal> reason_to_remove(const Context& context, const Checkpoint& checkpoint, bool has_receipts = true);
 // Whether the copies stay that this job has made of an earlier job's checkpoint. One that never accepts it, and has had
 // nothing to hand on, leaves the disks as it found them.
