@@ -12,7 +12,7 @@ halyard_python_tests(archive directory_test.py OneDirectory UnmountedDirectory R
 # A sanitizer's library must be loaded first.
 set_tests_properties(archive.OddFileSystems PROPERTIES LABELS unsanitized)
 
-halyard_python_tests(archive.local local_disks_test.py OtherMachines MachinesLeftBehind StepsThatCountDown LateSpares SmallDisks
+halyard_python_tests(archive.local local_disks_test.py OtherMachines MachinesLeftBehind OtherWork StepsThatCountDown LateSpares SmallDisks
                      SmallerHeap BackupOnASpare OtherKindOnAnotherHost Commands OlderFormat EveryLauncherSignalled
                      EveryLauncherSignalledOnSmallDisks GroupsWithoutRestarts SavesWithoutRestarts UnreadableFiles)
 set_tests_properties(archive.local.SavesWithoutRestarts PROPERTIES LABELS unsanitized)

@@ -226,6 +226,22 @@ class MachinesLeftBehind(Machines):
         self.assert_never_goes_back(self.endless(3, hosts("abc")), saved)
 
 
+class OtherWork(Machines):
+    def test_goes_with_the_job_to_its_spares(self) -> None:
+        first = self.endless(3, hosts("abc"), name=1)
+        first.await_save_after(20)
+        saved = first.power_off()
+        notes = {"finished-1": b"", "done-tasks-1": b"of a survey"}
+        for name, contents in notes.items():
+            (self.folder / "b/saved" / name).write_bytes(contents)
+        job = self.endless(3, hosts("abc"), name=2)
+        self.move_to_spares(job, "abc", "def", signal.SIGTERM)
+        job.power_off()
+        for name, contents in notes.items():
+            self.assertEqual([path.read_bytes() for path in self.folder.glob(f"[def]/saved/{name}")], [contents])
+        self.assert_resumes(self.endless(3, hosts("deg"), name=1), saved)
+
+
 class StepsThatCountDown(Machines):
     def test_an_old_step_on_a_spare_is_not_restored(self):
         self.lose_rank_2_to_a_spare_with_an_old_step(down_from=10**9)

@@ -49,7 +49,9 @@ TEST_F(Drains, HandOnTheTasksOfASurveyThatIsNotRunning) {
   Group task(1, {0}, kBlockBytes);
   task.task = 1;
   task.restore(start(on({0, 1, 2}), {}, "solver", 2)), save(task, {30});
+  disks[1]->kept_notes = {{"done-tasks-1", Bytes(10)}, {"finished-1", {}}};
   move_another_job();
+  EXPECT_EQ(std::ranges::count(on({3, 4, 5}), disks[1]->kept_notes, &FakeDisk::kept_notes), 1);
   EXPECT_EQ(task.restore(start(on({3, 4, 5}), {}, "solver", 2)).step, 30U);
 }
 

@@ -35,12 +35,18 @@ class FakeDisk final : public Disk {
   std::unique_ptr<Space> write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
                                        const Space* replaced, Token writer) override;
 
+  std::map<std::string, Bytes> notes(bool /*with_done_tasks*/) const override { return kept_notes; }
+  void add_note(const std::string& name, ByteView bytes) override {
+    if (spend_write()) kept_notes.try_emplace(name, bytes.begin(), bytes.end());
+  }
+
   void sync() { unsynced_removals_.clear(); }
   size_t used() const;
   std::string describe() const;
   bool has_power() const { return writes_left > 0; }
 
   std::map<Bytes, std::shared_ptr<File>> files;
+  std::map<std::string, Bytes> kept_notes;
   std::set<Token> tenants;
   Token tenant = kNoToken;
   size_t room = SIZE_MAX;  // for parts and shards

@@ -65,6 +65,12 @@ std::optional<Trailer> verified(const Folder& folder, const fs::path& name) try 
   return std::nullopt;
 }
 
+bool is_note(std::string_view name, bool with_done_tasks) {
+  return name.find_first_of("/.") == std::string_view::npos &&
+         (name.starts_with("finished-") || name.starts_with("same-work-") ||
+          (with_done_tasks && name.starts_with("done-tasks-")));
+}
+
 bool is_locked(const fs::path& folder) {
   const Fd lock = archive::open_if_there(folder / kLockName);
   if (!lock || flock(lock.get(), LOCK_SH | LOCK_NB) == 0) return false;
@@ -302,6 +308,29 @@ std::unique_ptr<Space> Directory::allocate(const Label& label) {
                                 label.shard == kWhole ? "part" : fmt::format("{}-{}.shard", data, index)));
   file->create(label.bytes());
   return file;
+}
+
+std::map<std::string, Bytes> Directory::notes(bool with_done_tasks) const try {
+  std::map<std::string, Bytes> found;
+  for (const std::string& name : Folder::reach(path_).own_names())
+    if (const Fd file = is_note(name, with_done_tasks) ? archive::open_if_there(path_ / name) : Fd())
+      found[name] = archive::read_whole(file);
+  return found;
+} catch (const std::system_error& error) {
+  if (shows_absence(error)) return {};
+  throw std::system_error(error.code(), "cannot read " + path_.string());
+}
+
+void Directory::add_note(const std::string& name, ByteView bytes) try {
+  if (!is_note(name, true)) encoding::fail_malformed();
+  const Folder top = Folder::reach(path_);
+  if (archive::has_name(top, name)) return;
+  const std::string draft = fmt::format("{}.{:x}{}", name, self_.token, kUnfinishedEnding);
+  archive::write_new_file(top, draft, {bytes});
+  require_success(renameat(top.get(), draft.c_str(), top.get(), name.c_str()));
+  top.sync();
+} catch (const std::system_error& error) {
+  throw std::system_error(error.code(), "cannot write to " + path_.string());
 }
 
 // Another host's receipt gets a name that no receipt here can have.

@@ -20,6 +20,9 @@ class Directory final : public Disk {
   std::unique_ptr<Space> write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
                                        const Space* replaced, Token writer) override;
 
+  std::map<std::string, Bytes> notes(bool with_done_tasks) const override;
+  void add_note(const std::string& name, ByteView bytes) override;
+
  private:
   // What a folder's name says of its launcher.
   struct Tenant {

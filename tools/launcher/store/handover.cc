@@ -7,10 +7,11 @@ Bytes key_of(const HandedFile& file) {
   Bytes key = encoding::encode(file.label.id());
   encoding::put(key, file.writer);
   encoding::put(key, file.receipt);
+  encoding::put(key, file.note);
   return key;
 }
 
-uint64_t blocks_of(const HandedFile& file) { return file.receipt ? 0 : file.label.blocks(); }
+uint64_t blocks_of(const HandedFile& file) { return file.receipt || !file.note.empty() ? 0 : file.label.blocks(); }
 
 }  // namespace
 
@@ -22,8 +23,18 @@ bool Handover::is_in_catalogs_care(const CheckpointId& id) const {
   return context_.saved(id) || (object.is_accepted() && object.has_on_disk(id.stamp));
 }
 
+// A survey hands on its own list of done tasks, and can have no other.
+void Handover::read_notes() try {
+  notes_ = holdings_.usable_disk().notes(!context_.record->has_tasks());
+} catch (const std::runtime_error& error) {
+  context_.warn(fmt::format("this host cannot hand on its --checkpoint-dir: it {}", error.what()));
+}
+
 void Handover::list_files() {
   std::deque<HandedFile> files;
+  if (!notes_) read_notes();
+  if (notes_)
+    for (const auto& [name, bytes] : *notes_) files.push_back({.note = name, .bytes = bytes});
   for (const Label& label : holdings_.files())
     if (!is_in_catalogs_care(label.checkpoint.id)) files.push_back({.label = label});
   for (const auto& [object, filed] : holdings_.receipts().all())
@@ -45,7 +56,7 @@ void Handover::review() {
     index_ = self->index;
   is_leaving_ = hands_files_on(record, context_.config.self);
   if (!is_leaving_) {
-    queue_.clear(), handed_.clear(), unfit_.clear(), error_.clear();
+    queue_.clear(), handed_.clear(), unfit_.clear(), error_.clear(), notes_.reset();
     heir_ = kNoToken;
     ask_at_ = kLongAgo;
     has_files_ = std::ranges::any_of(holdings_.receipts().all(),
@@ -145,7 +156,7 @@ void Handover::handle(Token from, const Taken& taken) {
 void Handover::add_to(record::StoreReport& report) const {
   using enum record::StoreReport::Handover;
   if (!is_leaving_) return void(report.handover = has_files_ ? kPending : kNoFiles);
-  std::string error = error_;
+  std::string error = notes_ ? error_ : "this host's --checkpoint-dir cannot be read";
   for (const auto& [id, finding] : holdings_.unreadable())
     if (finding.flaw == record::Finding::Flaw::kUnreadable &&
         !context_.catalog().object(id.world, id.object).is_accepted())
@@ -158,6 +169,7 @@ void Handover::add_to(record::StoreReport& report) const {
 
 // Returns how many blocks of the file are here.
 uint64_t Handover::take(const HandedFile& piece, Incoming& incoming) {
+  if (!piece.note.empty()) return holdings_.usable_disk().add_note(piece.note, piece.bytes), 0;
   if (piece.receipt) return holdings_.adopt(piece.label.checkpoint, *piece.receipt, piece.writer), 0;
   std::shared_ptr<Blob>& blob = incoming.partial;
   if (!blob || blob->label().id() != piece.label.id()) blob = holdings_.allocate_for_other(piece.label);

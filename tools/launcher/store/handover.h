@@ -1,6 +1,6 @@
 // A host that leaves gives one that stays, its *heir*, each file on its disk of which the catalog does not take care:
 // other jobs' checkpoints, other branches, and shards of what is not whole here. They go as they are, with their
-// receipts, so the heir's disk then stands for both. Nobody has to judge whose work they are.
+// receipts and the disk's notes, so the heir's disk then stands for both. Nobody has to judge whose work they are.
 #pragma once
 
 #include "launcher/store/holdings.h"
@@ -31,6 +31,7 @@ class Handover {
   };
 
   bool is_in_catalogs_care(const CheckpointId& id) const;
+  void read_notes();
   void list_files();
   Token next_heir() const;
   void send(bool with_blocks);
@@ -45,8 +46,9 @@ class Handover {
   bool is_leaving_ = false;
   HostIndex index_ = kNoHost;     // the last that this host has had
   bool has_files_ = false;        // while it stays
-  std::deque<HandedFile> queue_;  // the shards, and then the receipts; the first is on its way
-  std::set<Bytes> handed_;        // to `heir_`
+  std::deque<HandedFile> queue_;  // the notes, the shards, and then the receipts; the first is on its way
+  std::optional<std::map<std::string, Bytes>> notes_;  // as they were when it began to leave
+  std::set<Bytes> handed_;                             // to `heir_`
   Token heir_ = kNoToken;
   std::set<Token> unfit_;  // those that have been tried
   uint32_t attempt_ = 0;

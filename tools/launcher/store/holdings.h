@@ -45,6 +45,8 @@ class Holdings {
   // Those of which not even the label can be read.
   const std::map<CheckpointId, record::Finding>& unreadable() const { return unreadable_; }
   std::optional<ByteView> read_blocks(const ShardId& id, uint64_t first, uint64_t count, Bytes& buffer);
+  // Throws if there is none.
+  Disk& usable_disk() const;
   // For a file of another host's. Returns null if the disk has it already. These three throw if the disk refuses.
   std::shared_ptr<Blob> allocate_for_other(const Label& label);
   void adopt(std::shared_ptr<Blob> blob);
@@ -77,7 +79,6 @@ class Holdings {
   void try_disk_again(const Blob& blob);
   Acknowledgement::Gap take(const Piece& piece, std::shared_ptr<Blob>& blob);
   void inherit(std::shared_ptr<Blob> blob);
-  Disk& usable_disk() const;
   void set_aside(const ShardId& id, const std::runtime_error& error);
 
   Context& context_;

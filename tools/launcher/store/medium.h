@@ -107,6 +107,12 @@ class Disk {
   virtual std::unique_ptr<Space> write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
                                                const Space* replaced, Token writer) = 0;
 
+  // The small files that say more of its checkpoints, by their names: that a job has finished, that two commands are
+  // the same work, and which tasks are done.
+  virtual std::map<std::string, Bytes> notes(bool with_done_tasks) const = 0;
+  // One that is there already stays.
+  virtual void add_note(const std::string& name, ByteView bytes) = 0;
+
  protected:
   ~Disk() = default;
 };

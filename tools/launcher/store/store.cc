@@ -54,7 +54,7 @@ bool is_well_formed(const Body& body) {
   if (const auto* offer = std::get_if<Offer>(&body)) return is_valid(offer->label.shard);
   if (const auto* read = std::get_if<ReadBlocks>(&body))
     return read->count <= kMostBlocksInMessage && read->first <= UINT64_MAX - read->count;
-  if (const auto* file = std::get_if<HandedFile>(&body))
+  if (const auto* file = std::get_if<HandedFile>(&body); file && file->note.empty())
     return is_valid(file->label.shard) && file->first <= file->label.blocks() &&
            file->count <= file->label.blocks() - file->first &&
            file->bytes.size() == file->label.bytes(file->first + file->count) - file->label.bytes(file->first);
