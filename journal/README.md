@@ -23,6 +23,7 @@ describe the old one, which commit d20d084 has.
 | [slow-is-not-lost](slow-is-not-lost.md) | How does a store tell a slow link or disk from a lost one? |
 | [the-store](the-store.md) | How do the hosts keep, repair and find the checkpoints? |
 | [who-owns-a-file](who-owns-a-file.md) | Which files on a local disk may a job move or remove? |
+| [handing-on-a-disk](handing-on-a-disk.md) | What does a host that leaves hand on? |
 | [rehearsal](rehearsal.md) | How are the mistakes found that only a restart shows? |
 | [checkpoint-loop](checkpoint-loop.md) | What is left to a rank, when the hosts keep the checkpoints? |
 | [step-deadlines](step-deadlines.md) | How is a hang ended that the library cannot see? |

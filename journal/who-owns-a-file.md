@@ -7,7 +7,7 @@ A job took up every object that it found. A store inferred what to delete from w
 
 ## The design
 
-**A job's claim on what it finds rises in steps** (`record::Claim`).
+**A job's claim on what it finds rises in steps** (`StoredObject::State`, which now calls them found, copying, keeping and live).
 
 | Claim | From when | What it allows |
 |---|---|---|
@@ -39,12 +39,33 @@ committed, or the loop around an inner object has been saved beyond it.
 | Refusing every unrelated program on used disks | A cluster's scratch disks serve many. It starts afresh, unless it has the same arguments and object name too, and so may be a renamed one. |
 | Stopping for any trace of further work on a late spare | One old disk would end a healthy job for work that nobody can restore. It stops only for work that it could have resumed. |
 
+## Under the one rule
+
+The order by distance, and removing what was *overtaken*, gave way to [the ranks' label](one-label-one-rule.md). The catalog still decides whose work a checkpoint is, and whether enough disks are here. The rule does the rest.
+`Progress`, the three kinds of "furthest", and the special cases for counting down went. A store removes a file in one function, which asserts one of five reasons.
+
+The hard reason is *unfinished*. A save that was cut short is a sibling of the one that replaced it, and so looks like another branch.
+
+| Try | Result |
+|---|---|
+| Leave it, unless the leader sees it at the choice | The disks leak: two of the first 166 lives ended with a stale disk's half-written save. |
+| Remove whatever has no receipt and is not whole, as the leader used to | That takes a shard of another branch's last save, from a disk that was killed before its receipt. |
+| Count any whole checkpoint as committed | The same two lives: a stale disk made an old, unconfirmed save whole, and it stayed for ever. |
+| **No receipt for it or for any other checkpoint of its branch, and the job is further on** | Kept. A branch of one save, on a disk with no receipt for it, can still lose that disk's files once it is overtaken. |
+
+An abandoned branch takes the room of a third checkpoint. So beside one, the fallback goes as each save begins. Waiting for a full disk would put that save into memory first.
+
+Each piece of a shard carries the label. Resuming on the same six machines then sent 17,820 bytes, where a test allows 16,384. Three fields of a piece were made shorter.
+
 ## What is left
 
-- Exactly half of the keepers are a quorum, since a job of two hosts must resume from one disk. So two branches can arise. Neither removes the other until it is further on.
-- If the command line has changed, a drain hands on a later program's files only if [something ties them to this job](bugs/drains-and-other-words.md).
 - A task's further step on a late spare only draws a warning.
-- An inner object's files stay if they are of format 3, or if the loop directly around it never saves.
+- An inner object's files stay if they were upgraded from format 3, or if the loop directly around it never saves.
+
+## Format 5
+
+The mark is `HALYSTR5`. The checkpoint has the ranks' label and its launcher's words. A receipt lists the branches that its job has abandoned, and may be [an intent](bugs/whole-checkpoint-is-refused.md), whose name ends in `.intent`.
+The rest is as in format 4.
 
 ## Format 4
 

@@ -10,10 +10,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [An inner loop's files of 0.2.0 can be restored under another description](old-inner-loop-under-a-new-description.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
-- [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
-- [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
 - [After an upgrade, a loop that counts down preferred an old file](upgraded-countdown.md)
-- [A job with half of the disks can resume from an old step](one-of-two-disks.md)
 - [A Devito operator's last bits can differ from those with MPI](devito-rounds-otherwise.md)
 - [Someone on the network's path can read and write a rank's memory](traffic-can-be-changed.md)
 
@@ -105,6 +102,10 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [Waiting tasks whose only disk was lost started afresh in silence](waiting-tasks-start-afresh.md)
+- [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
+- [A job with half of the disks resumed from an old step](one-of-two-disks.md)
+- [A lost checkpoint was awaited at every restart](lost-checkpoint-is-awaited.md)
 - [Stale local disks won over a further shared directory, and the reverse](stale-disks-beside-a-directory.md)
 - [The library's threads had no stack beside large thread-local data](large-thread-local-data.md)
 - [Builds that read `oshcc -show` did not link](oshcc-show.md)

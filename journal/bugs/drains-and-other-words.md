@@ -15,8 +15,8 @@
 **A model tester broke the first version twice.** A copy of format 3 that an earlier build had written has no words in its label, so a second copy passed for the copier's own: `copy-of-a-copy-passes-for-own`. Such a file is not handed on under other words.
 And a common working directory counted as a tie, so a stranger's checkpoint failed a drain onto a small disk: `unrelated-checkpoint-fills-the-spare`. It no longer counts.
 
-**Tests.** `Upgrade.Drains...` in `store_simulation`, and `test_the_same_work_is_remembered_for_that_command_alone` in `archive.later.Format3`.
+**That still lost a script's later program,** if the earlier one had started afresh, or if no one job had begun both. Each clause was a guess about whose work a file is, made before any rank could say.
 
-**Cost.** When a host leaves a resumed job, an unrelated checkpoint on its disks is copied too, if it is of format 3.
+**The fix that holds.** Nobody guesses. A host that leaves [hands on every file as it is](../handing-on-a-disk.md), and `may_be_own_work` and `is_replaced` are gone.
 
-**What is left.** Under other words, a script's later program is not handed on if the earlier one has started afresh, or if no one job has begun both or made the last saves of both.
+**Tests.** `Drains` and `Upgrade` in `store_simulation`, and `archive.local.OtherWork`.

@@ -17,8 +17,10 @@ To go by the number of ranks alone would have been simpler, but would pass over 
 - A stray loop of the same command follows the first, and is not inside it. It may be further work.
 - The other job's state is marked but differs in some other way, or its layout is longer than 16 KiB.
 
-**Open.** A model tester of these fixes showed three more cases, which have no test:
+A model tester of these fixes showed three more cases:
 
-- `trial-runs-inner-loop-ends-the-job`: a trial run's inner loop is whole, so it is chosen as the last resort, though it does not fit.
-- `unrelated-checkpoint-fills-the-spare`: drains now hand on any checkpoint of format 3, so an unrelated one can fill a small spare.
-- `linked-data-refuses-a-survey`: a survey now follows links to programs, and takes a data file of mode 755 for one.
+| Script | |
+|---|---|
+| `trial-runs-inner-loop-ends-the-job` | A trial run's inner loop was whole, so it was the last resort, though it did not fit. One that lies inside work which was passed over no longer is: `TrialRun.LeavesNoInnerLoop...`. |
+| `unrelated-checkpoint-fills-the-spare` | A drain copied an unrelated checkpoint onto a small spare, and left it there. [A host that has no room](../handing-on-a-disk.md) now drops what it has taken, and another is tried: `Drains.TurnToAnotherHeir...`. |
+| `linked-data-refuses-a-survey` | **Open,** with no test. A survey follows links to programs, and takes a data file of mode 755 for one. |

@@ -18,6 +18,10 @@ It had been argued that notes would stop every requeue after the spares have gon
 If a second job does begin, the first calls its hub when the cut heals, which ends it with status 1. That used to wait for most of the first job's *hosts*, which a job that had shrunk onto a few could never show.
 It now counts their ranks. A checkpoint directory's lock keeps the two apart until then.
 
+**The same commands then waited for 15 minutes** after such a job had been killed, though the spares' machines were calling too: `same-commands-wait-after-drains`. Nothing told the hub that those were the very machines.
+Each keeper of a job that has moved now has a locked note, and its machine's next launcher shows the hub those that are unlocked. Once half of one set of keepers have ended as that set, no majority is left, and the hub
+founds the job. Comparing addresses would not do, since a second spare may run beside a living one. One note for each machine was tried first, and failed where spares share a `/var/tmp`. The test is `spares.NotesOfKeepers`.
+
 **Why no design can do the rest.** In each of these pairs the new launchers have the same arguments and disks, and hear the same. They must start in the first case, so they start in the second.
 
 | They must start | The job runs on behind a cut |

@@ -24,5 +24,15 @@ The next job may then ask for that machine, and the files stay: `known_bug.host_
 | The judge forbade one entry to repair a checkpoint onto the disks and commit the next in memory | It allows just that |
 | It credited a program with the steps of other arguments | They count apart |
 
-**Also open,** from seed 9103055, the one failure in 53,500 more at e094c787. A repair raised the losses survived from one to two, and the job was killed when only one disk had the new receipt. That disk and another were then lost.
-The rest had the older receipts, by which they were too few, so the next job was refused. No fix has been tried. `known_bug.killed_as_a_repair_raises_the_level` shows it.
+**Seed 9103055** was the one failure in 53,500 more at e094c787. A repair raised the losses survived from one to two, and the job was killed when only one disk had the new receipt. That disk and another were then lost.
+The rest had the older receipts, by which they were too few. The same could follow any change of holders, since a commit is reported before its receipts are written.
+
+Each holder now writes an *intent* when it hears of a layout, before it takes any piece under it. That names the new holders, promises no file, and only lets a whole checkpoint count its disks by them. The receipt then replaces it.
+
+| Option | Why not |
+|---|---|
+| Report the new level only once the receipts are confirmed | A round trip more in the first save after each loss, and a new kind of entry in the record |
+| Count spares that vote and hold nothing | It mends that seed, and no other case |
+| Put the holders into each shard's trailer | A holder that keeps its files writes none |
+
+It costs one synced file for each object and layout. The tests are `AbsentDisks.TheLevelThatARepairHasRaised...` and `SoDoesThatOfASave...`.

@@ -137,7 +137,6 @@ struct StoreAnswer {
   // or fits the wish.
   archive::PackedLabel passed_over{};
   uint64_t is_of_format_3 = 0;
-  uint64_t distance = 0;           // the steps from the initial state, if an earlier job has saved it and has said so
   std::array<char, 944> reason{};  // ends in a zero
 };
 

@@ -26,11 +26,11 @@ class Bug(NamedTuple):
 RECORD = "tools/launcher/record"
 BUGS = {
     "a resumption skips the newest checkpoint": Bug(
-        f"{RECORD}/catalog_lineage.cc", "return candidates;", "if (ON) std::ranges::reverse(candidates);\nreturn candidates;",
+        f"{RECORD}/catalog_lineage.cc", "return order;", "if (ON) std::ranges::reverse(order);\nreturn order;",
         "lives --trials 6 --kinds resume", "Saved"),
     "too few disks mean that nothing was saved": Bug(
-        f"{RECORD}/catalog_resume.cc", "if (!object.saved) continue;",
-        "if (!object.saved || (ON && object.saved->is_missing())) continue;",
+        f"{RECORD}/catalog_resume.cc", "if (!each.object.saved) continue;",
+        "if (!each.object.saved || (ON && each.object.saved->is_missing())) continue;",
         "amnesia --trials 4 --kinds beyond_the_level", "Saved"),
     "a checkpoint claims one host too many": Bug(
         "tools/launcher/store/store.cc", "answer.hosts_lost = ", "answer.hosts_lost = ON + ",

@@ -217,6 +217,23 @@ class Life {
     EXPECT_TRUE(job_->run_until([&] { return job_->record().members.size() == disks.size(); }));
   }
 
+  // Unfinished saves count too. Another branch stays, if it is known to have been committed.
+  size_t checkpoints_of_own_branch(const FakeDisk& disk) const {
+    const record::StoredObject& object = job_->record().catalog.object(0, 1);
+    const archive::Label& latest = object.saved->checkpoint.label;
+    std::set<record::Stamp> stamps;
+    std::set<record::Stamp> of_other_branches;
+    for (const auto& [name, file] : disk.files) {
+      const Checkpoint& its = file->label.checkpoint;
+      if (its.id.object != 1 || its.label.work != latest.work) continue;
+      stamps.insert(its.id.stamp);
+      if (!record::are_of_one_branch(its.label, latest) &&
+          (file->receipt || std::ranges::count(object.abandoned, its.id.stamp) > 0))
+        of_other_branches.insert(its.id.stamp);
+    }
+    return stamps.size() - of_other_branches.size();
+  }
+
   // Once the faults have ended, saves go on, leavers leave, and nothing is kept that is not needed.
   void expect_recovery() {
     job_->percent_lost = 0;
@@ -232,12 +249,7 @@ class Life {
     for (const Host* host : members(true)) {
       memory += host->memory.used;
       if (!has_disks_) continue;
-      const Checkpoint& latest = job_->record().catalog.object(0, 1).saved->checkpoint;
-      std::set<record::Stamp> stamps;
-      for (const auto& [name, file] : host->disk->files)
-        if (const Checkpoint& its = file->label.checkpoint; its.id.object == 1 && its.label.work == latest.label.work)
-          stamps.insert(its.id.stamp);
-      EXPECT_LE(stamps.size(), 2U) << host->disk->describe();
+      EXPECT_LE(checkpoints_of_own_branch(*host->disk), 2U) << host->disk->describe();
     }
     size_t needed = 0;
     for (const Group& group : groups_) needed += group.bytes_held_in_memory(*job_);

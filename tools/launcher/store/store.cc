@@ -30,12 +30,6 @@ StoreAnswer answer_about(const Checkpoint& checkpoint, Found found, std::string_
   return answer;
 }
 
-uint64_t earlier_jobs_distance(const Context& context, const record::Saved* saved) {
-  if (!saved || !saved->checkpoint.command.is_known()) return 0;
-  const CheckpointId& id = saved->checkpoint.id;
-  return id.stamp.run == context.catalog().of(id.world).run ? 0 : saved->checkpoint.label.distance;
-}
-
 // The ranks hear of it when they take up an earlier job's work, or none.
 std::optional<archive::Label> passed_over_in(const Context& context, const Request& request,
                                              const record::Saved* saved) {
@@ -187,7 +181,6 @@ Time Store::poll(Time now) {
     if (answer) answer->answer.has_disk = holdings_.has_disk();
     if (answer && each->request.asked.kind == StoreRequest::Kind::kRestore) {
       const record::Saved* latest = latest_for(each->request);
-      answer->answer.distance = earlier_jobs_distance(context_, latest);
       answer->answer.passed_over = archive::PackedLabel::of(passed_over_in(context_, each->request, latest));
     }
     if (answer && answer->part) {
