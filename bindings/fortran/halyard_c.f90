@@ -19,6 +19,7 @@ module halyard_c
     integer(c_int64_t) :: keep_memory = 0, compares_types = 2
     integer(c_int32_t) :: call_path(4) = 0
     integer(c_int64_t) :: will_rejoin = 0
+    type(c_ptr) :: program = c_null_ptr
   end type
 
   type, bind(c) :: wait_options

@@ -44,6 +44,10 @@ typedef struct halyard_init_options {
    * That keeps the process's private memory, a gain with no figure. It is off by default because the program must make
    * all its objects again. Turn it on if its set-up is too slow to repeat. See journal/checkpoint-loop.md. */
   uint64_t will_rejoin;
+  /* What this process runs, if that is not its executable: a script's path, or any name. halyard_init returns
+   * HALYARD_MISMATCH if the ranks' programs differ, unless all have HALYARD_MIXED_PROGRAMS=on. Executables that are
+   * made to work together can give the same name. The text must last as long as the process may rejoin. */
+  const char* program;
 } halyard_init_options;
 
 /* Joins the job. Collective. `options` may be NULL. */

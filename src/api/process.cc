@@ -97,6 +97,7 @@ void join(const halyard_init_options& options, bool is_rejoining) {
   settings.leaves_sigterm = options.set_up_despite_failure != 0;
   settings.will_rejoin = options.will_rejoin != 0;
   settings.is_rejoining = is_rejoining;
+  if (options.program) settings.program = options.program;
   settings.keep_memory = options.keep_memory != 0;
   settings.compares_types = static_cast<int>(std::min<uint64_t>(options.compares_types, 3));
   ByteSpan variables = items(static_cast<std::byte*>(options.variables), options.variables_bytes, "variables");

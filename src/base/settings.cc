@@ -184,6 +184,10 @@ constexpr SettingInfo kTable[] = {
      }},
     {"HALYARD_TRUST_LEVELS", "off", "let a restored step exchange another time level than was next in turn",
      [](Settings& s, Text text) { s.trust_levels = parse_switch(text); }},
+    // It lets one job be made of several programs. It is off because a script whose first program is killed early would
+    // bring its second to the other ranks' first. Turn it on if they differ on purpose. See journal/one-program.md.
+    {"HALYARD_MIXED_PROGRAMS", "off", "let the ranks of one job run different programs; halyard run --mixed sets it",
+     [](Settings& s, Text text) { s.mixed_programs = parse_switch(text); }},
     {"HALYARD_FAILURE_TIMEOUT", "2s", "how long a process may be silent before it has failed; off for a debugger",
      [](Settings& s, Text text) { s.failure_timeout = text == "off" ? Duration::zero() : parse_duration(text); }},
     // Keeps a healthy rank whose first packet is slow; how many it keeps was not measured. Off because a slow route

@@ -95,8 +95,10 @@ struct Settings {
   std::vector<ResumeStep> resume_steps;
   bool trust_levels{};
   std::vector<std::string> ignored_files;
+  bool mixed_programs{};
   std::string rehearsal;
-  // Only the program can ask for these five.
+  // Only the program can ask for these six.
+  std::string program;
   bool leaves_sigterm{};
   bool will_rejoin{};
   bool is_rejoining{};

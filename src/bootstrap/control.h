@@ -9,6 +9,7 @@
 #include "base/handles.h"
 #include "base/time.h"
 #include "bootstrap/milestone.h"
+#include "bootstrap/same_program.h"
 
 namespace halyard {
 
@@ -62,6 +63,7 @@ struct Report {
   Eviction eviction;
   int32_t exit_status = 0;
   uint32_t failure_timeout_ms = 0;  // with kEndpoint, since every rank must have the same
+  ProgramMark program;              // likewise
   Milestone milestone{};
   uint64_t step = 0;  // with kMilestone, kStanding and kHeldUp; with kCheckpointing, the thread's id
 

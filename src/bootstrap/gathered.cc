@@ -26,6 +26,7 @@ struct Introduction {
   int32_t pid = 0;
   int32_t secret_file = -1;
   Duration failure_timeout{};
+  ProgramMark program;
 };
 
 struct SignedEndpoint {
@@ -63,7 +64,8 @@ class Gathered final : public Bootstrap {
     if (passphrase_.empty() && allgather_->rank() == 0)
       secret_file_ = make_secret_file(passphrase_ = random_passphrase());
     const auto introductions =
-        gather(Introduction{identify_host(), getpid(), secret_file_.get(), settings.failure_timeout},
+        gather(Introduction{identify_host(), getpid(), secret_file_.get(), settings.failure_timeout,
+ ProgramMark::of_this_process(settings)},
                now() + settings.startup_timeout);
 
     std::map<uint64_t, HostIndex> hosts;
@@ -74,6 +76,7 @@ class Gathered final : public Bootstrap {
     for (size_t rank = 0; rank < introductions.size(); ++rank)
       if (const Duration timeout = introductions[rank].failure_timeout; timeout != first.failure_timeout)
         fail(HALYARD_BAD_SETTING, "{}", describe_timeout_mismatch(name(rank), timeout, name(0), first.failure_timeout));
+    refuse_other_programs(introductions, settings);
     if (hosts.size() > 1 && first.secret_file >= 0) fail(HALYARD_BAD_SETTING, "{}", kSecretNeeded);
     if (passphrase_.empty() && first.secret_file >= 0)
       passphrase_ = first_line_of(fmt::format("/proc/{}/fd/{}", first.pid, first.secret_file));
@@ -123,6 +126,18 @@ class Gathered final : public Bootstrap {
   }
 
  private:
+  // Programs that the launcher was given side by side are meant to differ. Few jobs need that round.
+  void refuse_other_programs(std::span<const Introduction> introductions, const Settings& settings) {
+    std::vector<PlacedProgram> programs;
+    for (const Introduction& each : introductions) programs.push_back({each.program, endpoints_[programs.size()].host});
+    if (!find_other_program(programs)) return;
+    const Time deadline = now() + settings.startup_timeout;
+    const std::vector<uint32_t> applications = gather(allgather_->application(deadline), deadline);
+    for (size_t rank = 0; rank < programs.size(); ++rank) programs[rank].application = applications[rank];
+    if (const std::optional<Error> error = find_other_program(programs))
+      fail_for_other_program(*error, program_of(settings));
+  }
+
   template <typename T>
   std::vector<T> gather(const T& mine, Time deadline) {
     std::vector<T> all(allgather_->size());

@@ -84,7 +84,9 @@ class Launched final : public Bootstrap {
       : secret_(settings.secret),
         control_(borrow(control)),
         failure_timeout_(settings.failure_timeout),
-        is_rejoining_(settings.is_rejoining) {
+        is_rejoining_(settings.is_rejoining),
+        program_(program_of(settings)),
+        mark_(ProgramMark::of_this_process(settings)) {
     if (settings.secret.empty())
       fail(HALYARD_BAD_SETTING,
            "HALYARD_SECRET was lost between the launcher and this rank; its wrapper must pass it on");
@@ -105,7 +107,7 @@ class Launched final : public Bootstrap {
   Job exchange(const Endpoint& mine, Time deadline) override {
     const auto timeout_ms = static_cast<uint32_t>(failure_timeout_ / 1ms);
     const Fd pidfd = pidfd_if_wrapped(control_);
-    report({.kind = Kind::kEndpoint, .endpoint = mine, .failure_timeout_ms = timeout_ms}, pidfd);
+    report({.kind = Kind::kEndpoint, .endpoint = mine, .failure_timeout_ms = timeout_ms, .program = mark_}, pidfd);
     // Only the launcher knows when the next incarnation begins, and it counts the timeout from then.
     const Welcome welcome = await_welcome(is_rejoining_ ? kNever : deadline);
     if (pidfd) lifeline_.emplace(control_);
@@ -169,6 +171,8 @@ class Launched final : public Bootstrap {
       fail(HALYARD_LAUNCH_FAILED, "the launcher has gone, or belongs to another version of Halyard");
     welcome.reason.back() = 0;
     if (welcome.status == HALYARD_PEER_FAILED) throw Error(welcome.verdict);
+    if (welcome.status == HALYARD_MISMATCH)
+      fail_for_other_program(Error(welcome.status, welcome.reason.data()), program_);
     if (welcome.status != HALYARD_OK) throw Error(welcome.status, welcome.reason.data());
     if (!table) fail(HALYARD_NO_RESOURCES, "no descriptor is free for the table of ranks; raise ulimit -n");
     table_ = Mapping(table, Mapping::Access::kRead);
@@ -188,6 +192,8 @@ class Launched final : public Bootstrap {
   std::optional<Lifeline> lifeline_;
   Duration failure_timeout_;
   bool is_rejoining_;
+  std::string program_;
+  ProgramMark mark_;
   Mapping table_;
   Mapping page_;
   JobId job_ = 0;

@@ -45,6 +45,10 @@ class Pmi final : public Allgather {
 
   Rank rank() const override { return rank_; }
   Rank size() const override { return size_; }
+  uint32_t application(Time deadline) override {
+    const PmiLine answer = ask("cmd=get_appnum", "appnum", deadline);
+    return std::max(std::atoi(std::string(answer.field("appnum")).c_str()), 0);  // -1 stands for none
+  }
 
   void gather(ByteView mine, ByteSpan all, Time deadline) override {
     const std::string place = fmt::format("kvsname={} key=halyard-{}-", store_, round_++);

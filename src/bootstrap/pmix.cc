@@ -58,6 +58,11 @@ class Pmix final : public Allgather {
 
   Rank rank() const override { return static_cast<Rank>(self_.rank); }
   Rank size() const override { return size_; }
+  uint32_t application(Time /*deadline*/) override try {
+    return get(self_.rank, PMIX_APPNUM)->data.uint32;
+  } catch (const Error&) {
+    return 0;  // a server need not give it
+  }
 
   void gather(ByteView mine, ByteSpan all, Time deadline) override {
     const std::string key = fmt::format("halyard.{}", round_++);

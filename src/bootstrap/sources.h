@@ -19,6 +19,8 @@ class Allgather {
 
   virtual Rank rank() const = 0;
   virtual Rank size() const = 0;
+  // Which of the launcher's programs this is, as in `mpirun a : b`.
+  virtual uint32_t application(Time /*deadline*/) { return 0; }
   // `all` has room for every rank's `mine`, in order.
   virtual void gather(ByteView mine, ByteSpan all, Time deadline) = 0;
   virtual void abort(int /*exit_status*/) {}

@@ -55,6 +55,7 @@ class Admission {
     Rank rank = kNoRank;
     uint32_t failure_timeout_ms = 0;
     Endpoint endpoint;
+    ProgramMark program;
   };
 
   void contribute();

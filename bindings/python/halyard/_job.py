@@ -23,7 +23,7 @@ foreign_ranks: set[int] = set()  # those in another language
 _keep_alive: list[Any] = []  # what the library may use until it has finalized
 open_checkpoints: set[Any] = set()  # as open_grids
 open_contexts: set[Any] = set()  # keeps the arrays of unfinished operations alive if the program drops a context
-_callbacks: list[Any] = []  # rejoining calls them again
+_for_rejoining: list[Any] = []  # what the options of init point to
 
 
 def despite_a_lost_stream() -> contextlib.suppress:
@@ -55,6 +55,9 @@ def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0, will
     # `resilient` and `will_rejoin` are off by default: halyard/job.h says why, from journal/checkpoint-loop.md.
     options = sized("halyard_init_options", heap_bytes=heap_bytes, set_up_despite_failure=resilient, keep_memory=True,
                     compares_types=PYTHON, will_rejoin=will_rejoin)
+    from ._checkpoint import _command  # which imports this module
+    options.program = program = ffi.new("char[]", os.fsencode(_command()[0]))
+    _for_rejoining.append(program)
     failures: list[BaseException] = []
     if comm is not None:
         def gather_through_mpi(mine: Any, everyone: Any, size: int, _: Any) -> int:
@@ -63,7 +66,7 @@ def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0, will
 
         callback = ffi.callback("halyard_allgather_callback", gather_through_mpi, error=1,
                                 onerror=lambda _type, error, _traceback: failures.append(error))
-        _callbacks.append(callback)
+        _for_rejoining.append(callback)
         options.allgather, options.rank, options.ranks = callback, comm.Get_rank(), comm.Get_size()
     if "HALYARD_LAUNCHER_FD" in os.environ and isinstance(sys.stdout, io.TextIOWrapper):
         with despite_a_lost_stream():

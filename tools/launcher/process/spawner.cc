@@ -109,6 +109,7 @@ Spawner::Spawner(const JobOptions& options, const Settings& settings, std::vecto
   set_variable("HALYARD_SECRET", settings.secret);
   set_mpi_variables(*this);
   if (options.tasks > 0) set_variable("HALYARD_TASKS", std::to_string(options.tasks));
+  if (options.command != 0) set_variable("HALYARD_MIXED_PROGRAMS", "on");
   set_variable("PMI_SIZE", std::to_string(options.world_ranks()));
 }
 
