@@ -172,6 +172,11 @@ std::string describe_timeout_mismatch(std::string_view one, Duration its_timeout
                      text(its_timeout), other, text(others_timeout));
 }
 
+std::string describe_sealing_mismatch(std::string_view one, bool encrypts, std::string_view other) {
+  return fmt::format("{} has HALYARD_ENCRYPT={}, and {} has {}; it must be the same throughout a job", one,
+                     encrypts ? "on" : "off", other, encrypts ? "off" : "on");
+}
+
 void fail_overdue() {
   fail(HALYARD_TIMED_OUT,
        "some rank did not call halyard_init, or the launcher did not answer, within HALYARD_STARTUP_TIMEOUT");

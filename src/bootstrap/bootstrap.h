@@ -58,6 +58,8 @@ void check_ip_version(const Job& job, const Endpoint& mine);
 std::string describe_timeout_mismatch(std::string_view one, Duration its_timeout, std::string_view other,
                                       Duration others_timeout);
 
+std::string describe_sealing_mismatch(std::string_view one, bool encrypts, std::string_view other);
+
 constexpr std::string_view kSecretNeeded =
     "a job on several hosts needs a secret: make one with `head -c 24 /dev/urandom | base64`, and set HALYARD_SECRET "
     "to it on every host";

@@ -12,8 +12,8 @@
 #include "base/proc.h"
 #include "bootstrap/abort_notice.h"
 #include "bootstrap/lone_abort.h"
+#include "bootstrap/sealed_gather.h"
 #include "bootstrap/sources.h"
-#include "path/handshake.h"
 #include "path/interfaces.h"
 
 namespace halyard {
@@ -27,15 +27,12 @@ struct Introduction {
   int32_t secret_file = -1;
   Duration failure_timeout{};
   ProgramMark program;
+  uint64_t encrypts = 0;
+  uint64_t fresh = random_word();  // see SealedGather
 };
 
-struct SignedEndpoint {
-  Endpoint endpoint;
-  Proof proof;  // so that ranks with different secrets or versions learn why they cannot connect
-};
-
-constexpr std::string_view kEndpointPurpose = "bootstrap: endpoint";
-constexpr uint8_t kProtocolVersion = Hello::kVersion;
+// A job on one host needs no secret of the user's, and its first round has nothing to hide.
+constexpr std::string_view kNoSecret = "no secret has been set";
 
 std::string first_line_of(const std::string& path) {
   std::string line;
@@ -60,12 +57,13 @@ Fd make_secret_file(const std::string& passphrase) {
 class Gathered final : public Bootstrap {
  public:
   Gathered(const Settings& settings, std::shared_ptr<Allgather> allgather)
-      : allgather_(std::move(allgather)), passphrase_(settings.secret) {
+      : allgather_(std::move(allgather)), passphrase_(settings.secret),
+ secret_(passphrase_.empty() ? kNoSecret : passphrase_) {
     if (passphrase_.empty() && allgather_->rank() == 0)
       secret_file_ = make_secret_file(passphrase_ = random_passphrase());
     const auto introductions =
         gather(Introduction{identify_host(), getpid(), secret_file_.get(), settings.failure_timeout,
- ProgramMark::of_this_process(settings)},
+ ProgramMark::of_this_process(settings), settings.sealing == Sealing::kEncrypted},
                now() + settings.startup_timeout);
 
     std::map<uint64_t, HostIndex> hosts;
@@ -73,15 +71,20 @@ class Gathered final : public Bootstrap {
       endpoints_.push_back({.host = hosts.try_emplace(each.host, hosts.size()).first->second});
     const Introduction& first = introductions.front();
     const auto name = [&](size_t rank) { return fmt::format("rank {} on host {}", rank, endpoints_[rank].host); };
-    for (size_t rank = 0; rank < introductions.size(); ++rank)
+    for (size_t rank = 0; rank < introductions.size(); ++rank) {
       if (const Duration timeout = introductions[rank].failure_timeout; timeout != first.failure_timeout)
         fail(HALYARD_BAD_SETTING, "{}", describe_timeout_mismatch(name(rank), timeout, name(0), first.failure_timeout));
+      if (introductions[rank].encrypts != first.encrypts)
+        fail(HALYARD_BAD_SETTING, "{}",
+             describe_sealing_mismatch(name(rank), !first.encrypts, name(0)));
+    }
     refuse_other_programs(introductions, settings);
     if (hosts.size() > 1 && first.secret_file >= 0) fail(HALYARD_BAD_SETTING, "{}", kSecretNeeded);
     if (passphrase_.empty() && first.secret_file >= 0)
       passphrase_ = first_line_of(fmt::format("/proc/{}/fd/{}", first.pid, first.secret_file));
     // The secret is never empty. A rank that could not get rank 0's has its own, and the exchange tells every rank so.
     if (passphrase_.empty()) passphrase_ = random_passphrase();
+    secret_ = Secret(passphrase_);
     launch_.hosts = hosts.size();
     addresses_ = hosts.size() == 1 ? AddressList{loopback_address()} : select_addresses(settings);
   }
@@ -89,22 +92,15 @@ class Gathered final : public Bootstrap {
   AddressList addresses() override { return addresses_; }
 
   Job exchange(const Endpoint& mine, Time deadline) override {
-    const Secret secret(passphrase_);
-    const auto all = gather(
-        SignedEndpoint{mine, secret.prove(kEndpointPurpose, {bytes_of(kProtocolVersion), bytes_of(mine)})}, deadline);
+    const std::vector<Endpoint> all = gather(mine, deadline);
     secret_file_ = {};
     for (size_t rank = 0; rank < all.size(); ++rank) {
-      if (!secret.verify(all[rank].proof, kEndpointPurpose, {bytes_of(kProtocolVersion), bytes_of(all[rank].endpoint)}))
-        fail(HALYARD_BAD_SETTING,
-             "ranks {} and {} have different secrets; set the same HALYARD_SECRET in every rank, and run the same "
-             "version of Halyard",
-             allgather_->rank(), rank);
       const HostIndex host = endpoints_[rank].host;
-      endpoints_[rank] = all[rank].endpoint;
+      endpoints_[rank] = all[rank];
       endpoints_[rank].host = host;
       endpoints_[rank].incarnation = 0;
     }
-    Job job{.id = job_id_of(endpoints_), .rank = allgather_->rank(), .secret = secret, .endpoints = endpoints_};
+    Job job{.id = job_id_of(endpoints_), .rank = allgather_->rank(), .secret = secret_, .endpoints = endpoints_};
     check_ip_version(job, mine);
     if (job.endpoints.size() == 1) take_exit_inside_mpi_abort_for_abort();
     launch_.job = job.id;
@@ -140,15 +136,15 @@ class Gathered final : public Bootstrap {
 
   template <typename T>
   std::vector<T> gather(const T& mine, Time deadline) {
-    std::vector<T> all(allgather_->size());
-    allgather_->gather(bytes_of(mine), std::as_writable_bytes(std::span(all)), deadline);
-    return all;
+    return rounds_.gather(*allgather_, secret_, mine, deadline);
   }
 
   std::atomic<bool> has_heard_of_failure_ = false;
   std::mutex ending_mutex_;
   std::shared_ptr<Allgather> allgather_;
   std::string passphrase_;
+  Secret secret_;
+  SealedGather rounds_;
   Fd secret_file_;
   AddressList addresses_;
   std::vector<Endpoint> endpoints_;

@@ -85,6 +85,7 @@ class Launched final : public Bootstrap {
         control_(borrow(control)),
         failure_timeout_(settings.failure_timeout),
         is_rejoining_(settings.is_rejoining),
+        encrypts_(settings.sealing == Sealing::kEncrypted),
         program_(program_of(settings)),
         mark_(ProgramMark::of_this_process(settings)) {
     if (settings.secret.empty())
@@ -107,7 +108,7 @@ class Launched final : public Bootstrap {
   Job exchange(const Endpoint& mine, Time deadline) override {
     const auto timeout_ms = static_cast<uint32_t>(failure_timeout_ / 1ms);
     const Fd pidfd = pidfd_if_wrapped(control_);
-    report({.kind = Kind::kEndpoint, .endpoint = mine, .failure_timeout_ms = timeout_ms, .program = mark_}, pidfd);
+    report({.kind = Kind::kEndpoint, .endpoint = mine, .failure_timeout_ms = timeout_ms, .encrypts = encrypts_, .program = mark_}, pidfd);
     // Only the launcher knows when the next incarnation begins, and it counts the timeout from then.
     const Welcome welcome = await_welcome(is_rejoining_ ? kNever : deadline);
     if (pidfd) lifeline_.emplace(control_);
@@ -192,6 +193,7 @@ class Launched final : public Bootstrap {
   std::optional<Lifeline> lifeline_;
   Duration failure_timeout_;
   bool is_rejoining_;
+  bool encrypts_;
   std::string program_;
   ProgramMark mark_;
   Mapping table_;

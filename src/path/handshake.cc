@@ -12,22 +12,8 @@ constexpr std::string_view kOpening = "handshake: opening";
 constexpr std::string_view kAcceptor = "handshake: acceptor";
 constexpr std::string_view kCaller = "handshake: caller";
 constexpr std::string_view kStream = "handshake: stream";
-constexpr std::string_view kBinding = "handshake: binding";
-constexpr std::string_view kMessage = "handshake: message";
 
 }  // namespace
-
-Proof MessageProofs::prove_next(ByteView message) {
-  const uint64_t number = count_++;
-  return secret_->prove_once(kMessage, {binding_, bytes_of(number)}, message);
-}
-
-bool MessageProofs::verify_next(ByteView message, ByteView proof) {
-  Proof given;
-  if (proof.size() != given.size()) return false;
-  std::ranges::copy(proof, given.begin());
-  return are_equal(given, prove_next(message));
-}
 
 Handshake::Handshake(const Secret& secret) : secret_(&secret), state_(State::kWantsHello) {}
 
@@ -88,10 +74,6 @@ Seals Handshake::take_seals() {
                               hello().sealing};
   };
   return {Sealer(sent_by(is_caller_)), Opener(sent_by(!is_caller_))};
-}
-
-MessageProofs Handshake::proofs_from(bool caller) const {
-  return {*secret_, secret_->prove(kBinding, {bytes_of(hello()), challenge_.nonce, bytes_of(caller)})};
 }
 
 }  // namespace halyard

@@ -50,21 +50,6 @@ struct Hello {
 };
 static_assert(sizeof(Hello) == 48);
 
-// Binds the messages that go one way on a connection to its handshake. Each is followed by a proof over the handshake,
-// the direction, its number and its bytes, so whoever passes them on can neither change, repeat nor leave out any.
-class MessageProofs {
- public:
-  MessageProofs(const Secret& secret, const Proof& binding) : secret_(&secret), binding_(binding) {}
-
-  Proof prove_next(ByteView message);
-  bool verify_next(ByteView message, ByteView proof);
-
- private:
-  const Secret* secret_;
-  Proof binding_;  // never sent
-  uint64_t count_ = 0;
-};
-
 struct Seals {
   Sealer outgoing;
   Opener incoming;
@@ -83,10 +68,6 @@ class Handshake {
   State state() const { return state_; }
   const Hello& hello() const { return opening_.hello; }
   ByteView opening() const { return bytes_of(opening_); }
-
-  // Once proven: for the messages that this end sends, and for those that it receives.
-  MessageProofs outgoing() const { return proofs_from(is_caller_); }
-  MessageProofs incoming() const { return proofs_from(!is_caller_); }
 
   // Once proven, and only once, since a second sealer would repeat the first's nonces. The keys depend on the whole
   // hello, both ends' random nonces and the direction. The hello's sealing must not be kNone.
@@ -110,7 +91,6 @@ class Handshake {
 
   ByteView answer_hello();
   ByteView answer_challenge();
-  MessageProofs proofs_from(bool caller) const;
 
   const Secret* secret_;
   bool is_caller_ = false;

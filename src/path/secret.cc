@@ -45,16 +45,6 @@ std::array<std::byte, 32> Secret::derive(std::string_view purpose, std::initiali
   return key;
 }
 
-Proof Secret::prove_once(std::string_view purpose, std::initializer_list<ByteView> occasion, ByteView message) const {
-  std::array<std::byte, crypto_onetimeauth_KEYBYTES> key;
-  hash(key, purpose, occasion);
-  Proof proof;
-  static_assert(sizeof proof == crypto_onetimeauth_BYTES);
-  crypto_onetimeauth(reinterpret_cast<unsigned char*>(proof.data()), raw(message.data()), message.size(),
-                     raw(key.data()));
-  return proof;
-}
-
 bool Secret::verify(const Proof& proof, std::string_view purpose, std::initializer_list<ByteView> parts) const {
   return are_equal(prove(purpose, parts), proof);
 }

@@ -1,4 +1,4 @@
-// The job's key, and proofs of knowing it. The cryptography is libsodium's keyed BLAKE2b, and its Poly1305.
+// The job's key, and proofs of knowing it. The cryptography is libsodium's keyed BLAKE2b.
 #pragma once
 
 #include <array>
@@ -20,8 +20,6 @@ class Secret {
   // `purpose` keeps a proof made for one protocol, or one side of it, from serving in another.
   Proof prove(std::string_view purpose, std::initializer_list<ByteView> parts) const;
   bool verify(const Proof& proof, std::string_view purpose, std::initializer_list<ByteView> parts) const;
-  // For long messages, at a third of the cost. No two different messages may ever be sent with one `occasion`.
-  Proof prove_once(std::string_view purpose, std::initializer_list<ByteView> occasion, ByteView message) const;
   // A key for that purpose, which is as secret as this one.
   std::array<std::byte, 32> derive(std::string_view purpose, std::initializer_list<ByteView> parts) const;
   bool same_as(const Secret& other) const;

@@ -17,6 +17,16 @@ from launching import HALYARD, MEMBER, LaunchTest, until
 BEGIN = 4  # the roster, among the kinds of message
 
 
+def kinds_in(records: bytes) -> list[int]:
+    """Of a hub's messages. They can be read only with HALYARD_ENCRYPT=off."""
+    kinds = []
+    while len(records) > 12:
+        length, kind = struct.unpack_from("<I8xB", records)
+        kinds.append(kind)
+        records = records[8 + length + 16:]
+    return kinds
+
+
 class Relay:
     """Stands between a launcher and the rendezvous, records what passes, and can break its connections."""
 
@@ -144,6 +154,16 @@ class Meeting(LaunchTest):
         self.expect(launchers, 9)
         self.assertIn("rank 3 on host 1 has HALYARD_FAILURE_TIMEOUT=off", launchers[0].err)
 
+    def test_so_are_a_host_and_a_rank_that_differ_in_encryption(self):
+        for own, other in ("on", "off"), ("off", "on"):
+            first = self.host(0, 2, 2, MEMBER, ENCRYPT=own)
+            self.listening()
+            self.expect(self.host(1, 2, 2, MEMBER, ENCRYPT=other), 1, f"host 1 has HALYARD_ENCRYPT={other}, and host 0 has {own}")
+            self.expect([first, self.host(1, 2, 2, MEMBER, ENCRYPT=own)], 0)
+        launchers = self.hosts(2, 4, "sh", "-c", f"[ $HALYARD_RANK = 3 ] && export HALYARD_ENCRYPT=off; exec {MEMBER}")
+        self.expect(launchers, 9)
+        self.assertIn("rank 3 on host 1 has HALYARD_ENCRYPT=off", launchers[0].err)
+
     def test_hosts_may_run_different_commands_if_all_say_so(self):
         self.expect([self.host(index, 2, 2, "echo", index, options=["--mixed"]) for index in range(2)], 0)
 
@@ -164,19 +184,14 @@ class Meeting(LaunchTest):
         broken = set()
 
         def once_for_each_kind(answer):
-            kinds = set()
-            while len(relay.sent[-1]) > 64 and len(answer) > 4:  # past the handshake
-                length, kind = struct.unpack_from("<IB", answer)
-                kinds.add(kind)
-                answer = answer[4 + length + 16:]  # past its proof
-            fresh = kinds - broken
+            fresh = set(kinds_in(answer)) - broken if len(relay.sent[-1]) > 64 else set()  # past the handshake
             broken.update(sorted(fresh)[:1])
             return bool(fresh)
         relay.break_on = once_for_each_kind
-        first = self.host(0, 2, 4, MEMBER)
+        first = self.host(0, 2, 4, MEMBER, ENCRYPT="off")
         self.listening()
-        self.expect([first, self.host(1, 2, 4, MEMBER, rendezvous=relay.address)], 0)
-        self.assertGreaterEqual(len(relay.sent), 4)
+        self.expect([first, self.host(1, 2, 4, MEMBER, rendezvous=relay.address, ENCRYPT="off")], 0)
+        self.assertGreaterEqual(len(relay.sent), 5)
 
     def test_strangers_cannot_stop_a_job_and_the_secret_is_not_on_the_wire(self):
         relay = Relay(self)
@@ -234,6 +249,9 @@ class Meeting(LaunchTest):
     def test_so_is_one_whose_messages_for_the_input_and_for_leaving_were_shorter(self):
         self.test_a_launcher_of_another_version_is_named_as_the_reason_for_waiting(version=3)
 
+    def test_and_one_that_sealed_nothing(self):
+        self.test_a_launcher_of_another_version_is_named_as_the_reason_for_waiting(version=4)
+
     def test_a_stranger_learns_nothing_that_depends_on_the_secret(self):
         self.host(0, 2, 2, MEMBER)
         self.listening()
@@ -249,15 +267,12 @@ class FirstMomentTest(EndingsTest):
 
     def begin_without(self, unaware, hub):
         job = 3, 3, MEMBER, "resilient", self.stop_file
-        keywords = {"options": RESTARTS, "GRACE": "0", "STARTUP_TIMEOUT": "1000s"}
+        keywords = {"options": RESTARTS, "GRACE": "0", "STARTUP_TIMEOUT": "1000s", "ENCRYPT": "off"}
         relay, kinds = Relay(self), []
 
         def hold_back(answer):
-            rest = answer
-            while len(relay.sent[-1]) > 100 and len(rest) > 4 and BEGIN not in kinds:  # past the handshake
-                length, kind = struct.unpack_from("<IB", rest)
-                kinds.append(kind)
-                rest = rest[4 + length + 16:]
+            if len(relay.sent[-1]) > 100:  # past the handshake
+                kinds.extend(kinds_in(answer))
             return b"" if BEGIN in kinds else answer
         relay.change = hold_back
         self.relay = relay

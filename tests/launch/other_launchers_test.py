@@ -47,6 +47,11 @@ class UnderAnotherLauncher:
         self.assertNotEqual(job.wait(), 0)
         self.assertIn("have different secrets", job.err)
 
+    def test_ranks_that_differ_in_encryption_are_told_so(self):
+        job = self.mpirun(2, "sh", "-c", f"[ $PMI_RANK$PMIX_RANK = 1 ] && export HALYARD_ENCRYPT=off; exec {MEMBER}")
+        self.assertNotEqual(job.wait(), 0)
+        self.assertIn("rank 1 on host 0 has HALYARD_ENCRYPT=off, and rank 0 on host 0 has on", job.err)
+
     def test_ranks_that_cannot_read_rank_0s_secret_do_not_run_without_one(self):
         if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0:
             self.skipTest("hiding /proc needs root")

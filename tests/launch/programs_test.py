@@ -4,6 +4,7 @@ import unittest
 from pathlib import Path
 
 from launching import MEMBER, LaunchTest
+import other_launchers_test as others
 
 REFUSAL = "ranks 0 and 1 run different programs; if that is meant, set HALYARD_MIXED_PROGRAMS=on"
 
@@ -63,9 +64,9 @@ class OneProgram(Programs):
 class SideBySide(Programs):
     def test_another_launchers_list_of_programs_is_meant_but_a_wrappers_choice_is_not(self) -> None:
         other = self.copy("other", b"2")
-        for launcher in ["mpiexec.mpich"], ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe"]:
+        for launcher in others.Mpich.LAUNCHER, others.OpenMpi.LAUNCHER:
             self.expect(self.start([*launcher, "-n", 1, MEMBER, ":", "-n", 2, other]), 0)
-        self.expect_refusal(self.start(["mpiexec.mpich", "-n", 2, *self.by_rank(MEMBER, other)]))
+        self.expect_refusal(self.start([*others.Mpich.LAUNCHER, "-n", 2, *self.by_rank(MEMBER, other)]))
 
 
 if __name__ == "__main__":

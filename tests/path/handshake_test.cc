@@ -90,26 +90,5 @@ TEST_F(Handshakes, RefuseTheAcceptorsOwnProofSentBack) {
   EXPECT_EQ(acceptor.state(), State::kRefused);
 }
 
-TEST(MessageProofs, HoldForOneConnectionOneDirectionAndOnePlaceInTheOrder) {
-  const Secret secret("ours");
-  Call call(secret, secret);
-  Call other(secret, secret);
-  call.make();
-  other.make();
-  const Bytes message(10, std::byte{1});
-  MessageProofs sender = call.dialler.outgoing();
-  const Proof first = sender.prove_next(message);
-  const Proof second = sender.prove_next(message);
-
-  MessageProofs receiver = call.acceptor.incoming();
-  EXPECT_TRUE(receiver.verify_next(message, first));
-  EXPECT_TRUE(receiver.verify_next(message, second));
-  EXPECT_FALSE(receiver.verify_next(message, second)) << "repeated";
-  EXPECT_FALSE(call.acceptor.incoming().verify_next(message, second)) << "one was left out";
-  EXPECT_FALSE(call.acceptor.incoming().verify_next(ByteView(message).first(9), first)) << "changed";
-  EXPECT_FALSE(call.dialler.incoming().verify_next(message, first)) << "sent back";
-  EXPECT_FALSE(other.acceptor.incoming().verify_next(message, first)) << "on another connection";
-}
-
 }  // namespace
 }  // namespace halyard

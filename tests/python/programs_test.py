@@ -702,6 +702,15 @@ class Recovery(WithFolder):
 
 
 class Starting(WithFolder):
+    def test_two_scripts_are_two_programs_whatever_their_names_and_a_copy_is_the_same(self):
+        for name, comment in ("wave", ""), ("copy", ""), ("heat", "# another"):
+            (self.folder / name).mkdir()
+            (self.folder / name / "main.py").write_text(f"import halyard\nhalyard.init()\n{comment}")
+        for other, status in ("copy", 0), ("heat", 1):
+            choice = f"[ $HALYARD_RANK = 0 ] && name=wave || name={other}; exec {PYTHON} {self.folder}/$name/main.py"
+            with LoopbackJob(["run"], ["-n", 2, "--", "sh", "-c", choice], hosts=2, **PACKAGE) as job:
+                self.assertEqual((job.finish(), "run different programs" in str(job)), (status, bool(status)), job)
+
     def test_with_no_launcher(self):
         self.assertEqual(self.output_of(*script("halyard.init(); print(halyard.rank(), halyard.size())"), **PACKAGE), "0 1\n")
 

@@ -19,51 +19,29 @@ void Query::pump(std::optional<HostIndex> host) {
     const auto before = stage();
     const auto is_for_us = [&](const Hello& hello) {
       return hello.purpose == Purpose::kRelay ||
-             (hello.purpose == Purpose::kStatus && (!host || hello.to == launcher_of(*host)));
+             (hello.purpose == Purpose::kStatus && hello.sealing == Sealing::kEncrypted && (!host || hello.to == launcher_of(*host)));
     };
     closed_ = handshake_.pump(socket_, is_for_us) == HandshakePump::Result::kFailed;
     error_ = handshake_.error();
     if (stage() != before) last_progress_ = now();
   }
-  if (!proven() || handshake_.hello().purpose == Purpose::kRelay) return;
-  flush();
-  for (std::array<std::byte, 16 * kKiB> buffer; !closed_;) {
-    const size_t count = receive(buffer);
-    if (count == 0) return;
-    answer_.insert(answer_.end(), buffer.begin(), buffer.begin() + count);
-    closed_ = answer_.size() > longest_answer_;
-  }
+  if (!closed_ && proven() && handshake_.hello().purpose != Purpose::kRelay) move_messages();
+}
+
+void Query::move_messages() {
+  if (!messages_) messages_ = std::make_unique<SealedMessages>(handshake_.take_seals(), longest_answer_);
+  pollfd room{socket_.get(), POLLOUT, 0};
+  if (sending() && poll(&room, 1, 0) > 0) last_progress_ = now();
+  error_ = messages_->flush(socket_);
+  SealedMessages::Reading reading = messages_->read(socket_);
+  if (reading.bytes > 0) last_progress_ = now();
+  if (!reading.messages.empty()) answer_ = std::move(reading.messages.front());
+  if (error_ == 0 && !answer_) error_ = reading.error;
+  closed_ = error_ != 0 || reading.has_ended || answer_;
 }
 
 void Query::send_answer(Bytes answer) {
-  const Proof proof = handshake_.handshake().outgoing().prove_next(answer);
-  send_buffer_ = std::move(answer);
-  send_buffer_.insert(send_buffer_.end(), proof.begin(), proof.end());
-}
-
-std::optional<ByteView> Query::answer() const {
-  if (!proven() || answer_.size() < sizeof(Proof)) return std::nullopt;
-  const ByteView body = ByteView(answer_).first(answer_.size() - sizeof(Proof));
-  if (!handshake_.handshake().incoming().verify_next(body, ByteView(answer_).last(sizeof(Proof)))) return std::nullopt;
-  return body;
-}
-
-void Query::flush() {
-  if (sending())
-    sent_ += account(::send(socket_.get(), &send_buffer_[sent_], send_buffer_.size() - sent_, MSG_NOSIGNAL));
-}
-
-size_t Query::receive(ByteSpan space) { return account(recv(socket_.get(), space.data(), space.size(), 0)); }
-
-size_t Query::account(ssize_t result) {
-  if (result > 0) {
-    last_progress_ = now();
-    return result;
-  }
-  if (result < 0 && would_block()) return 0;
-  if (result < 0 && !closed_) error_ = errno;
-  closed_ = true;
-  return 0;
+  if (messages_) messages_->queue(std::make_shared<Bytes>(std::move(answer)));
 }
 
 void await_any(std::span<pollfd> interests, Time deadline) {

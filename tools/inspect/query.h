@@ -1,6 +1,6 @@
 // One question from a tool to a launcher, on a TCP connection of its own. The handshake's hello is the whole question:
 // the job, the host, and the detail as its ordinal. Once both ends have proved the secret, the launcher sends its
-// answer and a proof of that, and hangs up.
+// answer, which is always encrypted, and hangs up.
 #pragma once
 
 #include <poll.h>
@@ -11,6 +11,7 @@
 #include "base/handles.h"
 #include "base/time.h"
 #include "path/handshake_pump.h"
+#include "path/sealed_messages.h"
 
 namespace halyard::inspect {
 
@@ -34,24 +35,21 @@ class Query {
 
   const HandshakePump& handshake() const { return handshake_; }
   bool proven() const { return handshake_.proven(); }
-  bool sending() const { return sent_ < send_buffer_.size(); }
+  bool sending() const { return messages_ && !messages_->drained(); }
   bool closed() const { return closed_; }
   int error() const { return error_; }  // the errno that closed it, if one did
   Time last_progress() const { return last_progress_; }
   // Nothing unless it is whole, and as the launcher sent it.
-  std::optional<ByteView> answer() const;
+  const std::optional<Bytes>& answer() const { return answer_; }
 
  private:
-  void flush();
-  size_t receive(ByteSpan space);
-  size_t account(ssize_t result);
+  void move_messages();
 
   Fd socket_;
   HandshakePump handshake_;
   size_t longest_answer_;
-  Bytes send_buffer_;
-  size_t sent_ = 0;
-  Bytes answer_;
+  std::unique_ptr<SealedMessages> messages_;  // once proven
+  std::optional<Bytes> answer_;
   Time last_progress_ = now();
   bool closed_ = false;
   int error_ = 0;

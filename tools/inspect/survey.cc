@@ -88,12 +88,18 @@ size_t most_connections() {
 
 std::string unreachable(int error) { return fmt::format("cannot be reached: {}", std::strerror(error)); }
 
+// A damaged handshake looks like a refusal. A host that is down, or silent, is not asked again.
+bool may_be_damaged(const Query& query) {
+  const int error = query.error();
+  return query.closed() && !query.answer() && (error == 0 || error == EBADMSG || error == ECONNRESET);
+}
+
 // Adds the answer to the survey, or says what is wrong with it.
 std::optional<std::string> accept_answer(const Query& query, Survey& survey) {
   if (!query.closed()) return "did not answer in time";
-  if (query.error() != 0) return unreachable(query.error());
+  if (query.error() != 0 && query.error() != EBADMSG) return unreachable(query.error());
   if (!query.proven()) return "did not prove the job's secret";
-  const std::optional<ByteView> answer = query.answer();
+  const std::optional<Bytes>& answer = query.answer();
   if (!answer) return "gave an answer that was cut short or changed on its way";
   std::optional<std::vector<Snapshot>> snapshots = decode(*answer, survey.size());
   if (!snapshots) return "gave an answer that is from another version of Halyard";
@@ -215,6 +221,7 @@ void Surveyor::ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) 
     survey.unseen.push_back({host, hosts_[host], std::move(trouble)});
   };
   std::list<std::pair<HostIndex, Query>> queries;
+  std::map<HostIndex, int> repeats;
   for (const size_t most = most_connections(); !hosts.empty() || !queries.empty();) {
     for (; !hosts.empty() && queries.size() < most; hosts.pop_back()) {
       const HostRecord& host = hosts_[hosts.back()];
@@ -244,7 +251,9 @@ void Surveyor::ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) 
       auto& [host, query] = entry;
       if (interest++->revents != 0) query.pump(host);
       if (!query.closed() && looked - query.last_progress() < timeout_) return false;
-      if (std::optional<std::string> trouble = accept_answer(query, survey)) give_up(host, std::move(*trouble));
+      if (may_be_damaged(query) && repeats[host]++ < kRepeatsOfAQuestion)
+        hosts.push_back(host);
+      else if (std::optional<std::string> trouble = accept_answer(query, survey)) give_up(host, std::move(*trouble));
       return true;
     });
   }

@@ -36,5 +36,6 @@ constexpr Duration kRestartCheck = 200ms;
 constexpr Duration kLongestRestart = 20s;
 // A launcher that is asked for, and has no rank in a job, may be between two incarnations for this long.
 constexpr Duration kForRanksOfLauncher = 5s;
+constexpr int kRepeatsOfAQuestion = 4;  // whose answer, or handshake, has come damaged
 
 }  // namespace halyard::inspect

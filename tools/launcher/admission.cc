@@ -93,7 +93,7 @@ void Admission::contribute() {
     endpoint.set_host(number_, host_.options.host_of(rank));
     endpoint.launcher_id = launcher_id_of(host_.token);
     endpoint.incarnation = 0;
-    own_.push_back({rank, process.application().failure_timeout_ms, endpoint, process.application().program});
+    own_.push_back({rank, process.application().failure_timeout_ms, endpoint, process.application().program, process.application().encrypts});
   }
   std::vector<Entry> entries = own_;
   // Ranks that have their earlier ports then give the same part as before, which need not be sent.
@@ -129,6 +129,9 @@ std::optional<Error> Admission::find_mismatch() const {
     if (entry.failure_timeout_ms != first.failure_timeout_ms)
       return Error(HALYARD_BAD_SETTING, describe_timeout_mismatch(name(entry), entry.failure_timeout_ms * 1ms,
                                                                   name(first), first.failure_timeout_ms * 1ms));
+  for (const Entry& entry : gathered_)
+    if (entry.encrypts != first.encrypts)
+      return Error(HALYARD_BAD_SETTING, describe_sealing_mismatch(name(entry), entry.encrypts, name(first)));
   std::vector<PlacedProgram> programs;
   for (const Entry& entry : gathered_) programs.push_back({entry.program, entry.endpoint.host});
   return find_other_program(programs);

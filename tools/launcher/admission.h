@@ -56,6 +56,7 @@ class Admission {
     uint32_t failure_timeout_ms = 0;
     Endpoint endpoint;
     ProgramMark program;
+    uint64_t encrypts = 0;
   };
 
   void contribute();

@@ -31,6 +31,7 @@ void check_options(const JobOptions& options, const Settings& settings) {
     fail(HALYARD_BAD_SETTING, "HALYARD_PORTS needs {} ports: one for each rank of this host, and one for its launcher",
          own + 1);
   if (!settings.interfaces.empty()) select_addresses(settings);
+  if (settings.sealing == Sealing::kEncrypted) CipherLibrary::fastest();
 }
 
 }  // namespace

@@ -54,6 +54,7 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
   mesh_.subscribe(Channel::kRecord, [this](Token from, ByteView message) {
     if (node_) node_->handle(from, message, now());
   });
+  mesh_.watch_bad_links([this](Token peer) { name_bad_link(peer); });
 }
 
 int Launcher::run() {
@@ -100,6 +101,18 @@ void Launcher::on_met(const mesh::Meeting& meeting) {
 void Launcher::on_failure(int exit_status, const std::string& text) {
   has_failed_to_meet_ = true;
   shutdown_.end_job({.kind = Cause::Kind::kAbort, .exit_status = exit_status, .text = text});
+}
+
+// Both ends hear of it, and each says so once.
+void Launcher::name_bad_link(Token peer) {
+  const Record* record = own_record();
+  const record::Member *self = record ? record->member(token_) : nullptr, *other = self ? record->member(peer) : nullptr;
+  if (!other || !bad_links_.insert(peer).second) return;
+  const auto name = [](const record::Member& each) {
+    return fmt::format("{} [{}]", name_of_host(each.index), address_text(each.applicant.contact.addresses[0]));
+  };
+  output_.say(fmt::format("warning: the network between {} and {} keeps damaging data, so the launchers treat it as cut; "
+                          "check their cards and the switches between them", name(*self), name(*other)));
 }
 
 // Returns when the node is next due. With one keeper, a report makes a new version at once.
@@ -225,6 +238,8 @@ int Launcher::finish(Cause outcome) {
   if (outcome.exit_status == 0 && !flush_output()) outcome = {.text = "some output was lost: nothing was reading it"};
   if (outcome.exit_status == 0 && !output_.loss().empty()) outcome = {.text = output_.loss()};
   if (outcome.exit_status == 0 && outcome.kind != Cause::Kind::kMove) store_.mark_finished();
+  if (const uint64_t damaged = mesh_.damaged_records())
+    output_.say(fmt::format("warning: the network damaged {} of the other launchers' messages to this host; none of those was used", damaged));
   if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);
   say_last_line(outcome);
   output_.events().record("ended {}", outcome.exit_status);

@@ -48,6 +48,7 @@ class Launcher final : mesh::Rendezvous::Listener {
   bool flush_output();
   void on_signal(int signal);
   void suspend();
+  void name_bad_link(Token peer);
 
   void on_met(const mesh::Meeting& meeting) override;
   void on_failure(int exit_status, const std::string& text) override;
@@ -88,6 +89,7 @@ class Launcher final : mesh::Rendezvous::Listener {
   bool has_failed_to_meet_ = false;
   std::string doubt_;       // as in HostReport
   bool is_member_ = false;  // or has been
+  std::set<Token> bad_links_;
   std::optional<Latecomer> latecomer_;
   Timer suspension_over_{loop_};
 };

@@ -20,6 +20,7 @@
 namespace halyard::launcher::encoding {
 
 using Length = uint32_t;
+constexpr size_t kRoomAtEnd = 32;
 
 [[noreturn]] inline void fail_malformed() { fail(HALYARD_LAUNCH_FAILED, "another launcher sent a malformed message"); }
 
@@ -33,7 +34,12 @@ concept IsPlain = !HasFields<Field> && !std::is_same_v<Field, bool> &&
 
 template <typename Field>
 void put(Bytes& out, const Field& field) {
-  const auto append = [&](ByteView bytes) { out.insert(out.end(), bytes.begin(), bytes.end()); };
+  const auto append = [&](ByteView bytes) {
+    // A shard would be copied once more for the few bytes that follow it.
+    if (const size_t size = out.size() + bytes.size(); size > out.capacity())
+      out.reserve(std::max(2 * out.capacity(), size + kRoomAtEnd));
+    out.insert(out.end(), bytes.begin(), bytes.end());
+  };
   if constexpr (HasFields<Field>) {
     std::apply([&](const auto&... each) { (put(out, each), ...); }, field.fields());
   } else if constexpr (requires { field.index(); }) {

@@ -66,7 +66,7 @@ void Acceptor::serve(uint64_t id) {
   std::unique_ptr<Connection>& connection = stranger.mapped().connection;
   connection->pump();
   if (connection->closed()) {
-    if (handlers_.on_failed) handlers_.on_failed(connection->handshake());
+    if (handlers_.on_failed) handlers_.on_failed(*connection);
   } else if (connection->proven()) {
     handlers_.on_proven(std::move(connection));
   } else {

@@ -13,7 +13,7 @@ class Acceptor {
   struct Handlers {
     Connection::HelloCheck is_for_us;
     std::function<void(std::unique_ptr<Connection>)> on_proven;
-    std::function<void(const Handshake&)> on_failed;  // optional
+    std::function<void(const Connection&)> on_failed;  // optional
   };
 
   // `listener` must outlive it. Strangers leave the launcher `needed_descriptors`, and half of the rest.

@@ -10,7 +10,7 @@ namespace halyard::launcher::mesh {
 namespace {
 
 // Of everything that launchers say to each other. Ranks share Hello::kVersion, and need not change with this.
-constexpr uint16_t kLaunchersRevision = 2;
+constexpr uint16_t kLaunchersRevision = 3;
 
 constexpr uint16_t kBulkFlag = 1;
 constexpr uint16_t kReplacesFlag = 2;
@@ -31,11 +31,13 @@ MeshCall MeshCall::of(const Hello& hello) {
           .from = std::bit_cast<Token>(hello.from),
           .to = std::bit_cast<Token>(hello.to),
           .lane = hello.ordinal & kBulkFlag ? Lane::kBulk : Lane::kControl,
-          .replaces = (hello.ordinal & kReplacesFlag) != 0};
+          .replaces = (hello.ordinal & kReplacesFlag) != 0,
+ .sealing = hello.sealing};
 }
 
 Hello MeshCall::hello() const {
   return {.purpose = Purpose::kMesh,
+ .sealing = sealing,
           .ordinal = static_cast<uint16_t>((lane == Lane::kBulk ? kBulkFlag : 0) | (replaces ? kReplacesFlag : 0)),
           .job = job,
           .from = std::bit_cast<Identity>(from),
@@ -43,8 +45,9 @@ Hello MeshCall::hello() const {
 }
 
 // A launcher has no job and no identity yet, so those fields of the hello carry the two names.
-Hello hello_to_hub(const SocketAddress& dialled, const HubAddress& entry) {
+Hello hello_to_hub(const SocketAddress& dialled, const HubAddress& entry, Sealing sealing) {
   return {.purpose = Purpose::kRendezvous,
+ .sealing = sealing,
           .ordinal = kLaunchersRevision,
           .job = name_of_entry(entry),
           .to = name_of_address(dialled)};

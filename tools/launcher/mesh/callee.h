@@ -21,13 +21,14 @@ struct MeshCall {
   Token to = kNoToken;
   Lane lane = Lane::kControl;
   bool replaces = false;  // the caller's connection is stuck, so the callee should leave it too
+  Sealing sealing = Sealing::kEncrypted;
 
   static MeshCall of(const Hello& hello);
   Hello hello() const;
 };
 
 // `entry` is the one of --rendezvous that gave the address.
-Hello hello_to_hub(const SocketAddress& dialled, const HubAddress& entry);
+Hello hello_to_hub(const SocketAddress& dialled, const HubAddress& entry, Sealing sealing);
 // The caller is of another version, in its handshake or in what it would say to a hub.
 bool is_of_other_version(const Hello& hello);
 

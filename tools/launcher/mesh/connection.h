@@ -1,24 +1,20 @@
-// One TCP connection between launchers: the handshake, and then messages. Nothing is buffered for an unproven peer.
-//
-// A message is a 32-bit length, its bytes, and a proof over both. A long one has one proof after the length and another
-// after the bytes, so that little is ever buffered on the word of a length alone.
+// One TCP connection between launchers: the handshake, and then sealed messages. Nothing is buffered for an unproven
+// peer. At the first damaged record it closes.
 #pragma once
 
+#include <cerrno>
 #include <list>
 #include <memory>
 
 #include "launcher/core/loop.h"
 #include "path/handshake_pump.h"
+#include "path/sealed_messages.h"
 #include "path/socket_address.h"
 
 namespace halyard::launcher::mesh {
 
-// Shared, so that a roster for a thousand hosts is held once.
-using SharedBytes = std::shared_ptr<const Bytes>;
-
 class Connection {
  public:
-  static constexpr size_t kLongestShortMessage = 64 * kKiB;
   static constexpr size_t kLongestMessage = 32 * kMiB;
 
   // The accepting end hangs up on a hello that `is_for_us` rejects, given the address at which the call arrived.
@@ -41,21 +37,20 @@ class Connection {
 
   const Handshake& handshake() const { return handshake_.handshake(); }
   Handshake::State state() const { return handshake_.state(); }
-  bool proven() const { return handshake_.proven(); }
+  bool proven() const { return messages_ != nullptr; }
   bool closed() const { return closed_; }
-  bool drained() const { return outbox_.empty(); }  // the kernel has all that was sent
+  // It has closed because something that the peer sent was changed on its way.
+  bool damaged() const { return error_ == EBADMSG || (has_proved_hello_ && state() == Handshake::State::kRefused); }
+  bool drained() const { return !messages_ || messages_->drained(); }  // the kernel has all that was sent
   int error() const { return error_; }              // the errno that closed it, if one did
   Time heard_at() const { return heard_at_; }       // or else, when it was made
-  size_t arrived() const { return long_message_.empty() ? inbox_.size() : filled_; }  // of the next message, in bytes
+  size_t arrived() const { return messages_ ? messages_->arrived() : 0; }
   const Fd& socket() const { return socket_; }
   IpAddress local_address() const { return SocketAddress::local_end(socket_).ip(); }
 
  private:
   void shake_hands();
-  size_t receive(ByteSpan space);
-  bool take_message(ByteView& bytes, std::vector<Bytes>& messages);
-  bool complete_long_message(std::vector<Bytes>& messages);
-  bool require(bool is_genuine);
+  void close(int error);
   void flush();
 
   Fd socket_;
@@ -63,17 +58,10 @@ class Connection {
   Loop::Handler on_ready_;
   HandshakePump handshake_;
   HelloCheck is_for_us_;
-  struct Proofs {
-    MessageProofs outgoing, incoming;
-  };
-  std::optional<Proofs> proofs_;  // once proven
-  Bytes inbox_;
-  Bytes long_message_;  // room for the one that is arriving, and its proof
-  size_t filled_ = 0;   // of that
-  std::list<SharedBytes> outbox_;
-  size_t sent_ = 0;  // of the first in the outbox
+  std::unique_ptr<SealedMessages> messages_;  // once proven
   Time heard_at_ = now();
   int error_ = 0;
+  bool has_proved_hello_ = false;  // at the accepting end
   bool finishing_ = false;
   bool closed_ = false;
 };

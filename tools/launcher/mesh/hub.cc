@@ -109,6 +109,7 @@ std::string Hub::describe_mismatch(const Fit& fit, HostIndex index) const {
         own, name_of(index));
   if (fit.failure_timeout != fit_.failure_timeout)
     return describe_timeout_mismatch(name_of(index), fit.failure_timeout, own, fit_.failure_timeout);
+  if (fit.sealing != fit_.sealing) return describe_sealing_mismatch(name_of(index), fit.sealing == Sealing::kEncrypted, own);
   if (fit.rejoin_timeout != fit_.rejoin_timeout)
     return fmt::format("with HALYARD_FAILURE_TIMEOUT off, {} and {} need the same HALYARD_REJOIN_TIMEOUT", own,
                        name_of(index));
@@ -121,6 +122,7 @@ void Hub::refuse_mismatch(ConnectionId id, const Join& join, const std::string& 
   Fit corrected = join.fit;
   corrected.failure_timeout = fit_.failure_timeout;
   corrected.rejoin_timeout = fit_.rejoin_timeout;
+  corrected.sealing = fit_.sealing;
   const bool only_a_setting = describe_mismatch(corrected, join.applicant.asked_index).empty();
   if (!join.membership) status_.refusal = reason;
   if (const auto own = connection_of_.find(self_.contact.token); own != connection_of_.end())

@@ -57,7 +57,7 @@ void HubClient::await_address() {
 
 void HubClient::connect_to(const IpAddress& address) {
   const SocketAddress hub(address, address_.port);
-  connection_ = Connection::dial(context_.loop, hub, context_.secret, hello_to_hub(hub, address_));
+  connection_ = Connection::dial(context_.loop, hub, context_.secret, hello_to_hub(hub, address_, context_.own.fit.sealing));
   if (!connection_) {
     const std::string reason = std::generic_category().message(errno);
     return give_up(fmt::format("cannot call {}: {}", address_.text(), reason));
@@ -109,6 +109,10 @@ void HubClient::explain_closing() {
     return give_up(fmt::format("whatever answers at {} does not have this host's HALYARD_SECRET", address_.text()));
   }
   wrong_secret_since_ = kNever;
+  if (connection_->damaged()) {
+    context_.on_damage();
+    return give_up(fmt::format("the network to {} damages what it carries", address_.text()));
+  }
   const int error = connection_->error();
   // A hub hangs up on the hello of another version.
   const bool hung_up = connection_->state() == Handshake::State::kWantsChallenge && (error == 0 || error == ECONNRESET);

@@ -18,6 +18,7 @@ constexpr Duration kPollDelayPerCaller = 10us;
 
 HubServer::HubServer(const HubContext& context, Fd listener, const HubAddress& entry)
     : hub_(context.own.fit, context.own.applicant),
+      on_damage_(context.on_damage),
       listener_(std::move(listener)),
       ticker_(context.loop),
       poller_(context.loop),
@@ -38,7 +39,9 @@ void HubServer::accept(std::unique_ptr<Connection> connection) {
   connections_[id] = std::move(connection);
 }
 
-void HubServer::note_failed(const Handshake& handshake) {
+void HubServer::note_failed(const Connection& connection) {
+  const Handshake& handshake = connection.handshake();
+  if (connection.damaged()) return on_damage_();
   if (is_of_other_version(handshake.hello()))
     hub_.note_stranger("version of Halyard");
   else if (handshake.state() == Handshake::State::kRefused && handshake.hello().magic == Hello::kMagic)
@@ -49,10 +52,16 @@ void HubServer::serve(ConnectionId id) {
   Connection& connection = *connections_.at(id);
   bool is_malformed = false;
   try {
-    for (const Bytes& bytes : connection.pump()) hub_.handle(id, encoding::decode<Message>(bytes));
+    for (const Bytes& bytes : connection.pump()) {
+      auto message = encoding::decode<Message>(bytes);
+      // On a connection that has only checksums, anybody could claim to encrypt.
+      if (Join* join = std::get_if<Join>(&message)) join->fit.sealing = connection.handshake().hello().sealing;
+      hub_.handle(id, message);
+    }
   } catch (const Error&) {
     is_malformed = true;
   }
+  if (connection.damaged()) on_damage_();
   if (is_malformed || connection.closed()) {
     connections_.erase(id);
     hub_.hang_up(id);

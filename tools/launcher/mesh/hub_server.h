@@ -16,6 +16,7 @@ struct HubContext {
   std::vector<HubAddress> listed;
   size_t reserved_descriptors = 0;
   const Join& own;
+  Loop::Handler on_damage = [] {};
 };
 
 class HubServer {
@@ -29,7 +30,7 @@ class HubServer {
 
  private:
   void accept(std::unique_ptr<Connection> connection);
-  void note_failed(const Handshake& handshake);
+  void note_failed(const Connection& connection);
   void serve(ConnectionId id);
   void tick();
   void poll_soon();
@@ -37,6 +38,7 @@ class HubServer {
   void send_burst();
 
   Hub hub_;
+  Loop::Handler on_damage_;
   Fd listener_;
   std::optional<Acceptor> acceptor_;  // until `finish`
   std::map<ConnectionId, std::unique_ptr<Connection>> connections_;

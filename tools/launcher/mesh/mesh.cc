@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "launcher/mesh/acceptor.h"
+#include "launcher/mesh/damage.h"
 #include "launcher/mesh/way.h"
 #include "path/interfaces.h"
 #include "path/sockets.h"
@@ -11,6 +12,7 @@ namespace halyard::launcher::mesh {
 namespace {
 
 // A frame ends with one byte, which is a Channel or one of these. Being last, it is added and removed with no copy.
+constexpr uint8_t kCameDamaged = 0x7f;  // something that the receiver has sent
 constexpr uint8_t kToRelay = 0x80;  // before it are a frame, and the token of the launcher that is to have that
 constexpr uint8_t kRelayed = 0x81;  // likewise, with the token of the one that sent it
 constexpr uint8_t kReceipt = 0x82;  // answers a relayed frame, and so shows that the relay works
@@ -56,6 +58,7 @@ class Mesh::State {
 
     Contact contact;
     Way control, bulk;
+    Damage damage;
     Token relay = kNoToken;
     Time relay_unanswered_since = kNever;
     Time heard_at = kLongAgo;    // directly
@@ -67,9 +70,11 @@ class Mesh::State {
         reserved_descriptors(reserved),
         context{.loop = loop,
                 .secret = Secret(settings.secret),
+                .sealing = settings.sealing,
                 .self = self,
                 .on_frame = std::bind_front(&State::receive, this),
-                .on_held_up = std::bind_front(&State::relay, this)} {}
+                .on_held_up = std::bind_front(&State::relay, this),
+ .on_damage = std::bind_front(&State::on_damage_from, this)} {}
 
   Peer& peer(Token token) { return peers.try_emplace(token, context, token).first->second; }
 
@@ -82,9 +87,17 @@ class Mesh::State {
 
   void send(Token to, Lane lane, Bytes frame) {
     Peer& target = peer(to);
-    if (!target.way(lane).is_stuck() && frame.size() <= Way::kLongestCheapCopy && target.seems_cut_off())
-      relay(to, lane, frame);
+    const bool needs_copy =
+        target.damage.is_bad_link(now()) || (frame.size() <= Way::kLongestCheapCopy && target.seems_cut_off());
+    if (needs_copy && !target.way(lane).is_stuck()) relay(to, lane, frame);
     target.way(lane).send(std::move(frame));
+  }
+
+  // Only the sender can send by another way, so it is told.
+  void on_damage_from(Token from) {
+    ++damaged_records;
+    note_damage(from);
+    send(from, Lane::kControl, followed_by({}, kCameDamaged));
   }
 
   void deliver_own() {
@@ -98,6 +111,8 @@ class Mesh::State {
   std::unordered_map<Token, Peer> peers;
   std::vector<Token> relays;
   std::function<void(Token)> on_called;
+  std::function<void(Token)> on_bad_link;
+  uint64_t damaged_records = 0;
   Time heard_at = kLongAgo;
   Fd listener;
   std::optional<Acceptor> acceptor;
@@ -105,6 +120,10 @@ class Mesh::State {
   Timer own_deliverer{context.loop};
 
  private:
+  void note_damage(Token other) {
+    if (peer(other).damage.note(now()) && on_bad_link) on_bad_link(other);
+  }
+
   void receive(Token from, Lane lane, Bytes frame) try {
     if (const auto sender = peers.find(from); sender != peers.end()) sender->second.heard_at = now();
     if (from != context.self) heard_at = now();
@@ -125,6 +144,7 @@ class Mesh::State {
       peer(through).control.send(followed_by({}, kReceipt, from, kToRelay));
       sender.control.doubt();
     }
+    if (kind == kCameDamaged) note_damage(from);
     if (kind < kChannels && handlers[kind]) handlers[kind](from, frame);
   } catch (const Error&) {
     return;  // a malformed message counts as lost
@@ -133,7 +153,7 @@ class Mesh::State {
   }
 
   void relay(Token to, Lane lane, const Bytes& frame) {
-    if (std::to_integer<size_t>(frame.back()) >= kChannels) return;  // one hop is the most
+    if (std::to_integer<uint8_t>(frame.back()) >= kToRelay) return;  // one hop is the most
     Peer& target = peer(to);
     if (!can_relay(target.relay, to) || now() - Way::kStuckAfter > target.relay_unanswered_since) change_relay(target);
     if (!can_relay(target.relay, to)) return;
@@ -143,7 +163,8 @@ class Mesh::State {
 
   bool can_relay(Token relay, Token to) const {
     const auto found = peers.find(relay);
-    return relay != to && found != peers.end() && !found->second.control.is_stuck();
+    return relay != to && found != peers.end() && !found->second.control.is_stuck() &&
+ !found->second.damage.is_bad_link(now());
   }
 
   // Each pair of launchers starts at another place in the list.
@@ -194,6 +215,12 @@ void Mesh::forget(Token peer) { state_->peers.erase(peer); }
 
 void Mesh::set_relays(std::vector<Token> relays) { state_->relays = std::move(relays); }
 
+uint64_t Mesh::damaged_records() const { return state_->damaged_records; }
+
+void Mesh::count_damage() { ++state_->damaged_records; }
+
+void Mesh::watch_bad_links(std::function<void(Token peer)> handler) { state_->on_bad_link = std::move(handler); }
+
 Time Mesh::heard_at() const { return state_->heard_at; }
 
 bool Mesh::is_gone(Token peer) const {
@@ -232,10 +259,16 @@ void Mesh::join(JobId job, std::function<void(Token)> on_called) {
   }
   if (!state_->listener || state_->acceptor) return;
   const auto is_for_us = [&context](const Hello& hello, const SocketAddress& /*local_end*/) {
-    return hello.purpose == Purpose::kMesh && hello.job == context.job && MeshCall::of(hello).to == context.self;
+    const MeshCall call = MeshCall::of(hello);
+    return hello.purpose == Purpose::kMesh && call.job == context.job && call.to == context.self &&
+           (call.sealing == context.sealing || call.from == kNoToken);
+  };
+  const auto on_failed = [&context](const Connection& connection) {
+    const Token from = MeshCall::of(connection.handshake().hello()).from;
+    if (connection.damaged() && from != kNoToken) context.on_damage(from);
   };
   state_->acceptor.emplace(context.loop, state_->listener, context.secret, state_->reserved_descriptors,
-                           Acceptor::Handlers{is_for_us, std::bind_front(&State::accept, state_.get()), {}});
+                           Acceptor::Handlers{is_for_us, std::bind_front(&State::accept, state_.get()), on_failed});
 }
 
 size_t Mesh::reserved_descriptors() const { return state_->reserved_descriptors; }

@@ -34,6 +34,11 @@ class Mesh final : public Transport {
   // When anything last came from any peer.
   Time heard_at() const;
 
+  // The records that have come damaged to this host. Their senders have repeated them.
+  uint64_t damaged_records() const;
+  // `handler` is called when the link to a peer begins to damage much, whichever way. It is then gone round.
+  void watch_bad_links(std::function<void(Token peer)> handler);
+
   // Whether the peers' machines have everything that was sent, except for peers that are stuck or gone.
   bool is_flushed() const;
   // Runs the loop until then, but no longer than `limit`. Not for use inside a handler.
@@ -47,6 +52,7 @@ class Mesh final : public Transport {
   // caller before its first message is delivered.
   void join(JobId job, std::function<void(Token)> on_called = {});
   size_t reserved_descriptors() const;
+  void count_damage();
 
  private:
   class State;

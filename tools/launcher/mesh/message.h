@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/sealing.h"
 #include "base/time.h"
 #include "launcher/core/contact.h"
 
@@ -20,7 +21,8 @@ struct Fit {
   uint64_t work = 0;  // a digest
   Duration failure_timeout{};
   Duration rejoin_timeout{};  // only if the other is off, since it then sets the length of the leases
-  HALYARD_FIELDS(ranks, hosts, work, failure_timeout, rejoin_timeout)
+  Sealing sealing = Sealing::kEncrypted;
+  HALYARD_FIELDS(ranks, hosts, work, failure_timeout, rejoin_timeout, sealing)
 };
 
 struct Membership {

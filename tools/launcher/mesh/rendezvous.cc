@@ -34,9 +34,9 @@ class Rendezvous::State final : HubClient::Owner {
         mesh_(mesh),
         listener_(listener),
         join_{.fit = {terms.ranks, terms.hosts, digest(std::as_bytes(std::span(terms.work))), settings.failure_timeout,
-                      settings.failure_timeout == 0s ? settings.rejoin_timeout : 0s},
+                      settings.failure_timeout == 0s ? settings.rejoin_timeout : 0s, settings.sealing},
               .applicant = self},
-        context_{loop, Secret(settings.secret), {}, mesh.reserved_descriptors(), join_} {
+        context_{loop, Secret(settings.secret), {}, mesh.reserved_descriptors(), join_, [&mesh] { mesh.count_damage(); }} {
     if (terms.hosts == 1) {
       route_ = loopback_address();
       meeter_.set(0s, [this] { found(Roster{{join_.applicant}}); });

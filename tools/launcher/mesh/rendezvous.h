@@ -9,7 +9,7 @@
 
 namespace halyard::launcher::mesh {
 
-// Launchers that differ in any of these but the first, or in HALYARD_FAILURE_TIMEOUT, do not meet.
+// Launchers that differ in any of these but the first, in HALYARD_FAILURE_TIMEOUT or in HALYARD_ENCRYPT, do not meet.
 struct Terms {
   std::string rendezvous;  // ADDR:PORT, or several with commas between
   Rank ranks = 0;

@@ -87,6 +87,9 @@ void Way::serve(Lines::iterator line) {
   if (lane_ == Lane::kBulk) note_arrivals(connection, frames);
   if (std::erase(frames, Bytes{}) > 0) line->retired_there = true;
   const bool is_current = &connection == current_;
+  // A peer answers a damaged hello as it would a stranger's. Only on loopback is a stranger the likelier.
+  const bool is_damaged =
+      connection.damaged() || (connection.state() == Handshake::State::kRefused && !is_on_loopback(peer_));
   if (connection.closed() || (line->retired_there && !is_current && connection.drained())) {
     if (!was_proven) note_failed_call(connection.error());
     lines_.erase(line);
@@ -101,13 +104,14 @@ void Way::serve(Lines::iterator line) {
   const Context& context = context_;
   const Token from = peer_.token;
   const Lane lane = lane_;
+  if (is_damaged) context.on_damage(from);
   for (Bytes& frame : frames) context.on_frame(from, lane, std::move(frame));
 }
 
 // A way that keeps breaking at the same point of a frame gets nowhere.
 void Way::note_arrivals(const Connection& connection, const std::vector<Bytes>& frames) {
   for (const Bytes& frame : frames)
-    if (sizeof(encoding::Length) + frame.size() + sizeof(Proof) >= most_arrived_) most_arrived_ = 0;
+    if (SealedMessages::bytes_on_wire(frame.size()) >= most_arrived_) most_arrived_ = 0;
   if (connection.arrived() <= most_arrived_) return;
   if (std::exchange(most_arrived_, connection.arrived()) == 0) arrival_told_at_ = now();
   if (now() - arrival_told_at_ < kSlowArrival || !context_.on_slow_arrival) return;
@@ -197,7 +201,7 @@ bool Way::review_connection() {
 
 void Way::dial(size_t most_addresses) try {
   const AddressList addresses = without_own(peer_.addresses);
-  const Hello hello = MeshCall{context_.job, context_.self, peer_.token, lane_, current_ != nullptr}.hello();
+  const Hello hello = MeshCall{context_.job, context_.self, peer_.token, lane_, current_ != nullptr, context_.sealing}.hello();
   if (std::exchange(unrefused_calls_, std::min(addresses.size(), most_addresses)) > 0) refused_rounds_ = 0;
   for (size_t index = 0; index < unrefused_calls_; ++index)
     if (auto connection = Connection::dial(context_.loop, {addresses[index], peer_.port}, context_.secret, hello))

@@ -19,11 +19,13 @@ class Way {
   struct Context {
     Loop& loop;
     Secret secret;
+    Sealing sealing = Sealing::kEncrypted;
     Token self = kNoToken;
     JobId job = 0;
     std::function<void(Token from, Lane, Bytes frame)> on_frame;  // may destroy any way
     // The frame waits for a way that is stuck, so a copy should go by another.
     std::function<void(Token to, Lane, const Bytes& frame)> on_held_up;
+    std::function<void(Token from)> on_damage;  // it may send
     std::function<void(Token from)> on_slow_arrival{};  // as in Transport
   };
 
