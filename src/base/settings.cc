@@ -138,6 +138,8 @@ constexpr SettingInfo kTable[] = {
     {"HALYARD_INTERFACES", "",
      "names or CIDR blocks of the interfaces to use; by default, the one that reaches the rendezvous",
      parse_interfaces},
+    {"HALYARD_ADVERTISE", "", "the address at which other hosts reach this one, if that is not its own, as behind NAT",
+     [](Settings& s, Text text) { s.advertise = text; }},
     {"HALYARD_IP_VERSION", "auto",
      "4 or 6: which to use where an interface or the rendezvous's name has both; auto follows the rendezvous, or "
      "takes 4",

@@ -67,6 +67,7 @@ struct Settings {
   bool ipsec_mb{};
   bool move_slow_hosts{};
   std::vector<std::string> interfaces;
+  std::string advertise;
   std::optional<IpVersion> ip_version;  // to prefer
   PortRange ports;
   Impairment impairment;

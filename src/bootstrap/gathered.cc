@@ -15,6 +15,7 @@
 #include "bootstrap/sealed_gather.h"
 #include "bootstrap/sources.h"
 #include "path/interfaces.h"
+#include "path/translation.h"
 
 namespace halyard {
 namespace {
@@ -28,6 +29,7 @@ struct Introduction {
   Duration failure_timeout{};
   ProgramMark program;
   uint64_t encrypts = 0;
+  uint64_t network = 0;
   uint64_t fresh = random_word();  // see SealedGather
 };
 
@@ -63,7 +65,7 @@ class Gathered final : public Bootstrap {
       secret_file_ = make_secret_file(passphrase_ = random_passphrase());
     const auto introductions =
         gather(Introduction{identify_host(), getpid(), secret_file_.get(), settings.failure_timeout,
- ProgramMark::of_this_process(settings), settings.sealing == Sealing::kEncrypted},
+ ProgramMark::of_this_process(settings), settings.sealing == Sealing::kEncrypted, network_identity(settings)},
                now() + settings.startup_timeout);
 
     std::map<uint64_t, HostIndex> hosts;
@@ -87,12 +89,16 @@ class Gathered final : public Bootstrap {
     secret_ = Secret(passphrase_);
     launch_.hosts = hosts.size();
     addresses_ = hosts.size() == 1 ? AddressList{loopback_address()} : select_addresses(settings);
+    advertised_ = hosts.size() == 1 ? addresses_ : as_advertised(settings, addresses_);
+    for (const Introduction& each : introductions) networks_.push_back(each.network);
   }
 
   AddressList addresses() override { return addresses_; }
 
   Job exchange(const Endpoint& mine, Time deadline) override {
-    const std::vector<Endpoint> all = gather(mine, deadline);
+    Endpoint told = mine;
+    told.addresses = advertised_;
+    const std::vector<Endpoint> all = gather(told, deadline);
     secret_file_ = {};
     for (size_t rank = 0; rank < all.size(); ++rank) {
       const HostIndex host = endpoints_[rank].host;
@@ -102,6 +108,9 @@ class Gathered final : public Bootstrap {
     }
     Job job{.id = job_id_of(endpoints_), .rank = allgather_->rank(), .secret = secret_, .endpoints = endpoints_};
     check_ip_version(job, mine);
+    refuse_clashes();
+    for (Endpoint& each : endpoints_)
+      if (each.host == endpoints_[job.rank].host && each.addresses == advertised_) each.addresses = addresses_;
     if (job.endpoints.size() == 1) take_exit_inside_mpi_abort_for_abort();
     launch_.job = job.id;
     return job;
@@ -134,6 +143,16 @@ class Gathered final : public Bootstrap {
       fail_for_other_program(*error, program_of(settings));
   }
 
+  void refuse_clashes() const {
+    std::map<IpAddress, size_t> firsts;
+    for (size_t rank = 0; rank < endpoints_.size(); ++rank) {
+      const Endpoint& own = endpoints_[rank];
+      const size_t first = firsts.try_emplace(own.addresses[0], rank).first->second;
+      if (addresses_clash(own.addresses, networks_[rank], endpoints_[first].addresses, networks_[first]))
+        fail(HALYARD_BAD_SETTING, "{}", describe_clash(endpoints_[first].host, own.host, own.addresses[0]));
+    }
+  }
+
   template <typename T>
   std::vector<T> gather(const T& mine, Time deadline) {
     return rounds_.gather(*allgather_, secret_, mine, deadline);
@@ -147,6 +166,8 @@ class Gathered final : public Bootstrap {
   SealedGather rounds_;
   Fd secret_file_;
   AddressList addresses_;
+  AddressList advertised_;
+  std::vector<uint64_t> networks_;  // of each rank
   std::vector<Endpoint> endpoints_;
 };
 

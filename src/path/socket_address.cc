@@ -29,6 +29,13 @@ SocketAddress SocketAddress::local_end(const Fd& socket) {
   return local;
 }
 
+SocketAddress SocketAddress::far_end(const Fd& socket) {
+  SocketAddress address;
+  socklen_t size = kCapacity;
+  getpeername(socket.get(), address.buffer(), &size);
+  return address;
+}
+
 IpAddress SocketAddress::ip() const {
   if (family() == AF_INET) return IpAddress::from_v4(storage_.v4.sin_addr.s_addr);
   return std::bit_cast<IpAddress>(storage_.v6.sin6_addr);

@@ -20,6 +20,8 @@ class SocketAddress {
   explicit SocketAddress(const sockaddr* address);
   // The address that `socket` is bound to.
   static SocketAddress local_end(const Fd& socket);
+  // The one that it is connected to, or one of no family if it no longer is.
+  static SocketAddress far_end(const Fd& socket);
 
   IpAddress ip() const;
   uint16_t port() const;

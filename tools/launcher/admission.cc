@@ -7,6 +7,7 @@
 #include "launcher/core/wording.h"
 #include "launcher/delta_code.h"
 #include "launcher/mpi_watch.h"
+#include "path/translation.h"
 
 namespace halyard::launcher {
 namespace {
@@ -96,6 +97,7 @@ void Admission::contribute() {
     own_.push_back({rank, process.application().failure_timeout_ms, endpoint, process.application().program, process.application().encrypts});
   }
   std::vector<Entry> entries = own_;
+  for (Entry& entry : entries) entry.endpoint.addresses = as_advertised(host_.settings, entry.endpoint.addresses);
   // Ranks that have their earlier ports then give the same part as before, which need not be sent.
   if (start_.keeps_ports)
     for (Entry& entry : entries) entry.endpoint.forget_process();

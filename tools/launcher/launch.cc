@@ -11,6 +11,7 @@
 #include "launcher/launcher.h"
 #include "path/interfaces.h"
 #include "path/secret.h"
+#include "path/translation.h"
 
 namespace halyard {
 namespace {
@@ -21,6 +22,7 @@ void check_options(const JobOptions& options, const Settings& settings) {
     fail(HALYARD_INVALID_ARGUMENT, "--host-index must be from 0 to {}", options.hosts - 1);
   if (options.spare && options.hosts == 1)
     fail(HALYARD_INVALID_ARGUMENT, "--spare needs a job on several hosts, with --hosts and --rendezvous");
+  advertised_address(settings);
   if (options.hosts == 1) return;
   if (options.rendezvous.empty())
     fail(HALYARD_INVALID_ARGUMENT, "a job on several hosts needs --rendezvous ADDR:PORT, and --host-index or --spare");

@@ -115,6 +115,11 @@ void Launcher::name_bad_link(Token peer) {
                           "check their cards and the switches between them", name(*self), name(*other)));
 }
 
+void Launcher::suspect_translation() {
+  if (!rendezvous_.translation().empty() && !std::exchange(has_suspected_translation_, true))
+    output_.say("if the hosts cannot reach each other: " + rendezvous_.translation());
+}
+
 // Returns when the node is next due. With one keeper, a report makes a new version at once.
 Time Launcher::keep_record() {
   Time next = poll_node();
@@ -181,6 +186,7 @@ record::HostReport Launcher::follow_record() {
   if (const auto reason = latecomer_ ? latecomer_->reason_to_leave() : std::nullopt) shutdown_.leave(*reason);
   shutdown_.follow(*node_);
   if (shutdown_.is_cut_off()) store_.drop_claims();
+  if (shutdown_.is_cut_off() || record->has_lost_host()) suspect_translation();
   rendezvous_.set_cut_off(shutdown_.is_cut_off());
   if (const Token shown = shutdown_.is_cut_off() ? rendezvous_.member_to_try() : kNoToken;
       shown != kNoToken && !record->member(shown))
@@ -238,6 +244,7 @@ int Launcher::finish(Cause outcome) {
   if (outcome.exit_status == 0 && !flush_output()) outcome = {.text = "some output was lost: nothing was reading it"};
   if (outcome.exit_status == 0 && !output_.loss().empty()) outcome = {.text = output_.loss()};
   if (outcome.exit_status == 0 && outcome.kind != Cause::Kind::kMove) store_.mark_finished();
+  if (outcome.exit_status != 0 && node_ && outcome.kind != Cause::Kind::kInterrupt) suspect_translation();
   if (const uint64_t damaged = mesh_.damaged_records())
     output_.say(fmt::format("warning: the network damaged {} of the other launchers' messages to this host; none of those was used", damaged));
   if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);

@@ -48,6 +48,7 @@ class Launcher final : mesh::Rendezvous::Listener {
   bool flush_output();
   void on_signal(int signal);
   void suspend();
+  void suspect_translation();
   void name_bad_link(Token peer);
 
   void on_met(const mesh::Meeting& meeting) override;
@@ -88,6 +89,7 @@ class Launcher final : mesh::Rendezvous::Listener {
   Time awaits_vote_until_ = kLongAgo;
   bool has_failed_to_meet_ = false;
   std::string doubt_;       // as in HostReport
+  bool has_suspected_translation_ = false;
   bool is_member_ = false;  // or has been
   std::set<Token> bad_links_;
   std::optional<Latecomer> latecomer_;

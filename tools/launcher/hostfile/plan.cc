@@ -75,6 +75,8 @@ Plan::Plan(const Request& request, JobOptions its_options)
   if (options.hosts > machines.size())
     fail(HALYARD_INVALID_ARGUMENT, "--hosts is {}, but {} names only {}; a name that is repeated counts once",
          options.hosts, request.file, machines.size());
+  if (!settings.advertise.empty() && machines.size() > 1)
+    fail(HALYARD_BAD_SETTING, "HALYARD_ADVERTISE would be passed on to every machine; set it in each one's own login");
   if (settings.secret.empty()) settings.secret = random_passphrase();
   common.variables["HALYARD_SECRET"] = settings.secret;
   common.variables["HALYARD_WARNED_OF"] = settings.warn_of_misspellings();

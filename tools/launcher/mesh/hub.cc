@@ -6,6 +6,7 @@
 
 #include "base/digest.h"
 #include "bootstrap/bootstrap.h"
+#include "path/translation.h"
 
 namespace halyard::launcher::mesh {
 namespace {
@@ -221,12 +222,26 @@ std::set<JobId> Hub::ended_jobs() const {
   return jobs;
 }
 
+// It is no refusal, since one of the two may be a machine that has just gone, and left its address to the other.
+std::string Hub::find_clash(std::span<const Caller* const> slots) {
+  std::map<IpAddress, const Join*> firsts;
+  for (const Caller* caller : slots) {
+    if (!caller) continue;
+    const AddressList& addresses = caller->join.applicant.contact.addresses;
+    const Join& first = *firsts.try_emplace(addresses[0], &caller->join).first->second;
+    if (addresses_clash(addresses, caller->join.network, first.applicant.contact.addresses, first.network))
+      return describe_clash(first.applicant.asked_index, caller->index(), addresses[0]);
+  }
+  return {};
+}
+
 // Returns an empty one if no job can be founded, and notes why in the status.
 Roster Hub::propose() {
   const std::vector<const Caller*> slots = fill_slots();
   for (HostIndex index = 0; index < fit_.hosts; ++index)
     if (!slots[index] && status_.missing++ < kMostNamed) status_.first_missing.push_back(index);
-  if (status_.missing > 0) return {};
+  status_.obstacle = find_clash(slots);
+  if (status_.missing > 0 || !status_.obstacle.empty()) return {};
   const std::set<JobId> ended = ended_jobs();
   Roster roster;
   for (const Caller* caller : slots) {

@@ -70,6 +70,7 @@ class Hub {
   std::set<JobId> ended_jobs() const;
   void supersede_rivals(JobId job);
   std::vector<const Caller*> fill_slots();
+  static std::string find_clash(std::span<const Caller* const> slots);
   Roster propose();
   void found_if_pledged(Roster roster);
   // To each caller for which `wants` returns true.

@@ -5,6 +5,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "path/interfaces.h"
+
 namespace halyard::launcher::mesh {
 namespace {
 
@@ -45,14 +47,16 @@ void HubClient::await_address() {
   if (resolved_.wait_for(0s) != std::future_status::ready) return timer_.set(5ms, [this] { await_address(); });
   const std::optional<IpAddress> address = resolved_.get();
   if (!address) return give_up(fmt::format("the name {} does not resolve", address_.name));
+  // A call to this host's advertised address need not come back in, and its ports may be another container's.
+  const bool is_advertised = address == context_.advertised;
   try {
     if (!server_ && now() >= serves_from_)
-      if (Fd listener = address_.try_listen(*address)) server_.emplace(context_, std::move(listener), address_);
+      if (Fd listener = address_.try_listen(is_advertised ? any_address(address->version()) : *address)) server_.emplace(context_, std::move(listener), address_);
   } catch (const Error& error) {
     give_up(error.what());
     return owner_.on_error(error);
   }
-  connect_to(*address);
+  connect_to(is_advertised && server_ ? loopback_address() : *address);
 }
 
 void HubClient::connect_to(const IpAddress& address) {

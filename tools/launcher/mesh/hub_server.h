@@ -17,6 +17,7 @@ struct HubContext {
   size_t reserved_descriptors = 0;
   const Join& own;
   Loop::Handler on_damage = [] {};
+  std::optional<IpAddress> advertised{};
 };
 
 class HubServer {

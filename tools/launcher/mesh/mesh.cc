@@ -7,6 +7,7 @@
 #include "launcher/mesh/way.h"
 #include "path/interfaces.h"
 #include "path/sockets.h"
+#include "path/translation.h"
 
 namespace halyard::launcher::mesh {
 namespace {
@@ -245,7 +246,7 @@ Contact Mesh::listen(const IpAddress& route) {
   state_->listener = {};
   BoundSocket bound = bind_socket(SOCK_STREAM, address_to_bind(addresses), state_->settings.ports);
   state_->listener = std::move(bound.socket);
-  return {state_->context.self, addresses, bound.port};
+  return {state_->context.self, as_advertised(state_->settings, addresses), bound.port};
 }
 
 void Mesh::join(JobId job, std::function<void(Token)> on_called) {

@@ -10,6 +10,7 @@
 #include "launcher/mesh/hub_client.h"
 #include "launcher/mesh/job_note.h"
 #include "path/interfaces.h"
+#include "path/translation.h"
 
 namespace halyard::launcher::mesh {
 namespace {
@@ -42,6 +43,8 @@ class Rendezvous::State final : HubClient::Owner {
       meeter_.set(0s, [this] { found(Roster{{join_.applicant}}); });
       return;
     }
+    context_.advertised = advertised_address(settings);
+    join_.network = network_identity(settings);
     context_.listed = parse_hub_addresses(terms.rendezvous);
     for (const HubAddress& address : context_.listed) clients_.emplace_back(context_, address, owner());
     reminder_.set(kQuietWait, [this] { listener_.on_remark("still waiting: " + reason_for_waiting()); });
@@ -119,6 +122,8 @@ class Rendezvous::State final : HubClient::Owner {
       loop_.run_once(end);
   }
 
+  std::string translation;
+
  private:
   HubClient::Owner& owner() { return *this; }
   Token token() const { return join_.applicant.contact.token; }
@@ -130,7 +135,8 @@ class Rendezvous::State final : HubClient::Owner {
     if (!tell_hubs()) client.send(join_);
   }
 
-  void on_message(HubClient& /*client*/, const Message& message) override {
+  void on_message(HubClient& client, const Message& message) override {
+    if (const SeenAt* seen = std::get_if<SeenAt>(&message)) return note_translation(client.local_address(), seen->address);
     if (std::holds_alternative<Superseded>(message) && !std::exchange(is_superseded_, true))
       listener_.on_failure(1,
                            "an earlier job with this command, secret and rendezvous is still running; start these "
@@ -160,6 +166,12 @@ class Rendezvous::State final : HubClient::Owner {
 
   void on_error(const Error& error) override {
     if (is_looking()) fail_alone(error.what());
+  }
+
+  // That alone is no fault: the rendezvous may be behind a proxy, and the hosts still reach each other.
+  void note_translation(const IpAddress& own, const IpAddress& seen) {
+    if (!context_.advertised && own != seen && !seen.empty() && !is_loopback(own) && !is_loopback(seen))
+      translation = describe_translation(own, seen);
   }
 
   // A machine's own name may resolve to loopback there. Its hub knows at which address the other machines came.
@@ -310,6 +322,7 @@ class Rendezvous::State final : HubClient::Owner {
     for (const HubClient& client : clients_) {
       const std::optional<HubStatus>& status = client.news().status;
       if (!status) continue;
+      if (!status->obstacle.empty()) return status->obstacle;
       if (status->held_back_by != kNoHost)
         return fmt::format("host {} has yet to hear whether an earlier job is still running", status->held_back_by);
       if (status->missing == 0)
@@ -326,8 +339,9 @@ class Rendezvous::State final : HubClient::Owner {
     if (!join_.membership || join_.membership->cut_off) return;
     BoundSocket bound = bind_socket(SOCK_STREAM, route_, settings_.ports);
     const HubAddress address{address_text(route_), bound.port};
+    const HubAddress told{address_text(context_.advertised.value_or(route_)), bound.port};
     clients_.emplace_back(context_, address, owner(), std::move(bound.socket));
-    listener_.on_remark("nothing serves the rendezvous; a new spare can join with --rendezvous " + address.text());
+    listener_.on_remark("nothing serves the rendezvous; a new spare can join with --rendezvous " + told.text());
   } catch (const Error&) {
     return;  // it is tried again after the next failed call
   }
@@ -381,6 +395,8 @@ void Rendezvous::announce_failure(int exit_status, const std::string& text) {
 }
 
 void Rendezvous::end_job(int exit_status, const std::string& text) { state_->end_job(exit_status, text); }
+
+const std::string& Rendezvous::translation() const { return state_->translation; }
 
 void Rendezvous::leave() { state_->leave(); }
 

@@ -66,6 +66,8 @@ class Rendezvous {
   // The record has an ending. Frees the ports for the next job at once, and stops calling. Nothing is heard after it.
   // Spares that saw the job founded, but were too slow to become members, are given the status.
   void end_job(int exit_status, const std::string& text);
+  // If a hub has seen this host at an address that is not its own, a sentence that says so. It may explain a failure.
+  const std::string& translation() const;
   // Before exiting: runs the loop until the last messages have gone, for a second at most. Not for use in a handler.
   void leave();
 
