@@ -59,14 +59,15 @@ Fd make_secret_file(const std::string& passphrase) {
 class Gathered final : public Bootstrap {
  public:
   Gathered(const Settings& settings, std::shared_ptr<Allgather> allgather)
-      : allgather_(std::move(allgather)), passphrase_(settings.secret),
- secret_(passphrase_.empty() ? kNoSecret : passphrase_) {
+      : allgather_(std::move(allgather)),
+        passphrase_(settings.secret),
+        secret_(passphrase_.empty() ? kNoSecret : passphrase_) {
     if (passphrase_.empty() && allgather_->rank() == 0)
       secret_file_ = make_secret_file(passphrase_ = random_passphrase());
-    const auto introductions =
-        gather(Introduction{identify_host(), getpid(), secret_file_.get(), settings.failure_timeout,
- ProgramMark::of_this_process(settings), settings.sealing == Sealing::kEncrypted, network_identity(settings)},
-               now() + settings.startup_timeout);
+    const auto introductions = gather(Introduction{identify_host(), getpid(), secret_file_.get(),
+                                                   settings.failure_timeout, ProgramMark::of_this_process(settings),
+                                                   settings.sealing == Sealing::kEncrypted, network_identity(settings)},
+                                      now() + settings.startup_timeout);
 
     std::map<uint64_t, HostIndex> hosts;
     for (const Introduction& each : introductions)
@@ -77,8 +78,7 @@ class Gathered final : public Bootstrap {
       if (const Duration timeout = introductions[rank].failure_timeout; timeout != first.failure_timeout)
         fail(HALYARD_BAD_SETTING, "{}", describe_timeout_mismatch(name(rank), timeout, name(0), first.failure_timeout));
       if (introductions[rank].encrypts != first.encrypts)
-        fail(HALYARD_BAD_SETTING, "{}",
-             describe_sealing_mismatch(name(rank), !first.encrypts, name(0)));
+        fail(HALYARD_BAD_SETTING, "{}", describe_sealing_mismatch(name(rank), !first.encrypts, name(0)));
     }
     refuse_other_programs(introductions, settings);
     if (hosts.size() > 1 && first.secret_file >= 0) fail(HALYARD_BAD_SETTING, "{}", kSecretNeeded);

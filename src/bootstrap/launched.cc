@@ -108,7 +108,12 @@ class Launched final : public Bootstrap {
   Job exchange(const Endpoint& mine, Time deadline) override {
     const auto timeout_ms = static_cast<uint32_t>(failure_timeout_ / 1ms);
     const Fd pidfd = pidfd_if_wrapped(control_);
-    report({.kind = Kind::kEndpoint, .endpoint = mine, .failure_timeout_ms = timeout_ms, .encrypts = encrypts_, .program = mark_}, pidfd);
+    report({.kind = Kind::kEndpoint,
+            .endpoint = mine,
+            .failure_timeout_ms = timeout_ms,
+            .encrypts = encrypts_,
+            .program = mark_},
+           pidfd);
     // Only the launcher knows when the next incarnation begins, and it counts the timeout from then.
     const Welcome welcome = await_welcome(is_rejoining_ ? kNever : deadline);
     if (pidfd) lifeline_.emplace(control_);

@@ -59,11 +59,10 @@ std::optional<Error> find_other_program(std::span<const PlacedProgram> programs)
     for (const HostIndex host : {kAnywhere, own.host}) {
       const auto first = firsts.find({own.application, host});
       if (const size_t other = first == firsts.end() ? rank : first->second; !are_one_program(own, programs[other]))
-        return Error(HALYARD_MISMATCH,
-                     fmt::format("ranks {} and {} run different programs; if that is meant, set "
-                                 "HALYARD_MIXED_PROGRAMS=on for every rank",
-                                 std::min(rank, other), std::max(rank, other)));
-}
+        return Error(HALYARD_MISMATCH, fmt::format("ranks {} and {} run different programs; if that is meant, set "
+                                                   "HALYARD_MIXED_PROGRAMS=on for every rank",
+                                                   std::min(rank, other), std::max(rank, other)));
+    }
   }
   return std::nullopt;
 }

@@ -17,8 +17,8 @@ struct ProgramMark {
   static ProgramMark of_this_process(const Settings& settings);
 
   uint32_t path = 0;
-  uint32_t contents = 0;     // of its file's size and start, or 0 if there is none
-  uint32_t name = 0;         // by which another host's build is known
+  uint32_t contents = 0;    // of its file's size and start, or 0 if there is none
+  uint32_t name = 0;        // by which another host's build is known
   uint32_t may_differ = 0;  // HALYARD_MIXED_PROGRAMS
 };
 

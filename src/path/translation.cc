@@ -12,7 +12,8 @@ namespace halyard {
 namespace {
 
 constexpr std::string_view kCureOfTranslation =
-    "behind NAT, as in a container with published ports, set HALYARD_ADVERTISE on each host to the address at which the "
+    "behind NAT, as in a container with published ports, set HALYARD_ADVERTISE on each host to the address at which "
+    "the "
     "others reach it, and publish HALYARD_PORTS one to one for TCP and UDP";
 
 }  // namespace

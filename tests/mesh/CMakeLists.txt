@@ -6,3 +6,8 @@ target_compile_options(mesh_test PRIVATE -O1 "$<$<CXX_COMPILER_ID:GNU>:-Wno-arra
 add_executable(table_traffic programs/table_traffic.cc)
 target_link_libraries(table_traffic PRIVATE halyard_launcher)
 add_test(NAME mesh.table_traffic COMMAND table_traffic 100)
+
+add_executable(mesh_patterned programs/patterned.c)
+target_link_libraries(mesh_patterned PRIVATE halyard)
+halyard_python_tests(mesh wire_test.py Wire Checksummed)
+set_tests_properties(mesh.Wire mesh.Checksummed PROPERTIES SKIP_RETURN_CODE 77)

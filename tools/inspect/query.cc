@@ -19,7 +19,8 @@ void Query::pump(std::optional<HostIndex> host) {
     const auto before = stage();
     const auto is_for_us = [&](const Hello& hello) {
       return hello.purpose == Purpose::kRelay ||
-             (hello.purpose == Purpose::kStatus && hello.sealing == Sealing::kEncrypted && (!host || hello.to == launcher_of(*host)));
+             (hello.purpose == Purpose::kStatus && hello.sealing == Sealing::kEncrypted &&
+              (!host || hello.to == launcher_of(*host)));
     };
     closed_ = handshake_.pump(socket_, is_for_us) == HandshakePump::Result::kFailed;
     error_ = handshake_.error();

@@ -253,7 +253,8 @@ void Surveyor::ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) 
       if (!query.closed() && looked - query.last_progress() < timeout_) return false;
       if (may_be_damaged(query) && repeats[host]++ < kRepeatsOfAQuestion)
         hosts.push_back(host);
-      else if (std::optional<std::string> trouble = accept_answer(query, survey)) give_up(host, std::move(*trouble));
+      else if (std::optional<std::string> trouble = accept_answer(query, survey))
+        give_up(host, std::move(*trouble));
       return true;
     });
   }

@@ -94,7 +94,8 @@ void Admission::contribute() {
     endpoint.set_host(number_, host_.options.host_of(rank));
     endpoint.launcher_id = launcher_id_of(host_.token);
     endpoint.incarnation = 0;
-    own_.push_back({rank, process.application().failure_timeout_ms, endpoint, process.application().program, process.application().encrypts});
+    own_.push_back({rank, process.application().failure_timeout_ms, endpoint, process.application().program,
+                    process.application().encrypts});
   }
   std::vector<Entry> entries = own_;
   for (Entry& entry : entries) entry.endpoint.addresses = as_advertised(host_.settings, entry.endpoint.addresses);

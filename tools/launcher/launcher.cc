@@ -106,13 +106,16 @@ void Launcher::on_failure(int exit_status, const std::string& text) {
 // Both ends hear of it, and each says so once.
 void Launcher::name_bad_link(Token peer) {
   const Record* record = own_record();
-  const record::Member *self = record ? record->member(token_) : nullptr, *other = self ? record->member(peer) : nullptr;
+  const record::Member *self = record ? record->member(token_) : nullptr,
+                       *other = self ? record->member(peer) : nullptr;
   if (!other || !bad_links_.insert(peer).second) return;
   const auto name = [](const record::Member& each) {
     return fmt::format("{} [{}]", name_of_host(each.index), address_text(each.applicant.contact.addresses[0]));
   };
-  output_.say(fmt::format("warning: the network between {} and {} keeps damaging data, so the launchers treat it as cut; "
-                          "check their cards and the switches between them", name(*self), name(*other)));
+  output_.say(
+      fmt::format("warning: the network between {} and {} keeps damaging data, so the launchers treat it as cut; "
+                  "check their cards and the switches between them",
+                  name(*self), name(*other)));
 }
 
 void Launcher::suspect_translation() {
@@ -246,7 +249,9 @@ int Launcher::finish(Cause outcome) {
   if (outcome.exit_status == 0 && outcome.kind != Cause::Kind::kMove) store_.mark_finished();
   if (outcome.exit_status != 0 && node_ && outcome.kind != Cause::Kind::kInterrupt) suspect_translation();
   if (const uint64_t damaged = mesh_.damaged_records())
-    output_.say(fmt::format("warning: the network damaged {} of the other launchers' messages to this host; none of those was used", damaged));
+    output_.say(fmt::format(
+        "warning: the network damaged {} of the other launchers' messages to this host; none of those was used",
+        damaged));
   if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);
   say_last_line(outcome);
   output_.events().record("ended {}", outcome.exit_status);

@@ -12,8 +12,8 @@ enum class Channel : uint8_t { kRecord, kGather, kStore, kLoad, kEnding, kShards
 constexpr Channel kFirstBulkChannel = Channel::kShards;
 constexpr size_t kChannels = 7;
 
-// A message arrives whole and unchanged, or not at all. It may be lost, late, repeated or overtaken, so every user repeats
-// its state until it sees the effect. Between healthy hosts none of that happens, even to the first message.
+// A message arrives whole and unchanged, or not at all. It may be lost, late, repeated or overtaken, so every user
+// repeats its state until it sees the effect. Between healthy hosts none of that happens, even to the first message.
 class Transport {
  public:
   static constexpr size_t kLongestMessage = 16 * kMiB;

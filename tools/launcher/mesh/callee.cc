@@ -32,25 +32,25 @@ MeshCall MeshCall::of(const Hello& hello) {
           .to = std::bit_cast<Token>(hello.to),
           .lane = hello.ordinal & kBulkFlag ? Lane::kBulk : Lane::kControl,
           .replaces = (hello.ordinal & kReplacesFlag) != 0,
- .sealing = hello.sealing};
+          .sealing = hello.sealing};
 }
 
 Hello MeshCall::hello() const {
   return {.purpose = Purpose::kMesh,
- .sealing = sealing,
           .ordinal = static_cast<uint16_t>((lane == Lane::kBulk ? kBulkFlag : 0) | (replaces ? kReplacesFlag : 0)),
           .job = job,
           .from = std::bit_cast<Identity>(from),
-          .to = std::bit_cast<Identity>(to)};
+          .to = std::bit_cast<Identity>(to),
+          .sealing = sealing};
 }
 
 // A launcher has no job and no identity yet, so those fields of the hello carry the two names.
 Hello hello_to_hub(const SocketAddress& dialled, const HubAddress& entry, Sealing sealing) {
   return {.purpose = Purpose::kRendezvous,
- .sealing = sealing,
           .ordinal = kLaunchersRevision,
           .job = name_of_entry(entry),
-          .to = name_of_address(dialled)};
+          .to = name_of_address(dialled),
+          .sealing = sealing};
 }
 
 bool is_of_other_version(const Hello& hello) {

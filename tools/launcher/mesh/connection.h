@@ -42,8 +42,8 @@ class Connection {
   // It has closed because something that the peer sent was changed on its way.
   bool damaged() const { return error_ == EBADMSG || (has_proved_hello_ && state() == Handshake::State::kRefused); }
   bool drained() const { return !messages_ || messages_->drained(); }  // the kernel has all that was sent
-  int error() const { return error_; }              // the errno that closed it, if one did
-  Time heard_at() const { return heard_at_; }       // or else, when it was made
+  int error() const { return error_; }                                 // the errno that closed it, if one did
+  Time heard_at() const { return heard_at_; }                          // or else, when it was made
   size_t arrived() const { return messages_ ? messages_->arrived() : 0; }
   const Fd& socket() const { return socket_; }
   IpAddress local_address() const { return SocketAddress::local_end(socket_).ip(); }

@@ -22,7 +22,8 @@ void EarlierJob::call_all() {
     if (keeper.has_gone || !is_on_loopback(keeper.contact)) continue;
     const Contact& contact = keeper.contact;
     const SocketAddress address(contact.addresses[rounds_ % contact.addresses.size()], contact.port);
-    keeper.call = Connection::dial(loop_, address, secret_, MeshCall{.job = job_, .to = contact.token, .sealing = Sealing::kChecksum}.hello());
+    keeper.call = Connection::dial(loop_, address, secret_,
+                                   MeshCall{.job = job_, .to = contact.token, .sealing = Sealing::kChecksum}.hello());
     if (keeper.call) keeper.call->on_ready([this, &keeper] { serve(keeper); });
   }
   ++rounds_;

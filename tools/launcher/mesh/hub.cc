@@ -110,7 +110,8 @@ std::string Hub::describe_mismatch(const Fit& fit, HostIndex index) const {
         own, name_of(index));
   if (fit.failure_timeout != fit_.failure_timeout)
     return describe_timeout_mismatch(name_of(index), fit.failure_timeout, own, fit_.failure_timeout);
-  if (fit.sealing != fit_.sealing) return describe_sealing_mismatch(name_of(index), fit.sealing == Sealing::kEncrypted, own);
+  if (fit.sealing != fit_.sealing)
+    return describe_sealing_mismatch(name_of(index), fit.sealing == Sealing::kEncrypted, own);
   if (fit.rejoin_timeout != fit_.rejoin_timeout)
     return fmt::format("with HALYARD_FAILURE_TIMEOUT off, {} and {} need the same HALYARD_REJOIN_TIMEOUT", own,
                        name_of(index));

@@ -51,7 +51,8 @@ void HubClient::await_address() {
   const bool is_advertised = address == context_.advertised;
   try {
     if (!server_ && now() >= serves_from_)
-      if (Fd listener = address_.try_listen(is_advertised ? any_address(address->version()) : *address)) server_.emplace(context_, std::move(listener), address_);
+      if (Fd listener = address_.try_listen(is_advertised ? any_address(address->version()) : *address))
+        server_.emplace(context_, std::move(listener), address_);
   } catch (const Error& error) {
     give_up(error.what());
     return owner_.on_error(error);
@@ -61,7 +62,8 @@ void HubClient::await_address() {
 
 void HubClient::connect_to(const IpAddress& address) {
   const SocketAddress hub(address, address_.port);
-  connection_ = Connection::dial(context_.loop, hub, context_.secret, hello_to_hub(hub, address_, context_.own.fit.sealing));
+  connection_ =
+      Connection::dial(context_.loop, hub, context_.secret, hello_to_hub(hub, address_, context_.own.fit.sealing));
   if (!connection_) {
     const std::string reason = std::generic_category().message(errno);
     return give_up(fmt::format("cannot call {}: {}", address_.text(), reason));

@@ -35,7 +35,8 @@ HubServer::HubServer(const HubContext& context, Fd listener, const HubAddress& e
 void HubServer::accept(std::unique_ptr<Connection> connection) {
   if (const IpAddress address = connection->local_address(); !is_loopback(address)) hub_.reached_at(address);
   const ConnectionId id = next_id_++;
-  connection->send(std::make_shared<Bytes>(encoding::encode(Message{SeenAt{SocketAddress::far_end(connection->socket()).ip()}})));
+  connection->send(
+      std::make_shared<Bytes>(encoding::encode(Message{SeenAt{SocketAddress::far_end(connection->socket()).ip()}})));
   connection->on_ready([this, id] { serve(id); });
   connections_[id] = std::move(connection);
 }

@@ -14,9 +14,9 @@ namespace {
 
 // A frame ends with one byte, which is a Channel or one of these. Being last, it is added and removed with no copy.
 constexpr uint8_t kCameDamaged = 0x7f;  // something that the receiver has sent
-constexpr uint8_t kToRelay = 0x80;  // before it are a frame, and the token of the launcher that is to have that
-constexpr uint8_t kRelayed = 0x81;  // likewise, with the token of the one that sent it
-constexpr uint8_t kReceipt = 0x82;  // answers a relayed frame, and so shows that the relay works
+constexpr uint8_t kToRelay = 0x80;      // before it are a frame, and the token of the launcher that is to have that
+constexpr uint8_t kRelayed = 0x81;      // likewise, with the token of the one that sent it
+constexpr uint8_t kReceipt = 0x82;      // answers a relayed frame, and so shows that the relay works
 
 constexpr Duration kHintOfACut = 2s;  // for which a relayed frame counts as one
 
@@ -75,7 +75,7 @@ class Mesh::State {
                 .self = self,
                 .on_frame = std::bind_front(&State::receive, this),
                 .on_held_up = std::bind_front(&State::relay, this),
- .on_damage = std::bind_front(&State::on_damage_from, this)} {}
+                .on_damage = std::bind_front(&State::on_damage_from, this)} {}
 
   Peer& peer(Token token) { return peers.try_emplace(token, context, token).first->second; }
 
@@ -165,7 +165,7 @@ class Mesh::State {
   bool can_relay(Token relay, Token to) const {
     const auto found = peers.find(relay);
     return relay != to && found != peers.end() && !found->second.control.is_stuck() &&
- !found->second.damage.is_bad_link(now());
+           !found->second.damage.is_bad_link(now());
   }
 
   // Each pair of launchers starts at another place in the list.

@@ -37,7 +37,8 @@ class Rendezvous::State final : HubClient::Owner {
         join_{.fit = {terms.ranks, terms.hosts, digest(std::as_bytes(std::span(terms.work))), settings.failure_timeout,
                       settings.failure_timeout == 0s ? settings.rejoin_timeout : 0s, settings.sealing},
               .applicant = self},
-        context_{loop, Secret(settings.secret), {}, mesh.reserved_descriptors(), join_, [&mesh] { mesh.count_damage(); }} {
+        context_{loop,  Secret(settings.secret),         {}, mesh.reserved_descriptors(),
+                 join_, [&mesh] { mesh.count_damage(); }} {
     if (terms.hosts == 1) {
       route_ = loopback_address();
       meeter_.set(0s, [this] { found(Roster{{join_.applicant}}); });
@@ -136,7 +137,8 @@ class Rendezvous::State final : HubClient::Owner {
   }
 
   void on_message(HubClient& client, const Message& message) override {
-    if (const SeenAt* seen = std::get_if<SeenAt>(&message)) return note_translation(client.local_address(), seen->address);
+    if (const SeenAt* seen = std::get_if<SeenAt>(&message))
+      return note_translation(client.local_address(), seen->address);
     if (std::holds_alternative<Superseded>(message) && !std::exchange(is_superseded_, true))
       listener_.on_failure(1,
                            "an earlier job with this command, secret and rendezvous is still running; start these "

@@ -201,7 +201,8 @@ bool Way::review_connection() {
 
 void Way::dial(size_t most_addresses) try {
   const AddressList addresses = without_own(peer_.addresses);
-  const Hello hello = MeshCall{context_.job, context_.self, peer_.token, lane_, current_ != nullptr, context_.sealing}.hello();
+  const Hello hello =
+      MeshCall{context_.job, context_.self, peer_.token, lane_, current_ != nullptr, context_.sealing}.hello();
   if (std::exchange(unrefused_calls_, std::min(addresses.size(), most_addresses)) > 0) refused_rounds_ = 0;
   for (size_t index = 0; index < unrefused_calls_; ++index)
     if (auto connection = Connection::dial(context_.loop, {addresses[index], peer_.port}, context_.secret, hello))

@@ -25,7 +25,7 @@ class Way {
     std::function<void(Token from, Lane, Bytes frame)> on_frame;  // may destroy any way
     // The frame waits for a way that is stuck, so a copy should go by another.
     std::function<void(Token to, Lane, const Bytes& frame)> on_held_up;
-    std::function<void(Token from)> on_damage;  // it may send
+    std::function<void(Token from)> on_damage;          // it may send
     std::function<void(Token from)> on_slow_arrival{};  // as in Transport
   };
 
