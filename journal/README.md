@@ -149,6 +149,9 @@ describe the old one, which commit d20d084 has.
 | [what-a-rank-has-started](what-a-rank-has-started.md) | How does a kill reach a program in another process group? |
 | [abort](abort.md) | How does an abort stay ahead of its caller's exit? |
 | [ipv6](ipv6.md) | How do IPv6 addresses fit into an endpoint, and why does a job use one version? |
+| [sealed-launchers](sealed-launchers.md) | How is all that is not a rank's path encrypted, and what does damage cost there? |
+| [one-program](one-program.md) | When do two ranks run the same program? |
+| [translated-addresses](translated-addresses.md) | How does a job run behind NAT, or say why it does not? |
 | [proving-the-secret](proving-the-secret.md) | Why is a connection proven, and not encrypted? |
 | [schedulers-and-packages](schedulers-and-packages.md) | How does a job find itself under Slurm, and how were the packages tried? |
 | [serving-pmix](serving-pmix.md) | How does the launcher start an Open MPI program? |

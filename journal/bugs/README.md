@@ -10,6 +10,8 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
 - [An inner loop's files of 0.2.0 can be restored under another description](old-inner-loop-under-a-new-description.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
+- [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
+- [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
 - [After an upgrade, a loop that counts down preferred an old file](upgraded-countdown.md)
 - [A Devito operator's last bits can differ from those with MPI](devito-rounds-otherwise.md)
 - [Someone on the network's path can read and write a rank's memory](traffic-can-be-changed.md)
@@ -76,6 +78,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Admitted cases of MPI, OpenSHMEM and Devito that stay as they are](language-cases-that-stay.md)
 - [Suspicions about the core that have no fix, or are no fault](core-cases-with-no-fix.md)
 - [Leads and known gaps of the planner](leads-on-the-planner.md)
+- [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Admitted faults of restores and of the launcher that stay](launcher-cases-that-stay.md)
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Time levels that swap were restored into the wrong roles](swapped-levels.md)
@@ -107,6 +110,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A job with half of the disks resumed from an old step](one-of-two-disks.md)
 - [A lost checkpoint was awaited at every restart](lost-checkpoint-is-awaited.md)
 - [Stale local disks won over a further shared directory, and the reverse](stale-disks-beside-a-directory.md)
+- [Containers with published ports neither ran nor said why](../translated-addresses.md)
 - [The library's threads had no stack beside large thread-local data](large-thread-local-data.md)
 - [Builds that read `oshcc -show` did not link](oshcc-show.md)
 - [A sum had other bits on other hosts](sum-follows-the-hosts.md)

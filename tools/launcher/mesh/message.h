@@ -51,8 +51,9 @@ struct Join {
   bool knows_running_job = false;  // from some hub
   JobId suspected_job = 0;
   std::vector<EndedKeeper> ended_keepers{};  // on the caller's machine
-  uint64_t network = 0;  // see network_identity
-  HALYARD_FIELDS(network, fit, applicant, membership, suspects_earlier_job, knows_running_job, suspected_job, ended_keepers)
+  uint64_t network = 0;                      // see network_identity
+  HALYARD_FIELDS(network, fit, applicant, membership, suspects_earlier_job, knows_running_job, suspected_job,
+                 ended_keepers)
 };
 
 // To the hub, every second. It answers with its HubStatus.
@@ -67,7 +68,7 @@ struct HubStatus {
   std::vector<HostIndex> first_missing;
   std::string refusal;               // why it last refused a host, which may be one of those
   HostIndex held_back_by = kNoHost;  // if none is missing, one that suspects an earlier job
-  std::string obstacle;  // any other, as a sentence
+  std::string obstacle;              // any other, as a sentence
   HALYARD_FIELDS(address, missing, first_missing, refusal, held_back_by, obstacle)
 };
 
@@ -125,6 +126,7 @@ struct SeenAt {
   HALYARD_FIELDS(address)
 };
 
-using Message = std::variant<Join, Ping, HubStatus, Refusal, Roster, Proposal, Pledge, Running, Ended, Superseded, SeenAt>;
+using Message =
+    std::variant<Join, Ping, HubStatus, Refusal, Roster, Proposal, Pledge, Running, Ended, Superseded, SeenAt>;
 
 }  // namespace halyard::launcher::mesh
