@@ -232,5 +232,61 @@ TEST(Blocks, EveryRankLiesInOneHostsBlock) {
   }
 }
 
+class ShortStarts : public Hubs {
+ protected:
+  ShortStarts() { hub_ = Hub(kFit, join_of(0, 0).applicant, {.first_keepers = {0, 1, 2}}); }
+
+  static Join impatient(ConnectionId id, HostIndex index) {
+    Join join = join_of(id, index);
+    join.applicant.restarts = 1;
+    join.is_impatient = true;
+    return join;
+  }
+  // Hosts 0 and 1, and a spare.
+  bool is_proposed_with(const Join& second, const Join& third = join_of(2, kNoHost)) {
+    say(0, impatient(0, 0)), say(1, second), say(2, third);
+    wait(11s, {0, 1, 2});
+    return proposed() != 0;
+  }
+};
+
+TEST_F(ShortStarts, WaitToHearOfARunningJobAndThenFillTheGapWithAnAbsentHost) {
+  say(0, impatient(0, 0)), say(1, join_of(1, 1)), say(2, join_of(2, kNoHost));
+  wait(9s, {0, 1, 2});
+  EXPECT_EQ(proposed(), 0);
+  wait(2s, {0, 1, 2});
+  pledge({0, 1});
+  EXPECT_EQ(latest<Roster>(1).value().founders.at(2).contact.token, absent_host(2));
+  EXPECT_EQ(latest<Running>(2).value().members.size(), 2);
+}
+
+TEST_F(ShortStarts, NeedAMajorityHoweverManySparesThereAre) { EXPECT_FALSE(is_proposed_with(join_of(1, kNoHost))); }
+
+TEST_F(ShortStarts, NeedASpareThatStillAnswers) {
+  say(0, impatient(0, 0)), say(1, join_of(1, 1)), say(2, join_of(2, kNoHost));
+  wait(11s, {0, 1});
+  EXPECT_EQ(proposed(), 0);
+}
+
+TEST_F(ShortStarts, NeedMostOfTheFirstKeepers) {
+  hub_ = Hub(kFit, join_of(0, 0).applicant, {.first_keepers = {0, 2}});
+  EXPECT_FALSE(is_proposed_with(join_of(1, 1)));
+}
+
+TEST_F(ShortStarts, AreNotMadeBesideAnyRemainsOfAJob) {
+  hub_ = Hub(kFit, join_of(0, 0).applicant, {.first_keepers = {0, 1, 2}, .is_pool = true});
+  EXPECT_FALSE(is_proposed_with(join_of(1, 1), member_of(2, {.job = 9, .cut_off = true})));
+}
+
+TEST_F(ShortStarts, NorAfterAnEarlierJobUntilMostOfItsLastKeepersAreKnownToHaveEnded) {
+  Join host = join_of(1, 1), spare = join_of(2, kNoHost);
+  host.suspected_job = 9;
+  host.ended_keepers = {{9, 51, {50, 51, 52}}};
+  EXPECT_FALSE(is_proposed_with(host));
+  EXPECT_THAT(latest<HubStatus>(0).value().obstacle, HasSubstr("host 1 was in an earlier one"));
+  spare.ended_keepers = {{9, 52, {50, 51, 52}}};
+  EXPECT_TRUE(is_proposed_with(host, spare));
+}
+
 }  // namespace
 }  // namespace halyard::launcher::mesh

@@ -8,6 +8,15 @@
 #include "launcher/process/thresholds.h"
 
 namespace halyard::launcher {
+namespace {
+
+// Such an incarnation could only fail. No task is given to a host that has never been heard.
+bool places_absent_host(const Record& record) {
+  return !record.has_tasks() && record.worlds.at(0).incarnation == 0 &&
+         std::ranges::any_of(record.worlds.at(0).placement, is_absent, &record::Share::host);
+}
+
+}  // namespace
 
 Launcher::Launcher(const JobOptions& options, const Settings& settings, const std::vector<std::string>& command,
                    const LaunchHooks& hooks)
@@ -48,7 +57,12 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
             relay_},
       clerk_(options.tasks > 0 ? std::make_unique<TaskClerk>(host_, command) : nullptr),
       rendezvous_(
-          loop_, settings, mesh_, {options.rendezvous, options.ranks, options.hosts, options.work},
+          loop_, settings, mesh_,
+          {options.rendezvous,
+           options.ranks,
+           options.hosts,
+           options.work,
+           {record::first_keepers(options.hosts), options.tasks > 0}},
           {{token_}, options.spare ? kNoHost : options.host_index, options.restarts, options.command, input_.kind()},
           *this) {
   mesh_.subscribe(Channel::kRecord, [this](Token from, ByteView message) {
@@ -201,7 +215,7 @@ record::HostReport Launcher::follow_record() {
                                     now() - record::kWatchedBeyondLease >= node_->lease_end(),
                                     input_copies_.update(*record),
                                     shutdown_.stop(),
-                                    now() < awaits_vote_until_,
+                                    now() < awaits_vote_until_ || places_absent_host(*record),
                                     mesh_.heard_at(),
                                     report.lacks_ports};
   for (auto& [id, world] : worlds_) world.free_slots();

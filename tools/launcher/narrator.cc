@@ -3,6 +3,7 @@
 namespace halyard::launcher {
 
 std::string describe_restart(const Record& record, const record::World& world) {
+  if (is_absent(world.cause.host)) return world.cause.text + "; starting without it";
   const bool counts = world.cause.kind != Cause::Kind::kMove && world.restarts_in_a_row > 0 &&
                       world.restarts_in_a_row <= record.restarts && record.restarts != JobOptions::kEndlessRestarts;
   return fmt::format("{}; restarting every rank{}{}", world.cause.text,
@@ -55,7 +56,7 @@ void Narrator::follow_world(const Record& record, const record::World& world) {
   if (is_watched || world.cause.host == host_.token) host_.output.say(describe_restart(record, world));
   const std::vector<Token> before = std::exchange(holders_, holders_of(record));
   for (HostIndex index = 0; is_watched && index < record.hosts; ++index)
-    if (holders_[index] != before[index] && holders_[index] != host_.token)
+    if (holders_[index] != before[index] && !is_absent(before[index]) && holders_[index] != host_.token)
       host_.output.say(fmt::format("host {} has left the job, and {} spare has taken its ranks", index,
                                    holders_[index] == kNoToken ? "no" : "a"));
   for (const Rank rank : world.ranks_on(host_.token))

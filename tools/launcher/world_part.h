@@ -24,7 +24,7 @@ struct Circumstances {
   bool is_long_unleased = false;  // as in Duties::Facts
   bool has_input = true;          // rank 0 need not wait for a copy of it
   std::optional<Stop> stop;
-  bool awaits_vote = false;  // of a spare, without which the job could lose no host
+  bool awaits_vote = false;  // of a spare, without which the job could lose no host; or one that is to fill a gap
   Time heard_at = kLongAgo;  // from any other launcher
   bool lacks_ports = false;  // as in HostReport
 };

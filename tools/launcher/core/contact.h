@@ -14,6 +14,11 @@ using Token = uint64_t;
 constexpr Token kNoToken = 0;
 constexpr HostIndex kNoHost = std::numeric_limits<HostIndex>::max();
 
+// A job may be founded with these in place of hosts that have not turned up. They are then lost as any silent host is.
+// No launcher has one, since the highest bit of theirs is set.
+constexpr Token absent_host(HostIndex index) { return Token{0x61627365} << 32 | index; }
+constexpr bool is_absent(Token token) { return token == absent_host(static_cast<HostIndex>(token)); }
+
 // The short form of a token that a rank's endpoint carries.
 inline uint32_t launcher_id_of(Token token) { return static_cast<uint32_t>(token) | 1; }
 

@@ -161,7 +161,7 @@ Running Hub::find_running() const {
   if (!best) return {};
   Running running{.job = best->job};
   const auto show = [&](const Contact& member) {
-    if (running.members.size() < kMostMembersShown &&
+    if (running.members.size() < kMostMembersShown && !is_absent(member.token) &&
         std::ranges::count(running.members, member.token, &Contact::token) == 0)
       running.members.push_back(member);
   };
@@ -236,16 +236,50 @@ std::string Hub::find_clash(std::span<const Caller* const> slots) {
   return {};
 }
 
+// Two such starts have a host in common, which pledges itself to one. An earlier job that still runs has either lost
+// most of its first keepers at once, which it cannot survive, or has replaced one, and then some host here has a note.
+bool Hub::may_start_short(std::span<const Caller* const> slots) {
+  const std::vector<HostIndex>& keepers = short_start_.first_keepers;
+  const size_t keepers_here = std::ranges::count_if(keepers, [&](HostIndex index) { return slots[index]; });
+  if (2 * keepers_here <= keepers.size() || 2 * status_.missing >= fit_.hosts) return false;
+  if (age_ < kTimeToHearOfRunningJob || knows_of_job()) return false;
+  const std::set<JobId> ended = ended_jobs();
+  size_t spares = 0;
+  bool is_due = false, restarts = false;
+  HostIndex doubter = kNoHost;
+  for (const auto& [id, caller] : callers_) {
+    const Join& join = caller.join;
+    if (join.knows_running_job || join.applicant.command != 0)
+      return false;  // with --mixed, nobody knows their commands
+    spares += !caller.wants_index() && caller.silence < kSuspectSilence;
+    if (!caller.wants_index()) continue;
+    is_due |= join.is_impatient;
+    restarts |= join.applicant.restarts > 0;
+    if (join.suspected_job != 0 && !ended.contains(join.suspected_job)) doubter = caller.index();
+  }
+  if (!is_due || !(short_start_.is_pool || (restarts && spares >= status_.missing))) return false;
+  if (doubter != kNoHost)
+    status_.obstacle = fmt::format(
+        "the job cannot start with {} of its {} hosts, since host {} was in an earlier one that may still be running "
+        "on the others and on spares; if that has ended, start again with a new secret",
+        fit_.hosts - status_.missing, fit_.hosts, doubter);
+  return doubter == kNoHost;
+}
+
 // Returns an empty one if no job can be founded, and notes why in the status.
 Roster Hub::propose() {
   const std::vector<const Caller*> slots = fill_slots();
   for (HostIndex index = 0; index < fit_.hosts; ++index)
     if (!slots[index] && status_.missing++ < kMostNamed) status_.first_missing.push_back(index);
   status_.obstacle = find_clash(slots);
-  if (status_.missing > 0 || !status_.obstacle.empty()) return {};
+  if (!status_.obstacle.empty() || (status_.missing > 0 && !may_start_short(slots))) return {};
   const std::set<JobId> ended = ended_jobs();
   Roster roster;
   for (const Caller* caller : slots) {
+    if (const auto index = static_cast<HostIndex>(roster.founders.size()); !caller) {
+      roster.founders.push_back({.contact = {absent_host(index)}, .asked_index = index});
+      continue;
+    }
     const Join& join = caller->join;
     const bool suspects = join.suspects_earlier_job && !ended.contains(join.suspected_job);
     if (suspects) status_.held_back_by = caller->index();
@@ -288,7 +322,8 @@ std::vector<Delivery> Hub::poll() {
   if (running.job == 0 && founded_ != 0) {
     running.job = founded_;
     for (const Applicant& founder : roster_.founders)
-      if (running.members.size() < kMostMembersShown) running.members.push_back(founder.contact);
+      if (running.members.size() < kMostMembersShown && !is_absent(founder.contact.token))
+        running.members.push_back(founder.contact);
   }
 
   // The status goes first, since its address may change a caller's contact. The roster goes before the news that its

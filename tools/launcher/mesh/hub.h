@@ -23,7 +23,8 @@ class Hub {
   static constexpr Duration kTick = 250ms;
 
   // `self` is the launcher that serves the hub.
-  Hub(const Fit& fit, const Applicant& self) : fit_(fit), self_(self) {}
+  Hub(const Fit& fit, const Applicant& self, ShortStart short_start = {})
+      : fit_(fit), self_(self), short_start_(std::move(short_start)) {}
 
   // A caller from another machine came to `address`.
   void reached_at(const IpAddress& address) { status_.address = address; }
@@ -71,6 +72,7 @@ class Hub {
   void supersede_rivals(JobId job);
   std::vector<const Caller*> fill_slots();
   static std::string find_clash(std::span<const Caller* const> slots);
+  bool may_start_short(std::span<const Caller* const> slots);
   Roster propose();
   void found_if_pledged(Roster roster);
   // To each caller for which `wants` returns true.
@@ -78,6 +80,7 @@ class Hub {
 
   Fit fit_;
   Applicant self_;
+  ShortStart short_start_;
   std::map<ConnectionId, Caller> callers_;
   std::map<Token, ConnectionId> connection_of_;
   HubStatus status_;

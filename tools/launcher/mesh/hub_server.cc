@@ -17,7 +17,7 @@ constexpr Duration kPollDelayPerCaller = 10us;
 }  // namespace
 
 HubServer::HubServer(const HubContext& context, Fd listener, const HubAddress& entry)
-    : hub_(context.own.fit, context.own.applicant),
+    : hub_(context.own.fit, context.own.applicant, context.short_start),
       on_damage_(context.on_damage),
       listener_(std::move(listener)),
       ticker_(context.loop),

@@ -18,6 +18,7 @@ struct HubContext {
   const Join& own;
   Loop::Handler on_damage = [] {};
   std::optional<IpAddress> advertised{};
+  ShortStart short_start{};
 };
 
 class HubServer {

@@ -31,8 +31,10 @@ class JobNote {
 
   // What the last launcher that was started like this one has left.
   const std::optional<Membership>& inherited() const { return inherited_; }
-  // The note is there only while the job has moved.
-  void follow(const Membership& membership) { keep(membership.has_moved ? encoding::encode(membership) : Bytes{}); }
+  // The note is there only while the job has moved, or `has_changed`: it lacks one of its first keepers.
+  void follow(const Membership& membership, bool has_changed = false) {
+    keep(membership.has_moved || has_changed ? encoding::encode(membership) : Bytes{});
+  }
   void remove() { keep({}); }
   std::filesystem::path path() const { return folder_ / name_; }
   // The errno of the latest write that has ended, or zero.

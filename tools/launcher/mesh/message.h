@@ -1,8 +1,8 @@
 // What launchers and a hub say to each other once both have proved the secret.
 //
 // A job is founded in two steps, so that two hubs with different launchers for one index cannot each take some of the
-// rest. A hub that has every index sends a Proposal. A launcher pledges itself to one job at a time, and stays bound
-// while the proposal stands. The hub sends the Roster only when all have pledged.
+// rest. A hub that has every index, or has given up on a few, sends a Proposal. A launcher pledges itself to one job at
+// a time, and stays bound while the proposal stands. The hub sends the Roster only when all have pledged.
 #pragma once
 
 #include <string>
@@ -23,6 +23,12 @@ struct Fit {
   Duration rejoin_timeout{};  // only if the other is off, since it then sets the length of the leases
   Sealing sealing = Sealing::kEncrypted;
   HALYARD_FIELDS(ranks, hosts, work, failure_timeout, rejoin_timeout, sealing)
+};
+
+// What a hub needs to know to found a job though some hosts are missing.
+struct ShortStart {
+  std::vector<HostIndex> first_keepers;  // it takes a majority of these, and of all hosts; if empty, it never does
+  bool is_pool = false;                  // any other job needs a spare for each
 };
 
 struct Membership {
@@ -48,12 +54,13 @@ struct Join {
   std::optional<Membership> membership;
   // With either of these, no job is to be founded with the caller.
   bool suspects_earlier_job = false;
-  bool knows_running_job = false;  // from some hub
-  JobId suspected_job = 0;
+  bool knows_running_job = false;            // from some hub
+  JobId suspected_job = 0;                   // of its note; even one that has not moved keeps it from starting short
   std::vector<EndedKeeper> ended_keepers{};  // on the caller's machine
+  bool is_impatient = false;                 // half of its time has gone
   uint64_t network = 0;                      // see network_identity
-  HALYARD_FIELDS(network, fit, applicant, membership, suspects_earlier_job, knows_running_job, suspected_job,
-                 ended_keepers)
+  HALYARD_FIELDS(is_impatient, network, fit, applicant, membership, suspects_earlier_job, knows_running_job,
+                 suspected_job, ended_keepers)
 };
 
 // To the hub, every second. It answers with its HubStatus.

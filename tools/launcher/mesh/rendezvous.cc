@@ -44,6 +44,11 @@ class Rendezvous::State final : HubClient::Owner {
       meeter_.set(0s, [this] { found(Roster{{join_.applicant}}); });
       return;
     }
+    context_.short_start = terms.short_start;
+    impatience_.set(settings.startup_timeout / 2, [this] {
+      join_.is_impatient = true;
+      tell_hubs();
+    });
     context_.advertised = advertised_address(settings);
     join_.network = network_identity(settings);
     context_.listed = parse_hub_addresses(terms.rendezvous);
@@ -53,10 +58,13 @@ class Rendezvous::State final : HubClient::Owner {
     keepers_note_.emplace(token(), context_.secret,
                           fmt::format("{} {} {}\n{}", terms.ranks, terms.hosts, terms.rendezvous, terms.work));
     join_.ended_keepers = keepers_note_->ended_keepers();
-    if (self.asked_index == kNoHost || self.restarts == 0) return;  // it could never found a job that outlives it
+    if (self.asked_index == kNoHost || (self.restarts == 0 && !terms.short_start.is_pool))
+      return;  // it could never found a job that outlives it
     note_.emplace(context_.secret, fmt::format("{} {} {} {}\n{}", terms.ranks, terms.hosts, self.asked_index,
                                                terms.rendezvous, terms.work));
-    if (const std::optional<Membership>& noted = note_->inherited()) hold_back(*noted, note_->path());
+    const std::optional<Membership>& noted = note_->inherited();
+    if (noted) join_.suspected_job = noted->job;
+    if (noted && noted->has_moved) hold_back(*noted, note_->path());
   }
 
   void follow(std::span<const Applicant> keepers) {
@@ -68,9 +76,9 @@ class Rendezvous::State final : HubClient::Owner {
       return founders_.empty() ? keeper.asked_index == kNoHost : !founders_.contains(keeper.contact.token);
     };
     membership.has_moved = 2 * std::ranges::count_if(keepers, is_successor) > std::ssize(keepers);
-    if (note_ && !membership.cut_off) note_->follow(membership);
+    if (note_ && !membership.cut_off) note_->follow(membership, has_changed(keepers));
     const bool is_keeper = std::ranges::count(membership.keepers, token(), &Contact::token) > 0;
-    if (keepers_note_) is_keeper ? keepers_note_->follow(membership) : keepers_note_->remove();
+    if (keepers_note_) is_keeper ? keepers_note_->follow(membership, has_changed(keepers)) : keepers_note_->remove();
     if (note_ && membership.has_moved && !std::exchange(has_needed_note_, true)) watch_note(*note_);
     call_hubs(membership);
   }
@@ -114,6 +122,7 @@ class Rendezvous::State final : HubClient::Owner {
 
   void end_job(int exit_status, const std::string& text) {
     if (note_ && join_.membership) note_->remove();
+    if (keepers_note_ && join_.membership && !join_.membership->has_moved) keepers_note_->remove();
     finish(join_.membership ? std::optional(Ended{job_, exit_status, text}) : std::nullopt);
   }
 
@@ -128,6 +137,15 @@ class Rendezvous::State final : HubClient::Owner {
  private:
   HubClient::Owner& owner() { return *this; }
   Token token() const { return join_.applicant.contact.token; }
+  // A spare does not know the founders. Its note holds no job back, so it need not be exact.
+  bool has_changed(std::span<const Applicant> keepers) const {
+    const auto is_first = [&](const Applicant& each) {
+      return !is_absent(each.contact.token) &&
+             (join_.applicant.asked_index == kNoHost || founders_.contains(each.contact.token)) &&
+             std::ranges::binary_search(context_.short_start.first_keepers, each.asked_index);
+    };
+    return std::ranges::count_if(keepers, is_first) < std::ssize(context_.short_start.first_keepers);
+  }
   bool is_looking() const { return !is_over_ && !join_.membership; }
 
   void on_connected(HubClient& client) override {
@@ -236,10 +254,21 @@ class Rendezvous::State final : HubClient::Owner {
       mesh_.learn(founder.contact);
       founders_.insert(founder.contact.token);
     }
+    if (context_.short_start.is_pool) name_absent(roster.founders);
     become_member();
     listener_.on_met(
         {.job = job, .self = *own, .route = route_, .founders = roster.founders, .has_spare = roster.has_spare});
     tell_hubs();
+  }
+
+  // In any other job the record says so.
+  void name_absent(std::span<const Applicant> founders) {
+    std::vector<HostIndex> absent;
+    for (const Applicant& founder : founders)
+      if (is_absent(founder.contact.token)) absent.push_back(founder.asked_index);
+    if (!absent.empty())
+      listener_.on_remark(name_some("host", absent, absent.size()) +
+                          " did not turn up; the pool starts with the others");
   }
 
   // The hub may have failed when only some had the roster. A call that names the job shows that it was founded.
@@ -275,7 +304,7 @@ class Rendezvous::State final : HubClient::Owner {
   }
 
   void stop_looking() {
-    for (Timer* timer : {&deadline_, &reminder_, &explainer_, &meeter_, &doubter_}) timer->cancel();
+    for (Timer* timer : {&deadline_, &impatience_, &reminder_, &explainer_, &meeter_, &doubter_}) timer->cancel();
     earlier_job_.reset();
   }
 
@@ -293,7 +322,6 @@ class Rendezvous::State final : HubClient::Owner {
 
   void hold_back(const Membership& noted, const std::string& path) {
     join_.suspects_earlier_job = true;
-    join_.suspected_job = noted.job;
     earlier_job_.emplace(loop_, context_.secret, noted, settings_.rejoin_timeout, [this] {
       earlier_job_.reset();
       explainer_.cancel();
@@ -372,6 +400,7 @@ class Rendezvous::State final : HubClient::Owner {
   bool is_over_ = false;
 
   Timer deadline_{loop_};
+  Timer impatience_{loop_};
   Timer reminder_{loop_};
   Timer explainer_{loop_};
   Timer meeter_{loop_};

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "launcher/mesh/mesh.h"
+#include "launcher/mesh/message.h"
 
 namespace halyard::launcher::mesh {
 
@@ -15,6 +16,7 @@ struct Terms {
   Rank ranks = 0;
   HostIndex hosts = 1;  // a job on one host is founded in the loop's next pass, with no socket
   std::string work;
+  ShortStart short_start{};
 };
 
 struct Meeting {
@@ -22,7 +24,7 @@ struct Meeting {
   Applicant self;   // now with its addresses and port
   IpAddress route;  // from which this host reached the rendezvous; loopback on one host
   // Exactly one of these is empty.
-  std::vector<Applicant> founders;  // by index; this launcher is one of them
+  std::vector<Applicant> founders;  // by index; this launcher is one of them, and some may be absent
   std::vector<Token> members;       // of a job that is running, to which this launcher is a latecomer
   bool has_spare = false;           // one was waiting when the job was founded
 };

@@ -59,6 +59,13 @@ void Record::note_progress(WorldId id) {
     if (const auto found = members.find(share.host); found != members.end()) found->second.blames = 0;
 }
 
+// Evenly spread, since adjacent hosts tend to fail together.
+std::vector<HostIndex> first_keepers(HostIndex hosts) {
+  std::vector<HostIndex> indices(std::min<size_t>(hosts, kMostKeepers));
+  for (size_t keeper = 0; keeper < indices.size(); ++keeper) indices[keeper] = keeper * hosts / indices.size();
+  return indices;
+}
+
 Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, const Tasks& tasks) {
   Record record{.job = job, .version = 1, .ranks = ranks, .hosts = static_cast<HostIndex>(founders.size())};
   World& world = record.worlds[0] = {.ranks = ranks};
@@ -73,10 +80,7 @@ Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, con
   record.input = founders.front().input;
   record.tasks = tasks;
   if (record.has_tasks()) record.worlds.clear();
-  // Evenly spread, since adjacent hosts tend to fail together.
-  const size_t keepers = std::min(founders.size(), kMostKeepers);
-  for (size_t keeper = 0; keeper < keepers; ++keeper)
-    record.keepers.push_back(founders[keeper * founders.size() / keepers].contact.token);
+  for (const HostIndex index : first_keepers(record.hosts)) record.keepers.push_back(founders[index].contact.token);
   return record;
 }
 

@@ -157,6 +157,7 @@ struct Record {
   void note_progress(WorldId world);
 };
 
+std::vector<HostIndex> first_keepers(HostIndex hosts);
 // The first version, which every founder works out for itself. `founders` are in the order of their indices.
 Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, const Tasks& tasks = {});
 

@@ -61,7 +61,8 @@ Cause WorldPlan::loss_of(Token host) const {
   return {.kind = Cause::Kind::kHostLost,
           .rank = share.ranks.first,
           .host = host,
-          .text = fmt::format("lost host {}", share.index)};
+          .text = is_absent(host) ? fmt::format("host {} did not turn up", share.index)
+                                  : fmt::format("lost host {}", share.index)};
 }
 
 Entry WorldPlan::while_open() {
@@ -276,7 +277,7 @@ Entry WorldPlan::while_closed() {
   }
 
   Record next = record_;
-  const bool counts = cause.kind != Cause::Kind::kMove && !lay_blame(cause, next);
+  const bool counts = cause.kind != Cause::Kind::kMove && !is_absent(cause.host) && !lay_blame(cause, next);
   if (const std::string_view why = why_not_restart(cause); counts && !why.empty()) return give_up(cause, why);
   avoid_failed_starts(cause, next);
   if (cause.host == host_without_memory() && situation_.has_free_spare()) next.members.at(cause.host).shunned = true;
