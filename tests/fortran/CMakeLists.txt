@@ -73,7 +73,7 @@ if(TARGET halyard_fortran)
   halyard_job_test(fortran.summed_types RANKS 2 COMMAND $<TARGET_FILE:fortran_summed_types_test>)
   add_executable(fortran_beside_python beside_python.f90)
   target_link_libraries(fortran_beside_python PRIVATE fortran_expectations)
-  halyard_job_test(fortran.beside_python RANKS 2 ENV PYTHONPATH=${PROJECT_BINARY_DIR}/python
+  halyard_job_test(fortran.beside_python RANKS 2 ENV HALYARD_MIXED_PROGRAMS=on PYTHONPATH=${PROJECT_BINARY_DIR}/python
                    COMMAND ${HALYARD_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/beside_python.py $<TARGET_FILE:fortran_beside_python>)
   set_tests_properties(fortran.beside_python PROPERTIES LABELS unsanitized)
   add_executable(fortran_unseen unseen.f90)

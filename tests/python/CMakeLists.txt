@@ -14,7 +14,7 @@ halyard_job_test(python.agreement RANKS 3 ENV ${package}
                  COMMAND ${HALYARD_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/agreement_test.py --failfast)
 set_tests_properties(python.agreement PROPERTIES LABELS unsanitized)
 
-halyard_job_test(python.mixed RANKS 3 ENV ${package} COMMAND ${HALYARD_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/mixed_test.py --failfast)
+halyard_job_test(python.mixed RANKS 3 ENV ${package} HALYARD_MIXED_PROGRAMS=on COMMAND ${HALYARD_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/mixed_test.py --failfast)
 set_tests_properties(python.mixed PROPERTIES LABELS unsanitized)
 
 function(python_program_tests file)
