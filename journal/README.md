@@ -150,6 +150,7 @@ describe the old one, which commit d20d084 has.
 | [abort](abort.md) | How does an abort stay ahead of its caller's exit? |
 | [ipv6](ipv6.md) | How do IPv6 addresses fit into an endpoint, and why does a job use one version? |
 | [sealed-launchers](sealed-launchers.md) | How is all that is not a rank's path encrypted, and what does damage cost there? |
+| [missing-hosts](missing-hosts.md) | How does a job start with a host missing, and never twice? |
 | [one-program](one-program.md) | When do two ranks run the same program? |
 | [translated-addresses](translated-addresses.md) | How does a job run behind NAT, or say why it does not? |
 | [proving-the-secret](proving-the-secret.md) | Why is a connection proven, and not encrypted? |

@@ -110,6 +110,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A job with half of the disks resumed from an old step](one-of-two-disks.md)
 - [A lost checkpoint was awaited at every restart](lost-checkpoint-is-awaited.md)
 - [Stale local disks won over a further shared directory, and the reverse](stale-disks-beside-a-directory.md)
+- [A host that was dead at the launch stopped the start, with a spare free](../missing-hosts.md)
 - [Containers with published ports neither ran nor said why](../translated-addresses.md)
 - [The library's threads had no stack beside large thread-local data](large-thread-local-data.md)
 - [Builds that read `oshcc -show` did not link](oshcc-show.md)

@@ -59,7 +59,7 @@ class PoolWithoutAHost(Missing):
         job = self.job(3)
         self.launch(job, 1, 2, options=("--tasks", 9, "--ranks-per-task", 1))
         job.await_exit(60)
-        self.assertEqual(sorted(job.output().split()), list("012345678"))
+        self.assertEqual(sorted(job.output().splitlines()), [f"[task {task}] {task}" for task in range(9)])
         self.assertIn("host 0 did not turn up", str(job))
 
 
