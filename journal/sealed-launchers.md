@@ -33,7 +33,7 @@ A bad record closes its connection. The mesh has never promised delivery, and ev
 |---|---|---|
 | Who knows? | The receiver counts it, and tells the sender in a message of its own | Only the sender can take another way |
 | A link that keeps damaging | After eight, each within 10 s of the last, both ends name it, and every message also goes through a relay until 10 s pass with none | Refusing the link outright ends a job of two hosts that could have gone on. If nothing passes and there is no relay, it is silent, and so a cut. |
-| A damaged handshake | It is dialled again. A refusal by a known peer counts as damage, except on loopback. | It looks just like a stranger with another secret, and on loopback ports are reused at once |
+| A damaged handshake | It is dialled again. A refusal by a known peer counts towards a bad link, except on loopback, but is not in the count of damaged messages. | It looks just like a stranger with another secret, and on loopback ports are reused at once |
 | A tool's question | Asked up to five times | |
 | A foreign launcher's allgather | Each item is sent twice, and either copy will do | Ranks cannot agree to repeat a round that only some saw damaged: the vote could be damaged too |
 | ssh | It ends the connection, and the host is lost as at any broken ssh | A launcher cannot tell that from its command's death, after which it must be gone in 4 s. Calling again would need a second protocol with replay under the first. **So here a flip costs a restart, though never a wrong byte.** |

@@ -15,7 +15,7 @@ A model tester of that fix showed, in `pool-before-init-fails-the-rank`, that a 
 **Cost.** A script cannot itself kill such a program, as with `timeout`, and then run one that joins. Before Linux 6.15, one that ends by `_exit` or `exec` counts as killed.
 
 **Second fix.** A program that dies before it loads the library, as Python may before `import halyard`, is known only to the script. So `halyard_init` now [refuses ranks whose programs differ](../one-program.md),
-and with `--restarts` the script starts again. `launch.OneProgram` replaces the expected failure, which ran one program twice.
+and with `--restarts` the script starts again. The test is `launch.OneProgram`.
 
 **What has no fix.** In `./a x; ./a y` the mixed ranks make the very calls of a right job that gives each rank its own arguments. With one rank on each host, `old/a; new/a` is likewise just a program that each host has built for itself.
-That rank has run one program too few, so the incarnation fails, and [a restart refuses the mixed checkpoint](two-programs-in-one-checkpoint.md). Write `&&`, or `set -e`.
+That rank has run one program too few, so the incarnation fails, and [a restart refuses the mixed checkpoint](two-programs-in-one-checkpoint.md). `known_bug.mixed_programs` shows it, with one executable run twice. Write `&&`, or `set -e`.

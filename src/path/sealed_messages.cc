@@ -64,7 +64,7 @@ SealedMessages::Reading SealedMessages::read(const Fd& socket) {
     arrived_ += count;
     if (!reader_.take(room.first(count), [&](ByteView content) { take(content, reading.messages); }) || is_malformed_) {
       reading.has_ended = true;
-      reading.error = EBADMSG;
+      reading.error = is_malformed_ ? EMSGSIZE : EBADMSG;
     }
     if (reading.has_ended || !reading.messages.empty() || std::cmp_less(count, room.size())) return reading;
   }

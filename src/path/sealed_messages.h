@@ -20,7 +20,7 @@ using SharedBytes = std::shared_ptr<const Bytes>;
 
 class SealedMessages {
  public:
-  // A message that is longer than `longest` counts as damage.
+  // A message that is longer than `longest` ends the reading, with EMSGSIZE.
   SealedMessages(Seals seals, size_t longest)
       : sealer_(std::move(seals.outgoing)), reader_(std::move(seals.incoming), pool_), longest_(longest) {}
 

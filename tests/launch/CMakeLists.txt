@@ -61,6 +61,9 @@ halyard_python_tests(launch address_limit_test.py OwnAddressLimit)
 set_tests_properties(launch.OwnAddressLimit PROPERTIES LABELS unsanitized)
 
 halyard_python_tests(launch open_bugs_test.py Controls)
+halyard_known_bug(mixed_programs SHOWS "two different programs were let into one job"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py
+                  TRIGGER MixedPrograms CONTROL Controls.test_a_script_that_stops_at_a_failure_starts_again)
 halyard_known_bug(two_traps SHOWS "the wrapper's trap did not run"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py TRIGGER TwoTraps CONTROL TwoTraps.control)
 if(mpich_VERSION VERSION_LESS 5)

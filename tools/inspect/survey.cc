@@ -97,7 +97,7 @@ bool may_be_damaged(const Query& query) {
 // Adds the answer to the survey, or says what is wrong with it.
 std::optional<std::string> accept_answer(const Query& query, Survey& survey) {
   if (!query.closed()) return "did not answer in time";
-  if (query.error() != 0 && query.error() != EBADMSG) return unreachable(query.error());
+  if (query.error() != 0 && query.error() != EBADMSG && query.error() != EMSGSIZE) return unreachable(query.error());
   if (!query.proven()) return "did not prove the job's secret";
   const std::optional<Bytes>& answer = query.answer();
   if (!answer) return "gave an answer that was cut short or changed on its way";

@@ -88,7 +88,7 @@ class Launcher final : mesh::Rendezvous::Listener {
   record::Version noted_ = 0;
   Time awaits_vote_until_ = kLongAgo;
   bool has_failed_to_meet_ = false;
-  std::string doubt_;       // as in HostReport
+  std::string doubt_;  // as in HostReport
   bool has_suspected_translation_ = false;
   bool is_member_ = false;  // or has been
   std::set<Token> bad_links_;

@@ -89,7 +89,7 @@ void Hub::admit(ConnectionId id, const Join& join) {
   if (const auto other = connection_of_.find(token); other != connection_of_.end() && other->second != id) {
     // What a launcher sent during a cut, on a connection that it has since given up, can arrive after its new call.
     if (other->second > id) return;
-    hang_up(other->second);
+    if (describe_mismatch(join.fit, join.applicant.asked_index).empty()) hang_up(other->second);
   }
   if (const std::string reason = describe_mismatch(join.fit, join.applicant.asked_index); !reason.empty())
     return refuse_mismatch(id, join, reason);

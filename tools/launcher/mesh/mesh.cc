@@ -75,7 +75,8 @@ class Mesh::State {
                 .self = self,
                 .on_frame = std::bind_front(&State::receive, this),
                 .on_held_up = std::bind_front(&State::relay, this),
-                .on_damage = std::bind_front(&State::on_damage_from, this)} {}
+                .on_damage = std::bind_front(&State::on_damage_from, this),
+                .on_refusal = std::bind_front(&State::note_damage, this)} {}
 
   Peer& peer(Token token) { return peers.try_emplace(token, context, token).first->second; }
 

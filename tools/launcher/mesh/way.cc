@@ -88,8 +88,8 @@ void Way::serve(Lines::iterator line) {
   if (std::erase(frames, Bytes{}) > 0) line->retired_there = true;
   const bool is_current = &connection == current_;
   // A peer answers a damaged hello as it would a stranger's. Only on loopback is a stranger the likelier.
-  const bool is_damaged =
-      connection.damaged() || (connection.state() == Handshake::State::kRefused && !is_on_loopback(peer_));
+  const bool was_refused = connection.state() == Handshake::State::kRefused && !is_on_loopback(peer_);
+  const bool is_damaged = connection.damaged();
   if (connection.closed() || (line->retired_there && !is_current && connection.drained())) {
     if (!was_proven) note_failed_call(connection.error());
     lines_.erase(line);
@@ -105,6 +105,7 @@ void Way::serve(Lines::iterator line) {
   const Token from = peer_.token;
   const Lane lane = lane_;
   if (is_damaged) context.on_damage(from);
+  if (was_refused) context.on_refusal(from);
   for (Bytes& frame : frames) context.on_frame(from, lane, std::move(frame));
 }
 

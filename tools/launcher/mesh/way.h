@@ -26,6 +26,7 @@ class Way {
     // The frame waits for a way that is stuck, so a copy should go by another.
     std::function<void(Token to, Lane, const Bytes& frame)> on_held_up;
     std::function<void(Token from)> on_damage;          // it may send
+    std::function<void(Token from)> on_refusal;         // of a call, which may have been damaged
     std::function<void(Token from)> on_slow_arrival{};  // as in Transport
   };
 
