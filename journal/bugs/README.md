@@ -37,7 +37,6 @@ These can hang or end a job, or cost time:
 - [OpenSHMEM hung or crashed at its limits](shmem-limits.md)
 - [Fortran's newer calls mangled a component](fortran-forms-of-argument.md)
 - [One reset hung an Open MPI job](reset-of-an-mpi-connection.md)
-- [An Open MPI job stood still after a restart behind a rejecting firewall](restart-behind-icmp-rejections.md)
 - [A new job refused a whole checkpoint, though it had the right disks](whole-checkpoint-is-refused.md)
 - [In a job of over 127 hosts, the last voter's exit ended the other groups](no-voters-left.md)
 - [A very slow link gets a healthy host replaced](very-slow-way.md)
@@ -116,6 +115,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Builds that read `oshcc -show` did not link](oshcc-show.md)
 - [A sum had other bits on other hosts](sum-follows-the-hosts.md)
 - [Survivors could not rejoin after a long set-up](rejoin-after-a-long-set-up.md)
+- [An Open MPI job stood still after a restart behind a rejecting firewall](restart-behind-icmp-rejections.md)
 - [One reset ended an MPICH job that had restarts](reset-ends-an-mpich-job.md)
 - [A group got no error when a notice ended its job](notice-leaves-a-group-standing.md)
 - [A repeated cut of all but SYNs was not relayed](second-cut-is-not-relayed.md)

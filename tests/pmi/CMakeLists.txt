@@ -10,9 +10,6 @@ if(NOT HALYARD_SANITIZE)
                        ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
   halyard_known_bug(pmi.ResetOfAGreeting SOMETIMES SHOWS "has lost a first message" TRIGGER ResetOfAGreeting CONTROL EarlyDrop
                     ENV PYTHON=${HALYARD_PYTHON} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/recovery_test.py)
-  halyard_known_bug(pmi.RejectedByIcmp SOMETIMES SHOWS "in vain for the end of a job whose calls are rejected"
-                    TRIGGER RejectedCalls.by_icmp CONTROL Mpi4py.test_a_calm_run
-                    ENV PYTHON=${HALYARD_PYTHON} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/recovery_test.py)
   set(openmpi_test FortranOpenMpi)
   set(mpich_test FortranMpich)
   foreach(mpi openmpi mpich)

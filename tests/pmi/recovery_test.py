@@ -150,7 +150,7 @@ class RejectedCalls(Case):
     def test_by_a_reset(self) -> None:
         self.gets_past("ip saddr {} tcp flags & rst == 0 reject with tcp reset", 25)
 
-    def by_icmp(self) -> None:  # known_bug.pmi.RejectedByIcmp
+    def test_by_icmp(self) -> None:
         self.gets_past("ip saddr {} meta l4proto tcp reject with icmp type admin-prohibited")
 
 

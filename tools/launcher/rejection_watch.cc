@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <fstream>
+#include <ranges>
 #include <sstream>
 
 #include "base/error.h"
@@ -14,10 +15,11 @@ namespace {
 constexpr Duration kRejectionTurn = 250ms;
 constexpr size_t kMostRejectionTrials = 8;
 
-short state_of_call(const Fd& call) {
+// An error that has only just come is for the next turn.
+bool is_answered(const Fd& call) {
   pollfd request{.fd = call.get(), .events = POLLOUT};
   poll(&request, 1, 0);
-  return request.revents;
+  return request.revents != 0 && (request.revents & POLLERR) == 0;
 }
 
 // A call that was answered, and then reset, has not been.
@@ -52,25 +54,32 @@ void RejectionWatch::take_turn() {
   if (next_ == launchers_.size())
     if (const uint64_t count = count_broken_calls(); std::exchange(broken_calls_, count) != count) next_ = 0;
   // A call from before that count proves nothing, so its trial must make way for a new one.
-  for (auto each = trials_.begin(); each != trials_.end();)
-    each = go_on(each->first, each->second) ? std::next(each) : trials_.erase(each);
+  for (auto each = trials_.begin(); each != trials_.end();) {
+    const Outcome outcome = go_on(each->first, each->second);
+    if (outcome == Outcome::kUnanswered) unanswered_.emplace_back(each->first, each->second.rejected);
+    each = outcome == Outcome::kGoesOn ? std::next(each) : trials_.erase(each);
+  }
   for (; next_ < launchers_.size() && trials_.size() < kMostRejectionTrials; ++next_)
-    if (launchers_[next_].stream_port != 0) trials_.try_emplace(next_);
+    if (launchers_[next_].stream_port != 0 && std::ranges::count(std::views::keys(unanswered_), next_) == 0)
+      trials_.try_emplace(next_);
+  for (; !unanswered_.empty() && trials_.size() < kMostRejectionTrials; unanswered_.pop_front())
+    trials_[unanswered_.front().first].rejected = unanswered_.front().second;
 }
 
-bool RejectionWatch::go_on(size_t place, Trial& trial) try {
+RejectionWatch::Outcome RejectionWatch::go_on(size_t place, Trial& trial) try {
   std::erase_if(trial.calls, was_rejected);
   trial.unanswered += kRejectionTurn;
-  if (!trial.calls.empty()) return trial.unanswered < patience_ && std::ranges::none_of(trial.calls, state_of_call);
+  if (std::ranges::any_of(trial.calls, is_answered)) return Outcome::kEnded;
+  if (!trial.calls.empty()) return trial.unanswered < patience_ ? Outcome::kGoesOn : Outcome::kUnanswered;
   // One slow rejection, as from a lost host's silence at its address, must not decide.
   trial.rejected += std::min(std::exchange(trial.unanswered, {}), patience_ / 4);
-  if (trial.rejected > patience_) return on_cut_(place), false;
+  if (trial.rejected > patience_) return on_cut_(place), Outcome::kEnded;
   const Endpoint& launcher = launchers_[place];
   for (size_t index = 0; index < launcher.addresses.size(); ++index)
     trial.calls.push_back(connect_tcp(launcher.addresses[index], launcher.stream_port));
-  return true;
+  return Outcome::kGoesOn;
 } catch (const Error&) {
-  return false;  // no descriptor or port is left
+  return Outcome::kEnded;  // no descriptor or port is left
 }
 
 }  // namespace halyard::launcher

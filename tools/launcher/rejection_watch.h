@@ -3,6 +3,7 @@
 // called.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "base/endpoint.h"
@@ -27,8 +28,8 @@ class RejectionWatch {
   };
 
   void take_turn();
-  // Returns false once that launcher is above suspicion.
-  bool go_on(size_t place, Trial& trial);
+  enum class Outcome : uint8_t { kGoesOn, kEnded, kUnanswered };
+  Outcome go_on(size_t place, Trial& trial);
 
   const std::span<const Endpoint> launchers_;
   uint64_t broken_calls_;
@@ -36,6 +37,9 @@ class RejectionWatch {
   const std::function<void(size_t)> on_cut_;
   size_t next_ = launchers_.size();  // to be called
   std::map<size_t, Trial> trials_;
+  // Silence clears nobody, since a machine sends only so many ICMP messages a second. These trials go on, in turn,
+  // when there is room. Each has its time of rejections so far.
+  std::deque<std::pair<size_t, Duration>> unanswered_;
   Timer turn_;
 };
 
