@@ -182,6 +182,18 @@ class FinishedJobs(InputTest):
             self.assert_fails(self.start(STATUS=3, **place), "status 3")
             self.assert_resumes(self.start(**place), says_unchecked=True)
 
+    def test_a_mark_counts_that_reaches_the_disk_during_the_set_up(self) -> None:
+        """So it does from a host that leaves."""
+        self.write(READER.replace("loop(checkpoint", "hold('begin')\nloop(checkpoint"))
+        (self.folder / "begin").touch()
+        self.lines(self.start(options="--checkpoint-dir disk"))
+        mark, = self.folder.glob("disk/finished-*")
+        mark.unlink(), (self.folder / "begin").unlink()
+        job = self.start(options="--checkpoint-dir disk")
+        job.await_matches("holding", 1)
+        mark.touch(), (self.folder / "begin").touch()
+        self.assert_fails(job, FINISHED)
+
     def test_with_no_launcher_the_programs_own_status_counts(self) -> None:
         def run(status: int) -> subprocess.CompletedProcess[str]:
             return subprocess.run([PYTHON, "main.py"], cwd=self.folder, capture_output=True, text=True,

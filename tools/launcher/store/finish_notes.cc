@@ -15,15 +15,12 @@ constexpr Duration kTimeToMark = 5s;
 
 }  // namespace
 
-FinishNotes::FinishNotes(const std::filesystem::path& directory) {
-  if (directory.empty()) return;
-  disk_ = std::filesystem::absolute(directory);
-  found_ = archive::read_finish_marks(disk_);
+StoreAnswer look_for_finish_mark(const std::filesystem::path& disk, const StoreRequest& asked) {
+  return {.count = !disk.empty() &&
+                   archive::is_marked_finished(archive::read_finish_marks(disk), asked.count, asked.object)};
 }
 
 std::optional<StoreAnswer> FinishNotes::serve(const StoreRequest& asked, const Fd& envelope) {
-  if (asked.kind == StoreRequest::Kind::kIsFinished)
-    return StoreAnswer{.count = archive::is_marked_finished(found_, asked.count, asked.object)};
   if (asked.kind != StoreRequest::Kind::kMarkAtEnd) return std::nullopt;
   const std::string mark = archive::finish_mark(asked.count, asked.count == job_ ? 0 : asked.object);
   if (!disk_.empty() && !has_tasks_) wanted_[disk_].insert(mark);

@@ -10,20 +10,23 @@
 
 namespace halyard::launcher::store {
 
+// Answers StoreRequest::Kind::kIsFinished. It reads the `disk`, if there is one, since a host that leaves may just have
+// handed a mark on.
+StoreAnswer look_for_finish_mark(const std::filesystem::path& disk, const StoreRequest& asked);
+
 class FinishNotes {
  public:
-  // `directory` is --checkpoint-dir, or empty. It may wait for the disk.
-  explicit FinishNotes(const std::filesystem::path& directory);
+  // `disk` is --checkpoint-dir, or empty.
+  explicit FinishNotes(std::filesystem::path disk) : disk_(std::move(disk)) {}
 
   void follow(const record::Record& record) { job_ = record.job, has_tasks_ = record.tasks.count > 0; }
-  // Answers StoreRequest::Kind::kIsFinished and kMarkAtEnd, and no other.
+  // Answers StoreRequest::Kind::kMarkAtEnd, and no other.
   std::optional<StoreAnswer> serve(const StoreRequest& asked, const Fd& envelope);
   // Returns warnings. It does not wait long for a disk.
   std::vector<std::string> write() const;
 
  private:
   std::filesystem::path disk_;
-  archive::FinishMarks found_;  // there
   std::map<std::filesystem::path, archive::FinishMarks> wanted_;
   JobId job_ = 0;
   bool has_tasks_ = false;  // a done task's files leave the disk

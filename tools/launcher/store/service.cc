@@ -72,12 +72,11 @@ class StoreThread {
                memory_, directory_.get()),
         clock_(now(), options.timing.startup_timeout / kStepsInTimeout),
         same_work_(options.directory),
-        finish_notes_(options.directory) {}
+        disk_(options.directory) {}
 
   Mailboxes& mail() { return mail_; }
   Calls& calls() { return calls_; }
   HostMemory& memory() { return memory_; }
-  FinishNotes& finish_notes() { return finish_notes_; }
 
   void run() {
     mallopt(M_MMAP_THRESHOLD, kChunkBytes);
@@ -124,7 +123,10 @@ class StoreThread {
   }
 
   void take(const SlowArrival& news) { store_.note_slow_arrival(news.from, turn_began_); }
-  void take(Request& request) { store_.serve(std::move(request), turn_began_); }
+  void take(Request& request) {
+    if (request.asked.kind != StoreRequest::Kind::kIsFinished) return store_.serve(std::move(request), turn_began_);
+    answers_.push_back({.id = request.id, .answer = look_for_finish_mark(disk_, request.asked)});
+  }
   void take(const CallerIsBack& /*news*/) {}
 
   static void reply(const Fd& socket, const Answer& answer) try {
@@ -165,7 +167,7 @@ class StoreThread {
   Store store_;
   OwnClock clock_;
   SameWorkNotes same_work_;
-  FinishNotes finish_notes_;  // only the loop uses it, but making it may wait for the disk
+  const std::filesystem::path disk_;
   Time turn_began_{};
   std::deque<StoreInput> inputs_;
   record::Version version_ = 0;
@@ -194,6 +196,7 @@ class Service::Worker {
   Worker(Loop& loop, Transport& transport, const Options& options, Listener listener)
       : transport_(transport),
         listener_(std::move(listener)),
+        finish_notes_(options.directory),
         self_(options.self),
         timeout_(options.timing.startup_timeout),
         clock_(now(), timeout_ / kLoopStepsInTimeout),
@@ -223,7 +226,7 @@ class Service::Worker {
     unposted_ = std::make_shared<record::Record>(record);
     version_ = record.version;
     claims_.drop_ended(record);
-    store_->finish_notes().follow(record);
+    finish_notes_.follow(record);
     const record::Member* self = record.member(self_);
     should_yield_ranks_ = self && self->sick && record.restarts > 0;
     Rank ranks = 0;
@@ -248,7 +251,7 @@ class Service::Worker {
       if (store_->calls().call_again(std::move(socket), request)) post(CallerIsBack{});
       return;
     }
-    if (const auto answer = store_->finish_notes().serve(request.asked, file)) {
+    if (const auto answer = finish_notes_.serve(request.asked, file)) {
       send_packet(socket, bytes_of(*answer));
       return;
     }
@@ -271,7 +274,7 @@ class Service::Worker {
 
   void drop_claims() { claims_.drop_all(); }
   void mark_finished() {
-    for (const std::string& warning : store_->finish_notes().write()) listener_.on_warning(warning);
+    for (const std::string& warning : finish_notes_.write()) listener_.on_warning(warning);
   }
 
   void post(StoreInput input) {
@@ -343,6 +346,7 @@ class Service::Worker {
   Transport& transport_;
   Listener listener_;
   KeptClaims claims_;
+  FinishNotes finish_notes_;
   Token self_;
   Duration timeout_;
   OwnClock clock_;
