@@ -3,7 +3,6 @@
 #include <poll.h>
 
 #include <fstream>
-#include <ranges>
 #include <sstream>
 
 #include "base/error.h"
@@ -60,7 +59,8 @@ void RejectionWatch::take_turn() {
     each = outcome == Outcome::kGoesOn ? std::next(each) : trials_.erase(each);
   }
   for (; next_ < launchers_.size() && trials_.size() < kMostRejectionTrials; ++next_)
-    if (launchers_[next_].stream_port != 0 && std::ranges::count(std::views::keys(unanswered_), next_) == 0)
+    if (launchers_[next_].stream_port != 0 &&
+        std::ranges::count(unanswered_, next_, &std::pair<size_t, Duration>::first) == 0)
       trials_.try_emplace(next_);
   for (; !unanswered_.empty() && trials_.size() < kMostRejectionTrials; unanswered_.pop_front())
     trials_[unanswered_.front().first].rejected = unanswered_.front().second;

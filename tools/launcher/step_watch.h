@@ -2,8 +2,10 @@
 // so it costs a step nothing, and sees a rank that is stuck anywhere.
 #pragma once
 
+#include "bootstrap/launcher_page.h"
 #include "inspect/reader.h"
 #include "launcher/host.h"
+#include "launcher/record/report.h"
 
 namespace halyard::launcher {
 
