@@ -59,6 +59,7 @@ int main(int argc, char** argv) {
   must(halyard_grid_bind_step(grid, 0, 0));
   for (uint64_t step; halyard_checkpoint_loop(checkpoint, &status, &step);) {
     if (rank == 0) printf("from %d\n", (int)step);
+    if (is("ahead")) must(halyard_grid_bind_step(grid, 0, 0));
     for (; step < steps && !status; ++step) {
       if (!(status = halyard_checkpoint_step(checkpoint, step))) status = halyard_checkpoint_wait(checkpoint);
       if (rank == 1 && incarnation == 0 && step == 8) raise(SIGKILL);
