@@ -11,7 +11,6 @@
 #include "checkpoint/output_files.h"
 
 using namespace halyard;
-using checkpoint::FileHooks;
 using checkpoint::OutputFiles;
 
 namespace {

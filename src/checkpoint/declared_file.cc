@@ -49,9 +49,9 @@ void write_all_at(const Fd& file, uint64_t offset, ByteView bytes) {
 
 }  // namespace
 
-uint64_t FileOnDisk::size() const { return facts_of(file_).st_size; }
+FileOnDisk::FileOnDisk(Fd file) : file_(std::move(file)), facts_(facts_of(file_)) {}
 
-uint64_t FileOnDisk::inode() const { return facts_of(file_).st_ino; }
+uint64_t FileOnDisk::size() const { return facts_of(file_).st_size; }
 
 std::optional<uint64_t> FileOnDisk::digest_from(FileMark from, uint64_t length, FunctionRef<void()> check) const {
   for (Bytes block; from.length < length; from.length += block.size(), check()) {
@@ -108,7 +108,7 @@ DeclaredFile::DeclaredFile(std::string name, int descriptor, FileHooks hooks, ui
 bool DeclaredFile::is_held_by_program() {
   if (descriptor_ < 0) return false;
   struct stat facts {};
-  const struct stat own = facts_of(target());
+  const struct stat own = stage_ ? facts_of(stage_) : on_disk_->first_facts();
   if (stat_any_descriptor(descriptor_, &facts) != 0 || facts.st_dev != own.st_dev || facts.st_ino != own.st_ino ||
       (!stage_ && !is_own_file(fcntl(descriptor_, F_GETFL))))
     let_go();
@@ -185,7 +185,8 @@ std::optional<FileDoubt> DeclaredFile::check_length() {
   committed_ = position();
   const struct stat facts = facts_of(on_disk_->file());
   if (std::cmp_less(facts.st_size, committed_) || (facts.st_nlink == 0 && descriptor_ >= 0)) return FileDoubt::kChanged;
-  if (has_tail() && !may_have_tail_ && world_incarnation == 0) return FileDoubt::kOutOfOrder;
+  if (std::cmp_greater(facts.st_size, committed_) && !may_have_tail_ && world_incarnation == 0)
+    return FileDoubt::kOutOfOrder;
   return std::nullopt;
 }
 

@@ -19,11 +19,12 @@ namespace halyard::checkpoint {
 // The file itself, which a save's background thread reads and syncs. Its functions throw std::system_error.
 class FileOnDisk {
  public:
-  explicit FileOnDisk(Fd file) : file_(std::move(file)) {}
+  explicit FileOnDisk(Fd file);
 
   const Fd& file() const { return file_; }
   uint64_t size() const;
-  uint64_t inode() const;
+  uint64_t inode() const { return facts_.st_ino; }
+  const struct stat& first_facts() const { return facts_; }
   // The CRC of the bytes from `from` up to `length`, or nothing if there are fewer. `check` may end a long read.
   std::optional<uint64_t> digest_from(FileMark from, uint64_t length, FunctionRef<void()> check) const;
   // The same from the start. It reads only what no earlier call has read.
@@ -35,6 +36,7 @@ class FileOnDisk {
 
  private:
   const Fd file_;
+  const struct stat facts_;
   std::mutex mutex_;  // guards the rest
   struct Known {
     uint64_t digest, last_use;
@@ -83,8 +85,9 @@ class DeclaredFile {
   // Drops what has been written since the file was that long.
   void go_back(uint64_t length);
   void commit();
-  // What shows after a commit, without reading.
+  // What shows without reading. Unless it is staged, `committed` is then its position.
   std::optional<FileDoubt> check_length();
+  uint64_t committed() const { return committed_; }
   void drop_tail();
 
   // Each loop's note says how long the file was when that loop began.

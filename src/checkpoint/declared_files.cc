@@ -193,8 +193,8 @@ void DeclaredFiles::save(uint64_t loop, FileSave& save) {
     note_failed_flush(file.flush());
     if (!file.is_staged() || file.position() != open.restored_length) commit(name, file);
     save.notes.files[name] = {.kind = FileNote::Kind::kOpened,
-                              .end = {file.position()},
-                              .begin = {std::min(file.begin_of(loop).value_or(0), file.position())},
+                              .end = {file.committed()},
+                              .begin = {std::min(file.begin_of(loop).value_or(0), file.committed())},
                               .machine = file.machine(),
                               .inode = file.on_disk()->inode()};
     save.declared.emplace_back(name, file.on_disk());

@@ -213,8 +213,8 @@ void call_flushers(std::vector<Output>& outputs) {
   std::unique_lock lock(flushers_mutex);
   const std::vector<FileFlusher*> flushers = file_flushers();
   lock.unlock();
-  std::vector<int> descriptors;
-  for (const Output& output : outputs) descriptors.push_back(output.descriptor);
+  std::vector<int> descriptors(outputs.size());
+  std::ranges::transform(outputs, descriptors.begin(), &Output::descriptor);
   for (FileFlusher* flusher : flushers) {
     std::vector<uint8_t> flushed(outputs.size());
     note_failed_flush(flusher(descriptors.data(), flushed.data(), flushed.size()));

@@ -4,6 +4,7 @@
 #include <link.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <climits>
@@ -11,7 +12,7 @@
 #include <string>
 #include <string_view>
 
-#include "checkpoint/flush.h"
+#include "base/function_ref.h"
 
 namespace halyard::checkpoint {
 
@@ -130,19 +131,31 @@ Flushed flush_found_unit(const UnitCalls& calls, const UnitFacts& unit, int desc
   return unit.access == "STR" && unit.form == "FOR" && after.position != after.size + 1 ? Flushed::kNo : unit.flushed();
 }
 
-// The standard units are passed over, since a statement may be holding them.
-Flushed flush_unit_by_descriptor(const UnitCalls& calls, int descriptor, bool is_only_thread) {
+// `visit` returns whether to go on. The standard units are passed over, since a statement may be holding them.
+void for_each_unit(const UnitCalls& calls, bool is_only_thread, FunctionRef<bool(int32_t unit, int descriptor)> visit) {
   constexpr int32_t kFurthestUnit = 10'000, kFirstNewUnit = -10;
-  const auto flush = [&](int32_t unit) {
-    return flush_by_number(calls, unit), inquire_of_unit(calls, {.unit = unit}).flushed();
-  };
   for (int32_t unit = 1; unit <= kFurthestUnit; ++unit)
-    if (unit != 5 && unit != 6 && calls.descriptor_of(&unit) == descriptor) return flush(unit);
+    if (unit != 5 && unit != 6 && !visit(unit, calls.descriptor_of(&unit))) return;
   for (int32_t unit = kFirstNewUnit; is_only_thread && unit >= -kFurthestUnit; --unit)
-    if (inquire_of_unit(calls, {.unit = unit}).has_file() && calls.descriptor_of(&unit) == descriptor)
-      return flush(unit);
-  return Flushed::kUnknown;
+    if (inquire_of_unit(calls, {.unit = unit}).has_file() && !visit(unit, calls.descriptor_of(&unit))) return;
 }
+
+Flushed flush_known_unit(const UnitCalls& calls, int32_t unit) {
+  flush_by_number(calls, unit);
+  return inquire_of_unit(calls, {.unit = unit}).flushed();
+}
+
+Flushed flush_unit_by_descriptor(const UnitCalls& calls, int descriptor, bool is_only_thread) {
+  Flushed flushed = Flushed::kUnknown;
+  for_each_unit(calls, is_only_thread, [&](int32_t unit, int its_descriptor) {
+    if (its_descriptor == descriptor) flushed = flush_known_unit(calls, unit);
+    return flushed == Flushed::kUnknown;
+  });
+  return flushed;
+}
+
+// Only errno shows that a flush has failed.
+int error_of_unit_flush() { return errno == ENOSPC || errno == EDQUOT || errno == EFBIG || errno == EIO ? errno : 0; }
 
 Flushed flush_unit_in(const UnitCalls& calls, int descriptor, bool is_open_twice, bool is_only_thread) {
   // It may share its file with the error unit.
@@ -177,13 +190,26 @@ GfortranRuntimes::GfortranRuntimes() {
 
 GfortranRuntimes::~GfortranRuntimes() = default;
 
-// Only errno shows that a flush has failed.
+std::map<int, Flushed> GfortranRuntimes::flush_by_numbers(std::span<const Output> wanted, bool is_only_thread) const {
+  std::map<int, Flushed> flushed;
+  for (const Runtime& runtime : runtimes_)
+    for_each_unit(runtime.calls, is_only_thread, [&](int32_t unit, int descriptor) {
+      if (descriptor <= STDERR_FILENO || !std::ranges::binary_search(wanted, descriptor, {}, &Output::descriptor))
+        return true;
+      errno = 0;
+      flushed[descriptor] = flush_known_unit(runtime.calls, unit);
+      note_failed_flush(error_of_unit_flush());
+      return true;
+    });
+  return flushed;
+}
+
 int GfortranRuntimes::flush(int descriptor, bool is_open_twice, bool is_only_thread) const {
   Flushed flushed = Flushed::kUnknown;
   for (const Runtime& runtime : runtimes_) {
     errno = 0;
     flushed = std::max(flushed, flush_unit_in(runtime.calls, descriptor, is_open_twice, is_only_thread));
-    if (errno == ENOSPC || errno == EDQUOT || errno == EFBIG || errno == EIO) return -errno;
+    if (error_of_unit_flush() != 0) return -errno;
   }
   return static_cast<int>(flushed);
 }

@@ -49,6 +49,8 @@ constexpr Duration kHeldStreamCheckPeriod = 100us;
 // The library's own threads can spoil a count of the program's.
 constexpr int kMostCountsOfThreads = 100;
 constexpr size_t kMostInheritedFiles = 64;
+// Trying every number of a Fortran unit takes as long as finding so many by their files.
+constexpr size_t kMostUnitsFoundByFile = 500;
 
 // A declared file is read and copied in such blocks.
 constexpr uint64_t kFileBlockBytes = 256 * kKiB;

@@ -15,9 +15,11 @@
 namespace halyard::checkpoint {
 namespace {
 
-std::string path_behind(int descriptor) {
+// The folder is open, since finding it again for each descriptor would take twice as long.
+std::string path_behind(const Fd& folder, int descriptor) {
   std::array<char, PATH_MAX> path;
-  const ssize_t bytes = readlink(fmt::format("/proc/thread-self/fd/{}", descriptor).c_str(), path.data(), path.size());
+  const std::string name = (folder ? "" : "/proc/thread-self/fd/") + std::to_string(descriptor);
+  const ssize_t bytes = readlinkat(folder.get(), name.c_str(), path.data(), path.size());
   return {path.data(), static_cast<size_t>(std::max<ssize_t>(bytes, 0))};
 }
 
@@ -36,9 +38,9 @@ bool is_no_output(const std::string& path, const Output& output) {
 }
 
 // A pipe is like the standard output, whose lines may come twice. So only one that was not flushed matters.
-std::optional<SeenFile> see_file(const Output& output, std::map<dev_t, uint64_t>& machines) {
+std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::map<dev_t, uint64_t>& machines) {
   if (output.flushed == Flushed::kDoesNotMatter) return std::nullopt;
-  const std::string path = path_behind(output.descriptor);
+  const std::string path = path_behind(folder, output.descriptor);
   SeenFile file{path.starts_with('/') ? name_of_resolved_file(path) : kNameOfStandardOutput, output.descriptor,
                 output.facts};
   if (!output.is_file() || output.facts.st_nlink == 0 || is_inherited(output.facts)) {
@@ -84,8 +86,9 @@ std::vector<SeenFile> see_files(std::span<const Output> outputs) {
   std::vector<SeenFile> files;
   std::map<dev_t, uint64_t> machines;
   std::map<std::pair<dev_t, ino_t>, size_t> places;
+  const Fd folder(open("/proc/thread-self/fd", O_PATH | O_CLOEXEC));
   for (const Output& output : outputs) {
-    std::optional<SeenFile> file = see_file(output, machines);
+    std::optional<SeenFile> file = see_file(output, folder, machines);
     if (!file) continue;
     const auto [place, is_new] = places.try_emplace({file->facts.st_dev, file->facts.st_ino}, files.size());
     if (is_new) {

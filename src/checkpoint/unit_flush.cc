@@ -18,10 +18,13 @@ namespace {
 
 std::atomic<UnitFlusher*> modules_flusher = nullptr;
 
+constexpr int kAllNumbers = -1;  // in place of a descriptor
+
 // One thread's work.
 struct UnitRound {
   std::vector<Output> units;
   bool is_only_thread = false;
+  std::atomic<bool> is_trying_numbers = false;  // which it does first
   std::atomic<pid_t> thread = 0;
   std::atomic<size_t> finished = 0;  // and their `flushed` has been set
   std::atomic<bool> is_left_behind = false;
@@ -64,8 +67,15 @@ void flush_in_turn(UnitRound& round) {
   round.thread = gettid();
   const GfortranRuntimes runtimes;
   UnitFlusher* const module = modules_flusher;
+  std::map<int, Flushed> by_number;
+  if (round.is_trying_numbers) by_number = runtimes.flush_by_numbers(round.units, round.is_only_thread);
+  round.is_trying_numbers = false;
   for (Output& unit : round.units) {
     if (round.is_left_behind) break;
+    if (const auto found = by_number.find(unit.descriptor); found != by_number.end()) {
+      unit.flushed = found->second, ++round.finished;
+      continue;
+    }
     int result = module ? module(unit.descriptor, round.is_only_thread) : 0;
     if (result == 0 || (result > 0 && unit.is_open_twice) || unit.descriptor == STDOUT_FILENO) {
       note_failed_flush(std::max(-result, 0));
@@ -92,7 +102,7 @@ size_t run_round(const std::shared_ptr<UnitRound>& round) {
     thread.detach();
     [[maybe_unused]] static const int once = std::atexit(finish_held_flushes);
     const std::lock_guard lock(held_units().mutex);
-    held_units().rounds[round->units[finished].descriptor] = round;
+    held_units().rounds[round->is_trying_numbers ? kAllNumbers : round->units[finished].descriptor] = round;
     return finished;
   }
   return round->finished;
@@ -112,11 +122,14 @@ void flush_units(std::span<Output> outputs) {
   const bool has_files =
       std::ranges::any_of(wanted, [](const Output* each) { return each->descriptor > STDERR_FILENO; });
   const bool is_alone = has_files && is_only_thread();
+  bool tries_numbers = wanted.size() > kMostUnitsFoundByFile && !is_still_held(kAllNumbers);
   for (std::span rest(wanted); !rest.empty();) {
     const auto round = std::make_shared<UnitRound>();
     for (const Output* output : rest) round->units.push_back(*output);
     round->is_only_thread = is_alone;
+    round->is_trying_numbers = std::exchange(tries_numbers, false);
     const size_t finished = run_round(round);
+    if (round->is_trying_numbers && round->is_left_behind) continue;
     for (size_t index = 0; index < finished; ++index)
       rest[index]->flushed = std::max(rest[index]->flushed, round->units[index].flushed);
     rest = rest.subspan(std::min(finished + 1, rest.size()));
