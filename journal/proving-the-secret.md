@@ -20,7 +20,7 @@ process. The launchers and the tools use the same [handshake](../src/path/handsh
 Heartbeats have no connection, so each carries a proof. That was not enough: a stranger could still
 [fill the receive buffer](membership-datagrams.md#strangers).
 
-The price is that traffic can be read, and a connection taken over, by someone on its path. [security.md](../docs/security.md) says so.
+The price was that traffic could be read, and a connection taken over, by someone on its path. [Sealed records](sealed-paths.md) have since ended that, and replaced the proofs of later messages.
 
 ## The acceptor proved itself to anyone
 

@@ -14,7 +14,6 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
 - [After an upgrade, a loop that counts down preferred an old file](upgraded-countdown.md)
 - [A Devito operator's last bits can differ from those with MPI](devito-rounds-otherwise.md)
-- [Someone on the network's path can read and write a rank's memory](traffic-can-be-changed.md)
 
 These can hang or end a job, or cost time:
 
@@ -104,6 +103,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [A flipped bit gave a wrong result, and anyone on the path could read and write a rank's memory](traffic-can-be-changed.md)
 - [Waiting tasks whose only disk was lost started afresh in silence](waiting-tasks-start-afresh.md)
 - [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
 - [A job with half of the disks resumed from an old step](one-of-two-disks.md)
