@@ -62,8 +62,8 @@ void StallMonitor::review(Membership& membership, Time now) {
     if (backlog.owed_since < now - thresholds::ping_after(failure_timeout_)) unexcused.push_back(backlog);
     const Stall pinged = detector_.examine(backlog, membership.may_have_paused(backlog.peer.rank, now), now);
     const Stall compared = sizes_.stall_of(backlog, now);
-    const Stall damaged{backlog.damaged_since, now};
-    const Stall stall = std::ranges::min({pinged, compared, damaged}, {}, &Stall::since);
+    Stall stall = std::ranges::min(pinged, compared, {}, &Stall::since);
+    if (backlog.damaged_since < stall.since) stall = {backlog.damaged_since, now};
     if (backlog.owed_since <= now - failure_timeout_) membership.remind(backlog.peer, now);
     if (stall.since >= now - failure_timeout_ / 2) continue;
     membership.stalled(backlog.peer, stall, now);

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/counters.h"
+#include "base/error.h"
 #include "base/settings.h"
 #include "cli/commands.h"
 #include "path/interfaces.h"
