@@ -187,7 +187,8 @@ TEST(Seals, DifferForEachConnectionAndDirection) {
       for (auto [from, to] : {std::pair{&caller, &acceptor}, {&acceptor, &caller}}) {
         const Bytes record = sealed(from->outgoing, content);
         records.insert(record);
-        EXPECT_EQ(std::ranges::search(record, ByteView(content).first(8)).empty(), sealing == Sealing::kEncrypted);
+        EXPECT_EQ(std::search_n(record.begin(), record.end(), 8, content[0]) == record.end(),
+                  sealing == Sealing::kEncrypted);
         Reading reading(std::move(to->incoming));
         EXPECT_TRUE(reading.take(record));
         EXPECT_EQ(reading.content, content);
