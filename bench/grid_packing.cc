@@ -5,7 +5,7 @@
 // The hand-written loops know every size at compile time, as the best real codes do. Before each exchange every cell of
 // the block is rewritten, which leaves the caches as a solver's step does, and after it every ghost cell is checked.
 // Only the exchange is timed. Each figure is the median over the steps, averaged over the ranks.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <halyard.h>
 
 #include <algorithm>

@@ -5,7 +5,7 @@
 // persistent, receives are posted before the strips are packed, the interior is computed while they travel, MPI is
 // polled meanwhile so that rendezvous transfers make progress, and each strip is unpacked as soon as it arrives. Its
 // waits yield the core, because MPICH's own only spin, which is very slow when a host has more ranks than cores.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <mpi.h>
 #include <sched.h>
 

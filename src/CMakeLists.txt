@@ -16,7 +16,7 @@ else()
   target_compile_definitions(halyard_objects PUBLIC XXH_INLINE_ALL)
 endif()
 target_link_libraries(halyard_objects PUBLIC fmt::fmt PkgConfig::isal PkgConfig::sodium Threads::Threads ${CMAKE_DL_LIBS})
-halyard_precompile_headers(halyard_objects fmt/core.h)
+halyard_precompile_headers(halyard_objects fmt/format.h)
 
 # Both ends of an edge must predict alike, so no multiplication and addition may be fused or reordered. The kernels are
 # compiled for several instruction sets, which link-time optimisation must not mix.

@@ -1,7 +1,7 @@
 // The ways in which a run can go wrong.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <halyard.h>
 
 #include <stdexcept>

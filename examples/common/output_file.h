@@ -4,7 +4,7 @@
 // replaces only an empty file or an earlier result of this program. A device or a pipe is written to, never replaced.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <filesystem>
 #include <string_view>

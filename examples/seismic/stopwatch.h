@@ -1,7 +1,7 @@
 // Times the steps from --time-from to the last. Steps that are repeated after a failure cost time, and count once.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <chrono>
 

@@ -1,6 +1,6 @@
 #include "archive/finish_marks.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "archive/durable_files.h"
 #include "archive/patience.h"

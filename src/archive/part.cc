@@ -1,6 +1,6 @@
 #include "archive/part.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>

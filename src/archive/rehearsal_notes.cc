@@ -1,7 +1,7 @@
 #include "archive/rehearsal_notes.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cstdio>

@@ -1,6 +1,6 @@
 #include "archive/same_work.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "archive/durable_files.h"
 #include "archive/names.h"

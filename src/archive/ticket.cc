@@ -1,6 +1,6 @@
 #include "archive/ticket.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

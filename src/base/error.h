@@ -1,7 +1,7 @@
 // Inside the library a failure is an exception. The API turns it into a status, so none ever reaches a user.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <array>
 #include <atomic>
@@ -63,7 +63,11 @@ std::string_view describe(halyard_cause cause);
 template <typename... Arguments>
 [[noreturn, gnu::cold, gnu::noinline]] void fail(halyard_status status, fmt::format_string<const Arguments&...> format,
                                                  const Arguments&... arguments) {
+#if FMT_VERSION >= 100000
+  throw_formatted(status, format.get(), fmt::make_format_args(arguments...));
+#else
   throw_formatted(status, format, fmt::make_format_args(arguments...));
+#endif
 }
 
 // Reports errno after a failed system call. `doing` completes "cannot ...".

@@ -1,6 +1,7 @@
 #include "record/pool.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 namespace halyard::sim {
 

@@ -1,7 +1,7 @@
 // What a benchmark prints: a table for people, and on request one line of JSON for programs.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <string>
 

@@ -1,6 +1,6 @@
 #include "check/call_recorder.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include "base/proc.h"

@@ -1,5 +1,6 @@
 // Saved, and the rules for spares and drains. Was every restore whole, the same at every member, and recent enough?
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <set>

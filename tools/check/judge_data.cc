@@ -1,5 +1,6 @@
 // Was every byte and every count right?
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <tuple>

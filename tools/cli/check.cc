@@ -1,5 +1,6 @@
 // `halyard check`.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <memory>
 

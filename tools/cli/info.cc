@@ -1,5 +1,5 @@
 // `halyard info`.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <cstdlib>
 #include <cstring>

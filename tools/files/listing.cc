@@ -1,5 +1,5 @@
 // `halyard checkpoint list` and `verify`. They change nothing, so they may run beside a job.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <set>

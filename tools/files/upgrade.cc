@@ -1,6 +1,6 @@
 // `halyard checkpoint upgrade`. A job refuses old files until it finds the notes that they have been upgraded, and
 // those are written last. So an upgrade that is cut short is never used, and can be run again.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <random>

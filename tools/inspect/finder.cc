@@ -1,6 +1,6 @@
 #include "inspect/finder.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include "inspect/proc.h"

@@ -1,6 +1,7 @@
 #include "inspect/task_board.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <thread>
 

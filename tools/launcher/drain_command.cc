@@ -1,6 +1,7 @@
 #include "launcher/drain_command.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <poll.h>
 
 #include <csignal>

@@ -1,6 +1,7 @@
 #include "launcher/launcher.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <system_error>
 

@@ -1,6 +1,7 @@
 #include "launcher/task_clerk.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include "base/digest.h"

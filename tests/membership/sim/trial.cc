@@ -1,5 +1,7 @@
 #include "membership/sim/trial.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 namespace halyard::sim {

@@ -1,6 +1,7 @@
 #include "store/simulation/media.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "base/digest.h"
 

@@ -1,6 +1,7 @@
 // Jobs of one command use memory, two sets of disks and two real directories in any combination. Between their saves
 // come restarts, kills, damage, backups that are put back, and users who choose an older step.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <filesystem>
 #include <fstream>

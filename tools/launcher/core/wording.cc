@@ -1,6 +1,7 @@
 #include "launcher/core/wording.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/wait.h>
 #include <unistd.h>
 

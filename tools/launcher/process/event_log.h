@@ -3,7 +3,7 @@
 // launcher's loop must not wait for a disk.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <atomic>
 #include <condition_variable>

@@ -1,6 +1,7 @@
 #include "launcher/record/catalog_lineage.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <set>
 

@@ -1,6 +1,7 @@
 #include "launcher/record/standstill.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 namespace halyard::launcher::record {
 namespace {

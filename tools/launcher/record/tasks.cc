@@ -1,6 +1,7 @@
 #include "launcher/record/tasks.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 namespace halyard::launcher::record {
 

@@ -1,6 +1,6 @@
 #include "launcher/slow_hosts/load_meter.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>

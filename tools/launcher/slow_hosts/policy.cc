@@ -1,6 +1,6 @@
 #include "launcher/slow_hosts/policy.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <functional>

@@ -1,6 +1,7 @@
 #include "launcher/slow_hosts/service.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 namespace halyard::launcher::slow_hosts {
 

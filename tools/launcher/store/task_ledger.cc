@@ -1,6 +1,7 @@
 #include "launcher/store/task_ledger.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "archive/durable_files.h"
 #include "archive/same_work.h"
