@@ -149,6 +149,7 @@ describe the old one, which commit d20d084 has.
 | [what-a-rank-has-started](what-a-rank-has-started.md) | How does a kill reach a program in another process group? |
 | [abort](abort.md) | How does an abort stay ahead of its caller's exit? |
 | [ipv6](ipv6.md) | How do IPv6 addresses fit into an endpoint, and why does a job use one version? |
+| [review-of-the-keys](review-of-the-keys.md) | Does the key schedule hold? |
 | [sealed-launchers](sealed-launchers.md) | How is all that is not a rank's path encrypted, and what does damage cost there? |
 | [missing-hosts](missing-hosts.md) | How does a job start with a host missing, and never twice? |
 | [one-program](one-program.md) | When do two ranks run the same program? |
