@@ -27,3 +27,4 @@ So CMake puts `older_systems.h` before every file, and only where the system's h
 ## What this does not show
 
 The old *headers* were tried, on a new kernel. Linux 4.18 has no pidfd and no `close_range`, and reports no mount's id. What each check does without them has yet to be gone through.
+One fault is known: without `close_range`, our `closefrom` closes every number up to the limit of descriptors, which in a container can be 2^30.

@@ -101,3 +101,9 @@ The many-process tests were then run in random order on six cores, at up to twic
 | `spares.SlowHostsBehindARelay` | 1 | Probably a neighbour's load, which ended just after the pace before the cut was measured. A loaded job makes 100 steps a second, and an idle one behind its slowed relays 148. The test has cores of its own in `make test`. |
 
 The guesses for the first were a spurious restart, a data race, or a race between an exit and a restart. All were wrong.
+
+## A short run, and `--all`
+
+By 48d5a931 the whole took 28 minutes. By the measurements of that time, the tests reserved 24,600 core-seconds: 6,800 plain, 4,200 sanitized ones of under 20 s with no deadline, and 13,500 the other sanitized ones.
+`.ci/run` now leaves those last, and the open bugs that show only sometimes, to `--all`. A limit of 10 s would save 1,900 more, and one of 30 s cost 1,100 more. A sanitized test that has not been measured runs, since it is new.
+Those figures are calculated. The short run is weaker where threads meet real faults, so `--all` must pass before a release.
