@@ -15,7 +15,9 @@ But the first verdict ends the incarnation. The others were due within one heart
 | Keep the survivors' detectors running until their suspicions are settled | About 3.5 s | It delays every restart's start, which at full size is the critical path. |
 | **Report the verdicts that were about to come** | 3.3 to 3.7 s | It changes nothing in the protocol. |
 
-Those figures are calculated. We built the last, and the first for hosts of which no rank has word, as when a rank is killed just as a host goes.
+Those figures are calculated. We built the last. We also built the first, for hosts of which no rank has word, and took it out again, since it was unsafe.
+A rank that finalizes behind a stopped launcher notices nobody's going, and lives for 3 s more. `launch.StoppedLauncher` showed it writing for 0.3 s beside the next incarnation, in 7 of 7 runs, and in 0 of 6 without that shortcut.
+The simulator had not found it. Such hosts now cost the whole 5 s, and the `together` trial's limit for them went from 4.2 s to 5.7 s.
 
 Before an observer passes on a verdict, it tells its launcher of each host that meets every condition for one but the last 0.4 s, and of when that verdict is due. The planner waits until 1 s after that, just as if it had come.
 If such a host is heard again meanwhile, it is by ranks that know of the failure. It then hears of that too, and its ranks no longer outlive the lease. No lease is shorter than before.

@@ -22,7 +22,6 @@ BUGS = {
     "earlier leaders' leases are forgotten": ("node.cc", "= keeper_.others_led_until()", "= kLongAgo"),
     "a lease is not waited out": ("world_plan.cc", "periods.lease + kClockMargin", "periods.silence"),
     "watched ranks are not waited out": ("world_plan.cc", ">= each.after_closing", ">= 0s"),
-    "deserted ranks are not waited out": ("world_plan.cc", ">= situation_.periods.desertion", ">= 0s"),
     "a missed host counts as found silent": ("world_plan.cc", "silent[host] + kEndAfterVerdict", "Duration(0s)"),
     "one finished host is enough": ("world_plan.cc", "finished == hosts_.size()", "finished > 0"),
     "a closed incarnation can be done": ("world_plan.cc", "!world_.closed && best_account_.kind == Cause::Kind::kNone &&",

@@ -118,7 +118,7 @@ class Trial {
           is_cut ? void(host.is_beyond_cut = true) : pool_.switch_off(host);
         });
     while (!has_verdict && world().closed_in == 0) pool_.run_for(10ms);  // a lost leader puts that off
-    pool_.run_for(has_verdict ? 3400ms + 500ms : 4200ms);
+    pool_.run_for(has_verdict ? 3400ms + 500ms : 5700ms);  // with no word of them, the whole wait for stragglers
     demand(pool_.all_step() && world().incarnation == 1, "several lost hosts cost little more than one");
     heal();
     demand(finish(), "a majority is left");

@@ -147,6 +147,7 @@ std::vector<Candidate> candidates_in(const Replicas& work, const Replicas& unrea
 // Those that fit the wish, the best first.
 std::vector<const Candidate*> by_the_rule(const std::vector<Candidate>& candidates, const archive::Wish& wish) {
   std::vector<archive::Label> labels;
+  labels.reserve(candidates.size());
   for (const Candidate& each : candidates) labels.push_back(each.checkpoint.label);
   std::vector<const Candidate*> order;
   for (const size_t each : choose(labels, wish)) order.push_back(&candidates[each]);
