@@ -44,7 +44,7 @@ bool parse_store_file(ByteView bytes) {
   return trailer.has_value();
 }
 
-Bytes store_file(size_t shard_bytes, ByteView trailer, const char* magic = "HALYSTR4") {
+Bytes store_file(size_t shard_bytes, ByteView trailer, const char* magic = "HALYSTR5") {
   Bytes values = encoding::encode(uint64_t{trailer.size()});
   std::ranges::copy(trailer, std::back_inserter(values));
   Bytes file(shard_bytes);
@@ -71,7 +71,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const size_t shard_bytes = script.take();
   parse_store_file(store_file(shard_bytes, encoding::encode(plausible_trailer(script))));
   const ByteView input = script.bytes(size);
-  parse_store_file(store_file(shard_bytes, input, "HALYSTR3"));
+  for (const char* old : {"HALYSTR3", "HALYSTR4"}) parse_store_file(store_file(shard_bytes, input, old));
   parse_manifest(input);
   parse_manifest(sealed("HALYMAN5", input, 1));
   parse_part(input);

@@ -46,12 +46,12 @@ std::optional<Trailer> read_trailer(const Fd& file) try {
   const size_t start = size - sizeof length - length;
   if (!archive::read_at(file, start, block)) return std::nullopt;
   std::optional<archive::ValueReader> values = archive::unseal(kTrailerMagic, block);
-  if (!values) return decode_old_trailer(block);
-  const std::string encoded = values->get_text();
-  Trailer trailer = decode_trailer(std::as_bytes(std::span(encoded)));
-  const Label& label = trailer.label;
-  if (!trailer.receipt && (label.shard.data == 0 || start != label.bytes() || trailer.digests.size() != label.blocks()))
-    return std::nullopt;
+  const std::string encoded = values ? values->get_text() : "";
+  std::optional<Trailer> trailer =
+      values ? decode_trailer(std::as_bytes(std::span(encoded))) : decode_old_trailer(block);
+  if (!trailer || trailer->receipt) return trailer;
+  const Label& label = trailer->label;
+  if (label.shard.data == 0 || start != label.bytes() || trailer->digests.size() != label.blocks()) return std::nullopt;
   return trailer;
 } catch (const Error&) {
   return std::nullopt;
