@@ -81,7 +81,7 @@ void Resumption::judge(Agreement& agreement, const Storage::Loaded& loaded) {
 
 // After a recut, the part that this member has read may be any other's.
 std::optional<std::string> Resumption::other_input(const archive::Provenance& saved, bool is_recut) const {
-  const std::optional<std::string> words = archive::difference(saved.inputs, own_.inputs);
+  std::optional<std::string> words = archive::difference(saved.inputs, own_.inputs);
   if (!is_recut) return words;
   if (saved.all_inputs == own_.all_inputs) return std::nullopt;
   if (words) return words;
