@@ -3,7 +3,9 @@ set(HALYARD_LAYERS base wire link membership codec memory seal path archive boot
 # The same for the folders of tools/. They may also include the layers below `agent`. Their ranks use only halyard.h.
 set(HALYARD_TOOLS common inspect launcher bench check files rehearsal cli)
 # The same for the folders of tools/launcher/. The files beside those folders may include from them all.
-set(HALYARD_LAUNCHER_LAYERS core process mesh relay record store)
+set(HALYARD_LAUNCHER_LAYERS core process mesh relay record planner paxos store host watch world drain metrics slow_hosts)
+# The same for the folders of src/checkpoint/.
+set(HALYARD_CHECKPOINT_LAYERS session files state storage)
 
 # Run as a script, this file enforces that order.
 if(CMAKE_SCRIPT_MODE_FILE)
@@ -49,18 +51,23 @@ if(CMAKE_SCRIPT_MODE_FILE)
     check_includes(tools/${tool} "${below_tools}")
   endforeach()
 
-  foreach(layer ${HALYARD_LAUNCHER_LAYERS})
-    list(APPEND launcher_layers ${layer})
-    file(GLOB_RECURSE files RELATIVE ${SOURCE} ${SOURCE}/tools/launcher/${layer}/*)
-    foreach(file ${files})
-      file(STRINGS ${SOURCE}/${file} lines REGEX "^#include \"launcher/")
-      foreach(line ${lines})
-        if(NOT (line MATCHES "launcher/([a-z_]+)/" AND CMAKE_MATCH_1 IN_LIST launcher_layers))
-          message(SEND_ERROR "${file}: ${line} is of a higher layer")
-        endif()
+  function(check_inner_layers parent name)
+    foreach(layer ${ARGN})
+      list(APPEND allowed ${layer})
+      file(GLOB_RECURSE files RELATIVE ${SOURCE} ${SOURCE}/${parent}/${name}/${layer}/*)
+      foreach(file ${files})
+        file(STRINGS ${SOURCE}/${file} lines REGEX "^#include \"${name}/")
+        foreach(line ${lines})
+          if(NOT (line MATCHES "${name}/([a-z_]+)/" AND CMAKE_MATCH_1 IN_LIST allowed))
+            message(SEND_ERROR "${file}: ${line} is of a higher layer")
+          endif()
+        endforeach()
       endforeach()
     endforeach()
-  endforeach()
+  endfunction()
+
+  check_inner_layers(tools launcher ${HALYARD_LAUNCHER_LAYERS})
+  check_inner_layers(src checkpoint ${HALYARD_CHECKPOINT_LAYERS})
 else()
   add_custom_target(layers ALL COMMAND ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR} -P ${CMAKE_CURRENT_LIST_FILE}
                     COMMENT "Checking that no layer includes from a higher one")

@@ -21,7 +21,7 @@ a rank has left. The checks that begin after 1 s are in `collective/long_wait.h`
 | `agent/routes.cc` | A connection or a mapping | Its deadline |
 | `agent/frame_sender.cc`, `agent/completion.cc` | The window, a reply, acknowledgements | A living peer answers without making a call, and a stall leads to a verdict |
 | `agent/transfers.cc` | The verdict on a local peer that has closed its guard | That verdict |
-| `checkpoint/session.cc` | Shards, polls and the threads that move them | A broken group, which any member's error causes; a poll that shows members out of step |
+| `checkpoint/session/session.cc` | Shards, polls and the threads that move them | A broken group, which any member's error causes; a poll that shows members out of step |
 | `checkpoint/drain.cc` | The leavers to be stopped | Their verdicts, or the move being called off |
 | `detector/failure_detector.cc`, `bootstrap/` | Joining, and the launcher's answers | The start-up timeout |
 | `detector/failure_detector.cc` | The leave messages to be acknowledged | 1 s |

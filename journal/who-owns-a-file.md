@@ -69,7 +69,7 @@ The rest is as in format 4.
 
 ## Format 4
 
-The files are [as in format 3](the-store.md#the-files-of---checkpoint-dir), with the mark `HALYSTR4`. The block's text is `store::Trailer` in the launchers' encoding, and `record/catalog_label.h` has its parts.
+The files are [as in format 3](the-store.md#the-files-of---checkpoint-dir), with the mark `HALYSTR4`. The block's text is `store::Trailer` in the launchers' encoding, and `record/catalog/label.h` has its parts.
 A new field goes at the end of the trailer, and needs no new format. A folder also has up to 17 empty files `tenant-TIME-TOKEN`.
 
 ## Tests

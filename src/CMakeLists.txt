@@ -2,7 +2,7 @@
 set(inner_layers ${HALYARD_LAYERS})
 list(REMOVE_ITEM inner_layers api)
 list(TRANSFORM inner_layers APPEND "/*.cc")
-file(GLOB inner_sources CONFIGURE_DEPENDS ${inner_layers})
+file(GLOB_RECURSE inner_sources CONFIGURE_DEPENDS ${inner_layers})
 
 add_library(halyard_objects OBJECT ${inner_sources})
 target_include_directories(halyard_objects PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include)
@@ -25,7 +25,7 @@ set_source_files_properties(${codec_sources} PROPERTIES SKIP_PRECOMPILE_HEADERS 
                             "-O2;-fno-fast-math;-ffp-contract=off;-fno-lto")
 target_include_directories(halyard_objects SYSTEM PRIVATE ${highway_INCLUDE_DIRS}) # only its headers are used
 
-# Each layer is compiled as one file, which takes half the time, since its sources share most of their headers and
+# Each folder is compiled as one file, which takes half the time, since its sources share most of their headers and
 # templates. Their private names must therefore differ. A source with options of its own is still compiled alone.
 set_target_properties(halyard_objects PROPERTIES UNITY_BUILD ${HALYARD_UNITY_BUILD} UNITY_BUILD_MODE GROUP)
 foreach(source ${inner_sources})

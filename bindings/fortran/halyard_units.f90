@@ -11,7 +11,7 @@ module halyard_units
 contains
 
   ! Fortran has no list of its units, and those from NEWUNIT have any number, so each is found by its file.
-  ! The result is as in checkpoint/flush.h.
+  ! The result is as in checkpoint/files/flush.h.
   integer(c_int) function flush_unit(descriptor, is_only_thread) result(flushed) bind(c, name='halyard_fortran_flush_unit')
     integer(c_int), value :: descriptor
     logical(c_bool), value :: is_only_thread

@@ -42,10 +42,10 @@ HALYARD_API halyard_status halyard_private_checkpoint_create(halyard_group group
 /* MPI is about to be loaded, and waits are to keep its messages moving. */
 HALYARD_API void halyard_private_expect_mpi(void);
 /* Each save calls the flushers, on the program's thread, with the files and pipes that the process has open for
- * writing. Each sets `flushed` as in checkpoint/flush.h for those that it knows, and returns 0 or an errno. */
+ * writing. Each sets `flushed` as in checkpoint/files/flush.h for those that it knows, and returns 0 or an errno. */
 HALYARD_API void halyard_private_add_flusher(int (*flusher)(const int* descriptors, uint8_t* flushed, size_t count));
 HALYARD_API void halyard_private_remove_flusher(int (*flusher)(const int* descriptors, uint8_t* flushed, size_t count));
-/* See checkpoint/unit_flush.h. */
+/* See checkpoint/files/unit_flush.h. */
 HALYARD_API void halyard_private_set_unit_flusher(int (*flusher)(int descriptor, bool is_only_thread));
 /* As halyard_file_open_descriptor, for a runtime that has the `descriptor` already, of an empty file with no name, and
  * keeps its own idea of the offset. The second is as halyard_file_close_descriptor, but leaves the closing to it. */

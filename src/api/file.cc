@@ -8,7 +8,7 @@
 #include "api/binding_calls.h"
 #include "api/boundary.h"
 #include "api/process.h"
-#include "checkpoint/output_files.h"
+#include "checkpoint/files/output_files.h"
 
 using namespace halyard;
 using checkpoint::OutputFiles;

@@ -5,9 +5,9 @@
 #include "base/mpi_progress.h"
 #include "base/program_threads.h"
 #include "base/threads.h"
+#include "checkpoint/files/unit_flush.h"
 #include "checkpoint/loop.h"
-#include "checkpoint/session.h"
-#include "checkpoint/unit_flush.h"
+#include "checkpoint/session/session.h"
 
 using namespace halyard;
 

@@ -10,7 +10,7 @@
 #include "api/boundary.h"
 #include "base/mpi_progress.h"
 #include "base/start_up.h"
-#include "checkpoint/exit.h"
+#include "checkpoint/files/exit.h"
 #include "collective/finalize_barrier.h"
 #include "collective/grace_period.h"
 

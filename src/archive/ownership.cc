@@ -15,35 +15,35 @@ void refuse_if_differs(const std::filesystem::path& file, const std::optional<st
 bool Ownership::may_follow(const CommandIdentity& own, const CommandIdentity& earlier) const {
   if (!difference(earlier, own)) return true;
   std::vector<SameWork> known;
-  if_possible([&] { known = read_same_work(asker_.directory); });
+  if_possible([&] { known = read_same_work(requester_.directory); });
   return std::ranges::count(former_commands(own, known), earlier.key()) != 0;
 }
 
 // A spare may have another build. But in one incarnation, a job's script may run several commands in turn.
 bool Ownership::is_own_restart(const Manifest& manifest) const {
-  return manifest.label.job == asker_.job && manifest.id.incarnation < asker_.incarnation;
+  return manifest.label.job == requester_.job && manifest.id.incarnation < requester_.incarnation;
 }
 
 void Ownership::require_own(const Manifest& manifest) const {
   const std::filesystem::path file = object() / file_name(manifest.id, kManifestSuffix);
   Owner owner = manifest.owner;
   // A program that has finished has given up its claim, and the hosts have nothing of one that was refused.
-  if (is_own_restart(manifest) && asker_.was_used && manifest.id.run >= held_since_)
-    owner.program = asker_.owner.program;
-  refuse_if_differs(file, difference(owner, asker_.owner, asker_.may_resize));
-  if (manifest.outer != 0 && manifest.outer != asker_.outer)
+  if (is_own_restart(manifest) && requester_.was_used && manifest.id.run >= held_since_)
+    owner.program = requester_.owner.program;
+  refuse_if_differs(file, difference(owner, requester_.owner, requester_.may_resize));
+  if (manifest.outer != 0 && manifest.outer != requester_.outer)
     refuse_if_differs(file, "was saved inside a loop that has another name or description");
-  if (is_own_restart(manifest) || asker_.is_same_work) return;
-  if (const auto words = difference(manifest.command, asker_.command);
-      words && !may_follow(asker_.command, manifest.command))
-    fail(HALYARD_MISMATCH, "the checkpoint in {} {}", asker_.directory.c_str(), *words);
+  if (is_own_restart(manifest) || requester_.is_same_work) return;
+  if (const auto words = difference(manifest.command, requester_.command);
+      words && !may_follow(requester_.command, manifest.command))
+    fail(HALYARD_MISMATCH, "the checkpoint in {} {}", requester_.directory.c_str(), *words);
 }
 
 // HALYARD_SAME_WORK speaks of the command that has saved last, and not of any whose backup may lie beside that.
 Held::Standing Ownership::standing_of(const Manifest& manifest, const CommandIdentity& last_writer) const try {
   if (is_intruders(manifest)) return Held::Standing::kIntruders;
   require_own(manifest);
-  const bool is_own = is_own_restart(manifest) || may_follow(asker_.command, manifest.command) ||
+  const bool is_own = is_own_restart(manifest) || may_follow(requester_.command, manifest.command) ||
                       may_follow(last_writer, manifest.command);
   return is_own ? Held::Standing::kUsable : Held::Standing::kForeign;
 } catch (const Error&) {

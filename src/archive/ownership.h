@@ -10,23 +10,24 @@ namespace halyard::archive {
 class Ownership {
  public:
   // `held_since` is as Claim has it.
-  Ownership(const SharedDirectory::Options& asker, uint64_t held_since) : asker_(asker), held_since_(held_since) {}
+  Ownership(const SharedDirectory::Options& requester, uint64_t held_since)
+      : requester_(requester), held_since_(held_since) {}
 
   bool is_intruders(const Manifest& manifest) const {
-    return manifest.label.job != asker_.job && manifest.id.run >= held_since_;
+    return manifest.label.job != requester_.job && manifest.id.run >= held_since_;
   }
-  // Throws HALYARD_MISMATCH unless the asker may go on from it.
+  // Throws HALYARD_MISMATCH unless the requester may go on from it.
   void require_own(const Manifest& manifest) const;
   // `committed` is as in Inventory. A manifest that cannot be read is left to the restore that needs it.
   History history_of(const std::vector<CheckpointId>& committed) const;
 
  private:
-  std::filesystem::path object() const { return object_folder(asker_.directory, asker_.name); }
+  std::filesystem::path object() const { return object_folder(requester_.directory, requester_.name); }
   bool may_follow(const CommandIdentity& own, const CommandIdentity& earlier) const;
   bool is_own_restart(const Manifest& manifest) const;
   Held::Standing standing_of(const Manifest& manifest, const CommandIdentity& last_writer) const;
 
-  const SharedDirectory::Options& asker_;
+  const SharedDirectory::Options& requester_;
   uint64_t held_since_;
 };
 

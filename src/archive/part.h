@@ -114,11 +114,12 @@ class Layout {
   // By rank, the hosts by which blocks were dealt to the ranks. Format 4 has added them after the entries. What a
   // preamble lacks there is read as zeros, and what is empty is not written.
   const std::vector<HostIndex>& homes() const { return homes_; }
-  // What checkpoint/level_watch.h has to say of the time levels at the saved step, or 0. It follows the homes.
+  // What checkpoint/state/level_watch.h has to say of the time levels at the saved step, or 0. It follows the homes.
   uint64_t turn() const { return turn_.value_or(0); }
   // Only the first call can change the preamble's size.
   void set_turn(uint64_t turn) { turn_ = turn, seal(); }
-  // What checkpoint/file_notes.h has to say of the program's files. It follows the turn, and sets the preamble's size.
+  // What checkpoint/files/file_notes.h has to say of the program's files. It follows the turn, and sets the preamble's
+  // size.
   const Bytes& notes() const { return notes_; }
   void set_notes(Bytes notes) { notes_ = std::move(notes), set_turn(turn()); }
   // It follows the notes, and can change the preamble's size.

@@ -1,6 +1,6 @@
 // The one rule by which checkpoints are chosen and kept, in memory, on local disks and in a shared directory.
 // journal/one-label-one-rule.md says why it is so. The labels that are given to a function are all of one object, and
-// of the asker's own command.
+// of the requester's own command.
 #pragma once
 
 #include <span>
@@ -11,7 +11,7 @@ namespace halyard::archive {
 
 // What a restore asks for. It is sent as it lies in memory, and all zeros ask for the best.
 struct Wish {
-  uint64_t job = 0;       // the asker's
+  uint64_t job = 0;       // the requester's
   uint64_t has_step = 0;  // the user has chosen the checkpoint of `step`
   uint64_t step = 0;
   // A loop around this one, or before it, has gone on from this choice. What was saved without it is of the branch that
@@ -25,8 +25,8 @@ struct Wish {
 // the user's later choice decides, and then the greater distance. Of two copies of one checkpoint the first stays
 // first.
 //
-// The asker's own saves come before all others, so a restart stays on the branch that its job has chosen. With a chosen
-// step there follow only that step, and then what an earlier job has made of the same choice.
+// The requester's own saves come before all others, so a restart stays on the branch that its job has chosen. With a
+// chosen step there follow only that step, and then what an earlier job has made of the same choice.
 std::vector<size_t> choose(std::span<const Label> labels, const Wish& wish = {});
 
 // Whether `one` comes before `other`, where there are only the two.

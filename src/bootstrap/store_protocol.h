@@ -21,11 +21,11 @@ struct SavePace {
   uint64_t save = 0;  // from its start until it is saved
 };
 
-// Which kept arrays a rank's grids exchanged in the step after a save. See checkpoint/level_watch.h.
+// Which kept arrays a rank's grids exchanged in the step after a save. See checkpoint/state/level_watch.h.
 struct ExchangeNote {
   uint64_t step = 0;
   std::array<uint64_t, 8> arrays{};   // a set of bits for each field; further fields and arrays share them
-  std::array<uint64_t, 8> tallies{};  // as in checkpoint/rotation.h
+  std::array<uint64_t, 8> tallies{};  // as in checkpoint/state/rotation.h
   uint64_t carrier = 0;  // a field that exchanged an array which is not kept, just as the step before had left it
   uint64_t carried = 0;  // the digest of its cells, or 0 if there was none
 };

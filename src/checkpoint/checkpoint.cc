@@ -5,13 +5,13 @@
 #include "base/digest.h"
 #include "base/mpi_progress.h"
 #include "base/threads.h"
-#include "checkpoint/agreement.h"
 #include "checkpoint/declared_inputs.h"
+#include "checkpoint/files/output.h"
 #include "checkpoint/identity_vote.h"
-#include "checkpoint/initial_state.h"
-#include "checkpoint/output.h"
-#include "checkpoint/own_work.h"
 #include "checkpoint/resumption.h"
+#include "checkpoint/session/agreement.h"
+#include "checkpoint/session/own_work.h"
+#include "checkpoint/state/initial_state.h"
 #include "collective/operations.h"
 
 namespace halyard::checkpoint {

@@ -1,15 +1,15 @@
 // The checkpoint object: it takes snapshots at the steps that the members agree on, and restores them.
 #pragma once
 
-#include "checkpoint/kept_memory.h"
-#include "checkpoint/level_watch.h"
-#include "checkpoint/loop_files.h"
+#include "checkpoint/files/loop_files.h"
 #include "checkpoint/moves.h"
 #include "checkpoint/pacer.h"
 #include "checkpoint/placement.h"
 #include "checkpoint/rehearsal.h"
 #include "checkpoint/snapshot_barrier.h"
-#include "checkpoint/storage.h"
+#include "checkpoint/state/kept_memory.h"
+#include "checkpoint/state/level_watch.h"
+#include "checkpoint/storage/storage.h"
 
 namespace halyard::checkpoint {
 

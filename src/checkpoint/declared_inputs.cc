@@ -3,9 +3,9 @@
 #include <map>
 
 #include "archive/sharing.h"
-#include "checkpoint/agreement.h"
-#include "checkpoint/own_work.h"
-#include "checkpoint/thresholds.h"
+#include "checkpoint/session/agreement.h"
+#include "checkpoint/session/own_work.h"
+#include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
 namespace {

@@ -1,7 +1,7 @@
 // How the members come to one StoredIdentity: each makes a vote, and they take the maximum of each of its words.
 #pragma once
 
-#include "checkpoint/agreement.h"
+#include "checkpoint/session/agreement.h"
 
 namespace halyard::checkpoint {
 

@@ -2,7 +2,7 @@
 
 #include <cstdlib>
 
-#include "checkpoint/exit.h"
+#include "checkpoint/files/exit.h"
 
 namespace halyard::checkpoint {
 

@@ -5,7 +5,7 @@
 #include "base/digest.h"
 #include "base/mpi_progress.h"
 #include "base/threads.h"
-#include "checkpoint/thresholds.h"
+#include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
 namespace {

@@ -8,7 +8,7 @@
 
 #include <list>
 
-#include "checkpoint/session.h"
+#include "checkpoint/session/session.h"
 
 namespace halyard::checkpoint {
 

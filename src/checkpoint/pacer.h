@@ -9,7 +9,7 @@
 #include <map>
 
 #include "checkpoint/schedule.h"
-#include "checkpoint/session.h"
+#include "checkpoint/session/session.h"
 
 namespace halyard::checkpoint {
 

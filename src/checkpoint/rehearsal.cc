@@ -7,9 +7,9 @@
 #include <cstdio>
 
 #include "bootstrap/lone_ranks.h"
-#include "checkpoint/exit.h"
-#include "checkpoint/flush.h"
-#include "checkpoint/thresholds.h"
+#include "checkpoint/files/exit.h"
+#include "checkpoint/files/flush.h"
+#include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "archive/rehearsal_notes.h"
 #include "base/function_ref.h"
-#include "checkpoint/kept_memory.h"
-#include "checkpoint/session.h"
+#include "checkpoint/session/session.h"
+#include "checkpoint/state/kept_memory.h"
 
 namespace halyard::checkpoint {
 

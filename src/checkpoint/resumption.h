@@ -5,8 +5,8 @@
 // restored with a note.
 #pragma once
 
-#include "checkpoint/agreement.h"
-#include "checkpoint/storage.h"
+#include "checkpoint/session/agreement.h"
+#include "checkpoint/storage/storage.h"
 
 namespace halyard::checkpoint {
 

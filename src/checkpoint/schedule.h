@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "checkpoint/thresholds.h"
+#include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
 

@@ -1,7 +1,7 @@
 #include "checkpoint/snapshot_barrier.h"
 
 #include "base/mpi_progress.h"
-#include "checkpoint/thresholds.h"
+#include "checkpoint/session/thresholds.h"
 #include "collective/groups.h"
 
 namespace halyard::checkpoint {

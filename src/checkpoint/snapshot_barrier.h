@@ -10,7 +10,7 @@
 #include <map>
 #include <set>
 
-#include "checkpoint/session.h"
+#include "checkpoint/session/session.h"
 #include "collective/gossip.h"
 
 namespace halyard::checkpoint {

@@ -60,7 +60,7 @@ BUGS = {
         "src/archive/recut.cc", "!moves.empty() && !state.empty();", "!moves.empty() && state.size() > (ON ? row : 0);",
         "fields --trials 4 --kinds calm", "Same bits"),
     "a rank is left inside MPI": Bug(
-        "tools/launcher/world_part.cc", "+ record::kGraceBeforeRestart", "+ (ON ? 3 : 1) * record::kGraceBeforeRestart",
+        "tools/launcher/world/world_part.cc", "+ record::kGraceBeforeRestart", "+ (ON ? 3 : 1) * record::kGraceBeforeRestart",
         "openmpi --trials 2 --kinds lost_for_good", "Answer"),
     "PMI keeps the last incarnation's keys": Bug(
         "tools/launcher/process/pmi_server.cc", "const auto found = store_.find(std::string(key));",

@@ -30,7 +30,7 @@ class JudgeCheckpoints : public SampleRun {
     for (ProcessLog& log : records.logs)
       for (Event& event : log.events)
         if (event.epoch == kSecondEpoch) event.step = step;
-    for (Member& member : second_epoch().members) member.step = step;
+    for (EpochMember& member : second_epoch().members) member.step = step;
   }
   void set_origin(const char* origin) {
     for (const size_t log : {kNext, kNext + 1, kNext + 2}) event(log, Kind::kRestored).origin = origin;

@@ -1,13 +1,13 @@
 // What launchers and their stores say to each other, through the parsers.
 #include "fuzz/script.h"
-#include "launcher/delta_code.h"
+#include "launcher/host/input_copies.h"
 #include "launcher/hostfile/protocol.h"
-#include "launcher/input_copies.h"
 #include "launcher/mesh/message.h"
+#include "launcher/paxos/messages.h"
 #include "launcher/process/pmix_protocol.h"
-#include "launcher/record/messages.h"
 #include "launcher/slow_hosts/service.h"
 #include "launcher/store/messages.h"
+#include "launcher/world/delta_code.h"
 
 using namespace halyard;
 using namespace halyard::launcher;

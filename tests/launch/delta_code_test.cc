@@ -1,4 +1,4 @@
-#include "launcher/delta_code.h"
+#include "launcher/world/delta_code.h"
 
 #include <gtest/gtest.h>
 

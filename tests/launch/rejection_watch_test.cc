@@ -1,4 +1,4 @@
-#include "launcher/rejection_watch.h"
+#include "launcher/watch/rejection_watch.h"
 
 #include <arpa/inet.h>
 #include <gtest/gtest.h>

@@ -3,8 +3,8 @@
 
 #include <memory>
 
+#include "launcher/paxos/node.h"
 #include "launcher/record/duties.h"
-#include "launcher/record/node.h"
 #include "membership/sim/dice.h"
 
 namespace halyard::sim {

@@ -225,9 +225,9 @@ class Trial {
     Machine& leaver = victim(is_notice ? "notice" : "drain");
     if (&leaver == pool_.machines()[1].get()) return;  // one machine is always left
     if (is_notice) leaver.report.notice = Cause{.kind = Cause::Kind::kInterrupt, .exit_status = 143, .text = "notice"};
-    Machine& asker = is_notice ? leaver : victim("from");
-    if (!is_notice) asker.report.drains.push_back({dice_.word(), leaver.token});
-    pool_.run_launcher(asker);
+    Machine& requester = is_notice ? leaver : victim("from");
+    if (!is_notice) requester.report.drains.push_back({dice_.word(), leaver.token});
+    pool_.run_launcher(requester);
   }
 
   void kill_rank() { kill_rank_on(victim("kill a rank on")); }

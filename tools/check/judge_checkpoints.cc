@@ -15,7 +15,7 @@ using Kind = Event::Kind;
 
 // What the records say of one group in one incarnation.
 struct EpochSummary {
-  const std::vector<Member>* members = nullptr;
+  const std::vector<EpochMember>* members = nullptr;
   const Event* latest_saved = nullptr;
   uint64_t latest_in_directory = 0;  // a step
   std::set<std::string> origins;     // that the members were told
@@ -58,10 +58,10 @@ std::map<int, Epochs> summarise_by_group(const Records& records) {
 }
 
 // The launchers hold a checkpoint, so its level must cover each that ran a member then, and runs none now.
-bool must_survive(const Level& level, const std::vector<Member>& holders, const std::vector<Member>& now) {
+bool must_survive(const Level& level, const std::vector<EpochMember>& holders, const std::vector<EpochMember>& now) {
   std::set<uint64_t> lost;
-  for (const Member& member : holders) lost.insert(member.launcher_id);
-  for (const Member& member : now) lost.erase(member.launcher_id);
+  for (const EpochMember& member : holders) lost.insert(member.launcher_id);
+  for (const EpochMember& member : now) lost.erase(member.launcher_id);
   return std::ssize(lost) <= level.hosts;
 }
 
@@ -74,8 +74,8 @@ class CheckpointJudge {
   void judge_group(const Epochs& epochs);
 
  private:
-  void judge_agreement(uint64_t epoch, const std::vector<Member>& members);
-  void judge_holders(uint64_t epoch, const std::vector<Member>& members);
+  void judge_agreement(uint64_t epoch, const std::vector<EpochMember>& members);
+  void judge_holders(uint64_t epoch, const std::vector<EpochMember>& members);
   void judge_survival(const EpochSummary& saved_in, uint64_t epoch, const EpochSummary& restored);
   void judge_origin(uint64_t epoch, const EpochSummary& restored, bool had_saved, uint64_t in_directory);
   void judge_drain(const EpochSummary& before, uint64_t epoch, const EpochSummary& after);
@@ -116,10 +116,10 @@ void CheckpointJudge::judge_group(const Epochs& epochs) {
   }
 }
 
-void CheckpointJudge::judge_agreement(uint64_t epoch, const std::vector<Member>& members) {
-  const Member& first = members.front();
+void CheckpointJudge::judge_agreement(uint64_t epoch, const std::vector<EpochMember>& members) {
+  const EpochMember& first = members.front();
   const auto other = std::ranges::find_if(
-      members, [&](const Member& member) { return member.step != first.step || member.history != first.history; });
+      members, [&](const EpochMember& member) { return member.step != first.step || member.history != first.history; });
   if (other == members.end()) return;
   violate("Saved", fmt::format("in epoch {}, rank {} was restored to step {}, and rank {} to {} {}", epoch, first.rank,
                                first.step, other->rank,
@@ -127,10 +127,10 @@ void CheckpointJudge::judge_agreement(uint64_t epoch, const std::vector<Member>&
 }
 
 // A drain moves one group at a time, so two machines may share an index across groups, but never within one.
-void CheckpointJudge::judge_holders(uint64_t epoch, const std::vector<Member>& members) {
-  std::map<int, const Member*> by_host;
-  for (const Member& member : members) {
-    const Member* other = by_host.try_emplace(member.host, &member).first->second;
+void CheckpointJudge::judge_holders(uint64_t epoch, const std::vector<EpochMember>& members) {
+  std::map<int, const EpochMember*> by_host;
+  for (const EpochMember& member : members) {
+    const EpochMember* other = by_host.try_emplace(member.host, &member).first->second;
     if (other->launcher_id != member.launcher_id)
       return violate("Spares",
                      fmt::format("in epoch {}, ranks {} and {} ran under two launchers that both held index {}", epoch,

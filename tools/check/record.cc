@@ -45,7 +45,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Fault::Kind, {{Fault::Kind::kKill, "kill"},
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Process, rank, incarnation, host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskWait, began, ended)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Range, first, last)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, rank, host, incarnation, launcher_id, step, history)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochMember, rank, host, incarnation, launcher_id, step, history)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Level, hosts, ranks, in_directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Event, kind, time, began, process, machine, group, group_hosts,
                                                 job_size, is_guest, recovers, restarts, epoch, step, members, origin,

@@ -80,7 +80,7 @@ struct Range {
 };
 
 // One member of a group at the start of an epoch, and the state that it was restored to.
-struct Member {
+struct EpochMember {
   int32_t rank = 0;
   int32_t host = 0;
   int64_t incarnation = 0;
@@ -136,7 +136,7 @@ struct Event {
   int64_t restarts = -1;  // how many are allowed in a row, if that is to be judged
   uint64_t epoch = 0;
   uint64_t step = 0;
-  std::vector<Member> members;
+  std::vector<EpochMember> members;
   std::string origin;
   uint64_t wrong = 0;
   Level level;

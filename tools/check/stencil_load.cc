@@ -57,7 +57,7 @@ class StencilLoad final : public Load {
   void make_checkpoint();
   bool call_loop();
   void resume();
-  std::vector<Member> gather_members();
+  std::vector<EpochMember> gather_members();
   void step_to_the_end();
   void offer_checkpoint();
   void note_new_save();
@@ -166,18 +166,18 @@ void StencilLoad::resume() {
                        .step = step_,
                        .origin = kOrigins.at(info().origin),
                        .wrong = state_.count_wrong(step_)});
-  std::vector<Member> members = gather_members();
+  std::vector<EpochMember> members = gather_members();
   epoch_ = worker_.agree_on_epoch(group_);
   // The list is as long as the group, so only one member on each host records it.
-  if (std::ranges::find(members, workload_.launcher_id, &Member::launcher_id)->rank != worker_.self().rank)
+  if (std::ranges::find(members, workload_.launcher_id, &EpochMember::launcher_id)->rank != worker_.self().rank)
     members.clear();
   recorder_.note(Event{.kind = Event::Kind::kResumed, .epoch = epoch_, .step = step_, .members = std::move(members)});
 }
 
-std::vector<Member> StencilLoad::gather_members() {
+std::vector<EpochMember> StencilLoad::gather_members() {
   const Process& self = worker_.self();
-  const Member mine{self.rank, self.host, self.incarnation, workload_.launcher_id, step_, state_.header().history};
-  std::vector<Member> members(worker_.members().size());
+  const EpochMember mine{self.rank, self.host, self.incarnation, workload_.launcher_id, step_, state_.header().history};
+  std::vector<EpochMember> members(worker_.members().size());
   recorder_.call(ApiCall::allgather, [&] { return halyard_allgather(group_, &mine, members.data(), sizeof mine); });
   return members;
 }

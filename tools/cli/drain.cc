@@ -2,7 +2,7 @@
 #include <memory>
 
 #include "cli/commands.h"
-#include "launcher/drain_command.h"
+#include "launcher/drain/drain_command.h"
 
 namespace halyard {
 

@@ -6,8 +6,8 @@
 #include "base/settings.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "launcher/host/job_inputs.h"
 #include "launcher/hostfile/front.h"
-#include "launcher/job_inputs.h"
 #include "rehearsal/rehearse.h"
 
 namespace halyard {

@@ -56,7 +56,7 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
             gathers_,
             store_,
             relay_},
-      clerk_(options.tasks > 0 ? std::make_unique<TaskClerk>(host_, command) : nullptr),
+      ledger_(options.tasks > 0 ? std::make_unique<TaskLedger>(host_, command) : nullptr),
       rendezvous_(
           loop_, settings, mesh_,
           {options.rendezvous,
@@ -81,7 +81,7 @@ int Launcher::run() {
     output_.warn_of_lost_events();
     if (output_.error() == EPIPE) shutdown_.on_reader_left(own_record());
     if (std::optional<Cause> outcome =
-            shutdown_.outcome(is_member_ ? node_ : nullptr, store_.is_writing() || (clerk_ && clerk_->is_writing())))
+            shutdown_.outcome(is_member_ ? node_ : nullptr, store_.is_writing() || (ledger_ && ledger_->is_writing())))
       return finish(std::move(*outcome));
     children_.tree().forget();
     loop_.run_once(std::min(next, now() + kDeadlineCheck));
@@ -106,9 +106,9 @@ void Launcher::on_met(const mesh::Meeting& meeting) {
     awaits_vote_until_ = now() + std::min(record::kLongestWaitForVote, timing_.startup_timeout / 4);
   note_version(*node_->record());
   // An empty first report would say that this host's disk holds nothing.
-  node_->set_report({.done_earlier = clerk_ ? clerk_->done_earlier(*node_->record()) : record::TaskSet(),
-                     .doubts_ledger = clerk_ && clerk_->doubts_ledger(),
-                     .ledger = clerk_ ? clerk_->ledger_report() : std::nullopt,
+  node_->set_report({.done_earlier = ledger_ ? ledger_->done_earlier(*node_->record()) : record::TaskSet(),
+                     .doubts_ledger = ledger_ && ledger_->doubts_ledger(),
+                     .ledger = ledger_ ? ledger_->ledger_report() : std::nullopt,
                      .store = store_.report()},
                     0);
 }
@@ -159,7 +159,9 @@ Time Launcher::poll_node() {
 }
 
 // A latecomer's disk says nothing against a survey that is running.
-void Launcher::settle_doubts(const Record& record) try { clerk_->settle_doubts(record); } catch (const Error& refusal) {
+void Launcher::settle_doubts(const Record& record) try {
+  ledger_->settle_doubts(record);
+} catch (const Error& refusal) {
   if (latecomer_) throw;
   shutdown_.end_job({.kind = Cause::Kind::kAbort, .text = refusal.what()});
 }
@@ -185,12 +187,12 @@ void Launcher::note_version(const Record& record) {
     if (const record::Member* member = record.member(keeper)) keepers.push_back(member->applicant);
   const Cause* outcome = record.outcome();
   outcome ? rendezvous_.end_job(outcome->exit_status, outcome->text) : rendezvous_.follow(keepers);
-  clerk_ ? settle_doubts(record) : store_.set_record(record);
+  ledger_ ? settle_doubts(record) : store_.set_record(record);
   narrator_.follow(record);
   meter_.follow(record);
   if (latecomer_) latecomer_->follow(record);
   station_.set_index(self ? self->index : kNoHost);
-  clerk_ ? clerk_->follow(record) : slow_hosts_.follow(record);
+  ledger_ ? ledger_->follow(record) : slow_hosts_.follow(record);
   for (const auto& [id, world] : record.worlds)
     if (world.uses(token_)) worlds_.try_emplace(id, host_, id);
 }
@@ -199,7 +201,7 @@ record::HostReport Launcher::follow_record() {
   record::HostReport report{.most_guests = station_.most_guests()};
   const Record* record = own_record();
   // Even before it knows that it is a member, since it may be drained at once.
-  if (clerk_) report.ledger = clerk_->ledger_report();
+  if (ledger_) report.ledger = ledger_->ledger_report();
   if (!record) return report;
   if (const auto reason = latecomer_ ? latecomer_->reason_to_leave() : std::nullopt) shutdown_.leave(*reason);
   shutdown_.follow(*node_);
@@ -231,11 +233,11 @@ record::HostReport Launcher::follow_record() {
       world.failure = {.kind = Cause::Kind::kHostLost,
                        .host = token_,
                        .text = fmt::format("{} {}", name_of_host(record->member(token_)->index), obstacle)};
-  if (clerk_) {
+  if (ledger_) {
     std::erase_if(worlds_, [](const auto& each) { return each.second.is_over(); });
-    clerk_->update(*record);
-    report.done_earlier = clerk_->done_earlier(*record);
-    report.doubts_ledger = clerk_->doubts_ledger();
+    ledger_->update(*record);
+    report.done_earlier = ledger_->done_earlier(*record);
+    report.doubts_ledger = ledger_->doubts_ledger();
   }
   shutdown_.add_to(report);
   report.doubt = doubt_;

@@ -10,20 +10,20 @@
 // After each pass of the loop every part is shown the present record, and this host's report is made afresh.
 #pragma once
 
-#include "launcher/drain_mailbox.h"
+#include "launcher/drain/drain_mailbox.h"
+#include "launcher/host/input_copies.h"
+#include "launcher/host/latecomer.h"
+#include "launcher/host/narrator.h"
+#include "launcher/host/task_ledger.h"
 #include "launcher/hostfile/tether.h"
-#include "launcher/input_copies.h"
-#include "launcher/latecomer.h"
 #include "launcher/mesh/rendezvous.h"
 #include "launcher/metrics/meter.h"
 #include "launcher/metrics/server.h"
-#include "launcher/narrator.h"
+#include "launcher/paxos/nodes.h"
 #include "launcher/process/signals.h"
-#include "launcher/record/nodes.h"
 #include "launcher/shutdown.h"
 #include "launcher/slow_hosts/service.h"
 #include "launcher/station.h"
-#include "launcher/task_clerk.h"
 
 namespace halyard::launcher {
 
@@ -80,7 +80,7 @@ class Launcher final : mesh::Rendezvous::Listener {
   slow_hosts::Service slow_hosts_{host_, mesh_, worlds_, meter_.progress()};
   Timer metrics_due_{loop_};
   Narrator narrator_{host_};
-  std::unique_ptr<TaskClerk> clerk_;  // with tasks
+  std::unique_ptr<TaskLedger> ledger_;  // with tasks
   Shutdown shutdown_{host_, mesh_, worlds_};
   mesh::Rendezvous rendezvous_;
   record::Nodes nodes_;

@@ -4,8 +4,8 @@
 #pragma once
 
 #include "launcher/mesh/mesh.h"
-#include "launcher/record/node.h"
-#include "launcher/world_part.h"
+#include "launcher/paxos/node.h"
+#include "launcher/world/world_part.h"
 
 namespace halyard::launcher {
 

@@ -4,7 +4,7 @@
 
 #include "inspect/server.h"
 #include "launcher/core/pipes.h"
-#include "launcher/world_part.h"
+#include "launcher/world/world_part.h"
 
 namespace halyard::launcher {
 

@@ -18,7 +18,7 @@ from typing import Any, Iterator
 from . import _files, _interrupt, _job
 from ._library import ffi, private
 
-_FLUSHED, _NOT_FLUSHED, _DOES_NOT_MATTER = 1, 3, 4  # as in src/checkpoint/flush.h
+_FLUSHED, _NOT_FLUSHED, _DOES_NOT_MATTER = 1, 3, 4  # as in src/checkpoint/files/flush.h
 _OWN_BUFFERS = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO
 
 _streams: list[weakref.ref[Any]] = []  # the collector lists none that it has frozen since

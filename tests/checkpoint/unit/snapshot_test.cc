@@ -5,7 +5,7 @@
 #include <random>
 
 #include "base/error.h"
-#include "checkpoint/snapshots.h"
+#include "checkpoint/state/snapshots.h"
 #include "halyard/grid.h"
 
 namespace halyard::checkpoint {

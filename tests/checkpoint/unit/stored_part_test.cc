@@ -1,4 +1,4 @@
-#include "checkpoint/stored_part.h"
+#include "checkpoint/storage/stored_part.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

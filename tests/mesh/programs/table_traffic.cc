@@ -3,7 +3,7 @@
 
 #include "base/endpoint.h"
 #include "launcher/core/descriptors.h"
-#include "launcher/delta_code.h"
+#include "launcher/world/delta_code.h"
 #include "mesh/restarting_world.h"
 
 using namespace halyard;

@@ -1,7 +1,7 @@
 // A planner whose every entry is chosen at once, and whose hosts say what the test tells them to.
 #pragma once
 
-#include "launcher/record/planner.h"
+#include "launcher/planner/planner.h"
 
 namespace halyard::launcher::record {
 

@@ -1,7 +1,7 @@
 // Schedules of messages that chance would hardly find.
 #include <gtest/gtest.h>
 
-#include "launcher/record/nodes.h"
+#include "launcher/paxos/nodes.h"
 
 namespace halyard::launcher::record {
 namespace {

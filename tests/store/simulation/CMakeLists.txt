@@ -1,6 +1,6 @@
 set_directory_properties(PROPERTIES LABELS one_thread)
 halyard_unit_tests(store_simulation)
-target_link_libraries(store_simulation_test PRIVATE halyard_launcher_store)
+target_link_libraries(store_simulation_test PRIVATE halyard_launcher_store halyard_launcher_paxos)
 set_tests_properties(store_simulation PROPERTIES TIMEOUT 1200) # it takes seven minutes under ASan
 
 set(open_bug $<TARGET_FILE:store_simulation_test> --gtest_also_run_disabled_tests)

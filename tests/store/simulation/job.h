@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "base/split_mix.h"
-#include "launcher/record/node.h"
+#include "launcher/paxos/node.h"
 #include "launcher/store/store.h"
 #include "store/simulation/judge.h"
 #include "store/simulation/media.h"

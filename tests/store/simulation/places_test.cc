@@ -175,7 +175,7 @@ class Places {
     return offer;
   }
 
-  // As checkpoint/storage.cc does, with start_again_if_lost.
+  // As checkpoint/storage/storage.cc does, with start_again_if_lost.
   void restore() {
     Id state = 0, read = 0;
     const size_t earlier_warnings = job_->warnings.size();

@@ -1,6 +1,6 @@
 #include "launcher/metrics/meter.h"
 
-#include "launcher/task_clerk.h"
+#include "launcher/host/task_ledger.h"
 #include "status/search.h"
 
 namespace halyard::launcher::metrics {

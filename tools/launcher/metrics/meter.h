@@ -5,14 +5,14 @@
 
 #include "inspect/metrics.h"
 #include "inspect/reader.h"
-#include "launcher/world_part.h"
+#include "launcher/world/world_part.h"
 
 namespace halyard::launcher::metrics {
 
 constexpr Duration kInterval = 500ms;  // between readings
 
 // How far the latest incarnation that has been seen here has come.
-struct Progress {
+struct StepCount {
   JobId job = 0;
   uint64_t steps = 0;
   Time read_at;
@@ -27,7 +27,7 @@ class Meter {
   void follow(const Record& record);
   // Takes a reading, and posts it for `halyard top`.
   inspect::Metrics read(const Record& record);
-  const Progress& progress() const { return progress_; }
+  const StepCount& progress() const { return progress_; }
 
  private:
   struct Save {
@@ -55,7 +55,7 @@ class Meter {
 
   std::optional<inspect::Reader> page_;
   uint64_t steps_on_page_ = 0;
-  Progress progress_;
+  StepCount progress_;
   Time opened_at_;
   std::optional<uint64_t> step_;       // it outlasts the page, so that a restart leaves no gap
   std::deque<Count> counts_{{now()}};  // never empty

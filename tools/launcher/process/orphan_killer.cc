@@ -34,7 +34,7 @@ class OrphanKiller::Guard {
 
     const Fd launcher(STDIN_FILENO);
     for (Time due = now(); take_gift(launcher); await_socket(launcher.get(), POLLIN, due))
-      if (now() >= due) due = enforce_leashes();
+      if (now() >= due) due = enforce_kill_deadlines();
     tree_.forget();
     for (size_t slot = 0; slot < slots_.size(); ++slot) end(slot);
     _exit(0);
@@ -59,7 +59,7 @@ class OrphanKiller::Guard {
   }
 
   // It takes two looks, so that a launcher which can run acts first. Returns the time for the next.
-  Time enforce_leashes() {
+  Time enforce_kill_deadlines() {
     Time next = now() + kGuardsLongestSleep;
     const std::set<size_t> seen_before = std::exchange(overdue_, {});
     tree_.forget();
@@ -122,15 +122,15 @@ OrphanKiller::~OrphanKiller() {
 }
 
 void OrphanKiller::set(size_t slot, const Family& family) {
-  set_leash(slot, {});
+  set_kill_deadline(slot, {});
   slots()[slot].mark = family.mark;
   slots()[slot].group = family.group;
 }
 
-void OrphanKiller::set_leash(size_t slot, const Leash& leash) {
-  HALYARD_ASSERT(slot < slots().size() && leash.unwatched <= leash.watched);
-  slots()[slot].watched = leash.watched;
-  slots()[slot].unwatched = leash.unwatched;
+void OrphanKiller::set_kill_deadline(size_t slot, const KillDeadline& kill_deadline) {
+  HALYARD_ASSERT(slot < slots().size() && kill_deadline.unwatched <= kill_deadline.watched);
+  slots()[slot].watched = kill_deadline.watched;
+  slots()[slot].unwatched = kill_deadline.unwatched;
 }
 
 void OrphanKiller::send(const Gift& gift, const Fd& descriptor) const {

@@ -12,7 +12,7 @@
 namespace halyard::launcher {
 
 // How long a rank may live if its launcher does no more.
-struct Leash {
+struct KillDeadline {
   Time watched = kNever;    // while its own detector would notice a failure
   Time unwatched = kNever;  // once it has reported that this is over; never the later of the two
 };
@@ -24,7 +24,7 @@ class OrphanKiller {
 
   // An empty family frees the slot.
   void set(size_t slot, const Family& family);
-  void set_leash(size_t slot, const Leash& leash);
+  void set_kill_deadline(size_t slot, const KillDeadline& kill_deadline);
   // The process that joins the job from inside a wrapper, which may have put it in another group.
   void set_member(size_t slot, const Fd& pidfd) const { send({slot, Gift::kMember}, pidfd); }
   // The launcher's end of the socket on which the rank reports.

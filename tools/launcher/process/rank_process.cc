@@ -65,7 +65,7 @@ void RankProcess::read_reports() {
     }
     if (report.kind == Report::Kind::kEndpoint) adopt(attachment);
     if (report.kind == Report::Kind::kLoaded && stage_ == Stage::kOutside)
-      forerunners_.on_loaded(sender, kept_copy(attachment));
+      predecessors_.on_loaded(sender, kept_copy(attachment));
     note(report, sender);
     listener_.on_report(*this, report, std::move(attachment));
   }
@@ -102,7 +102,7 @@ void RankProcess::note(const Report& report, pid_t sender) {
       if (wrapped_) wrapped_->exit_status = report.exit_status;
       return;
     case Report::Kind::kUnloaded:
-      return forerunners_.on_exiting(sender);
+      return predecessors_.on_exiting(sender);
     case Report::Kind::kCheckpointing:
       keeps_checkpoints_ = true;
       loop_threads_.insert(report.step);
@@ -138,7 +138,7 @@ void RankProcess::note_start(pid_t member) {
   }
   reached_init_ = true;
   will_rejoin_ = false;
-  if (!forerunners_.was_any_killed_before(member)) return;
+  if (!predecessors_.was_any_killed_before(member)) return;
   conclude({member}, false);
   kill();
 }

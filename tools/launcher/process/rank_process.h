@@ -10,7 +10,7 @@
 #include "bootstrap/control.h"
 #include "launcher/core/loop.h"
 #include "launcher/process/family.h"
-#include "launcher/process/forerunners.h"
+#include "launcher/process/predecessors.h"
 
 namespace halyard::launcher {
 
@@ -153,7 +153,7 @@ class RankProcess {
   std::optional<FdWatch> member_exit_;
   std::optional<WrappedMember> wrapped_;
   std::vector<WrappedMember> overtaken_;  // they had finalized, and still ran when the next began
-  Forerunners forerunners_;
+  Predecessors predecessors_;
   std::optional<MemberFailure> member_failure_;
   std::optional<int> wait_status_;
 

@@ -25,7 +25,7 @@ constexpr Duration kGroupCheck = 50ms;
 // Time for a wrapper whose member has failed to exit too, and so to give the status.
 constexpr Duration kForWrapperToExit = 2s;
 // So many programs of one rank are watched at once before any joins. Each takes a descriptor.
-constexpr size_t kMostForerunners = 4;
+constexpr size_t kMostPredecessors = 4;
 // Time for ranks to exit after Ctrl-C, and after an abort.
 constexpr Duration kAfterInterrupt = 3s;
 constexpr Duration kAfterAbort = 1s;

@@ -67,7 +67,7 @@ void carry_out(Record& record, const Open& change) {
   std::ranges::sort(world.placement, {}, [](const Share& share) { return share.ranks.first; });
 }
 
-void carry_out(Record& record, const Place& change) {
+void carry_out(Record& record, const PlaceTask& change) {
   Tasks& tasks = record.tasks;
   if (!record.worlds.contains(change.task)) {
     HALYARD_ASSERT(change.task == tasks.next);

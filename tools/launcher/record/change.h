@@ -44,7 +44,7 @@ struct Open {
 };
 
 // Gives hosts to a task that waits, or begins the next of the queue.
-struct Place {
+struct PlaceTask {
   WorldId task = 0;
   std::vector<Share> placement;
   HALYARD_FIELDS(task, placement)
@@ -82,7 +82,7 @@ struct End {
 };
 
 using Change = std::variant<SetMember, Departure, Refusal, SetKeepers, AskToMove, Close, Open, Release, NoteFlaw, End,
-                            CatalogChange, Place, TaskEnding, DoneEarlier, NoteFailure, NoteDoubt>;
+                            CatalogChange, PlaceTask, TaskEnding, DoneEarlier, NoteFailure, NoteDoubt>;
 using Entry = std::vector<Change>;  // what makes one version from the one before
 
 void advance(Record& record, const Entry& entry);

@@ -7,7 +7,7 @@
 
 #include "base/time.h"
 #include "launcher/core/blocks.h"
-#include "launcher/record/catalog.h"
+#include "launcher/record/catalog/catalog.h"
 #include "launcher/record/tasks.h"
 
 namespace halyard::launcher::record {

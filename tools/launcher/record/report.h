@@ -11,19 +11,19 @@ constexpr Incarnation kNoIncarnation = std::numeric_limits<Incarnation>::max();
 // For HALYARD_STEP_TIMEOUT and HALYARD_OUTSIDE_TIMEOUT: a host's ranks have all stood still for one of those times.
 struct Standstill {
   // The order is that of the likeliest culprits.
-  struct Place {
+  struct Position {
     bool waits_in_library = false;
     uint64_t step = 0;
     std::string words;  // such as "at step 7, outside the library"
     HALYARD_FIELDS(waits_in_library, step, words)
 
-    auto operator<=>(const Place&) const = default;
+    auto operator<=>(const Position&) const = default;
   };
 
   bool is_in_loop = false;  // some rank is
   bool is_past_step_timeout = false;
   bool is_past_outside_timeout = false;
-  std::map<Place, TaskSet> ranks;
+  std::map<Position, TaskSet> ranks;
   HALYARD_FIELDS(is_in_loop, is_past_step_timeout, is_past_outside_timeout, ranks)
 };
 

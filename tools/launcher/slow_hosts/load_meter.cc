@@ -10,7 +10,7 @@
 #include "base/proc.h"
 #include "base/threads.h"
 #include "launcher/slow_hosts/thresholds.h"
-#include "status/search.h"
+#include "launcher/watch/rank_page.h"
 
 namespace halyard::launcher::slow_hosts {
 namespace {
@@ -27,16 +27,6 @@ Duration time_fixed_calculation() {
 }
 
 }  // namespace
-
-std::optional<inspect::Reader> page_of(pid_t rank) {
-  std::optional<inspect::Reader> found;
-  search_for_page(rank, [&](const std::string&, const Fd& file) {
-    std::optional<inspect::Reader> page = inspect::Reader::open(file, rank);
-    if (page && page->facts().pid == rank) found = std::move(page);
-    return found.has_value();
-  });
-  return found;
-}
 
 LoadMeter::LoadMeter(std::vector<pid_t> ranks) : ranks_(std::move(ranks)) {
   for (const pid_t rank : ranks_) {

@@ -14,9 +14,6 @@
 
 namespace halyard::launcher::slow_hosts {
 
-// The status page of a process that has joined a job.
-std::optional<inspect::Reader> page_of(pid_t rank);
-
 class LoadMeter {
  public:
   // Begins a window for these processes, which have joined a job.

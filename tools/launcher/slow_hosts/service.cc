@@ -5,7 +5,7 @@
 
 namespace halyard::launcher::slow_hosts {
 
-Service::Service(const Host& host, Transport& transport, Worlds& worlds, const metrics::Progress& progress)
+Service::Service(const Host& host, Transport& transport, Worlds& worlds, const metrics::StepCount& progress)
     : host_(host),
       transport_(transport),
       worlds_(worlds),
@@ -100,7 +100,7 @@ void Service::begin_window() {
 }
 
 void Service::note_pace() {
-  const metrics::Progress began = std::exchange(window_began_, progress_);
+  const metrics::StepCount began = std::exchange(window_began_, progress_);
   if (began.steps == 0 || began.job != progress_.job || progress_.read_at <= began.read_at) return;
   const auto steps = static_cast<double>(progress_.steps - began.steps);
   const std::optional<double> gain = policy_.note_pace(steps / in_seconds(progress_.read_at - began.read_at));

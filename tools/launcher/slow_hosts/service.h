@@ -9,13 +9,13 @@
 #include "launcher/metrics/meter.h"
 #include "launcher/slow_hosts/load_meter.h"
 #include "launcher/slow_hosts/policy.h"
-#include "launcher/world_part.h"
+#include "launcher/world/world_part.h"
 
 namespace halyard::launcher::slow_hosts {
 
 class Service {
  public:
-  Service(const Host& host, Transport& transport, Worlds& worlds, const metrics::Progress& progress);
+  Service(const Host& host, Transport& transport, Worlds& worlds, const metrics::StepCount& progress);
 
   void follow(const Record& record);
   bool is_slow() const { return now() < slow_until_; }
@@ -49,7 +49,7 @@ class Service {
   const Host& host_;
   Transport& transport_;
   Worlds& worlds_;
-  const metrics::Progress& progress_;
+  const metrics::StepCount& progress_;
 
   // From the record.
   std::vector<Token> holders_;
@@ -65,7 +65,7 @@ class Service {
   Timer watch_timer_{host_.loop};
 
   Policy policy_;
-  metrics::Progress window_began_;
+  metrics::StepCount window_began_;
   std::map<HostIndex, HostLoad> loads_;
   std::map<Cut, Time> cuts_;          // with when each was last reported
   std::vector<HostIndex> announced_;  // the hosts of the move that is under way

@@ -2,7 +2,7 @@
 // *stripe*. A shard has one block for each stripe, so a change to a part touches only that much of its parity.
 #pragma once
 
-#include "launcher/record/catalog_layout.h"
+#include "launcher/record/catalog/layout.h"
 
 namespace halyard::launcher::store {
 

@@ -8,7 +8,7 @@
 #include <stdexcept>
 
 #include "base/handles.h"
-#include "launcher/record/catalog.h"
+#include "launcher/record/catalog/catalog.h"
 #include "launcher/store/code.h"
 
 namespace halyard::launcher::store {

@@ -23,11 +23,11 @@ class SameWorkNotes {
 
  private:
   void note(const record::StoredObject& object) {
-    if (!object.choice.asker || !object.choice.asker->is_same_work || !object.is_accepted()) return;
+    if (!object.choice.requester || !object.choice.requester->is_same_work || !object.is_accepted()) return;
     const CommandIdentity earlier = object.saved->checkpoint.command.identity();
-    const SameWork commands{earlier.key(), object.choice.asker->command.key()};
+    const SameWork commands{earlier.key(), object.choice.requester->command.key()};
     const bool may_differ =
-        object.saved->checkpoint.command.has_only_words() || difference(earlier, object.choice.asker->command);
+        object.saved->checkpoint.command.has_only_words() || difference(earlier, object.choice.requester->command);
     if (!may_differ || std::ranges::count(known_, commands) != 0) return;
     known_.push_back(commands);
     archive::if_possible([&] { archive::note_same_work(directory_, commands); });

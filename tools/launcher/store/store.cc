@@ -151,7 +151,7 @@ const record::Saved* Store::latest_for(const Request& request) const {
 bool Store::awaits_choice(const Request& request, record::ObjectId id) const {
   const record::StoredObject& object = context_.catalog().object(request.world, id);
   return request.asked.kind == StoreRequest::Kind::kRestore &&
-         (object.awaits_asker() || (object.saved && object.state == State::kFound && !request.asked.takes_sample));
+         (object.awaits_requester() || (object.saved && object.state == State::kFound && !request.asked.takes_sample));
 }
 
 void Store::note_acceptance(const Request& request, Use& use) const {

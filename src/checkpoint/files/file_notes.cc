@@ -1,0 +1,140 @@
+#include "checkpoint/files/file_notes.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <filesystem>
+
+#include "archive/sealed_block.h"
+#include "archive/sharing.h"
+#include "base/digest.h"
+#include "base/proc.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+constexpr archive::Magic kNotesMagic{'H', 'A', 'L', 'Y', 'F', 'I', 'L', '1'};
+
+constinit std::array<char, PATH_MAX> first_folder{};
+
+[[gnu::constructor]] void note_first_folder() {
+  if (!getcwd(first_folder.data(), first_folder.size())) first_folder[0] = 0;
+}
+
+uint64_t this_machine() {
+  static const uint64_t machine = [] {
+    const std::string name = host_name();
+    return digest(std::as_bytes(std::span(name))) | 1;
+  }();
+  return machine;
+}
+
+std::string_view what_and_cure(FileDoubt doubt) {
+  using enum FileDoubt;
+  switch (doubt) {
+    case kUnflushed:
+      return "may lack output from before the checkpoint, since no save could flush it; open it with "
+             "halyard_file_open, or give its flush to halyard_file_add";
+    case kShorter:
+      return "is shorter than at the checkpoint, and so lacks output of the saved steps; open it with "
+             "halyard_file_open, which does not empty it";
+    case kAppended:
+      return "has the output of the repeated steps twice, since it is appended to; open it with halyard_file_open";
+    case kOverwritten:
+      return "has had output of the saved steps overwritten; open it with halyard_file_open";
+    case kElsewhere:
+      return "was on another host's own disk, and what the saved steps wrote is still there; keep it on shared storage";
+    case kUnnoted:
+      return "is not in the checkpoint's notes, so its old bytes are kept, and some output may be there twice";
+    case kRepeatedOtherwise:
+      return "got output of another length when steps were repeated, and so may have a broken line; "
+             "give what differs from run to run, such as a time, a fixed width";
+    case kChanged:
+      return "no longer has the bytes that were written; let nothing else write to it, and declare one that is "
+             "rewritten with halyard_file_add";
+    case kOutOfOrder:
+      return "is not written from start to end by this rank alone; declare it with halyard_file_add instead";
+    case kUnwritten:
+      return "could not be written to its end; make room on its disk";
+    case kOfFormerRank:
+      return "is of a rank that this job does not have, and ends with output of steps that were repeated";
+  }
+  return "may be wrong";
+}
+
+}  // namespace
+
+// A host may export its disk to the others.
+bool FileNote::is_elsewhere(const struct stat& found) const {
+  return machine != 0 && machine != this_machine() && found.st_ino != inode;
+}
+
+std::string describe_doubt(const std::string& name, FileDoubt doubt) {
+  return fmt::format("the file '{}' {}", name, what_and_cure(doubt));
+}
+
+Bytes FileNotes::encode() const {
+  archive::BlockWriter writer;
+  writer.put(uint64_t{is_of_step_call});
+  const auto put_all = [&](const auto& by_name) {
+    writer.put(uint64_t{by_name.size()});
+    for (const auto& [name, value] : by_name) writer.put_text(name), writer.put(value);
+  };
+  put_all(files), put_all(doubts);
+  return std::move(writer).seal(kNotesMagic, 1);
+}
+
+std::optional<FileNotes> FileNotes::decode(ByteView bytes) {
+  std::optional<archive::ValueReader> reader = archive::unseal(kNotesMagic, bytes);
+  if (!reader) return std::nullopt;
+  FileNotes notes{.is_of_step_call = reader->get<uint64_t>() != 0};
+  const auto get_all = [&]<typename Value>(std::map<std::string, Value>& by_name) {
+    for (auto left = reader->get<uint64_t>(); left > 0 && !reader->has_overrun(); --left) {
+      std::string name = reader->get_text();
+      by_name.emplace(std::move(name), reader->get<Value>());
+    }
+  };
+  get_all(notes.files), get_all(notes.doubts);
+  return reader->has_overrun() ? std::nullopt : std::optional(std::move(notes));
+}
+
+// A path such as /dev/stdout may lead to a pipe, which has none.
+std::string name_of_file(const std::string& path) {
+  const std::filesystem::path whole = std::filesystem::absolute(path);
+  std::error_code error;
+  const std::filesystem::path resolved = weakly_canonical(whole, error);
+  return name_of_resolved_file(error || (exists(whole, error) && !exists(resolved, error)) ? whole : resolved);
+}
+
+std::string name_of_resolved_file(const std::string& path) {
+  const std::string_view folder = first_folder.data();
+  const bool is_within = folder.size() > 1 && path.starts_with(folder) && path[folder.size()] == '/';
+  return is_within ? path.substr(folder.size() + 1) : path;
+}
+
+std::string path_of_file(const std::string& name) {
+  return name.starts_with('/') ? name : fmt::format("{}/{}", first_folder.data(), name);
+}
+
+// A plain stat on NFS may give a size from before another host wrote.
+struct stat facts_of_file(const std::string& name) {
+  struct stat facts {};
+  struct statx fresh {};
+  if (statx(AT_FDCWD, path_of_file(name).c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &fresh) != 0) return facts;
+  facts.st_mode = fresh.stx_mode;
+  facts.st_dev = makedev(fresh.stx_dev_major, fresh.stx_dev_minor);
+  facts.st_ino = fresh.stx_ino;
+  facts.st_ctim = {fresh.stx_ctime.tv_sec, fresh.stx_ctime.tv_nsec};
+  facts.st_size = static_cast<off_t>(fresh.stx_size);
+  return facts;
+}
+
+uint64_t local_machine_of(const std::string& name) {
+  return archive::is_of_a_local_kind(path_of_file(name)) ? this_machine() : 0;
+}
+
+}  // namespace halyard::checkpoint

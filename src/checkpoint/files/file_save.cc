@@ -1,0 +1,97 @@
+#include "checkpoint/files/file_save.h"
+
+#include <fcntl.h>
+
+#include <filesystem>
+#include <set>
+
+#include "checkpoint/files/descriptor_facts.h"
+#include "checkpoint/session/thresholds.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+// What earlier saves have synced. It is never destroyed, since an exit handler may save.
+struct SyncedFiles {
+  struct Synced {
+    ino_t inode = 0;
+    std::pair<time_t, long> change{};  // zero if a later change might get the same time
+  };
+  std::mutex mutex;  // held throughout a save's syncs, so that none relies on another's that is unfinished
+  std::map<std::string, Synced> by_name;
+  std::set<std::string> declared;
+};
+SyncedFiles& synced_files() {
+  static auto* const files = new SyncedFiles;
+  return *files;
+}
+
+// Some kinds of file cannot be synced.
+int error_of_sync(long result) { return result == 0 || errno == EINVAL || errno == EROFS ? 0 : errno; }
+
+int sync_path(const std::string& path) {
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  return file ? error_of_sync(fsync(file.get())) : 0;
+}
+
+// It uses the program's own descriptor, since closing another would drop the program's locks. The program may close it
+// at any moment.
+int sync_open_file(const SeenFile& file) {
+  const int error = error_of_sync(syscall(SYS_fdatasync, file.descriptor));
+  struct stat facts {};
+  const bool is_same = stat_any_descriptor(file.descriptor, &facts) == 0 && facts.st_dev == file.facts.st_dev &&
+                       facts.st_ino == file.facts.st_ino;
+  return is_same && error != EBADF ? error : sync_closed_file(file.name);
+}
+
+std::string folder_of(const std::string& name) { return std::filesystem::path(path_of_file(name)).parent_path(); }
+
+int sync_others(std::span<const SeenFile> files, std::set<std::string>& folders, FunctionRef<void()> check) {
+  std::map<std::string, SyncedFiles::Synced> before = synced_files().by_name, after;
+  std::vector<const SeenFile*> changed;
+  for (const SeenFile& file : files) {
+    if (!S_ISREG(file.facts.st_mode)) continue;
+    const std::pair change(file.facts.st_ctim.tv_sec, file.facts.st_ctim.tv_nsec);
+    const auto known = before.extract(file.name);
+    const bool is_new = !known || known.mapped().inode != file.facts.st_ino;
+    if (is_new && !file.is_only_synced) folders.insert(folder_of(file.name));
+    if (is_new || known.mapped().change != change || file.is_only_synced) changed.push_back(&file);
+    const bool is_settled = change.first + kCoarsestFileTime.count() < time(nullptr);
+    after[file.name] = {file.facts.st_ino, is_settled ? change : std::pair<time_t, long>()};
+  }
+  int error = 0;
+  // With all under way at once, one commit of a journal serves them all.
+  for (const SeenFile* file : changed) syscall(SYS_sync_file_range, file->descriptor, 0L, 0L, SYNC_FILE_RANGE_WRITE);
+  for (const SeenFile* file : changed) error = std::max(error, sync_open_file(*file)), check();
+  for (const auto& [name, closed] : before)
+    if (const struct stat facts = facts_of_file(name); facts.st_ino == closed.inode)
+      error = std::max(error, sync_closed_file(name));
+  if (error == 0) synced_files().by_name = std::move(after);
+  return error;
+}
+
+}  // namespace
+
+void FileSave::complete(FunctionRef<void()> check) try {
+  const std::lock_guard lock(synced_files().mutex);
+  std::set<std::string> folders;
+  for (const auto& [name, file] : declared) sync_file_range(file->file().get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  for (const auto& [name, file] : declared) {
+    FileNote& note = notes.files.at(name);
+    // A file that has just been emptied has no digest, and the next restore refuses it.
+    note.begin.digest = file->digest_up_to(note.begin.length, check).value_or(0);
+    note.end.digest = file->digest_up_to(note.end.length, check).value_or(0);
+    file->sync(note.end.length);
+    if (synced_files().declared.insert(name).second) folders.insert(folder_of(name));
+  }
+  error = std::max(error, sync_others(others, folders, check));
+  for (const std::string& folder : folders) error = std::max(error, sync_path(folder));
+  declared.clear();  // which may close files
+} catch (const std::system_error& failure) {
+  error = failure.code().value();
+}
+
+int sync_closed_file(const std::string& name) { return sync_path(path_of_file(name)); }
+int sync_folder_of(const std::string& name) { return sync_path(folder_of(name)); }
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,30 @@
+// One save's work on the program's files. The program's thread has flushed them and taken their lengths. What takes
+// time is left for the background: reading their new bytes, and syncing.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "checkpoint/files/declared_file.h"
+#include "checkpoint/files/undeclared_files.h"
+
+namespace halyard::checkpoint {
+
+struct FileSave {
+  FileNotes notes;
+  size_t notes_bytes = 0;
+  std::vector<std::pair<std::string, std::shared_ptr<FileOnDisk>>> declared;
+  std::vector<SeenFile> others;
+  int error = 0;        // an errno
+  std::string warning;  // of what a restart would do
+
+  // Fills in the digests. When it returns with no `error`, the files and their names survive a loss of power. It
+  // throws only what `check` does.
+  void complete(FunctionRef<void()> check);
+};
+
+// For a file that the program has closed. Both return 0 or an errno.
+int sync_closed_file(const std::string& name);
+int sync_folder_of(const std::string& name);
+
+}  // namespace halyard::checkpoint

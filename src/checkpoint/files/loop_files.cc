@@ -1,0 +1,108 @@
+#include "checkpoint/files/loop_files.h"
+
+#include "checkpoint/session/own_work.h"
+#include "collective/operations.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+// A note that is merely carried on may be out of date.
+void merge_notes(const std::map<std::string, FileNote>& from, std::map<std::string, FileNote>& into) {
+  const auto weight = [](const FileNote& note) {
+    return std::tuple(note.kind == FileNote::Kind::kUnflushed, note.end.length);
+  };
+  for (const auto& [name, note] : from)
+    if (const auto [known, is_new] = into.emplace(name, note); weight(note) > weight(known->second))
+      known->second = note;
+}
+
+// Collective.
+std::map<std::string, FileNote> notes_of_all_members(Agreement& agreement, Group& group, const FileNotes& own) {
+  Bytes bytes = own.encode();
+  uint64_t room = own.files.empty() ? 0 : bytes.size();
+  agreement.maximum(room);
+  std::map<std::string, FileNote> merged;
+  if (room == 0) return merged;
+  bytes.resize(room);
+  Bytes all(room * group.members().size());
+  allgather(group, bytes, all);
+  for (size_t at = 0; at < all.size(); at += room)
+    merge_notes(FileNotes::decode(ByteView(all).subspan(at, room)).value_or(FileNotes()).files, merged);
+  return merged;
+}
+
+}  // namespace
+
+void LoopFiles::compare(Agreement& agreement, const archive::NotesOfParts& saved, bool is_recut) {
+  found_ = {};
+  for (const auto& [member, bytes] : saved) {
+    std::optional<FileNotes> notes = FileNotes::decode(bytes);
+    if (!notes) continue;
+    if (!found_.notes) found_.notes = FileNotes{.is_of_step_call = notes->is_of_step_call};
+    merge_notes(notes->files, found_.notes->files);
+    found_.notes->doubts.merge(notes->doubts);
+  }
+  if (found_.notes) found_.own = found_.notes->files;
+  if (is_recut) share_after_recut(agreement, saved);
+  agreement.attempt([&] { files_.compare(session_.agent(), found_, [&] { session_.check(); }); });
+  refusing_for_good(session_.agent(), [&] { agreement.maximum_of_each({}); });
+}
+
+// Any member may now be the one that opens a file. One of a rank that has gone, which none opens, keeps its tail.
+void LoopFiles::share_after_recut(Agreement& agreement, const archive::NotesOfParts& saved) {
+  Group& group = session_.group();
+  struct {
+    uint64_t has_notes, is_of_step_call;
+  } words{found_.notes.has_value(), found_.notes && found_.notes->is_of_step_call};
+  agreement.maximum(words);
+  if (!words.has_notes) return;
+  if (!found_.notes) found_.notes = FileNotes{.is_of_step_call = words.is_of_step_call != 0};
+  FileNotes declared{.files = found_.own};
+  std::erase_if(declared.files, [](const auto& each) { return !each.second.has_digest(); });
+  declared.files = notes_of_all_members(agreement, group, declared);
+  merge_notes(declared.files, found_.notes->files);
+  std::erase_if(declared.files, [&](const auto& each) { return !files_.is_open(each.first); });
+  const std::map<std::string, FileNote> opened = notes_of_all_members(agreement, group, declared);
+  std::erase_if(found_.own, [&](const auto& each) { return opened.contains(each.first); });
+  for (const auto& [member, bytes] : saved) {
+    if (std::cmp_less(member, group.members().size())) continue;
+    for (const auto& [name, note] : FileNotes::decode(bytes).value_or(FileNotes()).files)
+      if (note.kind == FileNote::Kind::kOpened && !opened.contains(name) &&
+          std::cmp_not_equal(facts_of_file(name).st_size, found_.notes->files.at(name).end.length))
+        found_.notes->doubts.emplace(name, FileDoubt::kOfFormerRank);
+  }
+}
+
+void LoopFiles::restore(uint64_t step) {
+  restore_ = files_.restore(session_.identity(), found_);
+  is_step_call_ = !found_.notes || found_.notes->is_of_step_call;
+  found_ = {};
+  first_step_ = step, phase_ = Phase::kBeforeAnyCall;
+}
+
+void LoopFiles::start() {
+  restore_ = files_.start_loop(session_.agent(), session_.identity());
+  is_step_call_ = false;
+  first_step_ = 0, phase_ = Phase::kBeforeAnyCall;
+}
+
+void LoopFiles::on_call(uint64_t step, bool is_step) {
+  if (phase_ != Phase::kGoneOn && step != first_step_) {
+    files_.after_first_step(session_.agent());
+    phase_ = Phase::kGoneOn;
+  } else if (phase_ == Phase::kBeforeAnyCall) {
+    files_.before_steps(restore_, is_step && is_step_call_);
+    phase_ = Phase::kAtFirstStep;
+  }
+  is_step_call_ = is_step;
+  files_.at_each_call();
+}
+
+void LoopFiles::begin_save() { save_ = files_.begin_save(session_.agent(), session_.identity(), is_step_call_); }
+
+void LoopFiles::finish() {
+  const OwnWork work(session_);
+  files_.finish_loop(session_.agent());
+}
+
+}  // namespace halyard::checkpoint

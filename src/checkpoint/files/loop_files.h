@@ -1,0 +1,46 @@
+// One checkpoint object's dealings with the process's files.
+#pragma once
+
+#include "archive/part.h"
+#include "checkpoint/files/output_files.h"
+#include "checkpoint/session/agreement.h"
+
+namespace halyard::checkpoint {
+
+class LoopFiles {
+ public:
+  explicit LoopFiles(const Session& session) : session_(session) {}
+  LoopFiles(const LoopFiles&) = delete;
+  ~LoopFiles() { leave(); }
+
+  // Collective. Throws at every member if some file is not as the checkpoint has noted it.
+  void compare(Agreement& agreement, const archive::NotesOfParts& saved, bool is_recut);
+  // After that, unless the loop starts from its initial state.
+  void restore(uint64_t step);
+  void start();
+
+  void on_call(uint64_t step, bool is_step);
+  // Flushes. Of a save that comes before any call, the notes are as good as those that were restored.
+  void begin_save();
+  size_t notes_bytes() const { return save_.notes_bytes; }
+  // For the save's thread.
+  FileSave& save() { return save_; }
+  void finish();
+  void leave() { files_.leave_loop(session_.identity()); }
+
+ private:
+  enum class Phase : uint8_t { kBeforeAnyCall, kAtFirstStep, kGoneOn };
+
+  void share_after_recut(Agreement& agreement, const archive::NotesOfParts& saved);
+
+  const Session& session_;
+  OutputFiles& files_ = OutputFiles::of_process();
+  OutputFiles::Found found_;
+  FileSave save_;
+  Phase phase_ = Phase::kGoneOn;
+  uint64_t first_step_ = 0;
+  uint64_t restore_ = 0;
+  bool is_step_call_ = false;  // the latest call, or before any the one that has saved
+};
+
+}  // namespace halyard::checkpoint

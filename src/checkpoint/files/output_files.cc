@@ -1,0 +1,323 @@
+#include "checkpoint/files/output_files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "base/digest.h"
+#include "checkpoint/session/session.h"
+#include "checkpoint/session/thresholds.h"
+#include "halyard/file.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+static_assert(HALYARD_EXIT_FILE_IN_DOUBT == kFileInDoubtStatus);
+
+// As see_files names it.
+std::string name_of_output(const std::string& path) {
+  struct stat facts {
+  }, standard{};
+  if (stat(path.c_str(), &facts) != 0 || fstat(STDOUT_FILENO, &standard) != 0) return name_of_file(path);
+  const bool is_standard = facts.st_dev == standard.st_dev && facts.st_ino == standard.st_ino &&
+                           (!S_ISREG(facts.st_mode) || facts.st_nlink == 0);
+  return is_standard || is_inherited(facts) ? kNameOfStandardOutput : name_of_file(path);
+}
+
+bool can_go_back(const std::string& path) {
+  struct stat facts {};
+  return stat(path.c_str(), &facts) != 0 || (S_ISREG(facts.st_mode) && name_of_output(path) != kNameOfStandardOutput);
+}
+
+[[noreturn]] void fail_to(const char* verb, const std::string& what, int error) {
+  fail(HALYARD_NO_RESOURCES, "cannot {} {}: {}", verb, what, std::generic_category().message(error));
+}
+
+}  // namespace
+
+void refusing_for_good(Agent& agent, FunctionRef<void()> work) try { work(); } catch (const Error& error) {
+  if (error.status() == HALYARD_MISMATCH) agent.bootstrap().report({.kind = Report::Kind::kMustNotRestart}, {});
+  throw;
+}
+
+OutputFiles& OutputFiles::of_process() {
+  static auto* const files = new OutputFiles;
+  return *files;
+}
+
+void OutputFiles::locked(FunctionRef<void()> work) {
+  const std::lock_guard lock(mutex_);
+  try {
+    work();
+  } catch (const std::system_error& error) {
+    note_failed_flush(error.code().value());
+  }
+  is_any_staged_ = declared_.is_any_staged();
+}
+
+void OutputFiles::open(Agent& agent, const std::string& path, int descriptor, FileHooks hooks) try {
+  const std::lock_guard lock(mutex_);
+  take_settings(agent);
+  if (!can_go_back(path)) {
+    const Fd stream(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+    if (!stream || dup3(stream.get(), descriptor, O_CLOEXEC) < 0) fail_to("open", '\'' + path + '\'', errno);
+    added_[streams_[descriptor] = name_of_output(path)] = std::move(hooks.flush);
+    return;
+  }
+  require_loops_in_one_thread(true);
+  const std::string name = name_of_file(path);
+  const uint64_t key = mix(agent.bootstrap().launch().job, world_incarnation.load());
+  refusing_for_good(agent, [&] {
+    const DeclaredFile& file = declared_.open(name, descriptor, std::move(hooks), key);
+    if (file.is_staged()) is_any_staged_ = true;
+  });
+  watch_.end(name);
+  note_own_disk(agent, name);
+  watch_exit();
+} catch (const std::system_error& error) {
+  fail_to("open", '\'' + path + '\'', error.code().value());
+}
+
+void OutputFiles::close(Agent* agent, int descriptor) try {
+  const std::lock_guard lock(mutex_);
+  if (const auto stream = streams_.extract(descriptor)) return void(added_.erase(stream.mapped()));
+  if (exit_watcher_ != getpid()) return;  // a forked child's
+  declared_.close(descriptor, agent ? is_incarnation_over(*agent) : has_failed_.load());
+  if (has_gone_on_) announce(agent);
+} catch (const std::system_error& error) {
+  fail_to("write", "a file that is being closed", error.code().value());
+}
+
+void OutputFiles::add(Agent& agent, const std::string& path, std::function<int()> flush) {
+  const std::lock_guard lock(mutex_);
+  take_settings(agent);
+  const std::string name = name_of_output(path);
+  if (declared_.is_open(name))
+    fail(HALYARD_INVALID_ARGUMENT, "'{}' is from halyard_file_open, and needs no more", name);
+  if (const auto note = restored_.find(name); note != restored_.end())
+    refusing_for_good(agent, [&] { require_length(name, note->second); });
+  added_[name] = std::move(flush);
+  if (can_go_back(path)) note_own_disk(agent, name);
+}
+
+void OutputFiles::remove(const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  const std::string name = name_of_output(path);
+  if (added_.erase(name) == 0) fail(HALYARD_INVALID_ARGUMENT, "'{}' has not been given to halyard_file_add", name);
+  if (const int error = can_go_back(path) ? std::max(sync_closed_file(name), sync_folder_of(name)) : 0)
+    fail_to("sync", '\'' + name + '\'', error);
+}
+
+void OutputFiles::ignore(const std::string& pattern) {
+  const std::lock_guard lock(mutex_);
+  doubts_.ignore(pattern);
+}
+
+bool OutputFiles::is_open(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  return declared_.is_open(name);
+}
+
+void OutputFiles::take_settings(const Agent& agent) {
+  for (const std::string& pattern : agent.settings().ignored_files) doubts_.ignore(pattern);
+}
+
+// A loop's restore takes back every file, even one that another thread's loop is writing.
+void OutputFiles::require_loops_in_one_thread(bool opens) const {
+  const auto is_apart = [&](const auto& loop) { return loop.second != loops_.begin()->second; };
+  if ((opens || declared_.is_any_open()) && std::ranges::any_of(loops_, is_apart))
+    fail(HALYARD_INVALID_ARGUMENT,
+         "files from halyard_file_open cannot go back with loops that run in several threads at once; have each step "
+         "write at a place of its own, and use halyard_file_add");
+}
+
+void OutputFiles::note_own_disk(Agent& agent, const std::string& name) {
+  if (agent.bootstrap().launch().hosts == 1 || doubts_.is_ignored(name) || local_machine_of(name) == 0) return;
+  if (agent.bootstrap().launch().page) agent.bootstrap().report({.kind = Report::Kind::kKeepsLocalFile}, {});
+  if (std::exchange(has_told_of_own_disk_, true) || world_incarnation > 0) return;
+  std::fprintf(stderr,
+               "halyard: warning: at rank %d, the file '%s' is on this host's own disk, and cannot follow the rank to "
+               "another; keep it on shared storage\n",
+               agent.self().rank, name.c_str());
+}
+
+void OutputFiles::require_length(const std::string& name, const FileNote& note) const {
+  const struct stat facts = facts_of_file(name);
+  if (std::cmp_greater_equal(facts.st_size, note.end.length) || note.is_elsewhere(facts) || doubts_.is_ignored(name))
+    return;
+  fail(HALYARD_MISMATCH,
+       "the file '{0}' had {1} bytes at the checkpoint, and now has {2}; create it only at step 0; put it back, or set "
+       "HALYARD_IGNORE_FILES={0} to go on without those bytes, or start afresh",
+       name, note.end.length, facts.st_size);
+}
+
+void OutputFiles::compare(Agent& agent, Found& found, FunctionRef<void()> check) {
+  const std::lock_guard lock(mutex_);
+  take_settings(agent);
+  if (!found.notes) return;
+  doubts_.all().insert(found.notes->doubts.begin(), found.notes->doubts.end());
+  found.matches = declared_.compare(*found.notes, check);
+  for (const auto& [name, note] : found.own)
+    if (added_.contains(name) && !found.notes->doubts.contains(name)) require_length(name, note);
+}
+
+void OutputFiles::enter_loop(uint64_t loop) {
+  loops_[loop] = std::this_thread::get_id();
+  require_loops_in_one_thread(false);
+  has_failed_ = is_finalized_ = false;
+}
+
+void OutputFiles::leave_loop(uint64_t loop) {
+  const std::lock_guard lock(mutex_);
+  loops_.erase(loop);
+}
+
+uint64_t OutputFiles::restore(uint64_t loop, const Found& found) {
+  const std::lock_guard lock(mutex_);
+  enter_loop(loop);
+  declared_.restore(loop, found.notes ? &*found.notes : nullptr, found.own, found.matches);
+  is_any_staged_ = declared_.is_any_staged();
+  has_gone_on_ = false;
+  restored_.clear();
+  for (const auto& [name, note] : found.own) {
+    if (note.has_digest() || declared_.is_open(name) || doubts_.is_ignored(name)) continue;
+    if (!found.notes || !found.notes->doubts.contains(name)) restored_[name] = note;
+    watch_.begin(name, note, doubts_.all());
+  }
+  for (const auto& [name, note] : found.own)
+    if (note.kind == FileNote::Kind::kUnflushed) doubts_.add(name, FileDoubt::kUnflushed);
+  return ++restores_;
+}
+
+uint64_t OutputFiles::start_loop(Agent& agent, uint64_t loop) {
+  const std::lock_guard lock(mutex_);
+  take_settings(agent);
+  enter_loop(loop);
+  locked([&] { declared_.start_loop(loop); });
+  return ++restores_;
+}
+
+void OutputFiles::before_steps(uint64_t restore, bool is_noted_call) {
+  locked([&] {
+    if (is_noted_call && restore == restores_) declared_.reach_noted_call();
+    if (!has_gone_on_) look(FileWatch::Moment::kBeforeSteps);
+  });
+}
+
+void OutputFiles::after_first_step(Agent& agent) {
+  locked([&] {
+    if (!std::exchange(has_gone_on_, true)) look(FileWatch::Moment::kAfterAStep);
+    restored_.clear();
+    announce(&agent);
+  });
+}
+
+void OutputFiles::commit_ripe_stages() {
+  locked([&] {
+    if (has_gone_on_) declared_.commit_ripe_stages();
+  });
+}
+
+std::vector<SeenFile> OutputFiles::flush_undeclared() {
+  const auto added = added_;  // from which a flush may remove its own
+  for (const auto& [name, flush] : added)
+    if (flush && added_.contains(name)) note_failed_flush(flush());
+  std::vector<SeenFile> files = see_files(flush_output());
+  std::erase_if(files, [&](const SeenFile& file) { return doubts_.is_ignored(file.name); });
+  std::set<std::string> closed;
+  for (const auto& each : added_) closed.insert(each.first);
+  for (SeenFile& file : files) {
+    if (!added_.contains(file.name)) continue;
+    closed.erase(file.name);
+    file.note.kind = FileNote::Kind::kFlushed;
+    file.is_only_synced |= !S_ISREG(file.facts.st_mode) || file.name == kNameOfStandardOutput;
+  }
+  for (const std::string& name : closed)
+    if (std::optional<SeenFile> file = see_closed_file(name)) files.push_back(std::move(*file));
+  return files;
+}
+
+void OutputFiles::look(FileWatch::Moment moment) {
+  if (!watch_.is_empty()) watch_.look(flush_undeclared(), moment, doubts_.all());
+}
+
+std::string OutputFiles::warning_about(std::span<const SeenFile> files) {
+  for (const SeenFile& file : files) {
+    const bool is_unflushed = file.note.kind == FileNote::Kind::kUnflushed;
+    if (file.is_only_synced || warned_of_.size() >= kMostNamedFiles || doubts_.is_excused(file.name)) continue;
+    if ((is_unflushed || (file.note.appends != 0 && file.note.end.length > 0)) && warned_of_.insert(file.name).second)
+      return fmt::format(
+          "a restart could {0} output of the file '{1}', and the job would then end with status {2}; open it with "
+          "halyard_file_open{3}, or set HALYARD_IGNORE_FILES={1}",
+          is_unflushed ? "lose" : "repeat", file.name, kFileInDoubtStatus,
+          is_unflushed ? ", or give its flush to halyard_file_add" : "");
+  }
+  return "";
+}
+
+FileSave OutputFiles::begin_save(Agent& agent, uint64_t loop, bool is_step_call) {
+  FileSave save{.notes = {.is_of_step_call = is_step_call}};
+  locked([&] {
+    save.others = flush_undeclared();
+    for (const SeenFile& file : save.others)
+      if (!file.is_only_synced) save.notes.files[file.name] = file.note;
+    if (has_gone_on_) watch_.look(save.others, FileWatch::Moment::kLast, doubts_.all());
+    watch_.put_notes_back(save.notes.files);
+    declared_.save(loop, save);
+    if (has_gone_on_) announce(&agent);
+    save.notes.doubts = doubts_.all();
+    save.warning = warning_about(save.others);
+  });
+  save.notes_bytes = save.notes.encode().size();
+  save.error = failed_flush();
+  return save;
+}
+
+void OutputFiles::finish_loop(Agent& agent) {
+  locked([&] {
+    has_gone_on_ = true;
+    restored_.clear();
+    look(FileWatch::Moment::kLast);
+    declared_.finish_loop();
+    announce(&agent);
+  });
+}
+
+void OutputFiles::finalize(Agent& agent) {
+  const std::lock_guard lock(mutex_);
+  if (is_incarnation_over(agent)) return note_failure();
+  doubts_.repeat();
+  if (has_gone_on_) look(FileWatch::Moment::kLast);
+  has_gone_on_ = is_finalized_ = true;
+  const std::optional<Error> error = error_of([&] { declared_.finalize(); });
+  announce(&agent);
+  if (error) fail(HALYARD_NO_RESOURCES, "cannot write a file from halyard_file_open: {}", error->what());
+  if (is_exiting_well_) watch_exit();  // this is an exit handler that has come after ours
+}
+
+void OutputFiles::announce(Agent* agent) {
+  doubts_.announce(agent);
+  if (doubts_.is_status_owed()) watch_exit();
+}
+
+void OutputFiles::watch_exit() {
+  if (std::exchange(exit_watcher_, getpid()) != 0 && !is_exiting_well_) return;
+  on_exit([](int status, void*) { of_process().at_exit(status); }, nullptr);
+}
+
+// Only the status shows that the program has done all its work. glibc lets a handler call exit again.
+void OutputFiles::at_exit(int status) {
+  if (status != 0 || exit_watcher_ != getpid()) return;
+  std::unique_lock lock(mutex_);
+  is_exiting_well_ = true;
+  if (!is_finalized_ || has_failed_) return;
+  const std::optional<Error> error = error_of([&] { declared_.drop_tails(); });
+  if (error) std::fprintf(stderr, "halyard: cannot write a file from halyard_file_open: %s\n", error->what());
+  doubts_.announce(nullptr);
+  lock.unlock();
+  if (error || doubts_.is_status_owed()) std::exit(kFileInDoubtStatus);
+}
+
+}  // namespace halyard::checkpoint

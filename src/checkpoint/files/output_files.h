@@ -1,0 +1,90 @@
+// The program's output files, which belong to the process and not to one checkpoint object or incarnation.
+// journal/files-go-back.md has the design. Any thread may call.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "checkpoint/files/declared_files.h"
+
+namespace halyard::checkpoint {
+
+// If `work` throws HALYARD_MISMATCH, the launcher is told that a restart would only find the same.
+void refusing_for_good(Agent& agent, FunctionRef<void()> work);
+
+class OutputFiles {
+ public:
+  // It is never destroyed, since an exit handler may save.
+  static OutputFiles& of_process();
+
+  // As in halyard/file.h. `open` makes `descriptor` lead to the file, and the caller closes that after `close`.
+  void open(Agent& agent, const std::string& path, int descriptor, FileHooks hooks);
+  void close(Agent* agent, int descriptor);
+  void add(Agent& agent, const std::string& path, std::function<int()> flush);
+  void remove(const std::string& path);
+  void ignore(const std::string& pattern);
+
+  // What one restore has found.
+  struct Found {
+    std::optional<FileNotes> notes;       // with what other members have saved of declared files, after a recut
+    std::map<std::string, FileNote> own;  // those that this member answers for
+    DeclaredFiles::Matches matches;
+  };
+  bool is_open(const std::string& name);
+  // It changes no file. Throws HALYARD_MISMATCH if one is not as noted.
+  void compare(Agent& agent, Found& found, FunctionRef<void()> check);
+  // These two return a number that `before_steps` compares. `loop` stands for the checkpoint object.
+  uint64_t restore(uint64_t loop, const Found& found);
+  uint64_t start_loop(Agent& agent, uint64_t loop);
+  // At a loop's first call, if that is for the step which it has restored.
+  void before_steps(uint64_t restore, bool is_noted_call);
+  void after_first_step(Agent& agent);
+  void at_each_call() {
+    if (is_any_staged_.load(std::memory_order_relaxed)) commit_ripe_stages();  // a hint; the mutex orders the rest
+  }
+  FileSave begin_save(Agent& agent, uint64_t loop, bool is_step_call);
+  void finish_loop(Agent& agent);
+  void leave_loop(uint64_t loop);
+  // halyard_finalize has succeeded so far, or has failed.
+  void finalize(Agent& agent);
+  void note_failure() { has_failed_ = true; }
+
+ private:
+  OutputFiles() = default;
+
+  // Runs `work` under the mutex. A disk's error fails the next save.
+  void locked(FunctionRef<void()> work);
+  void enter_loop(uint64_t loop);
+  void require_loops_in_one_thread(bool opens) const;
+  void take_settings(const Agent& agent);
+  void note_own_disk(Agent& agent, const std::string& name);
+  void require_length(const std::string& name, const FileNote& note) const;
+  void commit_ripe_stages();
+  std::vector<SeenFile> flush_undeclared();
+  void look(FileWatch::Moment moment);
+  std::string warning_about(std::span<const SeenFile> files);
+  void announce(Agent* agent);
+  void watch_exit();
+  void at_exit(int status);
+
+  // A flush may close a file, as when Python collects garbage.
+  std::recursive_mutex mutex_;
+  Doubts doubts_;
+  DeclaredFiles declared_{doubts_};
+  FileWatch watch_;
+  std::map<std::string, std::function<int()>> added_;
+  std::map<int, std::string> streams_;        // opened, but no regular files, and so only added
+  std::map<std::string, FileNote> restored_;  // until the steps have gone on
+  std::map<uint64_t, std::thread::id> loops_;
+  std::set<std::string> warned_of_;
+  uint64_t restores_ = 0;
+  std::atomic<bool> is_any_staged_ = false;
+  std::atomic<bool> has_failed_ = false;
+  bool has_gone_on_ = true;  // since the latest restore
+  bool has_told_of_own_disk_ = false;
+  bool is_finalized_ = false, is_exiting_well_ = false;
+  pid_t exit_watcher_ = 0;
+};
+
+}  // namespace halyard::checkpoint

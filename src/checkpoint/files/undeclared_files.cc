@@ -1,0 +1,176 @@
+#include "checkpoint/files/undeclared_files.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstdlib>
+
+#include "base/error.h"
+#include "base/handles.h"
+#include "checkpoint/files/descriptor_facts.h"
+#include "checkpoint/session/thresholds.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+// The folder is open, since finding it again for each descriptor would take twice as long.
+std::string path_behind(const Fd& folder, int descriptor) {
+  std::array<char, PATH_MAX> path;
+  const std::string name = (folder ? "" : "/proc/thread-self/fd/") + std::to_string(descriptor);
+  const ssize_t bytes = readlinkat(folder.get(), name.c_str(), path.data(), path.size());
+  return {path.data(), static_cast<size_t>(std::max<ssize_t>(bytes, 0))};
+}
+
+// The kernel's files, shared memory, and the folders that MPI's launcher has made for it.
+bool is_no_output(const std::string& path, const Output& output) {
+  if (path.starts_with("/proc/") || path.starts_with("/sys/")) return true;
+  if (output.flushed != Flushed::kUnknown) return false;
+  if (path.starts_with("/dev/shm/") && path.find('/', 9) == path.npos) return true;
+  if (path.starts_with("/dev/hugepages/") || path.find("/.halyard-") != path.npos) return true;  // see NewFile
+  constexpr std::array kFoldersOfMpi{"OMPI_FILE_LOCATION", "OMPI_MCA_orte_top_session_dir", "PMIX_DSTORE_21_BASE_PATH",
+                                     "PMIX_DSTORE_ESH_BASE_PATH", "HALYARD_REHEARSAL"};
+  return std::ranges::any_of(kFoldersOfMpi, [&](const char* variable) {
+    const char* const folder = std::getenv(variable);
+    return folder && *folder && path.starts_with(std::string(folder) + '/');
+  });
+}
+
+// A pipe is like the standard output, whose lines may come twice. So only one that was not flushed matters.
+std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::map<dev_t, uint64_t>& machines) {
+  if (output.flushed == Flushed::kDoesNotMatter) return std::nullopt;
+  const std::string path = path_behind(folder, output.descriptor);
+  SeenFile file{path.starts_with('/') ? name_of_resolved_file(path) : kNameOfStandardOutput, output.descriptor,
+                output.facts};
+  if (!output.is_file() || output.facts.st_nlink == 0 || is_inherited(output.facts)) {
+    file.note.kind = FileNote::Kind::kUnflushed;
+    file.is_only_synced = output.flushed != Flushed::kNo;
+    if (output.is_file() || output.descriptor == STDOUT_FILENO) file.name = kNameOfStandardOutput;
+    return file.is_only_synced && !output.is_file() ? std::nullopt : std::optional(file);
+  }
+  if (is_no_output(path, output) || stat_any_descriptor(output.descriptor, &file.facts) != 0 ||
+      file.facts.st_ino != output.facts.st_ino || file.facts.st_nlink == 0)
+    return std::nullopt;
+  const auto [machine, is_new] = machines.try_emplace(file.facts.st_dev);
+  if (is_new) machine->second = local_machine_of(file.name);
+  const auto length = static_cast<uint64_t>(file.facts.st_size);
+  file.offset = std::max(syscall(SYS_lseek, output.descriptor, 0L, SEEK_CUR), 0L);
+  const bool is_flushed = output.flushed == Flushed::kYes || output.flushed == Flushed::kSequential;
+  file.note = {.kind = is_flushed ? FileNote::Kind::kFlushed : FileNote::Kind::kUnflushed,
+               .appends = (output.flags & O_APPEND) != 0 || output.flushed == Flushed::kSequential,
+               .is_at_end = file.offset == length,
+               .end = {length},
+               .machine = machine->second,
+               .inode = file.facts.st_ino};
+  return file;
+}
+
+// As much of that as there is.
+Bytes sample_of(const std::string& name, uint64_t offset, size_t bytes) {
+  if (bytes == 0) return {};
+  const Fd file(open(path_of_file(name).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  Bytes sample(bytes);
+  sample.resize(file ? std::max<ssize_t>(pread(file.get(), sample.data(), bytes, static_cast<off_t>(offset)), 0) : 0);
+  return sample;
+}
+
+Bytes sample_before(const std::string& name, uint64_t length) {
+  const size_t bytes = std::min(kFileSampleBytes, length);
+  return sample_of(name, length - bytes, bytes);
+}
+
+}  // namespace
+
+std::vector<SeenFile> see_files(std::span<const Output> outputs) {
+  std::vector<SeenFile> files;
+  std::map<dev_t, uint64_t> machines;
+  std::map<std::pair<dev_t, ino_t>, size_t> places;
+  const Fd folder(open("/proc/thread-self/fd", O_PATH | O_CLOEXEC));
+  for (const Output& output : outputs) {
+    std::optional<SeenFile> file = see_file(output, folder, machines);
+    if (!file) continue;
+    const auto [place, is_new] = places.try_emplace({file->facts.st_dev, file->facts.st_ino}, files.size());
+    if (is_new) {
+      files.push_back(std::move(*file));
+      continue;
+    }
+    SeenFile& first = files[place->second];
+    first.note.kind = std::max(first.note.kind, file->note.kind);
+    first.note.appends |= file->note.appends;
+    first.is_only_synced &= file->is_only_synced;
+  }
+  return files;
+}
+
+std::optional<SeenFile> see_closed_file(const std::string& name) {
+  const struct stat facts = facts_of_file(name);
+  if (!S_ISREG(facts.st_mode) || name == kNameOfStandardOutput) return std::nullopt;
+  return SeenFile{.name = name,
+                  .facts = facts,
+                  .note = {.kind = FileNote::Kind::kFlushed,
+                           .end = {static_cast<uint64_t>(facts.st_size)},
+                           .machine = local_machine_of(name),
+                           .inode = facts.st_ino}};
+}
+
+void FileWatch::begin(const std::string& name, const FileNote& note, FileDoubts& doubts) {
+  watched_.erase(name);
+  const struct stat facts = facts_of_file(name);
+  Watched file{note, static_cast<uint64_t>(facts.st_size)};
+  if (note.end.length > 0 && note.is_elsewhere(facts)) return void(doubts.emplace(name, FileDoubt::kElsewhere));
+  if (file.found_length < note.end.length) return void(doubts.emplace(name, FileDoubt::kShorter));
+  if (note.kind == FileNote::Kind::kUnflushed) return void(doubts.emplace(name, FileDoubt::kUnflushed));
+  if (file.found_length == 0) return;
+  file.has_tail = file.found_length > note.end.length;
+  file.appends = note.appends != 0;
+  if (file.has_tail || file.appends) file.last_saved = sample_before(name, note.end.length);
+  file.first_of_tail =
+      sample_of(name, note.end.length, std::min(kFileSampleBytes, file.found_length - note.end.length));
+  watched_.emplace(name, std::move(file));
+}
+
+std::optional<FileDoubt> FileWatch::judge(const std::string& name, Watched& file, const SeenFile* open, Moment moment) {
+  const auto length = static_cast<uint64_t>(open ? open->facts.st_size : facts_of_file(name).st_size);
+  const uint64_t saved = file.note.end.length;
+  if (!open && length == 0 && moment == Moment::kLast && facts_of_file(name).st_mode == 0)
+    return std::nullopt;  // the program has finished it, and given it another name
+  if (length < saved) return FileDoubt::kShorter;
+  file.has_tail &= length >= file.found_length;
+  file.appends |= open && (open->note.appends != 0 || (moment == Moment::kBeforeSteps && open->offset == length));
+  if (moment == Moment::kBeforeSteps) {
+    if (open) file.first_offset = open->offset;
+    return std::nullopt;
+  }
+  if (file.has_tail && file.appends) return FileDoubt::kAppended;
+  if (open && file.note.is_at_end != 0 && open->offset < saved && open->offset != file.first_offset.value_or(0))
+    return FileDoubt::kOverwritten;
+  if (file.note.appends != 0 && sample_before(name, saved) != file.last_saved) return FileDoubt::kOverwritten;
+  // It has been opened at its end in some way that does not show. But output may also be the same at every step.
+  const Bytes& tail = file.first_of_tail;
+  const size_t common = std::min(tail.size(), file.last_saved.size());
+  const bool is_monotonous =
+      std::ranges::adjacent_find(tail, std::not_equal_to()) == tail.end() ||
+      (common > 0 && std::equal(tail.rbegin(), tail.rbegin() + common, file.last_saved.rbegin()));
+  if (file.has_tail && !is_monotonous && sample_of(name, file.found_length, tail.size()) == tail)
+    return FileDoubt::kAppended;
+  return std::nullopt;
+}
+
+void FileWatch::look(std::span<const SeenFile> open_files, Moment moment, FileDoubts& doubts) {
+  std::map<std::string_view, const SeenFile*> open;
+  for (const SeenFile& file : open_files)
+    if (file.descriptor >= 0) open[file.name] = &file;
+  for (auto each = watched_.begin(); each != watched_.end();) {
+    const std::optional<FileDoubt> doubt = judge(each->first, each->second, open[each->first], moment);
+    open.erase(each->first);
+    if (doubt) doubts.emplace(each->first, *doubt);
+    each = doubt || moment == Moment::kLast ? watched_.erase(each) : std::next(each);
+  }
+}
+
+void FileWatch::put_notes_back(std::map<std::string, FileNote>& notes) const {
+  for (const auto& [name, file] : watched_) notes[name] = file.note;
+}
+
+}  // namespace halyard::checkpoint

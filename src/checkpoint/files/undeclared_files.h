@@ -1,0 +1,54 @@
+// The files that the program has opened itself. The library cannot take them back, so it finds out whether going back
+// has harmed them.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "checkpoint/files/file_notes.h"
+#include "checkpoint/files/flush.h"
+
+namespace halyard::checkpoint {
+
+// An output that a restart could harm, as it is after a flush.
+struct SeenFile {
+  std::string name;
+  int descriptor = -1;
+  struct stat facts {};
+  uint64_t offset = 0;
+  FileNote note;
+  bool is_only_synced = false;  // whoever started the process looks after it
+};
+// One for each file, however often it is open.
+std::vector<SeenFile> see_files(std::span<const Output> outputs);
+std::optional<SeenFile> see_closed_file(const std::string& name);
+
+// The program may still put a file right after a restore, and an inner loop may go further. So a file is watched until
+// the steps have gone on.
+class FileWatch {
+ public:
+  bool is_empty() const { return watched_.empty(); }
+  // A restore has gone back to `note`.
+  void begin(const std::string& name, const FileNote& note, FileDoubts& doubts);
+  void end(const std::string& name) { watched_.erase(name); }
+
+  enum class Moment : uint8_t { kBeforeSteps, kAfterAStep, kLast };
+  void look(std::span<const SeenFile> open_files, Moment moment, FileDoubts& doubts);
+  // A save from before the steps have gone on must leave the next restore the same to judge.
+  void put_notes_back(std::map<std::string, FileNote>& notes) const;
+
+ private:
+  struct Watched {
+    FileNote note;
+    uint64_t found_length = 0;
+    bool has_tail = false;  // beyond the noted length, and the program has not cut it off
+    bool appends = false;
+    std::optional<uint64_t> first_offset{};
+    Bytes last_saved{}, first_of_tail{};  // samples
+  };
+  static std::optional<FileDoubt> judge(const std::string& name, Watched& file, const SeenFile* open, Moment moment);
+
+  std::map<std::string, Watched> watched_;
+};
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,32 @@
+// Keeps a member's snapshots from taking its machine or its container past the limit, where the kernel would kill a
+// process and say nothing. journal/knowing-the-memory.md has the reasons.
+#pragma once
+
+#include "checkpoint/session/session.h"
+
+namespace halyard::checkpoint {
+
+class MemoryBudget {
+ public:
+  // It is made before any member has a snapshot of this object, so all those of a host see the same room.
+  MemoryBudget(const Session& session, uint64_t snapshot_bytes);
+
+  // Whether the host has room for so many more of each of its members, if their states are alike. If not, this warns.
+  bool expects_room_for(int snapshots) const;
+  // Throws unless there is room now for so many more of this member's.
+  void require(int snapshots) const;
+  // How many bytes of pages may be made before asking again, while the other processes do the same, or else zero.
+  // Any thread may ask.
+  uint64_t allowance() const;
+  [[noreturn]] void refuse(int snapshots) const;
+
+ private:
+  std::string describe_need(int snapshots, uint64_t free) const;
+
+  const Session& session_;
+  uint64_t snapshot_bytes_;
+  uint64_t members_here_ = 0;
+  uint64_t free_at_first_ = UINT64_MAX;
+};
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,90 @@
+// The two memory files into which a member packs its state. One holds the latest checkpoint, and the other is spare.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <memory>
+
+#include "archive/part.h"
+#include "base/handles.h"
+#include "base/threads.h"
+#include "checkpoint/state/kept_memory.h"
+#include "checkpoint/state/memory_budget.h"
+
+namespace halyard::checkpoint {
+
+// A part, in a memory file. Making a page costs several times as much as filling it, so a thread makes them all ahead.
+class Snapshot {
+ public:
+  // That thread is counted in `unready` while it runs. A `used` file has a part of this layout, and is not changed yet.
+  Snapshot(const archive::Layout& layout, std::atomic<int>& unready, Fd used = {},
+           const MemoryBudget* budget = nullptr);
+  ~Snapshot() { is_unwanted_ = true; }
+
+  const Fd& file() const { return file_; }
+  // These two end with the latest copy.
+  ByteView part() const { return {mapping_->data(), state_.data() + used_ + tail_bytes_}; }
+  ByteView state() const { return {state_.data(), used_ + tail_bytes_}; }
+  ByteSpan room() const { return state_; }
+  // Those three stay valid for as long as this is held.
+  std::shared_ptr<const Mapping> memory() const { return mapping_; }
+  // The layout's preamble or tail may have grown since this was made.
+  bool fits_layout() const {
+    return state_.data() == mapping_->data() + layout_.preamble().size() && mapping_->size() >= layout_.part_bytes();
+  }
+  void copy_preamble() { std::ranges::copy(layout_.preamble(), mapping_->data()); }
+  // Returns false if the host has run short of memory for its pages.
+  bool await_pages(FunctionRef<void()> check) const;
+  // Returns whether it has compressed, which it does if it may and that gains.
+  bool copy(KeptMemory& memory, bool may_compress, FunctionRef<void()> check);
+
+ private:
+  enum class Pages : uint8_t { kComing, kMade, kRefused };
+
+  Pages prefault(const MemoryBudget* budget) const;
+
+  const archive::Layout& layout_;
+  Fd file_;
+  std::shared_ptr<const Mapping> mapping_;
+  ByteSpan state_;
+  size_t used_ = state_.size();
+  size_t tail_bytes_ = 0;  // which follow those
+  Generation generation_ = 0;
+  std::atomic<Pages> pages_ = Pages::kComing;
+  std::atomic<bool> is_unwanted_ = false;
+  Thread prefaulter_;  // last, so that it is joined first
+};
+
+class Snapshots {
+ public:
+  Snapshots(const archive::Layout& layout, const Session& session)
+      : layout_(layout), budget_(session, layout.part_bytes()) {}
+
+  // Begins to make the spare. If the host seems to lack room for the first, and for a second if one is to come, this
+  // only warns, and leaves it to a save to try.
+  void prepare(bool expects_second);
+  // Makes it, if there is none. Throws if there is no room.
+  Snapshot& spare();
+  // The same, with all its pages made.
+  Snapshot& whole_spare(FunctionRef<void()> check);
+  // Makes the one that will be the spare after the first save. Until then, others may be reading a `used` file.
+  void make_second(Fd used);
+  // Null if there is none, or the store has let it go.
+  const Snapshot* latest() const { return latest_.get(); }
+  // The spare has been saved. If it is not `needed` any more, it stays the spare, and the only file.
+  void on_saved(bool needed);
+  // Any thread may ask.
+  bool is_ready() const { return unready_ == 0; }
+
+ private:
+  const archive::Layout& layout_;
+  const MemoryBudget budget_;
+  bool is_first_ = true;
+  bool expects_second_ = false;
+  std::atomic<int> unready_ = 0;
+  std::unique_ptr<Snapshot> latest_;
+  std::unique_ptr<Snapshot> spare_;
+  std::unique_ptr<Snapshot> second_;
+};
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,433 @@
+#include "checkpoint/storage/storage.h"
+
+#include <algorithm>
+
+#include "archive/inventory.h"
+#include "archive/patience.h"
+#include "base/threads.h"
+#include "checkpoint/session/thresholds.h"
+#include "codec/kernels.h"
+#include "path/secret.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+using Files = DirectoryThread::Files;
+
+// A loop's initial state has step 0 and an odd count, and all other checkpoints have even ones.
+uint64_t count_after(uint64_t count, bool is_initial) { return is_initial ? (count + 1) | 1 : (count | 1) + 1; }
+bool is_initial_state(const Storage::Loaded& loaded) { return loaded.step == 0 && loaded.count % 2 == 1; }
+
+// Only a move to a host with another build is a good reason for another name. Arguments may change from one start to
+// the next, but with no description not to those that another member had.
+bool has_changed_roles(const OwnProgram& earlier, const Options& options) {
+  return earlier.name != 0 &&
+         (earlier.name != options.program_digest() ||
+          (!options.command.is_described && std::ranges::count(earlier.other_commands, options.command_digest()) != 0));
+}
+
+// Of a file that is to be cut anew, only the preamble is kept in memory.
+std::optional<StoredPart> take_part(Fd& file, const StoreAnswer& answer, const archive::Cut& own, bool is_anothers) {
+  std::optional<archive::Layout> seen;
+  if (!cannot_shrink(file)) archive::if_possible([&] { seen = archive::read_layout(file, answer.bytes); });
+  const ByteView head =
+      seen && (is_anothers || archive::difference({*seen, answer.members}, own)) ? seen->preamble() : ByteView();
+  std::optional<StoredPart> part = StoredPart::take(file, answer, head.empty() ? answer.bytes : head.size());
+  if (part && (head.empty() ? part->bytes().size() < answer.bytes : !std::ranges::equal(head, part->bytes())))
+    part.reset();
+  return part;
+}
+
+archive::Offer offer_of(const Storage::Loaded& loaded) {
+  using enum archive::Offer::Kind;
+  const auto if_stateless = loaded.origin == HALYARD_ORIGIN_LOST ? kLost : kNothing;
+  return {loaded.state ? kWhole : if_stateless, loaded.count, loaded.label, loaded.passed_over, loaded.loss};
+}
+
+// For collective work, whose errors every member has. A failed allocation is one member's, and must break the session.
+std::optional<Error> shared_error_of(FunctionRef<void()> work) {
+  try {
+    work();
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error;
+  }
+}
+
+}  // namespace
+
+void Storage::set_wish(const WishVote& vote) {
+  wish_ = {session_.launch().job, vote.has_step, vote.step, vote.least_choice};
+  is_unnamed_ = vote.is_unnamed != 0;
+}
+
+Storage::Loaded Storage::load() {
+  Loaded loaded;
+  if (const std::optional<Error> error = shared_error_of([&] { find(loaded); })) loaded.error = error;
+  session_.check();
+  if (loaded.error) return loaded;
+  if (loaded.origin != HALYARD_ORIGIN_MEMORY || loaded.is_unwritten)
+    notify({.kind = StoreRequest::Kind::kBegin, .count = count_, .step = loaded.state ? loaded.step : 0});
+  if (loaded.state && is_initial_state(loaded)) loaded.origin = HALYARD_ORIGIN_START;
+  return loaded;
+}
+
+void Storage::accept(const Loaded& loaded) {
+  using enum StoreRequest::Accepted;
+  has_accepted_ = true;
+  StoreRequest request{.kind = StoreRequest::Kind::kAccept,
+                       .accepted = kAfresh,
+                       .own_program = {options_.program_digest(), session_.stored().commands}};
+  std::ranges::replace(request.own_program.other_commands, options_.command_digest(), uint64_t{0});
+  if (loaded.state && loaded.continues_store) {
+    request.count = loaded.count;
+    request.step = loaded.step;
+    request.accepted = loaded.is_from_files ? kElsewhere : kStored;
+  }
+  notify(request);
+}
+
+void Storage::note_same_work() {
+  if (directory_.files()) use_directory([](Files& files, auto&) { files->accept(); });
+}
+
+// What this throws, every member has, unless the session has broken.
+void Storage::find(Loaded& loaded) {
+  const bool has_directory = !options_.directory.empty();
+  if (!agree_on_memory(loaded, !has_directory)) return;
+  // A running job does without a directory that has become unusable, as it does when a write fails.
+  const bool was_used = world_incarnation > 0 && loaded.count > 0;
+  if (const std::optional<Error> error =
+          shared_error_of([&] { open_directory(was_used, loaded.origin != HALYARD_ORIGIN_START); })) {
+    session_.check();
+    if (!was_used || !loaded.state || error->status() != HALYARD_NO_RESOURCES) throw Error(*error);
+  }
+  const auto await_hosts = [&] {
+    return agree_on_memory(loaded, true) ? std::optional(offer_of(loaded)) : std::nullopt;
+  };
+  const auto read = [&](const std::optional<archive::Rival>& rival) { return read_directory(loaded, rival); };
+  const archive::SharedDirectory* files = directory_.files();
+  const archive::Quest quest{wish_, options_.full_name(), options_.directory, options_.place.names != 0, fresh_id_,
+                             clock_};
+  if (const auto found =
+          archive::resume(quest, {offer_of(loaded), files ? &files->history() : nullptr, await_hosts, read}))
+    go_on_from(*found, loaded);
+}
+
+// Collective. Unless it returns a label, `loaded` is as it was.
+std::optional<archive::Label> Storage::read_directory(Loaded& loaded, const std::optional<archive::Rival>& rival) {
+  ByteSpan state;
+  if (const std::optional<Error> error = error_of([&] { state = snapshots_.spare().room(); })) session_.fail(*error);
+  session_.check();
+  const auto read = std::make_shared<std::optional<archive::Label>>();
+  use_directory([read, state, rival, wish = wish_, memory = snapshots_.spare().memory()](Files& files, auto&) {
+    *read = files->restore(state, wish, rival);
+  });
+  const std::optional<archive::Label>& label = *read;
+  if (!label) return label;
+  loaded = {.origin = HALYARD_ORIGIN_DIRECTORY,
+            .state = state,
+            .count = label->point.count,
+            .step = label->step,
+            .label = label,
+            .is_from_files = true};
+  if (directory_.files()->has_recut()) loaded.recut = state;
+  loaded.gaps = directory_.files()->gaps();
+  loaded.layout = directory_.files()->restored_layout();
+  loaded.notes = directory_.files()->restored_notes();
+  loaded.tail = directory_.files()->take_restored_tail();
+  return label;
+}
+
+void Storage::go_on_from(const archive::Resumption& resumption, Loaded& loaded) {
+  const std::optional<archive::Label>& label = resumption.label;
+  if (!label && loaded.origin != HALYARD_ORIGIN_START) loaded = {};
+  timeline_ = resumption.timeline;
+  odometer_ = label ? archive::Odometer(*label) : archive::Odometer();
+  count_ = std::max(count_, resumption.highest_count);
+  loaded.continues_store = resumption.continues_offer;
+  if (resumption.loss) loaded = {.origin = HALYARD_ORIGIN_LOST, .loss = *resumption.loss};
+  loaded.is_unwritten = resumption.is_unwritten || (options_.directory.empty() && loaded.is_unwritten);
+  loaded.is_unwritten &= label && !is_initial_state(loaded);
+
+  for (const std::string& warning : resumption.warnings) session_.warn(warning);
+  if (is_unnamed_ && label && label->job != wish_.job)
+    session_.warn(fmt::format("--resume-step does not name '{}', so that resumes as usual, from step {}",
+                              options_.full_name(), label->step));
+  if (loaded.is_forgotten && loaded.origin == HALYARD_ORIGIN_START)
+    session_.warn(fmt::format(
+        "the checkpoint object '{}' had been destroyed before the restart, so its work runs again; to keep its "
+        "checkpoint, destroy it later or give it a directory",
+        options_.full_name()));
+}
+
+bool Storage::leaves_claim_with_launcher() const { return session_.launch().restarts && is_claim_keeper(session_); }
+
+void Storage::use_directory(DirectoryThread::Call call) {
+  team_.use([&] { directory_.run(std::move(call)); });
+}
+
+void Storage::open_directory(bool was_used, bool has_state) {
+  if (directory_.files() || options_.directory.empty()) return;
+  archive::SharedDirectory::Options options = options_for_files(session_, options_, layout_, was_used);
+  options.has_own_state = has_state;
+  const bool leaves_claim = leaves_claim_with_launcher();
+  if (leaves_claim && was_used && options.member == 0)
+    options.last_mount = notify({.kind = StoreRequest::Kind::kLastMount}).count;
+  use_directory([this, leaves_claim, options = std::move(options)](Files& files, DirectoryThread::Link& link) mutable {
+    if (leaves_claim)
+      options.on_claimed = [this, &link](const archive::LastingClaim& claim, uint64_t mount) {
+        Fd other_end;
+        const Fd envelope = socket_with(std::as_bytes(std::span(claim.file.native())), &claim.lock, other_end);
+        link.call_back([&] { notify({.kind = StoreRequest::Kind::kClaim, .count = mount}, &envelope); });
+      };
+    files = std::make_unique<archive::SharedDirectory>(std::move(options), link);
+  });
+  count_ = std::max(count_, directory_.files()->history().highest_count());
+}
+
+Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank, int bad_reads) {
+  using Found = StoreAnswer::Found;
+  if (const Snapshot* own = snapshots_.latest())
+    return {.origin = HALYARD_ORIGIN_MEMORY,
+            .state = own->state(),
+            .count = latest_.point.count,
+            .step = latest_.step,
+            .label = latest_,
+            .notes = {{0, archive::Layout::parse(own->part()).value_or(archive::Layout()).notes()}}};
+  if (!session_.launch().has_store()) return {};
+  StoreCall call(session_, {.kind = StoreRequest::Kind::kRestore,
+                            .count = waits_for_holders ? 0 : UINT64_MAX,
+                            .other_rank = other_rank,
+                            .takes_sample = takes_sample_ && other_rank < 0,
+                            .wish = wish_});
+  const StoreAnswer answer = call.await();
+  if (answer.status != HALYARD_OK) throw Error(answer.status, answer.reason.data());
+  Loaded loaded{.origin = answer.found == Found::kLost ? HALYARD_ORIGIN_LOST : HALYARD_ORIGIN_START,
+                .count = answer.count,
+                .step = answer.step,
+                .label = answer.label.unpacked(),
+                .passed_over = answer.passed_over.unpacked(),
+                .is_of_format_3 = answer.is_of_format_3 != 0,
+                .is_forgotten = answer.found == Found::kForgotten,
+                .loss = answer.reason.data(),
+                .is_sample = answer.found == Found::kSample};
+  earlier_pace_ = answer.pace;
+  earlier_exchanges_ = answer.exchanges;
+  if (other_rank < 0) has_disk_ = answer.has_disk != 0;
+  expects_two_snapshots_ = answer.found == Found::kNothing && answer.has_disk == 0;
+  compresses_ = answer.has_disk == 0 && options_.directory.empty() && session_.launch().hosts > 1 &&
+                !codec::best_kernels().is_emulated;
+  if (answer.found != Found::kPart && answer.bytes == 0) return loaded;
+
+  if (other_rank < 0 && has_changed_roles(answer.own_program, options_) && !session_.stored().is_same_work)
+    fail(HALYARD_MISMATCH,
+         "this rank runs '{}', but ran another command beside the same first member before the restart; a script has "
+         "presumably gone on after one that failed, so join its commands with &&, and start afresh",
+         options_.program);
+  if (!call.part()) fail(HALYARD_NO_RESOURCES, "no descriptor is free for the checkpoint; raise ulimit -n");
+  const archive::Cut own{layout_, session_.group().members().ranks().size()};
+  std::optional<StoredPart> taken = take_part(call.part(), answer, own, other_rank >= 0);
+  if (!taken && bad_reads == kMostBadReads)
+    fail(HALYARD_NO_RESOURCES, "the disk of --checkpoint-dir gives other bytes at each read of step {}; replace it",
+         answer.step);
+  if (!taken) return find_in_memory(waits_for_holders, other_rank, bad_reads + 1);
+  loaded.part = std::move(*taken);
+  loaded.is_unwritten = answer.on_disk == 0;
+  const ByteView part = loaded.part.bytes();
+  const std::optional<archive::Layout> found = archive::Layout::parse(part);
+  if (!found || answer.bytes < found->preamble().size())
+    fail(HALYARD_MISMATCH, "the checkpoint is not in the format of this version of Halyard");
+  loaded.layout = *found;
+  loaded.notes = {{0, found->notes()}};
+  loaded.members = answer.members;
+  const archive::Cut saved{*found, loaded.members};
+  loaded.needs_recut = other_rank >= 0 || archive::difference(saved, own);
+  if (const auto obstacle = loaded.needs_recut ? archive::obstacle_to_recut(saved, own) : std::nullopt)
+    archive::refuse_checkpoint(*obstacle);
+  if (loaded.needs_recut && answer.bytes < found->part_bytes())
+    archive::refuse_checkpoint("has other blocks, and was compressed by a host with no --checkpoint-dir");
+  loaded.state = loaded.needs_recut ? ByteView() : part.first(answer.bytes).subspan(found->preamble().size());
+  if (!loaded.needs_recut && answer.has_disk == 0 && cannot_shrink(call.part()) &&
+      part.size() == layout_.part_bytes()) {
+    restored_file_ = std::move(call.part());
+    expects_two_snapshots_ = true;
+  }
+  // A first incarnation has this from an earlier job, unless it has saved it itself.
+  const bool is_from_disk = world_incarnation == 0 && latest_.point.count == 0;
+  loaded.origin = is_from_disk ? HALYARD_ORIGIN_DIRECTORY : HALYARD_ORIGIN_MEMORY;
+  return loaded;
+}
+
+// Returns false if any member has an error. The store names one checkpoint to all, but may be able to rebuild only some
+// members' parts.
+bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_again) {
+  const std::optional<Error> error = error_of([&] { loaded = find_in_memory(waits_for_holders); });
+  const bool leads = session_.group().members().self() == 0;
+  struct {
+    Unanimous checkpoint;
+    uint64_t count, step, exists, is_missing, is_forgotten, has_error, needs_recut, is_sample, is_unwritten, lacks_disk;
+    archive::PackedLabel label, passed_over;
+    uint64_t fresh_id = random_word(), clock = std::max<time_t>(time(nullptr), 0);
+  } words{Unanimous(mix(loaded.count, loaded.label ? loaded.label->point.timeline : 0)),
+          loaded.count,
+          loaded.step,
+          loaded.origin != HALYARD_ORIGIN_START,
+          !loaded.state,
+          loaded.is_forgotten,
+          error.has_value(),
+          loaded.needs_recut,
+          loaded.is_sample,
+          loaded.is_unwritten,
+          !has_disk_,
+          archive::PackedLabel::of(loaded.label),
+          archive::PackedLabel::of(leads ? loaded.passed_over : std::nullopt)};
+  messenger_.maximum(words);
+  has_disk_ = words.lacks_disk == 0;
+  fresh_id_ = words.fresh_id;
+  clock_ = words.clock;
+  if (words.is_sample) {
+    loaded = {.error = error};
+    takes_sample_ = words.has_error != 0;
+    return !words.has_error && agree_on_memory(loaded, waits_for_holders);
+  }
+  // The store has gone back to the checkpoint before, when some members already had their parts of the latest.
+  if (!words.checkpoint.holds() && !words.is_missing && !words.has_error && !asks_again) {
+    restored_file_ = {};
+    return agree_on_memory(loaded, waits_for_holders, true);
+  }
+  if (words.exists && (words.is_missing || !words.checkpoint.holds()))
+    loaded = {.origin = HALYARD_ORIGIN_LOST,
+              .loss = fmt::format("the checkpoint of step {} has been lost: {}", words.step,
+                                  loaded.loss.empty() ? "another member's part cannot be rebuilt" : loaded.loss)};
+  loaded.count = words.count;
+  loaded.label = words.checkpoint.holds() ? words.label.unpacked() : std::nullopt;
+  loaded.passed_over = words.passed_over.unpacked();
+  loaded.is_forgotten = words.is_forgotten != 0;
+  loaded.is_unwritten = has_disk_ && words.is_unwritten != 0;
+  loaded.error = error;
+  if (words.needs_recut && !words.has_error && loaded.state) recut_from_store(loaded);
+  return !words.has_error;
+}
+
+// Not into the spare snapshot, since a damaged checkpoint from the directory may yet be read into that.
+void Storage::recut_from_store(Loaded& loaded) {
+  const Members& members = session_.group().members();
+  archive::Rounds rounds(team_, members.ranks(), members.self());
+  restored_file_ = {};
+  loaded.part = {};
+  loaded.notes.clear();
+  loaded.buffer.resize(layout_.state_bytes());
+  loaded.state = loaded.recut = loaded.buffer;
+  const auto read = [&](size_t member, archive::UsePart use) {
+    const auto place = static_cast<Member>(member);
+    const Loaded part = find_in_memory(true, session_.is_whole_job() ? place : members.rank_of(place));
+    if (!part.state || !part.layout || part.count != loaded.count) return false;
+    if (member % rounds.members() == rounds.member()) loaded.notes[member] = part.layout->notes();
+    return use(*part.layout, part.part.from(part.layout->preamble().size())), true;
+  };
+  if (archive::recut(rounds, loaded.members, layout_, loaded.recut, read, loaded.gaps)) return;
+  loaded = {.origin = HALYARD_ORIGIN_LOST,
+            .count = loaded.count,
+            .label = loaded.label,
+            .loss = fmt::format("the checkpoint of step {} has been lost: a part cannot be rebuilt", loaded.step)};
+}
+
+// Waiting for the pages keeps the first pauses as short as later ones. A restart is in too much of a hurry for that.
+void Storage::prepare_spare() {
+  error_of([&] { snapshots_.prepare(expects_two_snapshots_ && !restored_file_); });
+  for (; world_incarnation == 0 && !snapshots_.is_ready(); std::this_thread::sleep_for(kPagesCheckPeriod))
+    session_.check();
+}
+
+// Fields that do not compress would be read twice at every save.
+void Storage::take_snapshot(KeptMemory& memory, uint64_t turn, size_t notes_bytes) {
+  if (const size_t tail = memory.functions().save().size(); tail > layout_.tail_bytes())
+    layout_.set_tail_bytes(tail + tail / kSlackOfTail), restored_file_ = {};
+  if (turn != layout_.turn()) layout_.set_turn(turn);
+  if (notes_bytes > layout_.notes().size()) layout_.set_notes(Bytes(2 * notes_bytes)), restored_file_ = {};
+  const auto check = [&] { session_.check(); };
+  compresses_ = snapshots_.whole_spare(check).copy(memory, compresses_, check);
+}
+
+void Storage::set_notes(Bytes notes) {
+  HALYARD_ASSERT(notes.size() <= layout_.notes().size());
+  notes.resize(layout_.notes().size());
+  layout_.set_notes(std::move(notes));
+  snapshots_.spare().copy_preamble();
+}
+
+// The store works while the files are written.
+Storage::Saved Storage::save(uint64_t step, uint64_t distance, bool is_initial) {
+  const Snapshot& snapshot = snapshots_.spare();
+  if (!has_accepted_) accept({});  // a loop of the program's own has gone on after HALYARD_NO_CHECKPOINT
+  Saved saved{.error = shared_error_of([&] { open_directory(true, true); })};
+  count_ = count_after(count_, is_initial);
+  const archive::Label label = timeline_.label(count_, step, distance);
+  std::optional<StoreCall> call;
+  if (session_.launch().has_store() && !store_has_closed_)
+    call.emplace(session_,
+                 StoreRequest{.kind = StoreRequest::Kind::kSave,
+                              .hosts_lost = options_.hosts_lost,
+                              .redundancy = options_.redundancy,
+                              .count = count_,
+                              .step = step,
+                              .bytes = snapshot.part().size(),
+                              .label = archive::PackedLabel::of(label)},
+                 &snapshot.file());
+  if (std::exchange(expects_two_snapshots_, false))
+    error_of([&] { snapshots_.make_second(std::exchange(restored_file_, {})); });
+  const auto write = [label, part = snapshot.part(), memory = snapshot.memory()](Files& files, auto&) {
+    files->save(label, part);
+  };
+  if (directory_.files()) saved.error = shared_error_of([&] { use_directory(write); });
+  if (saved.error) session_.check();
+  saved.in_directory = directory_.files() && !saved.error;
+
+  const StoreAnswer answer = call ? call->await() : StoreAnswer{.on_disk = saved.in_directory};
+  if (answer.status == HALYARD_PEER_FAILED && !std::exchange(store_has_closed_, true))
+    session_.warn("a rank outside this group has failed, so the hosts keep no more checkpoints; use --restarts");
+  if (store_has_closed_) {
+    saved.is_saved = saved.in_directory;
+    saved.is_too_late = !saved.is_saved;
+    return saved;
+  }
+  if (answer.status != HALYARD_OK) return {.error = Error(answer.status, answer.reason.data())};
+  if (!call && saved.error) return saved;  // it is nowhere but in this process
+  saved.is_saved = true;
+  saved.in_store = call.has_value();
+  saved.hosts_lost = answer.hosts_lost;
+  saved.in_directory |= !directory_.files() && answer.on_disk != 0;
+  if (has_disk_ && options_.directory.empty() && answer.on_disk == 0 && !is_initial)
+    saved.missed_disks = Error(
+        HALYARD_NO_RESOURCES,
+        fmt::format(
+            "the checkpoint of step {} could not be written to --checkpoint-dir, so a later job cannot resume from it",
+            step));
+  latest_ = label;
+  snapshots_.on_saved(answer.on_disk == 0);
+  error_of([&] { prepare_spare(); });  // it is saved, even if a member fails meanwhile
+  return saved;
+}
+
+void Storage::note_pace(SavePace pace) const {
+  if (session_.launch().has_store())
+    error_of([&] { const StoreCall unawaited(session_, {.kind = StoreRequest::Kind::kPace, .pace = pace}); });
+}
+
+void Storage::release_directory() {
+  if (!directory_.files()) return;
+  if (leaves_claim_with_launcher()) notify({.kind = StoreRequest::Kind::kClaim});
+  error_of([&] { directory_.run([](Files& files, auto&) { files->release(); }); });
+}
+
+Duration Storage::processor_time() const { return thread_processor_time() + directory_.processor_time(); }
+
+StoreAnswer Storage::notify(const StoreRequest& request, const Fd* attachment) const {
+  StoreAnswer answer;
+  if (session_.launch().has_store())
+    error_of([&] { answer = StoreCall(session_, request, attachment).await(now() + kStoreReceiptTimeout); });
+  return answer;
+}
+
+}  // namespace halyard::checkpoint

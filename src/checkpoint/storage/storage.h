@@ -1,0 +1,149 @@
+// Where one member's checkpoints go, and come back from: its host's store, and the program's directory.
+#pragma once
+
+#include "archive/resumption.h"
+#include "checkpoint/session/store_call.h"
+#include "checkpoint/session/thresholds.h"
+#include "checkpoint/state/snapshots.h"
+#include "checkpoint/storage/choices.h"
+#include "checkpoint/storage/directory_thread.h"
+#include "checkpoint/storage/stored_part.h"
+#include "halyard/checkpoint.h"
+
+namespace halyard::checkpoint {
+
+// `load` and `save` are collective, may wait for a disk until the session breaks, and run on the messenger's thread.
+class Storage {
+ public:
+  struct Loaded {
+    halyard_origin origin = HALYARD_ORIGIN_START;
+    std::optional<ByteView> state;  // valid until the next snapshot
+    uint64_t count = 0;
+    uint64_t step = 0;
+    std::optional<archive::Label> label;        // of that checkpoint, even if it has been lost
+    std::optional<archive::Label> passed_over;  // as in StoreAnswer
+    bool is_from_files = false;                 // of the program's directory
+    bool continues_store = false;               // it is the checkpoint that the store has, or descends from that
+    bool is_of_format_3 = false;                // and from the store
+    bool is_unwritten = false;                  // it is not on the disk where the user wants it; alike at every member
+    bool is_forgotten = false;                  // an earlier incarnation has destroyed the object
+    std::string loss;                           // with HALYARD_ORIGIN_LOST, what is missing
+    std::optional<Error> error;                 // not every member need have it
+    StoredPart part;                            // may hold `state`
+    std::optional<archive::Layout> layout;      // as it was saved
+    archive::NotesOfParts notes;
+    Bytes tail;                // if it is empty, `state` ends with any that there is
+    size_t members = 0;        // of the group that saved it
+    bool needs_recut = false;  // `state` is of another cut
+    bool is_sample = false;    // as in StoreAnswer
+    ByteSpan recut;            // `state` again, if it has been cut anew and so has gaps
+    archive::GapValues gaps;   // for those
+    Bytes buffer;              // may hold that
+  };
+  // The same at every member.
+  struct Saved {
+    bool is_saved = false;
+    int hosts_lost = 0;
+    bool in_store = false;
+    bool is_too_late = false;  // another group's failure has closed the incarnation, and there will be no other
+    bool in_directory = false;
+    std::optional<Error> error;
+    std::optional<Error> missed_disks;  // it is in memory, despite --checkpoint-dir; that matters only for the last
+
+    bool is_where_wanted() const { return is_saved && !error && !missed_disks; }
+  };
+
+  Storage(Messenger& messenger, const Options& options, archive::Layout layout)
+      : messenger_(messenger), session_(messenger.session()), options_(options), layout_(std::move(layout)) {
+    layout_.set_notes(Bytes(kFirstRoomForNotes));
+  }
+
+  const archive::Layout& layout() const { return layout_; }
+  // As many as before.
+  void set_homes(std::vector<HostIndex> homes) {
+    archive::Provenance provenance = layout_.provenance();
+    layout_ = archive::Layout(layout_.entries(), layout_.order(), std::move(homes));
+    layout_.set_notes(Bytes(kFirstRoomForNotes));
+    set_provenance(std::move(provenance));
+  }
+  // Before the first load.
+  void set_provenance(archive::Provenance provenance) { layout_.set_provenance(std::move(provenance)); }
+
+  Snapshots& snapshots() { return snapshots_; }
+  // Makes the spare snapshot ahead of its use. If that fails, the use tries again, and reports the error.
+  void prepare_spare();
+
+  // Before the first `load`, alike at every member.
+  void set_wish(const WishVote& vote);
+  // Finds the checkpoint that the rule prefers, which is the same at every member, and begins a timeline after it.
+  Loaded load();
+  // Tells the store that every member goes on from that, or afresh if it has no state.
+  void accept(const Loaded& loaded);
+  // After that. It may wait for a disk.
+  void note_same_work();
+  // Copies the state into the spare snapshot, and leaves room for so many bytes of notes.
+  void take_snapshot(KeptMemory& memory, uint64_t turn, size_t notes_bytes);
+  // Fills that room, before the save.
+  void set_notes(Bytes notes);
+  // The user's latest choice that the present timeline follows, or 0.
+  uint64_t choice() const { return timeline_.choice(); }
+  // For the program's thread, which tells it each step. `load` sets it.
+  archive::Odometer& odometer() { return odometer_; }
+  // Saves the spare snapshot. An initial state is given back by `load` as HALYARD_ORIGIN_START.
+  Saved save(uint64_t step, uint64_t distance, bool is_initial);
+
+  // For the thread that waits for one of those.
+  void watch_directory() { team_.watch(options_.directory); }
+
+  // Of the calling thread, and of the one that works for it.
+  Duration processor_time() const;
+
+  // The store carries these over a restart.
+  SavePace earlier_pace() const { return earlier_pace_; }
+  const ExchangeNotes& earlier_exchanges() const { return earlier_exchanges_; }
+  void note_pace(SavePace pace) const;
+  // Lets the store drop the object's checkpoint.
+  void forget() const { notify({.kind = StoreRequest::Kind::kForget}); }
+  // Lets another job use the object's name in the directory.
+  void release_directory();
+
+ private:
+  void find(Loaded& loaded);
+  Loaded find_in_memory(bool waits_for_holders, Rank other_rank = -1, int bad_reads = 0);
+  bool agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_again = false);
+  void recut_from_store(Loaded& loaded);
+  void use_directory(DirectoryThread::Call call);
+  void open_directory(bool was_used, bool has_state);
+  std::optional<archive::Label> read_directory(Loaded& loaded, const std::optional<archive::Rival>& rival);
+  void go_on_from(const archive::Resumption& resumption, Loaded& loaded);
+  bool leaves_claim_with_launcher() const;
+  // The answer is all zeros if none comes.
+  StoreAnswer notify(const StoreRequest& request, const Fd* attachment = nullptr) const;
+
+  Messenger& messenger_;
+  Session& session_;
+  const Options& options_;
+  archive::Layout layout_;
+  Snapshots snapshots_{layout_, session_};
+  MessengerTeam team_{messenger_};
+  DirectoryThread directory_{session_, team_};
+  bool expects_two_snapshots_ = false;  // the store keeps parts in memory
+  Fd restored_file_;                    // the first save frees it, and its pages need not be made
+  bool compresses_ = false;             // parts go to other hosts, and to no file
+  bool has_disk_ = false;               // every member's host has --checkpoint-dir
+  bool store_has_closed_ = false;
+  bool takes_sample_ = true;
+  bool has_accepted_ = false;
+  archive::Wish wish_;
+  bool is_unnamed_ = false;  // as in WishVote
+  SavePace earlier_pace_;
+  ExchangeNotes earlier_exchanges_{};
+  uint64_t count_ = 0;     // the highest that any checkpoint of the object is known to have had
+  archive::Label latest_;  // of the latest snapshot
+  uint64_t fresh_id_ = 0;  // a random number that the members have agreed on, for the next timeline
+  uint64_t clock_ = 0;     // likewise agreed, as in archive::Quest
+  archive::Timeline timeline_;
+  archive::Odometer odometer_;
+};
+
+}  // namespace halyard::checkpoint

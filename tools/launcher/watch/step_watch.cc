@@ -1,0 +1,96 @@
+#include "launcher/watch/step_watch.h"
+
+#include "base/digest.h"
+#include "inspect/wording.h"
+
+namespace halyard::launcher {
+namespace {
+
+constexpr int kLooksInTimeout = 10;
+
+// Zero if both are off.
+Duration time_between_looks(const Settings& settings) {
+  const auto [lesser, greater] = std::minmax(settings.step_timeout, settings.outside_timeout);
+  return greater == 0s ? 0s : std::clamp<Duration>((lesser == 0s ? greater : lesser) / kLooksInTimeout, 10ms, 1s);
+}
+
+}  // namespace
+
+StepWatch::StepWatch(const Host& host, LocalRanks& ranks, const LauncherPage& page)
+    : host_(host), ranks_(ranks), page_(page), period_(time_between_looks(host.settings)) {
+  if (period_ != 0s) next_look_.set(period_, [this] { look(); });
+}
+
+void StepWatch::on_page(Rank rank, const Fd& file) try {
+  pages_.erase(rank);
+  if (std::optional<inspect::Reader> page = period_ != 0s && file ? inspect::Reader::open(file) : std::nullopt)
+    pages_.emplace(rank, std::move(*page));
+} catch (const Error&) {  // the rank then excuses every wait
+}
+
+const inspect::Reader* StepWatch::page_of(const RankProcess& process) const {
+  const auto found = pages_.find(process.rank());
+  return found == pages_.end() || process.stage() != RankProcess::Stage::kWorking ? nullptr : &found->second;
+}
+
+// The library's own waits have deadlines of their own.
+bool StepWatch::is_excused(const RankProcess& process) const {
+  if (process.stage() == RankProcess::Stage::kOutside) return false;
+  const inspect::Reader* page = page_of(process);
+  return !page || page->counters().checkpoint_work.get() != 0 ||
+         (page_.move != 0 && process.held_up_by() == page_.move);
+}
+
+uint64_t StepWatch::digest_of_progress() const {
+  uint64_t digest = 0;
+  for (const auto& [rank, process] : ranks_.processes()) {
+    digest = mix(digest, rank, process.member_pid(), static_cast<uint64_t>(process.stage()));
+    if (const inspect::Reader* page = page_of(process))
+      digest = mix(digest, page->counters().steps.get(), page->counters().open_loops.get());
+  }
+  return digest;
+}
+
+std::optional<record::Standstill> StepWatch::standstill() const {
+  return standstill_ && digest_of_progress() == progress_ ? standstill_ : std::nullopt;
+}
+
+// Time is counted in looks, so a pause of the launcher, as after Ctrl-Z, adds next to none.
+void StepWatch::look() {
+  next_look_.set(period_, [this] { look(); });
+  const uint64_t progress = digest_of_progress();
+  bool is_in_loop = false;
+  // A reader that has stalled holds up ranks that print, and no restart would cure that.
+  bool is_any_excused = ranks_.is_starting() || host_.output.full();
+  for (const auto& [rank, process] : ranks_.processes()) {
+    is_any_excused |= is_excused(process);
+    if (const inspect::Reader* page = page_of(process)) is_in_loop |= page->counters().open_loops.get() != 0;
+  }
+  still_for_ = std::exchange(progress_, progress) != progress || is_any_excused ? 0s : still_for_ + period_;
+
+  const auto is_past = [&](Duration timeout) { return timeout != 0s && still_for_ >= timeout; };
+  record::Standstill found{is_in_loop, is_past(host_.settings.step_timeout), is_past(host_.settings.outside_timeout)};
+  // Ranks outside any loop may wait for hours while others step, and their report should then stay the same.
+  if (standstill_ && standstill_->is_past_step_timeout == found.is_past_step_timeout &&
+      standstill_->is_past_outside_timeout == found.is_past_outside_timeout)
+    return;
+  standstill_.reset();
+  if (!found.is_past_step_timeout && !found.is_past_outside_timeout) return;
+  for (const auto& [rank, process] : ranks_.processes()) found.ranks[place_of(process)].add(rank);
+  standstill_ = std::move(found);
+}
+
+record::Standstill::Position StepWatch::place_of(const RankProcess& process) const {
+  const inspect::Reader* page = page_of(process);
+  if (!page) return {.words = process.has_finalized() ? "after halyard_finalize" : "before halyard_init"};
+  const Counters& counters = page->counters();
+  const uint64_t step = counters.step.get();
+  const std::string when = counters.open_loops.get() != 0 ? fmt::format("at step {}", step)
+                           : counters.steps.get() == 0    ? "in the set-up"
+                                                          : "after a loop";
+  const std::vector<inspect::SeenWait> waits = page->read(inspect::Detail::kBrief).waits;
+  if (waits.empty()) return {false, step, when + ", outside the library"};
+  return {true, step, fmt::format("{}, waiting in the library ({})", when, inspect::name_of(waits.front().activity))};
+}
+
+}  // namespace halyard::launcher

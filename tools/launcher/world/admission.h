@@ -1,0 +1,90 @@
+// Lets this host's ranks of one incarnation through halyard_init and MPI's start, and tells them of failures. A
+// program may run several jobs in turn, and each has a table of endpoints of its own.
+#pragma once
+
+#include <set>
+
+#include "bootstrap/launcher_page.h"
+#include "launcher/host/host.h"
+
+namespace halyard::launcher {
+
+class Admission {
+ public:
+  // `began` is when the world first started. It is corrected if another host remembers an earlier time.
+  Admission(const Host& host, const Start& start, LocalRanks& ranks, Time& began, mesh::SharedBaseline baseline);
+  ~Admission() { host_.relay.remove_job(job()); }
+
+  // Gives this host's endpoints once every rank waits, and welcomes them once it has the table and `may_admit`.
+  void update(bool may_admit);
+  void refuse_as_overdue(RankProcess& process);
+  void enter_barrier(Bytes puts) { gather_.contribute(mesh::Topic::kPmi, std::move(puts)); }
+  void enter_fence(Bytes data);
+
+  // The member has exited. If it was in the job, those who observe it are told.
+  void announce_exit(const RankProcess& process, const std::optional<Verdict>& heard);
+  // The rank has ended well, and so will come to no further table or barrier.
+  void excuse(Rank rank) { gather_.excuse(rank); }
+  // Such a rank, of any host, for which one here is waiting.
+  std::optional<Rank> awaited_in_vain() const;
+  // Makes every call fail that involves those ranks.
+  void tell_ranks(std::span<const Verdict> verdicts) const;
+
+  bool have_arrived() const { return !own_.empty(); }
+  bool have_met() const { return !table_.empty(); }
+  uint32_t jobs_begun() const { return jobs_; }
+  // Of the latest job, once the ranks have met.
+  JobId job() const;
+  const Endpoint& endpoint(Rank rank) const { return table_.at(rank); }
+  // As MpiWatch takes them. Empty unless the ranks of a world that can restart have started MPI on several hosts.
+  const std::vector<Bytes>& addresses() const { return addresses_; }
+  // Likewise, as ResetWatch takes them, if MPI has started through PMIx.
+  const std::vector<Bytes>& mpi_ports() const { return mpi_ports_; }
+  mesh::SharedBaseline baseline() const { return gather_.baseline(); }
+  LauncherPage& page() { return *reinterpret_cast<LauncherPage*>(page_.data()); }
+
+ private:
+  struct FencePart {
+    Bytes data;
+    Bytes mpi_ports{};  // at the fence of an MPI_Init
+    HALYARD_FIELDS(data, mpi_ports)
+  };
+  enum class State : uint8_t { kAwaitingRanks, kGathering, kGathered };
+  // What is gathered for each rank.
+  struct Entry {
+    Rank rank = kNoRank;
+    uint32_t failure_timeout_ms = 0;
+    Endpoint endpoint;
+    ProgramMark program;
+    uint64_t encrypts = 0;
+  };
+
+  void contribute();
+  void on_start_of_mpi();
+  void leave_fence(const std::vector<Bytes>& parts);
+  void on_gathered(mesh::Topic topic, const std::vector<Bytes>& parts);
+  std::optional<Error> find_mismatch() const;
+  void welcome();
+  void announce_exit(Rank rank, const std::optional<Verdict>& heard = {});
+
+  const Host& host_;
+  const Start& start_;
+  LocalRanks& ranks_;
+  Time& began_;
+  bool has_mpi_ = false;
+  std::vector<Bytes> addresses_;
+  std::vector<Bytes> mpi_ports_;
+  HostIndex number_;  // by which the ranks know this host; a task counts its own from 0, as a small job does
+  mesh::Gather gather_;
+  Fd page_file_ = make_memory_file("halyard-flags", sizeof(LauncherPage));
+  Mapping page_{page_file_, Mapping::Access::kReadWrite};
+  State state_ = State::kAwaitingRanks;
+  std::vector<Entry> own_;  // with what only this host needs
+  std::vector<Entry> gathered_;
+  uint32_t seconds_run_ = 0;
+  std::vector<Endpoint> table_;
+  std::set<Rank> exited_;  // of that table
+  uint32_t jobs_ = 0;
+};
+
+}  // namespace halyard::launcher

@@ -1,0 +1,454 @@
+#include "launcher/world/world_part.h"
+
+#include <sys/socket.h>
+
+#include <csignal>
+
+#include "bootstrap/store_protocol.h"
+#include "launcher/planner/room.h"
+#include "launcher/process/thresholds.h"
+#include "launcher/record/thresholds.h"
+
+namespace halyard::launcher {
+namespace {
+
+using Stage = RankProcess::Stage;
+using Rejoin = RankProcess::Rejoin;
+using record::Duties;
+using record::WorldReport;
+
+// A world whose first incarnations have all lost large packets here ends. By the third, one bad host has been set
+// aside.
+constexpr uint32_t kMostMtuMismatches = 3;
+
+std::string_view name_of(Milestone milestone) {
+  constexpr std::array kNames{"interrupted", "restored", "stepping", "saved"};
+  const auto index = static_cast<size_t>(milestone);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+bool is_in_init(const RankProcess& process) {
+  return process.stage() == Stage::kWaiting || process.stage() == Stage::kWelcomed;
+}
+
+// A task leaves the record when it ends, and its hosts may still have processes.
+const record::World& world_in(const Record& record, record::WorldId id) {
+  static const record::World done{.cause = {.kind = Cause::Kind::kAbort, .exit_status = 0, .text = "the task is done"}};
+  static const record::World failed{.cause = {.kind = Cause::Kind::kAbort, .text = "the task has been given up"}};
+  const auto found = record.worlds.find(id);
+  return found != record.worlds.end() ? found->second : record.tasks.done.contains(id) ? done : failed;
+}
+
+// A task that waits for room keeps its slots here, unless the record has given them to another.
+bool keeps_seats(const Record& record, record::WorldId task, Token host) {
+  if (!record.has_tasks() || !record.member(host) || !record.member(host)->stays() ||
+      world_in(record, task).former.empty())
+    return false;
+  Rank held = 0;
+  for (const auto& [id, world] : record.worlds)
+    for (const record::Share& share : world.waits() && id <= task ? world.former : world.placement)
+      if (share.host == host) held += share.ranks.count;
+  return held <= slots_of(record, record.member(host)->index) &&
+         std::ranges::count(record.worlds.at(task).former, host, &record::Share::host) > 0;
+}
+
+}  // namespace
+
+WorldPart::WorldPart(const Host& host, record::WorldId id)
+    : host_(host),
+      id_(id),
+      duties_(host.token, id),
+      ranks_(host.loop, host.processes, host.settings, *this,
+             host.options.tasks > 0 ? std::optional(LocalTask{id}) : std::nullopt) {}
+
+WorldPart::Run::Run(WorldPart& part, Start its_start)
+    : start(std::move(its_start)),
+      admission(part.host_, start, part.ranks_, part.began_, std::move(part.baseline_)),
+      fault_finder(part.host_, start, part.ranks_, admission, part.duties_),
+      output_rounds(part.host_, start, part.ranks_, admission.page()),
+      step_watch(part.host_, part.ranks_, admission.page()),
+      shortages(part.host_.store.count_shortages()),
+      rejoining(part.host_.loop),
+      start_of_output(part.host_.output.bytes_queued()) {}
+
+void WorldPart::update(const Record& record, const Circumstances& circumstances) {
+  const record::World& world = world_in(record, id_);
+  keeps_seats_ = keeps_seats(record, id_, host_.token);
+  const auto follow_orders = [&] {
+    for (Duties::Order order; (order = duties_.review(record, facts(world, circumstances))) != Duties::Order::kNone;) {
+      if (order == Duties::Order::kStart) start(record);
+      if (order == Duties::Order::kEnd) close(record.ending.value_or(world.cause));
+      if (order != Duties::Order::kKill) continue;
+      for (auto& [rank, process] : ranks_.processes()) process.kill();
+      close({.kind = Cause::Kind::kConsequence, .host = host_.token});
+    }
+  };
+  if (run_ && host_.store.count_shortages() != run_->shortages) duties_.note_lack_of_memory();
+  if (circumstances.stop) ranks_.cancel_starts();
+  follow_orders();
+  if (is_running()) {
+    advance(world);
+    tell_of_cut(record, circumstances);
+    follow_orders();
+  }
+  if (run_ && record.failure) run_->admission.page().move = record.ending ? 0 : world.move;
+  if (run_ && !run_->start.can_restart && record.ending && record.ending->kind == Cause::Kind::kMove)
+    run_->admission.page().ended_by_move = 1;
+  if (run_) run_->output_rounds.update();  // groups that have lost nobody still save
+  if (run_) watch_mpi(record);
+  if (run_ && (!is_running() || circumstances.stop)) limit_processes(record, world, circumstances);
+  const KillDeadline kill_deadline = kill_deadline_for(record, circumstances.lease_end);
+  for (const auto& [rank, process] : ranks_.processes())
+    host_.processes.children.set_kill_deadline(process, kill_deadline);
+}
+
+// When Duties would order a kill, if nothing changed.
+KillDeadline WorldPart::kill_deadline_for(const Record& record, Time lease_end) const {
+  if (!run_ || !record.outlives_failures() || record.ending || lease_end == kNever) return {};
+  if (!is_running() || host_.settings.failure_timeout == 0s) return {lease_end, lease_end};
+  const Time latest = record.has_tasks() ? lease_end + record::kWatchedBeyondLease : kNever;
+  if (is_watched()) return {latest, lease_end};
+  return {std::clamp(run_->watched_at + kUnleasedAfterFinalize, lease_end, latest), lease_end};
+}
+
+// Whether the ranks are about to be killed for want of a lease. A task notices nothing itself, so it is told as soon as
+// no launcher at all is heard, if it can restart and no full link explains that.
+bool WorldPart::is_cut_off(const Record& record, const Circumstances& circumstances) const {
+  const Duration unleased = now() - circumstances.lease_end;
+  if (!run_->fault_finder.is_calm()) return unleased > -kWarningOfCut;
+  if (!record.has_tasks()) return false;
+  const record::Periods periods({host_.settings.failure_timeout}, record.hosts);
+  const record::World& world = world_in(record, id_);
+  const bool can_restart =
+      world.restarts_in_a_row < record.restarts && !record.saves_in_vain(world, {.kind = Cause::Kind::kExit});
+  return unleased > record::kWatchedBeyondLease - kWarningOfCut ||
+         (unleased > 0s && can_restart && circumstances.heard_at < now() - periods.silence &&
+          run_->congested_at < now() - 2 * kCongestionReportPeriod);
+}
+
+void WorldPart::tell_of_cut(const Record& record, const Circumstances& circumstances) {
+  const bool is_near = record.outlives_failures() && circumstances.lease_end != kLongAgo &&
+                       now() + kWarningOfCut + kDeadlineCheck > circumstances.lease_end;
+  run_->admission.page().cut_off = is_near && is_cut_off(record, circumstances);
+  if (is_near) cut_check_.set(kDeadlineCheckInInit, [] {});
+}
+
+bool WorldPart::is_watched() const {
+  return is_running() && run_->fault_finder.is_calm() && ranks_.count([](const RankProcess& each) {
+    return each.stage() == Stage::kWorking;
+  }) == run_->start.ranks.size();
+}
+
+// A rank that has finalized is about to finish, and one that has been signalled may be saving in its own way.
+WorldReport::Readiness WorldPart::readiness(record::Version move) const {
+  const bool may_be_saving = notice_ && notice_->passed_on_at != kNever && notice_->signal == SIGTERM &&
+                             now() - notice_->passed_on_at < host_.settings.grace;
+  const auto is_busy = [&](const RankProcess& each) {
+    return each.has_finalized() || (may_be_saving && !each.is_resilient()) ||
+           (each.keeps_checkpoints() && (move == 0 || each.stands_for() != move));
+  };
+  const bool is_writing_last_output = run_ && run_->ended_well == run_->start.ranks.size() && report() &&
+                                      report()->phase != WorldReport::Phase::kFinished;
+  const auto is_held_up = [&](const RankProcess& each) { return move != 0 && each.held_up_by() == move; };
+  if (is_writing_last_output || ranks_.count(is_busy) > 0)
+    return ranks_.count(is_held_up) > 0 ? WorldReport::Readiness::kHeldUp : WorldReport::Readiness::kBusy;
+  if (ranks_.count(is_held_up) > 0) return WorldReport::Readiness::kStanding;
+  const bool has_worked = keeps_checkpoints() || (run_ && now() - run_->started_at > kWorkWorthKeeping);
+  return has_worked ? WorldReport::Readiness::kUnsaved : WorldReport::Readiness::kIdle;
+}
+
+Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& circumstances) const {
+  const size_t between = ranks_.count([](const RankProcess& each) { return each.rejoin() == Rejoin::kBetween; });
+  const size_t ready = ranks_.count(
+      [&](const RankProcess& each) { return each.rejoin() == Rejoin::kBetween && may_rejoin(each, world); });
+  const size_t all = ranks_.processes().size();
+  const bool has_slots = is_running() || ranks_.can_seat(world.ranks_on(host_.token).size());
+  const bool needs_input = world.runs_on(0, host_.token) && !circumstances.has_input;
+  const auto works_apart = [&](const RankProcess& each) {
+    return each.stage() == Stage::kWorking && !each.killed() && each.core_signal() == 0 &&
+           run_->apart.contains(each.rank());
+  };
+  return {
+      .has_lease = circumstances.has_lease,
+      .is_long_unleased = circumstances.is_long_unleased,
+      .has_processes = ranks_.is_starting() || between < all,
+      .watched = is_watched(),
+      .notices_silence = host_.settings.failure_timeout != 0s,
+      .has_just_finalized = is_running() && now() - run_->watched_at < kUnleasedAfterFinalize &&
+                            all + run_->ended_well == run_->start.ranks.size() && run_->fault_finder.is_calm(),
+      .is_hearing_of_cut = is_running() && host_.options.tasks > 0 && run_->admission.page().cut_off != 0 &&
+                           run_->fault_finder.is_calm() && run_->watched_at > now() - kWarningOfCut,
+      .congested = is_running() &&
+                   now() - run_->congested_at<2 * kCongestionReportPeriod, .waits_in_init = ranks_.count(is_in_init)> 0,
+      .can_start = ready == all && !needs_input && !circumstances.awaits_vote && !circumstances.stop && !notice_ &&
+                   has_slots && !circumstances.lacks_ports,
+      .readiness = readiness(world.move),
+      .works_apart = ranks_.count(works_apart) > 0,
+      .computes = run_ && run_->work_watch.computes(),
+      .keeps_local_file = keeps_local_file_,
+      .standstill = run_ ? run_->step_watch.standstill() : std::nullopt};
+}
+
+void WorldPart::start(const Record& record) {
+  const record::World& world = record.worlds.at(id_);
+  std::vector<Rank> ranks = world.ranks_on(host_.token);
+  const HostIndex index = world.share_of(ranks.front()).index;
+  if (run_) baseline_ = run_->admission.baseline();
+  run_.reset();
+  run_ = std::make_unique<Run>(
+      *this, Start{world, record.job, job_id_of(record, id_), index, std::move(ranks), record.outlives_failures(),
+                   record.restarts > 0 && record.hosts > 1 && !record.has_tasks(),
+                   std::ranges::any_of(record.cuts, [&](const record::Cut& cut) { return cut.divides(world); })});
+  if (run_->start.keeps_ports) host_.processes.spawner.reserve_ports(run_->start.ranks, host_.settings.ports);
+  ranks_.seat(run_->start.ranks);
+  for (const Rank rank : run_->start.ranks) {
+    RankProcess* survivor = ranks_.find(rank);
+    if (survivor) survivor->kill_at(kNever);
+    survivor ? survivor->set_rejoin(Rejoin::kEntering) : ranks_.start(rank);
+  }
+}
+
+void WorldPart::advance(const record::World& world) {
+  run_->admission.page().move = world.move;
+  run_->admission.update(duties_.may_admit());
+  if (run_->admission.have_arrived()) duties_.note_phase(WorldReport::Phase::kArrived);
+  if (run_->admission.have_met()) duties_.note_phase(WorldReport::Phase::kMet);
+  if (const std::optional<Rank> absent = run_->admission.awaited_in_vain())
+    run_->fault_finder.on_awaited_in_vain(*absent);
+  run_->work_watch.update(ranks_, world.move);
+  if (is_watched()) run_->watched_at = now();
+  time_rejoining(world);
+  if (run_->ended_well < run_->start.ranks.size()) return;
+  if (!run_->end_of_output)
+    run_->end_of_output = run_->admission.page().holds_output != 0 ? host_.output.secure() : host_.output.mark();
+  if (!host_.output.has_delivered(*run_->end_of_output)) return output_check_.set(1ms, [] {});
+  if (host_.output.error() == EPIPE) return;
+  // A task that is done never runs again, in any later job.
+  if (host_.options.tasks > 0 && host_.output.has_lost_since(run_->start_of_output))
+    return run_->fault_finder.on_output_lost();
+  duties_.note_phase(WorldReport::Phase::kFinished);
+}
+
+// Until the last survivor has called halyard_rejoin, its host cannot begin to start any rank. A new process then
+// repeats the set-up, which did not count against the timeout at the first start either.
+void WorldPart::time_rejoining(const record::World& world) {
+  if (!world.stragglers.empty() || std::exchange(run_->times_rejoining, true)) return;
+  run_->rejoining.set(set_up_.value_or(0s) + host_.settings.startup_timeout, [this] {
+    for (auto& [rank, process] : ranks_.processes())
+      if (process.rejoin() == Rejoin::kEntering) run_->admission.refuse_as_overdue(process);
+  });
+}
+
+void WorldPart::watch_mpi(const Record& record) {
+  if (!is_running()) return run_->mpi_watch.reset();
+  if (!run_->mpi_watch && !run_->admission.addresses().empty() && host_.settings.failure_timeout != 0s)
+    run_->mpi_watch.emplace(host_, run_->start, ranks_, record, run_->admission.addresses(),
+                            run_->admission.mpi_ports(), run_->broken_calls,
+                            std::bind_front(&FaultFinder::on_mpi_cut, &run_->fault_finder));
+  if (run_->mpi_watch) run_->mpi_watch->set_finished_hosts(world_in(record, id_).finished);
+}
+
+// A rank that has not been let in has no error to see.
+void WorldPart::close(const Cause& cause) {
+  if (run_->closed_at != kNever) return;
+  run_->closed_at = now();
+  run_->cause = cause;
+  ranks_.cancel_starts();
+  run_->fault_finder.on_closed(cause);
+  run_->admission.page().closed = 1;
+  run_->admission.tell_ranks(verdicts_for(cause));
+  pass_notice_on();
+  for (auto& [rank, process] : ranks_.processes()) {
+    if (process.rejoin() == Rejoin::kEntering) process.set_rejoin(Rejoin::kBetween);
+    const bool has_begun = process.stage() >= Stage::kWelcomed || process.has_finalized() || process.member_failure();
+    if (run_->start.can_restart && !cause.is_final() && !has_begun && process.rejoin() == Rejoin::kNever)
+      process.kill();
+  }
+}
+
+// A verdict of an exit tells a rank that it need not fence the process, so it is given only where that is certain.
+std::vector<Verdict> WorldPart::verdicts_for(const Cause& cause) const {
+  const Start& start = run_->start;
+  if (cause.kind == Cause::Kind::kNone || cause.is_final()) return {};
+  if (cause.kind == Cause::Kind::kExit && start.is_rank(cause.rank)) return {{{cause.rank, 0}, HALYARD_CAUSE_EXITED}};
+  std::vector<Rank> ranks = start.world.ranks_on(cause.host);
+  if (start.is_rank(cause.rank) && (cause.kind != Cause::Kind::kHostLost || ranks.empty())) ranks = {cause.rank};
+  if (ranks.empty()) ranks = {start.world.ranks - 1};
+  const bool is_silent = cause.kind == Cause::Kind::kHostLost || cause.kind == Cause::Kind::kVerdict;
+  std::vector<Verdict> verdicts;
+  verdicts.reserve(ranks.size());
+  for (const Rank rank : ranks)
+    verdicts.push_back({{rank, 0}, is_silent ? HALYARD_CAUSE_SILENT : HALYARD_CAUSE_UNREACHABLE});
+  return verdicts;
+}
+
+// Until the next placement is known, its rank is taken to stay.
+bool WorldPart::may_rejoin(const RankProcess& process, const record::World& world) const {
+  return process.rejoin() != Rejoin::kNever && !process.killed() && !run_->fault_finder.must_go(process) && !notice_ &&
+         (world.closed || world.runs_on(process.rank(), host_.token) || keeps_seats_);
+}
+
+// Sets each process's time to be killed, and answers those that wait for what will not come.
+void WorldPart::limit_processes(const Record& record, const record::World& world, const Circumstances& circumstances) {
+  const std::optional<Circumstances::Stop>& stop = circumstances.stop;
+  if (run_->fault_finder.was_aborted()) run_->aborted_at = std::min(run_->aborted_at, now());
+  Time deadline = stop ? stop->kill_time : kNever;
+  if (run_->aborted_at != kNever) deadline = std::min(deadline, run_->aborted_at + kAfterAbort);
+  if (!is_running() && record.outlives_failures() && !record.ending)
+    deadline = std::min(deadline, run_->closed_at + record::kGraceBeforeRestart);
+
+  const Cause& cause = stop ? stop->cause : run_->cause;
+  for (auto& [rank, process] : ranks_.processes()) {
+    // A rank that aborts is held until now, or the news of its exit would get to the other hosts first.
+    if (!is_running() && run_->aborting.erase(rank) > 0)
+      process.refuse(Error(HALYARD_LAUNCH_FAILED, "the job has been aborted"));
+    if (!stop && circumstances.has_lease && may_rejoin(process, world)) {
+      const bool is_ready = process.rejoin() == Rejoin::kBetween;
+      process.kill_at(is_ready ? kNever : run_->closed_at + host_.settings.startup_timeout);
+      continue;
+    }
+    if (world.move != 0 && !record.ending && process.held_up_by() == world.move) run_->went_on_at[rank] = now();
+    const bool goes_on = stop && stop->spares_groups && run_->aborted_at == kNever && run_->went_on_at.contains(rank);
+    process.kill_at(goes_on ? std::max(deadline, run_->went_on_at.at(rank) + host_.settings.grace) : deadline);
+    if (process.stage() != Stage::kWaiting) continue;
+    const halyard_cause why = cause.kind == Cause::Kind::kHostLost ? HALYARD_CAUSE_SILENT : HALYARD_CAUSE_EXITED;
+    // After a peer's failure, halyard_rejoin would only try again.
+    const bool names_peer = cause.rank != kNoRank && process.rejoin() == Rejoin::kNever;
+    process.refuse(!names_peer ? Error(HALYARD_LAUNCH_FAILED, cause.text) : Error(Verdict{{cause.rank, 0}, why}));
+  }
+}
+
+void WorldPart::give_notice(const Cause& notice, int signal) {
+  notice_ = {notice, signal};
+  for (auto& [rank, process] : ranks_.processes()) process.expect_sigterm();
+  const bool are_finishing = ranks_.count(&RankProcess::has_finalized) > 0;
+  if (signal != SIGTERM || !(keeps_checkpoints() || are_finishing)) pass_notice_on();
+}
+
+void WorldPart::pass_notice_on() {
+  if (!notice_ || notice_->passed_on_at != kNever || !run_) return;
+  notice_->passed_on_at = now();
+  run_->fault_finder.on_signalled(notice_->cause);
+  ranks_.signal_all(notice_->signal);
+  ranks_.signal_all(SIGCONT);
+}
+
+// A process that the job has given up cannot end it.
+void WorldPart::on_abort_notice(const AbortNotice& notice) {
+  if (is_running() && notice.job == run_->admission.job() && run_->start.is_rank(notice.caller.rank))
+    run_->fault_finder.on_abort(notice.caller.rank, notice.exit_status);
+}
+
+void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachment) {
+  if (ranks_.is_set_aside(process)) return;
+  const Rank rank = process.rank();
+  run_->fault_finder.on_report(process, report);
+  switch (report.kind) {
+    case Report::Kind::kStarting:
+      if (!set_up_) set_up_ = now() - run_->started_at;
+      [[fallthrough]];
+    case Report::Kind::kFinalized:
+      // Without MPI, one that has finalized holds up only the job's end.
+      process.excuse_stops_after_finalize(ranks_.use_mpi() ? 0s : host_.settings.startup_timeout);
+      if (run_->start.can_restart)
+        process.time_stops_until_joined(process.longest_stop(host_.settings.failure_timeout));
+      return;
+    case Report::Kind::kEndpoint:
+      run_->output_rounds.on_joining(process);
+      return on_endpoint(process, attachment);
+    case Report::Kind::kOverdue:
+      duties_.note_overdue();
+      return run_->admission.refuse_as_overdue(process);
+    case Report::Kind::kInitialized:
+      return host_.output.events().record("joined {} {}", rank, run_->start.world.shown);
+    case Report::Kind::kMilestone:
+      return host_.output.events().record("{} {} {}", name_of(report.milestone), rank, report.step);
+    case Report::Kind::kPage:
+      run_->step_watch.on_page(rank, attachment);
+      return host_.trace.keep(attachment);
+    case Report::Kind::kStoreRequest:
+      if (attachment && !ranks_.pmi().has_aborted(rank)) on_store_request(process, std::move(attachment));
+      return;
+    case Report::Kind::kApart:
+      run_->apart.insert(rank);
+      return;
+    case Report::Kind::kGoingOn:
+      run_->went_on_at[rank] = now();
+      return;
+    case Report::Kind::kAwaitsOutput:
+      return run_->output_rounds.on_wanted();
+    case Report::Kind::kMissedHost:
+      if (run_->start.is_rank(report.rank))
+        duties_.note_silent(run_->start.world.share_of(report.rank).host,
+                            Duration(report.step) + (now() - std::min(now(), run_->closed_at)));
+      return;
+    case Report::Kind::kShortOfMemory:
+      return duties_.note_lack_of_memory();
+    case Report::Kind::kFileInDoubt:
+      doubt_ = fmt::format(
+          "the work is done, but a restart may have spoilt a file of rank {}{}; that rank has named the file and the "
+          "cure",
+          rank, host_.options.tasks > 0 ? fmt::format(" of task {}", id_) : "");
+      return;
+    case Report::Kind::kKeepsLocalFile:
+      keeps_local_file_ = true;
+      return;
+    case Report::Kind::kCongested:
+      run_->congested_at = now();
+      return;
+    case Report::Kind::kMtuMismatch:
+      if (std::exchange(run_->has_mtu_mismatch, true)) return;
+      ++mtu_mismatches_;
+      return run_->fault_finder.on_mtu_mismatch(
+          report.rank, mtu_mismatches_ >= kMostMtuMismatches && mtu_mismatches_ > run_->start.world.incarnation);
+    case Report::Kind::kAbort:
+      run_->aborting.insert(rank);
+      return;
+    default:
+      return;
+  }
+}
+
+// The store outlives a job, so the next job of a script must not be given its checkpoints. Counting the jobs tells them
+// apart only if the script runs once, since a second run may skip some.
+void WorldPart::on_store_request(const RankProcess& process, Fd socket) {
+  const uint32_t job = run_->admission.jobs_begun() - 1;
+  const bool runs_once = !run_->start.can_restart && host_.options.checkpoint_dir.empty();
+  StoreRequest request;
+  if (!runs_once && recv(socket.get(), &request, sizeof request, MSG_PEEK | MSG_DONTWAIT) == sizeof request &&
+      run_->job_of_object.emplace(request.object, job).first->second != job)
+    return run_->fault_finder.on_reused_identity(process);
+  host_.store.serve(std::move(socket), id_, run_->start.world.incarnation, process.rank(), runs_once ? job : 0);
+}
+
+void WorldPart::on_endpoint(RankProcess& process, const Fd& pidfd) {
+  if (pidfd) host_.processes.children.add_member(process, pidfd);
+  if (!run_->start.can_restart) return;
+  if (host_.options.hosts > 1) host_.processes.children.show_reports(process);
+  if (process.begins_second_job())
+    return process.refuse(Error(HALYARD_LAUNCH_FAILED,
+                                "with --restarts a process cannot call halyard_init again after halyard_finalize; keep "
+                                "one job to the end, or give each job a halyard run of its own"));
+  // The wrapper has gone on to its next command, after one that failed, or that left its checkpoints with status 0.
+  const bool has_deserted = process.keeps_checkpoints() && !process.has_finalized();
+  if (process.member_failure() || has_deserted) process.kill();
+}
+
+void WorldPart::on_member_exit(RankProcess& process) {
+  if (ranks_.is_set_aside(process)) return;
+  run_->admission.announce_exit(process, run_->fault_finder.heard_by(process.rank()));
+  run_->fault_finder.on_member_exit(process);
+}
+
+void WorldPart::on_core_dump(RankProcess& process) {
+  run_->fault_finder.on_core_dump(process);
+  run_->admission.announce_exit(process, run_->fault_finder.heard_by(process.rank()));
+}
+
+void WorldPart::on_exit(RankProcess& process, int wait_status, PmiServer::Use pmi) {
+  if (!run_->fault_finder.on_exit(process, wait_status, pmi)) return;
+  ++run_->ended_well;
+  run_->admission.excuse(process.rank());
+}
+
+}  // namespace halyard::launcher

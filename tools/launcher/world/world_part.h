@@ -1,0 +1,147 @@
+// This host's part of one world. It looks only at the present record, and does to its ranks what record::Duties says.
+#pragma once
+
+#include "bootstrap/abort_notice.h"
+#include "launcher/watch/mpi_watch.h"
+#include "launcher/watch/step_watch.h"
+#include "launcher/watch/work_watch.h"
+#include "launcher/world/fault_finder.h"
+#include "launcher/world/output_rounds.h"
+
+namespace halyard::launcher {
+
+// What a launcher knows beside the record.
+struct Circumstances {
+  // No rank is to start any more, and those that are left at `kill_time` are to be killed.
+  struct Stop {
+    Cause cause;
+    Time kill_time = kNever;
+    bool spares_groups = true;  // a rank's grace begins again whenever it reports that it is going on
+  };
+
+  Time lease_end = kLongAgo;
+  bool has_lease = false;
+  bool is_long_unleased = false;  // as in Duties::Facts
+  bool has_input = true;          // rank 0 need not wait for a copy of it
+  std::optional<Stop> stop;
+  bool awaits_vote = false;  // of a spare, without which the job could lose no host; or one that is to fill a gap
+  Time heard_at = kLongAgo;  // from any other launcher
+  bool lacks_ports = false;  // as in HostReport
+};
+
+class WorldPart final : LocalRanks::Listener {
+ public:
+  WorldPart(const Host& host, record::WorldId id);
+
+  // To be called after each pass of the loop, and for each version of the record.
+  void update(const Record& record, const Circumstances& circumstances);
+  const record::WorldReport* report() const { return duties_.report(); }
+  // A task gives back its slots once it has no process here, and is to start none.
+  void free_slots() {
+    if (ranks_.processes().empty() && !ranks_.is_starting()) ranks_.seat({});
+  }
+  // It is not placed here, and nothing is left of it.
+  bool is_over() const { return !report() && ranks_.empty(); }
+
+  // The machine is about to go. Ranks that keep no checkpoints get its signal now, and the others once they have saved.
+  void give_notice(const Cause& notice, int signal);
+  void on_abort_notice(const AbortNotice& notice);
+  // As in LauncherPage.
+  void set_suspended(bool suspended) {
+    if (run_) run_->admission.page().suspended = suspended;
+  }
+
+  LocalRanks& ranks() { return ranks_; }
+  bool was_aborted() const { return run_ && run_->fault_finder.was_aborted(); }
+  const std::string& doubt() const { return doubt_; }  // as in HostReport
+  bool keeps_checkpoints() const { return ranks_.count(&RankProcess::keeps_checkpoints) > 0; }
+
+ private:
+  // The incarnation that was last started here.
+  struct Run {
+    Run(WorldPart& part, Start its_start);
+
+    const Start start;
+    Admission admission;
+    FaultFinder fault_finder;
+    const uint64_t broken_calls = start.can_restart ? count_broken_calls() : 0;
+    std::optional<MpiWatch> mpi_watch;
+    OutputRounds output_rounds;
+    WorkWatch work_watch;
+    StepWatch step_watch;
+    const uint64_t shortages;  // of the store's memory, before it began
+    Timer rejoining;           // a process that rejoins has no deadline of its own
+    bool times_rejoining = false;
+    size_t ended_well = 0;
+    uint64_t start_of_output;
+    std::optional<Output::Mark> end_of_output;  // once all have
+    std::map<uint64_t, uint32_t> job_of_object;
+    std::set<Rank> aborting;  // and waiting for an answer
+    std::set<Rank> apart;     // these have made groups that are not the whole job
+    std::map<Rank, Time> went_on_at;
+    const Time started_at = now();
+    Time watched_at = kLongAgo;  // most recently
+    Time congested_at = kLongAgo;
+    bool has_mtu_mismatch = false;
+    Time closed_at = kNever;
+    Time aborted_at = kNever;
+    Cause cause;  // of the closing, as far as it was known then
+  };
+  struct Notice {
+    Cause cause;
+    int signal = 0;
+    Time passed_on_at = kNever;
+  };
+
+  bool is_running() const { return duties_.state() == record::Duties::State::kRunning; }
+  bool is_watched() const;
+  record::WorldReport::Readiness readiness(record::Version move) const;
+  record::Duties::Facts facts(const record::World& world, const Circumstances& circumstances) const;
+  KillDeadline kill_deadline_for(const Record& record, Time lease_end) const;
+  bool is_cut_off(const Record& record, const Circumstances& circumstances) const;
+  void tell_of_cut(const Record& record, const Circumstances& circumstances);
+  void start(const Record& record);
+  void advance(const record::World& world);
+  void time_rejoining(const record::World& world);
+  void watch_mpi(const Record& record);
+  void close(const Cause& cause);
+  std::vector<Verdict> verdicts_for(const Cause& cause) const;
+  void pass_notice_on();
+  void limit_processes(const Record& record, const record::World& world, const Circumstances& circumstances);
+  bool may_rejoin(const RankProcess& process, const record::World& world) const;
+  void on_store_request(const RankProcess& process, Fd socket);
+  void on_endpoint(RankProcess& process, const Fd& pidfd);
+
+  void on_report(RankProcess& process, const Report& report, Fd attachment) override;
+  void on_member_exit(RankProcess& process) override;
+  void on_lingering_wrapper(RankProcess& process) override { run_->fault_finder.on_lingering_wrapper(process); }
+  void on_long_stop(RankProcess& process) override { run_->fault_finder.on_long_stop(process); }
+  void on_core_dump(RankProcess& process) override;
+  void on_exit(RankProcess& process, int wait_status, PmiServer::Use pmi) override;
+  void on_start_failed(Rank rank, std::string reason) override { run_->fault_finder.on_start_failed(rank, reason); }
+  void on_input_unavailable() override { run_->fault_finder.on_input_unavailable(); }
+  void on_barrier_full(Bytes puts) override { run_->admission.enter_barrier(std::move(puts)); }
+  void on_fence_full(Bytes data) override { run_->admission.enter_fence(std::move(data)); }
+  void on_pmix_lost(Rank rank, std::string reason) override { run_->fault_finder.on_pmix_lost(rank, reason); }
+  void on_mpi_abort(Rank rank, int exit_status) override { run_->fault_finder.on_mpi_abort(rank, exit_status); }
+
+  const Host& host_;
+  const record::WorldId id_;
+  record::Duties duties_;
+  LocalRanks ranks_;
+  Time began_ = now();
+  mesh::SharedBaseline baseline_;   // on its way from one run to the next
+  std::unique_ptr<Run> run_;        // there is one whenever there is a process
+  uint32_t mtu_mismatches_ = 0;     // incarnations that have had one here
+  bool keeps_seats_ = false;        // its task waits for room, and may well come back here
+  std::optional<Duration> set_up_;  // how long the first rank here took to reach halyard_init
+  std::optional<Notice> notice_;
+  std::string doubt_;
+  bool keeps_local_file_ = false;
+  Timer output_check_{host_.loop};
+  Timer cut_check_{host_.loop};
+};
+
+using Worlds = std::map<record::WorldId, WorldPart>;
+
+}  // namespace halyard::launcher
