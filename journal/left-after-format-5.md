@@ -11,7 +11,6 @@ Each was made against a commit shortly before this page, so use `git apply --3wa
 | `upgrade-and-remove` | `halyard checkpoint upgrade` to format 5, the refusal of old files, `halyard checkpoint remove`, listings of branches | Before its last rebase, 32 old jobs resumed whole. Its guard against removing the only usable checkpoint was never compiled. Until it lands, running code reads formats 3 and 4. The manual and a warning in `archive/resumption.cc` should then name `remove`. |
 | `declared-files` | Cures for an appended file that no save has seen, old bytes at a file's end, a failed open that counts as a sync, and a file that is emptied during a save | Never compiled |
 | `finished-with-65` | A job that ends with 65 is marked as finished | Never compiled |
-| `older-step-after-a-loss` | A failure while an older step is read from the directory does not end the job | Never compiled |
 | `fallback-and-drains` | The fallback stays beside an abandoned branch; stricter tests of drains | The cure was never compiled. Seed 279 of its new test is refused after a drain, for no known cause. |
 | `flips-and-refusals` | Flips hit the launchers' packets too; a refusal within a host is no damage | Not built in this form |
 | `hosts-lost-together` | A real test of two hosts that are lost at once | Never run |

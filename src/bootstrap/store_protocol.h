@@ -98,6 +98,7 @@ struct StoreRequest {
   Accepted accepted{};
   OwnProgram own_program{};      // of kAccept
   archive::PackedLabel label{};  // of kSave; it is the same at every member, and has `count` and `step`
+  uint64_t has_fallback = 0;     // of kRestore: if this is lost, the shared directory has an older checkpoint
   archive::Wish wish{};          // of kRestore
 
   // The rest is the same in every request about an object, from every member.

@@ -196,10 +196,12 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
             .label = latest_,
             .notes = {{0, archive::Layout::parse(own->part()).value_or(archive::Layout()).notes()}}};
   if (!session_.launch().has_store()) return {};
+  const archive::SharedDirectory* files = directory_.files();
   StoreCall call(session_, {.kind = StoreRequest::Kind::kRestore,
                             .count = waits_for_holders ? 0 : UINT64_MAX,
                             .other_rank = other_rank,
                             .takes_sample = takes_sample_ && other_rank < 0,
+                            .has_fallback = files && files->history().best(wish_),
                             .wish = wish_});
   const StoreAnswer answer = call.await();
   if (answer.status != HALYARD_OK) throw Error(answer.status, answer.reason.data());

@@ -147,5 +147,20 @@ TEST_F(AbsentDisks, ACheckpointThatIsLostForGoodEndsTheJobWithNoRestart) {
   }
 }
 
+TEST_F(AbsentDisks, ButNotWhileTheRanksReadAnOlderOneFromTheirDirectory) {
+  Job seven(1, {7, 7});
+  Group all = Group::of_all(7);
+  all.has_fallback = true;
+  all.save(seven);
+  for (const int host : {1, 3, 5}) seven.hosts[host].crash();
+  ASSERT_TRUE(seven.run_until([&] { return seven.record().members.size() == 4 && seven.runs(0); }));
+  ASSERT_EQ(all.restore(seven).found, Found::kLost);
+  const Incarnation last = seven.world().incarnation;
+  seven.fail_rank(0);
+  seven.run_for(10s);
+  EXPECT_FALSE(seven.record().ending);
+  EXPECT_EQ(seven.world().incarnation, last + 1);
+}
+
 }  // namespace
 }  // namespace halyard::launcher::store

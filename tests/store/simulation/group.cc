@@ -55,6 +55,7 @@ void Group::begin(Job& job, Kind kind, Duration spread) {
               .outer_object = outer_object,
               .outer_step = outer_step};
   request_.former_objects = {former_object};
+  request_.has_fallback = has_fallback;
   if (kind == Kind::kSave) request_.label = archive::PackedLabel::of(next_label(job));
   request_.wish = {.job = job.record().job, .has_step = chosen_step.has_value(), .step = chosen_step.value_or(0)};
   has_agreed_ = false;

@@ -48,6 +48,7 @@ class Group {
   uint64_t outer_step = 0;
   bool accepts = true;  // what it restores
   bool starts_again_if_lost = false;
+  bool has_fallback = false;
   uint16_t hosts_lost = 0;
   uint16_t redundancy = 0;
   bool may_go_back = false;  // with a warning

@@ -421,9 +421,9 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
   return std::nullopt;
 }
 
-// A restart would only wait as long again, unless the holders are merely silent.
+// A restart would only wait as long again, unless the holders are merely silent, or the ranks have a fallback.
 Answer Store::report_loss(const Request& request, const record::Saved& saved, std::string_view why, bool is_for_good) {
-  if (is_for_good) losses_.insert({request.world, request.incarnation});
+  if (is_for_good && !request.asked.has_fallback) losses_.insert({request.world, request.incarnation});
   return {.answer = answer_about(saved.checkpoint, Found::kLost, why)};
 }
 
