@@ -136,6 +136,7 @@ describe the old one, which commit d20d084 has.
 | [command-identity](command-identity.md) | When is saved work this command's own? |
 | [one-label-one-rule](one-label-one-rule.md) | Which checkpoint does a job take, and which may it remove, wherever they lie? |
 | [shared-directory](shared-directory.md) | How is a checkpoint committed on a file system that may lack rename, locks or sharing? |
+| [upgrading-in-place](upgrading-in-place.md) | How do old files get a label, one disk at a time, and what may `checkpoint remove` remove? |
 | [seismic-checkpoints](seismic-checkpoints.md) | How did the example survive before the library had checkpoints? |
 
 | Launching and looking | |

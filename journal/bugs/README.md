@@ -8,11 +8,9 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 Each page names its expected failures, which `ctest -R known_bug` runs. These can lose data, or give a wrong result:
 
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
-- [An inner loop's files of 0.2.0 can be restored under another description](old-inner-loop-under-a-new-description.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
 - [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
-- [After an upgrade, a loop that counts down preferred an old file](upgraded-countdown.md)
 - [A Devito operator's last bits can differ from those with MPI](devito-rounds-otherwise.md)
 
 These can hang or end a job, or cost time:
@@ -127,6 +125,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A cut of only the longer packets was not relayed, or not noticed](cuts-of-long-packets.md)
 - [A rehearsal passed results that were in a file, or were printed again in a later loop](rehearsal-misses-results.md)
 - [A rehearsal repeated no step, and passed a program whose lines a restart doubles](rehearsal-repeats-no-step.md)
+- [An inner loop's files of 0.2.0 were restored under another description](old-inner-loop-under-a-new-description.md)
+- [After an upgrade, a loop that counts down preferred an old file](upgraded-countdown.md)
 - [A migration that resumed was said to start afresh](resumed-migration-is-said-to-start-afresh.md)
 - [SEG-Y files whose text or grid put their meaning in doubt were read](segy-in-doubt.md)
 - [Small faults of the upgrade, the export, `top` and the examples](small-faults-of-the-tools.md)

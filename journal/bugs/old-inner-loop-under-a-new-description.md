@@ -12,5 +12,7 @@
 
 **Cost.** If 0.2.0 was stopped before the described loop's first save, the inner loop begins again.
 
-**What has no fix.** Format 3 does not record the outer description. So inner files that 0.2.0 itself wrote for several inputs cannot be told apart.
-Nor can those in a shared `directory` where the loop around them has saved nothing; if it has, a new description is refused. `known_bug.checkpoint.OldInnerLoopOfAnotherModel` shows this second case.
+**The same in a shared `directory`.** If the loop around it had saved nothing, nothing refused the new description. The upgrade now records the outer loops in each inner manifest, where their own files show them beyond doubt.
+Otherwise a job with a description around the object is refused, unless it has `HALYARD_SAME_WORK=on`. `archive.upgrade.OtherWork` and `checkpoint.OldInnerLoopOfAnotherModel` test that.
+
+**What has no fix.** Format 3 does not record the outer description. So inner files that 0.2.0 itself wrote for several inputs on one local disk cannot be told apart.

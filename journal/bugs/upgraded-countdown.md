@@ -7,11 +7,10 @@ A spare that still had step 990 got the job refused.
 
 **Cause.** Format 3 has no distance, so its step stands for one. Step 990 thus outranked its own descendant, whose distance was 560.
 
-**Fix.** A checkpoint of format 4 names its parent's step, and so its direction. If it counts down, it outranks one of format 3 in its lineage that has a higher step and a lower count: `Checkpoint::has_counted_down_from`.
-The choice, the search for late work and the removal of files all ask that.
+**The first fix** let a checkpoint of format 4 that counted down outrank one of format 3 with a higher step and a lower count, in three places. A job that had gone on from an old backup still beat a file that had counted further.
 
-**Test.** `Upgrade.ACountdownIsFurtherThanTheFormat3ThatItHasPassed` in `store_simulation`.
+**Fix.** [The upgrade](../upgrading-in-place.md#where-a-label-comes-from) finds the direction, and gives a countdown a distance that grows as its steps fall. Running code has no case for it.
 
-**What is left.** This was seen by reading, and not run: if the upgraded job went on from an old backup, a file of format 3 that had counted further down still ranks below it.
+**Tests.** `archive.upgrade.Backups` and `archive.upgrade.Countdowns`, on files that 3db911ab and 48d5a931 wrote.
 
-**Cost.** None.
+**Cost.** An upgraded countdown also beats a further branch that was begun from nothing. The job warns, and removes neither.

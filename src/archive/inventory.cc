@@ -6,7 +6,6 @@
 #include "archive/durable_files.h"
 #include "archive/gated_folder.h"
 #include "archive/names.h"
-#include "archive/old_manifest.h"
 #include "base/assert.h"
 #include "base/digest.h"
 
@@ -35,9 +34,7 @@ uint64_t highest_run(const std::filesystem::path& object) {
 
 std::optional<Manifest> read_manifest(const std::filesystem::path& object, const CheckpointId& id) {
   const Fd file = open_if_there(object / file_name(id, kManifestSuffix));
-  const Bytes bytes = file ? read_whole(file) : Bytes();
-  std::optional<Manifest> manifest = Manifest::decode(bytes);
-  if (!manifest) manifest = decode_old_manifest(bytes);
+  std::optional<Manifest> manifest = file ? Manifest::decode(read_whole(file)) : std::nullopt;
   return manifest && manifest->id == id ? manifest : std::nullopt;
 }
 

@@ -7,6 +7,7 @@
 
 #include "archive/durable_files.h"
 #include "archive/names.h"
+#include "archive/patience.h"
 #include "base/error.h"
 
 namespace halyard::archive {
@@ -24,6 +25,17 @@ bool is_another_users(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+bool is_old_manifest(ByteView bytes) {
+  return length_of_block(kOldManifestMagic, bytes) == bytes.size() && unseal(kOldManifestMagic, bytes);
+}
+
+bool has_old_manifests(const std::filesystem::path& object) {
+  return std::ranges::any_of(ids_among(list_privately(object), kManifestSuffix), [&](const CheckpointId& id) {
+    const Fd file = open_if_there(object / file_name(id, kManifestSuffix));
+    return file && is_old_manifest(read_whole(file));
+  });
+}
 
 bool OldFile::is_upgraded_in(const std::filesystem::path& directory) const {
   return static_cast<bool>(open_if_there(object_folder(directory, object) / name_of_note()));
@@ -57,6 +69,13 @@ std::vector<OldFile> old_files_in(const std::filesystem::path& directory, bool s
 }
 
 void refuse_old_files(const std::filesystem::path& directory, const std::string& object, int member) {
+  bool has_manifests = false;  // a restore reports one that cannot be read, if it needs it
+  if (member == 0) if_possible([&] { has_manifests = has_old_manifests(object_folder(directory, object)); });
+  if (has_manifests)
+    fail(HALYARD_MISMATCH,
+         "the checkpoints named '{0}' in {1} are not in the format of this version of Halyard; to resume from them, "
+         "run 'halyard checkpoint upgrade {1}'; to start afresh, give another directory",
+         object, directory.c_str());
   for (const OldFile& file : old_files_of(directory, object, member))
     if (file.is_finished() && !file.is_upgraded_in(directory))
       fail(HALYARD_MISMATCH,

@@ -1,8 +1,10 @@
-// Recognizes the checkpoint files of formats 1 and 2 by their names, so that no job starts afresh beside them:
+// Recognizes the files of earlier formats, so that no job starts afresh beside them, or takes them for damaged. Only
+// `halyard checkpoint upgrade` reads them. Formats 3 and 4 differ from today's in their manifests, which it replaces.
+// Formats 1 and 2 are known by their names:
 //
 //   DIRECTORY/NAME.MEMBER/SEQUENCE-...-step-STEP.ckpt
 //
-// Only `halyard checkpoint upgrade` reads them. It keeps them, and notes in the object's new folder which it has seen.
+// It keeps those, and notes in the object's new folder which it has seen.
 // Each function throws std::system_error if a folder cannot be read.
 #pragma once
 
@@ -11,7 +13,14 @@
 #include <string>
 #include <vector>
 
+#include "archive/sealed_block.h"
+
 namespace halyard::archive {
+
+constexpr Magic kOldManifestMagic{'H', 'A', 'L', 'Y', 'M', 'A', 'N', '3'};
+// One that is damaged is as any other damaged manifest.
+bool is_old_manifest(ByteView bytes);
+bool has_old_manifests(const std::filesystem::path& object);
 
 struct OldFile {
   std::filesystem::path path;

@@ -31,8 +31,16 @@ void Ownership::require_own(const Manifest& manifest) const {
   if (is_own_restart(manifest) && requester_.was_used && manifest.id.run >= held_since_)
     owner.program = requester_.owner.program;
   refuse_if_differs(file, difference(owner, requester_.owner, requester_.may_resize));
-  if (manifest.outer != 0 && manifest.outer != requester_.outer)
+  // An upgrade has inferred the loops around one that names no command, and has left 0 where it could not.
+  if (!manifest.command.is_known()) {
+    if (manifest.outer != (requester_.is_in_described_loop ? requester_.outer : 0) && !requester_.is_same_work)
+      fail(HALYARD_MISMATCH,
+           "the checkpoint {} was saved by an earlier version, inside a loop that may have had another description; if "
+           "it had this one, run the job with HALYARD_SAME_WORK=on; to start afresh, give another directory",
+           file.c_str());
+  } else if (manifest.outer != 0 && manifest.outer != requester_.outer) {
     refuse_if_differs(file, "was saved inside a loop that has another name or description");
+  }
   if (is_own_restart(manifest) || requester_.is_same_work) return;
   if (const auto words = difference(manifest.command, requester_.command);
       words && !may_follow(requester_.command, manifest.command))

@@ -53,6 +53,7 @@ class SharedDirectory {
     CommandIdentity command{};
     bool is_same_work = false;  // as that of any command whose files it finds
     uint64_t outer = 0;         // as in Manifest
+    bool is_in_described_loop = false;
     // The hosts have a checkpoint of this job, so it can take the directory back from one that has saved there since.
     bool has_own_state = false;
     // It is called for each claim that member 0 has made.

@@ -21,12 +21,14 @@ set_tests_properties(archive.BothPlaces archive.Countdown PROPERTIES LABELS unsa
 halyard_python_tests(archive.chosen chosen_step_test.py InADirectory OnDisks InBothPlaces Setting)
 halyard_python_tests(archive.later later_jobs_test.py Format3 Backups Strangers FullDisks)
 
-foreach(program plain grid mixed nested)
+foreach(program plain grid mixed nested work)
   add_executable(archive_${program} old/${program}.c)
   target_link_libraries(archive_${program} PRIVATE halyard)
 endforeach()
 halyard_python_tests(archive.upgrade upgrade_test.py FromC InAnyOrder FromLocalDisks FromPython)
-set_tests_properties(archive.upgrade.FromPython PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION
+halyard_python_tests(archive.upgrade in_place_test.py SharedDirectories LocalDisks InnerLoopsAndTasks InPython SomeDisks Backups
+                     Countdowns OtherWork Mishaps)
+set_tests_properties(archive.upgrade.FromPython archive.upgrade.InPython PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION
                      "PYTHON=set:${HALYARD_PYTHON};PYTHONPATH=path_list_append:${PROJECT_BINARY_DIR}/python")
 halyard_known_bug(step_outlasts_the_grace SHOWS "the healthy group was killed" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/local_disks_test.py
                   TRIGGER LongSteps.test_beyond_the_grace CONTROL LongSteps.test_within_the_grace)

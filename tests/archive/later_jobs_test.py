@@ -53,7 +53,12 @@ class Test(unittest.TestCase):
 class Format3(Test):
     def setUp(self) -> None:
         super().setUp()
-        subprocess.run(["tar", "xzf", Path(__file__).parent / "old/disks-of-format-3.tar.gz", "-C", self.folder], check=True)
+        self.unpack_and_upgrade("disks-of-format-3", "*/[012]")
+
+    def unpack_and_upgrade(self, archive: str, disks: str) -> None:
+        subprocess.run(["tar", "--no-same-owner", "-xzf", Path(__file__).parent / f"old/{archive}.tar.gz", "-C", self.folder], check=True)
+        for disk in self.folder.glob(disks):
+            self.assertIn("upgraded", halyard("checkpoint", "upgrade", disk).stdout)
 
     def test_a_job_resumes_with_its_inner_loop_and_without_one_disk(self) -> None:
         self.assertEqual(halyard("checkpoint", "verify", self.folder / "job/0").returncode, 0)
@@ -74,13 +79,13 @@ class Format3(Test):
         self.run_job(disks, command="nested 2", HALYARD_SAME_WORK="on")
         for folder in filter(Path.is_dir, list(self.folder.glob("job/*/*"))):
             shutil.rmtree(folder)
-        shutil.unpack_archive(Path(__file__).parent / "old/disks-of-format-3.tar.gz", self.folder)
+        self.unpack_and_upgrade("disks-of-format-3", "job/*")
         self.assertIn("other arguments", self.run_job(disks, command="nested 3", success=False))
         self.assert_resumes(self.run_job(disks, command="nested 2"))
 
     def run_described(self, description: str, success: bool = True, **settings: str) -> str:
         if not (self.folder / "described").exists():
-            shutil.unpack_archive(Path(__file__).parent / "old/described-disk-of-format-3.tar.gz", self.folder)
+            self.unpack_and_upgrade("described-disk-of-format-3", "described")
         return self.run_job(["described"], success=success, DESCRIPTION=description, **settings)
 
     def test_an_inner_loop_resumes_with_a_described_loop_around_it(self) -> None:

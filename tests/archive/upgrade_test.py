@@ -129,6 +129,7 @@ class InAnyOrder(UpgradeTest):
 
     def test_what_an_earlier_upgrade_has_corrupted_is_refused_until_it_is_upgraded_again(self):
         old = Path(shutil.copytree(OLD / "upgraded-by-3db911ab/pg", self.folder / "pg"))
+        self.assertIn("upgraded step 5", self.upgrade(old))
         refused = self.mixed(old)
         self.assertEqual((refused.returncode != 0, refused.stdout), (True, ""))
         self.assertIn("upgrade --again", refused.stderr)

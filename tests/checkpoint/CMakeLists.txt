@@ -44,11 +44,7 @@ checkpoint_script_tests(levels_test.py DeclaredLevels UnseenLevels)
 checkpoint_script_tests(functions_test.py FunctionsInC FunctionsOfChangingSize FunctionsInPython)
 checkpoint_script_tests(inputs_test.py DeclaredInputs LargeInputs FinishedJobs InputsOfSurveys)
 set_tests_properties(checkpoint.DeclaredLevels checkpoint.FunctionsInC PROPERTIES LABELS "") # these run no interpreter
-checkpoint_script_tests(format_3_test.py Format3)
-halyard_known_bug(checkpoint.OldInnerLoopOfAnotherModel SHOWS "the old model's state was restored"
-                  ENV PYTHON=${HALYARD_PYTHON} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests:${PROJECT_BINARY_DIR}/python
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/format_3_test.py
-                  TRIGGER OldInnerLoopOfAnotherModel CONTROL OldInnerLoopOfAnotherModel.control)
+checkpoint_script_tests(format_3_test.py Format3 OldInnerLoopOfAnotherModel)
 checkpoint_script_tests(restores_test.py OneOfTwoDisks OtherHosts OtherGrids SwappedLevels LevelLeftOut MemoryOnOtherRanks NeverMeeting RejoinedStart RejoinedLoops OwnRestarts)
 function(checkpoint_known_bug bug shows)
   halyard_known_bug(checkpoint.${bug} ${ARGN} SHOWS "${shows}"

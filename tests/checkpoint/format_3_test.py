@@ -1,10 +1,11 @@
-"""A survey that commit 3db911ab has left in the middle of an inner loop goes on from there. See ../archive/old/write-format-3."""
+"""A survey that commit 3db911ab has left in the middle of an inner loop goes on from there, once it is upgraded. See ../archive/old/write-format-3."""
 import shutil
+import subprocess
 import tarfile
 import unittest
 from pathlib import Path
 
-from harness import Job
+from harness import Job, program
 from scripts import Test
 
 OLD = Path(__file__).parent.parent / "archive" / "old"
@@ -19,6 +20,8 @@ class OldSurvey(Test):
                 archive.extract(member, self.folder)
 
     def resume(self, place: str, directory: str) -> Job:
+        for folder in filter(Path.is_dir, (self.folder / place).iterdir()):
+            subprocess.run([program("halyard"), "checkpoint", "upgrade", folder], check=True)
         return self.start("-c", "exec $PYTHON survey.py", program="sh", within=place, DIRECTORY=directory,
                           options="--tasks 2 --ranks-per-task 2 --checkpoint-dir disk")
 
@@ -38,11 +41,9 @@ class Format3(OldSurvey):
 
 
 class OldInnerLoopOfAnotherModel(OldSurvey):
-    """An open bug."""
-
     def assert_is_not_restored(self) -> None:
-        program = (OLD / "survey.py").read_text().replace('name="shots"', 'name="shots", description="another model"')
-        (self.folder / "shared/survey.py").write_text(program)
+        source = (OLD / "survey.py").read_text().replace('name="shots"', 'name="shots", description="another model"')
+        (self.folder / "shared/survey.py").write_text(source)
         _, lines, errors = self.outcome(self.resume("shared", "saved"))
         self.assertNotIn("from 5", str(lines), "the old model's state was restored")
         self.assertRegex(f"{lines}{errors}", "from 0|Mismatch")
@@ -51,7 +52,7 @@ class OldInnerLoopOfAnotherModel(OldSurvey):
         shutil.rmtree(self.folder / "shared/saved/shots.task-1.checkpoints")
         self.assert_is_not_restored()
 
-    def control(self) -> None:
+    def test_where_it_has_saved(self) -> None:
         self.assert_is_not_restored()
 
 

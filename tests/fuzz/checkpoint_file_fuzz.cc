@@ -5,6 +5,8 @@
 #include "archive/manifest.h"
 #include "archive/part.h"
 #include "archive/sealed_block.h"
+#include "files/old_manifest.h"
+#include "files/old_trailer.h"
 #include "fuzz/script.h"
 #include "launcher/store/store_file.h"
 
@@ -24,6 +26,7 @@ Bytes sealed(std::string_view name, ByteView values, size_t unit) {
 
 void parse_manifest(ByteView bytes) {
   const std::optional<Manifest> manifest = Manifest::decode(bytes);
+  if (const auto old = files::OldManifest::decode(bytes)) HALYARD_ASSERT(!manifest && !old->manifest.parts.empty());
   if (!manifest) return;
   HALYARD_ASSERT(manifest->encode().size() <= bytes.size());  // a block may be padded
   HALYARD_ASSERT(!manifest->parts.empty() && manifest->parts.size() == manifest->owner.ranks.size());
@@ -41,6 +44,7 @@ bool parse_store_file(ByteView bytes) {
   HALYARD_ASSERT(write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes));
   const std::optional<store::Trailer> trailer = store::read_trailer(file);
   if (trailer && !trailer->receipt) HALYARD_ASSERT(trailer->label.bytes() < bytes.size());
+  if (const auto old = files::OldTrailer::read(file)) HALYARD_ASSERT(!trailer && old->offset < bytes.size());
   return trailer.has_value();
 }
 
@@ -74,6 +78,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const char* old : {"HALYSTR3", "HALYSTR4"}) parse_store_file(store_file(shard_bytes, input, old));
   parse_manifest(input);
   parse_manifest(sealed("HALYMAN5", input, 1));
+  parse_manifest(sealed("HALYMAN3", input, 1));
   parse_part(input);
   parse_part(sealed("HALYPRT3", input, 4 * kKiB));
   parse_store_file(input);

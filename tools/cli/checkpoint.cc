@@ -14,16 +14,18 @@ void add_upgrade_command(CLI::App& parent, int& exit_status) {
     bool again = false;
   };
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App* command =
-      parent.add_subcommand("upgrade", "Convert the files of an earlier version, and keep the originals");
-  command->add_option("DIR", arguments->directories, "Where the old files are; the new ones go into the first")
+  CLI::App* command = parent.add_subcommand("upgrade", "Convert the files of an earlier version");
+  command
+      ->add_option("DIR", arguments->directories,
+                   "A shared directory or a --checkpoint-dir; the files of version 0.1 are gathered into the first")
       ->required();
   command->add_option("--levels", arguments->levels, "Put a Python state's swapped entries into a halyard.Levels")
       ->type_name("NAME=CURRENT,NEXT,...")
       ->allow_extra_args(false);
   command->add_flag("--again", arguments->again, "Convert files that have been converted before, as --levels does");
   command->footer(
-      "Examples:\n"
+      "End the job first. Run it on each host that has a --checkpoint-dir, at any time. If it is cut short, run it "
+      "again.\n\nExamples:\n"
       "  halyard checkpoint upgrade saved\n"
       "  halyard checkpoint upgrade /shared/saved from-host-0 from-host-1 from-host-2");
   command->callback([arguments, &exit_status] {
@@ -59,7 +61,7 @@ void add_checkpoint_command(CLI::App& app, int& exit_status) {
     return command->footer("It changes nothing, and may run beside a job.\n\nExample:\n  halyard checkpoint " + name +
                            " saved");
   };
-  add_reader("list", "Show each checkpoint's step, size and program")->callback([directory] {
+  add_reader("list", "Show each checkpoint, its branch, and which one a job would take")->callback([directory] {
     files::list(*directory);
   });
   add_reader("verify", "Read every byte, and exit with 0 only if all the checkpoints are whole")

@@ -33,8 +33,8 @@ struct LevelsRule {
   std::vector<std::string> roles;  // the entries that become levels[step], levels[step + 1] and so on
 };
 
-// Converts the files of formats 1 and 2 in all the directories, and writes the result into the first. Returns whether
-// it could do so for every object. With `again`, or any rule, it also converts what has been converted before.
+// Converts formats 3 and 4 where they lie. Gathers formats 1 and 2 from all the directories, and writes the result into
+// the first; with `again`, or any rule, even if it has done so before. Returns whether it could convert every object.
 bool upgrade(const std::vector<std::filesystem::path>& directories, std::span<const LevelsRule> rules, bool again);
 
 }  // namespace halyard::files

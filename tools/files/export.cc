@@ -70,10 +70,10 @@ std::map<std::string, SavedField> fields_in(const Layout& layout, uint64_t step)
 
 std::vector<SavedParts> saved_in(const std::filesystem::path& directory) {
   std::vector<SavedParts> all = saved_in_stores(directory);
-  for (const std::string& name : names_in(directory)) {
-    if (!name.ends_with(kObjectSuffix)) continue;
-    const std::filesystem::path object = directory / name;
-    for (const CheckpointId& id : Inventory::of(object).committed) {
+  for (const std::filesystem::path& object : object_folders_in(directory)) {
+    const std::vector<Found> found = found_in_object(object, Depth::kLabels);
+    for (const Standing& standing : standings_of(found)) {
+      const CheckpointId& id = found[standing.index].id;
       const std::optional<Manifest> manifest = read_manifest(object, id);
       const auto read = [=](size_t member, Bytes* state) {
         const std::optional<PartFile> part = manifest ? PartFile::open(object, *manifest, member) : std::nullopt;
@@ -139,6 +139,7 @@ CellBox chosen_cells(const std::string& text, const FieldShape& shape) try {
 }  // namespace
 
 void export_field(const Export& order) try {
+  require_upgraded(order.directory);
   const SavedParts saved = choose_saved(order);
   const auto [unused, shape, type] = fields_in(read_part(saved, 0, nullptr), saved.step).at(order.field);
   const CellBox box = chosen_cells(order.cells, shape);

@@ -7,6 +7,8 @@
 #include "archive/inventory.h"
 #include "archive/names.h"
 #include "archive/old_files.h"
+#include "archive/patience.h"
+#include "base/digest.h"
 #include "base/error.h"
 #include "base/private_files.h"
 #include "files/commands.h"
@@ -43,10 +45,23 @@ Examination examine(const std::filesystem::path& object, const CheckpointId& id,
   return result;
 }
 
-void print_checkpoint(const CheckpointId& id, const Examination& found, Depth depth) {
+Found as_found(const std::filesystem::path& object, const CheckpointId& id, const Examination& seen) {
+  Found found{.id = id, .is_usable = seen.faults.empty()};
+  if (const std::optional<Manifest>& manifest = seen.manifest) {
+    const std::string owner = manifest->owner.program + '\n' + manifest->owner.description;
+    found.label = manifest->label, found.command = manifest->command, found.members = manifest->parts.size();
+    found.owner = digest(std::as_bytes(std::span(owner)));
+    found.outer = manifest->outer;
+  } else {
+    if_possible([&] { found.label = read_mark(object, id); });
+  }
+  return found;
+}
+
+void print_checkpoint(const CheckpointId& id, const Examination& found, const Standing& standing, Depth depth) {
   const char* const if_sound = depth == Depth::kEveryByte ? "whole" : "complete";
-  fmt::print("  step {}: {}; run {}, incarnation {}", id.step, found.faults.empty() ? if_sound : "NOT WHOLE", id.run,
-             id.incarnation);
+  fmt::print("  step {}: {}; {}; run {}, incarnation {}", id.step, found.faults.empty() ? if_sound : "NOT WHOLE",
+             standing.text(), id.run, id.incarnation);
   if (const std::optional<Manifest>& manifest = found.manifest) {
     uint64_t bytes = 0;
     for (const PartSummary& part : manifest->parts) bytes += part.bytes;
@@ -59,17 +74,26 @@ void print_checkpoint(const CheckpointId& id, const Examination& found, Depth de
 
 void report_object(const std::filesystem::path& object, Depth depth, Tally& tally) {
   fmt::print("{}\n", object.stem().c_str());
+  if (bool is_old = false; if_possible([&] { is_old = has_old_manifests(object); }) && is_old) {
+    ++tally.unusable;
+    return fmt::print("  files of an earlier format; run 'halyard checkpoint upgrade {}'\n",
+                      object.parent_path().c_str());
+  }
+  std::vector<Examination> seen;
+  std::vector<Found> found;
   // A running job removes each checkpoint in time, and that is no damage. By then it has saved others.
-  for (size_t reported = 0; reported == 0;) {
+  while (found.empty()) {
     const std::vector<CheckpointId> committed = Inventory::of(object).committed;
     if (committed.empty()) return fmt::print("  nothing has been saved\n");
     for (const CheckpointId& id : committed) {
-      const Examination found = examine(object, id, depth);
-      if (!found.faults.empty() && std::ranges::count(Inventory::of(object).committed, id) == 0) continue;
-      print_checkpoint(id, found, depth);
-      ++(found.faults.empty() ? tally.sound : tally.unusable);
-      ++reported;
+      const Examination each = examine(object, id, depth);
+      if (!each.faults.empty() && std::ranges::count(Inventory::of(object).committed, id) == 0) continue;
+      seen.push_back(each), found.push_back(as_found(object, id, each));
     }
+  }
+  for (const Standing& standing : standings_of(found)) {
+    print_checkpoint(found[standing.index].id, seen[standing.index], standing, depth);
+    ++(found[standing.index].is_usable ? tally.sound : tally.unusable);
   }
 }
 
@@ -89,11 +113,8 @@ void report_old_files(const std::filesystem::path& directory, Tally& tally) {
 }
 
 bool report(const std::filesystem::path& directory, Depth depth) try {
-  std::vector<std::string> names = names_in(directory);
-  std::ranges::sort(names);
   Tally tally;
-  for (const std::string& name : names)
-    if (name.ends_with(kObjectSuffix)) report_object(directory / name, depth, tally);
+  for (const std::filesystem::path& object : object_folders_in(directory)) report_object(object, depth, tally);
   report_stores(directory, depth, tally);
   report_old_files(directory, tally);
   if (tally.sound + tally.unusable == 0) fmt::print("{} holds no checkpoint\n", directory.c_str());
@@ -103,6 +124,35 @@ bool report(const std::filesystem::path& directory, Depth depth) try {
 }
 
 }  // namespace
+
+std::vector<std::filesystem::path> object_folders_in(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> folders;
+  for (const std::string& name : names_in(directory))
+    if (name.ends_with(kObjectSuffix)) folders.push_back(directory / name);
+  std::ranges::sort(folders);
+  return folders;
+}
+
+std::vector<Found> found_in_object(const std::filesystem::path& object, Depth depth) {
+  const std::filesystem::path members = member_folder(object, 0).parent_path();
+  std::vector<Found> all;
+  for (const CheckpointId& id : Inventory::of(object).committed) {
+    std::vector<std::filesystem::path>& files =
+        all.emplace_back(as_found(object, id, examine(object, id, depth))).files;
+    for (const std::string& member : list_privately(members))
+      files.push_back(members / member / file_name(id, kPartSuffix));
+    files.push_back(object / file_name(id, kManifestSuffix));
+    files.push_back(member_folder(object, 0) / file_name(id, kMarkSuffix));
+    std::erase_if(files, [](const std::filesystem::path& file) { return !exists(symlink_status(file)); });
+  }
+  return all;
+}
+
+void require_upgraded(const std::filesystem::path& directory) {
+  if (stores_wait_for_upgrade(directory) || std::ranges::any_of(object_folders_in(directory), has_old_manifests))
+    fail(HALYARD_MISMATCH, "{0} has files of an earlier format; run 'halyard checkpoint upgrade {0}' first",
+         directory.c_str());
+}
 
 void list(const std::filesystem::path& directory) { report(directory, Depth::kLabels); }
 bool verify(const std::filesystem::path& directory) { return report(directory, Depth::kEveryByte); }

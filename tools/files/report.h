@@ -1,10 +1,13 @@
-// What the two halves of `list`, `verify` and `export` share.
+// What the two halves of `list`, `verify`, `export` and `remove` share.
 #pragma once
 
 #include <filesystem>
 #include <functional>
+#include <map>
 
 #include "archive/part.h"
+#include "files/standing.h"
+#include "launcher/record/catalog/label.h"
 
 namespace halyard::files {
 
@@ -19,6 +22,19 @@ struct Tally {
 // checkpoint, so it judges the files, and not whether they are enough.
 void report_stores(const std::filesystem::path& directory, Depth depth, Tally& tally);
 
+// In a shared directory, by name.
+std::vector<std::filesystem::path> object_folders_in(const std::filesystem::path& directory);
+std::vector<Found> found_in_object(const std::filesystem::path& object, Depth depth);
+// By the objects' names.
+std::map<std::string, std::vector<Found>> found_in_stores(const std::filesystem::path& directory, Depth depth);
+
+std::vector<std::filesystem::path> files_in_stores(const std::filesystem::path& directory);
+std::string name_in_stores(const launcher::record::CheckpointId& id);  // of its object
+
+// Throws if any file has format 3 or 4.
+void require_upgraded(const std::filesystem::path& directory);
+bool stores_wait_for_upgrade(const std::filesystem::path& directory);
+
 // One checkpoint. `read` gives a member's layout, and its state if that is wanted, unless the part is missing or
 // damaged.
 struct SavedParts {
@@ -27,7 +43,7 @@ struct SavedParts {
   size_t members = 0;
   std::function<std::optional<archive::Layout>(size_t member, Bytes* state)> read;
 };
-// An object's latest comes first.
+// An object's best comes first.
 std::vector<SavedParts> saved_in_stores(const std::filesystem::path& directory);
 
 }  // namespace halyard::files

@@ -1,21 +1,21 @@
-// `halyard checkpoint upgrade`. A job refuses old files until it finds the notes that they have been upgraded, and
-// those are written last. So an upgrade that is cut short is never used, and can be run again.
+// `halyard checkpoint upgrade`. A job refuses formats 1 and 2 until it finds the notes that they have been upgraded,
+// and those are written last. So an upgrade that is cut short is never used, and can be run again.
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <random>
 #include <set>
 
-#include "archive/claim.h"
 #include "archive/gated_folder.h"
 #include "archive/inventory.h"
 #include "archive/names.h"
 #include "archive/patience.h"
-#include "base/digest.h"
 #include "base/error.h"
 #include "base/text.h"
 #include "files/commands.h"
+#include "files/exclusive_use.h"
 #include "files/old_checkpoint.h"
+#include "files/old_label.h"
+#include "files/upgrade_in_place.h"
 
 namespace halyard::files {
 namespace {
@@ -80,9 +80,7 @@ std::vector<Candidate> candidates_among(const std::string& object, const std::ve
 class ObjectUpgrade {
  public:
   ObjectUpgrade(std::filesystem::path folder, std::span<const LevelsRule> rules)
-      : folder_(std::move(folder)), rules_(rules), claim_(folder_, holder_, 0) {}
-  ObjectUpgrade(const ObjectUpgrade&) = delete;
-  ~ObjectUpgrade() { claim_.release(); }
+      : folder_(std::move(folder)), rules_(rules) {}
 
   void run(const std::vector<Candidate>& candidates, const std::vector<OldFile>& files);
 
@@ -96,8 +94,7 @@ class ObjectUpgrade {
   const std::filesystem::path folder_;
   const std::string name_ = folder_.stem();
   const std::span<const LevelsRule> rules_;
-  const uint64_t holder_ = mix(std::random_device()());
-  Claim claim_;
+  const ObjectUse use_{folder_};
   GatedFolder manifests_{folder_};
   bool is_repeat_ = false;
 };
@@ -106,7 +103,7 @@ void ObjectUpgrade::run(const std::vector<Candidate>& candidates, const std::vec
   constexpr int kKept = 2;
   require_no_later_work();
   const uint64_t run = highest_run(folder_) + 1;
-  manifests_.enter({run, 0, holder_});
+  manifests_.enter({run, 0, use_.holder()});
   is_repeat_ =
       std::ranges::any_of(files, [&](const OldFile& file) { return file.is_upgraded_in(folder_.parent_path()); });
   remove_unfinished(candidates, run);
@@ -169,9 +166,7 @@ void ObjectUpgrade::remove_unfinished(const std::vector<Candidate>& candidates, 
 // Returns the first member whose state cannot be had, if there is one, and has then left nothing behind.
 std::optional<int> ObjectUpgrade::convert(const Candidate& candidate, const CheckpointId& id) const {
   const OldCheckpoint old(candidate.files);
-  // All attempts are one timeline, so that the latest wins.
-  const Label label{.work = 1, .point = {1, (id.run << 20) + id.count}, .step = id.step, .distance = id.step};
-  Manifest manifest{.id = id, .label = label, .owner = old.owner()};
+  Manifest manifest{.id = id, .label = label_of_converted(id), .owner = old.owner()};
   std::optional<int> rebuilt;
   for (int member = 0; member == 0 || member < std::ssize(manifest.owner.ranks); ++member) try {
       const std::optional<OldState> state = old.state_of(member);
@@ -211,8 +206,6 @@ bool upgrade_object(const std::filesystem::path& into, const std::string& object
   Folder::make_own(object_folder(into, object));
   ObjectUpgrade(object_folder(into, object), rules).run(candidates, files);
   return true;
-} catch (const Claim::InUse&) {
-  fail(HALYARD_NO_RESOURCES, "a job is using the checkpoints named '{}' in {}; end it first", object, into.c_str());
 } catch (const std::system_error& error) {
   fail(HALYARD_NO_RESOURCES, "cannot write the checkpoints named '{}' to {}: {}", object, into.c_str(), error.what());
 }
@@ -224,6 +217,14 @@ std::vector<OldFile> files_to_upgrade(const std::filesystem::path& directory, bo
   fail(HALYARD_NO_RESOURCES, "cannot read the checkpoint directory {}: {}", directory.c_str(), error.what());
 }
 
+bool upgrade_in_place(const std::filesystem::path& directory) try {
+  const bool had_files = upgrade_local_disk(directory);
+  return upgrade_manifests(directory) || had_files;
+} catch (const std::system_error& error) {
+  fail(HALYARD_NO_RESOURCES, "cannot upgrade {}: {}; nothing is lost, so put that right and run this again",
+       directory.c_str(), error.what());
+}
+
 }  // namespace
 
 bool upgrade(const std::vector<std::filesystem::path>& directories, std::span<const LevelsRule> rules, bool again) {
@@ -233,6 +234,8 @@ bool upgrade(const std::vector<std::filesystem::path>& directories, std::span<co
     for (const OldFile& file : files_to_upgrade(directory, &directory == &into && directories.size() > 1))
       by_object[file.object].push_back(file);
   bool had_work = false;
+  for (const std::filesystem::path& directory : directories)
+    had_work |= exists(directory) && upgrade_in_place(directory);
   bool has_failed = false;
   for (const auto& [object, files] : by_object) {
     try {

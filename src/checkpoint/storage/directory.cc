@@ -62,7 +62,8 @@ archive::SharedDirectory::Options options_for_files(const Session& session, cons
           .may_resize = options.is_named || session.is_whole_job(),
           .command = session.stored().command,
           .is_same_work = session.stored().is_same_work,
-          .outer = session.stored().outer};
+          .outer = session.stored().outer,
+          .is_in_described_loop = options.place.descriptions != 0};
 }
 
 constexpr auto kAppend = [](Bytes& own, ByteView more) { own.insert(own.end(), more.begin(), more.end()); };

@@ -1,6 +1,7 @@
 /* Heat in a plate, which versions 0.2.0 and later can all run. The environment varies it, so the command never does.
  *   SHAPE      `up` takes steps 0 to 100, `down` counts them down, and `nested` takes them in each of three shots
  *   STOP       it fails at this step, of the second shot if it has shots, unless it is task 0
+ *   HOLD       it waits at this step until it is killed
  *   DIRECTORY  a shared one
  *   CODE       if set, the hosts use an erasure code
  *   MODEL      the description of the outermost loop */
@@ -9,6 +10,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 enum { kSteps = 100, kShots = 3, kRows = 96, kColumns = 1024, kWarmColumns = 64 };
 
@@ -62,6 +64,7 @@ static void take_steps(int may_stop, int is_outermost) {
       must(halyard_checkpoint_step(checkpoint, step));
       must(halyard_checkpoint_wait(checkpoint));
       if (stop && step == strtoull(stop, NULL, 10)) must(halyard_barrier(HALYARD_WORLD)), exit(1);
+      if (getenv("HOLD") && step == strtoull(getenv("HOLD"), NULL, 10)) puts("holding"), fflush(stdout), pause();
       advance(step);
     }
   }

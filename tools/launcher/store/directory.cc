@@ -14,13 +14,13 @@
 #include "archive/old_files.h"
 #include "base/digest.h"
 #include "base/text.h"
+#include "launcher/store/old_format.h"
 
 namespace halyard::launcher::store {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kLockName = "lock";
 // An empty file, with the time and a launcher's token in its name. Only the latest are kept.
 constexpr std::string_view kTenancyPrefix = "tenant-";
 constexpr size_t kMostTenancies = 16;
@@ -197,6 +197,7 @@ void Directory::take_over_folders(Contents& contents) {
     const std::string name = tenant.name();
     if ((tenant.index != self_.index || self_.index == kNoHost) && now() < deadline)
       return !archive::has_name(top, name);
+    refuse_old_folder(path_ / name);
     if (!own_) {
       if (adopt_folder(name, self_.name())) contents.tenants.insert(tenant.token);
       return true;

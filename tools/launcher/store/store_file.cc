@@ -7,7 +7,6 @@
 #include "archive/sealed_block.h"
 #include "base/digest.h"
 #include "launcher/store/blob.h"
-#include "launcher/store/old_trailer.h"
 
 namespace halyard::launcher::store {
 namespace {
@@ -35,23 +34,26 @@ Bytes encode_trailer(const Trailer& trailer) {
   return block;
 }
 
-std::optional<Trailer> read_trailer(const Fd& file) try {
-  count_operation();
+LastBlock read_last_block(const Fd& file) {
   uint64_t length = 0;
   const size_t size = archive::size_of(file);
   if (size < sizeof length || !archive::read_at(file, size - sizeof length, writable_bytes_of(length)) ||
       length > std::min(size - sizeof length, size / kKiB + kMiB))
-    return std::nullopt;
-  Bytes block(length);
-  const size_t start = size - sizeof length - length;
-  if (!archive::read_at(file, start, block)) return std::nullopt;
+    return {};
+  LastBlock block{size - sizeof length - length, Bytes(length)};
+  return archive::read_at(file, block.offset, block.bytes) ? block : LastBlock();
+}
+
+std::optional<Trailer> read_trailer(const Fd& file) try {
+  count_operation();
+  const auto [start, block] = read_last_block(file);
   std::optional<archive::ValueReader> values = archive::unseal(kTrailerMagic, block);
-  const std::string encoded = values ? values->get_text() : "";
-  std::optional<Trailer> trailer =
-      values ? decode_trailer(std::as_bytes(std::span(encoded))) : decode_old_trailer(block);
-  if (!trailer || trailer->receipt) return trailer;
-  const Label& label = trailer->label;
-  if (label.shard.data == 0 || start != label.bytes() || trailer->digests.size() != label.blocks()) return std::nullopt;
+  if (!values) return std::nullopt;
+  const std::string encoded = values->get_text();
+  Trailer trailer = decode_trailer(std::as_bytes(std::span(encoded)));
+  const Label& label = trailer.label;
+  if (!trailer.receipt && (label.shard.data == 0 || start != label.bytes() || trailer.digests.size() != label.blocks()))
+    return std::nullopt;
   return trailer;
 } catch (const Error&) {
   return std::nullopt;

@@ -12,6 +12,8 @@ namespace halyard::launcher::store {
 
 // Each launcher has a folder of its own, whose name begins so.
 constexpr std::string_view kFolderPrefix = "store-";
+// It keeps this file of its folder locked.
+constexpr const char* kLockName = "lock";
 // A file has this ending until it is whole and synced.
 constexpr std::string_view kUnfinishedEnding = ".new";
 
@@ -27,6 +29,12 @@ struct Trailer {
 
 // All that follows the part or shard in its file.
 Bytes encode_trailer(const Trailer& trailer);
+// The bytes are empty if the file cannot have such a block.
+struct LastBlock {
+  size_t offset = 0;
+  Bytes bytes;
+};
+LastBlock read_last_block(const Fd& file);
 // Nothing if it is damaged.
 std::optional<Trailer> read_trailer(const Fd& file);
 // Reads all of the file's part or shard.

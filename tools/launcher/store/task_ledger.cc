@@ -12,11 +12,13 @@ namespace halyard::launcher::store {
 
 // A file is this, and then its digest.
 struct LedgerPage {
-  uint32_t format = 2;
+  static constexpr uint32_t kFormat = 2;
+
+  uint32_t format = kFormat;
   std::string work;
   record::TaskSet done;
-  CommandIdentity command{};  // from format 2 on, it follows the fields
-  // As in Survey. It comes next, unless the file is too old to say; a reader ignores whatever comes after it.
+  CommandIdentity command{};  // it follows the fields; an upgraded file may name none
+  // As in Survey. It comes next, unless the file has been upgraded; a reader ignores whatever comes after it.
   std::optional<std::string> links{};
   archive::Inputs inputs{};  // they follow the links, unless the file is too old
   HALYARD_FIELDS(format, work, done)
@@ -43,8 +45,9 @@ std::optional<LedgerPage> parse_page(ByteView bytes) {
   ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
   if (digest(body) != encoding::decode<uint64_t>(bytes.last(sizeof(uint64_t)))) return std::nullopt;
   auto page = encoding::taken<LedgerPage>(body);
-  if (page.format > 1) encoding::take(body, page.command);
-  if (page.format > 1 && !body.empty()) encoding::take(body, page.links.emplace());
+  if (page.format < LedgerPage::kFormat) return LedgerPage{.format = page.format};
+  encoding::take(body, page.command);
+  if (!body.empty()) encoding::take(body, page.links.emplace());
   page.inputs = archive::decode_inputs(body);
   return page;
 }
@@ -66,15 +69,23 @@ bool has_checkpoints(const std::filesystem::path& directory) {
   return static_cast<bool>(error);
 }
 
+std::vector<std::filesystem::path> ledgers_in(const std::filesystem::path& directory, auto is_wanted) {
+  std::vector<std::filesystem::path> found;
+  for (const std::string& name : names_in(directory)) {
+    const Fd file = is_ledger(name) ? archive::open_if_there(directory / name) : Fd();
+    if (file && is_wanted(parse_page(archive::read_whole(file)))) found.push_back(directory / name);
+  }
+  return found;
+}
+
 }  // namespace
 
 std::vector<std::filesystem::path> damaged_ledgers_in(const std::filesystem::path& directory) {
-  std::vector<std::filesystem::path> damaged;
-  for (const std::string& name : names_in(directory)) {
-    const Fd file = is_ledger(name) ? archive::open_if_there(directory / name) : Fd();
-    if (file && !parse_page(archive::read_whole(file))) damaged.push_back(directory / name);
-  }
-  return damaged;
+  return ledgers_in(directory, [](const auto& page) { return !page; });
+}
+
+std::vector<std::filesystem::path> old_ledgers_in(const std::filesystem::path& directory) {
+  return ledgers_in(directory, [](const auto& page) { return page && page->format < LedgerPage::kFormat; });
 }
 
 struct TaskLedger::State {
@@ -97,7 +108,7 @@ struct TaskLedger::State {
   std::string last_error;
   bool closing = false;
 
-  // Format 1 has only the words that were typed.
+  // An upgraded file may have only the words that were typed.
   void require_same_survey(const LedgerPage& earlier) const {
     const bool goes_by_words = !earlier.command.is_known() && !survey.is_same_work;
     if (goes_by_words ? earlier.work != page.work : !earlier.work.starts_with(options_of(survey)))
@@ -209,6 +220,9 @@ TaskLedger::TaskLedger(const std::filesystem::path& directory, Token self, const
   state_->page.command = survey.command;
   state_->page.inputs = survey.inputs;
   try {
+    if (!old_ledgers_in(state_->directory).empty())
+      fail(HALYARD_MISMATCH, "{0} records done tasks in an earlier format; run 'halyard checkpoint upgrade {0}'",
+           directory.string());
     for (const std::string& name : names_in(state_->directory))
       if (is_ledger(name)) state_->read(name);
   } catch (const std::system_error& error) {

@@ -13,8 +13,10 @@
 
 namespace halyard::launcher::store {
 
-// The lists of done tasks in that directory that are damaged. Throws std::system_error.
+// The lists of done tasks in that directory that are damaged, or whole but of an earlier format. Each throws
+// std::system_error.
 std::vector<std::filesystem::path> damaged_ledgers_in(const std::filesystem::path& directory);
+std::vector<std::filesystem::path> old_ledgers_in(const std::filesystem::path& directory);
 
 class TaskLedger {
  public:

@@ -1,0 +1,67 @@
+#include "files/standing.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "archive/rule.h"
+#include "files/old_label.h"
+
+namespace halyard::files {
+namespace {
+
+// A job may be unable to take what another number of members has saved, unless it descends from such a one.
+bool could_replace(const Found& one, const Found& other) {
+  const bool are_known = one.command.is_known() && other.command.is_known();
+  const bool has_one_start = one.label.value().work == other.label.value().work;
+  if (other.members == 0) return has_one_start;  // only its label is left
+  return one.owner == other.owner && (one.members == other.members || has_one_start) &&
+         (are_known ? one.outer == other.outer && !difference(other.command, one.command) : one.words == other.words);
+}
+
+// Whether the user has chosen `winner`, or it surely holds more work and can be restored.
+bool makes_needless(const Found& winner, const Found& other) {
+  const archive::Label &won = winner.label.value(), &lost = other.label.value();
+  if (!could_replace(winner, other)) return false;
+  return won.choice > lost.choice || (!winner.needs_other_disks && (won.work == lost.work || !has_guessed_start(won)));
+}
+
+}  // namespace
+
+std::string Standing::text() const {
+  if (kind == kAbandoned) return fmt::format("on an abandoned branch, which ends at step {}", end_of_branch);
+  if (kind == kBehind) return fmt::format("on another branch, which ends at step {} and may be needed", end_of_branch);
+  return kind == kTaken ? "a job takes this one" : kind == kAncestor ? "an ancestor" : "not usable as it is";
+}
+
+std::vector<Standing> standings_of(std::span<const Found> found) {
+  std::vector<archive::Label> labels;
+  std::vector<size_t> places;
+  std::vector<Standing> all;
+  for (size_t index = 0; index < found.size(); ++index) {
+    if (const std::optional<archive::Label>& label = found[index].label)
+      labels.push_back(*label), places.push_back(index);
+    else
+      all.push_back({index});
+  }
+  const std::vector<size_t> order = archive::choose(labels);
+  std::vector<size_t> taken;
+  for (const size_t each : order) {
+    const Found& own = found[places[each]];
+    const auto descends = [&](size_t other) { return is_ancestor(labels[each], labels[other]); };
+    const auto tip = std::ranges::find_if(order, descends);
+    Standing standing{places[each], Standing::kUnusable, labels[tip == order.end() ? each : *tip].step};
+    if (std::ranges::any_of(taken, descends))
+      standing.kind = Standing::kAncestor;
+    else if (std::ranges::any_of(taken, [&](size_t other) { return makes_needless(found[places[other]], own); }))
+      standing.kind = Standing::kAbandoned;
+    else if (std::ranges::any_of(taken, [&](size_t other) { return could_replace(found[places[other]], own); }))
+      standing.kind = Standing::kBehind;
+    else if (own.is_usable)
+      standing.kind = Standing::kTaken, taken.push_back(each);
+    all.push_back(standing);
+  }
+  return all;
+}
+
+}  // namespace halyard::files
