@@ -114,7 +114,7 @@ void Resumer::warn_of_branches(const Label& chosen) {
     if (!other || holds_work_of(chosen, *other)) return false;
     result_.warnings.push_back(
         fmt::format("{} also holds step {} of another job, which this one leaves as it resumes from step {}; "
-                    "--resume-step chooses another, and deleting that step's files frees the room",
+                    "--resume-step chooses another, and 'halyard checkpoint remove' frees the room",
                     place, other->step, chosen.step));
     return true;
   };

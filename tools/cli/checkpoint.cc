@@ -49,10 +49,26 @@ void add_export_command(CLI::App& parent) {
   command->callback([order] { files::export_field(*order); });
 }
 
+void add_remove_command(CLI::App& parent) {
+  const auto order = std::make_shared<files::Removal>();
+  CLI::App* command = parent.add_subcommand("remove", "Remove abandoned branches, or the checkpoint of one step");
+  command->add_option("DIR", order->directory, "The checkpoint directory")->required();
+  command->add_option("--step", order->step, "Remove the checkpoint of this step, even if a job would take it");
+  command->add_option("--name", order->name, "Only of this checkpoint object");
+  command->add_option("--run", order->run, "Only of this run, as 'halyard checkpoint list' shows it");
+  command->add_flag("--yes", order->is_confirmed, "Do it; without this it only says what it would remove");
+  command->footer(
+      "It refuses to run beside a job.\n\nExamples:\n"
+      "  halyard checkpoint remove saved --yes\n"
+      "  halyard checkpoint remove saved --step 600");
+  command->callback([order] { files::remove_checkpoints(*order); });
+}
+
 }  // namespace
 
 void add_checkpoint_command(CLI::App& app, int& exit_status) {
-  CLI::App* parent = app.add_subcommand("checkpoint", "List, verify, export or upgrade the checkpoints in a directory");
+  CLI::App* parent =
+      app.add_subcommand("checkpoint", "List, verify, export, remove or upgrade the checkpoints in a directory");
   parent->require_subcommand(1);
   const auto directory = std::make_shared<std::string>();
   const auto add_reader = [&](const std::string& name, const char* description) {
@@ -67,6 +83,7 @@ void add_checkpoint_command(CLI::App& app, int& exit_status) {
   add_reader("verify", "Read every byte, and exit with 0 only if all the checkpoints are whole")
       ->callback([directory, &exit_status] { exit_status = files::verify(*directory) ? 0 : 1; });
   add_export_command(*parent);
+  add_remove_command(*parent);
   add_upgrade_command(*parent, exit_status);
   parent->footer("Example:\n  halyard checkpoint list saved");
 }

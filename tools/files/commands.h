@@ -25,6 +25,16 @@ struct Export {
 };
 void export_field(const Export& order);
 
+// Removes the checkpoints of `step`, or without one those on abandoned branches.
+struct Removal {
+  std::filesystem::path directory;
+  std::string name;  // of the checkpoint object, or empty
+  std::optional<uint64_t> step;
+  std::optional<uint64_t> run;
+  bool is_confirmed = false;  // otherwise it only says what it would remove
+};
+void remove_checkpoints(const Removal& order);
+
 // For a Python program that swapped entries of its state, and now keeps them in a halyard.Levels.
 struct LevelsRule {
   static LevelsRule parse(std::string_view text);  // NAME=ROLE,ROLE,...
