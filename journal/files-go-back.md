@@ -44,6 +44,9 @@ And it blames a program that cuts its own file back just after the restore. So a
 
 A `std::ofstream`'s `FILE` looks like a C stream that is yet to be used, and results that are written after the steps must need no new line. The loader's tables tell them apart, as far as they show that a program has no such stream at all.
 
+**A note's name and facts come from one lookup.** A save once listed a descriptor, read its path, and checked by `fstat` that it was still the same file. A thread that closed a file and opened it again passed that check,
+though the path had come back empty, and a file with no path was taken for the standard output. So 12 of 600 loaded resumptions said that `/dev/stdout` was shorter. Now the check is a `stat` of the path, and a file that its path does not lead to is only synced.
+
 A save syncs through the program's own descriptor. Opening the file again would be simpler, but closing it drops the program's `fcntl` locks.
 
 **Deleted:** the search of the heap, the wait for threads to rest, and the guess at which threads are MPI's. A buffer with no lock is flushed only in a program of one thread. Otherwise its file is named.

@@ -4,6 +4,7 @@ import re
 import subprocess
 import tempfile
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import expect, program, test_program
@@ -60,6 +61,10 @@ class Output(unittest.TestCase):
 
     def test_every_kind_of_unit_beside_that_thread_if_it_is_declared(self) -> None:
         self.assertEqual(letters_beside_a_writer("declared", ()), [1000] * 4)
+
+    def test_a_file_that_the_thread_closes_during_a_save_gets_no_other_name(self) -> None:
+        with ThreadPoolExecutor(4) as pool:
+            self.assertEqual(list(pool.map(letters_beside_a_writer, ["declared"] * 200, [()] * 200)), [[1000] * 4] * 200)
 
     def test_otherwise_those_that_need_their_number_are_named(self) -> None:
         self.assertEqual(letters_beside_a_writer("once", ("asynchronous", "line", "twice"))[0], 1000)

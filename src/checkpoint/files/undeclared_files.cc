@@ -41,6 +41,7 @@ bool is_no_output(const std::string& path, const Output& output) {
 std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::map<dev_t, uint64_t>& machines) {
   if (output.flushed == Flushed::kDoesNotMatter) return std::nullopt;
   const std::string path = path_behind(folder, output.descriptor);
+  if (path.empty()) return std::nullopt;  // another thread has closed it
   SeenFile file{path.starts_with('/') ? name_of_resolved_file(path) : kNameOfStandardOutput, output.descriptor,
                 output.facts};
   if (!output.is_file() || output.facts.st_nlink == 0 || is_inherited(output.facts)) {
@@ -49,9 +50,12 @@ std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::ma
     if (output.is_file() || output.descriptor == STDOUT_FILENO) file.name = kNameOfStandardOutput;
     return file.is_only_synced && !output.is_file() ? std::nullopt : std::optional(file);
   }
-  if (is_no_output(path, output) || stat_any_descriptor(output.descriptor, &file.facts) != 0 ||
-      file.facts.st_ino != output.facts.st_ino || file.facts.st_nlink == 0)
-    return std::nullopt;
+  if (is_no_output(path, output)) return std::nullopt;
+  // A restore finds the file by its name, so the facts must come by that too. The descriptor proves nothing: between
+  // any two calls, another thread may give its number to another file, and back.
+  if (stat(path.c_str(), &file.facts) != 0 || file.facts.st_dev != output.facts.st_dev ||
+      file.facts.st_ino != output.facts.st_ino)
+    return SeenFile{.name = file.name, .descriptor = output.descriptor, .facts = output.facts, .is_only_synced = true};
   const auto [machine, is_new] = machines.try_emplace(file.facts.st_dev);
   if (is_new) machine->second = local_machine_of(file.name);
   const auto length = static_cast<uint64_t>(file.facts.st_size);
@@ -96,6 +100,7 @@ std::vector<SeenFile> see_files(std::span<const Output> outputs) {
       continue;
     }
     SeenFile& first = files[place->second];
+    if (first.is_only_synced && !file->is_only_synced) std::swap(first, *file);
     first.note.kind = std::max(first.note.kind, file->note.kind);
     first.note.appends |= file->note.appends;
     first.is_only_synced &= file->is_only_synced;
