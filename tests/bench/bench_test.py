@@ -1,7 +1,10 @@
 """halyard bench, as a user runs it. Nothing here demands any speed."""
+import contextlib
 import json
 import os
 import pty
+import shlex
+import socket
 import subprocess
 import tempfile
 import time
@@ -9,10 +12,11 @@ import unittest
 from pathlib import Path
 
 from harness import LoopbackJob, program
+from harness.job import reserve_port
 
 
 def start(name, arguments, **more):
-    return LoopbackJob(["bench", name], [*arguments.split(), "--json"], **more)
+    return LoopbackJob(["bench", name], [*shlex.split(arguments), "--json"], **more)
 
 
 def result_of(job, status=0):
@@ -66,6 +70,12 @@ class Halo(unittest.TestCase):
             self.assertTrue(3 < result["compression_ratio"] < 4 and result["codec_us_per_step"] > 0, result)
         self.assertAlmostEqual(run("halo", "-n 4 --steps 20", **compressing)["compression_ratio"], 1, 2)
 
+    def test_the_floor_checks_every_byte_on_memory_sockets_and_both(self):
+        for arguments, more in (("-n 1", {}), ("-n 6 --uneven --shuffle", {}), ("-n 8 --data wave", dict(hosts=2)),
+                                ("-n 2 --bytes 8MiB --warmup 1", dict(HALYARD_PATHS="tcp"))):
+            result = run("halo", arguments + " --steps 5 --floor", **more)
+            self.assertEqual((result["steps"], result["floor"]), (5, True))
+
     def test_only_a_terminal_gets_a_progress_bar(self):
         command = [program("halyard"), "bench", "halo", "-n", "2", "--steps", "5"]
         self.assertNotIn(b"100%", subprocess.check_output(command, timeout=LoopbackJob.LONGEST))
@@ -80,10 +90,48 @@ class Halo(unittest.TestCase):
     def test_bad_options_are_refused_before_any_rank_starts(self):
         for arguments, words in (("--grid 2x2x2", "8 places"), ("--grid 4", "4x4x2"), ("--bytes 3", "at least 8"),
                                  ("--compute 3", "--compute"), ("--steps -1", "--steps"), ("--rate nan", "--rate"),
-                                 ("--seconds nan", "--seconds"), ("--seconds 0", "--seconds")):
+                                 ("--seconds nan", "--seconds"), ("--seconds 0", "--seconds"), ("--spin", "need --floor"),
+                                 ("--floor --restarts 1", "excludes"), ("--variant on --rate 5", "excludes"),
+                                 ("--variant flor", "expected"), ("--variant on on", "another has that name"),
+                                 ("--variant HALYARD_PATHS=x", "--variant"), ("--variant 'a: --build /none'", "there is no")):
             with start("halo", "-n 4 " + arguments) as job:
                 self.assertNotEqual(job.finish(), 0)
                 self.assertEqual(str(job).count(words), 1, job)
+
+
+class Variants(unittest.TestCase):
+    def test_each_has_its_own_options_and_settings(self):
+        result = run("halo", "-n 4 --data wave --steps 60 --turn 20 --variant on off 'bare: --floor --stamp' "
+                     "'slow: --compute 2ms'", HALYARD_PATHS="tcp")
+        on, off, bare, slow = result["variants"].values()
+        self.assertEqual(result["rounds"], 3)
+        self.assertGreater(on["compression_ratio"], 3)
+        self.assertEqual((off["compression_ratio"], bare["compression_ratio"]), (1, 1))
+        self.assertGreaterEqual(slow["cpu_us_per_step"], 2000)
+        self.assertAlmostEqual(on["over"]["off"]["ratio"] * off["steps_per_s"] / on["steps_per_s"], 1, delta=0.02)
+
+    def test_side_jobs_meet_on_the_next_ports(self):
+        for _ in range(100):
+            first, second = self.enterContext(reserve_port()), self.enterContext(socket.socket())
+            with contextlib.suppress(OSError):
+                second.bind(("127.0.0.1", first.getsockname()[1] + 1))
+                second.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                break
+        with LoopbackJob(["bench", "halo"], [], hosts=0) as job:
+            job.hosts, job.ranks, job.rendezvous = 2, 8, f"127.0.0.1:{first.getsockname()[1]}"
+            job.launch_all("bench", "halo", "--seconds", "0.1", "--turn", "5", "--json", "--variant", "bare: --floor",
+                           f"other: --build {Path(program('halyard')).parents[1]}")
+            for variant in result_of(job)["variants"].values():
+                self.assertAlmostEqual(variant["between_hosts_share"], 1 / 3, 3)
+
+    def test_a_side_job_that_cannot_start_ends_the_run_and_leaves_no_file(self):
+        build = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (build / "bin").mkdir()
+        (build / "bin/halyard").symlink_to(program("halyard"))
+        with start("halo", f"-n 2 --variant off 'no library: --build {build}'", TMPDIR=str(build)) as job:
+            self.assertNotEqual(job.finish(), 0)
+            self.assertIn("and not from --build", str(job))
+        self.assertEqual(list(build.glob("halyard-bench-*")), [])
 
 
 class Failures(unittest.TestCase):
@@ -142,6 +190,11 @@ class Spoiled(unittest.TestCase):
             with start("halo", "-n 3 --steps 50", LD_PRELOAD=self.SPOILER, SPOIL_AT=str(at)) as job:
                 self.assertEqual(result_of(job, status=1)["wrong"], 1 if at < 65528 else 8)
 
+    def test_a_wrong_bit_in_a_side_job_fails_the_run(self):
+        with start("halo", f"-n 3 --steps 50 --variant off 'bad: LD_PRELOAD={self.SPOILER} SPOIL_AT=7'") as job:
+            self.assertEqual(job.finish(), 1, job)
+            self.assertEqual(job.count("WRONG: rank 1 read 1 wrong bytes"), 1, job)
+
     def test_a_wrong_bit_is_not_forgotten_with_the_rank_that_read_it(self):
         with start("halo", "-n 3 --steps 50 --rate 10 --warmup 40 --restarts 1", LD_PRELOAD=self.SPOILER, SPOIL_AT="0") as job:
             job.wait_for("WRONG")
@@ -163,8 +216,7 @@ class Comparisons(unittest.TestCase):
         sources = Path(__file__).parents[2] / "bench"
         built = Path(self.enterContext(tempfile.TemporaryDirectory())) / "program"
         on_halyard = [program("halyard"), "run", "-n", "2", "--", built]
-        for source, command, key in (("floor.c", [built, "--grid", "2x1x1", "--steps", "5"], "steps_per_s"),
-                                     ("halo.c", on_halyard + ["--steps", "5", "--blocking"], "steps_per_s"),
+        for source, command, key in (("halo.c", on_halyard + ["--steps", "5", "--blocking"], "steps_per_s"),
                                      ("ping.c", on_halyard + ["100"], "messages_per_s")):
             subprocess.check_call([program("oshcc"), "-O2", "-DHALO_SHMEM15", sources / source, "-o", built])
             self.assertGreater(json.loads(subprocess.check_output(command, timeout=LoopbackJob.LONGEST))[key], 0)

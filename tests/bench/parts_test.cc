@@ -1,13 +1,40 @@
 #include <gtest/gtest.h>
 
+#include <random>
 #include <set>
 #include <vector>
 
 #include "bench/histogram.h"
+#include "bench/ratio.h"
 #include "bench/strip.h"
 
 namespace halyard::bench {
 namespace {
+
+TEST(Ratio, DriftThatSlowsBothAlikeAddsNoError) {
+  const auto [value, error] = paired_ratio(std::array{3.0, 9.0, 4.5}, std::array{2.0, 6.0, 3.0});
+  EXPECT_DOUBLE_EQ(value, 1.5);
+  EXPECT_NEAR(error, 0, 1e-12);
+}
+
+TEST(Ratio, TheIntervalHoldsTheTruthNineteenTimesInTwenty) {
+  std::mt19937_64 random(1);
+  std::uniform_real_distribution<double> drift(1, 2.5), noise(0.7, 1.3);
+  for (const size_t rounds : {5, 40}) {
+    int held = 0;
+    for (int trial = 0; trial < 2000; ++trial) {
+      std::vector<double> above(rounds), below(rounds);
+      for (size_t round = 0; round < rounds; ++round) {
+        const double pace = drift(random);
+        above[round] = 1.1 * pace * noise(random);
+        below[round] = pace * noise(random);
+      }
+      const auto [value, error] = paired_ratio(above, below);
+      held += std::abs(value - 1.1) <= error;
+    }
+    EXPECT_NEAR(held / 2000.0, 0.95, 0.025);
+  }
+}
 
 TEST(Strip, EveryByteIsCheckedAtEveryLengthAndAlignment) {
   std::vector<std::byte> memory(500);

@@ -12,10 +12,6 @@ namespace {
 // once, and no collective call disturbs what is being measured.
 constexpr size_t kTrailer = sizeof(uint64_t);
 
-void shuffle(std::span<int> members, uint64_t seed) {
-  for (size_t left = members.size(); left > 1; --left) std::swap(members[left - 1], members[mix(seed, left) % left]);
-}
-
 }  // namespace
 
 HaloExchange::HaloExchange(const HaloOptions& options) : options_(options), rank_(my_rank()), shape_(options.grid) {
@@ -32,6 +28,10 @@ HaloExchange::HaloExchange(const HaloOptions& options) : options_(options), rank
     edges_[edge] = {neighbour, edge, edge ^ 1, strip_bytes(rank_, edge), strip_bytes(neighbour, edge ^ 1)};
   }
   if (options.wave) wavefield_.emplace();
+  if (options.floor.on) {
+    floor_.emplace(options.floor, edges_, options.uneven ? 2 * options.bytes : options.bytes);
+    return;
+  }
 
   // Random bytes are called floats too, so that the library has to find out that they do not compress. Stamped strips
   // are mostly zeros, which would flatter it.
@@ -75,6 +75,7 @@ void HaloExchange::start() {
     };
     self.options_.stamp ? write() : self.as_own_work(write);
   };
+  if (floor_) return floor_->start(pack, this);
   if (!options_.boxes) return must(halyard_halo_start_with(halo_, pack, this));
   for (int edge = 0; edge < kEdges; ++edge) {
     void* outbox = nullptr;
@@ -92,6 +93,7 @@ void HaloExchange::wait() {
     };
     self.options_.stamp ? check() : self.as_own_work(check);
   };
+  if (floor_) return floor_->wait(unpack, this);
   if (!options_.boxes) return must(halyard_halo_wait_with(halo_, unpack, this));
   must(halyard_halo_wait(halo_));
   for (int edge = 0; edge < kEdges; ++edge) {

@@ -8,6 +8,7 @@
 
 #include "base/function_ref.h"
 #include "bench/benchmarks.h"
+#include "bench/floor.h"
 #include "bench/wavefield.h"
 
 namespace halyard::bench {
@@ -30,13 +31,10 @@ class HaloExchange {
   uint64_t next_step() const { return step_; }
   uint64_t wrong_bytes() const { return wrong_bytes_; }
   const std::array<int, 3>& shape() const { return shape_; }
+  uint64_t diameter() const { return std::max(1, shape_[0] / 2 + shape_[1] / 2 + shape_[2] / 2); }
   int edges_leaving_host() const;
 
  private:
-  // Edge e leads along axis e / 2, and e ^ 1 is its opposite.
-  static constexpr int kEdges = 6;
-
-  uint64_t diameter() const { return std::max(1, shape_[0] / 2 + shape_[1] / 2 + shape_[2] / 2); }
   size_t strip_bytes(int sender, int edge) const;
   Duration compute_time() const;
   void as_own_work(FunctionRef<void()> work);
@@ -52,6 +50,7 @@ class HaloExchange {
   std::array<int, 3> shape_;
   std::array<halyard_edge, kEdges> edges_{};
   halyard_halo halo_ = nullptr;  // lasts until halyard_finalize
+  std::optional<Floor> floor_;   // in its place
   uint64_t epoch_ = 0;
   uint64_t step_ = 0;
   uint64_t end_ = 0;

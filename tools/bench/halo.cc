@@ -169,7 +169,7 @@ class HaloRun {
   }
 
   void print_heading() const {
-    say(fmt::format("Halo exchange: {}", describe_job()));
+    say(fmt::format("Halo exchange{}: {}", options_.floor.on ? " on bare sockets and memcpy" : "", describe_job()));
     say(fmt::format("{} grid{}, six strips of {}{} a step, {}", fmt::join(exchange_->shape(), "x"),
                     options_.shuffle ? " (shuffled)" : "", options_.uneven ? "about " : "",
                     readable_bytes(options_.bytes),
@@ -197,6 +197,7 @@ class HaloRun {
                 {"compute_us", in_microseconds(options_.compute)},
                 {"data", options_.wave ? "wave" : "random"},
                 {"stamp", options_.stamp},
+                {"floor", options_.floor.on},
                 {"shuffle", options_.shuffle},
                 {"uneven", options_.uneven},
                 {"quiet", options_.quiet},

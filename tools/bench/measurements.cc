@@ -27,6 +27,10 @@ Compression Compression::operator-(const Compression& earlier) const {
   return {raw_bytes - earlier.raw_bytes, sent_bytes - earlier.sent_bytes, nanoseconds - earlier.nanoseconds};
 }
 
+Compression& Compression::operator+=(const Compression& more) {
+  return *this = {raw_bytes + more.raw_bytes, sent_bytes + more.sent_bytes, nanoseconds + more.nanoseconds};
+}
+
 void Measurements::read_process() {
   bytes_sent = counter("bytes_sent");
   retransmits = counter("retransmits");
@@ -44,8 +48,7 @@ Measurements& Measurements::operator+=(const Measurements& other) {
        {&Measurements::wrong_bytes, &Measurements::edges_between_hosts, &Measurements::bytes_sent,
         &Measurements::retransmits, &Measurements::retransmitted_bytes, &Measurements::hedges, &Measurements::probes})
     this->*sum += other.*sum;
-  for (const auto sum : {&Compression::raw_bytes, &Compression::sent_bytes, &Compression::nanoseconds})
-    compression.*sum += other.compression.*sum;
+  compression += other.compression;
   kMax(elapsed, other.elapsed);
   kMax(private_bytes, other.private_bytes);
   kMax(descriptors, other.descriptors);

@@ -15,6 +15,7 @@ struct Compression {
 
   static Compression read();
   Compression operator-(const Compression& earlier) const;
+  Compression& operator+=(const Compression& more);
   double ratio() const {
     return sent_bytes == 0 ? 1 : static_cast<double>(raw_bytes) / static_cast<double>(sent_bytes);
   }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <cstring>
 #include <span>
+#include <utility>
 
 // The choice of a clone is made while the program loads, before a sanitizer is ready for it.
 #if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
@@ -22,6 +23,10 @@ constexpr uint64_t mix(uint64_t x) {
   return x ^ x >> 32;
 }
 constexpr uint64_t mix(uint64_t first, uint64_t second, auto... rest) { return mix(mix(first) ^ second, rest...); }
+
+inline void shuffle(std::span<int> items, uint64_t seed) {
+  for (size_t left = items.size(); left > 1; --left) std::swap(items[left - 1], items[mix(seed, left) % left]);
+}
 
 // A strip may start at any address.
 inline void store_word(std::byte* at, uint64_t word) { std::memcpy(at, &word, sizeof word); }
