@@ -216,9 +216,11 @@ class Comparisons(unittest.TestCase):
         sources = Path(__file__).parents[2] / "bench"
         built = Path(self.enterContext(tempfile.TemporaryDirectory())) / "program"
         on_halyard = [program("halyard"), "run", "-n", "2", "--", built]
-        for source, command, key in (("halo.c", on_halyard + ["--steps", "5", "--blocking"], "steps_per_s"),
+        for source, command, key in (("peers.c", on_halyard + "grid 5 2 1 1 dirty".split(), "steps_per_s"),
+                                     ("small_calls.c", on_halyard + ["10"], "sum_us"),
+                                     ("halo.c", on_halyard + ["--steps", "5", "--blocking"], "steps_per_s"),
                                      ("ping.c", on_halyard + ["100"], "messages_per_s")):
-            subprocess.check_call([program("oshcc"), "-O2", "-DHALO_SHMEM15", sources / source, "-o", built])
+            subprocess.check_call([program("oshcc"), "-O2", "-DHALO_SHMEM15", "-DHALYARD", sources / source, "-o", built])
             self.assertGreater(json.loads(subprocess.check_output(command, timeout=LoopbackJob.LONGEST))[key], 0)
 
 
