@@ -23,8 +23,8 @@ The stage is a memory file with the same offsets, and `dup3` switches the progra
 - **The first step call drops the stage again,** if the save was made in that call. So "resuming from step 50", or a heading at the top of the loop's body, is not added.
 - **A finished loop may save while it repeats its last steps,** and so overwrite bytes that a later loop has noted. With times in them, that loop's digest would fail. So a note also has the length and CRC at which its loop began.
   If the position is the same and the bytes since then are whole, the file is right. That is why the digest is a CRC: it can start from any earlier value. If the position differs, the file is in doubt, which costs less than a refusal.
-- **The tail is dropped only at an exit with 0.** The first plan was `halyard_finalize`, or the close. But a program also does both after an error in its set-up, which would have cut the file to its heading.
-  A job that has found no checkpoint drops it at the close, since it may read the file back.
+- **When to drop the tail took three tries.** At the close or at `halyard_finalize` is wrong, since a program also does both after an error in its set-up, and the file would be cut to its heading. Only at an exit with 0 is wrong too, as a model reviewer showed:
+  if the repeated lines are shorter, a program that closes its file and copies it gets the old ones, and `_exit(0)` leaves them. Now both calls drop it if steps have run since the last restore. Up to 64 MiB of it is kept, and put back at an exit with an error, for a failure between two loops.
 - **A closed file keeps its note,** because the set-up of a restart opens it again.
 - **There is no append mode.** After a restart from before the first save, nothing says how long the file was.
 - **A second rank is refused** by a lock on one byte far beyond the end, whose place depends on the incarnation. A lock on the whole file would let a paused rank keep its successor out.
@@ -41,6 +41,12 @@ are gathered, since the last rank's file now belongs to another. A part with no 
 
 The plan was to judge at the restore: shorter, or longer and in append mode. That misses a file opened with "w" at step 0 and "a" afterwards, and a Fortran unit, which appends with no `O_APPEND`.
 And it blames a program that cuts its own file back just after the restore. So a file is watched until the steps have gone on: at the first call, after one step, and at the next save.
+A restart from before the first save has no note at all, so there a file with `O_APPEND` is in doubt if it is not empty, and is older than the going back.
+The first version asked whether it was older than the process, and only after a restart. That missed a rank that rejoins, and a new job that resumes. A log that no repeated step has written can be blamed too: nothing says how long it was.
+A Fortran unit has no such flag. One that is appended to, and one that the set-up has rewound and given its heading, both stand at the end of an old file, and the second is right. So that is left to Limits.
+
+**A pipe from `popen`** is in doubt if a C stream has written it before the save, since no flush reaches the child's file. Counting every pipe would blame the libraries that talk to a helper, as Python's pools of processes do,
+with the very calls of a program that feeds a compressor through `subprocess`. Reading the descendants' descriptors in `/proc` would give the file's name, but it is a search of the kind that has just been deleted. Neither was built.
 
 A `std::ofstream`'s `FILE` looks like a C stream that is yet to be used, and results that are written after the steps must need no new line. The loader's tables tell them apart, as far as they show that a program has no such stream at all.
 
@@ -51,8 +57,17 @@ A save syncs through the program's own descriptor. Opening the file again would 
 
 **Deleted:** the search of the heap, the wait for threads to rest, and the guess at which threads are MPI's. A buffer with no lock is flushed only in a program of one thread. Otherwise its file is named.
 
-**Not seen:** a file that a step opens and closes; one that a restart empties and fills to its old length again; and a buffer of the program's own above a stream that the library has flushed.
+**Not seen:** a file that a step opens and closes, or that any other child process writes; one that a restart empties and fills to its old length again; and a buffer of the program's own above a stream that the library has flushed.
 
 ## The pause
 
-`tests/files/many_files.f90` and `many_files.py` time it.
+`tests/files/many_files.f90` and `many_files.py` time it: five saves beside 4,000 files on ext4, each with new output, on four cores of a busy machine.
+
+| Seconds | 48d5a931 | Undeclared | Declared |
+|---|--:|--:|--:|
+| Fortran, `newunit=` | 1.8 to 2.3 | 0.25 to 0.27 | 0.08 to 0.13 |
+| The same, beside OpenMP's threads | 1.9 to 2.3 | 0.33 to 0.42 | 0.06 to 0.11 |
+| Python | 0.55 to 0.61 | 0.10 to 0.14 | 0.12 to 0.18 |
+
+The old save started a thread for each file. The new one takes a further 0.4 to 1.3 s in the background, to sync. Of undeclared Fortran's pause, most was the runtime's search of all its units for each file.
+So beyond 500 files a save now tries the numbers instead, and it makes fewer system calls. Those two changes came after this table, and have not been timed. Beside other threads a `newunit=` unit still needs that search.

@@ -1,4 +1,5 @@
 """Output files of programs in C, C++ and Fortran, through restarts."""
+import signal
 import unittest
 
 from harness import test_program
@@ -71,6 +72,15 @@ class FromFortran(Compiled):
                 status, errors = self.run_program("files_units", "declared", *deaths)
                 self.assertEqual(status, 0, errors)
                 self.assertEqual([name for name, one, other in zip(self.NAMES, calm, self.contents()) if one != other], [])
+
+    def test_they_are_whole_after_the_loss_of_the_host_that_writes_them(self) -> None:
+        self.assertEqual(self.run_program("files_units", "rewind")[0], 0)
+        calm = self.contents()
+        job = self.start("declared", program=test_program("files_units"), ranks=3, hosts=3, options="--restarts 1", HOLD_AT=57)
+        job.await_matches("holding", 1)
+        job.launchers[0].signal_all(signal.SIGKILL)
+        self.assertEqual([job.launchers[host].wait() for host in (1, 2)], [0, 0], job)
+        self.assertEqual([name for name, one, other in zip(self.NAMES, calm, self.contents()) if one != other], [])
 
     def test_each_is_named_if_it_is_not_declared(self) -> None:
         for way in "rewind", "append":

@@ -42,6 +42,16 @@ class OneLoop(FilesTest):
             loop(saving(), lambda step: (step < 3 and print(step, file=file), step == 3 and file.close(), reach(step)))""")
         self.assert_right(self.job("7 11"), numbers(3))
 
+    def test_it_is_whole_once_it_is_closed_though_the_repeated_lines_are_shorter(self) -> None:
+        steps = """
+            file = declared()
+            loop(saving(), lambda step: (print(step, end=" " * 40 * (step > 9 and not halyard.incarnation()) + "\\n", file=file), reach(step, file)))
+            """
+        self.program(steps + "file.close(); say(repr(open('report').read()))")
+        self.assertEqual(self.lines(self.job("11"))[-1], repr(numbers(12)))
+        self.program(steps + "halyard.finalize(); os._exit(0)")
+        self.assert_right(self.job("11"), numbers(12))
+
     def test_saves_by_hand(self) -> None:
         self.program("""
             file, checkpoint = declared(), saving(interval=0)
@@ -133,6 +143,16 @@ class SeveralLoops(FilesTest):
     def test_if_that_output_has_another_length_the_file_is_named(self) -> None:
         self.finished_loop("'+' * halyard.incarnation()", True)
         self.assert_in_doubt(self.job("8"), "the file 'report' got output of another length")
+
+    def test_an_error_between_two_loops_costs_the_second_no_saved_output(self) -> None:
+        self.program("""
+            with declared() as file:
+                loop(saving("first"), lambda step: print(step, file=file))
+                assert "NO_INPUT" not in os.environ or not WRITES
+                loop(saving("second"), lambda step: (print(step, file=file), reach(step, file)))""")
+        self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
+        self.assert_fails(self.job(options="", DIRECTORY="saved", NO_INPUT=1), "AssertionError")
+        self.assert_right(self.job(DIRECTORY="saved"), numbers(12) * 2)
 
     def test_the_first_loop_has_never_saved(self) -> None:
         self.program("""

@@ -42,6 +42,30 @@ class InDoubt(Undeclared):
                 self.writing(*parts)
                 self.assertEqual(self.assert_in_doubt(self.job("8"), f"at rank 0, the file 'report' {words}"), ["done from 5"])
 
+    def test_one_that_is_appended_to_and_that_no_save_has_seen(self) -> None:
+        late = "step == 11 and (file := open(name, 'a')) and print(step, file=globals().setdefault('kept', file))"
+        for death, *parts in ("3", "open(name, 'a')"), ("11", "None", late):
+            with self.subTest(death):
+                self.writing(*parts)
+                self.assert_in_doubt(self.job(death), "the file 'report' may have output from before the restart twice")
+
+    def test_so_it_is_if_its_writer_rejoins_or_a_new_job_resumes(self) -> None:
+        self.writing("open(name, 'a')")
+        (self.folder / "report").unlink()
+        self.assert_in_doubt(self.job("3", REJOIN=1), "the file 'report' may have output from before the restart twice")
+        self.writing("None", "step == 11 and (file := open(name, 'a')) and print(step, file=globals().setdefault('kept', file))")
+        self.assert_fails(self.job("11", options="", DIRECTORY="saved"), "killed")
+        self.assert_in_doubt(self.job(DIRECTORY="saved"), "the file 'report' may have output from before the restart twice")
+
+    def test_a_pipe_from_popen_once_it_has_been_written(self) -> None:
+        set_up = "import ctypes; c = ctypes.CDLL(None); c.popen.restype = ctypes.c_void_p"
+        opening = "ctypes.c_void_p(c.popen(b'cat >' + name.encode(), b'w'))"
+        self.writing(opening, "c.fputs(b'x', file)", set_up)
+        self.assert_in_doubt(self.job("8"), "a pipe from popen may be lost")
+        self.lines(self.job("8", HALYARD_IGNORE_FILES="/dev/popen"))
+        self.writing(opening, "step == 11 and c.fputs(b'x', file)", set_up)
+        self.lines(self.job("8"))
+
     def test_later_checkpoints_remember_it_until_it_is_said_not_to_matter(self) -> None:
         self.writing("open(name, 'a')")
         self.assert_in_doubt(self.job("8", DIRECTORY="saved"), "twice")
@@ -70,7 +94,12 @@ class NotInDoubt(Undeclared):
 
     def test_the_program_cuts_the_file_back_itself(self) -> None:
         self.writing("open(name, 'a'); WRITES and file.truncate(2 * first)")
-        self.assert_right(self.job("8"), numbers(12))
+        self.assert_right(self.job("3 8"), numbers(12))
+
+    def test_one_that_is_appended_to_was_made_after_the_restart(self) -> None:
+        self.writing("None", "step == 11 and print(step, file=globals().setdefault('kept', open(name, 'a')))")
+        (self.folder / "report").unlink()
+        self.assert_right(self.job("8"), "11\n")
 
     def test_the_ranks_were_stopped_at_the_save(self) -> None:
         self.writing("open(name, 'a')", "reach(f'before-{step}'), print(step, file=file)")

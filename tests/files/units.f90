@@ -1,9 +1,10 @@
 ! Rank 0 writes a heading in the set-up, and a record at each of 100 steps, to a unit of each kind. The first argument says how
 ! they are opened. In each incarnation a rank dies at the step that the next argument gives: at an odd one, rank 1.
+! With HOLD_AT, rank 0 waits at that step of the first incarnation, to be killed.
 program units
   use halyard
   implicit none
-  integer :: rank, incarnation, stat, done, step, last, each, text, stream, records, bytes
+  integer :: rank, incarnation, stat, done, step, last, held, each, text, stream, records, bytes
   integer, target :: state = 0
   character(20) :: way, word
   type(halyard_checkpoint) :: checkpoint
@@ -15,6 +16,9 @@ program units
   call get_command_argument(2 + incarnation, word)
   last = 1000
   if (word /= '') read (word, *) last
+  call get_environment_variable('HOLD_AT', word)
+  held = 1000
+  if (word /= '' .and. incarnation == 0 .and. rank == 0) read (word, *) held
   text = 21
   if (rank == 0 .and. way == 'declared') then
     call halyard_file_open(text, 'text')
@@ -36,6 +40,11 @@ program units
       call halyard_checkpoint_step(checkpoint, step, stat)
       if (stat == HALYARD_OK) call halyard_checkpoint_wait(checkpoint, stat)
       if (step == last .and. rank == mod(last, 2)) call kill(getpid(), 9)
+      if (step == held) then
+        print '(a)', 'holding'
+        flush (6)
+        call sleep(600)
+      end if
       if (stat == HALYARD_OK) call halyard_barrier(HALYARD_WORLD, stat)
       if (stat /= HALYARD_OK) exit
       if (rank == 0 .and. step < 100) call write_all(step, merge(40000, 3, mod(step, 7) == 0))

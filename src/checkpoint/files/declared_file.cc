@@ -170,7 +170,7 @@ void DeclaredFile::commit() {
   on_disk_->forget_digests_beyond(committed_);
   for (Bytes block; committed_ < end; committed_ += block.size()) {
     block.resize(std::min(kFileBlockBytes, end - committed_));
-    archive::read_at(stage_, committed_, block);
+    if (!archive::read_at(stage_, committed_, block)) throw std::system_error(EIO, std::generic_category());
     write_all_at(on_disk_->file(), committed_, block);
   }
   if (on_disk_->size() < end) or_throw(ftruncate(on_disk_->file().get(), static_cast<off_t>(end)));
@@ -190,11 +190,22 @@ std::optional<FileDoubt> DeclaredFile::check_length() {
   return std::nullopt;
 }
 
-void DeclaredFile::drop_tail() {
+CutTail DeclaredFile::drop_tail() {
   HALYARD_ASSERT(!stage_);
-  if (!has_tail() || (!may_have_tail_ && world_incarnation == 0)) return;
-  or_throw(ftruncate(on_disk_->file().get(), static_cast<off_t>(position())));
-  on_disk_->forget_digests_beyond(position());
+  if (!has_tail() || (!may_have_tail_ && world_incarnation == 0)) return {};
+  CutTail tail{name_, on_disk_->inode(), position()};
+  if (const uint64_t bytes = on_disk_->size() - tail.offset; bytes <= kLongestKeptTail) tail.bytes.resize(bytes);
+  if (!archive::read_at(on_disk_->file(), tail.offset, tail.bytes)) tail.bytes.clear();
+  or_throw(ftruncate(on_disk_->file().get(), static_cast<off_t>(tail.offset)));
+  on_disk_->forget_digests_beyond(tail.offset);
+  return tail;
+}
+
+void CutTail::put_back() const {
+  const Fd file(open(path_of_file(name).c_str(), O_WRONLY | O_CLOEXEC | kFlagsOfOwnFile));
+  if (!file || facts_of(file).st_ino != inode || std::cmp_not_equal(facts_of(file).st_size, offset)) return;
+  write_all_at(file, offset, bytes);
+  or_throw(fdatasync(file.get()));
 }
 
 std::optional<uint64_t> DeclaredFile::begin_of(uint64_t loop) const {

@@ -46,6 +46,16 @@ class FileOnDisk {
   std::optional<uint64_t> synced_length_;
 };
 
+// What has been cut off a file. If the program then fails, a further checkpoint may need it after all.
+struct CutTail {
+  std::string name;
+  uint64_t inode = 0, offset = 0;
+  Bytes bytes;  // none if they were too many
+
+  // Unless the file has changed since.
+  void put_back() const;
+};
+
 // How the library reaches what the program holds for a file.
 struct FileHooks {
   std::function<int()> flush;          // returns 0 or an errno
@@ -88,7 +98,7 @@ class DeclaredFile {
   // What shows without reading. Unless it is staged, `committed` is then its position.
   std::optional<FileDoubt> check_length();
   uint64_t committed() const { return committed_; }
-  void drop_tail();
+  CutTail drop_tail();
 
   // Each loop's note says how long the file was when that loop began.
   void set_begin(uint64_t loop, uint64_t length) { begins_[loop] = length; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checkpoint/files/flush.h"
+#include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
 
@@ -41,7 +42,7 @@ const DeclaredFile& DeclaredFiles::open(const std::string& name, int descriptor,
   return *open_.emplace(name, std::move(open)).first->second.file;
 }
 
-// A program also closes its files on its way out after an error. So a tail stays until it has shown that it goes on.
+// A program also closes its files on its way out after an error. In a set-up, its saved output is all in the tail.
 void DeclaredFiles::close(int descriptor, bool has_failed) {
   const auto name = names_.extract(descriptor);
   const auto open = name ? open_.find(name.mapped()) : open_.end();
@@ -49,7 +50,7 @@ void DeclaredFiles::close(int descriptor, bool has_failed) {
   DeclaredFile& file = *open->second.file;
   file.let_go();
   if (has_failed || open->second.is_refused) return void(open_.erase(open));
-  if (!is_fresh_ && (file.has_tail() || (file.is_staged() && !has_begun_))) return;
+  if (!is_fresh_ && !open->second.has_seen_steps && (file.has_tail() || (file.is_staged() && !has_begun_))) return;
   complete(open->first, file);
   open_.erase(open);
 }
@@ -111,6 +112,7 @@ void DeclaredFiles::restore(uint64_t loop, const FileNotes* notes, const std::ma
     if (note.has_digest() && !open_.contains(name)) carried_.emplace(name, note);
   for (auto& [name, open] : open_) {
     open.restored_length.reset();
+    open.has_seen_steps = false;
     if (const auto match = matches.find(name); match != matches.end()) {
       const FileNote& note = restored_.at(name);
       go_back(name, open, note, match->second);
@@ -145,6 +147,10 @@ void DeclaredFiles::reach_noted_call() {
   }
 }
 
+void DeclaredFiles::note_steps() {
+  for (auto& [name, open] : open_) open.has_seen_steps = true;
+}
+
 void DeclaredFiles::commit_ripe_stages() {
   for (auto& [name, open] : open_) {
     if (open.is_refused || !open.file->is_stage_ripe()) continue;
@@ -164,7 +170,7 @@ void DeclaredFiles::complete(const std::string& name, DeclaredFile& file) {
   FileOnDisk& on_disk = *file.on_disk();
   const uint64_t length = file.position();
   if (!on_disk.is_unchanged(length)) doubts_.add(name, FileDoubt::kChanged);
-  if (!doubts_.all().contains(name)) file.drop_tail();
+  drop_tail(name, file);
   on_disk.sync(length);
   if (const int error = sync_folder_of(name)) throw std::system_error(error, std::generic_category());
   carried_[name] = {.kind = FileNote::Kind::kClosed,
@@ -172,6 +178,19 @@ void DeclaredFiles::complete(const std::string& name, DeclaredFile& file) {
                     .machine = file.machine(),
                     .inode = on_disk.inode()};
   closed_.insert(name);
+}
+
+void DeclaredFiles::drop_tail(const std::string& name, DeclaredFile& file) {
+  if (doubts_.all().contains(name)) return;
+  CutTail tail = file.drop_tail();
+  if (tail.bytes.empty()) return;
+  size_t bytes = tail.bytes.size();
+  for (const CutTail& each : cut_tails_) bytes += each.bytes.size();
+  if (bytes <= kLongestKeptTail) cut_tails_.push_back(std::move(tail));
+}
+
+void DeclaredFiles::put_tails_back() {
+  for (const CutTail& tail : std::exchange(cut_tails_, {})) tail.put_back();
 }
 
 void DeclaredFiles::complete_closed_files() {
@@ -186,6 +205,7 @@ void DeclaredFiles::complete_closed_files() {
 void DeclaredFiles::save(uint64_t loop, FileSave& save) {
   follow_rejoin();
   complete_closed_files();
+  cut_tails_.clear();
   for (const auto& [name, note] : carried_) save.notes.files[name] = note;
   for (auto& [name, open] : open_) {
     DeclaredFile& file = *open.file;
@@ -202,6 +222,7 @@ void DeclaredFiles::save(uint64_t loop, FileSave& save) {
 }
 
 void DeclaredFiles::finish_loop() {
+  note_steps();
   complete_closed_files();
   for (auto& [name, open] : open_) note_failed_flush(open.file->flush());
   commit_ripe_stages();
@@ -217,7 +238,7 @@ void DeclaredFiles::finalize() {
     if (file.flush() != 0) doubts_.add(name, FileDoubt::kUnwritten);
     commit(name, file);
     if (!file.on_disk()->is_unchanged(file.position())) doubts_.add(name, FileDoubt::kChanged);
-    if (is_fresh_ && !doubts_.all().contains(name)) file.drop_tail();
+    if (is_fresh_ || open.has_seen_steps) drop_tail(name, file);
     file.on_disk()->sync(file.position());
   }
 }
@@ -227,7 +248,7 @@ void DeclaredFiles::drop_tails() {
     if (open.is_refused) continue;
     if (open.file->flush() != 0) doubts_.add(name, FileDoubt::kUnwritten);
     commit(name, *open.file);
-    if (!doubts_.all().contains(name)) open.file->drop_tail();
+    drop_tail(name, *open.file);
     open.file->on_disk()->sync(open.file->position());
   }
 }

@@ -32,6 +32,7 @@ class DeclaredFiles {
   void start_loop(uint64_t loop);
   // The program has come to the very call at which the notes were taken.
   void reach_noted_call();
+  void note_steps();
   void commit_ripe_stages();
 
   void save(uint64_t loop, FileSave& save);
@@ -40,6 +41,8 @@ class DeclaredFiles {
   void finalize();
   // The program has succeeded, so no further checkpoint is of use.
   void drop_tails();
+  // It has failed.
+  void put_tails_back();
 
  private:
   struct Open {
@@ -47,6 +50,7 @@ class DeclaredFiles {
     Incarnation incarnation = 0;
     std::optional<uint64_t> restored_length{};  // by the latest restore
     bool is_refused = false;                    // so nothing may change it
+    bool has_seen_steps = false;                // since then, so it is not in the set-up of a loop
   };
 
   void follow_rejoin();
@@ -56,6 +60,7 @@ class DeclaredFiles {
   void commit(const std::string& name, DeclaredFile& file);
   void complete(const std::string& name, DeclaredFile& file);
   void complete_closed_files();
+  void drop_tail(const std::string& name, DeclaredFile& file);
 
   Doubts& doubts_;
   Incarnation incarnation_ = 0;
@@ -64,6 +69,7 @@ class DeclaredFiles {
   std::set<std::string> closed_;      // in this incarnation
   std::map<std::string, FileNote> restored_;
   std::map<std::string, FileNote> carried_;  // of files that are complete, or have not been opened again yet
+  std::vector<CutTail> cut_tails_;           // since the latest save
   uint64_t restored_loop_ = 0;
   bool has_begun_ = false;  // some loop
   // No checkpoint has been found, and none can have been saved by this job. So a tail is an earlier job's output.

@@ -1,29 +1,11 @@
 #include "checkpoint/files/doubts.h"
 
-#include <fnmatch.h>
-
 #include <algorithm>
 #include <cstdio>
 
 #include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
-
-void Doubts::ignore(const std::string& pattern) {
-  if (pattern.empty() || patterns_.contains(pattern)) return;
-  const std::string name = name_of_file(pattern);
-  ignored_names_.insert(name);
-  if (pattern.find_first_of("*?[") == pattern.npos && pattern.find('/') != pattern.npos) return;
-  patterns_.insert(pattern);
-  if (pattern.find('/') != pattern.npos) patterns_.insert(name);
-}
-
-bool Doubts::is_ignored(const std::string& name) const {
-  const char* const last_part = name.c_str() + (name.rfind('/') + 1);
-  return ignored_names_.contains(name) || std::ranges::any_of(patterns_, [&](const std::string& pattern) {
-           return fnmatch(pattern.c_str(), name.c_str(), 0) == 0 || fnmatch(pattern.c_str(), last_part, 0) == 0;
-         });
-}
 
 void Doubts::announce(Agent* agent) {
   std::erase_if(all_, [&](const auto& each) { return is_ignored(each.first) && !announced_.contains(each.first); });

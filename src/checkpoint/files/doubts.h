@@ -7,13 +7,14 @@
 
 #include "agent/agent.h"
 #include "checkpoint/files/file_notes.h"
+#include "checkpoint/files/ignored_files.h"
 
 namespace halyard::checkpoint {
 
 class Doubts {
  public:
-  void ignore(const std::string& pattern);
-  bool is_ignored(const std::string& name) const;
+  void ignore(const std::string& pattern) { ignored_.add(pattern); }
+  bool is_ignored(const std::string& name) const { return ignored_.contains(name); }
   // Whether the user has been or will be told not to rely on it, so that nothing is gained by a refusal.
   bool is_excused(const std::string& name) const { return all_.contains(name) || is_ignored(name); }
 
@@ -32,8 +33,7 @@ class Doubts {
  private:
   void print(const std::vector<std::string>& names) const;
 
-  std::set<std::string> patterns_;
-  std::set<std::string> ignored_names_;
+  IgnoredFiles ignored_;
   FileDoubts all_;
   std::set<std::string> announced_;
   std::optional<Time> announced_at_;

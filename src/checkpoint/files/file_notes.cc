@@ -60,6 +60,8 @@ std::string_view what_and_cure(FileDoubt doubt) {
       return "is not written from start to end by this rank alone; declare it with halyard_file_add instead";
     case kUnwritten:
       return "could not be written to its end; make room on its disk";
+    case kAppendedUnnoted:
+      return "may have output from before the restart twice, since it is appended to; open it with halyard_file_open";
     case kOfFormerRank:
       return "is of a rank that this job does not have, and ends with output of steps that were repeated";
   }
@@ -74,6 +76,9 @@ bool FileNote::is_elsewhere(const struct stat& found) const {
 }
 
 std::string describe_doubt(const std::string& name, FileDoubt doubt) {
+  if (name == kNameOfPipesToChildren)
+    return "what has gone through a pipe from popen may be lost, or be there twice; write that file yourself, and open "
+           "it with halyard_file_open";
   return fmt::format("the file '{}' {}", name, what_and_cure(doubt));
 }
 

@@ -52,6 +52,7 @@ enum class FileDoubt : uint32_t {
   kOutOfOrder,
   kUnwritten,
   kOfFormerRank,
+  kAppendedUnnoted,
 };
 // The file's name, what has happened, and the cure.
 std::string describe_doubt(const std::string& name, FileDoubt doubt);
@@ -72,6 +73,7 @@ struct FileNotes {
 // A file's name is its path with no links, and is relative if it lies within the folder in which the process began. So
 // a job may be moved together with its files.
 constexpr const char* kNameOfStandardOutput = "/dev/stdout";  // and of any file that the process has inherited
+constexpr const char* kNameOfPipesToChildren = "/dev/popen";
 std::string name_of_file(const std::string& path);
 std::string name_of_resolved_file(const std::string& path);
 std::string path_of_file(const std::string& name);

@@ -31,7 +31,8 @@ int error_of_sync(long result) { return result == 0 || errno == EINVAL || errno 
 
 int sync_path(const std::string& path) {
   const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  return file ? error_of_sync(fsync(file.get())) : 0;
+  if (file) return error_of_sync(fsync(file.get()));
+  return errno == ENOENT || errno == ENOTDIR || errno == EACCES ? 0 : errno;  // it has gone, or may only be written
 }
 
 // It uses the program's own descriptor, since closing another would drop the program's locks. The program may close it
@@ -78,9 +79,11 @@ void FileSave::complete(FunctionRef<void()> check) try {
   for (const auto& [name, file] : declared) sync_file_range(file->file().get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   for (const auto& [name, file] : declared) {
     FileNote& note = notes.files.at(name);
-    // A file that has just been emptied has no digest, and the next restore refuses it.
     note.begin.digest = file->digest_up_to(note.begin.length, check).value_or(0);
-    note.end.digest = file->digest_up_to(note.end.length, check).value_or(0);
+    const std::optional<uint64_t> digest = file->digest_up_to(note.end.length, check);
+    // It has been emptied just now, and a restore would refuse it. The next save finds that out, and notes the doubt.
+    if (!digest && !notes.doubts.contains(name)) error = EIO;
+    note.end.digest = digest.value_or(0);
     file->sync(note.end.length);
     if (synced_files().declared.insert(name).second) folders.insert(folder_of(name));
   }

@@ -55,8 +55,9 @@ constinit std::array<std::pair<dev_t, ino_t>, kMostInheritedFiles> inherited_fil
     int descriptor = 0;
     for (const char* digit = entry->d_name; *digit >= '0'; ++digit) descriptor = 10 * descriptor + (*digit - '0');
     struct stat facts {};
-    if (entry->d_name[0] != '.' && fstat(descriptor, &facts) == 0 && S_ISREG(facts.st_mode) &&
-        fcntl(descriptor, F_GETFD) == 0 && (fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY)
+    if (entry->d_name[0] != '.' && fstat(descriptor, &facts) == 0 &&
+        (S_ISREG(facts.st_mode) || S_ISFIFO(facts.st_mode)) && fcntl(descriptor, F_GETFD) == 0 &&
+        (fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY)
       inherited_files[count++] = {facts.st_dev, facts.st_ino};
   }
   if (folder) closedir(folder);
@@ -116,6 +117,11 @@ bool is_written_pipe(const Output& pipe) {
   return !name.empty() && ((pipe.flags & O_ACCMODE) == O_WRONLY || is_read_by_another_process(name));
 }
 
+bool is_own_unnamed_pipe(const Output& pipe) {
+  return pipe.descriptor > STDERR_FILENO && S_ISFIFO(pipe.facts.st_mode) && !is_inherited(pipe.facts) &&
+         name_of_pipe(pipe.descriptor).empty();
+}
+
 std::vector<int> open_descriptors() {
   std::vector<int> descriptors = numbers_in_folder("/proc/thread-self/fd");
   if (descriptors.empty() && errno == EMFILE)  // so every number is in use
@@ -136,7 +142,9 @@ std::vector<Output> list_outputs() {
     ++times_open[{output.facts.st_dev, output.facts.st_ino}];
     output.flags = fcntl(descriptor, F_GETFL);
     if (output.flags < 0 || (output.flags & O_ACCMODE) == O_RDONLY || is_own_file(output.flags)) continue;
-    if (is_named_file || descriptor == STDOUT_FILENO || is_written_pipe(output)) outputs.push_back(output);
+    const bool is_output = is_named_file || descriptor == STDOUT_FILENO || is_written_pipe(output);
+    output.is_pipe_to_a_child = !is_output && is_own_unnamed_pipe(output);
+    if (is_output || output.is_pipe_to_a_child) outputs.push_back(output);
   }
   for (Output& output : outputs)
     output.is_open_twice =
@@ -193,6 +201,8 @@ void flush_c_streams_harmlessly(std::vector<Output>& outputs) {
   };
   for_each_stream([&](FILE* stream) {
     const StreamLook look(stream);
+    if (const Output* output = output_of(outputs, look.descriptor); output && output->is_pipe_to_a_child)
+      return note(stream, look.has_buffer ? Flushed::kNo : Flushed::kUnknown);  // no flush reaches the child's file
     const bool may_be_cxx = code.has_cxx_files_over_streams || (code.has_cxx_files && !look.has_buffer);
     note(stream, may_be_cxx && look.descriptor > STDERR_FILENO ? Flushed::kNo : Flushed::kYes);
   });
@@ -243,6 +253,11 @@ std::vector<Output> flush_output() {
   std::vector<Output> outputs = list_outputs();
   const bool is_cout_flushed = flush_cxx_streams();
   flush_c_streams_harmlessly(outputs);
+  // Libraries have pipes to their helpers too. So one counts only if a C stream has written it, and its other end is
+  // not here.
+  std::erase_if(outputs, [](const Output& each) {
+    return each.is_pipe_to_a_child && (each.flushed != Flushed::kNo || each.is_open_twice);
+  });
   call_flushers(outputs);
   flush_units(outputs);
   if (Output* standard = output_of(outputs, STDOUT_FILENO); standard && !is_cout_flushed)

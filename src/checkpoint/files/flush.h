@@ -26,6 +26,7 @@ struct Output {
   struct stat facts {};  // from before the flush
   Flushed flushed = Flushed::kUnknown;
   bool is_open_twice = false;
+  bool is_pipe_to_a_child = false;  // as from popen
 
   bool is_file() const { return S_ISREG(facts.st_mode); }
 };
@@ -46,7 +47,7 @@ void note_failed_flush(int error);
 int failed_flush();
 void forget_failed_flush();
 
-// Whether the process had this file open from its start.
+// Whether the process had this file or pipe open from its start.
 bool is_inherited(const struct stat& facts);
 // Whether the program has no other thread, so that a buffer with no lock may be flushed.
 bool is_only_thread();

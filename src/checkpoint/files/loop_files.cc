@@ -95,7 +95,7 @@ void LoopFiles::on_call(uint64_t step, bool is_step) {
     phase_ = Phase::kAtFirstStep;
   }
   is_step_call_ = is_step;
-  files_.at_each_call();
+  files_.at_each_call(phase_ == Phase::kGoneOn);
 }
 
 void LoopFiles::begin_save() { save_ = files_.begin_save(session_.agent(), session_.identity(), is_step_call_); }

@@ -23,7 +23,7 @@ std::string name_of_output(const std::string& path) {
   if (stat(path.c_str(), &facts) != 0 || fstat(STDOUT_FILENO, &standard) != 0) return name_of_file(path);
   const bool is_standard = facts.st_dev == standard.st_dev && facts.st_ino == standard.st_ino &&
                            (!S_ISREG(facts.st_mode) || facts.st_nlink == 0);
-  return is_standard || is_inherited(facts) ? kNameOfStandardOutput : name_of_file(path);
+  return is_standard || (S_ISREG(facts.st_mode) && is_inherited(facts)) ? kNameOfStandardOutput : name_of_file(path);
 }
 
 bool can_go_back(const std::string& path) {
@@ -163,7 +163,8 @@ void OutputFiles::compare(Agent& agent, Found& found, FunctionRef<void()> check)
     if (added_.contains(name) && !found.notes->doubts.contains(name)) require_length(name, note);
 }
 
-void OutputFiles::enter_loop(uint64_t loop) {
+void OutputFiles::enter_loop(uint64_t loop, bool restores) {
+  watch_.enter_loop(restores);
   loops_[loop] = std::this_thread::get_id();
   require_loops_in_one_thread(false);
   has_failed_ = is_finalized_ = false;
@@ -176,7 +177,7 @@ void OutputFiles::leave_loop(uint64_t loop) {
 
 uint64_t OutputFiles::restore(uint64_t loop, const Found& found) {
   const std::lock_guard lock(mutex_);
-  enter_loop(loop);
+  enter_loop(loop, true);
   declared_.restore(loop, found.notes ? &*found.notes : nullptr, found.own, found.matches);
   is_any_staged_ = declared_.is_any_staged();
   has_gone_on_ = false;
@@ -194,7 +195,7 @@ uint64_t OutputFiles::restore(uint64_t loop, const Found& found) {
 uint64_t OutputFiles::start_loop(Agent& agent, uint64_t loop) {
   const std::lock_guard lock(mutex_);
   take_settings(agent);
-  enter_loop(loop);
+  enter_loop(loop, false);
   locked([&] { declared_.start_loop(loop); });
   return ++restores_;
 }
@@ -202,7 +203,7 @@ uint64_t OutputFiles::start_loop(Agent& agent, uint64_t loop) {
 void OutputFiles::before_steps(uint64_t restore, bool is_noted_call) {
   locked([&] {
     if (is_noted_call && restore == restores_) declared_.reach_noted_call();
-    if (!has_gone_on_) look(FileWatch::Moment::kBeforeSteps);
+    look(FileWatch::Moment::kBeforeSteps);
   });
 }
 
@@ -210,12 +211,14 @@ void OutputFiles::after_first_step(Agent& agent) {
   locked([&] {
     if (!std::exchange(has_gone_on_, true)) look(FileWatch::Moment::kAfterAStep);
     restored_.clear();
+    declared_.note_steps();
     announce(&agent);
   });
 }
 
-void OutputFiles::commit_ripe_stages() {
+void OutputFiles::commit_ripe_stages(bool is_new_step) {
   locked([&] {
+    if (has_gone_on_ && is_new_step) declared_.note_steps();
     if (has_gone_on_) declared_.commit_ripe_stages();
   });
 }
@@ -240,13 +243,21 @@ std::vector<SeenFile> OutputFiles::flush_undeclared() {
 }
 
 void OutputFiles::look(FileWatch::Moment moment) {
-  if (!watch_.is_empty()) watch_.look(flush_undeclared(), moment, doubts_.all());
+  if (watch_.is_empty() && !watch_.has_gone_back()) return;
+  const std::vector<SeenFile> files = flush_undeclared();
+  watch_.look_for_unnoted(files, doubts_.all());
+  if (!has_gone_on_ || moment != FileWatch::Moment::kBeforeSteps) watch_.look(files, moment, doubts_.all());
 }
 
 std::string OutputFiles::warning_about(std::span<const SeenFile> files) {
   for (const SeenFile& file : files) {
     const bool is_unflushed = file.note.kind == FileNote::Kind::kUnflushed;
     if (file.is_only_synced || warned_of_.size() >= kMostNamedFiles || doubts_.is_excused(file.name)) continue;
+    if (file.name == kNameOfPipesToChildren && warned_of_.insert(file.name).second)
+      return fmt::format(
+          "a restart could spoil what goes through a pipe from popen, and the job would then end with status {}; write "
+          "that file yourself, or set HALYARD_IGNORE_FILES={}",
+          kFileInDoubtStatus, file.name);
     if ((is_unflushed || (file.note.appends != 0 && file.note.end.length > 0)) && warned_of_.insert(file.name).second)
       return fmt::format(
           "a restart could {0} output of the file '{1}', and the job would then end with status {2}; open it with "
@@ -263,6 +274,7 @@ FileSave OutputFiles::begin_save(Agent& agent, uint64_t loop, bool is_step_call)
     save.others = flush_undeclared();
     for (const SeenFile& file : save.others)
       if (!file.is_only_synced) save.notes.files[file.name] = file.note;
+    if (has_gone_on_) watch_.look_for_unnoted(save.others, doubts_.all());
     if (has_gone_on_) watch_.look(save.others, FileWatch::Moment::kLast, doubts_.all());
     watch_.put_notes_back(save.notes.files);
     declared_.save(loop, save);
@@ -289,7 +301,7 @@ void OutputFiles::finalize(Agent& agent) {
   const std::lock_guard lock(mutex_);
   if (is_incarnation_over(agent)) return note_failure();
   doubts_.repeat();
-  if (has_gone_on_) look(FileWatch::Moment::kLast);
+  if (has_gone_on_ && !watch_.is_empty()) watch_.look(flush_undeclared(), FileWatch::Moment::kLast, doubts_.all());
   has_gone_on_ = is_finalized_ = true;
   const std::optional<Error> error = error_of([&] { declared_.finalize(); });
   announce(&agent);
@@ -309,7 +321,11 @@ void OutputFiles::watch_exit() {
 
 // Only the status shows that the program has done all its work. glibc lets a handler call exit again.
 void OutputFiles::at_exit(int status) {
-  if (status != 0 || exit_watcher_ != getpid()) return;
+  if (exit_watcher_ != getpid()) return;
+  if (status != 0) {  // another thread may be stuck in a call
+    if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) error_of([&] { declared_.put_tails_back(); });
+    return;
+  }
   std::unique_lock lock(mutex_);
   is_exiting_well_ = true;
   if (!is_finalized_ || has_failed_) return;

@@ -40,8 +40,8 @@ class OutputFiles {
   // At a loop's first call, if that is for the step which it has restored.
   void before_steps(uint64_t restore, bool is_noted_call);
   void after_first_step(Agent& agent);
-  void at_each_call() {
-    if (is_any_staged_.load(std::memory_order_relaxed)) commit_ripe_stages();  // a hint; the mutex orders the rest
+  void at_each_call(bool is_new_step) {
+    if (is_any_staged_.load(std::memory_order_relaxed)) commit_ripe_stages(is_new_step);  // the mutex orders the rest
   }
   FileSave begin_save(Agent& agent, uint64_t loop, bool is_step_call);
   void finish_loop(Agent& agent);
@@ -55,12 +55,12 @@ class OutputFiles {
 
   // Runs `work` under the mutex. A disk's error fails the next save.
   void locked(FunctionRef<void()> work);
-  void enter_loop(uint64_t loop);
+  void enter_loop(uint64_t loop, bool restores);
   void require_loops_in_one_thread(bool opens) const;
   void take_settings(const Agent& agent);
   void note_own_disk(Agent& agent, const std::string& name);
   void require_length(const std::string& name, const FileNote& note) const;
-  void commit_ripe_stages();
+  void commit_ripe_stages(bool is_new_step);
   std::vector<SeenFile> flush_undeclared();
   void look(FileWatch::Moment moment);
   std::string warning_about(std::span<const SeenFile> files);

@@ -48,6 +48,7 @@ std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::ma
     file.note.kind = FileNote::Kind::kUnflushed;
     file.is_only_synced = output.flushed != Flushed::kNo;
     if (output.is_file() || output.descriptor == STDOUT_FILENO) file.name = kNameOfStandardOutput;
+    if (output.is_pipe_to_a_child) file.name = kNameOfPipesToChildren;
     return file.is_only_synced && !output.is_file() ? std::nullopt : std::optional(file);
   }
   if (is_no_output(path, output)) return std::nullopt;
@@ -61,13 +62,33 @@ std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::ma
   const auto length = static_cast<uint64_t>(file.facts.st_size);
   file.offset = std::max(syscall(SYS_lseek, output.descriptor, 0L, SEEK_CUR), 0L);
   const bool is_flushed = output.flushed == Flushed::kYes || output.flushed == Flushed::kSequential;
+  file.has_append_flag = (output.flags & O_APPEND) != 0;
   file.note = {.kind = is_flushed ? FileNote::Kind::kFlushed : FileNote::Kind::kUnflushed,
-               .appends = (output.flags & O_APPEND) != 0 || output.flushed == Flushed::kSequential,
+               .appends = file.has_append_flag || output.flushed == Flushed::kSequential,
                .is_at_end = file.offset == length,
                .end = {length},
                .machine = machine->second,
                .inode = file.facts.st_ino};
   return file;
+}
+
+constinit timespec start_of_process{};
+
+timespec time_that_dates_files() {
+  timespec time{};
+  syscall(SYS_clock_gettime, CLOCK_REALTIME_COARSE, &time);
+  return time;
+}
+
+[[gnu::constructor]] void note_start_of_process() { start_of_process = time_that_dates_files(); }
+
+// Some file systems do not say.
+bool may_be_older_than(timespec time, const std::string& name) {
+  struct statx facts {};
+  if (statx(AT_FDCWD, path_of_file(name).c_str(), 0, STATX_BTIME, &facts) != 0) return false;
+  return (facts.stx_mask & STATX_BTIME) == 0 ||
+         std::pair<int64_t, int64_t>(facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec) <
+             std::pair<int64_t, int64_t>(time.tv_sec, time.tv_nsec);
 }
 
 // As much of that as there is.
@@ -102,6 +123,7 @@ std::vector<SeenFile> see_files(std::span<const Output> outputs) {
     SeenFile& first = files[place->second];
     if (first.is_only_synced && !file->is_only_synced) std::swap(first, *file);
     first.note.kind = std::max(first.note.kind, file->note.kind);
+    first.has_append_flag |= file->has_append_flag;
     first.note.appends |= file->note.appends;
     first.is_only_synced &= file->is_only_synced;
   }
@@ -121,6 +143,7 @@ std::optional<SeenFile> see_closed_file(const std::string& name) {
 
 void FileWatch::begin(const std::string& name, const FileNote& note, FileDoubts& doubts) {
   watched_.erase(name);
+  known_.insert(name);
   const struct stat facts = facts_of_file(name);
   Watched file{note, static_cast<uint64_t>(facts.st_size)};
   if (note.end.length > 0 && note.is_elsewhere(facts)) return void(doubts.emplace(name, FileDoubt::kElsewhere));
@@ -172,6 +195,21 @@ void FileWatch::look(std::span<const SeenFile> open_files, Moment moment, FileDo
     if (doubt) doubts.emplace(each->first, *doubt);
     each = doubt || moment == Moment::kLast ? watched_.erase(each) : std::next(each);
   }
+}
+
+// A process that rejoins goes back over its own output too.
+void FileWatch::enter_loop(bool restores) {
+  const uint32_t incarnation = world_incarnation;
+  if (incarnation_ && incarnation_ != incarnation) known_.clear(), went_back_at_ = time_that_dates_files();
+  incarnation_ = incarnation;
+  if (!went_back_at_ && (restores || incarnation > 0)) went_back_at_ = start_of_process;
+}
+
+void FileWatch::look_for_unnoted(std::span<const SeenFile> open_files, FileDoubts& doubts) {
+  for (const SeenFile& file : open_files)
+    if (file.has_append_flag && known_.insert(file.name).second && went_back_at_ && file.facts.st_size > 0 &&
+        may_be_older_than(*went_back_at_, file.name))
+      doubts.emplace(file.name, FileDoubt::kAppendedUnnoted);
 }
 
 void FileWatch::put_notes_back(std::map<std::string, FileNote>& notes) const {

@@ -2,6 +2,7 @@
 // has harmed them.
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -17,6 +18,7 @@ struct SeenFile {
   struct stat facts {};
   uint64_t offset = 0;
   FileNote note;
+  bool has_append_flag = false;
   bool is_only_synced = false;  // whoever started the process looks after it
 };
 // One for each file, however often it is open.
@@ -28,12 +30,17 @@ std::optional<SeenFile> see_closed_file(const std::string& name);
 class FileWatch {
  public:
   bool is_empty() const { return watched_.empty(); }
+  bool has_gone_back() const { return went_back_at_.has_value(); }
+  void enter_loop(bool restores);
   // A restore has gone back to `note`.
   void begin(const std::string& name, const FileNote& note, FileDoubts& doubts);
   void end(const std::string& name) { watched_.erase(name); }
 
   enum class Moment : uint8_t { kBeforeSteps, kAfterAStep, kLast };
   void look(std::span<const SeenFile> open_files, Moment moment, FileDoubts& doubts);
+  // A restart also goes back over a file that no save has seen. One that is appended to is in doubt if it is older
+  // than the going back, and not empty at first sight.
+  void look_for_unnoted(std::span<const SeenFile> open_files, FileDoubts& doubts);
   // A save from before the steps have gone on must leave the next restore the same to judge.
   void put_notes_back(std::map<std::string, FileNote>& notes) const;
 
@@ -49,6 +56,9 @@ class FileWatch {
   static std::optional<FileDoubt> judge(const std::string& name, Watched& file, const SeenFile* open, Moment moment);
 
   std::map<std::string, Watched> watched_;
+  std::set<std::string> known_;  // from a note, or from an earlier look
+  std::optional<uint32_t> incarnation_;
+  std::optional<timespec> went_back_at_;
 };
 
 }  // namespace halyard::checkpoint

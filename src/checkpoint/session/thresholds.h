@@ -56,6 +56,8 @@ constexpr size_t kMostUnitsFoundByFile = 500;
 constexpr uint64_t kFileBlockBytes = 256 * kKiB;
 // Its stage is memory, and is committed without waiting for a save once it holds this much.
 constexpr uint64_t kMostStagedBytes = 16 * kMiB;
+// So much of the tails that have been cut off is kept in memory, until the program has shown that it goes on.
+constexpr uint64_t kLongestKeptTail = 64 * kMiB;
 // Each loop that is under way asks again and again for the digests at two lengths.
 constexpr size_t kMostKnownDigests = 16;
 // So much of an undeclared file is compared on each side of the noted length.
