@@ -20,6 +20,8 @@ doubled lines that show the time. Only such programs pay for the extra runs.
 
 A file of another length is given the cure of declaring it. One of the same length is still told to add what it is computed from. The last lines name the files that were not compared.
 
+A loop by hand with one or two calls had no middle step, and so was not restarted, and one with three was restarted at one parity only. Such a loop is now also restarted after its first call, unless that is at step 0, and after its last.
+
 **Test.** `rehearsal.RepeatedSteps`.
 
 **What stays.** A line that is written more seldom than the program saves is found only if it falls between the forced save and the next.

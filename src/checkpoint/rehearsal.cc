@@ -64,7 +64,7 @@ void Rehearsal::after(archive::Moment moment, FunctionRef<void()> finish_save) {
   if (const std::optional<archive::Stop> stop = stop_; stop && stop->moment == moment) {
     if (stop->kind == archive::Stop::kPause)
       pause();
-    else if (stop->kind == archive::Stop::kKillAtOnce || moment.is_end)
+    else if (stop->kind == archive::Stop::kKillAtOnce)
       kill(finish_save);
     else
       owes_kill_ = true;

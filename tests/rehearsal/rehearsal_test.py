@@ -124,6 +124,16 @@ class RepeatedSteps(Test):
     def test_a_set_up_that_empties_the_file_is_given_the_same_cure(self) -> None:
         self.expect(1, "the file traces differs: it is shorter.* halyard_file_open", RING, "traces", "empties")
 
+    def test_a_file_that_is_said_not_to_matter_is_named_and_not_compared(self) -> None:
+        self.environment["HALYARD_IGNORE_FILES"] = "tra*"
+        self.assertIn("HALYARD_IGNORE_FILES names them: traces", self.expect_a_pass(RING, "traces").stderr)
+
+    def test_a_loop_by_hand_of_a_few_calls_is_restarted(self) -> None:
+        for saves, restarts in ("one-save", 1), ("two-saves", 2), ("three-saves", 2):
+            with self.subTest(saves):
+                self.expect_a_pass(RING, "by-hand", saves, restarts=restarts)
+                self.expect(1, r'no longer prints "sum \d+"', RING, "by-hand", saves, "no-sum")
+
 
 class AppendedLog(Test):
     """An open bug, and its control."""

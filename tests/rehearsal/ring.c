@@ -85,7 +85,11 @@ static void step_by_hand(halyard_checkpoint checkpoint) {
   uint64_t step = 0;
   const halyard_status status = halyard_checkpoint_restore(checkpoint, &step);
   if (status != HALYARD_NO_CHECKPOINT) must(status);
-  while (step < STEPS) must(advance(step++)), must(halyard_checkpoint_save(checkpoint, step));
+  const uint64_t interval = is("one-save") ? STEPS : is("two-saves") ? STEPS / 2 : is("three-saves") ? STEPS / 3 : 1;
+  while (step < STEPS) {
+    must(advance(step++));
+    if (step % interval == 0) must(halyard_checkpoint_save(checkpoint, step));
+  }
   must(halyard_checkpoint_wait(checkpoint));
 }
 

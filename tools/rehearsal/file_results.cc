@@ -82,7 +82,7 @@ Failure FileResults::failure(const Disturbance& disturbance, const Path& file, c
   const uint64_t expected = length_in(undisturbed_.*kind, file), found = length_in(restarted.*kind, file);
   const std::string head =
       fmt::format("{}, the saved state is the same, but the file {} differs", disturbance.name, file.c_str());
-  constexpr std::string_view kOrIgnore = "or write it outside the working directory if it is no result";
+  constexpr std::string_view kOrIgnore = "or name it in HALYARD_IGNORE_FILES if it is no result";
   if (found == expected || !restarted.whole.contains(file))
     return {fmt::format("{}; add to the checkpoint whatever it is computed from, {}", head, kOrIgnore)};
   return {fmt::format(
@@ -103,6 +103,7 @@ void FileResults::report() const {
       those_of(others, [&](const Path& path) { return added_.contains(path); }));
   say("not compared, since they differ with no restart too",
       those_of(others, [&](const Path& path) { return !added_.contains(path); }));
+  say("not compared, since HALYARD_IGNORE_FILES names them", undisturbed_.ignored);
   if (!undisturbed_.has_seen_all)
     fmt::print(stderr, "halyard: rehearsal: not compared: any file beyond the working directory's nearest {}\n",
                WrittenFiles::kMostEntries);

@@ -22,6 +22,15 @@ std::optional<archive::Moment> middle_step(const archive::Notes& notes, uint64_t
   return steps.empty() ? std::nullopt : std::optional(steps[(steps.size() - 1) / 2]);
 }
 
+// A loop by hand has no end at which to stop, and may make too few calls to have a middle. Its first save may well
+// follow some steps, and a restart after its last shows what the results lack.
+void complete_for_few_calls(Choice& choice, archive::Moment first, archive::Moment last) {
+  if (choice.end || (choice.odd && choice.even)) return;
+  std::optional<archive::Moment>& stop = first.step % 2 == 1 ? choice.odd : choice.even;
+  if (!stop && first != last && first.step != 0) stop = first;
+  choice.end = last;
+}
+
 std::optional<Choice> choose(const archive::RehearsalFolder& folder, uint64_t object) {
   archive::Notes whole;
   for (const archive::Notes& notes : folder.notes(object, folder.ranks(object).at(0)))
@@ -32,7 +41,8 @@ std::optional<Choice> choose(const archive::RehearsalFolder& folder, uint64_t ob
                 last.is_end ? std::optional(last) : std::nullopt};
   for (const archive::Notes::Row& row : whole.rows)
     if (!row.moment.is_end) choice.last = row.moment;
-  return choice.odd || choice.even || choice.end ? std::optional(choice) : std::nullopt;
+  complete_for_few_calls(choice, whole.rows.front().moment, last);
+  return choice;
 }
 
 }  // namespace

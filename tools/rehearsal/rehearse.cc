@@ -62,7 +62,7 @@ class Rehearsal {
     std::ranges::set_symmetric_difference(at_odd, at_even, std::back_inserter(announcements));
     free_forms_.merge(new_forms(announcements));
     repeats_results_ = true;
-    try_restarts(restarts("after each loop", plan_.after_loops));
+    try_restarts(restarts("after each loop", plan_.after_loops, archive::Stop::kKillAtOnce));
     if (!reference_.has_restarted)
       for (auto& [disturbance, run] : restarted_runs_) check_results(disturbance, std::move(run));
     files_.report();
@@ -72,8 +72,9 @@ class Rehearsal {
   }
 
  private:
-  Disturbance restarts(const std::string& where, const Stops& stops) const {
-    return {"with a restart " + where, stops, archive::Stop::kKill, plan_.last_steps};
+  Disturbance restarts(const std::string& where, const Stops& stops,
+                       archive::Stop::Kind kind = archive::Stop::kKill) const {
+    return {"with a restart " + where, stops, kind, plan_.last_steps};
   }
 
   // The pause makes the lines that show a time differ, and those are compared no further.

@@ -7,6 +7,9 @@
 
 #include "base/command.h"
 #include "base/digest.h"
+#include "base/settings.h"
+#include "checkpoint/files/file_notes.h"
+#include "checkpoint/files/ignored_files.h"
 
 namespace halyard::rehearsal {
 namespace {
@@ -54,9 +57,16 @@ WrittenFiles::Sight WrittenFiles::look() const {
 Written WrittenFiles::read() const {
   const Sight after = look();
   Written written{.has_seen_all = after.is_complete};
+  checkpoint::IgnoredFiles ignored;
+  for (const Settings settings = Settings::from_environment(); const std::string& pattern : settings.ignored_files)
+    ignored.add(pattern);
   for (const auto& [path, state] : after.files) {
     const auto known = before_.find(path);
     if (known != before_.end() && known->second == state) continue;
+    if (ignored.contains(checkpoint::name_of_file(path))) {
+      written.ignored.insert(path);
+      continue;
+    }
     written.whole[path] = {digest_of_file(path.c_str()), addition_to(path, 0).length};
     if (const uintmax_t size = known == before_.end() ? 0 : known->second.size; state.size > size)
       written.added[path] = addition_to(path, size);

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 namespace halyard::rehearsal {
 
@@ -16,6 +17,7 @@ using Files = std::map<std::filesystem::path, Contents>;
 struct Written {
   Files whole;
   Files added;  // beyond each file's former end
+  std::set<std::filesystem::path> ignored{};
   bool has_seen_all = true;
 };
 
