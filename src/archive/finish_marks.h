@@ -1,6 +1,6 @@
-// A job that ends with 0 marks its checkpoints as finished, by empty files at the top of their directory. A part names
-// the job that saved it. So one mark stands for all that a job has saved, and another for each checkpoint of an earlier
-// job that it has gone on from. Marks are only ever added, so none can be half changed.
+// A job that ends with 0, or only doubts a file, marks its checkpoints as finished, by empty files at the top of their
+// directory. A part names the job that saved it. So one mark stands for all that a job has saved, and another for each
+// checkpoint of an earlier job that it has gone on from. Marks are only ever added, so none can be half changed.
 #pragma once
 
 #include <filesystem>

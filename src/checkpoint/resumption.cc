@@ -25,7 +25,7 @@ class MarksAtExit {
   }
 
   void write(int status) {
-    if (status != 0 || getpid() != owner_) return;
+    if ((status != 0 && status != kFileInDoubtStatus) || getpid() != owner_) return;
     const std::lock_guard lock(mutex_);
     for (const auto& [directory, marks] : marks_)
       if (const std::string warning = archive::write_finish_marks(directory, marks); !warning.empty())

@@ -263,7 +263,9 @@ int Launcher::finish(Cause outcome) {
     output_.say(output_.loss());
   if (outcome.exit_status == 0 && !flush_output()) outcome = {.text = "some output was lost: nothing was reading it"};
   if (outcome.exit_status == 0 && !output_.loss().empty()) outcome = {.text = output_.loss()};
-  if (outcome.exit_status == 0 && outcome.kind != Cause::Kind::kMove) store_.mark_finished();
+  const bool is_only_in_doubt =
+      outcome.exit_status == kFileInDoubtStatus && own_record() && outcome.text == own_record()->doubt;
+  if ((outcome.exit_status == 0 && outcome.kind != Cause::Kind::kMove) || is_only_in_doubt) store_.mark_finished();
   if (outcome.exit_status != 0 && node_ && outcome.kind != Cause::Kind::kInterrupt) suspect_translation();
   if (const uint64_t damaged = mesh_.damaged_records())
     output_.say(fmt::format(
