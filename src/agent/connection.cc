@@ -105,7 +105,7 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, std::optional<
 }
 
 void Connection::on_connect_failed(const Hello& hello, bool refused, Time now) {
-  if (refused) note_damage(now);
+  if (refused && hello.sealing != Sealing::kNone) note_damage(now);  // within a host, only a stranger refuses
   if (is_through_relay(hello.purpose)) {
     --relay_connecting_;
     return;

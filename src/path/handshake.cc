@@ -44,9 +44,12 @@ ByteView Handshake::received(size_t count) {
   filled_ = 0;
   if (state_ == State::kWantsHello) return answer_hello();
   if (state_ == State::kWantsChallenge) return answer_challenge();
-  if (state_ == State::kWantsProof)
-    state_ = secret_->verify(proof_, kCaller, {bytes_of(hello()), challenge_.nonce}) ? State::kProven : State::kRefused;
-  return {};
+  if (state_ != State::kWantsProof) return {};
+  state_ = secret_->verify(proof_, kCaller, {bytes_of(hello()), challenge_.nonce}) ? State::kProven : State::kRefused;
+  if (state_ == State::kProven || hello().sealing == Sealing::kNone) return {};
+  // The caller counts itself admitted. Zeros are no record, so it learns of the damage, which a mere close would hide.
+  challenge_ = {};
+  return bytes_of(challenge_);
 }
 
 ByteView Handshake::answer_hello() {

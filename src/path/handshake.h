@@ -55,7 +55,8 @@ struct Seals {
   Opener incoming;
 };
 
-// Feed it exactly the bytes that it wants, and send whatever it answers.
+// Feed it exactly the bytes that it wants, and send whatever it answers. Of several copies only one may be fed, since
+// a replayed challenge would give two callers the same keys.
 class Handshake {
  public:
   enum class State { kWantsHello, kWantsChallenge, kWantsProof, kProven, kRefused };

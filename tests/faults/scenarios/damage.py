@@ -12,6 +12,7 @@ from harness.network import feed
 from scenarios.common import PAST_A_VERDICT, START_SECONDS, scenario
 
 LONGEST_HEADERS = {"tcp": 32, "udp": 8}
+PROOF_PACKET_BYTES = 20 + LONGEST_HEADERS["tcp"] + 16
 HEAP_PATTERN = b"a pattern in the heap "  # of ping_pong.c
 
 
@@ -43,9 +44,9 @@ def _times(job: NetworkJob, word: str, after: float = 0) -> dict[int, float]:
     return {int(rank): float(at) for rank, at in re.findall(rf"{word} (\d+) ([\d.]+)\n", job.output()) if float(at) > after}
 
 
-def _expect_named(job: NetworkJob) -> None:
+def _expect_named(job: NetworkJob, hosts: str = "02") -> None:
     named = re.findall(r"between host (\d+) \(rank \d+\) and host (\d+) \(rank \d+\) keeps damaging", job.output())
-    expect({frozenset(pair) for pair in named} == {frozenset("02")}, f"just hosts 0 and 2 should be named:{job}")
+    expect({frozenset(pair) for pair in named} == {frozenset(hosts)}, f"just hosts {' and '.join(hosts)} should be named:{job}")
 
 
 def _damage_link(network: Network, what: str) -> None:
@@ -56,7 +57,7 @@ def _damage_link(network: Network, what: str) -> None:
 
 @scenario()
 def flipped_bits(setting, flips: int = 1000, percent: float = 4.0, encrypt: str = "on", load: str = "puts", rate: int = 200,
-                 hosts: int = 3, launchers: int = 0) -> dict:
+                 hosts: int = 3) -> dict:
     """Bits are flipped in that share of all packets, once the job runs. No byte may be wrong, and nobody may fail."""
     network = Network(hosts)
     job = CheckJob(setting, network, hosts, hosts + 1, {"rate": rate, "bytes": "256KiB", "groups": 1, "load": load},
@@ -64,8 +65,6 @@ def flipped_bits(setting, flips: int = 1000, percent: float = 4.0, encrypt: str 
     # A record's length and its check; a frame's address, signal word and operand; and any others.
     places = [*range(8), 8 + 34, 8 + 41, 8 + 48, *setting.rng.sample(range(8, 72), 13), *setting.rng.sample(range(72, 200), 8)]
     chance = f"numgen random mod 1000000 < {round(percent * 10000 / len(places))}"
-    if not launchers:
-        _damage(*(f"tcp {end} {port} accept" for port in job.launcher_ports() for end in ("sport", "dport")))
     _damage(*(f"{chance} {_flip(protocol, byte, setting.rng.randrange(8))}" for protocol in LONGEST_HEADERS for byte in places))
     until(lambda: _flips() >= flips or any(launcher.exited for launcher in job.launchers.values()),
           lambda: f"{flips} flips, and not {_flips()}:{job}", 60 + flips / 50, interval=0.2)
@@ -96,6 +95,24 @@ def damaging_link(setting, what: str = "strip", encrypt: str = "on") -> dict:
     job.await_exit(30, success=False)
     _expect_named(job)
     return {"slowest_s": round(slowest, 2), "flips": _flips()}
+
+
+@scenario(relays=False)
+def damaged_proofs(setting) -> dict:
+    """From the start, one link damages just the handshake's last message, after which the caller counts itself admitted."""
+    network = Network(4)
+    _damage(*(f"{network.between([network[one]], [network[other]])} ip length {PROOF_PACKET_BYTES} {_flip('tcp', 12, 6)}"
+              for one, other in ((1, 3), (3, 1))))
+    job = NetworkJob(setting, network, 4, 4, {"HALYARD_STARTUP_TIMEOUT": "120s"})
+    at = time.time()
+    job.launch_all("run", program=[setting.halyard.parents[1] / "tests/bin/faults_ping_pong", 2, 1, 3, 65536])
+    if setting.relays:
+        job.await_matches(r"started \d+", job.ranks, 20)
+        expect(not _times(job, "told"), f"a rank was given up:{job}")
+    else:
+        job.await_exit(20, success=False)
+    _expect_named(job, "13")
+    return {"seconds": round(time.time() - at, 2), "flips": _flips()}
 
 
 def _capture(port: str, wanted_bytes: int) -> bytes:
