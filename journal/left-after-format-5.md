@@ -9,9 +9,7 @@ Each was made against a commit shortly before this page, so use `git apply --3wa
 | `unlanded-` | Holds | State |
 |---|---|---|
 | `upgrade-and-remove` | `halyard checkpoint upgrade` to format 5, the refusal of old files, `halyard checkpoint remove`, listings of branches | Before its last rebase, 32 old jobs resumed whole. Its guard against removing the only usable checkpoint was never compiled. Until it lands, running code reads formats 3 and 4. The manual and a warning in `archive/resumption.cc` should then name `remove`. |
-| `finished-with-65` | A job that ends with 65 is marked as finished | Never compiled |
 | `fallback-and-drains` | The fallback stays beside an abandoned branch; stricter tests of drains | The cure was never compiled. Seed 279 of its new test is refused after a drain, for no known cause. |
-| `flips-and-refusals` | Flips hit the launchers' packets too; a refusal within a host is no damage | Not built in this form |
 | `hosts-lost-together` | A real test of two hosts that are lost at once | Never run |
 
 ## Open, with no patch
@@ -20,8 +18,6 @@ Each was made against a commit shortly before this page, so use `git apply --3wa
 - The store simulator's seeds 22100963 and 22110970 keep more than two checkpoints. That check was loosened for seed 21000622, and should be made strict again.
 - `record_sim task-storm 594` breaks an invariant of leases. Its trace suggests a false alarm about a finished, drained host.
 - A second job can start if most hosts return behind a cut with an empty `/var/tmp`. Before a job could start with a host missing, that took all of them.
-- An input that is edited after the set-up has read it, and before the loop, goes unseen. Copies on several hosts of an unlisted file system count as one file.
-- A link that damages only the handshake's third message is probably answered only at the start-up timeout.
 - A group that keeps stepping hides a hung one from the deadlines. The estimate of memory leaves out shards.
 
 ## Tests that are weaker, or cover less

@@ -51,6 +51,19 @@ std::string describe_change(const Input& saved, const Input& present) {
 InputListing::InputListing(const std::filesystem::path& path) : path_(path) {
   std::vector<std::pair<uint64_t, uint64_t>> around;
   list("", around);
+  for (std::filesystem::path way = path.parent_path(); way.has_relative_path(); way = way.parent_path())
+    note_if_link(way);
+}
+
+void InputListing::note_change(const std::filesystem::path& path, const timespec& time) {
+  const std::chrono::system_clock::time_point at(std::chrono::seconds(time.tv_sec) +
+                                                 std::chrono::nanoseconds(time.tv_nsec));
+  if (at > changed_at_) changed_at_ = at, changed_last_ = path;
+}
+
+// A new link may lead to an old file.
+void InputListing::note_if_link(const std::filesystem::path& path) {
+  if (struct stat facts{}; lstat(path.c_str(), &facts) == 0 && S_ISLNK(facts.st_mode)) note_change(path, facts.st_ctim);
 }
 
 // Links are followed, but not back into a folder `around`. What is neither a file nor a folder holds no data.
@@ -63,11 +76,12 @@ void InputListing::list(const std::string& name, std::vector<std::pair<uint64_t,
     fstat(open_input(path).get(), &facts);  // NFS asks its server only when a file is opened
     files_.push_back({name, static_cast<uint64_t>(facts.st_size)});
     bytes_ += facts.st_size;
-    outline_ = mix(outline_, number_of_name(name), facts.st_size);
-    stamp_ = mix(stamp_, outline_, facts.st_dev, facts.st_ino, facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec,
-                 facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
-    changed_at_ = std::max<int64_t>(changed_at_, facts.st_ctim.tv_sec);
+    outline_ = mix(outline_, number_of_name(name), facts.st_size, facts.st_ino, facts.st_ctim.tv_sec,
+                   facts.st_ctim.tv_nsec, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
+    stamp_ = mix(stamp_, outline_, facts.st_dev);
   }
+  if (S_ISREG(facts.st_mode) || S_ISDIR(facts.st_mode)) note_change(path, facts.st_ctim);
+  note_if_link(path);
   const std::pair<uint64_t, uint64_t> folder(facts.st_dev, facts.st_ino);
   if (!S_ISDIR(facts.st_mode) || std::ranges::count(around, folder) != 0) return;
   std::vector<std::string> names;
@@ -82,7 +96,12 @@ void InputListing::list(const std::string& name, std::vector<std::pair<uint64_t,
 }
 
 Duration InputListing::time_to_settle() const {
-  return std::chrono::seconds(std::clamp<int64_t>(changed_at_ + kSecondsToSettle - time(nullptr), 0, kSecondsToSettle));
+  const int64_t age = time(nullptr) - std::chrono::system_clock::to_time_t(changed_at_);
+  return std::chrono::seconds(std::clamp<int64_t>(kSecondsToSettle - age, 0, kSecondsToSettle));
+}
+
+std::optional<std::filesystem::path> InputListing::changed_after(std::chrono::system_clock::time_point time) const {
+  return changed_at_ > time ? std::optional(changed_last_) : std::nullopt;
 }
 
 InputSum InputListing::read_share(size_t share, size_t shares, FunctionRef<void()> check) const {

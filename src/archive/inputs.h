@@ -2,6 +2,7 @@
 // digest alone, since times and inodes differ between hosts. journal/declared-inputs.md has the reasons.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -37,12 +38,14 @@ class InputListing {
   explicit InputListing(const std::filesystem::path& path);
 
   uint64_t bytes() const { return bytes_; }
-  // Of the files' names and sizes.
+  // Of the files' names, sizes, inodes and times. Hosts that mount one file system mostly get the same.
   uint64_t outline() const { return outline_; }
-  // Of their inodes and times too. It means something only on this machine, where it may save reading them again.
+  // Of their devices too. It means something only on this machine, where it may save reading them again.
   uint64_t stamp() const { return stamp_; }
   // Until a further change is sure to alter the stamp.
   Duration time_to_settle() const;
+  // The file, folder or link that was changed last, if that was later. The file system's clock says when.
+  std::optional<std::filesystem::path> changed_after(std::chrono::system_clock::time_point time) const;
 
   // `check` runs between blocks, and may throw.
   InputSum read_share(size_t share, size_t shares, FunctionRef<void()> check) const;
@@ -56,12 +59,15 @@ class InputListing {
   };
 
   void list(const std::string& name, std::vector<std::pair<uint64_t, uint64_t>>& around);
+  void note_change(const std::filesystem::path& path, const timespec& time);
+  void note_if_link(const std::filesystem::path& path);
   std::filesystem::path path_of(const std::string& name) const { return name.empty() ? path_ : path_ / name; }
 
   std::filesystem::path path_;
   std::vector<File> files_;
   uint64_t bytes_ = 0, outline_ = 0, stamp_ = 0;
-  int64_t changed_at_ = 0;  // the latest, in seconds of the calendar
+  std::chrono::system_clock::time_point changed_at_;
+  std::filesystem::path changed_last_;
 };
 
 // Throws unless the path can be an input of work that keeps its checkpoints in `directory`, which may be empty.

@@ -32,15 +32,26 @@ bool meets_another_host(const SharedDirectory::Options& options, const Folder& d
   return has_met;
 }
 
+uint32_t kind_of_file_system(std::filesystem::path folder) {
+  struct statfs system {};
+  while (statfs(folder.c_str(), &system) != 0 && folder.has_relative_path()) folder = folder.parent_path();
+  return static_cast<uint32_t>(system.f_type);
+}
+
 }  // namespace
 
 bool is_of_a_local_kind(std::filesystem::path folder) {
   constexpr uint32_t kZfsMagic = 0x2fc12fc1;
   constexpr std::array<uint32_t, 8> kLocal{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,     F2FS_SUPER_MAGIC,
                                            TMPFS_MAGIC,      RAMFS_MAGIC,     OVERLAYFS_SUPER_MAGIC, kZfsMagic};
-  struct statfs system {};
-  while (statfs(folder.c_str(), &system) != 0 && folder.has_relative_path()) folder = folder.parent_path();
-  return std::ranges::count(kLocal, static_cast<uint32_t>(system.f_type)) != 0;
+  return std::ranges::count(kLocal, kind_of_file_system(std::move(folder))) != 0;
+}
+
+bool is_of_a_network_kind(std::filesystem::path folder) {
+  constexpr uint32_t kLustre = 0x0bd00bd0, kGpfs = 0x47504653, kBeeGfs = 0x19830326, kPanFs = 0xaad7aaea,
+                     kCeph = 0x00c36400, kCifs = 0xff534d42, kSmb2 = 0xfe534d42;
+  constexpr std::array<uint32_t, 8> kServed{NFS_SUPER_MAGIC, kLustre, kGpfs, kBeeGfs, kPanFs, kCeph, kCifs, kSmb2};
+  return std::ranges::count(kServed, kind_of_file_system(std::move(folder))) != 0;
 }
 
 void await_file(const SharedDirectory::Options& options, const std::filesystem::path& file) {

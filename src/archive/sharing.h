@@ -8,6 +8,8 @@ namespace halyard::archive {
 
 // Whether the path is on a kind of file system that a machine keeps for itself. It does not throw.
 bool is_of_a_local_kind(std::filesystem::path folder);
+// Whether it is on a kind that only a server provides. Some are neither, such as FUSE. It does not throw.
+bool is_of_a_network_kind(std::filesystem::path folder);
 
 // Waits until this member sees a file that another has seen or made.
 void await_file(const SharedDirectory::Options& options, const std::filesystem::path& file);

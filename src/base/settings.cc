@@ -186,6 +186,10 @@ constexpr SettingInfo kTable[] = {
      }},
     {"HALYARD_TRUST_LEVELS", "off", "let a restored step exchange another time level than was next in turn",
      [](Settings& s, Text text) { s.trust_levels = parse_switch(text); }},
+    // It lets a job make its own input. It is off because an edit during the set-up looks the same, and gives a wrong
+    // result after a restart. See journal/declared-inputs.md.
+    {"HALYARD_TRUST_INPUTS", "off", "accept a declared input that was changed after the program had started",
+     [](Settings& s, Text text) { s.trust_inputs = parse_switch(text); }},
     // It lets one job be made of several programs. It is off because a script whose first program is killed early would
     // bring its second to the other ranks' first. Turn it on if they differ on purpose. See journal/one-program.md.
     {"HALYARD_MIXED_PROGRAMS", "off", "let the ranks of one job run different programs; halyard run --mixed sets it",

@@ -95,6 +95,7 @@ struct Settings {
   std::vector<SurveyedInput> surveyed_inputs;  // as many, under --tasks
   std::vector<ResumeStep> resume_steps;
   bool trust_levels{};
+  bool trust_inputs{};
   std::vector<std::string> ignored_files;
   bool mixed_programs{};
   std::string rehearsal;

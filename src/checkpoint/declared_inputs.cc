@@ -14,6 +14,18 @@ using archive::Input;
 using archive::InputListing;
 using archive::InputSum;
 
+const auto library_loaded_at = std::chrono::system_clock::now();
+
+// The set-up may have read the input at any time, and a digest must be of what it found. So this follows our reading.
+void require_unchanged_since_the_start(const Input& input) {
+  if (const auto changed = InputListing(input.path).changed_after(library_loaded_at))
+    fail(HALYARD_MISMATCH,
+         "the input {} was changed after the program had started, which may have read it before; run the job again. "
+         "If the job itself makes that input before it reads it, or the file server's clock is ahead, set "
+         "HALYARD_TRUST_INPUTS=on",
+         changed->c_str());
+}
+
 // What this process has read, and under --tasks its launcher, by the stamps that the files then had.
 class KnownSums {
  public:
@@ -45,11 +57,11 @@ struct SharedReading {
   bool has_settled = listing.time_to_settle() == 0s;
 };
 
-// The same for all who have the very same files. A file on a host's own disk may differ from its namesakes.
+// The same for all who have the very same files. Only a server's file is known to be its namesakes on other hosts.
 uint64_t team_of(const SharedReading& reading, const Session& session) {
   const std::string& path = reading.input->path;
   const Agent& agent = session.agent();
-  if (archive::is_of_a_local_kind(path))
+  if (!archive::is_of_a_network_kind(path))
     return mix(machine_of(agent.view().endpoint(agent.self().rank)), reading.listing.stamp()) | 1;
   return mix(digest(std::as_bytes(std::span(path))), reading.listing.outline()) | 1;
 }
@@ -124,12 +136,16 @@ void DeclaredInputs::read(Agreement& agreement, const Session& session) {
   uint64_t most = readings.size();
   agreement.maximum(most);
   if (most > 0) read_in_teams(agreement, session, readings, most);
-  known_ = inputs_.size();
 
-  agreement.attempt([&] { compare_with_survey(settings); });
+  agreement.attempt([&] {
+    compare_with_survey(settings);
+    if (!settings.trust_inputs)
+      std::ranges::for_each(std::span(inputs_).subspan(known_), require_unchanged_since_the_start);
+  });
   const uint64_t own = archive::digest_of_inputs(inputs_);
   Unanimous lists(own);
   agreement.maximum(lists);
+  known_ = inputs_.size();
   all_inputs_ = own;
   if (lists.holds()) return;
   const std::vector<uint64_t> each = gather_words(agreement, session.group().members(), {&own, 1});

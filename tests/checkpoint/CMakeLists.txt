@@ -42,7 +42,7 @@ checkpoint_script_tests(memory_test.py Memory)
 checkpoint_script_tests(turns_test.py Turns TurnsAtAMove)
 checkpoint_script_tests(levels_test.py DeclaredLevels UnseenLevels)
 checkpoint_script_tests(functions_test.py FunctionsInC FunctionsOfChangingSize FunctionsInPython)
-checkpoint_script_tests(inputs_test.py DeclaredInputs LargeInputs FinishedJobs InputsOfSurveys)
+checkpoint_script_tests(inputs_test.py DeclaredInputs InputsOfTheSetUp LargeInputs FinishedJobs InputsOfSurveys)
 set_tests_properties(checkpoint.DeclaredLevels checkpoint.FunctionsInC PROPERTIES LABELS "") # these run no interpreter
 checkpoint_script_tests(format_3_test.py Format3 OldInnerLoopOfAnotherModel)
 checkpoint_script_tests(restores_test.py OneOfTwoDisks OtherHosts OtherGrids SwappedLevels LevelLeftOut MemoryOnOtherRanks NeverMeeting RejoinedStart RejoinedLoops OwnRestarts)

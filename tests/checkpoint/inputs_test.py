@@ -4,9 +4,11 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 import unittest
-from typing import Any
+from typing import Any, Callable
 
+from fuse_file import fuse_file
 from harness import Job
 from scripts import PYTHON, Test
 
@@ -34,6 +36,7 @@ sys.exit(int(os.environ.get("STATUS", 0)))
 """
 PLACES: list[dict[str, Any]] = [{"DIRECTORY": "saved"}, {"options": "--checkpoint-dir disk-{host} --restarts 2", "hosts": 2}]
 FINISHED, UNCHECKED = "is of a job that has finished", "the input has not been checked"
+TOUCHED = "was changed after the program had started"
 
 
 class InputTest(Test):
@@ -124,6 +127,50 @@ class DeclaredInputs(InputTest):
         self.assert_fails(self.start(DECLARE="['data']", DIRECTORY="data/saved"), "holds the checkpoint directory")
 
 
+class InputsOfTheSetUp(InputTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.write(READER.replace("checkpoint = ", "halyard.world.barrier(), hold('begin')\ncheckpoint = "))
+
+    def start_and(self, change: Callable[[], object], **place: Any) -> Job:
+        (self.folder / "begin").unlink(missing_ok=True)
+        job = self.start(**place)
+        job.await_matches("holding", 1)
+        time.sleep(0.02)  # a file's times go by the kernel's ticks
+        change()
+        (self.folder / "begin").touch()
+        return job
+
+    def test_an_edit_after_the_program_has_read_one_is_refused(self) -> None:
+        places: list[dict[str, Any]] = [{"DECLARE": "['data/gain']"}, {"options": "--input data", "hosts": 2}]
+        for place in places:
+            self.assert_fails(self.start_and(lambda: self.set("gain", "2"), DIRECTORY="saved", **place), f"data/gain {TOUCHED}")
+            self.assertEqual(self.files(), {})
+
+    def test_so_is_a_removal_or_a_link_that_is_turned(self) -> None:
+        self.set("more/shot", "")
+        self.assert_fails(self.start_and((self.folder / "data/more/shot").unlink, options="--input data"), f"data/more {TOUCHED}")
+        shutil.copytree(self.folder / "data", self.folder / "other")
+        link = self.folder / "current"
+        link.symlink_to("data")
+        job = self.start_and(lambda: (link.unlink(), link.symlink_to("other")), options="--input current/gain")
+        self.assert_fails(job, f"current {TOUCHED}")
+
+    def test_a_restart_computes_from_the_new_one_alone(self) -> None:
+        (self.folder / "go").touch()
+        job = self.start_and(lambda: self.set("gain", "2"), options="--input data/gain --restarts 1", HOLD=7)
+        self.assertEqual(self.lines(job)[-1], "result 24")
+
+    def test_a_job_may_say_that_it_makes_its_own(self) -> None:
+        job = self.start_and(lambda: self.set("made", "1"), DECLARE="['data/made']", HALYARD_TRUST_INPUTS="on")
+        self.assertEqual(self.lines(job)[-1], "result 12")
+
+    def test_a_wrapper_may_make_one_before_the_program(self) -> None:
+        (self.folder / "begin").touch()
+        job = self.start("-c", f"echo 2 >data/gain && exec {PYTHON} main.py", program="sh", ranks=1, options="--input data/gain")
+        self.assertEqual(self.lines(job)[-1], "result 24")
+
+
 class LargeInputs(InputTest):
     def test_the_members_of_a_host_read_one_once_between_them(self) -> None:
         self.set("model", "x" * 2**26)
@@ -138,10 +185,18 @@ class LargeInputs(InputTest):
         self.assertEqual(self.lines(survey), ["[task 0] 0", "[task 1] 0"])
 
     def test_a_change_to_one_hosts_own_copy_is_seen(self) -> None:
+        self.check_copies("")
+
+    def test_even_on_a_file_system_that_has_no_times(self) -> None:
+        for name in "01":
+            self.enterContext(fuse_file(self.folder / "data" / name, self.folder / f"data/fuse-{name}"))
+        self.check_copies("fuse-")
+
+    def check_copies(self, prefix: str) -> None:
         """Each rank mounts its own over one path."""
         for name in "0", "1", "model":
             self.set(name, "x" * 2**22)
-        words = "-m", "sh", "-c", f"mount --bind data/$HALYARD_RANK data/model && exec {PYTHON} main.py"
+        words = "-m", "sh", "-c", f"mount --bind data/{prefix}$HALYARD_RANK data/model && exec {PYTHON} main.py"
         place: dict[str, Any] = {"program": "unshare", "hosts": 2, "options": "--input data/model", "DIRECTORY": "saved"}
         if subprocess.run(["unshare", "-m", "true"]).returncode != 0:
             self.skipTest("this needs a mount namespace")
@@ -181,6 +236,22 @@ class FinishedJobs(InputTest):
         for place in PLACES:
             self.assert_fails(self.start(STATUS=3, **place), "status 3")
             self.assert_resumes(self.start(**place), says_unchecked=True)
+
+    def test_one_that_has_lost_a_host_on_its_way_is_finished(self) -> None:
+        place: dict[str, Any] = {"ranks": 3, "hosts": 3, "options": "--restarts 2", "DIRECTORY": "saved"}
+        self.write(READER.replace("if str(step)", "halyard.world.barrier()\n    if str(step)"))
+        job = self.start(HOLD=7, **place)
+        job.await_matches("holding", 1)
+        job.launchers[0].signal_all(signal.SIGKILL)
+        self.assertEqual([job.launchers[host].wait() for host in (1, 2)], [0, 0], job)
+        self.assert_fails(self.start(**place), FINISHED)
+
+    def test_so_is_one_that_only_doubts_a_file(self) -> None:
+        self.write(READER.replace("def advance", "log = os.open(f'log-{halyard.rank()}', os.O_WRONLY | os.O_CREAT)\ndef advance")
+                   .replace("u[...] += gain", "u[...] += os.write(log, b'x')"))
+        (self.folder / "go").touch()
+        self.assertEqual(self.outcome(self.start(options="--restarts 1", DIRECTORY="saved", HOLD=7))[0], 65)
+        self.assert_fails(self.start(DIRECTORY="saved", HALYARD_IGNORE_FILES="log-*"), FINISHED)
 
     def test_a_mark_counts_that_reaches_the_disk_during_the_set_up(self) -> None:
         """So it does from a host that leaves."""
