@@ -98,3 +98,7 @@ Not tried: keeping the ciphertext as the copy for a resend, which would save tha
 With 5% of all TCP and UDP packets between ranks hit on a bridge, 100,120 flips with encryption and 100,107 without gave no wrong byte, no failure and no restart, in 6.6 and 6.8 million puts:
 
     tests/faults/run.py flipped-bits --flips 100000 --percent 5 --rate 0 --encrypt off
+
+**A damaged third message.** The caller counts itself admitted once it has sent its proof, and the acceptor only closed. So no damage was counted, and each new call seemed to succeed.
+The acceptor now answers a wrong proof with zeros, which the caller finds to be a damaged record. Counting it at the acceptor would not do, since only the caller may be waiting, and the hello could be a replay.
+With that alone, `faults.damaged_proofs.relayed` took 0.6 to 2.3 s, and lost a rank in one run of seven: a relay was not called while a young handshake seemed to wait for a busy process, and one nearly always did. Recent damage now overrules that, and 24 runs took 0.3 to 0.4 s.

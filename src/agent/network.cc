@@ -295,7 +295,10 @@ bool Network::start_relayed_connect(const Connection& connection, uint16_t ordin
   const Rank peer = connection.peer().rank;
   const HostIndex own_host = setup_.view.endpoint(setup_.self.rank).host;
   if (connection.endpoint().host == own_host || path_shared_.open_paths >= max_paths_ ||
-      !connection_manager_.can_connect() ||
+      !connection_manager_.can_connect())
+    return false;
+  // Over a link that damages handshakes, a young one is nearly always under way.
+  if (!connection.damage().is_recent(now()) &&
       connection_manager_.only_awaits_process(peer, now() - thresholds::kReconnectAfterNoAnswer / 2))
     return false;
   if (!placement_) placement_.emplace(setup_.job.endpoints, setup_.self.rank);
