@@ -11,7 +11,6 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
 - [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
-- [A Devito operator's last bits can differ from those with MPI](devito-rounds-otherwise.md)
 
 These can hang or end a job, or cost time:
 
@@ -72,6 +71,7 @@ These can hang or end a job, or cost time:
 What is left of these is a program's own mistake, a platform's fault, or the price of a promise. See [the limits](../../docs/limits.md).
 
 - [Admitted cases of MPI, OpenSHMEM and Devito that stay as they are](language-cases-that-stay.md)
+- [A Devito operator's last bits can differ from those with MPI](devito-rounds-otherwise.md)
 - [Suspicions about the core that have no fix, or are no fault](core-cases-with-no-fix.md)
 - [Leads and known gaps of the planner](leads-on-the-planner.md)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)

@@ -1,6 +1,6 @@
 # A Devito operator's last bits can differ from those with MPI
 
-**Open. Found by** a model tester of the clients, with `devito-complex-operator-has-other-bits`.
+**Closed as [a limit](../../docs/limits.md#devitos-rounding). Found by** a model tester of the clients, with `devito-complex-operator-has-other-bits`.
 
 **How it shows.** With no fault, a complex operator's values differ by up to 1.3e-7 inside `checkpointed`. With `DEVITO_SAFE_MATH=1` they are the same. A restart changes no bit in either case.
 
@@ -17,5 +17,6 @@
 | Devito's own loop, with only the exchange routines changed | 0 | 302 | 0 |
 
 So each cure for one operator spoils another. Adding a compiler flag cannot help, since Devito's own binary lacks it. Only running that binary unchanged could, and it has no place at which to save.
+Calling it for one step at a time would keep its bits, but also its exchanges over MPI, which are what the module replaces. Turning safe mathematics on for the whole process would change the bits and the speed of the user's other operators.
 
 **Test.** `known_bug.DevitoRoundsOtherwise`.
