@@ -11,7 +11,7 @@
 | the others have succeeded | the others have failed | not exit with 0 |
 | a rank there has aborted | that host has crashed | restart |
 
-Keepers that lingered would cover only a cut that heals within their wait, and would add that wait to every job that has lost a host for good. The restarted rank repeats its work, so a lasting reason to abort makes it abort again.
+Keepers that lingered would cover only a cut that heals within their wait, and would add that wait to every job that has lost a host for good. They [do linger](return-at-the-end.md) once a lost host has been heard. The restarted rank repeats its work, so a lasting reason to abort makes it abort again.
 Ranks could pass an abort on as well as launchers, but they lie behind the same cut.
 
 Such a launcher first tries for `HALYARD_REJOIN_TIMEOUT`, even once the cut has healed: the others' machines refuse its calls just as a firewall would.

@@ -3,7 +3,7 @@ add_subdirectory(unit)
 add_executable(record_sim main.cc judge.cc pool.cc ranks.cc survey.cc trial.cc)
 target_link_libraries(record_sim PRIVATE halyard_launcher_paxos)
 
-foreach(weather calm moves shutdown cut storm)
+foreach(weather calm moves shutdown cut storm stopped returning)
   add_test(NAME record.${weather} COMMAND record_sim ${weather} 1 400)
   add_test(NAME record.${weather}_with_couriers COMMAND record_sim ${weather} 1 10 70)
   set_tests_properties(record.${weather} record.${weather}_with_couriers PROPERTIES TIMEOUT 600)
@@ -27,6 +27,7 @@ endforeach()
 foreach(seed 7000078 7001297) # a deaf leader once cost a healthy host its lease
   add_test(NAME record.apart_seed_${seed} COMMAND record_sim apart ${seed} 1)
 endforeach()
+add_test(NAME record.task-storm_seed_594 COMMAND record_sim task-storm 594 1) # a host finishes, and is drained
 add_test(NAME record.traffic COMMAND record_sim traffic 1200)
 set_tests_properties(record.traffic PROPERTIES TIMEOUT 600 LABELS unsanitized)
 add_test(NAME record.survey COMMAND record_sim survey 64 1)

@@ -1,8 +1,16 @@
 #include "record/judge.h"
 
+#include <fmt/format.h>
+
 #include "base/digest.h"
 
 namespace halyard::sim {
+
+namespace {
+
+bool is_yield(const Cause& cause) { return cause.kind == Cause::Kind::kMove && cause.host == kNoToken; }
+
+}  // namespace
 
 void demand(bool holds, std::string_view invariant) {
   if (!holds) throw std::logic_error(std::string(invariant));
@@ -69,14 +77,12 @@ void Judge::see_tasks(const Record& record) const {
     const auto after = record.worlds.find(id);
     if (!troubled || before.waits() || (after != record.worlds.end() && after->second.is_open(before.incarnation)))
       continue;
-    const auto has_yielded = [](const World& world) {
-      return world.closed && world.cause.kind == Cause::Kind::kMove && world.cause.host == kNoToken;
-    };
-    if (has_yielded(before)) continue;
-    if (after != record.worlds.end() && has_yielded(after->second)) {
-      demand(std::any_of(latest_.worlds.begin(), latest_.worlds.find(id),
-                         [](const auto& each) { return each.second.waits(); }),
-             "a task yields only to an earlier one that waits");
+    if (before.closed && is_yield(before.cause)) {  // that was judged at its closing
+      demand(after != record.worlds.end(), "a task that yields does not fail");
+      continue;
+    }
+    if (after != record.worlds.end() && after->second.closed && is_yield(after->second.cause)) {
+      see_yield(id, after->second.cause);
       continue;
     }
     demand(std::ranges::any_of(before.placement, [&](const Share& share) { return troubled->contains(share.host); }),
@@ -87,6 +93,18 @@ void Judge::see_tasks(const Record& record) const {
   demand(tasks.done.size() + tasks.failed.size() + record.worlds.size() == tasks.next, "no task is forgotten");
   demand(!record.ending || record.ending->exit_status != 0 || tasks.done.size() == tasks.count,
          "status 0 means that every task is done");
+}
+
+// One that has itself yielded stands for the task to which it did.
+void Judge::see_yield(WorldId id, const Cause& cause) const {
+  const auto was_lost = [&](const auto& each) {
+    const auto& [earlier, world] = each;
+    const auto is_troubled = [&](const Share& share) { return troubled->contains(share.host); };
+    return earlier < id && cause.text.starts_with(fmt::format("task {},", earlier)) && world.waits() &&
+           (is_yield(world.cause) || std::ranges::any_of(world.former, is_troubled));
+  };
+  demand(std::ranges::any_of(latest_.worlds, was_lost),
+         "a task yields only to an earlier one that was lost, and waits");
 }
 
 void Judge::see_done(WorldId id, const World& world) const {
@@ -108,15 +126,20 @@ std::set<Token> Judge::hosts_before(Life life) const {
 }
 
 // Nothing can end the processes of a machine that is paused.
-void Judge::see_admission(Life life, const Machine& earlier, Time now) {
+void Judge::see_admission(Life life, const Machine& earlier, Time now) const {
+  const auto part = earlier.parts.find(life.world);
+  const bool is_clear = part == earlier.parts.end() || part->second.processes.stage == Processes::Stage::kNone ||
+                        part->second.processes.incarnation >= life.incarnation;
   if (const Record* record = earlier.node->record(); record && record->worlds.contains(life.world)) {
     const World& world = record->worlds.at(life.world);
-    if (world.incarnation < life.incarnation && !world.closed && world.uses(earlier.token))
+    // Its lease can start nothing, since no host starts an incarnation twice. It is not excused for being paused.
+    const Departure* departure = latest_.departure_of(earlier.token);
+    const bool has_finished_and_left = departure && !departure->lost && is_clear &&
+                                       finished_.contains({{life.world, world.incarnation}, earlier.token});
+    if (world.incarnation < life.incarnation && !world.closed && world.uses(earlier.token) && !has_finished_and_left)
       demand(earlier.node->lease_end() <= now + earlier.clock_offset, "no host has a lease on an earlier incarnation");
   }
-  const auto part = earlier.parts.find(life.world);
-  demand(!earlier.runs(now) || part == earlier.parts.end() || part->second.processes.stage == Processes::Stage::kNone ||
-             part->second.processes.incarnation >= life.incarnation,
+  demand(!earlier.runs(now) || is_clear,
          "every process of an earlier incarnation has ended before the next first step");
 }
 

@@ -15,7 +15,7 @@ class Judge {
   std::vector<Life> see_version(const Record& record, bool compare);
   void see_start(const Machine& machine, Life life);
   // For each host of an earlier incarnation, when ranks of `life` may begin to work.
-  static void see_admission(Life life, const Machine& earlier, Time now);
+  void see_admission(Life life, const Machine& earlier, Time now) const;
   void see_finish(const Machine& machine, Life life) { finished_.emplace(life, machine.token); }
 
   const Record& latest() const { return latest_; }
@@ -28,6 +28,7 @@ class Judge {
  private:
   void see_new_version(const Record& record) const;
   void see_tasks(const Record& record) const;
+  void see_yield(WorldId id, const Cause& cause) const;
   void see_done(WorldId id, const World& world) const;
 
   Record latest_;

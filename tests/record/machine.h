@@ -20,6 +20,8 @@ struct Processes {
   Incarnation incarnation = kNoIncarnation;
   Time next_stage_at = kNever;
   Time evicted_at = kNever;  // the others have found them silent, and they will know by then
+  Time finalized_at = kLongAgo;
+  bool were_watched = false;  // when their launcher last ran
 };
 
 // One incarnation of one world.
@@ -53,6 +55,7 @@ struct Machine {
     return part ? part->processes.stage : Processes::Stage::kNone;
   }
   bool runs(Time now) const { return is_on && now >= paused_until; }
+  bool runs_launcher(Time now) const { return runs(now) && now >= stopped_until; }
 
   Token token;
   Duration clock_offset{};
@@ -66,7 +69,8 @@ struct Machine {
   bool is_on = true;
   std::optional<int> exit_status;  // if its launcher has exited by itself
   Time paused_until = kLongAgo;
-  Time quiet_since = kNever;  // since when it has been off or paused
+  Time stopped_until = kLongAgo;  // its launcher alone
+  Time quiet_since = kNever;      // since when it has been off or paused
   bool is_beyond_cut = false;
 
   struct Traffic {

@@ -16,7 +16,8 @@ int main(int count, char** words) {
                                                 {"cut", Weather::kCut},           {"storm", Weather::kStorm},
                                                 {"apart", Weather::kApart},       {"task-storm", Weather::kTaskStorm},
                                                 {"leader", Weather::kLostLeader}, {"early", Weather::kEarlyLoss},
-                                                {"unsaved", Weather::kUnsaved},   {"together", Weather::kTogether}};
+                                                {"unsaved", Weather::kUnsaved},   {"together", Weather::kTogether},
+                                                {"stopped", Weather::kStopped},   {"returning", Weather::kReturning}};
   if ((count == 4 || count == 5) && words[1] == std::string("survey"))
     return halyard::sim::run_survey(std::stoi(words[2]), std::stoi(words[3]), count == 5 ? std::stoi(words[4]) : 0) <
                    1e6
@@ -27,8 +28,8 @@ int main(int count, char** words) {
   if (count < 4 || count > 5 || !weathers.contains(words[1])) {
     fmt::print(
         stderr,
-        "usage: record_sim calm|full-link|moves|unsaved|shutdown|cut|leader|together|early|storm|apart|task-storm "
-        "FIRST-SEED SEEDS [HOSTS]\n"
+        "usage: record_sim calm|full-link|moves|unsaved|shutdown|cut|leader|together|early|storm|apart|task-storm|"
+        "stopped|returning FIRST-SEED SEEDS [HOSTS]\n"
         "       record_sim survey RANKS-PER-TASK MINUTES [SECONDS-BETWEEN-SAVES]\n"
         "       record_sim traffic HOSTS\n");
     return 2;

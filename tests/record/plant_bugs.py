@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shows that the simulator catches bugs: plants each in a copy of the record's code, and builds and runs that.
 
-usage: plant_bugs.py [SEEDS [NAME...]]
+usage: plant_bugs.py [SEEDS [NAME...]], once record_sim has been built in build/
 """
 import os
 import shutil
@@ -12,6 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
+LIBRARY = ROOT / "build/src/CMakeFiles/halyard_objects.dir"
+LAYERS = "record", "planner", "paxos"
 
 # The file, what it says, and what is put in its place.
 BUGS = {
@@ -22,6 +24,11 @@ BUGS = {
     "earlier leaders' leases are forgotten": ("node.cc", "= keeper_.others_led_until()", "= kLongAgo"),
     "a lease is not waited out": ("world_plan.cc", "periods.lease + kClockMargin", "periods.silence"),
     "watched ranks are not waited out": ("world_plan.cc", ">= each.after_closing", ">= 0s"),
+    "ranks that have finalized are not waited out": ("world_plan.cc", "kGraceBeforeRestart + situation_.periods.lease + kRollCall",
+                                                     "situation_.periods.lease - kRollCall"),
+    "ranks that have finalized need no lease": ("duties.cc", "facts.has_just_finalized", "report_.phase == WorldReport::Phase::kMet"),
+    "a task yields to nobody": ("task_plan.cc", "each.yields_to.reset();", "each.yields_to = 0;"),
+    "the ending does not wait for the lost": ("node.cc", "return ended_at_ != kNever && lost", "return false && lost"),
     "a missed host counts as found silent": ("world_plan.cc", "silent[host] + kEndAfterVerdict", "Duration(0s)"),
     "one finished host is enough": ("world_plan.cc", "finished == hosts_.size()", "finished > 0"),
     "a closed incarnation can be done": ("world_plan.cc", "!world_.closed && best_account_.kind == Cause::Kind::kNone &&",
@@ -36,7 +43,7 @@ BUGS = {
 
 
 def compile_folder(folder: Path, first_include: Path, output: Path) -> None:
-    unit = "".join(f'#include "{file}"\n' for file in sorted(folder.glob("*.cc")))
+    unit = "".join(f'#include "{file}"\n' for file in sorted(folder.rglob("*.cc") if "unit" not in file.parts))
     includes = [f"-I{each}" for each in (first_include, ROOT / "tools", ROOT / "src", ROOT / "include", ROOT / "tests")]
     subprocess.run(["c++", "-std=c++20", "-O1", "-DXXH_INLINE_ALL", *includes, "-xc++", "-c", "-", "-o", output],
                    input=unit, text=True, check=True)
@@ -45,15 +52,19 @@ def compile_folder(folder: Path, first_include: Path, output: Path) -> None:
 def is_caught(name: str, scratch: Path, seeds: str) -> bool:
     file, right, wrong = BUGS[name]
     top = scratch / str(list(BUGS).index(name))
-    copy = Path(shutil.copytree(ROOT / "tools/launcher/record", top / "launcher/record"))
-    text = (copy / file).read_text()
+    copy = top / "launcher"
+    for layer in LAYERS:
+        shutil.copytree(ROOT / "tools/launcher" / layer, copy / layer)
+    (planted,) = copy.rglob(file)
+    text = planted.read_text()
     if right not in text:
         raise SystemExit(f"{file} no longer says: {right}")
-    (copy / file).write_text(text.replace(right, wrong, 1))
-    shutil.copy(ROOT / "src/base/error.cc", copy)
+    planted.write_text(text.replace(right, wrong, 1))
     compile_folder(copy, top, top / "record.o")
-    subprocess.run(["c++", top / "record.o", scratch / "sim.o", "-lfmt", "-o", top / "sim"], check=True)
-    for weather, count in (("calm", "100"), ("cut", "400"), ("apart", "200"), ("task-storm", "400"), ("storm", seeds)):
+    subprocess.run(["c++", top / "record.o", scratch / "sim.o", *LIBRARY.rglob("*.o"), "-lfmt", "-lisal", "-lsodium", "-luring",
+                    "-o", top / "sim"], check=True)
+    for weather, count in (("calm", "100"), ("stopped", "400"), ("returning", "100"), ("cut", "400"), ("apart", "200"),
+                           ("task-storm", "400"), ("storm", seeds)):
         run = subprocess.run([top / "sim", weather, "1", count], capture_output=True, text=True, check=False)
         if run.returncode != 0:
             first_line = (run.stdout + run.stderr + "a crash").splitlines()[0]

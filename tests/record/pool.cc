@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "launcher/process/thresholds.h"
+
 namespace halyard::sim {
 
 using Stage = Processes::Stage;
@@ -78,6 +80,12 @@ void Pool::pause(Machine& machine, Duration span) {
   });
 }
 
+void Pool::stop_launcher(Machine& machine, Duration span) {
+  if (!machine.runs_launcher(now_)) return;
+  machine.stopped_until = now_ + span;
+  after(span, [this, &machine] { run_launcher(machine); });
+}
+
 void Pool::run_for(Duration span) {
   const Time end = now_ + span;
   while (machines_on_ > 0 && events_.begin()->first <= end) {
@@ -97,7 +105,7 @@ bool Pool::all_step() const {
 }
 
 void Pool::run_launcher(Machine& machine) {
-  if (!machine.runs(now_)) return;
+  if (!machine.runs_launcher(now_)) return;
   Node& node = *machine.node;
   const Time clock = now_ + machine.clock_offset;
   Time next = kNever;
@@ -152,8 +160,11 @@ void Pool::follow_orders(Machine& machine, WorldId id, Part& part) {
                 .is_long_unleased = machine.node->lease_end() <= now_ + machine.clock_offset - kWatchedBeyondLease,
                 .has_processes = processes.stage != Stage::kNone,
                 .watched = processes.stage == Stage::kStepping,
+                .has_just_finalized =
+                    processes.stage == Stage::kFinalizing && now_ < processes.finalized_at + kUnleasedAfterFinalize,
                 .congested = network.is_congested,
                 .readiness = processes.stage == Stage::kFinalizing ? WorldReport::Readiness::kBusy : readiness});
+    processes.were_watched = processes.stage == Stage::kStepping;
     if (order == Duties::Order::kNone) break;
     if (order == Duties::Order::kKill) processes.stage = Stage::kNone;
     if (order == Duties::Order::kEnd && processes.stage != Stage::kNone)
@@ -206,7 +217,8 @@ void Pool::transmit(Machine& from, Outgoing outgoing) {
 
 void Pool::deliver(Token from, Machine& to, const Bytes& message) {
   if (!to.is_on) return;
-  if (!to.runs(now_)) return after(to.paused_until - now_, [=, this, &to] { deliver(from, to, message); });
+  if (!to.runs_launcher(now_))
+    return after(std::max(to.paused_until, to.stopped_until) - now_, [=, this, &to] { deliver(from, to, message); });
   to.received.add(message.size());
   to.node->handle(from, message, now_ + to.clock_offset);
   run_launcher(to);

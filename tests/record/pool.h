@@ -28,6 +28,8 @@ class Pool {
   Machine& add_spare();
   void switch_off(Machine& machine);
   void pause(Machine& machine, Duration span);
+  // Its ranks and its guard run on.
+  void stop_launcher(Machine& machine, Duration span);
   // The machine goes off after it has sent that many more messages.
   void crash_after(Machine& machine, int messages) { fuses_[machine.token] = messages; }
   // Lets a launcher act on whatever has changed.
@@ -52,6 +54,10 @@ class Pool {
   bool has_lingerers = true;      // some ranks take all their grace
   bool judges_admissions = true;  // which takes time in proportion to the square of the hosts
   bool traces = false;
+  Duration work_after_finalize = 500ms;  // at most
+  bool observers_differ =
+      false;                  // in whom they accuse, of several silent hosts; else the first verdict is the only one
+  bool could_differ = false;  // there has been such a choice
   WorldReport::Readiness readiness = WorldReport::Readiness::kStanding;  // of ranks that are asked to save for a move
 
  private:
@@ -69,6 +75,7 @@ class Pool {
   std::map<Token, Duration> missed_hosts(Life life, bool beyond_cut);
   void detect_failures(Life life, bool beyond_cut);
   void advance_stage(Machine& machine, Life life, Processes::Stage least);
+  void enforce_lease(Machine& host, Life life);
   void judge_admission(Life life);
   void report_save(Machine& machine, Life life) const;
   void fail(Part& part, Cause::Kind kind, Token culprit);

@@ -1,5 +1,6 @@
 // The model of the ranks: how they start, step and finish, and what their failure detector tells their launchers.
 #include "base/digest.h"
+#include "launcher/process/thresholds.h"
 #include "record/pool.h"
 
 namespace halyard::sim {
@@ -43,6 +44,7 @@ Time Pool::tick_incarnation(Life life) {
     Machine& host = machine(token);
     const Stage before = host.stage_in(life);
     if (!host.runs(now_) || !host.part_in(life)) continue;
+    enforce_lease(host, life);
     advance_stage(host, life, least);
     due = std::min(due, host.part_in(life)->processes.next_stage_at);
     if (host.stage_in(life) != before) run_launcher(host);
@@ -50,9 +52,28 @@ Time Pool::tick_incarnation(Life life) {
   return !has_faults && least == Stage::kStepping ? due : now_;
 }
 
+// What OrphanKiller does for a launcher that is stopped, from the lease and the stage that the launcher last knew.
+void Pool::enforce_lease(Machine& host, Life life) {
+  Part* part = host.part_in(life);
+  if (!part || !host.runs(now_) || host.runs_launcher(now_) || host.node->record()->ending) return;
+  Processes& processes = part->processes;
+  const Time lease_end = host.node->lease_end() - host.clock_offset;
+  Time spared_until = processes.stage == Stage::kStepping && processes.were_watched ? kNever : kLongAgo;
+  if (processes.stage == Stage::kFinalizing) spared_until = processes.finalized_at + kUnleasedAfterFinalize;
+  const Time latest = task_length == 0s ? kNever : lease_end + kWatchedBeyondLease;
+  if (processes.stage == Stage::kNone || now_ < std::clamp(spared_until, lease_end, latest)) return;
+  processes.stage = Stage::kNone;
+  part->duties.note_failure({.kind = Cause::Kind::kConsequence, .host = host.token, .text = "killed by the guard"});
+}
+
 void Pool::judge_admission(Life life) {
   if (!judges_admissions) return;
-  for (const Token earlier : judge_.hosts_before(life)) Judge::see_admission(life, machine(earlier), now_);
+  for (const Token token : judge_.hosts_before(life)) {
+    Machine& earlier = machine(token);
+    if (const auto part = earlier.parts.find(life.world); part != earlier.parts.end())
+      enforce_lease(earlier, {life.world, part->second.processes.incarnation});
+    judge_.see_admission(life, earlier, now_);
+  }
 }
 
 // Shards do not pass through the record, so they take no time here.
@@ -82,7 +103,7 @@ void Pool::advance_stage(Machine& host, Life life, Stage least) {
       if (now_ >= processes.next_stage_at) processes.stage = Stage::kInInit;
       return;
     case Stage::kInInit:
-      if (least < Stage::kInInit || !part.duties.may_admit()) return;
+      if (least < Stage::kInInit || !host.runs_launcher(now_) || !part.duties.may_admit()) return;
       judge_admission(life);
       part.duties.note_phase(WorldReport::Phase::kMet);
       processes.stage = Stage::kMet;
@@ -94,15 +115,19 @@ void Pool::advance_stage(Machine& host, Life life, Stage least) {
     case Stage::kStepping:
       if (least < Stage::kStepping || now_ < (task_length == 0s ? work_ends_at : processes.next_stage_at)) return;
       processes.stage = Stage::kFinalizing;
-      processes.next_stage_at = now_ + dice_.up_to(500ms);
+      processes.finalized_at = now_;
+      processes.next_stage_at = now_ + dice_.up_to(work_after_finalize);
+      if (processes.next_stage_at >= now_ + kUnleasedAfterFinalize)
+        after(kUnleasedAfterFinalize, [this, &host] { run_launcher(host); });
       return;
     case Stage::kFinalizing:
       if (now_ < processes.next_stage_at) return;
       part.duties.note_phase(WorldReport::Phase::kFinished);
       judge_.see_finish(host, life);
-      [[fallthrough]];
-    case Stage::kEnding:
-      if (now_ >= processes.next_stage_at) processes.stage = Stage::kNone;
+      processes.stage = Stage::kNone;
+      return;
+    case Stage::kEnding:  // it may be that only their launcher would end them
+      if (now_ >= processes.next_stage_at && host.runs_launcher(now_)) processes.stage = Stage::kNone;
   }
 }
 
@@ -136,13 +161,15 @@ void Pool::detect_failures(Life life, bool beyond_cut) {
   if (silent.empty()) return;
   const bool has_majority = 2 * silent.size() < judge_.hosts_of(life).size();
   const auto missed = missed_hosts(life, beyond_cut);
-  Machine& accused = *dice_.one_of(silent);  // the first verdict is the only one
+  Machine* const first_accused = dice_.one_of(silent);
+  could_differ |= has_majority && silent.size() > 1 && observers.size() > 1;
   for (Machine* observer : observers) {
     Part& part = *observer->part_in(life);
     if (!has_majority) {
       part.processes.evicted_at = std::min(part.processes.evicted_at, now_ + 850ms);
       continue;
     }
+    Machine& accused = *(observers_differ ? dice_.one_of(silent) : first_accused);
     for (const auto& [token, until_verdict] : missed) part.duties.note_silent(token, until_verdict);
     if (Part* its = accused.part_in(life))
       its->processes.evicted_at = std::min(its->processes.evicted_at, now_ + 900ms);

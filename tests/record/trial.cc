@@ -9,11 +9,33 @@ namespace {
 
 class Trial {
  public:
-  Trial(Dice& dice, int hosts, bool traces, const Tasks& tasks) : dice_(dice), pool_(dice, hosts, 1000, tasks) {
+  Trial(Dice& dice, int hosts, bool traces, const Tasks& tasks, bool observers_differ)
+      : dice_(dice), pool_(dice, hosts, 1000, tasks) {
+    pool_.observers_differ = observers_differ;
     pool_.traces = traces;
     if (tasks.count > 0) pool_.task_length = dice.between(2s, 15s);
   }
 
+  bool could_differ() const { return pool_.could_differ; }
+
+  bool run(Weather weather) {
+    if (weather == Weather::kApart) apart();
+    if (weather == Weather::kStorm || weather == Weather::kTaskStorm) return storm();
+    if (weather == Weather::kShutdown) return shutdown();
+    if (weather == Weather::kCalm) calm();
+    if (weather == Weather::kFullLink) full_link();
+    if (weather == Weather::kMoves) moves();
+    if (weather == Weather::kUnsaved) unsaved();
+    if (weather == Weather::kLostLeader) lost_leader();
+    if (weather == Weather::kTogether) together();
+    if (weather == Weather::kEarlyLoss) early_loss();
+    if (weather == Weather::kCut) lasting_cut();
+    if (weather == Weather::kStopped) stopped();
+    if (weather == Weather::kReturning) returning();
+    return true;
+  }
+
+ private:
   void calm() {
     pool_.run_for(1s);
     for (int faults = dice_.between(1, 6); faults > 0; --faults) {
@@ -118,7 +140,7 @@ class Trial {
           is_cut ? void(host.is_beyond_cut = true) : pool_.switch_off(host);
         });
     while (!has_verdict && world().closed_in == 0) pool_.run_for(10ms);  // a lost leader puts that off
-    pool_.run_for(has_verdict ? 3400ms + 500ms : 5700ms);  // with no word of them, the whole wait for stragglers
+    pool_.run_for(has_verdict ? 3400ms + 500ms : 5300ms);  // with no word of them, the whole wait for stragglers
     demand(pool_.all_step() && world().incarnation == 1, "several lost hosts cost little more than one");
     heal();
     demand(finish(), "a majority is left");
@@ -185,7 +207,40 @@ class Trial {
            "a loop that has saved does not stand still for ever, while another does not save");
   }
 
- private:
+  // Ranks that have finalized notice nobody's going, so nothing but the clock ends them.
+  void stopped() {
+    pool_.work_after_finalize = 12s;
+    pool_.run_for(dice_.between(1s, 3s));
+    pool_.work_ends_at = pool_.now() + dice_.up_to(4s);
+    pool_.run_for(dice_.up_to(2s));
+    Machine& host = victim("stop the launcher of");
+    pool_.stop_launcher(host, dice_.between(1s, 25s));
+    if (dice_.chance(0.3)) pool_.after(dice_.up_to(3s), [&host] { host.is_beyond_cut = true; });
+    if (dice_.chance(0.6)) pool_.after(dice_.up_to(3s), [this] { kill_rank(); });
+    pool_.run_for(30s);
+    heal();
+    pool_.work_after_finalize = 500ms;
+    demand(finish() && pool_.record().ending->exit_status == 0, "a stopped launcher fails no job");
+  }
+
+  // The job ends as soon as one of them has learnt that it was lost.
+  void returning() {
+    pool_.network.latency = dice_.between(1ms, 100ms);
+    pool_.run_for(2s);
+    std::vector<Machine*> behind{&victim("cut off"), &pool_.add_spare()};
+    pool_.run_for(3s);
+    for (Machine* each : behind) each->is_beyond_cut = true;
+    pool_.run_for(dice_.between(4s, 12s));
+    while (!pool_.all_step()) pool_.run_for(100ms);
+    heal();
+    while (behind[0]->node->record()->member(behind[0]->token) && behind[0]->judged < world().closed_in)
+      pool_.run_for(1ms);
+    pool_.work_after_finalize = 1ms;
+    pool_.work_ends_at = pool_.now();
+    pool_.run_for(10s);
+    for (const auto& each : pool_.machines()) demand(each->exit_status == 0, "every launcher learns of the ending");
+  }
+
   const World& world() const { return pool_.record().worlds.at(0); }
 
   // The leader is hit far more often than by chance.
@@ -321,9 +376,12 @@ class Trial {
   Pool pool_;
 };
 
-}  // namespace
+struct Outcome {
+  bool has_ended = false;
+  bool could_differ = false;
+};
 
-bool run_trial(Weather weather, uint64_t seed, int hosts, bool traces) {
+Outcome run_once(Weather weather, uint64_t seed, int hosts, bool traces, bool observers_differ) {
   Dice dice(seed);
   const bool has_tasks = weather == Weather::kApart || weather == Weather::kTaskStorm;
   if (hosts == 0) hosts = dice.chance(has_tasks ? 0.15 : 0.04) ? dice.between(10, 64) : dice.between(3, 9);
@@ -332,19 +390,17 @@ bool run_trial(Weather weather, uint64_t seed, int hosts, bool traces) {
     tasks.ranks = dice.between(1, std::min(12, 3 * (hosts / 2 + 1)));
     tasks.count = 1 + hosts * dice.between(3, 20) / tasks.ranks;
   }
-  Trial trial(dice, hosts, traces, tasks);
-  if (weather == Weather::kApart) trial.apart();
-  if (weather == Weather::kStorm || weather == Weather::kTaskStorm) return trial.storm();
-  if (weather == Weather::kShutdown) return trial.shutdown();
-  if (weather == Weather::kCalm) trial.calm();
-  if (weather == Weather::kFullLink) trial.full_link();
-  if (weather == Weather::kMoves) trial.moves();
-  if (weather == Weather::kUnsaved) trial.unsaved();
-  if (weather == Weather::kLostLeader) trial.lost_leader();
-  if (weather == Weather::kTogether) trial.together();
-  if (weather == Weather::kEarlyLoss) trial.early_loss();
-  if (weather == Weather::kCut) trial.lasting_cut();
-  return true;
+  Trial trial(dice, hosts, traces, tasks, observers_differ);
+  return {trial.run(weather), trial.could_differ()};
+}
+
+}  // namespace
+
+// A single verdict makes the wait for lost hosts longest, and many make it shortest. So a seed is run in both ways.
+bool run_trial(Weather weather, uint64_t seed, int hosts, bool traces) {
+  const Outcome outcome = run_once(weather, seed, hosts, traces, false);
+  if (outcome.could_differ) run_once(weather, seed, hosts, traces, true);
+  return outcome.has_ended;
 }
 
 }  // namespace halyard::sim

@@ -18,6 +18,8 @@ enum class Weather {
   kStorm,       // everything
   kApart,       // tasks, with everything done to a minority, which must restart no task of the others
   kTaskStorm,
+  kStopped,    // launchers are stopped while their ranks step, finalize and work on, and those must end in time
+  kReturning,  // a cut heals just before the job ends, and those who were behind it must learn how it did
 };
 
 // With `hosts` zero, the seed chooses. Throws if an invariant is broken. Returns false if the faults took a majority of

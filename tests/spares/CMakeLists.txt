@@ -5,11 +5,11 @@ function(namespace_tests name file)
   set_tests_properties(${tests} PROPERTIES SKIP_RETURN_CODE 77)
 endfunction()
 
-namespace_tests(spares spares_test.py Seismic Takeover YieldingToSpare Returning LongCuts Guests Draining SlowHosts
+namespace_tests(spares spares_test.py Seismic LostTogether Takeover YieldingToSpare Returning LongCuts Guests Draining SlowHosts
                 SlowHostsBehindARelay SlowHostsSwitchedOff MixedCommands)
-set_tests_properties(spares.Seismic PROPERTIES LABELS unsanitized)  # the solver is too slow there
+set_tests_properties(spares.Seismic spares.LostTogether PROPERTIES LABELS unsanitized)  # they are too slow there
 
-namespace_tests(spares lasting_cuts_test.py RejectingCut CutWithNoFailureTimeout ReturningSpare)
+namespace_tests(spares lasting_cuts_test.py RejectingCut CutWithNoFailureTimeout ReturningSpare ReturnAtTheEnd)
 namespace_tests(spares second_job_test.py Notes NotesOfKeepers NotesOfCrashedHosts Healing Rejoining)
 halyard_known_bug(spares.EmptyDisksBehindACut SHOWS "a second job began" COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/second_job_test.py
                   TRIGGER EmptyDisksBehindACut CONTROL EmptyDisksBehindACut.control)

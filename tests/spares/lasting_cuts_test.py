@@ -53,6 +53,18 @@ class ReturningSpare(Cuts):
         until(lambda: "is stepping" in job.launchers[3].out, lambda: f"the spare to take a rank: {job}", 60)
 
 
+class ReturnAtTheEnd(Cuts):
+    def test_a_host_that_has_only_just_heard_that_it_was_lost_has_the_jobs_status(self) -> None:
+        job = self.stepping()
+        job.start_spare(3).wait_for("waits as a spare")
+        network.isolate(network[:1])
+        job.launchers[3].wait_for("is stepping")
+        network.heal()
+        job.launchers[0].wait_for("stands by as a spare")
+        job.stop_file.touch()
+        self.assertEqual([launcher.wait(30) for launcher in job.launchers.values()], [0] * 4, job)
+
+
 if __name__ == "__main__":
     enter_private_namespaces()
     network = Network(4)

@@ -62,6 +62,20 @@ class ClusterTest(unittest.TestCase):
             self.settled(machines)
 
 
+class LostTogether(ClusterTest):
+    def test_the_hosts_that_get_no_verdict_are_not_waited_for_longer(self):
+        """One lost host takes 3.3 s. With no word of the others from any rank, the wait would be 5.8 s or more."""
+        job = self.cluster(hosts=7, ranks=7)
+        restores = job.everything_said().count(" restored ")
+        job.signal(signal.SIGSTOP, 1, 3, 5)
+        began = time.monotonic()
+        job.power_off(1, 3, 5)
+        until(lambda: job.everything_said().count(" restored ") > restores, lambda: f"a restore: {job}")
+        self.assertLess(time.monotonic() - began, 5.3, job)
+        job.await_stepping()
+        job.finish()
+
+
 class Takeover(ClusterTest):
     def test_one_spare_takes_each_lost_host_even_the_one_that_served_the_rendezvous(self):
         job = self.cluster(spares=[5, 6])

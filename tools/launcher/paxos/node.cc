@@ -65,11 +65,13 @@ Time Node::poll(Time now) {
   next = std::min(next, spread_news(now));
   if (leads(now) && !log_.record().ending) summon_the_unheard(now);
   next = std::min(next, see_everyone_off(now));
+  next = std::min(next, summon_the_lost(now));
   return std::max(now, std::min({next, keeper_.poll(now), next_call_, courier_.due()}));
 }
 
 void Node::handle(Token from, ByteView message, Time now) {
   auto envelope = encoding::decode<Envelope>(message);
+  if (const Departure* departure = log_.record().departure_of(from); departure && departure->lost) lost_heard_at_ = now;
   std::visit([&](auto& body) { receive(from, envelope.version, body, now); }, envelope.body);
 }
 
@@ -297,12 +299,13 @@ Time Node::spread_news(Time now) {
 // waited for longer after a success, since it would otherwise report a failure.
 Time Node::see_everyone_off(Time now) {
   const Record& known = log_.record();
-  if (!known.ending || all_know_ending_) return kNever;
+  if (!known.ending) return kNever;
   if (ended_at_ == kNever) {
     ended_at_ = now;
     next_call_ = kLongAgo;
     call_leader(now);
   }
+  if (all_know_ending_) return kNever;
   if (keeper_.led_until() == kLongAgo) return now + kReportInterval;
   const Duration patience = known.ending->exit_status == 0 ? periods().spare_silence : periods().silence;
   for (const auto& [host, member] : known.members) {
@@ -316,13 +319,30 @@ Time Node::see_everyone_off(Time now) {
   return kNever;
 }
 
+// A lost host has just been heard, so a cut has healed. Those behind it need some calls to become members again, and
+// would otherwise look for the job until HALYARD_REJOIN_TIMEOUT. A job whose lost hosts stay silent waits for nobody.
+bool Node::awaits_the_lost(Time now) const {
+  return ended_at_ != kNever && lost_heard_at_ > ended_at_ - periods().spare_silence &&
+         now - ended_at_ < periods().silence;
+}
+
+// They answer with a call, and are then told the ending. A silent member may be behind the same cut.
+Time Node::summon_the_lost(Time now) {
+  if (!awaits_the_lost(now)) return kNever;
+  if (now < next_summons_of_lost_) return next_summons_of_lost_;
+  for (const Departure& each : log_.record().departures)
+    if (each.lost && each.host != token() && !is_absent(each.host)) send(each.host, Answer{token()});
+  if (leads(now)) summon_the_unheard(now);
+  return next_summons_of_lost_ = now + kReportInterval;
+}
+
 void Node::receive(Token /*from*/, Version /*theirs*/, Farewell& /*farewell*/, Time /*now*/) {
   all_know_ending_ = true;
 }
 
 bool Node::may_exit(Time now) const {
   if (const Departure* departure = log_.record().departure_of(token()); departure && !departure->lost) return true;
-  if (!log_.record().ending) return false;
+  if (!log_.record().ending || awaits_the_lost(now)) return false;
   if (all_know_ending_) return true;
   return ended_at_ != kNever && (!log_.record().is_keeper(token()) || now - ended_at_ >= periods().spare_silence);
 }

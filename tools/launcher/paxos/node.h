@@ -73,6 +73,9 @@ class Node {
   Time plan(Time now);
   void summon_the_unheard(Time now);
   Time see_everyone_off(Time now);
+  // After the ending, as any launcher.
+  bool awaits_the_lost(Time now) const;
+  Time summon_the_lost(Time now);
 
   Timing timing_;
   Log log_;
@@ -105,6 +108,8 @@ class Node {
 
   Time ended_at_ = kNever;
   bool all_know_ending_ = false;
+  Time lost_heard_at_ = kLongAgo;  // any host that the record had lost
+  Time next_summons_of_lost_ = kLongAgo;
 };
 
 }  // namespace halyard::launcher::record
