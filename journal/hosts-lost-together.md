@@ -17,18 +17,37 @@ But the first verdict ends the incarnation. The others were due within one heart
 
 Those figures are calculated. We built the last. We also built the first, for hosts of which no rank has word, and took it out again, since it was unsafe.
 A rank that finalizes behind a stopped launcher notices nobody's going, and lives for 3 s more. `launch.StoppedLauncher` showed it writing for 0.3 s beside the next incarnation, in 7 of 7 runs, and in 0 of 6 without that shortcut.
-The simulator had not found it. Such hosts now cost the whole 5 s, and the `together` trial's limit for them went from 4.2 s to 5.7 s.
+Such hosts now cost the whole 5 s. The fault later proved to be [the guard's](#the-shortcut-was-not-the-bug).
 
 Before an observer passes on a verdict, it tells its launcher of each host that meets every condition for one but the last 0.4 s, and of when that verdict is due. The planner waits until 1 s after that, just as if it had come.
 If such a host is heard again meanwhile, it is by ranks that know of the failure. It then hears of that too, and its ranks no longer outlive the lease. No lease is shorter than before.
 
 ## What the simulator found
 
-`record_sim together` loses or cuts off two hosts, or fifty of 1,000, within 0.2 s. Its model had let each observer accuse another host, which hid the problem. It now gives one verdict.
+`record_sim together` loses or cuts off two hosts, or fifty of 1,000, within 0.2 s. Its model had let each observer accuse another host, which hid the problem. It now runs each seed with one verdict, and again with many.
 
 - **Our first count of the survivors began too late.** It waited until every straggler that was a member had cleared, and dead hosts stay members until the roll call has dropped them. It now counts from the latest host to clear.
 - **The model gave near verdicts at once** when hosts crossed a cut one by one, and one storm in 3,000 then let two incarnations overlap. A real observer hears of the others through each host that comes over, so the model now does too.
-- `task-storm` 594 says that a host has a lease on an earlier incarnation. That host had finished its ranks, and had left by a drain, so it was no straggler and had nothing to run. The judge has no exception for that.
+- `task-storm` 594 says that a host has a lease on an earlier incarnation. That host had finished its ranks, and had left by a drain, so it was no straggler and had nothing to run. The judge was wrong: such a lease can start nothing, since no host starts an incarnation twice.
+  It now passes over the lease of a host that it has itself seen finish and leave, and for that demands that no process is left there, even if the machine is paused.
+- The judge let a task yield to any earlier one that waited. It must now be the one that the cause names, and that must have been on a host with a fault, or have yielded itself.
+
+## The shortcut was not the bug
+
+The simulator had no stopped launchers, and its ranks ended within 0.5 s of finalizing. `record_sim stopped` has both, and a model of the guard. To write that model we read the guard, which looked at a rank's reports only once the lease was over,
+and counted the rank's 3 s from that look. So the rank lived until 6 s after its launcher stopped. The full wait hid that only because a silent host closes an incarnation after 2.4 s. A killed rank closes it at once.
+
+| Seeds in which two incarnations overlap | The guard counts from its look | From the time in the rank's report |
+|---|--:|--:|
+| With the shortcut | 30 of 300 | 0 of 600 |
+| Without | 6 of 300 | 0 of 600 |
+
+A real job did so in 6 runs of 6, for about 0.3 s, and in 0 of 20 once the report had its time. That is the third test of `launch.StoppedLauncher`.
+
+With that guard the shortcut meets its old limit of 4.2 s in 60 seeds of 60. It is in `trials/count-from-the-survivors.patch`, and stays out for now: the real guard takes two looks, and so can be 0.5 s late, which is all of the slack in its 3.5 s.
+The model's guard is never late, and is a copy of the rule, so change the two together.
+
+Without the shortcut the wait is 5 s by construction, so 4.2 s could not stand. But 5.7 s was looser than it need be. The trial's limit is now 5.3 s, and 5 s fails in 11 seeds of 40.
 
 ## Measured
 

@@ -26,6 +26,11 @@
 namespace halyard {
 namespace {
 
+Report dated(Report report) {
+  report.step = now().time_since_epoch().count();
+  return report;
+}
+
 constexpr Duration kLauncherTimeout = 1s;         // for one that is busy or stopped
 constexpr Duration kForAnAbortToSpread = 500ms;   // half of what the launcher then leaves this process
 constexpr Duration kBeforeTellingOthers = 100ms;  // of an abort; the launchers need about a millisecond
@@ -57,7 +62,7 @@ void report_exit_status_later(int control) {
   if (std::exchange(reporter, {getpid(), control, facts.st_ino}).owner != 0) return;
   on_exit(
       [](int status, void*) {
-        const Report report{.kind = Report::Kind::kExiting, .exit_status = status & 255};
+        const Report report = dated({.kind = Report::Kind::kExiting, .exit_status = status & 255});
         struct stat facts {};
         if (getpid() == reporter.owner && fstat(reporter.control, &facts) == 0 && facts.st_ino == reporter.socket)
           send(reporter.control, &report, sizeof report, MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -142,7 +147,7 @@ class Launched final : public Bootstrap {
   void report(const Report& report, const Fd& attachment) override {
     const Kind kind = report.kind;
     if (report.tells_of_failure()) has_heard_of_failure_ = true;
-    queue_.send(report, attachment);
+    queue_.send(kind == Kind::kFinalized || kind == Kind::kExiting ? dated(report) : report, attachment);
     if (kind == Kind::kEvicted || kind == Kind::kFinalized || kind == Kind::kAbort || kind == Kind::kExiting)
       queue_.flush(now() + kLauncherTimeout);
   }

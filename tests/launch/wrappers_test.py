@@ -191,9 +191,9 @@ class Families(EndingsTest):
 
 
 class StoppedLauncher(EndingsTest):
-    def stop_host_0(self, mode: str) -> None:
+    def stop_host_0(self, mode: str, *wrapper: str) -> None:
         result = self.folder / "result"
-        launchers = self.stepping(self.hosts(3, 3, FINISHER, mode, result, options=RESTARTS))
+        launchers = self.stepping(self.hosts(3, 3, *wrapper, FINISHER, mode, result, options=RESTARTS))
         until(lambda: mode == "late" or result.exists(), "rank 0 to write")
         launchers[0].process.send_signal(signal.SIGSTOP)
         result.touch()
@@ -206,6 +206,9 @@ class StoppedLauncher(EndingsTest):
 
     def test_so_is_one_that_finalizes_meanwhile(self) -> None:
         self.stop_host_0("late")
+
+    def test_even_if_a_killed_rank_ends_the_incarnation_at_once(self) -> None:
+        self.stop_host_0("late", "sh", "-c", '[ $HALYARD_RANK = 1 ] && exec "$0" die "$2.once"; exec "$0" "$@"')
 
 
 class StoppedRank(EndingsTest):

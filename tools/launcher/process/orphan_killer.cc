@@ -44,7 +44,7 @@ class OrphanKiller::Guard {
   struct Held {
     Fd member;
     Fd reports;
-    Time finalized_at = kNever;  // when that report was first seen unread
+    Time finalized_at = kNever;  // by a report that the launcher has not read
   };
 
   // Returns whether the launcher is still there.
@@ -88,7 +88,9 @@ class OrphanKiller::Guard {
     for (Report report; recv(held.reports.get(), &report, sizeof report, MSG_PEEK | MSG_DONTWAIT) > 0;) {
       using enum Report::Kind;
       if (report.tells_of_failure()) return true;
-      if (report.kind == kFinalized || report.kind == kExiting) held.finalized_at = std::min(held.finalized_at, now());
+      if (report.kind != kFinalized && report.kind != kExiting) continue;
+      // The keepers' wait counts from then, and not from this look. An older library gives no time.
+      held.finalized_at = std::min({held.finalized_at, now(), report.step == 0 ? kNever : Time(Duration(report.step))});
     }
     return now() - kUnleasedAfterFinalize >= held.finalized_at;
   }
