@@ -10,19 +10,15 @@ Each was made against a commit shortly before this page, so use `git apply --3wa
 |---|---|---|
 | `upgrade-and-remove` | `halyard checkpoint upgrade` to format 5, the refusal of old files, `halyard checkpoint remove`, listings of branches | Before its last rebase, 32 old jobs resumed whole. Its guard against removing the only usable checkpoint was never compiled. Until it lands, running code reads formats 3 and 4. The manual and a warning in `archive/resumption.cc` should then name `remove`. |
 | `fallback-and-drains` | The fallback stays beside an abandoned branch; stricter tests of drains | The cure was never compiled. Seed 279 of its new test is refused after a drain, for no known cause. |
-| `hosts-lost-together` | A real test of two hosts that are lost at once | Never run |
 
 ## Open, with no patch
 
 - A disk with no receipt of a lesser committed branch can lose that branch's files.
 - The store simulator's seeds 22100963 and 22110970 keep more than two checkpoints. That check was loosened for seed 21000622, and should be made strict again.
-- `record_sim task-storm 594` breaks an invariant of leases. Its trace suggests a false alarm about a finished, drained host.
-- A second job can start if most hosts return behind a cut with an empty `/var/tmp`. Before a job could start with a host missing, that took all of them.
 - A group that keeps stepping hides a hung one from the deadlines. The estimate of memory leaves out shards.
 
 ## Tests that are weaker, or cover less
 
-- The record's simulator no longer has observers that accuse different hosts at once. Its judge excuses a task that yields without checking that the earlier one was lost. The limit of its `together` trial was changed after 3 of 550 seeds failed, and nobody has checked that.
 - The harness sets `HALYARD_INPUTS=/dev/null`, so the fault suites never meet the mark of a finished job. The audit's clients ignore their own logs.
 - `fortran.Output` has no asynchronous unit in its last case. Two ranks' lines may split at a save.
 - Most new tests were not seen to fail without their fix, or run 20 times under load. Nobody has tried the new features from the manual alone, but for declared files.

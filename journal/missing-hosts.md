@@ -26,9 +26,18 @@ It costs about 3 s more than putting the spare in the roster would, since the ab
 - **A wrong guess:** that the note alone was enough. The usual case is a job that lost a host, was killed whole, and is launched again with that host still dead, and the note refused just that.
   The keepers' own notes settle it: if half of one set of keepers have ended, knowing no later set, the job is over.
 
-## What has no fix
+## What has no fix, and so must be asked for
 
-Machines that come back with empty disks, behind a cut from their job, cannot be told from a first launch. That used to take every host, and now takes most of them, with spares or as a pool. A new secret for each job does not help, since these are the same job's commands.
+Machines that come back with empty disks, behind a cut from their job, cannot be told from a first launch. That used to take every host, and a short start made it take only most of them. A new secret for each job does not help, since these are the same job's commands.
+
+| Option | Why it was not taken |
+|---|---|
+| Wait longer | A cut can outlast any wait. |
+| Ask the missing hosts, or the spares that run the job | Their addresses were on the disks, and they are behind the cut. |
+| Take the shared directory's claim as the witness | Most jobs have none, and it is taken only when the program runs. |
+| Warn, and start | Two jobs then write the same files, and both may exit with 0. |
+
+So a short start needs `--allow-missing` on every host that is there, and without it the launchers give up and name that option. A job on loopback needs none, since no cut can hide an earlier one there.
 A keeper that ends within milliseconds of a change may not have noted it.
 
 The tests are `ShortStarts` and the classes of `tests/mesh/missing_test.py`.

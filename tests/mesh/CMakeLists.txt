@@ -13,7 +13,7 @@ halyard_python_tests(mesh wire_test.py Wire Checksummed)
 halyard_python_tests(mesh translated_test.py Translated)
 set_tests_properties(mesh.Wire mesh.Checksummed mesh.Translated PROPERTIES SKIP_RETURN_CODE 77)
 
-foreach(class SpareForAMissingHost PoolWithoutAHost CheckpointOfAMissingHost CheckpointThatNeedsMissingHosts NoSecondJob)
+foreach(class SpareForAMissingHost PoolWithoutAHost CheckpointOfAMissingHost CheckpointThatNeedsMissingHosts NoSecondJob NoSecondJobOnEmptyDisks)
   halyard_python_tests(mesh missing_test.py ${class})
   set_tests_properties(mesh.${class} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 1)
 endforeach()

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "launcher/core/blocks.h"
+#include "path/interfaces.h"
 
 namespace halyard::launcher::mesh {
 namespace {
@@ -236,6 +237,11 @@ class ShortStarts : public Hubs {
  protected:
   ShortStarts() { hub_ = Hub(kFit, join_of(0, 0).applicant, {.first_keepers = {0, 1, 2}}); }
 
+  static Join join_of(ConnectionId id, HostIndex index) {
+    Join join = Hubs::join_of(id, index);
+    join.allows_missing = true;
+    return join;
+  }
   static Join impatient(ConnectionId id, HostIndex index) {
     Join join = join_of(id, index);
     join.applicant.restarts = 1;
@@ -261,6 +267,17 @@ TEST_F(ShortStarts, WaitToHearOfARunningJobAndThenFillTheGapWithAnAbsentHost) {
 }
 
 TEST_F(ShortStarts, NeedAMajorityHoweverManySparesThereAre) { EXPECT_FALSE(is_proposed_with(join_of(1, kNoHost))); }
+
+TEST_F(ShortStarts, MustBeAskedForOnEveryHost) {
+  EXPECT_FALSE(is_proposed_with(Hubs::join_of(1, 1)));
+  EXPECT_THAT(latest<HubStatus>(0).value().obstacle, HasSubstr("host 2 did not turn up; to start all the same"));
+}
+
+TEST_F(ShortStarts, ButNotOnLoopback) {
+  Join host = Hubs::join_of(1, 1);
+  host.applicant.contact.addresses = {loopback_address()};
+  EXPECT_TRUE(is_proposed_with(host, Hubs::join_of(2, kNoHost)));
+}
 
 TEST_F(ShortStarts, NeedASpareThatStillAnswers) {
   say(0, impatient(0, 0)), say(1, join_of(1, 1)), say(2, join_of(2, kNoHost));

@@ -1,6 +1,7 @@
 """Jobs that are launched with a host missing. Each waits for half of its start-up timeout, so they are classes of their own."""
-import re
+import os
 import signal
+import subprocess
 import tempfile
 import unittest
 from pathlib import Path
@@ -9,6 +10,8 @@ from harness import Job, Network, Started, enter_private_namespaces, send_signal
 
 
 class Missing(unittest.TestCase):
+    permission: tuple[str, ...] = ("--allow-missing",)
+
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.network = Network(8)
@@ -22,7 +25,7 @@ class Missing(unittest.TestCase):
     def launch(self, job: Job, *machines: int, options: tuple[object, ...] = ("--restarts", 1)) -> list[Started]:
         """Those beyond the job's hosts are spares."""
         def start(machine: int) -> Started:
-            command = "run", *options, "--checkpoint-dir", self.folder / f"disk{machine}"
+            command = "run", *options, *self.permission, "--checkpoint-dir", self.folder / f"disk{machine}"
             if machine < job.hosts:
                 return job.launch(machine, *command, program=self.program)
             return job.launch_spare(machine, self.network[machine], *command, program=self.program)
@@ -91,8 +94,8 @@ class CheckpointThatNeedsMissingHosts(Missing):
         self.finish(job)
 
 
-class NoSecondJob(Missing):
-    def test_hosts_that_come_back_behind_a_cut_with_a_spare_found_none(self) -> None:
+class Returning(Missing):
+    def come_back_behind_a_cut(self, has_empty_disks: bool, explanation: str) -> None:
         job = self.job(3)
         self.launch(job, 3, 4, 0, 1, 2)
         for incarnation, lost in enumerate((2, 1)):
@@ -101,9 +104,23 @@ class NoSecondJob(Missing):
             self.crash(job, lost)
         job.await_matches("rank 0 .* in incarnation 2", 1)
         self.network.isolate([self.network[machine] for machine in (1, 2, 5)])
+        if has_empty_disks:
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", "none", f"/var/tmp/halyard-{os.geteuid()}"], check=True)
         for launcher in self.launch(job, 5, 1, 2):
             self.assertEqual((launcher.wait(), launcher.out), (1, ""), launcher)
-        self.assertTrue(re.search("was in an earlier one that may still be running", str(job)), job)
+        self.assertIn(explanation, str(job))
+
+
+class NoSecondJob(Returning):
+    def test_hosts_that_come_back_behind_a_cut_with_a_spare_found_none(self) -> None:
+        self.come_back_behind_a_cut(False, "was in an earlier one that may still be running")
+
+
+class NoSecondJobOnEmptyDisks(Returning):
+    permission = ()
+
+    def test_most_hosts_found_none_unasked(self) -> None:
+        self.come_back_behind_a_cut(True, "give --allow-missing on every host")
 
 
 if __name__ == "__main__":

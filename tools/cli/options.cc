@@ -46,6 +46,13 @@ void add_job_options(CLI::App& command, JobOptions& options) {
   CLI::Option* spare =
       command.add_flag("--spare", options.spare, "Stand by, and take the ranks of a host that is lost");
   spare->group(kManyHosts)->needs(hosts)->excludes(index);
+  // Lets a job start though some machines are dead at the launch. Off because hosts that come back with empty disks,
+  // cut off from their job, look just the same, and would begin a second one. Turn it on if these commands are run only
+  // once, or machines come back with --spare. See journal/missing-hosts.md.
+  command
+      .add_flag("--allow-missing", options.allows_missing,
+                "Start even if some hosts do not turn up; only for a job that cannot be running already")
+      ->group(kManyHosts);
   CLI::Option* rendezvous =
       command.add_option("--rendezvous", options.rendezvous, "Where the hosts meet: an address of one, or of several")
           ->type_name("ADDR:PORT[,...]")
@@ -72,7 +79,7 @@ void add_job_options(CLI::App& command, JobOptions& options) {
 std::string describe_work(const CLI::App& command, std::vector<std::string> per_host_options) {
   per_host_options.insert(per_host_options.end(),
                           {"--host-index", "--spare", "--max-guests", "--rendezvous", "--restarts", "--bind",
-                           "--event-log", "--notice", "--drained-status"});
+                           "--event-log", "--notice", "--drained-status", "--allow-missing"});
   std::string work = command.get_name();
   for (const CLI::Option* option : command.get_options())
     if (!option->get_group().empty() && std::ranges::count(per_host_options, option->get_name()) == 0)

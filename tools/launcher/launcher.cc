@@ -63,7 +63,8 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
            options.ranks,
            options.hosts,
            options.work,
-           {record::first_keepers(options.hosts), options.tasks > 0}},
+           {record::first_keepers(options.hosts), options.tasks > 0},
+           options.allows_missing},
           {{token_}, options.spare ? kNoHost : options.host_index, options.restarts, options.command, input_.kind()},
           *this) {
   mesh_.subscribe(Channel::kRecord, [this](Token from, ByteView message) {

@@ -20,8 +20,9 @@ struct JobOptions {
   Rank ranks = 0;  // in the whole job
   HostIndex hosts = 1;
   HostIndex host_index = 0;
-  bool spare = false;      // it has no index, and stands by to take that of a host that is lost
-  std::string rendezvous;  // ADDR:PORT, or several with commas between
+  bool spare = false;           // it has no index, and stands by to take that of a host that is lost
+  bool allows_missing = false;  // the job may begin though a minority of its hosts have not turned up
+  std::string rendezvous;       // ADDR:PORT, or several with commas between
   unsigned restarts = 0;
   uint32_t tasks = 0;  // if there are any, `ranks` is the size of the pool
   Rank ranks_per_task = 0;

@@ -6,6 +6,8 @@
 
 #include "base/digest.h"
 #include "bootstrap/bootstrap.h"
+#include "launcher/core/wording.h"
+#include "launcher/mesh/callee.h"
 #include "path/translation.h"
 
 namespace halyard::launcher::mesh {
@@ -238,6 +240,7 @@ std::string Hub::find_clash(std::span<const Caller* const> slots) {
 
 // Two such starts have a host in common, which pledges itself to one. An earlier job that still runs has either lost
 // most of its first keepers at once, which it cannot survive, or has replaced one, and then some host here has a note.
+// But a disk may be empty, so the user must vouch as well, unless the job is on loopback, where no cut could hide one.
 bool Hub::may_start_short(std::span<const Caller* const> slots) {
   const std::vector<HostIndex>& keepers = short_start_.first_keepers;
   const size_t keepers_here = std::ranges::count_if(keepers, [&](HostIndex index) { return slots[index]; });
@@ -245,7 +248,7 @@ bool Hub::may_start_short(std::span<const Caller* const> slots) {
   if (age_ < kTimeToHearOfRunningJob || knows_of_job()) return false;
   const std::set<JobId> ended = ended_jobs();
   size_t spares = 0;
-  bool is_due = false, restarts = false;
+  bool is_due = false, restarts = false, is_allowed = true;
   HostIndex doubter = kNoHost;
   for (const auto& [id, caller] : callers_) {
     const Join& join = caller.join;
@@ -254,6 +257,8 @@ bool Hub::may_start_short(std::span<const Caller* const> slots) {
     spares += !caller.wants_index() && caller.silence < kSuspectSilence;
     if (!caller.wants_index()) continue;
     is_due |= join.is_impatient;
+    is_allowed &=
+        join.allows_missing || (join.applicant.contact.addresses.size() > 0 && is_on_loopback(join.applicant.contact));
     restarts |= join.applicant.restarts > 0;
     if (join.suspected_job != 0 && !ended.contains(join.suspected_job)) doubter = caller.index();
   }
@@ -263,7 +268,11 @@ bool Hub::may_start_short(std::span<const Caller* const> slots) {
         "the job cannot start with {} of its {} hosts, since host {} was in an earlier one that may still be running "
         "on the others and on spares; if that has ended, start again with a new secret",
         fit_.hosts - status_.missing, fit_.hosts, doubter);
-  return doubter == kNoHost;
+  else if (!is_allowed)
+    status_.obstacle = name_some("host", status_.first_missing, status_.missing) +
+                       " did not turn up; to start all the same, give --allow-missing on every host, if this job "
+                       "cannot be running already";
+  return doubter == kNoHost && is_allowed;
 }
 
 // Returns an empty one if no job can be founded, and notes why in the status.

@@ -58,9 +58,10 @@ struct Join {
   JobId suspected_job = 0;                   // of its note; even one that has not moved keeps it from starting short
   std::vector<EndedKeeper> ended_keepers{};  // on the caller's machine
   bool is_impatient = false;                 // half of its time has gone
+  bool allows_missing = false;               // its user vouches that no job of these commands runs elsewhere
   uint64_t network = 0;                      // see network_identity
-  HALYARD_FIELDS(is_impatient, network, fit, applicant, membership, suspects_earlier_job, knows_running_job,
-                 suspected_job, ended_keepers)
+  HALYARD_FIELDS(is_impatient, allows_missing, network, fit, applicant, membership, suspects_earlier_job,
+                 knows_running_job, suspected_job, ended_keepers)
 };
 
 // To the hub, every second. It answers with its HubStatus.

@@ -45,6 +45,7 @@ class Rendezvous::State final : HubClient::Owner {
       return;
     }
     context_.short_start = terms.short_start;
+    join_.allows_missing = terms.allows_missing;
     impatience_.set(settings.startup_timeout / 2, [this] {
       join_.is_impatient = true;
       tell_hubs();

@@ -17,6 +17,7 @@ struct Terms {
   HostIndex hosts = 1;  // a job on one host is founded in the loop's next pass, with no socket
   std::string work;
   ShortStart short_start{};
+  bool allows_missing = false;  // as in Join; launchers may differ in this too
 };
 
 struct Meeting {
