@@ -61,7 +61,6 @@ These can hang or end a job, or cost time:
 - [Devito's finished shots fill the local disk](devito-shots-fill-the-disk.md)
 - [`SIGUSR1` killed a rank's wrapper, and now misses one that traps `EXIT`](sigusr1-kills-a-wrapper.md)
 - [An ending does not cross a cut](endings-behind-a-cut.md)
-- [A host that came back just before the end missed it](return-at-the-end.md)
 - [Under Open MPI 5's `mpirun`, MPI cannot start after Halyard](pmix-greetings-and-libraries.md)
 - [What a PE becomes by `exec` cannot join a job, and its error is a crash](shmem-leaving-the-job.md)
 - [MPICH 4's abort of a lone rank before `halyard_init` restarts the job](lone-mpich-abort.md)
@@ -544,3 +543,4 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A launcher that was built with ThreadSanitizer stopped hearing signals, and never exited](deaf-launcher-under-thread-sanitizer.md)
 - [A host that came back just as the job ended missed the end, and failed a minute later](late-spare-misses-the-end.md)
 - [Local files were moved, removed or left unrepaired before any rank had accepted them](files-before-acceptance.md)
+- [A host that came back just before the end missed it](return-at-the-end.md)
