@@ -64,16 +64,17 @@ class ClusterTest(unittest.TestCase):
 
 class LostTogether(ClusterTest):
     def test_the_hosts_that_get_no_verdict_are_not_waited_for_longer(self):
-        """One lost host takes 3.3 s. With no word of the others from any rank, the wait would be 5.8 s or more."""
-        job = self.cluster(hosts=7, ranks=7)
-        restores = job.everything_said().count(" restored ")
+        """One lost host takes 3.3 s. With no word of the others from any rank, the wait would be 7.3 s."""
+        job = self.cluster(hosts=7, ranks=7, running=False)
+        job.program = [MEMBER, "steps", job.stop_file]  # a checkpoint would be lost with three, and waited for
+        job.start_all().await_matches("is stepping", 7)
         job.signal(signal.SIGSTOP, 1, 3, 5)
         began = time.monotonic()
         job.power_off(1, 3, 5)
-        until(lambda: job.everything_said().count(" restored ") > restores, lambda: f"a restore: {job}")
+        until(lambda: job.everything_said().count("is stepping") == 14, lambda: f"every rank to step again: {job}")
         self.assertLess(time.monotonic() - began, 5.3, job)
-        job.await_stepping()
-        job.finish()
+        job.stop_file.touch()
+        job.await_exit(60)
 
 
 class Takeover(ClusterTest):
