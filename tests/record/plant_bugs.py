@@ -43,7 +43,7 @@ BUGS = {
 
 
 def compile_folder(folder: Path, first_include: Path, output: Path) -> None:
-    unit = "".join(f'#include "{file}"\n' for file in sorted(folder.rglob("*.cc") if "unit" not in file.parts))
+    unit = "".join(f'#include "{file}"\n' for file in sorted(folder.rglob("*.cc")) if "unit" not in file.parts)
     includes = [f"-I{each}" for each in (first_include, ROOT / "tools", ROOT / "src", ROOT / "include", ROOT / "tests")]
     subprocess.run(["c++", "-std=c++20", "-O1", "-DXXH_INLINE_ALL", *includes, "-xc++", "-c", "-", "-o", output],
                    input=unit, text=True, check=True)
