@@ -1,5 +1,7 @@
 #include "files/old_label.h"
 
+#include <algorithm>
+
 #include "base/digest.h"
 
 namespace halyard::files {
@@ -16,24 +18,37 @@ archive::Point point_of(uint64_t lineage, const Mark& mark) {
   return {mix(lineage, mark.run, mark.incarnation), mark.count};
 }
 
-bool counts_down(uint64_t lineage, std::span<const OldSave> known) {
-  bool has_fallen = false, has_risen = false;
+enum class Direction { kUnknown, kDown, kUpOrBoth };
+
+// Which way the steps go in those pairs of a lineage's saves that `are_in_turn`.
+Direction direction_of(uint64_t lineage, std::span<const OldSave> known, auto are_in_turn) {
+  Direction direction = Direction::kUnknown;
   const auto compare = [&](const Mark& earlier, const Mark& later) {
-    if (earlier.is_initial_state() || earlier.count >= later.count) return;
-    const auto change = static_cast<int64_t>(later.step - earlier.step);
-    has_fallen |= change<0, has_risen |= change> 0;
+    if (earlier.is_initial_state() || earlier.count >= later.count || earlier.step == later.step) return;
+    const bool has_fallen = static_cast<int64_t>(later.step - earlier.step) < 0;
+    direction = std::max(direction, has_fallen ? Direction::kDown : Direction::kUpOrBoth);
   };
   for (const OldSave& later : known) {
     if (later.lineage != lineage) continue;
     if (later.parent) compare(*later.parent, later.own);
-    for (const OldSave& earlier : known) {
-      const bool has_one_writer =
-          point_of(earlier.lineage, earlier.own).timeline == point_of(lineage, later.own).timeline;
-      const bool is_nearer = earlier.lineage == lineage && earlier.distance != 0 && earlier.distance < later.distance;
-      if (has_one_writer || is_nearer) compare(earlier.own, later.own);
-    }
+    for (const OldSave& earlier : known)
+      if (earlier.lineage == lineage && are_in_turn(earlier, later)) compare(earlier.own, later.own);
   }
-  return has_fallen && !has_risen;
+  return direction;
+}
+
+bool surely_precedes(const OldSave& earlier, const OldSave& later) {
+  return earlier.own.writer() == later.own.writer() || (earlier.distance != 0 && earlier.distance < later.distance);
+}
+
+// A job that has resumed and saved once leaves such a pair, and no other. Each save adds two to the count.
+bool seems_to_precede(const OldSave& earlier, const OldSave& later) {
+  return earlier.own.writer() < later.own.writer() && earlier.own.count + 2 == later.own.count;
+}
+
+bool counts_down(uint64_t lineage, std::span<const OldSave> known) {
+  const Direction sure = direction_of(lineage, known, surely_precedes);
+  return (sure == Direction::kUnknown ? direction_of(lineage, known, seems_to_precede) : sure) == Direction::kDown;
 }
 
 uint64_t distance_of(const OldSave& save, std::span<const OldSave> known) {

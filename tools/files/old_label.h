@@ -17,6 +17,7 @@ struct OldSave {
     uint64_t step = 0;
 
     bool is_initial_state() const { return step == 0 && count % 2 == 1; }
+    auto writer() const { return std::pair(run, incarnation); }
   };
 
   uint64_t lineage = 0;  // each start from the initial state began another

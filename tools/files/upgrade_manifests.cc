@@ -29,7 +29,7 @@ std::vector<OldManifest> old_manifests_in(const std::filesystem::path& object) {
 
 // Format 3 does not say which loops were around an object. But an object's name ends in its *place*, as in
 // "steps.task-3.step-17", and the loop whose step that is has the place ".task-3". It shows its description if it has
-// saved anything itself.
+// saved anything itself in that format. What a later version has saved there may be other work.
 class OuterLoops {
  public:
   void add(const std::string& object, const std::string& description) {
@@ -86,7 +86,7 @@ bool upgrade_manifests(const std::filesystem::path& directory) {
   for (const std::filesystem::path& object : object_folders_in(directory)) {
     for (const OldManifest& old : old_manifests_in(object)) {
       waiting.insert(object);
-      loops.add(object.stem(), old.manifest.owner.description);
+      if (!old.manifest.command.is_known()) loops.add(object.stem(), old.manifest.owner.description);
     }
     for (const CheckpointId& id : Inventory::of(object).committed)
       if (const auto manifest = read_manifest(object, id); manifest && !manifest->command.is_known())
