@@ -75,6 +75,27 @@ class Branches(Test):
         self.assertIn("no abandoned branch", self.remove("--yes"))
         self.assertEqual(self.steps_of_files(), {20, 30, 50, 60})
 
+    def test_nor_are_those_of_another_input(self) -> None:
+        given = self.folder / "input"
+        for name, stop in ("backup", 65), ("work", 35):
+            given.write_text(name)
+            self.work(name, STOP=stop, HALYARD_INPUTS=given)
+        shutil.copytree(self.folder / "backup", self.folder / "work", dirs_exist_ok=True)
+        self.assertIn("no abandoned branch", self.remove("--yes"))
+        self.assertEqual(self.steps_of_files(), {20, 30, 50, 60})
+
+    def test_a_step_that_two_jobs_have_saved_needs_a_run(self) -> None:
+        self.work("backup", STOP=15)
+        shutil.copytree(self.folder / "backup", self.folder / "work")
+        self.work("backup", STOP=25)
+        self.work("backup", STOP=45)
+        self.work(STOP=35)
+        shutil.copytree(self.folder / "backup", self.folder / "work", dirs_exist_ok=True)
+        run = re.findall(r"--run: (\d+), \d+", self.remove("--step", 30, "--yes", status=1))[0]
+        self.assertEqual([step for step, _ in self.listed()].count(30), 2)
+        self.remove("--step", 30, "--run", run, "--yes")
+        self.assertEqual([step for step, _ in self.listed()].count(30), 1)
+
     def test_one_that_was_cut_short_is_finished_by_the_next(self) -> None:
         self.make_two_branches()
         for path in list((self.folder / "work").rglob("*-step-30*.part")):

@@ -21,6 +21,7 @@ using namespace archive;
 
 struct Examination {
   std::optional<Manifest> manifest;
+  uint64_t inputs = 0;
   std::vector<std::string> faults;
 };
 
@@ -40,13 +41,14 @@ Examination examine(const std::filesystem::path& object, const CheckpointId& id,
   for (size_t member = 0; member < manifest.parts.size(); ++member)
     check(part_path(object, id, member), [&] {
       const std::optional<PartFile> part = PartFile::open(object, manifest, member);
+      if (part) result.inputs = part->layout().provenance().all_inputs;
       return part && (depth == Depth::kLabels || part->read({}));
     });
   return result;
 }
 
 Found as_found(const std::filesystem::path& object, const CheckpointId& id, const Examination& seen) {
-  Found found{.id = id, .is_usable = seen.faults.empty()};
+  Found found{.id = id, .inputs = seen.inputs, .is_usable = seen.faults.empty()};
   if (const std::optional<Manifest>& manifest = seen.manifest) {
     const std::string owner = manifest->owner.program + '\n' + manifest->owner.description;
     found.label = manifest->label, found.command = manifest->command, found.members = manifest->parts.size();

@@ -54,13 +54,20 @@ size_t carry_out(const Removal& order, const std::vector<Doomed>& doomed) {
   return doomed.size();
 }
 
-void require_one_object(const Removal& order, const std::set<std::string>& objects) {
+// Two jobs' checkpoints may have one name and one step, and the user means only one of them.
+void require_one_checkpoint(const Removal& order, std::span<const Doomed> doomed) {
+  std::set<std::string> objects;
+  std::set<uint64_t> runs;
+  for (const Doomed& each : doomed) objects.insert(each.object), runs.insert(each.found.id.run);
   if (objects.empty())
     fail(HALYARD_NO_CHECKPOINT, "{} holds no such checkpoint; 'halyard checkpoint list' shows what it has",
          order.directory.c_str());
   if (objects.size() > 1)
     fail(HALYARD_INVALID_ARGUMENT, "several objects have a step {}; choose one with --name: '{}'", order.step.value(),
          fmt::to_string(fmt::join(objects, "', '")));
+  if (runs.size() > 1)
+    fail(HALYARD_INVALID_ARGUMENT, "several jobs have saved a step {}; choose one with --run: {}", order.step.value(),
+         fmt::to_string(fmt::join(runs, ", ")));
 }
 
 }  // namespace
@@ -69,13 +76,15 @@ void require_one_object(const Removal& order, const std::set<std::string>& objec
 // only if every byte of the one that has beaten it is right.
 void remove_checkpoints(const Removal& order) try {
   require_upgraded(order.directory);
-  std::set<std::string> objects;
-  for (const Doomed& each : doomed_in_stores(order, Depth::kLabels)) objects.insert(each.object);
-  const bool has_stored = !objects.empty();
-  std::vector<std::filesystem::path> folders = object_folders_in(order.directory);
-  std::erase_if(folders, [&](const auto& folder) { return doomed_in_object(order, folder, Depth::kLabels).empty(); });
-  for (const std::filesystem::path& folder : folders) objects.insert(folder.stem());
-  if (order.step) require_one_object(order, objects);
+  std::vector<Doomed> first_look = doomed_in_stores(order, Depth::kLabels);
+  const bool has_stored = !first_look.empty();
+  std::vector<std::filesystem::path> folders;
+  for (const std::filesystem::path& folder : object_folders_in(order.directory)) {
+    const std::vector<Doomed> doomed = doomed_in_object(order, folder, Depth::kLabels);
+    if (!doomed.empty()) folders.push_back(folder);
+    std::ranges::copy(doomed, std::back_inserter(first_look));
+  }
+  if (order.step) require_one_checkpoint(order, first_look);
 
   std::optional<DiskUse> disk;
   if (order.is_confirmed && has_stored) disk.emplace(order.directory);

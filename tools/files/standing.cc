@@ -15,6 +15,7 @@ bool could_replace(const Found& one, const Found& other) {
   const bool are_known = one.command.is_known() && other.command.is_known();
   const bool has_one_start = one.label.value().work == other.label.value().work;
   if (other.members == 0) return has_one_start;  // only its label is left
+  if (one.inputs != 0 && other.inputs != 0 && one.inputs != other.inputs) return false;
   return one.owner == other.owner && (one.members == other.members || has_one_start) &&
          (are_known ? one.outer == other.outer && !difference(other.command, one.command) : one.words == other.words);
 }

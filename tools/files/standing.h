@@ -16,7 +16,8 @@ struct Found {
   CommandIdentity command{};
   uint64_t words = 0;  // a digest of the launcher's, which stands for a command that is not known
   uint64_t owner = 0;
-  uint64_t outer = 0;  // as in archive::Manifest
+  uint64_t outer = 0;   // as in archive::Manifest
+  uint64_t inputs = 0;  // as archive::Provenance::all_inputs, or 0 if no part here shows them
   size_t members = 0;
   bool is_usable = false;                      // it was committed, and nothing that this place should have is amiss
   bool needs_other_disks = false;              // which may be gone

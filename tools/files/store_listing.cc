@@ -22,6 +22,7 @@ struct Share {
   std::set<std::pair<Rank, store::Shard>> files;
   std::optional<launcher::record::Receipt> receipt;  // the latest
   std::vector<std::filesystem::path> paths, receipts;
+  uint64_t inputs = 0;
   bool has_damage = false;
 
   bool was_saved() const { return receipt || parts.size() == checkpoint.members; }
@@ -61,7 +62,9 @@ void add_store_file(const std::filesystem::path& path, Depth depth, StoreFiles& 
     share.receipt = receipt;
   if (receipt) return;
   share.files.emplace(label.rank, label.shard);
-  if (label.shard == store::kWhole) share.parts.emplace(label.rank, path);
+  if (label.shard != store::kWhole) return;
+  share.parts.emplace(label.rank, path);
+  if (const auto layout = archive::read_layout(file, label.part_bytes)) share.inputs = layout->provenance().all_inputs;
 } catch (const std::system_error& error) {
   found.faults.push_back(fmt::format("{} cannot be read: {}", path.c_str(), error.what()));
   found.unknown.push_back(path);
@@ -85,6 +88,7 @@ Found as_found(const Share& share, std::span<const std::filesystem::path> unknow
               .label = own.label,
               .command = own.command.identity(),
               .words = own.words,
+              .inputs = share.inputs,
               .members = own.members,
               .needs_other_disks = share.parts.size() < own.members,
               .files = share.paths};
