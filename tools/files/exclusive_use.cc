@@ -14,8 +14,8 @@ namespace halyard::files {
 ObjectUse::ObjectUse(const std::filesystem::path& folder) try
     : holder_(mix(std::random_device()(), std::random_device()())), claim_(folder, holder_, 0) {
 } catch (const archive::Claim::InUse&) {
-  fail(HALYARD_NO_RESOURCES, "a job is using the checkpoints named '{}' in {}; end it first", folder.stem().c_str(),
-       folder.parent_path().c_str());
+  fail(HALYARD_NO_RESOURCES, "a job is using the checkpoints named '{}' in {}, or another command is; end it first",
+       folder.stem().c_str(), folder.parent_path().c_str());
 }
 
 // A launcher that starts meanwhile may take a folder over before it is locked here, and so give it another name.
@@ -36,7 +36,8 @@ DiskUse::DiskUse(const std::filesystem::path& directory) {
     return false;
   };
   if (const std::vector<std::string> found = folders(); !std::ranges::all_of(found, lock) || folders() != found)
-    fail(HALYARD_NO_RESOURCES, "a job is using {} as its --checkpoint-dir; end it first", directory.c_str());
+    fail(HALYARD_NO_RESOURCES, "a job is using {} as its --checkpoint-dir, or another command is; end it first",
+         directory.c_str());
 }
 
 }  // namespace halyard::files

@@ -15,6 +15,7 @@
 #include "files/exclusive_use.h"
 #include "files/old_checkpoint.h"
 #include "files/old_label.h"
+#include "files/report.h"
 #include "files/upgrade_in_place.h"
 
 namespace halyard::files {
@@ -225,6 +226,10 @@ bool upgrade_in_place(const std::filesystem::path& directory) try {
        directory.c_str(), error.what());
 }
 
+bool looks_unused(const std::filesystem::path& directory) {
+  return !exists(directory) || (object_folders_in(directory).empty() && files_in_stores(directory).empty());
+}
+
 }  // namespace
 
 bool upgrade(const std::vector<std::filesystem::path>& directories, std::span<const LevelsRule> rules, bool again) {
@@ -245,7 +250,11 @@ bool upgrade(const std::vector<std::filesystem::path>& directories, std::span<co
       has_failed = true;
     }
   }
-  if (!had_work && !has_failed) fmt::print("there is nothing to upgrade\n");
+  if (!had_work && !has_failed)
+    fmt::print("there is nothing to upgrade{}\n",
+               by_object.empty() && std::ranges::all_of(directories, looks_unused)
+                   ? "; no checkpoint is there at all, so see that you have named the directory that the job was given"
+                   : "");
   return !has_failed;
 }
 
