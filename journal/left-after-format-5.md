@@ -8,7 +8,6 @@ Each was made against a commit shortly before this page, so use `git apply --3wa
 
 | `unlanded-` | Holds | State |
 |---|---|---|
-| `upgrade-and-remove` | `halyard checkpoint upgrade` to format 5, the refusal of old files, `halyard checkpoint remove`, listings of branches | Before its last rebase, 32 old jobs resumed whole. Its guard against removing the only usable checkpoint was never compiled. Until it lands, running code reads formats 3 and 4. The manual and a warning in `archive/resumption.cc` should then name `remove`. |
 | `fallback-and-drains` | The fallback stays beside an abandoned branch; stricter tests of drains | The cure was never compiled. Seed 279 of its new test is refused after a drain, for no known cause. |
 
 ## Open, with no patch

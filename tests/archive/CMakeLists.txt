@@ -27,7 +27,7 @@ foreach(program plain grid mixed nested work)
 endforeach()
 halyard_python_tests(archive.upgrade upgrade_test.py FromC InAnyOrder FromLocalDisks FromPython)
 halyard_python_tests(archive.upgrade in_place_test.py SharedDirectories LocalDisks InnerLoopsAndTasks InPython SomeDisks Backups
-                     Countdowns OtherWork Mishaps)
+                     Countdowns OtherWork Mishaps Newcomers)
 halyard_python_tests(archive remove_test.py Branches ChosenSteps OnLocalDisks OnDisksWithShards)
 set_tests_properties(archive.upgrade.FromPython archive.upgrade.InPython PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION
                      "PYTHON=set:${HALYARD_PYTHON};PYTHONPATH=path_list_append:${PROJECT_BINARY_DIR}/python")

@@ -1,5 +1,6 @@
 """`halyard checkpoint upgrade`, on the jobs that commits 3db911ab and 48d5a931 have left unfinished. See old_work.py."""
 import fcntl
+import glob
 import os
 import re
 import shutil
@@ -11,7 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import HANG_SECONDS, program, test_program
+from harness import HANG_SECONDS, Job, Started, program, test_program, until
 from jobs import Test as WithDisks
 from jobs import halyard
 from old_work import ARCHIVES, CASES, OLD
@@ -149,6 +150,51 @@ class SomeDisks(Test):
         self.with_each("copies", check)
 
 
+class Newcomers(Test):
+    """Their old files are another program's."""
+
+    def start(self, job: Job, name: str, *role: object) -> Started:
+        return job.start(name, None, ["run", "-n", 3, "--hosts", 3, "--rendezvous", job.rendezvous, *role, "--restarts", 3, "--checkpoint-dir",
+                                      self.folder / name, "--", test_program("checkpoint_cases"), "every=10", "step_ms=5"])
+
+    def start_job(self) -> Job:
+        job = self.enterContext(Job(3, environment={"HALYARD_MOVE_SLOW_HOSTS": "off"}))
+        for host in range(3):
+            self.start(job, str(host), "--host-index", host)
+        job.await_matches("saved", 1)
+        return job
+
+    def assert_leaves(self, job: Job, *role: object) -> None:
+        shutil.copytree(OldWork(self, "format-3", "copies").now / "0", self.folder / "old")
+        before, launcher = contents(self.folder / "old"), self.start(job, "old", *role)
+        self.assertEqual(launcher.wait(HANG_SECONDS), 1, job)
+        self.assertIn(f"halyard checkpoint upgrade {self.folder / 'old'}", launcher.err.splitlines()[-1])
+        self.assertEqual(contents(self.folder / "old"), before)
+
+    def saves_on(self, disk: str) -> set[str]:
+        """Unlike a Path's, this glob passes over a folder that is renamed meanwhile."""
+        return {Path(path).name.partition(".")[0] for path in glob.glob(f"{self.folder / disk}/*/*.receipt")}
+
+    def await_new_save(self, job: Job, disk: str, earlier: set[str]) -> None:
+        until(lambda: self.saves_on(disk) - earlier, lambda: str(job))
+
+    def test_a_spare_leaves_at_once_and_fails_no_drain(self) -> None:
+        job = self.start_job()
+        self.assert_leaves(job, "--spare")
+        self.start(job, "new", "--spare").wait_for("waits as a spare")
+        self.assertEqual(halyard("drain", "--pid", job.launchers["0"].process.pid, 2).returncode, 0, job)
+        self.await_new_save(job, "new", self.saves_on("new"))
+
+    def test_a_replacement_leaves_and_joins_once_it_has_been_upgraded(self) -> None:
+        job = self.start_job()
+        job.launchers["2"].close()
+        self.assert_leaves(job, "--host-index", 2)
+        self.assertEqual(halyard("checkpoint", "upgrade", self.folder / "old").returncode, 0)
+        earlier = self.saves_on("old")
+        self.start(job, "old", "--host-index", 2)
+        self.await_new_save(job, "old", earlier)
+
+
 class Backups(Test):
     """The old files do not show that `now` descends from `early`."""
 
@@ -268,6 +314,10 @@ class Mishaps(Test):
                 lock(file, fcntl.LOCK_SH)
                 result = halyard("checkpoint", "upgrade", path.parent.parent)
             self.assertEqual((result.returncode, "a job is using" in result.stderr, contents(work.now)), (1, True, before), result)
+
+    def test_it_says_so_if_the_folder_above_is_named(self) -> None:
+        work = OldWork(self, "format-4", "shared")
+        self.assertIn("no checkpoint is there at all", halyard("checkpoint", "upgrade", work.now).stdout)
 
     def test_a_damaged_file_stays_as_it_is_and_the_job_does_without_it(self) -> None:
         work = OldWork(self, "format-4", "copies")

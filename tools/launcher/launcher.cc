@@ -240,12 +240,15 @@ record::HostReport Launcher::follow_record() {
     report.done_earlier = ledger_->done_earlier(*record);
     report.doubts_ledger = ledger_->doubts_ledger();
   }
+  report.store = store_.report();
+  // A first host's old files refuse the job. A newcomer that stayed could write no share, and so spoil every save.
+  if (report.store.has_old_files && (host_.options.spare || latecomer_))
+    shutdown_.leave({.kind = Cause::Kind::kAbort, .text = "leaving the job, since " + report.store.search_error});
   shutdown_.add_to(report);
   report.doubt = doubt_;
   report.has_input = input_copies_.has_copy();
   report.is_slow = slow_hosts_.is_slow();
   report.drains = drains_.update(*record);
-  report.store = store_.report();
   report.flaw = output_.loss();  // after the worlds, which finish only once their output is written
   if (record->restarts > 0 && input_.is_bound_here() && record->worlds.at(0).runs_on(0, token_))
     report.objection = "rank 0 has a standard input that could not be given to it again";

@@ -42,6 +42,7 @@ void Holdings::open_disk() try {
   }
 } catch (const std::runtime_error& error) {
   open_error_ = error.what();
+  has_old_files_ = dynamic_cast<const OldFormat*>(&error) != nullptr;
   context_.warn("this host " + open_error_);
 }
 
@@ -199,6 +200,7 @@ void Holdings::add_to(record::StoreReport& report) const {
   report.searching = disk_ && !opened_;
   report.least_run = least_run_;
   if (!open_error_.empty()) report.search_error = context_.name_of(context_.config.self) + " " + open_error_;
+  report.has_old_files = has_old_files_;
   const bool has_receipts = receipts_.error().empty();
   if (disk_) report.released = has_receipts ? released_ : std::vector<Token>();
   if (!has_receipts && !released_.empty())

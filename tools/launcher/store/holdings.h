@@ -88,6 +88,7 @@ class Holdings {
   uint64_t least_run_ = 0;
   std::vector<Token> released_;  // the draining hosts on which no checkpoint counts any more
   std::string open_error_;
+  bool has_old_files_ = false;
   std::map<CheckpointId, record::Finding> unreadable_;
   std::set<Token> tenants_;
   std::set<CheckpointId> of_other_size_;  // see Finding::fits_other_size

@@ -49,6 +49,11 @@ struct Unreadable : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// A disk has files that only `halyard checkpoint upgrade` reads.
+struct OldFormat : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // Room for one shard.
 class Space {
  public:

@@ -29,10 +29,10 @@ void refuse_old_folder(const std::filesystem::path& folder) {
       is_old = file && has_old_format(file);
     });
     if (is_old)
-      fail(HALYARD_MISMATCH,
-           "has checkpoints that are not in the format of this version of Halyard; to resume from them, run 'halyard "
-           "checkpoint upgrade {}' there; to start afresh, give another --checkpoint-dir",
-           folder.parent_path().c_str());
+      throw OldFormat(fmt::format(
+          "has checkpoints that are not in the format of this version of Halyard; to resume from them, run 'halyard "
+          "checkpoint upgrade {}' there; to start afresh, give another --checkpoint-dir",
+          folder.parent_path().c_str()));
   }
 }
 

@@ -15,7 +15,7 @@ bool has_old_format(const Fd& file);
 
 // The parts, shards and receipts in a launcher's folder, and in those that it was taking over.
 std::vector<std::filesystem::path> files_in_folder(const std::filesystem::path& folder);
-// Throws HALYARD_MISMATCH, and names the cure, if one of those that can be read has an old format.
+// Throws OldFormat, and names the cure, if one of those that can be read has an old format.
 void refuse_old_folder(const std::filesystem::path& folder);
 
 }  // namespace halyard::launcher::store

@@ -110,6 +110,7 @@ struct Finding {
 struct StoreReport {
   bool searching = false;          // it has yet to read its disk
   std::string search_error;        // why it could not
+  bool has_old_files = false;      // that is why
   uint64_t least_run = 0;          // above every run on its disk
   bool forces_resumption = false;  // HALYARD_FORCE_RESUME
   std::vector<WorldId> asked;      // those whose ranks wait for WorldCatalog::run
@@ -156,9 +157,9 @@ struct StoreReport {
   std::vector<Token> unresponsive;  // holders that have long taken nothing from it
   bool is_stuck = false;            // there are such, or a part that it fetches has long stood still
   bool is_stalled = false;          // its own disk does not answer, and the rest of this report is old
-  HALYARD_FIELDS(searching, search_error, least_run, forces_resumption, asked, findings, tenants, spread, moving,
-                 accepted, given_up, renamed, wishes, same_work, destroyed, losses, handover, released, drain_error,
-                 unresponsive, is_stuck, is_stalled)
+  HALYARD_FIELDS(searching, search_error, has_old_files, least_run, forces_resumption, asked, findings, tenants, spread,
+                 moving, accepted, given_up, renamed, wishes, same_work, destroyed, losses, handover, released,
+                 drain_error, unresponsive, is_stuck, is_stalled)
 };
 
 struct CatalogChange {
