@@ -45,8 +45,12 @@ void meddle(Script& script) {
     to.hear(copy);
   }
 
-  if (ends[0].proven())
-    HALYARD_ASSERT(ends[0].read == ends[1].wrote && std::ranges::equal(ends[1].handshake.opening(), hello));
+  if (ends[0].proven()) {
+    // A callee that refuses the proof follows its challenge with as many zeros.
+    Bytes expected = ends[0].read;
+    if (ends[1].handshake.state() == Handshake::State::kRefused) expected.resize(2 * expected.size());
+    HALYARD_ASSERT(ends[1].wrote == expected && std::ranges::equal(ends[1].handshake.opening(), hello));
+  }
   if (ends[1].proven()) HALYARD_ASSERT(ends[0].proven() && ends[1].read == ends[0].wrote);
 }
 
