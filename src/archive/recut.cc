@@ -13,6 +13,8 @@ namespace {
 
 using Kind = Section::Kind;
 
+constexpr const char* kHasFunctions = "some of the state is saved by functions";
+
 std::string_view stem_of(const Entry& entry) {
   const std::string_view name = entry.name;
   if (entry.field) return name.substr(0, name.rfind(" of the block at "));
@@ -306,19 +308,26 @@ std::optional<std::string> difference(const Cut& found, const Cut& wanted) {
   return fmt::format("was written by a group of {} ranks, and this one has {}", found.members, wanted.members);
 }
 
+std::optional<std::string> obstacle_in(const Layout& layout) {
+  for (const Entry& entry : layout.entries())
+    if (entry.is_of_other_group) return fmt::format("{} is of another group's grid", stem_of(entry));
+  if (layout.has_tail()) return kHasFunctions;
+  const std::vector<Piece> pieces = pieces_in(layout);
+  if (pieces.empty()) return "this member keeps no state";
+  for (const Piece& piece : pieces)
+    if (!piece.section) return quoted(piece.name) + " is neither a grid's field nor marked as alike at every member";
+  return std::nullopt;
+}
+
 std::optional<std::string> obstacle_to_recut(const Cut& found, const Cut& wanted) {
-  const auto since = [&](std::string_view name, std::string_view words) {
-    return fmt::format("{}; it cannot be cut anew, since {} {}", difference(found, wanted).value_or("has other blocks"),
-                       name, words);
+  const auto because = [&](std::string_view words) {
+    return fmt::format("{}; it cannot be cut anew, since {}", difference(found, wanted).value_or("has other blocks"),
+                       words);
   };
-  for (const Entry& entry : wanted.layout.entries())
-    if (entry.is_of_other_group) return since(stem_of(entry), "is of another group's grid");
+  const auto since = [&](const std::string& name, std::string_view words) { return because(fmt::format("{} {}", name, words)); };
+  if (const std::optional<std::string> words = obstacle_in(wanted.layout)) return because(*words);
+  if (found.layout.has_tail()) return because(kHasFunctions);
   const std::vector<Piece> held = pieces_in(found.layout), kept = pieces_in(wanted.layout);
-  if (found.layout.has_tail() || wanted.layout.has_tail()) return since("some of the state", "is saved by functions");
-  if (kept.empty()) return since("this member", "keeps no state");
-  for (const Piece& piece : kept)
-    if (!piece.section)
-      return since(quoted(piece.name), "is neither a grid's field nor marked as alike at every member");
   for (size_t index = 0; index < std::max(held.size(), kept.size()); ++index) {
     if (index == kept.size()) return since(quoted(held[index].name), "was saved, and is not kept here");
     if (index < held.size() && !held[index].section && held[index].name != kept[index].name)

@@ -20,6 +20,8 @@ struct Cut {
 // if it can be cut anew.
 std::optional<std::string> difference(const Cut& found, const Cut& wanted);
 std::optional<std::string> obstacle_to_recut(const Cut& found, const Cut& wanted);
+// What would keep any other cut from going on from that layout, as in "'u' is neither a grid's field nor marked".
+std::optional<std::string> obstacle_in(const Layout& layout);
 // Throws HALYARD_MISMATCH with such words, and the cure.
 [[noreturn]] void refuse_checkpoint(std::string_view words);
 

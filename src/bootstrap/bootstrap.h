@@ -13,6 +13,7 @@
 #include "base/handles.h"
 #include "base/settings.h"
 #include "bootstrap/control.h"
+#include "bootstrap/grid_cuts.h"
 #include "bootstrap/launcher_page.h"
 #include "halyard/job.h"
 #include "path/secret.h"
@@ -77,6 +78,7 @@ struct Launch {
   Time began = now();               // the world's first start
   uint64_t folder = 0;              // as in Welcome
   uint64_t folder_around_disk = 0;  // likewise
+  std::vector<GridCuts> cuts{};
 
   bool has_store() const { return page != nullptr; }
   uint64_t move() const { return page ? page->move.load() : 0; }

@@ -130,7 +130,9 @@ class Launched final : public Bootstrap {
                .hosts = std::max(welcome.hosts, 1U),
                .began = now() - std::chrono::seconds(welcome.seconds_run),
                .folder = welcome.folder,
-               .folder_around_disk = welcome.folder_around_disk};
+               .folder_around_disk = welcome.folder_around_disk,
+               .cuts = cuts_in_words({reinterpret_cast<const int64_t*>(page_.data() + sizeof(LauncherPage)),
+                                      (page_.size() - sizeof(LauncherPage)) / sizeof(int64_t)})};
     world_incarnation = welcome.incarnation;
     job_ = welcome.job;
     rank_ = welcome.rank;

@@ -1,4 +1,5 @@
 // What a launcher tells the ranks of one incarnation while they run. It lies in a page that only the launcher writes.
+// The words of grid_cuts.h follow it.
 #pragma once
 
 #include <atomic>

@@ -365,7 +365,9 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
     Unanimous position, siblings;
     SnapshotBarrier::Outcome barrier;
     uint64_t distance, flush_error, first_warner;
-  } vote{Unanimous(position), Unanimous(siblings), met, outcome_.distance, static_cast<uint64_t>(files.error), warner};
+    RecutVote::Words recut;
+  } vote{Unanimous(position), Unanimous(siblings), met, outcome_.distance, static_cast<uint64_t>(files.error), warner,
+ recut_vote_.cast(storage_->layout(), files.notes)};
   messenger_.maximum(vote);
   const OwnWork work(session_);
   if (!vote.position.holds())
@@ -375,6 +377,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   outcome_.have_same_siblings = vote.siblings.holds();
   if (rehearsal_ && meets && is_symmetric_) rehearsal_->note({outcome_.step}, outcome_.has_missed_barrier);
   if (outcome_.reason == Reason::kLook) return;
+  recut_vote_.tell_launcher(vote.recut);
 
   // A commit needs every member's part, so each holds back only its own.
   await_delivery_of_output(session_, !options_.directory.empty());

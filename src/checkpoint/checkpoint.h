@@ -5,6 +5,7 @@
 #include "checkpoint/moves.h"
 #include "checkpoint/pacer.h"
 #include "checkpoint/placement.h"
+#include "checkpoint/recut_vote.h"
 #include "checkpoint/rehearsal.h"
 #include "checkpoint/snapshot_barrier.h"
 #include "checkpoint/state/kept_memory.h"
@@ -107,6 +108,7 @@ class Checkpoint {
   Messenger messenger_{session_, Topic::kSave};
   LevelWatch levels_{session_, memory_};
   LoopFiles files_{session_};
+  RecutVote recut_vote_{session_};
   halyard_checkpoint_info info_{};
 
   std::atomic<uint64_t> present_step_ = 0;

@@ -1,6 +1,7 @@
 #include "checkpoint/placement.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "archive/recut.h"
 #include "base/digest.h"
@@ -17,7 +18,30 @@ std::vector<HostIndex> hosts_among(std::span<const HostIndex> homes, std::span<c
   return hosts;
 }
 
+bool suit(const GridCuts& axes, const halyard_grid_options& options) {
+  if (std::ssize(axes) != options.dimensions || options.members) return false;
+  for (int axis = 0; const std::vector<int64_t>& lengths : axes) {
+    if (options.block_cells[axis] || std::reduce(lengths.begin(), lengths.end()) != options.cells[axis] ||
+        (options.blocks[axis] != 0 && options.blocks[axis] != std::ssize(lengths)) ||
+        (lengths.size() > 1 && std::ranges::min(lengths) < options.min_block_cells))
+      return false;
+    ++axis;
+  }
+  return true;
+}
+
 }  // namespace
+
+halyard_grid_options with_cuts(const Group& group, halyard_grid_options options) {
+  const std::vector<GridCuts>& cuts = group.agent().bootstrap().launch().cuts;
+  const auto found = std::ranges::find_if(cuts, [&](const GridCuts& axes) { return suit(axes, options); });
+  if (found == cuts.end() || group.members().size() != group.agent().size()) return options;
+  for (int axis = 0; const std::vector<int64_t>& lengths : *found) {
+    options.blocks[axis] = static_cast<int>(lengths.size());
+    options.block_cells[axis++] = lengths.data();
+  }
+  return options;
+}
 
 bool Placement::Dealt::is_same_on(std::span<const HostIndex> homes) const {
   const std::vector<HostIndex> others = hosts_among(homes, ranks);

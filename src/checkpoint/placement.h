@@ -13,6 +13,10 @@
 
 namespace halyard::checkpoint {
 
+// Gives a grid of the whole job the cuts that the launchers have chosen for it, unless the program's own wishes rule
+// them out.
+halyard_grid_options with_cuts(const Group& group, halyard_grid_options options);
+
 class Placement {
  public:
   // By rank.

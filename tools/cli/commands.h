@@ -9,6 +9,7 @@ namespace halyard {
 
 void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_line);
 void add_drain_command(CLI::App& app);
+void add_resize_command(CLI::App& app);
 void add_checkpoint_command(CLI::App& app, int& exit_status);
 void add_check_command(CLI::App& app, int& exit_status);
 void add_bench_command(CLI::App& app, int& exit_status, std::span<char*> command_line);

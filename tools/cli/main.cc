@@ -48,6 +48,7 @@ int main(int argc, char** argv) {
 
   halyard::add_run_command(app, exit_status, {argv, argv + argc});
   halyard::add_drain_command(app);
+  halyard::add_resize_command(app);
   halyard::add_checkpoint_command(app, exit_status);
   halyard::add_check_command(app, exit_status);
   halyard::add_bench_command(app, exit_status, {argv, argv + argc});

@@ -9,6 +9,7 @@
 namespace halyard {
 
 constexpr const char* kManyHosts = "On several hosts (start the command once on each, with the same HALYARD_SECRET)";
+constexpr int kMostHosts = 65'535;  // an Endpoint has no room for more
 
 // Adds -n, --hosts and the rest, for a subcommand that launches a job. -n is required unless `options` has a default.
 void add_job_options(CLI::App& command, JobOptions& options);

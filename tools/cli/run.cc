@@ -38,6 +38,21 @@ const CLI::Option* add_host_file_options(CLI::App& run, hostfile::Request& reque
   return file;
 }
 
+// A job then uses the spares that come, and shares a lost host's work evenly: see the rates in journal/resizing.md. Off
+// because other blocks can change the last bits of a sum. Turn it on where machines come and go.
+void add_range_options(CLI::App& run, JobOptions& options) {
+  const auto add = [&](const char* name, HostIndex& bound, const char* help) {
+    run.add_option(name, bound, help)
+        ->type_name("H")
+        ->check(CLI::Range(2, kMostHosts).description(""))
+        ->group(kManyHosts)
+        ->needs("--hosts")
+        ->excludes("--tasks", "--mixed", "--rehearse");
+  };
+  add("--min-hosts", options.least_hosts, "With no spare for a lost host, shrink the job down to this");
+  add("--max-hosts", options.most_hosts, "Grow the job up to this, as spares come");
+}
+
 // The arguments that each machine's launcher is to have as they were given.
 std::vector<std::string> arguments_to_pass_on(const CLI::App& run, const std::vector<std::string>& command) {
   std::vector<std::string> arguments;
@@ -109,6 +124,7 @@ void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_l
   run->add_option("--metrics", options->metrics, "Serve /metrics there, for Prometheus")
       ->type_name("ADDR:PORT")
       ->excludes("--rehearse");
+  add_range_options(*run, *options);
   const auto request = std::make_shared<hostfile::Request>();
   const CLI::Option* host_file = add_host_file_options(*run, *request, *options);
   CLI::Option* program = run->add_option("PROGRAM", "The program and its arguments");
@@ -125,6 +141,8 @@ void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_l
   run->callback([=, &exit_status] {
     // CLI11's own copy of the words will not do, since it takes one such as "[a,b]" for a list.
     const std::span<char*> words = command_line.last(std::ranges::count(run->parse_order(), program));
+    if (options->least_hosts != 0 && options->most_hosts == 0) options->most_hosts = options->hosts;
+    if (options->most_hosts != 0 && options->least_hosts == 0) options->least_hosts = options->hosts;
     if (!*mixed)
       options->work =
           describe_work(*run, {"--tag-output", "--checkpoint-dir", "--metrics", "--input", "--resume-step"});

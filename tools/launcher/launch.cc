@@ -45,6 +45,11 @@ void check_size_of_job(const JobOptions& options) {
   if (options.hosts < 1 || options.hosts > static_cast<HostIndex>(options.ranks))
     fail(HALYARD_INVALID_ARGUMENT, "--hosts must be from 1 to {}, since -n counts the ranks of the whole job",
          options.ranks);
+  if (options.most_hosts != 0 && options.restarts == 0)
+    fail(HALYARD_INVALID_ARGUMENT, "--min-hosts and --max-hosts need --restarts, since the ranks start again to resize");
+  if (options.most_hosts != 0 &&
+      (options.least_hosts < 2 || options.least_hosts > options.hosts || options.most_hosts < options.hosts))
+    fail(HALYARD_INVALID_ARGUMENT, "--hosts must lie from --min-hosts to --max-hosts, and each must be at least 2");
   if (options.tasks > 0 && (options.ranks_per_task < 1 || options.ranks_per_task > options.ranks))
     fail(HALYARD_INVALID_ARGUMENT, "--ranks-per-task must be from 1 to {}, since -n is the size of the whole pool",
          options.ranks);

@@ -25,7 +25,7 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
       timing_{settings.failure_timeout == 0s ? settings.rejoin_timeout : settings.failure_timeout,
               settings.startup_timeout},
       spawner_(options, settings, command),
-      children_(options.ranks, settings),
+      children_(2 * options.ranks + record::kMostRanksByResizing, settings),
       slots_(options.tasks > 0 ? options.block_of(0).count : 0),
       output_(loop_, hooks, options),
       signals_(loop_, [this](int signal) { on_signal(signal); }),
@@ -98,8 +98,9 @@ void Launcher::on_met(const mesh::Meeting& meeting) {
     return;
   }
   const record::Tasks tasks{.count = host_.options.tasks, .ranks = host_.options.ranks_per_task};
+  const record::HostRange range{host_.options.least_hosts, host_.options.most_hosts, host_.options.block_of(0).count};
   node_ = &nodes_.found(meeting.self, timing_,
-                        record::found_job(meeting.job, host_.options.ranks, meeting.founders, tasks), now());
+                        record::found_job(meeting.job, host_.options.ranks, meeting.founders, tasks, range), now());
   if (!node_->record()) return;
   latecomer_.reset();
   // The spare may have died since it called.
@@ -192,7 +193,7 @@ void Launcher::note_version(const Record& record) {
   narrator_.follow(record);
   meter_.follow(record);
   if (latecomer_) latecomer_->follow(record);
-  station_.set_index(self ? self->index : kNoHost);
+  station_.set_index(self ? self->index : kNoHost, record.shape);
   ledger_ ? ledger_->follow(record) : slow_hosts_.follow(record);
   for (const auto& [id, world] : record.worlds)
     if (world.uses(token_)) worlds_.try_emplace(id, host_, id);
@@ -226,6 +227,7 @@ record::HostReport Launcher::follow_record() {
   for (auto& [id, world] : worlds_) {
     world.update(*record, circumstances);
     if (doubt_.empty()) doubt_ = world.doubt();
+    if (!ledger_) report.recut = world.recut_facts();
     if (world.report()) report.worlds.push_back(*world.report());
   }
   for (record::WorldReport& world : report.worlds)
@@ -248,7 +250,7 @@ record::HostReport Launcher::follow_record() {
   report.doubt = doubt_;
   report.has_input = input_copies_.has_copy();
   report.is_slow = slow_hosts_.is_slow();
-  report.drains = drains_.update(*record);
+  drains_.update(*record, report);
   report.flaw = output_.loss();  // after the worlds, which finish only once their output is written
   if (record->restarts > 0 && input_.is_bound_here() && record->worlds.at(0).runs_on(0, token_))
     report.objection = "rank 0 has a standard input that could not be given to it again";

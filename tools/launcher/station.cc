@@ -20,7 +20,7 @@ bool is_asked_to_relay() try {
 }  // namespace
 
 Station::Station(const Host& host, Worlds& worlds)
-    : host_(host), worlds_(worlds), relays_(is_asked_to_relay() && host.options.hosts > 2) {
+    : host_(host), worlds_(worlds), relays_(is_asked_to_relay() && std::max(host.options.hosts, host.options.most_hosts) > 2) {
   if (relays_) start_relay();
   if (host.options.hosts > 1 && host.options.tasks == 0) measure_room();
 }
@@ -32,12 +32,14 @@ void Station::set_route(const IpAddress& route) {
   if (!host_.settings.ip_version && route.version() == IpVersion::k6) spawner_.set_variable("HALYARD_IP_VERSION", "6");
 }
 
-void Station::set_index(HostIndex index) {
+void Station::set_index(HostIndex index, const record::Shape& shape) {
+  const RankRange before = std::exchange(block_, shape.block_of(index < shape.hosts() ? index : 0));
+  const bool is_new = index != index_ || block_.first != before.first || block_.count != before.count;
+  if (is_new && index != kNoHost) spawner_.bind_cores(host_.options.tasks > 0 ? shape.block_of(0) : block_);
   if (std::exchange(index_, index) == index) return;
   status_server_.reset();
   spawner_.set_variable("HALYARD_STATUS_PORT", "0");  // and not that of a job which this one was started from
   if (index == kNoHost) return;
-  spawner_.bind_cores(host_.options.block_of(host_.options.tasks > 0 ? 0 : index));
   if (host_.options.hosts > 1) serve_status();
 }
 
@@ -46,7 +48,7 @@ void Station::serve_status() {
   const Settings& settings = host_.settings;
   try {
     const PortRange ports = settings.ports;
-    if (ports.first != 0 && ports.last - ports.first <= host_.options.block_of(index_).count)
+    if (ports.first != 0 && ports.last - ports.first <= block_.count)
       fail(HALYARD_NO_RESOURCES, "the ranks need all of HALYARD_PORTS");
     const IpAddress address =
         settings.interfaces.empty() ? route_ : address_to_bind(select_addresses(settings, route_.version()));
@@ -82,8 +84,6 @@ void Station::read_abort_notice() {
   if (AbortNotice notice; read(abort_notices_.read.get(), &notice, sizeof notice) == sizeof notice)
     for (auto& [id, world] : worlds_) world.on_abort_notice(notice);
 }
-
-size_t Station::own_ranks() const { return host_.options.block_of(index_ < host_.options.hosts ? index_ : 0).count; }
 
 // For ranks, beside the processes that could not be killed. A range that was always too small is the user's mistake.
 size_t Station::ports_left() const {

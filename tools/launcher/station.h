@@ -14,7 +14,7 @@ class Station {
 
   // The address by which this host reaches the others.
   void set_route(const IpAddress& route);
-  void set_index(HostIndex index);
+  void set_index(HostIndex index, const record::Shape& shape);
   // As in HostReport.
   uint32_t most_guests() const;
   bool lacks_ports(const Record& record) const;
@@ -25,7 +25,7 @@ class Station {
   bool bind_relay(const IpAddress& address);
   void read_abort_notice();
   void measure_room();
-  size_t own_ranks() const;
+  size_t own_ranks() const { return block_.count; }
   size_t ports_left() const;
 
   const Host& host_;
@@ -34,6 +34,7 @@ class Station {
   bool relays_;
   IpAddress route_;
   HostIndex index_ = kNoHost;
+  RankRange block_ = host_.options.block_of(0);  // of its index, or of the first
   uint32_t most_guests_ = 0;
   Pipe abort_notices_{O_NONBLOCK};  // from the server's thread
   FdWatch abort_watch_{host_.loop, abort_notices_.read.get(), [this] { read_abort_notice(); }};

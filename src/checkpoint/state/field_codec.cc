@@ -75,4 +75,32 @@ void FieldCodec::decode(std::span<const ByteSpan> runs, ByteView& coded, Functio
   });
 }
 
+// The other entries come first, then the order of the coded ones, and then those.
+Bytes expand_state(const archive::Layout& layout, ByteView state, FunctionRef<void()> check) {
+  const auto take = [&](ByteSpan to) {
+    if (state.size() < to.size()) fail(HALYARD_MISMATCH, "the checkpoint is shorter than the state");
+    copy_bytes(state.first(to.size()), to);
+    state = state.subspan(to.size());
+  };
+  Bytes whole(layout.state_bytes());
+  std::map<uint32_t, std::pair<FieldCodec, ByteSpan>> coded;
+  ByteSpan rest = whole;
+  for (uint32_t index = 0; const archive::Entry& entry : layout.entries()) {
+    const ByteSpan place = std::exchange(rest, rest.subspan(entry.bytes)).first(entry.bytes);
+    if (const std::optional<FieldCodec> codec = FieldCodec::of(entry))
+      coded.try_emplace(index, *codec, place);
+    else
+      take(place);
+    ++index;
+  }
+  std::vector<uint32_t> order(coded.size());
+  take(std::as_writable_bytes(std::span(order)));
+  for (const uint32_t index : order) {
+    const auto field = coded.extract(index);
+    if (!field) fail(HALYARD_MISMATCH, "the checkpoint has other fields compressed");
+    field.mapped().first.decode({&field.mapped().second, 1}, state, check);
+  }
+  return whole;
+}
+
 }  // namespace halyard::checkpoint

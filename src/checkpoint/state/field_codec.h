@@ -28,4 +28,7 @@ class FieldCodec {
   size_t plane_bytes_ = 0;
 };
 
+// The whole of a state that KeptMemory has compressed, from its layout alone.
+Bytes expand_state(const archive::Layout& layout, ByteView state, FunctionRef<void()> check);
+
 }  // namespace halyard::checkpoint

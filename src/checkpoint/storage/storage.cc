@@ -247,8 +247,7 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
   loaded.needs_recut = other_rank >= 0 || archive::difference(saved, own);
   if (const auto obstacle = loaded.needs_recut ? archive::obstacle_to_recut(saved, own) : std::nullopt)
     archive::refuse_checkpoint(*obstacle);
-  if (loaded.needs_recut && answer.bytes < found->part_bytes())
-    archive::refuse_checkpoint("has other blocks, and was compressed by a host with no --checkpoint-dir");
+  loaded.part_bytes = answer.bytes;
   loaded.state = loaded.needs_recut ? ByteView() : part.first(answer.bytes).subspan(found->preamble().size());
   if (!loaded.needs_recut && answer.has_disk == 0 && cannot_shrink(call.part()) &&
       part.size() == layout_.part_bytes()) {
@@ -326,7 +325,11 @@ void Storage::recut_from_store(Loaded& loaded) {
     const Loaded part = find_in_memory(true, session_.is_whole_job() ? place : members.rank_of(place));
     if (!part.state || !part.layout || part.count != loaded.count) return false;
     if (member % rounds.members() == rounds.member()) loaded.notes[member] = part.layout->notes();
-    return use(*part.layout, part.part.from(part.layout->preamble().size())), true;
+    const size_t start = part.layout->preamble().size();
+    archive::SavedState saved = part.part.from(start);
+    if (part.part_bytes >= part.layout->part_bytes()) return use(*part.layout, saved), true;
+    const Bytes whole = expand_state(*part.layout, saved.at(0, part.part_bytes - start), [&] { session_.check(); });
+    return use(*part.layout, archive::SavedState(whole)), true;
   };
   if (archive::recut(rounds, loaded.members, layout_, loaded.recut, read, loaded.gaps)) return;
   loaded = {.origin = HALYARD_ORIGIN_LOST,

@@ -33,6 +33,7 @@ class Storage {
     std::optional<archive::Layout> layout;      // as it was saved
     archive::NotesOfParts notes;
     Bytes tail;                // if it is empty, `state` ends with any that there is
+    size_t part_bytes = 0;     // fewer than its layout says, if it is compressed
     size_t members = 0;        // of the group that saved it
     bool needs_recut = false;  // `state` is of another cut
     bool is_sample = false;    // as in StoreAnswer

@@ -24,11 +24,4 @@ inline RankRange block_of(HostIndex host, Rank ranks, HostIndex hosts) {
   return {.first = index * each + std::min(index, larger), .count = each + (index < larger)};
 }
 
-// The host whose block holds the rank.
-inline HostIndex home_of(Rank rank, Rank ranks, HostIndex hosts) {
-  const Rank each = ranks / static_cast<Rank>(hosts);
-  const Rank larger = ranks % static_cast<Rank>(hosts);
-  return rank < larger * (each + 1) ? rank / (each + 1) : (rank - larger) / each;
-}
-
 }  // namespace halyard

@@ -19,6 +19,8 @@ struct JobOptions {
 
   Rank ranks = 0;  // in the whole job
   HostIndex hosts = 1;
+  HostIndex least_hosts = 0;  // these two are zero unless the job is to follow the machines that it has
+  HostIndex most_hosts = 0;
   HostIndex host_index = 0;
   bool spare = false;           // it has no index, and stands by to take that of a host that is lost
   bool allows_missing = false;  // the job may begin though a minority of its hosts have not turned up
@@ -43,8 +45,8 @@ struct JobOptions {
 
   RankRange block_of(HostIndex host) const { return halyard::block_of(host, ranks, hosts); }
   Rank world_ranks() const { return tasks > 0 ? ranks_per_task : ranks; }
-  // In a task it does not depend on the placement, so that the rank has the same block of a grid wherever it runs.
-  HostIndex host_of(Rank rank) const { return tasks > 0 ? rank / block_of(0).count : home_of(rank, ranks, hosts); }
+  // It does not depend on the placement, so that the rank has the same block of a grid wherever it runs.
+  HostIndex home_in_task(Rank rank) const { return rank / block_of(0).count; }
 };
 
 enum class Stream { kOut = 1, kError = 2 };

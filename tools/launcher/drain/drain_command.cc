@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <poll.h>
 
+#include <climits>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -78,21 +79,44 @@ std::vector<Mailbox> find_launchers(pid_t wanted_pid) {
        jobs.size(), fmt::format("{}", fmt::join(pids, ", ")));
 }
 
-// A launcher that is stopped or cut off may not know who holds the index now. Returns the pipes that took the request.
-std::vector<Fd> ask_launchers(const std::vector<Mailbox>& mailboxes, HostIndex host, uint64_t request) {
+// A launcher that is stopped or cut off may not know who holds the index now.
+launcher::Token holder_of(const std::vector<Mailbox>& mailboxes, HostIndex host) {
   const auto latest =
       std::ranges::max_element(mailboxes, {}, [](const Mailbox& each) { return each.header().version.load(); });
-  const launcher::record::DrainRequest asked{request, latest->header().holder(host)};
-  if (asked.host == launcher::kNoToken)
+  HostIndex hosts = 0;
+  while (hosts < latest->hosts && latest->header().holder(hosts) != MailboxHeader::kPastLastHost) ++hosts;
+  if (host >= hosts) fail(HALYARD_INVALID_ARGUMENT, "the job's hosts are numbered from 0 to {}", hosts - 1);
+  const launcher::Token holder = latest->header().holder(host);
+  if (holder == launcher::kNoToken)
     fail(HALYARD_LAUNCH_FAILED, "cannot drain host {}: no machine holds that index now", host);
-  signal(SIGPIPE, SIG_IGN);
-  std::vector<Fd> pipes;
-  for (const Mailbox& mailbox : mailboxes) {
-    Fd pipe = open_pipe_for_writing(descriptor_path(mailbox.pid, mailbox.header().pipe), mailbox.owner);
-    if (pipe && write(pipe.get(), &asked, sizeof asked) == sizeof asked) pipes.push_back(std::move(pipe));
-  }
-  return pipes;
+  return holder;
 }
+
+// The launchers that have taken a request.
+class Asked {
+ public:
+  Asked(const std::vector<Mailbox>& mailboxes, ByteView request) {
+    signal(SIGPIPE, SIG_IGN);
+    for (const Mailbox& mailbox : mailboxes) {
+      Fd pipe = open_pipe_for_writing(descriptor_path(mailbox.pid, mailbox.header().pipe), mailbox.owner);
+      if (!pipe || write(pipe.get(), request.data(), request.size()) != std::ssize(request)) continue;
+      exits_.push_back({.fd = pipes_.emplace_back(std::move(pipe)).get()});
+    }
+  }
+
+  void wait_a_moment() {
+    std::fflush(stdout);
+    poll(exits_.data(), exits_.size(), kPollMilliseconds);
+    std::erase_if(exits_, [](const pollfd& each) { return each.revents != 0; });
+  }
+  bool have_gone() const { return exits_.empty(); }
+  bool are_slow() const { return now() - since_ > kDrainAnswerTimeout; }
+
+ private:
+  std::vector<Fd> pipes_;
+  std::vector<pollfd> exits_;  // a pipe reports an error once its launcher has gone
+  Time since_ = now();
+};
 
 // The launchers differ only in how much of the record they have, so the one that is furthest on is believed.
 std::pair<DrainState, std::string> furthest_answer(const std::vector<Mailbox>& mailboxes, uint64_t request) {
@@ -116,30 +140,47 @@ std::pair<DrainState, std::string> furthest_answer(const std::vector<Mailbox>& m
 void drain(const DrainOptions& options) {
   const HostIndex host = options.host;
   const std::vector<Mailbox> mailboxes = find_launchers(options.pid);
-  if (const HostIndex hosts = mailboxes.front().hosts; host >= hosts)
-    fail(HALYARD_INVALID_ARGUMENT, "the job's hosts are numbered from 0 to {}", hosts - 1);
-  const uint64_t request = random_word() | 1;
-  const std::vector<Fd> pipes = ask_launchers(mailboxes, host, request);
-  std::vector<pollfd> exits;  // a pipe reports an error once its launcher has gone
-  std::ranges::transform(pipes, std::back_inserter(exits), [](const Fd& pipe) { return pollfd{.fd = pipe.get()}; });
-
-  const Time asked_at = now();
+  const launcher::record::DrainRequest request{random_word() | 1, holder_of(mailboxes, host)};
+  Asked launchers(mailboxes, bytes_of(request));
   for (bool accepted = false, is_explained = false;;) {
-    poll(exits.data(), exits.size(), kPollMilliseconds);
-    std::erase_if(exits, [](const pollfd& each) { return each.revents != 0; });
-    const auto [state, refusal] = furthest_answer(mailboxes, request);
-    if (state == DrainState::kDrained) return fmt::print("host {} is drained\n", host);
+    launchers.wait_a_moment();
+    const auto [state, refusal] = furthest_answer(mailboxes, request.id);
+    if (state == DrainState::kDone) return fmt::print("host {} is drained\n", host);
     if (state == DrainState::kRefused) fail(HALYARD_LAUNCH_FAILED, "cannot drain host {}: {}", host, refusal);
     if (state != DrainState::kAsked && !std::exchange(accepted, true))
       fmt::print("host {} will move its ranks at the next checkpoint\n", host);
-    const bool is_slow = now() - asked_at > kDrainAnswerTimeout;
-    if (state == DrainState::kHandingOver && is_slow && !std::exchange(is_explained, true))
+    if (state == DrainState::kHandingOver && launchers.are_slow() && !std::exchange(is_explained, true))
       fmt::print("the ranks have left host {}, but the job still needs its checkpoints\n", host);
     std::fflush(stdout);
-    if (exits.empty()) fail(HALYARD_LAUNCH_FAILED, "the job ended on this machine before host {} was drained", host);
-    if (!accepted && is_slow)
+    if (launchers.have_gone())
+      fail(HALYARD_LAUNCH_FAILED, "the job ended on this machine before host {} was drained", host);
+    if (!accepted && launchers.are_slow())
       fail(HALYARD_TIMED_OUT, "the job's other hosts have not answered; host {} will still be drained if they do",
            host);
+  }
+}
+
+void resize(launcher::record::ResizeRequest request, pid_t pid) {
+  namespace encoding = launcher::encoding;
+  request.id = random_word() | 1;
+  const Bytes body = encoding::encode(request);
+  Bytes message = encoding::encode(launcher::record::DrainRequest{request.id});
+  encoding::put(message, static_cast<uint16_t>(body.size()));
+  message.insert(message.end(), body.begin(), body.end());
+  if (message.size() > PIPE_BUF)
+    fail(HALYARD_INVALID_ARGUMENT, "--shares and --cuts are too long: they may have about 1,000 and 500 numbers");
+  const std::vector<Mailbox> mailboxes = find_launchers(pid);
+  Asked launchers(mailboxes, message);
+  for (bool accepted = false;;) {
+    launchers.wait_a_moment();
+    const auto [state, refusal] = furthest_answer(mailboxes, request.id);
+    if (state == DrainState::kDone) return fmt::print("the job has been resized\n");
+    if (state == DrainState::kRefused) fail(HALYARD_LAUNCH_FAILED, "cannot resize the job: {}", refusal);
+    if (state != DrainState::kAsked && !std::exchange(accepted, true))
+      fmt::print("the job will save a checkpoint, and start again in its new shape\n");
+    if (launchers.have_gone()) fail(HALYARD_LAUNCH_FAILED, "the job ended on this machine before it was resized");
+    if (!accepted && launchers.are_slow())
+      fail(HALYARD_TIMED_OUT, "the job's other hosts have not answered; it will still be resized if they do");
   }
 }
 

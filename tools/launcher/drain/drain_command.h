@@ -1,9 +1,9 @@
-// `halyard drain`: moves one host's ranks away, by way of any launcher of the job that runs on this machine.
+// `halyard drain` and `halyard resize`. They work by way of any launcher of the job that runs on this machine.
 #pragma once
 
 #include <sys/types.h>
 
-#include "base/ids.h"
+#include "launcher/record/shape.h"
 
 namespace halyard {
 
@@ -14,5 +14,7 @@ struct DrainOptions {
 
 // Returns once the host has given up its index. Throws if it cannot.
 void drain(const DrainOptions& options);
+// Returns once the job steps in that shape. Throws if it cannot. `pid` is as above.
+void resize(launcher::record::ResizeRequest request, pid_t pid);
 
 }  // namespace halyard

@@ -1,7 +1,8 @@
-// How `halyard drain` talks to a launcher on its own machine. The launcher keeps a file in memory and a pipe, and the
+// How `halyard drain` and `halyard resize` talk to a launcher on its own machine. The launcher keeps a file in memory and a pipe, and the
 // command opens both through /proc. So only the same user or root can do it, from any network namespace, and it needs
 // neither a port nor the secret. The command reads in the file who holds an index, writes a request to the pipe, and
-// watches what the record says of it.
+// watches what the record says of it. A resizing is written as a DrainRequest with no host, a length, and a
+// ResizeRequest of that length, all at once.
 #pragma once
 
 #include <atomic>
@@ -13,11 +14,12 @@
 namespace halyard::launcher {
 
 // In the order in which they follow each other.
-enum class DrainState : uint32_t { kAsked, kAccepted, kHandingOver, kRefused, kDrained };
+enum class DrainState : uint32_t { kAsked, kAccepted, kHandingOver, kRefused, kDone };
 
 // The start of the file. The holder of each index follows it, and then the answers.
 struct MailboxHeader {
   static constexpr const char* kFileName = "halyard-mailbox-3";
+  static constexpr Token kPastLastHost = 1;  // stands as the holder of the first index that the job does not have
   // Each command has its own, since an index changes hands while its former holder is still needed.
   struct Answer {
     std::atomic<uint64_t> request;  // DrainRequest::id; the place is used again, so read this after the rest
@@ -45,12 +47,14 @@ class DrainMailbox {
  public:
   explicit DrainMailbox(const Host& host);
 
-  // Shows the command what the record says. Returns the requests that it has yet to answer.
-  std::vector<record::DrainRequest> update(const Record& record);
+  // Shows the command what the record says. Adds the requests that it has yet to answer to `report`.
+  void update(const Record& record, record::HostReport& report);
 
  private:
   MailboxHeader& header() { return *reinterpret_cast<MailboxHeader*>(mapping_.data()); }
-  void take(const record::DrainRequest& request);
+  void read_request();
+  MailboxHeader::Answer& answer_at(size_t place) { return header().answers(indices_)[place]; }
+  size_t take_place(uint64_t request);
 
   Fd file_;
   Mapping mapping_;
@@ -60,6 +64,7 @@ class DrainMailbox {
   FdWatch watch_;
   size_t places_used_ = 0;
   std::map<size_t, record::DrainRequest> requests_;  // those that are open, by the place of the answer
+  std::map<size_t, record::ResizeRequest> resizes_;  // likewise
 };
 
 }  // namespace halyard::launcher

@@ -49,6 +49,8 @@ struct Start {
   bool can_restart = false;  // or is a task, which its first failure ends as well
   bool keeps_ports = false;  // for the next incarnation, so that its table of endpoints is mostly the same
   bool spans_a_cut = false;  // that a task has met before
+  record::Shape shape{};
+  uint32_t resizings = 0;  // Resizing::count
 
   bool is_rank(Rank rank) const { return rank >= 0 && rank < world.ranks; }
 };

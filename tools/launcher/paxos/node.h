@@ -41,7 +41,7 @@ class Node {
 
  private:
   Token token() const { return call_.applicant.contact.token; }
-  Periods periods() const { return {timing_, log_.record().hosts}; }
+  Periods periods() const { return {timing_, std::max(log_.record().hosts, log_.record().resizing.most_hosts)}; }
   bool hears_leader(Time now) const { return now - answered_at_ < periods().report + kAnswerOverdue; }
   bool has_couriers() const { return periods().held_back > 0s; }
   bool send_if_it_fits(Token to, Body body);

@@ -1,5 +1,7 @@
 #include "launcher/planner/planner.h"
 
+#include "launcher/planner/resize_plan.h"
+
 namespace halyard::launcher::record {
 
 // A checkpoint that is whole is recorded ahead of a closing in the same entry. The saves of tasks share entries, as
@@ -27,6 +29,7 @@ Entry Planner::plan(const Record& record, const Survey& survey, const Periods& p
 
 // One rule acts at a time, so each sees a record in which those before it have nothing left to do.
 Entry Planner::next_step(const Situation& situation) {
+  if (Entry entry = plan_recut_facts(situation); !entry.empty()) return entry;
   for (const auto& [host, seen] : situation.survey.hosts) {
     if (situation.record.flaw.empty() && !seen.report.flaw.empty()) return {NoteFlaw{seen.report.flaw}};
     if (situation.record.doubt.empty() && !seen.report.doubt.empty()) return {NoteDoubt{seen.report.doubt}};
@@ -38,7 +41,7 @@ Entry Planner::next_step(const Situation& situation) {
     if (seen.report.ending && situation.record.member(host)) return {End{*seen.report.ending}};
   if (const auto ending = ending_for_late_work(situation.record, situation.survey)) return {End{*ending}};
 
-  for (const auto rule : {plan_members, plan_pool, plan_drains, plan_departures})
+  for (const auto rule : {plan_members, plan_pool, plan_drains, plan_departures, plan_resizing})
     if (Entry entry = rule(situation); !entry.empty()) return entry;
   if (Entry entry = plan_blocked_drains(situation, drains_blocked_since_); !entry.empty()) return entry;
   if (Entry entry = health_.next_step(situation); !entry.empty()) return entry;

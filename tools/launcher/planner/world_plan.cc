@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launcher/planner/member_plan.h"
+#include "launcher/planner/resize_plan.h"
 #include "launcher/planner/standstill.h"
 
 namespace halyard::launcher::record {
@@ -25,6 +26,7 @@ WorldPlan::WorldPlan(const Situation& situation, WorldId id, WorldTimes& times)
     if (failure && failure->kind > best_account_.kind && !(world_.closed && failure->exit_status == 0))
       best_account_ = *failure;
   }
+  best_account_ = account_on_trial(situation, std::move(best_account_));
 
   const Time now = situation.survey.now;
   if (times.incarnation != world_.incarnation)
@@ -165,7 +167,7 @@ std::optional<Cause> WorldPlan::reason_to_move() const {
     return std::nullopt;
   const std::optional<Layout> layout = lay_out(situation_);
   for (HostIndex index = 0; layout && index < record_.hosts; ++index) {
-    const Share& share = world_.share_of(block_of(index, record_.ranks, record_.hosts).first);
+    const Share& share = world_.share_of(record_.shape.block_of(index).first);
     const bool is_guest = share.index != index;
     if (layout->holders[index] == (is_guest ? kNoToken : share.host) || situation_.is_pinned(share.host)) continue;
     return Cause{.kind = Cause::Kind::kMove,
@@ -180,6 +182,7 @@ std::optional<Cause> WorldPlan::reason_to_move() const {
 Entry WorldPlan::plan_move() {
   const std::optional<Cause> leaver = reason_to_leave();
   std::optional<Cause> reason = leaver ? leaver : reason_to_move();
+  const bool is_resizing = !reason && (reason = reason_to_resize(situation_));
   if (!reason) {
     times_.move_wanted = times_.first_stood = times_.move_planned = kNever;
     if (world_.move != 0 && situation_.is_settled()) return {AskToMove{id_, false}};
@@ -193,7 +196,7 @@ Entry WorldPlan::plan_move() {
       times_.move_wanted = situation_.survey.now;
       if (std::ranges::count(reports_, WorldReport::Readiness::kUnsaved, &WorldReport::readiness) > 0) return {};
     }
-    if (!is_ready_to_move()) return {};
+    if (!is_ready_to_move() || (is_resizing && !record_.recut.is_possible())) return {};
     reason->at_checkpoint = times_.first_stood != kNever && std::ranges::none_of(reports_, &WorldReport::is_busy);
     return {close(*reason)};
   }
@@ -265,11 +268,13 @@ Entry WorldPlan::while_closed() {
   }
 
   Record next = record_;
-  const bool counts = cause.kind != Cause::Kind::kMove && !is_absent(cause.host) && !lay_blame(cause, next);
+  const bool goes_back = go_back_if_failed(situation_, cause, !why_not_restart(cause).empty(), next);
+  const bool counts = cause.kind != Cause::Kind::kMove && !goes_back && !is_absent(cause.host) && !lay_blame(cause, next);
   if (const std::string_view why = why_not_restart(cause); counts && !why.empty()) return give_up(cause, why);
-  avoid_failed_starts(cause, next);
+  if (!goes_back) avoid_failed_starts(cause, next);
   if (cause.host == host_without_memory() && situation_.has_free_spare()) next.members.at(cause.host).shunned = true;
   if ((counts && backs_off()) || situation_.awaits_a_spare()) return {};
+  if (!goes_back) take_wanted_shape(situation_, cause, next);
   if (const std::optional<Layout> layout = lay_out({next, situation_.survey, situation_.periods}))
     return awaits_answer_of(*layout) ? Entry() : open(std::move(next), *layout, cause, counts);
   if (waited < situation_.periods.startup) return {};
@@ -478,7 +483,7 @@ void WorldPlan::avoid_failed_starts(const Cause& cause, Record& next) const {
   const size_t failures = std::ranges::count(world_.failed_starts, cause.host) + 1;
   const bool is_last = restarts_left(cause) == 1;
   const bool was_spare = culprit.applicant.asked_index == kNoHost;
-  const RankRange own = block_of(culprit.index, record_.ranks, record_.hosts);
+  const RankRange own = culprit.index < record_.hosts ? record_.shape.block_of(culprit.index) : RankRange();
   const bool is_guest = cause.rank != kNoRank && (cause.rank < own.first || cause.rank >= own.end());
   const bool fails_anywhere = std::ranges::any_of(
       world_.failed_starts, [&](Token host) { return host != cause.host && (is_guest || world_.uses(host)); });
@@ -523,9 +528,11 @@ bool WorldPlan::have_met() const {
 
 Entry WorldPlan::open(Record next, const Layout& layout, const Cause& cause, bool counts) const {
   for (auto& [host, member] : next.members) member.index = kNoHost;
-  for (HostIndex index = 0; index < record_.hosts; ++index)
+  for (HostIndex index = 0; index < next.hosts; ++index)
     if (layout.holders[index] != kNoToken) next.members.at(layout.holders[index]).index = index;
   Entry entry;
+  if (encoding::encode(next.resizing) != encoding::encode(record_.resizing))
+    entry.push_back(SetResizing{next.resizing, next.shape == record_.shape ? std::nullopt : std::optional(next.shape)});
   for (const auto& [host, member] : next.members)
     if (encoding::encode(member) != encoding::encode(*record_.member(host))) entry.push_back(SetMember{member});
   entry.push_back(Open{id_, layout.guests, cause, have_met(), counts, sooner_stragglers(), is_extra(cause)});

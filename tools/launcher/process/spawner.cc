@@ -90,7 +90,6 @@ void set_mpi_variables(Spawner& spawner) {
 
 Spawner::Spawner(const JobOptions& options, const Settings& settings, std::vector<std::string> command)
     : bind_(options.bind),
-      has_several_ranks_(options.world_ranks() > 1),
       command_(std::move(command)),
       program_(find_program(command_.at(0))),
       ranks_limit_(raise_descriptor_limit(descriptors_for(options.block_of(options.host_index).count),
@@ -110,7 +109,11 @@ Spawner::Spawner(const JobOptions& options, const Settings& settings, std::vecto
   set_mpi_variables(*this);
   if (options.tasks > 0) set_variable("HALYARD_TASKS", std::to_string(options.tasks));
   if (options.command != 0) set_variable("HALYARD_MIXED_PROGRAMS", "on");
-  set_variable("PMI_SIZE", std::to_string(options.world_ranks()));
+}
+
+void Spawner::set_size(Rank ranks) {
+  has_several_ranks_ = ranks > 1;
+  set_variable("PMI_SIZE", std::to_string(ranks));
 }
 
 void Spawner::set_variable(std::string_view name, std::string_view value) {

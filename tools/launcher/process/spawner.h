@@ -39,6 +39,8 @@ class Spawner {
 
   const std::string& program() const { return program_; }  // as it was found
   void set_variable(std::string_view name, std::string_view value);
+  // Of the world whose ranks are to be started.
+  void set_size(Rank ranks);
   // With --bind, shares the cores among these ranks, or slots. Any other rank may use them all.
   void bind_cores(RankRange ranks);
   // Each of these ranks, and no other, gets the same port in all its processes, unless ports or descriptors are short.
@@ -49,7 +51,7 @@ class Spawner {
 
  private:
   bool bind_;
-  bool has_several_ranks_;
+  bool has_several_ranks_ = false;
   RankRange bound_;
   std::vector<std::string> command_;
   std::string program_;

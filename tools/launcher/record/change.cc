@@ -60,10 +60,11 @@ void carry_out(Record& record, const Open& change) {
   reopen(world, change);
   if (record.has_tasks()) return note_cut(record.cuts, change.cause);
   world.former.clear();
+  world.ranks = record.ranks;
   world.placement = change.guests;
   for (const auto& [host, member] : record.members)
     if (member.index != kNoHost)
-      world.placement.push_back({host, member.index, block_of(member.index, record.ranks, record.hosts)});
+      world.placement.push_back({host, member.index, record.shape.block_of(member.index)});
   std::ranges::sort(world.placement, {}, [](const Share& share) { return share.ranks.first; });
 }
 
@@ -99,6 +100,15 @@ void carry_out(Record& record, const DoneEarlier& change) {
 }
 
 void carry_out(Record& record, const Release& change) { record.worlds.at(change.world).stragglers.clear(); }
+
+void carry_out(Record& record, const SetResizing& change) {
+  record.resizing = change.resizing;
+  if (!change.shape) return;
+  HALYARD_ASSERT(record.worlds.at(0).closed && record.recut.is_possible());
+  record.take_shape(*change.shape);
+}
+
+void carry_out(Record& record, const RecutFacts& facts) { record.recut = facts; }
 
 void carry_out(Record& record, const NoteFlaw& change) { record.flaw = change.flaw; }
 

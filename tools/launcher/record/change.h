@@ -61,6 +61,13 @@ struct Release {
   HALYARD_FIELDS(world)
 };
 
+// A new shape comes only in the entry that opens an incarnation, ahead of the members' new indices.
+struct SetResizing {
+  Resizing resizing;
+  std::optional<Shape> shape{};
+  HALYARD_FIELDS(resizing, shape)
+};
+
 struct NoteFlaw {
   std::string flaw;
   HALYARD_FIELDS(flaw)
@@ -82,7 +89,7 @@ struct End {
 };
 
 using Change = std::variant<SetMember, Departure, Refusal, SetKeepers, AskToMove, Close, Open, Release, NoteFlaw, End,
-                            CatalogChange, PlaceTask, TaskEnding, DoneEarlier, NoteFailure, NoteDoubt>;
+                            CatalogChange, PlaceTask, TaskEnding, DoneEarlier, NoteFailure, NoteDoubt, SetResizing, RecutFacts>;
 using Entry = std::vector<Change>;  // what makes one version from the one before
 
 void advance(Record& record, const Entry& entry);

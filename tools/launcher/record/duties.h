@@ -48,6 +48,9 @@ class Duties {
 
   // These are about the incarnation that was last started, and do nothing once another has been placed here.
   void note_phase(WorldReport::Phase phase);
+  void note_progress(WorldReport::Progress progress) {
+    if (report_.incarnation == started_) report_.progress = std::max(report_.progress, progress);
+  }
   void note_failure(const Cause& cause);
   void note_overdue();
   void note_lack_of_memory() { report_.lacked_memory |= report_.incarnation == started_; }

@@ -59,6 +59,13 @@ void Record::note_progress(WorldId id) {
     if (const auto found = members.find(share.host); found != members.end()) found->second.blames = 0;
 }
 
+void Record::take_shape(const Shape& next) {
+  shape = next;
+  ranks = shape.ranks();
+  hosts = shape.hosts();
+  commands.assign(hosts, uint64_t{commands.at(0)});
+}
+
 // Evenly spread, since adjacent hosts tend to fail together.
 std::vector<HostIndex> first_keepers(HostIndex hosts) {
   std::vector<HostIndex> indices(std::min<size_t>(hosts, kMostKeepers));
@@ -66,15 +73,17 @@ std::vector<HostIndex> first_keepers(HostIndex hosts) {
   return indices;
 }
 
-Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, const Tasks& tasks) {
+Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, const Tasks& tasks, const HostRange& range) {
   Record record{.job = job, .version = 1, .ranks = ranks, .hosts = static_cast<HostIndex>(founders.size())};
+  record.shape = Shape::even(ranks, record.hosts);
+  record.resizing.range = range;
   World& world = record.worlds[0] = {.ranks = ranks};
   for (HostIndex index = 0; index < record.hosts; ++index) {
     const Applicant& founder = founders[index];
     record.restarts = std::max(record.restarts, founder.restarts);
     record.commands.push_back(founder.command);
     record.members[founder.contact.token] = {.applicant = founder, .index = index, .proven = true};
-    world.placement.push_back({founder.contact.token, index, block_of(index, ranks, record.hosts)});
+    world.placement.push_back({founder.contact.token, index, record.shape.block_of(index)});
   }
   record.input_host = founders.front().contact.token;
   record.input = founders.front().input;

@@ -8,6 +8,7 @@
 #include "base/time.h"
 #include "launcher/core/blocks.h"
 #include "launcher/record/catalog/catalog.h"
+#include "launcher/record/shape.h"
 #include "launcher/record/tasks.h"
 
 namespace halyard::launcher::record {
@@ -119,7 +120,7 @@ struct Cut {
 struct Record {
   JobId job = 0;
   Version version = 0;
-  Rank ranks = 0;
+  Rank ranks = 0;  // these two are those of `shape`
   HostIndex hosts = 0;
   uint32_t restarts = 0;           // the most that any founder allows
   std::vector<uint64_t> commands;  // for each index, its founder's Applicant::command
@@ -138,8 +139,11 @@ struct Record {
   // The ending of a job without restarts, while it is put off so that groups which have lost nobody can go on saving.
   std::optional<Cause> failure;
   std::optional<Cause> ending;  // with the status of every launcher; no version follows it
+  Shape shape;
+  Resizing resizing;
+  RecutFacts recut;
   HALYARD_FIELDS(job, version, ranks, hosts, restarts, commands, input_host, input, members, keepers, worlds,
-                 departures, refusals, cuts, tasks, catalog, flaw, doubt, failure, ending)
+                 departures, refusals, cuts, tasks, catalog, flaw, doubt, failure, ending, shape, resizing, recut)
 
   bool has_tasks() const { return tasks.count > 0; }
   // The job goes on after a failure, by a restart or with its other tasks.
@@ -155,11 +159,14 @@ struct Record {
   bool saves_in_vain(const World& world, const Cause& cause) const;
   // A world has saved work that no earlier incarnation had.
   void note_progress(WorldId world);
+  // Its hosts must all have one command. The members keep their indices until they are given others.
+  void take_shape(const Shape& next);
 };
 
 std::vector<HostIndex> first_keepers(HostIndex hosts);
 // The first version, which every founder works out for itself. `founders` are in the order of their indices.
-Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, const Tasks& tasks = {});
+Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, const Tasks& tasks = {},
+ const HostRange& range = {});
 
 // The id that an incarnation's ranks put in their handshakes and datagrams, so that nothing crosses to another.
 // The upper half, which users see, is the same for all of a world's, and the lower counts them.

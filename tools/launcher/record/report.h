@@ -52,11 +52,14 @@ struct WorldReport {
     kUnsaved,   // a move would lose work, and no save is to come: the ranks have no loop, or wait in halyard_finalize
     kStanding,  // every loop has saved for the move `move`, and stands still
   };
+  // The furthest that some rank has come in any checkpoint object.
+  enum class Progress : uint8_t { kNone, kRestored, kStepping };
 
   WorldId world = 0;
   Incarnation incarnation = 0;                  // the latest that was placed here; all but the next field are about it
   Incarnation oldest_process = kNoIncarnation;  // the earliest that still has a process here
   Phase phase = Phase::kStarting;
+  Progress progress = Progress::kNone;
   // The ranks' own detector would notice a failure: halyard_init has returned in each, none has finalized or ended,
   // none has heard of a failure, and the incarnation is open. A full link may starve a lease, and must fail nobody.
   bool watched = false;
@@ -74,7 +77,7 @@ struct WorldReport {
   bool keeps_local_file = false;  // as in Report::Kind
   bool lacked_memory = false;     // for a snapshot, a part or a shard
   std::optional<Standstill> standstill;
-  HALYARD_FIELDS(world, incarnation, oldest_process, phase, watched, congested, waits_in_init, is_overdue, move,
+  HALYARD_FIELDS(world, incarnation, oldest_process, phase, progress, watched, congested, waits_in_init, is_overdue, move,
                  readiness, failure, silent, works_apart, computes, keeps_local_file, lacked_memory, standstill)
 
   bool is_busy() const { return readiness == Readiness::kBusy || readiness == Readiness::kHeldUp; }
@@ -105,6 +108,8 @@ struct HostReport {
   bool is_slow = false;      // it holds the job back, and would yield to a spare
   bool lacks_ports = false;  // processes that cannot be killed hold some that its ranks need
   std::vector<DrainRequest> drains;
+  std::vector<ResizeRequest> resizes;
+  RecutFacts recut;  // as its ranks have said, in any incarnation
   std::optional<Cause> ending;  // the whole job is to end, as after Ctrl-C
   std::string flaw;             // why the job cannot succeed, though it may as well finish
   std::string doubt;            // why it can at best end with kFileInDoubtStatus
@@ -114,7 +119,7 @@ struct HostReport {
   bool doubts_ledger = false;   // that may be another command's, so no task is to begin
   std::optional<LedgerReport> ledger{};
   StoreReport store;
-  HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, lacks_ports, drains, ending, flaw, doubt, objection,
+  HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, lacks_ports, drains, resizes, recut, ending, flaw, doubt, objection,
                  has_input, done_earlier, doubts_ledger, ledger, store)
 
   const WorldReport* of(WorldId world) const {

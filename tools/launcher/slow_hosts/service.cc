@@ -156,7 +156,8 @@ void Service::review() {
 }
 
 void Service::follow(const Record& record) {
-  const std::vector<Token> before = std::exchange(holders_, holders_of(record));
+  std::vector<Token> before = std::exchange(holders_, holders_of(record));
+  before.resize(holders_.size());
   world_ = record.worlds.at(0);
   free_spares_ = std::ranges::count_if(record.members, [&](const auto& each) {
     return record.restarts > 0 && each.second.index == kNoHost && each.second.stays() && !each.second.shunned;

@@ -75,6 +75,10 @@ void Store::set_record(std::shared_ptr<const record::Record> record, Time now) {
     const auto world = record->worlds.find(each.world);
     return world == record->worlds.end() || world->second.incarnation != each.incarnation;
   });
+  // The digest of a rank's cells says nothing of another block.
+  if (record->resizing.count != context_.record->resizing.count)
+    for (auto& [object, ranks] : notes_)
+      for (auto& [rank, notes] : ranks) notes.exchanges[0].carried = notes.exchanges[1].carried = 0;
   context_.record = std::move(record);
   context_.now = now;
   std::erase_if(

@@ -37,6 +37,7 @@ Admission::Admission(const Host& host, const Start& start, LocalRanks& ranks, Ti
       gather_(host.gathers, start.job, start.world.hosts(),
               {.on_gathered = std::bind_front(&Admission::on_gathered, this), .on_absence = [] {}},
               std::move(baseline)) {
+  copy_bytes(std::as_bytes(std::span(cuts_)), {page_.data() + sizeof(LauncherPage), page_.size() - sizeof(LauncherPage)});
   std::map<Token, size_t> numbers;
   std::vector<PmiServer::Run> layout;
   layout.reserve(start.world.placement.size());
@@ -91,7 +92,7 @@ void Admission::contribute() {
   own_.clear();
   for (const auto& [rank, process] : ranks_.processes()) {
     Endpoint endpoint = process.application().endpoint;
-    endpoint.set_host(number_, host_.options.host_of(rank));
+    endpoint.set_host(number_, host_.options.tasks > 0 ? host_.options.home_in_task(rank) : start_.shape.home_of(rank));
     endpoint.launcher_id = launcher_id_of(host_.token);
     endpoint.incarnation = 0;
     own_.push_back({rank, process.application().failure_timeout_ms, endpoint, process.application().program,

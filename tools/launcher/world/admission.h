@@ -76,7 +76,8 @@ class Admission {
   std::vector<Bytes> mpi_ports_;
   HostIndex number_;  // by which the ranks know this host; a task counts its own from 0, as a small job does
   mesh::Gather gather_;
-  Fd page_file_ = make_memory_file("halyard-flags", sizeof(LauncherPage));
+  const std::vector<int64_t> cuts_ = words_of_cuts(start_.shape.cuts);
+  Fd page_file_ = make_memory_file("halyard-flags", sizeof(LauncherPage) + cuts_.size() * sizeof(int64_t));
   Mapping page_{page_file_, Mapping::Access::kReadWrite};
   State state_ = State::kAwaitingRanks;
   std::vector<Entry> own_;  // with what only this host needs

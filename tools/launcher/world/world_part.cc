@@ -27,6 +27,13 @@ std::string_view name_of(Milestone milestone) {
   return index < kNames.size() ? kNames[index] : "unknown";
 }
 
+// A report comes without its descriptor if none is free.
+std::string obstacle_in(const Fd& file) {
+  std::array<char, 200> text{};
+  const ssize_t bytes = file ? pread(file.get(), text.data(), text.size(), 0) : 0;
+  return bytes > 0 ? std::string(text.data(), bytes) : "its state cannot be cut anew";
+}
+
 bool is_in_init(const RankProcess& process) {
   return process.stage() == Stage::kWaiting || process.stage() == Stage::kWelcomed;
 }
@@ -74,6 +81,7 @@ WorldPart::Run::Run(WorldPart& part, Start its_start)
 void WorldPart::update(const Record& record, const Circumstances& circumstances) {
   const record::World& world = world_in(record, id_);
   keeps_seats_ = keeps_seats(record, id_, host_.token);
+  is_reshaped_ = run_ && run_->start.resizings != record.resizing.count;
   const auto follow_orders = [&] {
     for (Duties::Order order; (order = duties_.review(record, facts(world, circumstances))) != Duties::Order::kNone;) {
       if (order == Duties::Order::kStart) start(record);
@@ -198,7 +206,10 @@ void WorldPart::start(const Record& record) {
   run_ = std::make_unique<Run>(
       *this, Start{world, record.job, job_id_of(record, id_), index, std::move(ranks), record.outlives_failures(),
                    record.restarts > 0 && record.hosts > 1 && !record.has_tasks(),
-                   std::ranges::any_of(record.cuts, [&](const record::Cut& cut) { return cut.divides(world); })});
+                   std::ranges::any_of(record.cuts, [&](const record::Cut& cut) { return cut.divides(world); }),
+ record.shape, record.resizing.count});
+  is_reshaped_ = false;
+  host_.processes.spawner.set_size(world.ranks);
   if (run_->start.keeps_ports) host_.processes.spawner.reserve_ports(run_->start.ranks, host_.settings.ports);
   ranks_.seat(run_->start.ranks);
   for (const Rank rank : run_->start.ranks) {
@@ -285,7 +296,7 @@ std::vector<Verdict> WorldPart::verdicts_for(const Cause& cause) const {
 // Until the next placement is known, its rank is taken to stay.
 bool WorldPart::may_rejoin(const RankProcess& process, const record::World& world) const {
   return process.rejoin() != Rejoin::kNever && !process.killed() && !run_->fault_finder.must_go(process) && !notice_ &&
-         (world.closed || world.runs_on(process.rank(), host_.token) || keeps_seats_);
+         !is_reshaped_ && (world.closed || world.runs_on(process.rank(), host_.token) || keeps_seats_);
 }
 
 // Sets each process's time to be killed, and answers those that wait for what will not come.
@@ -305,6 +316,10 @@ void WorldPart::limit_processes(const Record& record, const record::World& world
     if (!stop && circumstances.has_lease && may_rejoin(process, world)) {
       const bool is_ready = process.rejoin() == Rejoin::kBetween;
       process.kill_at(is_ready ? kNever : run_->closed_at + host_.settings.startup_timeout);
+      continue;
+    }
+    if (is_reshaped_ && process.rejoin() == Rejoin::kBetween) {
+      process.kill();
       continue;
     }
     if (world.move != 0 && !record.ending && process.held_up_by() == world.move) run_->went_on_at[rank] = now();
@@ -361,7 +376,13 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
       return run_->admission.refuse_as_overdue(process);
     case Report::Kind::kInitialized:
       return host_.output.events().record("joined {} {}", rank, run_->start.world.shown);
+    case Report::Kind::kRecut:
+      recut_.has_saved = true;
+      if (recut_.obstacle.empty() && report.step != 0) recut_.obstacle = obstacle_in(attachment);
+      return;
     case Report::Kind::kMilestone:
+      if (report.milestone == Milestone::kRestored) duties_.note_progress(WorldReport::Progress::kRestored);
+      if (report.milestone == Milestone::kStepping) duties_.note_progress(WorldReport::Progress::kStepping);
       return host_.output.events().record("{} {} {}", name_of(report.milestone), rank, report.step);
     case Report::Kind::kPage:
       run_->step_watch.on_page(rank, attachment);

@@ -54,6 +54,7 @@ class WorldPart final : LocalRanks::Listener {
   LocalRanks& ranks() { return ranks_; }
   bool was_aborted() const { return run_ && run_->fault_finder.was_aborted(); }
   const std::string& doubt() const { return doubt_; }  // as in HostReport
+  const record::RecutFacts& recut_facts() const { return recut_; }
   bool keeps_checkpoints() const { return ranks_.count(&RankProcess::keeps_checkpoints) > 0; }
 
  private:
@@ -137,6 +138,8 @@ class WorldPart final : LocalRanks::Listener {
   std::optional<Duration> set_up_;  // how long the first rank here took to reach halyard_init
   std::optional<Notice> notice_;
   std::string doubt_;
+  record::RecutFacts recut_;
+  bool is_reshaped_ = false;  // since the latest start here, so that no process can serve again
   bool keeps_local_file_ = false;
   Timer output_check_{host_.loop};
   Timer cut_check_{host_.loop};

@@ -1,0 +1,293 @@
+#include "launcher/planner/resize_plan.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "launcher/planner/layout.h"
+
+namespace halyard::launcher::record {
+namespace {
+
+using Progress = WorldReport::Progress;
+
+// A job that is running is stopped for spares only if they add a twentieth to it, or fill its range.
+constexpr HostIndex kHostsPerSpareWorthAMove = 20;
+// A kill or a hang may be an accident, or the new shape's want of memory.
+constexpr uint32_t kFailuresThatEndATrial = 3;
+
+const World& only_world(const Record& record) { return record.worlds.at(0); }
+
+const Resizing::Trial* trial_of(const Record& record) {
+  const std::optional<Resizing::Trial>& trial = record.resizing.trial;
+  return trial && only_world(record).progressed_in < trial->since ? &*trial : nullptr;
+}
+
+bool is_starting_a_trial(const Record& record) { return trial_of(record) && !trial_of(record)->has_started; }
+
+size_t count_hosts_that(const Situation& situation, auto holds) {
+  return std::ranges::count_if(only_world(situation.record).hosts(), [&](Token host) {
+    const WorldReport* report = situation.report_of(host, 0);
+    return report && holds(*report);
+  });
+}
+
+size_t count_hosts_at(const Situation& situation, Progress least) {
+  return count_hosts_that(situation, [&](const WorldReport& report) { return report.progress >= least; });
+}
+
+// Empty if there is none. A smaller group's checkpoint may be an earlier job's, of which no save has told.
+std::string obstacle_to_resizing(const Situation& situation) {
+  const Record& record = situation.record;
+  if (record.has_tasks()) return "a pool of tasks grows and shrinks with its machines";
+  if (record.restarts == 0) return "the job was not started with --restarts";
+  if (std::ranges::min(record.commands) != std::ranges::max(record.commands)) return "its hosts run different commands";
+  if (const std::string* objection = situation.objection()) return *objection;
+  if (!record.recut.obstacle.empty()) return record.recut.obstacle;
+  for (const auto& [id, object] : record.catalog.of(0).objects)
+    if (object.is_accepted() && std::cmp_not_equal(object.saved->checkpoint.members, object.saved->checkpoint.world_ranks))
+      return "a group that is not the whole job keeps a checkpoint";
+  return "";
+}
+
+std::optional<Layout> lay_out_as(const Situation& situation, const Shape& shape) {
+  Record record{.members = situation.record.members};
+  record.commands = situation.record.commands;
+  record.take_shape(shape);
+  return lay_out({record, situation.survey, situation.periods});
+}
+
+HostIndex count_usable_hosts(const Situation& situation) {
+  return std::ranges::count_if(situation.record.members, [&](const auto& each) {
+    const Member& member = each.second;
+    return member.stays() && !member.stalled && !situation.avoids(member) &&
+           (member.index != kNoHost || situation.hears(each.first));
+  });
+}
+
+// A large prime factor would cut a grid into thin slabs. The hosts that are left over serve as spares.
+bool cuts_well(int64_t ranks) {
+  const auto largest = std::max<int64_t>(13, std::llround(2 * std::cbrt(ranks)));
+  for (int64_t factor = 2; factor <= largest; ++factor)
+    while (ranks % factor == 0) ranks /= factor;
+  return ranks == 1;
+}
+
+// Each host keeps as many ranks as it has, whichever index it then gets.
+std::optional<Shape> shape_in_range(const Situation& situation) {
+  const Record& record = situation.record;
+  const HostRange& range = record.resizing.range;
+  if (range.most == 0) return std::nullopt;
+  const HostIndex usable = std::clamp(count_usable_hosts(situation), range.least, range.most);
+  if (usable == record.hosts) return std::nullopt;
+  HostIndex hosts = usable;
+  while (hosts > range.least && hosts != record.hosts && !cuts_well(int64_t{hosts} * range.ranks_each)) --hosts;
+  const bool gains_little =
+      hosts >= record.hosts && (hosts - record.hosts) * kHostsPerSpareWorthAMove < record.hosts && hosts != range.most;
+  if (hosts == record.hosts || gains_little || std::ranges::count(record.resizing.failed, hosts) > 0)
+    return std::nullopt;
+  std::vector<Rank> counts(hosts, range.ranks_each);
+  const std::optional<Layout> layout = lay_out_as(situation, Shape::of(counts));
+  if (!layout) return std::nullopt;
+  for (HostIndex index = 0; index < hosts; ++index)
+    if (const Member* holder = record.member(layout->holders[index]); holder && holder->index != kNoHost)
+      counts[index] = record.shape.count_of(holder->index);
+  return Shape::of(counts);
+}
+
+// With only a number of hosts, each gets as many ranks as the hosts have now, on average.
+Shape shape_asked_by(const ResizeRequest& request, const Record& record) {
+  if (!request.shape.ends.empty()) return request.shape;
+  const HostIndex hosts = request.hosts != 0 ? request.hosts : std::min<HostIndex>(record.hosts, request.ranks);
+  const int64_t scaled = std::min<int64_t>((int64_t{record.ranks} * hosts + record.hosts / 2) / record.hosts, INT32_MAX);
+  Shape shape = hosts == 0 ? Shape{record.shape.ends}
+                           : Shape::even(request.ranks != 0 ? request.ranks : static_cast<Rank>(scaled), hosts);
+  shape.cuts = request.shape.cuts;
+  return shape;
+}
+
+bool has_a_block_for_each_rank(const GridCuts& axes, Rank ranks) {
+  double blocks = 1;
+  for (const std::vector<int64_t>& lengths : axes) {
+    if (std::ranges::any_of(lengths, [](int64_t length) { return length < 1 || length >> 48 != 0; })) return false;
+    blocks *= static_cast<double>(lengths.size());
+  }
+  return !axes.empty() && axes.size() <= 3 && blocks == ranks;
+}
+
+// Empty if there is none.
+std::string fault_of(const Shape& shape, const Situation& situation) {
+  const Record& record = situation.record;
+  for (HostIndex index = 0; index < shape.hosts(); ++index)
+    if (const Rank count = shape.count_of(index); count < 1 || count > kMostRanksByResizing)
+      return fmt::format("each host must get from 1 to {} ranks", kMostRanksByResizing);
+  for (const GridCuts& axes : shape.cuts)
+    if (!has_a_block_for_each_rank(axes, shape.ranks()))
+      return fmt::format("the cuts must make one block for each of the {} ranks, on at most three axes", shape.ranks());
+  // One host needs no lease, and so could not be told from a host that has been cut off.
+  if ((shape.hosts() == 1) != (record.hosts == 1))
+    return record.hosts == 1 ? "a job on one host takes in no other" : "a job on several hosts needs at least two";
+  if (const HostIndex usable = count_usable_hosts(situation); usable < shape.hosts())
+    return fmt::format("it has {} machines that can run ranks; start others with --spare", usable);
+  return "";
+}
+
+Entry answering(const Record& record, uint64_t request, std::string refusal) {
+  Resizing next = record.resizing;
+  if (next.wish && next.wish->id == request) next.wish.reset();
+  next.answer(request, std::move(refusal));
+  return {SetResizing{std::move(next)}};
+}
+
+Entry plan_trial(const Situation& situation) {
+  const Record& record = situation.record;
+  if (!record.resizing.trial) return {};
+  const bool is_over = !trial_of(record);
+  if (!is_over && (record.resizing.trial->has_started ||
+                   count_hosts_at(situation, Progress::kStepping) < only_world(record).hosts().size()))
+    return {};
+  Resizing next = record.resizing;
+  next.trial->has_started = true;
+  next.answer(std::exchange(next.trial->request, 0), "");
+  if (is_over) next.trial.reset();
+  return {SetResizing{std::move(next)}};
+}
+
+Entry plan_wish(const Situation& situation, const ResizeRequest& wish) {
+  std::string refusal = obstacle_to_resizing(situation);
+  if (refusal.empty() && situation.is_settled()) refusal = fault_of(wish.shape, situation);
+  const auto will_not_save = [](const WorldReport& each) { return each.readiness == WorldReport::Readiness::kUnsaved; };
+  if (refusal.empty() && count_hosts_that(situation, will_not_save) == only_world(situation.record).hosts().size())
+    refusal = "its ranks are in no checkpoint loop";
+  return refusal.empty() ? Entry() : answering(situation.record, wish.id, std::move(refusal));
+}
+
+Entry plan_request(const Situation& situation, ResizeRequest request) {
+  const Record& record = situation.record;
+  std::string refusal = obstacle_to_resizing(situation);
+  if (refusal.empty() && request.based_on.value_or(record.resizing.count) != record.resizing.count)
+    refusal = "its shape has changed since this one was chosen";
+  if (refusal.empty() && request.hosts > record.members.size())
+    refusal = fmt::format("it has {} machines; start others with --spare", record.members.size());
+  if (!refusal.empty()) return answering(record, request.id, std::move(refusal));
+  request.shape = shape_asked_by(request, record);
+  if (request.shape == record.shape) return answering(record, request.id, "");
+  if (!(refusal = fault_of(request.shape, situation)).empty())
+    return situation.is_settled() ? answering(record, request.id, std::move(refusal)) : Entry();
+  Resizing next = record.resizing;
+  next.wish = std::move(request);
+  return {SetResizing{std::move(next)}};
+}
+
+// Or the job would at once take in again the hosts that it was told to give up.
+HostRange range_after(const ResizeRequest& wish, const Record& record) {
+  HostRange range = record.resizing.range;
+  const HostIndex hosts = wish.shape.hosts();
+  if (range.most == 0) return range;
+  if (wish.ranks != 0) range.ranks_each = wish.shape.count_of(0);
+  range.least = std::min(range.least, hosts);
+  range.most = hosts < record.hosts ? hosts : std::max(range.most, hosts);
+  return range;
+}
+
+void change_shape(Record& next, const Shape& shape, bool goes_back) {
+  next.resizing.count += 1;
+  next.resizing.has_gone_back = goes_back;
+  next.resizing.most_hosts = std::max(next.resizing.most_hosts, next.hosts);
+  next.take_shape(shape);
+}
+
+// A host that has never worked is likelier to be at fault, and has rules of its own.
+bool may_be_fault_of_shape(const Record& record, const Cause& cause) {
+  const Member* culprit = record.member(cause.host);
+  return (cause.kind == Cause::Kind::kExit || cause.kind == Cause::Kind::kVerdict) && (!culprit || culprit->proven);
+}
+
+}  // namespace
+
+Entry plan_recut_facts(const Situation& situation) {
+  const RecutFacts& known = situation.record.recut;
+  if (!known.obstacle.empty()) return {};
+  RecutFacts facts = known;
+  for (const auto& [host, seen] : situation.survey.hosts) {
+    facts.has_saved |= seen.report.recut.has_saved;
+    if (facts.obstacle.empty()) facts.obstacle = seen.report.recut.obstacle;
+  }
+  return facts.has_saved == known.has_saved && facts.obstacle.empty() ? Entry() : Entry{std::move(facts)};
+}
+
+// One at a time, so that each is weighed against the shape that the one before has left.
+Entry plan_resizing(const Situation& situation) {
+  const Record& record = situation.record;
+  if (Entry entry = plan_trial(situation); !entry.empty()) return entry;
+  if (record.resizing.wish) return plan_wish(situation, *record.resizing.wish);
+  if (is_starting_a_trial(record)) return {};
+  for (const auto& [host, seen] : situation.survey.hosts)
+    for (const ResizeRequest& request : seen.report.resizes)
+      if (situation.hears(host) && record.member(host) && !record.resizing.answer_to(request.id))
+        return plan_request(situation, request);
+  return {};
+}
+
+std::optional<Cause> reason_to_resize(const Situation& situation) {
+  const Record& record = situation.record;
+  const std::optional<ResizeRequest>& wish = record.resizing.wish;
+  if ((!wish && record.resizing.range.most == 0) || is_starting_a_trial(record) ||
+      !obstacle_to_resizing(situation).empty())
+    return std::nullopt;
+  if (wish) return Cause{.kind = Cause::Kind::kMove, .text = wish->why};
+  const std::optional<Shape> shape = shape_in_range(situation);
+  if (!shape) return std::nullopt;
+  return Cause{.kind = Cause::Kind::kMove,
+               .text = shape->hosts() > record.hosts ? "spares have come" : "the job has fewer machines than it had"};
+}
+
+Cause account_on_trial(const Situation& situation, Cause account) {
+  if (situation.record.has_tasks() || !is_starting_a_trial(situation.record)) return account;
+  const World& world = only_world(situation.record);
+  const bool has_restored = count_hosts_at(situation, Progress::kRestored) > 0;
+  const auto has_finished = [&](Token host) { return situation.has_finished(host, 0); };
+  if (account.kind == Cause::Kind::kNone && !has_restored && std::ranges::all_of(world.hosts(), has_finished))
+    return {.kind = Cause::Kind::kExit, .text = "the ranks have exited without going on from the checkpoint"};
+  const bool has_begun = account.exit_status == 0 ? has_restored : count_hosts_at(situation, Progress::kStepping) > 0;
+  if (account.is_final() && account.kind != Cause::Kind::kInterrupt && !has_begun) account.kind = Cause::Kind::kExit;
+  return account;
+}
+
+bool go_back_if_failed(const Situation& situation, const Cause& cause, bool is_last, Record& next) {
+  const Record& record = situation.record;
+  const Resizing::Trial* trial = trial_of(record);
+  if (!trial || cause.kind == Cause::Kind::kMove) return false;
+  const bool has_failed = may_be_fault_of_shape(record, cause) &&
+                          (cause.is_programs_error() || trial->failures + 1 >= kFailuresThatEndATrial);
+  if (!(has_failed || is_last) || !record.recut.is_possible() || !lay_out_as(situation, trial->former)) return false;
+  Resizing& resizing = next.resizing;
+  resizing.answer(trial->request, fmt::format("with {}, {}; so the job has gone back to {}", record.shape.text(),
+                                              cause.text, trial->former.text()));
+  if (record.hosts != trial->former.hosts()) resizing.failed.push_back(record.hosts);
+  resizing.range = trial->former_range;
+  resizing.trial.reset();
+  change_shape(next, trial->former, true);
+  return true;
+}
+
+void take_wanted_shape(const Situation& situation, const Cause& cause, Record& next) {
+  const Record& record = situation.record;
+  Resizing& resizing = next.resizing;
+  if (trial_of(record)) resizing.trial.value().failures += may_be_fault_of_shape(record, cause);
+  if (!record.recut.is_possible() || !obstacle_to_resizing(situation).empty()) return;
+  const Situation after{next, situation.survey, situation.periods};
+  const std::optional<Shape> shape = resizing.wish ? resizing.wish->shape : shape_in_range(after);
+  if (!shape || !lay_out_as(after, *shape)) return;
+  // The shape to go back to is the latest that has saved.
+  Resizing::Trial trial = trial_of(record) ? *trial_of(record) : Resizing::Trial{record.shape, resizing.range};
+  resizing.answer(trial.request, fmt::format("the job has gone on to {} before it could step", shape->text()));
+  resizing.trial = {std::move(trial.former), trial.former_range, only_world(record).incarnation + 1};
+  if (const std::optional<ResizeRequest> wish = std::exchange(resizing.wish, std::nullopt)) {
+    resizing.trial->request = wish->id;
+    resizing.range = range_after(*wish, record);
+  }
+  change_shape(next, *shape, false);
+}
+
+}  // namespace halyard::launcher::record

@@ -1,0 +1,44 @@
+#include "launcher/record/shape.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+namespace halyard::launcher::record {
+
+Shape Shape::even(Rank ranks, HostIndex hosts) {
+  Shape shape;
+  for (HostIndex index = 0; index < hosts; ++index) shape.ends.push_back(halyard::block_of(index, ranks, hosts).end());
+  return shape;
+}
+
+Shape Shape::of(std::span<const Rank> counts, std::vector<GridCuts> cuts) {
+  Shape shape{std::vector<Rank>(counts.size()), std::move(cuts)};
+  std::partial_sum(counts.begin(), counts.end(), shape.ends.begin());
+  return shape;
+}
+
+RankRange Shape::block_of(HostIndex index) const {
+  const Rank first = index == 0 ? 0 : ends.at(index - 1);
+  return {first, ends.at(index) - first};
+}
+
+HostIndex Shape::home_of(Rank rank) const { return std::ranges::upper_bound(ends, rank) - ends.begin(); }
+
+std::string Shape::text() const {
+  return fmt::format("{} rank{} on {} host{}", ranks(), ranks() == 1 ? "" : "s", hosts(), hosts() == 1 ? "" : "s");
+}
+
+const Resizing::Answer* Resizing::answer_to(uint64_t request) const {
+  const auto found = std::ranges::find(answers, request, &Answer::request);
+  return found == answers.end() ? nullptr : &*found;
+}
+
+void Resizing::answer(uint64_t request, std::string refusal) {
+  constexpr size_t kMostKept = 64;
+  if (request == 0) return;
+  if (answers.size() == kMostKept) answers.erase(answers.begin());
+  answers.push_back({request, std::move(refusal)});
+}
+
+}  // namespace halyard::launcher::record
