@@ -78,7 +78,8 @@ halyard_status halyard_grid_create(halyard_group handle, const halyard_grid_opti
   return guarded([&] {
     Group& group = process().group(handle);
     halyard_grid& result = required(grid, "grid");
-    const halyard_grid_options options = checkpoint::with_cuts(group, checked_struct(given, "options", "halyard_grid_options"));
+    const halyard_grid_options options =
+        checkpoint::with_cuts(group, checked_struct(given, "options", "halyard_grid_options"));
     checked_choice(options.order, HALYARD_ORDER_FORTRAN, "an order of arrays");
     checked_choice(options.placement, HALYARD_PLACE_FIRST_FASTEST, "a placement");
     NewHandle reserved;

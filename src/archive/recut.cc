@@ -324,7 +324,9 @@ std::optional<std::string> obstacle_to_recut(const Cut& found, const Cut& wanted
     return fmt::format("{}; it cannot be cut anew, since {}", difference(found, wanted).value_or("has other blocks"),
                        words);
   };
-  const auto since = [&](const std::string& name, std::string_view words) { return because(fmt::format("{} {}", name, words)); };
+  const auto since = [&](const std::string& name, std::string_view words) {
+    return because(fmt::format("{} {}", name, words));
+  };
   if (const std::optional<std::string> words = obstacle_in(wanted.layout)) return because(*words);
   if (found.layout.has_tail()) return because(kHasFunctions);
   const std::vector<Piece> held = pieces_in(found.layout), kept = pieces_in(wanted.layout);

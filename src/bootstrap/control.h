@@ -54,7 +54,8 @@ struct Report {
     kMustNotRestart,  // it is being told of a mistake that a restart could hide, so its exit with an error is final
     kWrongLevels,     // its time levels have been refused, which breaks its group; a restart could hide that too
     kDirectoryStalled,  // a shared directory does not answer it, and does answer another member
-    kRecut,  // ahead of a save: a `step` of 1 says that no other shape can go on from it, and it carries a file with why
+    kRecut,  // ahead of a save: a `step` of 1 says that no other shape can go on from it, and it carries a file with
+             // why
   };
 
   Kind kind{};

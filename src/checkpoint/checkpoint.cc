@@ -366,8 +366,13 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
     SnapshotBarrier::Outcome barrier;
     uint64_t distance, flush_error, first_warner;
     RecutVote::Words recut;
-  } vote{Unanimous(position), Unanimous(siblings), met, outcome_.distance, static_cast<uint64_t>(files.error), warner,
- recut_vote_.cast(storage_->layout(), files.notes)};
+  } vote{Unanimous(position),
+         Unanimous(siblings),
+         met,
+         outcome_.distance,
+         static_cast<uint64_t>(files.error),
+         warner,
+         recut_vote_.cast(storage_->layout(), files.notes)};
   messenger_.maximum(vote);
   const OwnWork work(session_);
   if (!vote.position.holds())

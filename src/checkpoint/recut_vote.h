@@ -12,7 +12,7 @@ class RecutVote {
  public:
   // The members take the maximum of these.
   struct Words {
-    uint64_t first_objector = 0;  // the complement of a member
+    uint64_t first_objector = 0;     // the complement of a member
     uint64_t have_others_files = 0;  // some member but the first has a file that it writes by place
     Unanimous files;                 // the names of those
   };

@@ -36,9 +36,11 @@ std::vector<GridCuts> parse_cuts(std::string_view text) {
 }  // namespace
 
 void add_resize_command(CLI::App& app) {
-  const auto request = std::make_shared<ResizeRequest>(ResizeRequest{.why = "halyard resize has asked for another shape"});
+  const auto request =
+      std::make_shared<ResizeRequest>(ResizeRequest{.why = "halyard resize has asked for another shape"});
   const auto pid = std::make_shared<pid_t>();
-  CLI::App* command = app.add_subcommand("resize", "Give a running job other numbers of ranks or hosts, at a checkpoint");
+  CLI::App* command =
+      app.add_subcommand("resize", "Give a running job other numbers of ranks or hosts, at a checkpoint");
   CLI::Option* ranks = command->add_option("-n,--ranks", request->ranks, "How many ranks the whole job is to have")
                            ->type_name("N")
                            ->check(CLI::Range(1, 1 << 20).description(""));

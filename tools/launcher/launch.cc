@@ -46,7 +46,8 @@ void check_size_of_job(const JobOptions& options) {
     fail(HALYARD_INVALID_ARGUMENT, "--hosts must be from 1 to {}, since -n counts the ranks of the whole job",
          options.ranks);
   if (options.most_hosts != 0 && options.restarts == 0)
-    fail(HALYARD_INVALID_ARGUMENT, "--min-hosts and --max-hosts need --restarts, since the ranks start again to resize");
+    fail(HALYARD_INVALID_ARGUMENT,
+         "--min-hosts and --max-hosts need --restarts, since the ranks start again to resize");
   if (options.most_hosts != 0 &&
       (options.least_hosts < 2 || options.least_hosts > options.hosts || options.most_hosts < options.hosts))
     fail(HALYARD_INVALID_ARGUMENT, "--hosts must lie from --min-hosts to --max-hosts, and each must be at least 2");

@@ -20,7 +20,9 @@ bool is_asked_to_relay() try {
 }  // namespace
 
 Station::Station(const Host& host, Worlds& worlds)
-    : host_(host), worlds_(worlds), relays_(is_asked_to_relay() && std::max(host.options.hosts, host.options.most_hosts) > 2) {
+    : host_(host),
+      worlds_(worlds),
+      relays_(is_asked_to_relay() && std::max(host.options.hosts, host.options.most_hosts) > 2) {
   if (relays_) start_relay();
   if (host.options.hosts > 1 && host.options.tasks == 0) measure_room();
 }

@@ -32,7 +32,8 @@ DrainState look_up(const Record& record, const record::DrainRequest& request, Ma
                                       : DrainState::kHandingOver;
   const record::Departure* departure = record.departure_of(request.host);
   if (departure && !departure->lost) return DrainState::kDone;
-  return refuse(answer,
+  return refuse(
+      answer,
       "it was lost before it had handed over its checkpoints; keep the machine, and if the job fails, start it again "
       "with that machine");
 }

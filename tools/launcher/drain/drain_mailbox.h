@@ -1,8 +1,8 @@
-// How `halyard drain` and `halyard resize` talk to a launcher on its own machine. The launcher keeps a file in memory and a pipe, and the
-// command opens both through /proc. So only the same user or root can do it, from any network namespace, and it needs
-// neither a port nor the secret. The command reads in the file who holds an index, writes a request to the pipe, and
-// watches what the record says of it. A resizing is written as a DrainRequest with no host, a length, and a
-// ResizeRequest of that length, all at once.
+// How `halyard drain` and `halyard resize` talk to a launcher on its own machine. The launcher keeps a file in memory
+// and a pipe, and the command opens both through /proc. So only the same user or root can do it, from any network
+// namespace, and it needs neither a port nor the secret. The command reads in the file who holds an index, writes a
+// request to the pipe, and watches what the record says of it. A resizing is written as a DrainRequest with no host, a
+// length, and a ResizeRequest of that length, all at once.
 #pragma once
 
 #include <atomic>

@@ -56,7 +56,8 @@ void Narrator::tell_of_obstacle(const Record& record) {
   const bool wants_resizing = record.resizing.range.most != 0;
   if (wants_resizing && !record.recut.obstacle.empty() && !std::exchange(has_told_obstacle_, true) &&
       record.worlds.at(0).runs_on(0, host_.token))
-    host_.output.say(fmt::format("warning: the job keeps its {}, since {}", record.shape.text(), record.recut.obstacle));
+    host_.output.say(
+        fmt::format("warning: the job keeps its {}, since {}", record.shape.text(), record.recut.obstacle));
 }
 
 // Rank 0's output is the one that people watch, and a scheduler merges the output of all hosts. So a restart is
@@ -68,7 +69,9 @@ void Narrator::follow_world(const Record& record, const record::World& world) {
   const bool is_resized = std::exchange(resizings_, record.resizing.count) != record.resizing.count;
   if (is_resized) host_.output.events().record("resized {} {}", record.ranks, record.hosts);
   if (is_resized && is_watched)
-    host_.output.say((record.resizing.has_gone_back ? "its new shape has failed, so the job goes back to " : "the job now has ") + record.shape.text());
+    host_.output.say(
+        (record.resizing.has_gone_back ? "its new shape has failed, so the job goes back to " : "the job now has ") +
+        record.shape.text());
   for (HostIndex index = 0; is_watched && !is_resized && index < record.hosts; ++index)
     if (holders_[index] != before[index] && !is_absent(before[index]) && holders_[index] != host_.token)
       host_.output.say(fmt::format("host {} has left the job, and {} spare has taken its ranks", index,

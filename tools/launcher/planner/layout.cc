@@ -38,8 +38,7 @@ std::optional<std::vector<Share>> place_guests(const Situation& situation, const
   std::map<uint64_t, std::set<Load>> with_room;        // by command
   for (HostIndex index = 0; index < record.hosts; ++index)
     if (const Observation* seen = situation.survey.of(holders[index]); seen && seen->report.most_guests > 0)
-      with_room[record.commands[index]].emplace(record.shape.count_of(index), index,
-                                                seen->report.most_guests);
+      with_room[record.commands[index]].emplace(record.shape.count_of(index), index, seen->report.most_guests);
   std::vector<Share> guests;
   for (HostIndex home = 0; home < record.hosts; ++home) {
     if (holders[home] != kNoToken) continue;

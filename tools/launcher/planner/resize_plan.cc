@@ -45,7 +45,8 @@ std::string obstacle_to_resizing(const Situation& situation) {
   if (const std::string* objection = situation.objection()) return *objection;
   if (!record.recut.obstacle.empty()) return record.recut.obstacle;
   for (const auto& [id, object] : record.catalog.of(0).objects)
-    if (object.is_accepted() && std::cmp_not_equal(object.saved->checkpoint.members, object.saved->checkpoint.world_ranks))
+    if (object.is_accepted() &&
+        std::cmp_not_equal(object.saved->checkpoint.members, object.saved->checkpoint.world_ranks))
       return "a group that is not the whole job keeps a checkpoint";
   return "";
 }
@@ -99,7 +100,8 @@ std::optional<Shape> shape_in_range(const Situation& situation) {
 Shape shape_asked_by(const ResizeRequest& request, const Record& record) {
   if (!request.shape.ends.empty()) return request.shape;
   const HostIndex hosts = request.hosts != 0 ? request.hosts : std::min<HostIndex>(record.hosts, request.ranks);
-  const int64_t scaled = std::min<int64_t>((int64_t{record.ranks} * hosts + record.hosts / 2) / record.hosts, INT32_MAX);
+  const int64_t scaled =
+      std::min<int64_t>((int64_t{record.ranks} * hosts + record.hosts / 2) / record.hosts, INT32_MAX);
   Shape shape = hosts == 0 ? Shape{record.shape.ends}
                            : Shape::even(request.ranks != 0 ? request.ranks : static_cast<Rank>(scaled), hosts);
   shape.cuts = request.shape.cuts;

@@ -269,7 +269,8 @@ Entry WorldPlan::while_closed() {
 
   Record next = record_;
   const bool goes_back = go_back_if_failed(situation_, cause, !why_not_restart(cause).empty(), next);
-  const bool counts = cause.kind != Cause::Kind::kMove && !goes_back && !is_absent(cause.host) && !lay_blame(cause, next);
+  const bool counts =
+      cause.kind != Cause::Kind::kMove && !goes_back && !is_absent(cause.host) && !lay_blame(cause, next);
   if (const std::string_view why = why_not_restart(cause); counts && !why.empty()) return give_up(cause, why);
   if (!goes_back) avoid_failed_starts(cause, next);
   if (cause.host == host_without_memory() && situation_.has_free_spare()) next.members.at(cause.host).shunned = true;

@@ -63,8 +63,7 @@ void carry_out(Record& record, const Open& change) {
   world.ranks = record.ranks;
   world.placement = change.guests;
   for (const auto& [host, member] : record.members)
-    if (member.index != kNoHost)
-      world.placement.push_back({host, member.index, record.shape.block_of(member.index)});
+    if (member.index != kNoHost) world.placement.push_back({host, member.index, record.shape.block_of(member.index)});
   std::ranges::sort(world.placement, {}, [](const Share& share) { return share.ranks.first; });
 }
 

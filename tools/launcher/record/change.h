@@ -88,8 +88,9 @@ struct End {
   HALYARD_FIELDS(cause)
 };
 
-using Change = std::variant<SetMember, Departure, Refusal, SetKeepers, AskToMove, Close, Open, Release, NoteFlaw, End,
-                            CatalogChange, PlaceTask, TaskEnding, DoneEarlier, NoteFailure, NoteDoubt, SetResizing, RecutFacts>;
+using Change =
+    std::variant<SetMember, Departure, Refusal, SetKeepers, AskToMove, Close, Open, Release, NoteFlaw, End,
+                 CatalogChange, PlaceTask, TaskEnding, DoneEarlier, NoteFailure, NoteDoubt, SetResizing, RecutFacts>;
 using Entry = std::vector<Change>;  // what makes one version from the one before
 
 void advance(Record& record, const Entry& entry);

@@ -73,7 +73,8 @@ std::vector<HostIndex> first_keepers(HostIndex hosts) {
   return indices;
 }
 
-Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, const Tasks& tasks, const HostRange& range) {
+Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, const Tasks& tasks,
+                 const HostRange& range) {
   Record record{.job = job, .version = 1, .ranks = ranks, .hosts = static_cast<HostIndex>(founders.size())};
   record.shape = Shape::even(ranks, record.hosts);
   record.resizing.range = range;

@@ -166,7 +166,7 @@ struct Record {
 std::vector<HostIndex> first_keepers(HostIndex hosts);
 // The first version, which every founder works out for itself. `founders` are in the order of their indices.
 Record found_job(JobId job, Rank ranks, std::span<const Applicant> founders, const Tasks& tasks = {},
- const HostRange& range = {});
+                 const HostRange& range = {});
 
 // The id that an incarnation's ranks put in their handshakes and datagrams, so that nothing crosses to another.
 // The upper half, which users see, is the same for all of a world's, and the lower counts them.

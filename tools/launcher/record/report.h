@@ -77,8 +77,8 @@ struct WorldReport {
   bool keeps_local_file = false;  // as in Report::Kind
   bool lacked_memory = false;     // for a snapshot, a part or a shard
   std::optional<Standstill> standstill;
-  HALYARD_FIELDS(world, incarnation, oldest_process, phase, progress, watched, congested, waits_in_init, is_overdue, move,
-                 readiness, failure, silent, works_apart, computes, keeps_local_file, lacked_memory, standstill)
+  HALYARD_FIELDS(world, incarnation, oldest_process, phase, progress, watched, congested, waits_in_init, is_overdue,
+                 move, readiness, failure, silent, works_apart, computes, keeps_local_file, lacked_memory, standstill)
 
   bool is_busy() const { return readiness == Readiness::kBusy || readiness == Readiness::kHeldUp; }
   bool stands() const { return readiness == Readiness::kStanding || readiness == Readiness::kHeldUp; }
@@ -109,7 +109,7 @@ struct HostReport {
   bool lacks_ports = false;  // processes that cannot be killed hold some that its ranks need
   std::vector<DrainRequest> drains;
   std::vector<ResizeRequest> resizes;
-  RecutFacts recut;  // as its ranks have said, in any incarnation
+  RecutFacts recut;             // as its ranks have said, in any incarnation
   std::optional<Cause> ending;  // the whole job is to end, as after Ctrl-C
   std::string flaw;             // why the job cannot succeed, though it may as well finish
   std::string doubt;            // why it can at best end with kFileInDoubtStatus
@@ -119,8 +119,8 @@ struct HostReport {
   bool doubts_ledger = false;   // that may be another command's, so no task is to begin
   std::optional<LedgerReport> ledger{};
   StoreReport store;
-  HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, lacks_ports, drains, resizes, recut, ending, flaw, doubt, objection,
-                 has_input, done_earlier, doubts_ledger, ledger, store)
+  HALYARD_FIELDS(worlds, most_guests, notice, cannot_wait, is_slow, lacks_ports, drains, resizes, recut, ending, flaw,
+                 doubt, objection, has_input, done_earlier, doubts_ledger, ledger, store)
 
   const WorldReport* of(WorldId world) const {
     const auto found = std::ranges::find(worlds, world, &WorldReport::world);

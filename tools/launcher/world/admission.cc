@@ -37,7 +37,8 @@ Admission::Admission(const Host& host, const Start& start, LocalRanks& ranks, Ti
       gather_(host.gathers, start.job, start.world.hosts(),
               {.on_gathered = std::bind_front(&Admission::on_gathered, this), .on_absence = [] {}},
               std::move(baseline)) {
-  copy_bytes(std::as_bytes(std::span(cuts_)), {page_.data() + sizeof(LauncherPage), page_.size() - sizeof(LauncherPage)});
+  copy_bytes(std::as_bytes(std::span(cuts_)),
+             {page_.data() + sizeof(LauncherPage), page_.size() - sizeof(LauncherPage)});
   std::map<Token, size_t> numbers;
   std::vector<PmiServer::Run> layout;
   layout.reserve(start.world.placement.size());

@@ -207,7 +207,7 @@ void WorldPart::start(const Record& record) {
       *this, Start{world, record.job, job_id_of(record, id_), index, std::move(ranks), record.outlives_failures(),
                    record.restarts > 0 && record.hosts > 1 && !record.has_tasks(),
                    std::ranges::any_of(record.cuts, [&](const record::Cut& cut) { return cut.divides(world); }),
- record.shape, record.resizing.count});
+                   record.shape, record.resizing.count});
   is_reshaped_ = false;
   host_.processes.spawner.set_size(world.ranks);
   if (run_->start.keeps_ports) host_.processes.spawner.reserve_ports(run_->start.ranks, host_.settings.ports);

@@ -340,8 +340,7 @@ bool needs_layout(const Record& record, WorldId world, const Ring& ring) {
   if (stored.layouts.empty()) return true;
   const StoreLayout& layout = stored.layouts.rbegin()->second;
   return record.catalog.rings.at(layout.ring) != ring || layout.seats != seats_in(record, world, ring) ||
-         (!record.has_tasks() && layout.ranks != record.ranks) ||
-         layout.heirs != heirs_in(record, ring);
+         (!record.has_tasks() && layout.ranks != record.ranks) || layout.heirs != heirs_in(record, ring);
 }
 
 int hosts_lost_survived(const Record& record, const Saved& saved) {
