@@ -70,4 +70,22 @@ A save syncs through the program's own descriptor. Opening the file again would 
 | Python | 0.55 to 0.61 | 0.10 to 0.14 | 0.12 to 0.18 |
 
 The old save started a thread for each file. The new one takes a further 0.4 to 1.3 s in the background, to sync. Of undeclared Fortran's pause, most was the runtime's search of all its units for each file.
-So beyond 500 files a save now tries the numbers instead, and it makes fewer system calls. Those two changes came after this table, and have not been timed. Beside other threads a `newunit=` unit still needs that search.
+So beyond 500 files a save now tries the numbers instead, and it makes fewer system calls. With both, timed in the same way, in the two quieter of three runs:
+
+| Seconds | Undeclared, first save | Later saves | Declared, first save | Later saves |
+|---|--:|--:|--:|--:|
+| Fortran, `newunit=` | 0.09 to 0.10 | 0.06 to 0.08 | 0.07 to 0.10 | 0.05 to 0.07 |
+| The same, beside OpenMP's threads | 0.24 to 0.28 | 0.23 to 0.26 | 0.08 to 0.09 | 0.05 to 0.07 |
+| Python | 0.11 to 0.12 | 0.07 to 0.11 | 0.14 | 0.08 to 0.10 |
+
+The third run, beside more load, gave up to 0.36 s for the undeclared units beside threads, and up to 0.25 s for the rest. The aim was 0.1 s.
+
+Beside other threads, an undeclared `newunit=` unit still needs the runtime's search, twice, which is over half of the flushing thread's time. Its number cannot be remembered, since another thread may close the unit and a write to a string take the number.
+One search would leave about 0.15 s, by estimate, and would ask an asynchronous unit for its size. So declare such files.
+
+Two more changes [were tried](trials/fewer-calls-for-each-file.patch), and left out:
+
+| Change | Gain | Why not |
+|---|---|---|
+| Python does not flush a declared file that the library flushes too | At most 0.01 s, which is within the noise | It copies a table that another thread may be changing |
+| A descriptor's flags are read first, and the library's own then need no `fstat` | About 0.01 s for declared files | If the number passes from the program to the library in between, a checkpoint's file is taken for output |
