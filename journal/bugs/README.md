@@ -14,6 +14,7 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 
 These can hang or end a job, or cost time:
 
+- [Heavy damage to the launchers' packets can stall a save, and cost a healthy host its ranks](flips-stall-a-save.md)
 - [A line that spans a save can be split](unfinished-line-at-a-save.md)
 - [A message that MPI has only queued can hang a job](waits-starve-mpi.md)
 - [A cut that only MPI's RDMA crosses is not noticed](cut-that-only-mpi-crosses.md)
