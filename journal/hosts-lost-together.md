@@ -52,3 +52,5 @@ Without the shortcut the wait is 5 s by construction, so 4.2 s could not stand. 
 ## Measured
 
 Eight hosts as namespaces on four cores, of which two lost their power together, stepped again after 3.4 s. That script gave 7.3 s before, and 3.3 s for one host. Fifty were only simulated.
+
+`spares.LostTogether` stops one host of seven, and two more 0.1 s later. It fails in 3 runs of 6 without the near verdicts, and passed 24 of 24 under load. Its first form stopped all three at once, which gave each a verdict even without them, and timed a restore, which waited 60 s for a checkpoint that the three had taken with them.

@@ -68,8 +68,13 @@ class LostTogether(ClusterTest):
         job = self.cluster(hosts=7, ranks=7, running=False)
         job.program = [MEMBER, "steps", job.stop_file]  # a checkpoint would be lost with three, and waited for
         job.start_all().await_matches("is stepping", 7)
-        job.signal(signal.SIGSTOP, 1, 3, 5)
+        first, others = job.processes(1), job.processes(3, 5)
         began = time.monotonic()
+        send_signal(first, signal.SIGSTOP)
+        time.sleep(0.1)  # at the very same moment, all three would get a verdict
+        send_signal(others, signal.SIGSTOP)
+        if time.monotonic() - began > 0.2:
+            self.skipTest("this machine was too busy to stop them within one heartbeat")
         job.power_off(1, 3, 5)
         until(lambda: job.everything_said().count("is stepping") == 14, lambda: f"every rank to step again: {job}")
         self.assertLess(time.monotonic() - began, 5.3, job)
