@@ -39,3 +39,11 @@ A bad record closes its connection. The mesh has never promised delivery, and ev
 | ssh | It ends the connection, and the host is lost as at any broken ssh | A launcher cannot tell that from its command's death, after which it must be gone in 4 s. Calling again would need a second protocol with replay under the first. **So here a flip costs a restart, though never a wrong byte.** |
 
 A hub takes a call of either setting, so that it can say why it refuses. It believes the handshake and not the message about which that is, since anyone on the path can write to a connection that has only checksums.
+
+## Many flips
+
+Two runs for each setting made 121,409 flips with encryption and 125,056 without. No message was wrong, and every pair still answered at the end. Each took about 80 s:
+
+    DAMAGES=50000 build/tests/bin/mesh_test --gtest_filter='*HandshakesLengths*'
+
+The first long runs failed for want of flips. The switch harmed each connection once, perhaps in its idle direction, so in the end only sound connections were left. It now harms those again.

@@ -17,7 +17,8 @@ namespace {
 
 constexpr std::string_view kPattern = "a plain pattern";
 
-// Harms each connection once, in one direction, at an offset that `where` draws.
+// Harms each connection once, in one direction, at an offset that `where` draws. That direction may be idle, or the
+// harm change nothing. So a connection that lasts is harmed again, or in the end all would be of that kind.
 class FaultySwitch {
  public:
   enum class Harm { kFlip, kRepeat, kSwap, kLeaveOut };
@@ -32,6 +33,8 @@ class FaultySwitch {
   bool has_seen_pattern = false;
 
  private:
+  static constexpr size_t kLongRun = 1 * kMiB;
+
   struct End {
     Fd socket;
     std::optional<FdWatch> watch;
@@ -46,6 +49,7 @@ class FaultySwitch {
     const auto call = calls_.emplace(calls_.end());
     (*call)[0].socket = std::move(caller);
     (*call)[1].socket = connect_tcp(to_.addresses[0], to_.port);
+    if (harms_answers) (*call)[0].before_harm = (*call)[1].before_harm = kLongRun;
     (*call)[harms_answers ? random_() % 2 : 0].before_harm = where();
     for (const size_t side : {0, 1}) {
       End& end = (*call)[side];
@@ -63,7 +67,7 @@ class FaultySwitch {
     std::string bytes(buffer.data(), std::max<ssize_t>(count, 0));
     has_seen_pattern |= bytes.find(kPattern) != std::string::npos;
     const size_t at = std::exchange(from.before_harm, from.before_harm - bytes.size());
-    if (at < bytes.size()) harm(bytes, at);
+    if (at < bytes.size()) harm(bytes, at), from.before_harm = kLongRun;
     to.unsent += bytes;
     for (End* end : {&from, &to}) {
       const ssize_t sent = send(end->socket.get(), end->unsent.data(), end->unsent.size(), MSG_NOSIGNAL);
