@@ -53,7 +53,7 @@ The hard reason is *unfinished*. A save that was cut short is a sibling of the o
 | Count any whole checkpoint as committed | The same two lives: a stale disk made an old, unconfirmed save whole, and it stayed for ever. |
 | **No receipt for it or for any other checkpoint of its branch, and the job is further on** | Kept. A branch of one save, on a disk with no receipt for it, can still lose that disk's files once it is overtaken. |
 
-An abandoned branch takes the room of a third checkpoint. So beside one, the fallback goes as each save begins. Waiting for a full disk would put that save into memory first.
+An abandoned branch takes the room of a third checkpoint. So beside one, a disk that has lacked room gives up the fallback as each save begins. Doing so on every disk was the first version; a review pointed out that it lasts for as long as the branch does.
 
 Each piece of a shard carries the label. Resuming on the same six machines then sent 17,820 bytes, where a test allows 16,384. Three fields of a piece were made shorter.
 

@@ -7,6 +7,8 @@ namespace {
 using testing::HasSubstr;
 using Found = StoreAnswer::Found;
 
+uint64_t step_in(const Reply& reply) { return reply.found == Found::kPart ? reply.step : 0; }
+
 class Drains : public History {
  protected:
   // The job of another program moves from machines 0 to 2 onto 3 to 5.
@@ -35,13 +37,13 @@ TEST_F(Drains, HandOnAnUnrelatedProgramsCheckpointsWithTheirRedundancy) {
   const size_t before = files_of(20) + files_of(30);
   move_another_job();
   EXPECT_EQ(files_of(20) + files_of(30), 2 * before);
-  EXPECT_EQ(group.restore(start(on({4, 5, 6}))).step, 30U);
+  EXPECT_EQ(step_in(group.restore(start(on({4, 5, 6})))), 30U);
 }
 
 TEST_F(Drains, ByNoticeDoTheSame) {
   run(on({0, 1, 2}), {}, {30});
   move_another_job(true);
-  EXPECT_EQ(group.restore(start(on({3, 4, 5}))).step, 30U);
+  EXPECT_EQ(step_in(group.restore(start(on({3, 4, 5})))), 30U);
   EXPECT_THAT(job->warnings, testing::Each(HasSubstr("of another job")));
 }
 
@@ -52,13 +54,13 @@ TEST_F(Drains, HandOnTheTasksOfASurveyThatIsNotRunning) {
   disks[1]->kept_notes = {{"done-tasks-1", Bytes(10)}, {"finished-1", {}}};
   move_another_job();
   EXPECT_EQ(std::ranges::count(on({3, 4, 5}), disks[1]->kept_notes, &FakeDisk::kept_notes), 1);
-  EXPECT_EQ(task.restore(start(on({3, 4, 5}), {}, "solver", 2)).step, 30U);
+  EXPECT_EQ(step_in(task.restore(start(on({3, 4, 5}), {}, "solver", 2))), 30U);
 }
 
 TEST_F(Drains, HandOnShardsThatAreNotWholeWithoutOtherMachines) {
   run(on({0, 1, 2, 6, 7, 8}), {}, {30});
   move_another_job();
-  EXPECT_EQ(group.restore(start(on({3, 4, 5, 6}))).step, 30U);
+  EXPECT_EQ(step_in(group.restore(start(on({3, 4, 5, 6})))), 30U);
 }
 
 TEST_F(Drains, HandOnTheBranchThatTheUserHasLeft) {
@@ -71,9 +73,9 @@ TEST_F(Drains, HandOnTheBranchThatTheUserHasLeft) {
   }
   group.chosen_step.reset();
   const Reply reply = group.restore(start(on({3, 4, 5})));
-  EXPECT_EQ(std::pair(reply.step, reply.passed_over.step), std::pair(uint64_t{23}, uint64_t{30}));
+  EXPECT_EQ(std::pair(step_in(reply), reply.passed_over.step), std::pair(uint64_t{23}, uint64_t{30}));
   group.chosen_step = 30;
-  EXPECT_EQ(group.restore(start(on({3, 4, 5}))).step, 30U);
+  EXPECT_EQ(step_in(group.restore(start(on({3, 4, 5})))), 30U);
 }
 
 TEST_F(Drains, TurnToAnotherHeirAndLeaveNothingOnOneThatHasNoRoom) {
@@ -83,7 +85,7 @@ TEST_F(Drains, TurnToAnotherHeirAndLeaveNothingOnOneThatHasNoRoom) {
   job->drain(job->hosts[0]);
   ASSERT_TRUE(job->run_until([&] { return !job->hosts[0].is_on(); }));
   EXPECT_EQ(files_of(30), 12U);
-  EXPECT_EQ(group.restore(start(on({1, 2}))).step, 30U);
+  EXPECT_EQ(step_in(group.restore(start(on({1, 2})))), 30U);
 }
 
 TEST_F(Drains, FailIfNoHostHasRoom) {

@@ -186,6 +186,19 @@ TEST_F(History, WhatWasPassedOverStaysAndNeedsNoMoreRoom) {
   EXPECT_EQ(files_of(600) + files_of(850) + files_of(860), 0U);
 }
 
+TEST_F(History, ADiskWithRoomKeepsTheFallbackBesideAnAbandonedBranch) {
+  run(six, {}, {250, 840});
+  damage(840, 1);
+  group.may_go_back = true;
+  run(six, {}, {300, 400});
+  job->hosts[5].store_is_deaf = true;
+  group.step = 500;
+  group.begin(*job, Group::Kind::kSave);
+  job->run_until([&] { return group.advance(*job); }, 200ms);
+  ASSERT_GT(files_of(500), 0U);
+  EXPECT_EQ(files_of(300), 36U);
+}
+
 TEST_F(History, ARestartGoesBackToTheCheckpointBefore) {
   run(on({0}), {}, {90, 100});
   damage(100, 2);

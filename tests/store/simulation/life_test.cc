@@ -217,21 +217,14 @@ class Life {
     EXPECT_TRUE(job_->run_until([&] { return job_->record().members.size() == disks.size(); }));
   }
 
-  // Unfinished saves count too. Another branch stays, if it is known to have been committed.
-  size_t checkpoints_of_own_branch(const FakeDisk& disk) const {
-    const record::StoredObject& object = job_->record().catalog.object(0, 1);
-    const archive::Label& latest = object.saved->checkpoint.label;
+  // Unfinished saves count too.
+  size_t checkpoints_of_own_work(const FakeDisk& disk) const {
+    const uint64_t work = job_->record().catalog.object(0, 1).saved->checkpoint.label.work;
     std::set<record::Stamp> stamps;
-    std::set<record::Stamp> of_other_branches;
-    for (const auto& [name, file] : disk.files) {
-      const Checkpoint& its = file->label.checkpoint;
-      if (its.id.object != 1 || its.label.work != latest.work) continue;
-      stamps.insert(its.id.stamp);
-      if (!record::are_of_one_branch(its.label, latest) &&
-          (file->receipt || std::ranges::count(object.abandoned, its.id.stamp) > 0))
-        of_other_branches.insert(its.id.stamp);
-    }
-    return stamps.size() - of_other_branches.size();
+    for (const auto& [name, file] : disk.files)
+      if (const Checkpoint& its = file->label.checkpoint; its.id.object == 1 && its.label.work == work)
+        stamps.insert(its.id.stamp);
+    return stamps.size();
   }
 
   // Once the faults have ended, saves go on, leavers leave, and nothing is kept that is not needed.
@@ -249,7 +242,7 @@ class Life {
     for (const Host* host : members(true)) {
       memory += host->memory.used;
       if (!has_disks_) continue;
-      EXPECT_LE(checkpoints_of_own_branch(*host->disk), 2U) << host->disk->describe();
+      EXPECT_LE(checkpoints_of_own_work(*host->disk), 2U) << host->disk->describe();
     }
     size_t needed = 0;
     for (const Group& group : groups_) needed += group.bytes_held_in_memory(*job_);

@@ -121,9 +121,16 @@ std::string FakeDisk::describe() const {
     line += fmt::format(" {:04x}/{}", its.label.point.timeline >> 48, its.label.point.count);
     for (const archive::Point& last : its.label.ancestry)
       line += fmt::format(" {:04x}/{}", last.timeline >> 48, last.count);
+    if (const auto& receipt = file->receipt) {
+      line += fmt::format("; by {:04x} in run {}, layout {}, of", file->writer >> 48, receipt->run, receipt->layout);
+      for (const record::Witness& each : receipt->witnesses)
+        line += fmt::format(" {:04x}{}", each.host >> 48, each.votes ? "" : " (no vote)");
+    }
     lines.insert(line);
   }
-  return fmt::format("{}\n", fmt::join(lines, "\n"));
+  std::string text = "a disk of";
+  for (const Token each : tenants) text += fmt::format(" {:04x}", each >> 48);
+  return fmt::format("{}\n{}\n", text, fmt::join(lines, "\n"));
 }
 
 size_t FakeDisk::used() const {

@@ -130,8 +130,10 @@ void Handover::skip_unreadable() {
   const Checkpoint& checkpoint = queue_.front().label.checkpoint;
   const record::StoredObject& object = context_.catalog().object(checkpoint.id.world, checkpoint.id.object);
   if (std::ranges::count(object.abandoned, checkpoint.id.stamp) > 0) return finish_file();
-  error_ =
-      fmt::format("a file of step {} of other work in this host's --checkpoint-dir cannot be read", checkpoint.step);
+  error_ = fmt::format(
+      "a file of step {} of other work in this host's --checkpoint-dir cannot be read ('halyard checkpoint verify' "
+      "names it)",
+      checkpoint.step);
   ask_at_ = context_.now + kLongestRetry;
 }
 

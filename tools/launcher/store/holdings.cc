@@ -148,7 +148,7 @@ size_t Holdings::bytes_on_disk(const CheckpointId& id) const {
 }
 
 // The disk has room for three checkpoints. An abandoned one takes the place of a third, and so may a resumed one that
-// lies in two layouts. The older of the job's two then makes way for the next save.
+// lies in two layouts. On a disk that has lacked room, the older of the job's two then makes way for the next save.
 void Holdings::remove_fallback(const CheckpointId& next) {
   const record::StoredObject& object = context_.catalog().object(next.world, next.object);
   if (!object.is_accepted() || object.on_disk.size() < 2 || context_.saved(next)) return;
@@ -157,8 +157,7 @@ void Holdings::remove_fallback(const CheckpointId& next) {
   const auto is_swollen = [&](const CheckpointId& one, const CheckpointId& other) {
     return one.stamp.run != next.stamp.run && bytes_on_disk(one) > bytes_on_disk(other);
   };
-  if (object.abandoned.empty() && !(has_lacked_room_ && (is_swollen(fallback, latest) || is_swollen(latest, fallback))))
-    return;
+  if (object.abandoned.empty() && !is_swollen(fallback, latest) && !is_swollen(latest, fallback)) return;
   receipts_.remove(fallback, Removal::kSuperseded);
   for (auto* files : {&held_, &aside_}) {
     for (auto each = files->lower_bound({{fallback}, {0, 0}});
@@ -275,8 +274,7 @@ void Holdings::set_aside(const ShardId& id, const std::runtime_error& error) {
 std::shared_ptr<Blob> Holdings::allocate(const Label& label) {
   std::string disk_error = open_error_;
   if (disk_ && label.checkpoint.id == distrusted_) disk_error = kCannotReadBack;
-  if (disk_) remove_fallback(label.checkpoint.id);
-  if (has_lacked_room_) make_room_for(label.checkpoint.id);
+  if (has_lacked_room_) remove_fallback(label.checkpoint.id), make_room_for(label.checkpoint.id);
   try {
     if (disk_ && disk_error.empty()) return std::make_shared<Blob>(label, disk_->allocate(label));
   } catch (const std::runtime_error& error) {
