@@ -8,12 +8,9 @@ Each was made against a commit shortly before this page, so use `git apply --3wa
 
 | `unlanded-` | Holds | State |
 |---|---|---|
-| `fallback-and-drains` | The fallback stays beside an abandoned branch; stricter tests of drains | The cure was never compiled. Seed 279 of its new test is refused after a drain, for no known cause. |
 
 ## Open, with no patch
 
-- A disk with no receipt of a lesser committed branch can lose that branch's files.
-- The store simulator's seeds 22100963 and 22110970 keep more than two checkpoints. That check was loosened for seed 21000622, and should be made strict again.
 - A group that keeps stepping hides a hung one from the deadlines. The estimate of memory leaves out shards.
 
 ## Tests that are weaker, or cover less

@@ -51,11 +51,38 @@ The hard reason is *unfinished*. A save that was cut short is a sibling of the o
 | Leave it, unless the leader sees it at the choice | The disks leak: two of the first 166 lives ended with a stale disk's half-written save. |
 | Remove whatever has no receipt and is not whole, as the leader used to | That takes a shard of another branch's last save, from a disk that was killed before its receipt. |
 | Count any whole checkpoint as committed | The same two lives: a stale disk made an old, unconfirmed save whole, and it stayed for ever. |
-| **No receipt for it or for any other checkpoint of its branch, and the job is further on** | Kept. A branch of one save, on a disk with no receipt for it, can still lose that disk's files once it is overtaken. |
+| No receipt for it or for any other checkpoint of its branch, and the job is further on | It held for a while. But a branch of one save lost the files of a disk that was stopped between the commit and its receipt. [A proof](#proving-that-a-save-was-never-committed) has replaced it. |
 
 An abandoned branch takes the room of a third checkpoint. So beside one, a disk that has lacked room gives up the fallback as each save begins. Doing so on every disk was the first version; a review pointed out that it lasts for as long as the branch does.
 
 Each piece of a shard carries the label. Resuming on the same six machines then sent 17,820 bytes, where a test allows 16,384. Three fields of a piece were made shorter.
+
+## Proving that a save was never committed
+
+A missing receipt proves nothing. So an earlier job's save goes only if it is *settled*: some job has known the outcome of all the saves of that run, up to it. Receipts carry that on, for the last 32 runs, with the abandoned ones among them.
+
+| Who knows | What |
+|---|---|
+| The job that saved | All its saves up to the checkpoint whose receipt it writes |
+| The next job, if no more of the last holders are absent than was promised, and most keepers are here | The rest: a committed one would be whole |
+| The next job, where the work has no receipt at all | The same, by a count of disks that each file carries |
+
+Anything else stays, as another branch does. So a job that resumes from fewer disks than were promised can leave one partial save for good. So can a first save that reached few disks.
+
+| Option | Why not |
+|---|---|
+| Confirm a save only once every holder has its receipt | A missing receipt would then be proof, but every save would take a round trip and a sync more. Not built. |
+| Never remove an earlier job's save | Each kill during a save would leak a checkpoint |
+| An intent before each object's first save | A synced file more for each inner loop and task. The count costs two bytes. |
+
+**The simulator** now marks each file that a record has counted on, and holds every removal in every test to the rule. With the old rule that fails in 2 of 942 seeds of `Cluster`, where the earlier judge, which asked only for the furthest step, saw nothing.
+
+**Three lives kept more than two checkpoints** (21000622, 22100963 and 22110970, at 918d25e2), and the check had been loosened for the first. All had one cause. A save was cut short by a loss, and made again. The lost host's disk later made the first attempt whole,
+it won the tie against the committed one, and that became an abandoned branch. A save that its own job did without is now no candidate. The check is strict again.
+
+It then found three leaks in the proof, in 900 lives: a drain under way left half of the keepers on the last holders, though an earlier layout had most; receipts that were written before the job had a run did not name it; and a full disk had left a work with no receipt.
+
+**Seed 279 of `Cluster` with drains** was refused with every disk that was left. A disk counts as a holder by its launcher's token, and a drain handed on tokens only inside receipts. That disk had been stopped before its receipt. A drain now hands on the tenants too.
 
 ## What is left
 
@@ -65,12 +92,12 @@ Each piece of a shard carries the label. Resuming on the same six machines then 
 ## Format 5
 
 The mark is `HALYSTR5`. The checkpoint has the ranks' label and its launcher's words. A receipt lists the branches that its job has abandoned, and may be [an intent](bugs/whole-checkpoint-is-refused.md), whose name ends in `.intent`.
-The rest is as in format 4.
+It also has the settled saves, and the checkpoint says how many disks it needs. The rest is as in format 4.
 
 ## Format 4
 
 The files are [as in format 3](the-store.md#the-files-of---checkpoint-dir), with the mark `HALYSTR4`. The block's text is `store::Trailer` in the launchers' encoding, and `record/catalog/label.h` has its parts.
-A new field goes at the end of the trailer, and needs no new format. A folder also has up to 17 empty files `tenant-TIME-TOKEN`.
+A new field goes at the end of the trailer, and needs no new format. A folder also has up to 65 empty files `tenant-TIME-TOKEN`.
 
 ## Tests
 

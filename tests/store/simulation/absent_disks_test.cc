@@ -96,6 +96,92 @@ TEST_F(AbsentDisks, AnotherBranchKeepsAFileThatHasNoReceipt) {
   }
 }
 
+TEST_F(AbsentDisks, SoDoesALesserOneOfWhichTheDiskHasNoReceiptAtAll) {
+  run(on({0}), {}, {10});
+  *disks[1] = *disks[0];
+  run(on({1, 2, 3, 4, 5, 6}), {}, {});
+  group.step = 11;
+  kill_at_commit(group, Group::Kind::kSave);
+  group = Group::of_all(6);
+  run(on({0}), {}, {100});
+  for (const bool comes_late : {true, false}) {
+    run(on({0}), comes_late ? Disks() : on({2}), {group.step + 1});
+    if (comes_late) job->add_spare(disks[3]);
+    save(group, {group.step + 1, group.step + 2});
+    EXPECT_EQ(files_of(11), 36U);
+  }
+}
+
+TEST_F(AbsentDisks, AndAnotherJobsFirstSave) {
+  run(six, {}, {});
+  group.step = 11;
+  kill_at_commit(group, Group::Kind::kSave);
+  group = Group::of_all(6);
+  run(on({6}), on({0}), {100, 101});
+  EXPECT_EQ(files_of(11), 36U);
+}
+
+TEST_F(AbsentDisks, AFirstSaveThatWasCutShortGoesIfThereAreNone) {
+  run(six, {}, {});
+  group.step = 11;
+  job->hosts[5].crash();
+  group.begin(*job, Group::Kind::kSave);
+  job->run_until([&] { return group.advance(*job); }, 200ms);
+  ASSERT_GT(files_of(11), 0U);
+  group = Group::of_all(6);
+  run(six, {}, {5});
+  EXPECT_EQ(files_of(11), 0U);
+}
+
+// Three of five keepers are enough to go on, but the others may complete a save that was confirmed.
+TEST_F(AbsentDisks, BeyondThoseThatWerePromisedLeaveTheNextSaveInDoubt) {
+  group.hosts_lost = 1;
+  run(on({0, 1, 2, 3, 4}), {}, {10});
+  group.step = 11;
+  kill_at_commit(group, Group::Kind::kSave);
+  const size_t before = files_of(11);
+  for (const int machine : {3, 4})  // as a repair may leave them
+    for (const auto& [name, file] : disks[machine]->files)
+      if (!file->receipt && file->label.checkpoint.step == 10) disks[2]->files.emplace(name, file);
+  ASSERT_EQ(group.restore(start(on({0, 1, 2}))).step, 10U);
+  save(group, {20, 21});
+  EXPECT_EQ(files_of(11), before);
+}
+
+TEST_F(AbsentDisks, ALateOneLosesASaveThatWasCutShortSeveralJobsAgo) {
+  run(six, {}, {10});
+  group.step = 11;
+  job->hosts[5].crash();
+  group.begin(*job, Group::Kind::kSave);
+  job->run_until([&] { return group.advance(*job); }, 200ms);
+  for (const uint64_t step : {20, 30, 40}) run(on({1, 2, 3, 4, 5}), {}, {step});
+  ASSERT_GT(files_of(11), 0U);
+  job->add_spare(disks[0]);
+  job->run_for(5s);
+  EXPECT_EQ(files_of(11), 0U);
+}
+
+// The disk of a lost host has all of a save that its job then made again.
+TEST_F(AbsentDisks, ASaveThatItsJobDidWithoutIsNotResumed) {
+  for (const uint64_t step : {11, 12}) {
+    disks = empty_disks(3);
+    group = Group::of_all(6);
+    run(disks, {}, {10});
+    job->hosts[2].store_is_deaf = true;
+    group.step = step;
+    group.begin(*job, Group::Kind::kSave);
+    job->run_until([&] { return group.advance(*job); }, 200ms);
+    job->hosts[2].store_is_deaf = false;
+    lose(0);
+    save(group, {11});
+    const CheckpointId committed = job->record().catalog.object(0, 1).saved->checkpoint.id;
+    group.restore(start(disks));
+    EXPECT_TRUE(job->record().catalog.object(0, 1).saved->checkpoint.id == committed);
+    save(group, {20, 21});
+    EXPECT_EQ(files_of(11) + files_of(12), 0U);
+  }
+}
+
 TEST_F(AbsentDisks, AsManyAsWerePromisedNeedNoOption) {
   for (size_t hosts = 1; hosts <= 6; ++hosts) {
     for (size_t first = 0; first < hosts; ++first) {

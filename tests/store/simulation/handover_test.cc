@@ -40,6 +40,13 @@ TEST_F(Drains, HandOnAnUnrelatedProgramsCheckpointsWithTheirRedundancy) {
   EXPECT_EQ(step_in(group.restore(start(on({4, 5, 6})))), 30U);
 }
 
+TEST_F(Drains, HandOnTheVoteOfADiskThatWasKilledBeforeItsReceipt) {
+  run(on({0, 6}), {}, {30});
+  std::erase_if(disks[0]->files, [](const auto& each) { return each.second->receipt.has_value(); });
+  move_another_job();
+  EXPECT_EQ(step_in(group.restore(start(on({3, 4, 5, 6})))), 30U);
+}
+
 TEST_F(Drains, ByNoticeDoTheSame) {
   run(on({0, 1, 2}), {}, {30});
   move_another_job(true);

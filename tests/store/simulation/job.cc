@@ -141,6 +141,8 @@ void Job::follow_record(Host& host) {
   host.seen = known->version;
   if (known->version > record_->version) {
     judge_.note_version(*record_, *known);
+    for (const Host& each : hosts)
+      if (each.disk) Judge::note_commits(*record_, *known, *each.disk);
     record_ = std::make_shared<record::Record>(*known);
   }
   host.store->set_record(known->version == record_->version ? record_ : std::make_shared<record::Record>(*known), now_);
@@ -163,6 +165,7 @@ void Job::run_launcher(Host& host) {
     version = host.node->record() ? host.node->record()->version : 0;
     follow_record(host);
     host.wake_at = host.store->poll(now_);
+    if (host.disk) Judge::check_removals(*record_, *host.disk);
     if (host.disk && !host.disk->has_power()) return host.crash();
     host.report.store = host.store->report();
     host.node->set_report(host.report, version);

@@ -50,6 +50,31 @@ void Judge::check_holder(Token host, const Store& store) const {
   }
 }
 
+void Judge::note_commits(const record::Record& before, const record::Record& after, FakeDisk& disk) {
+  for (const auto& [id, object] : after.catalog.of(0).objects) {
+    const record::Saved* latest = object.latest_on_disk();
+    const record::Saved* earlier = before.catalog.object(0, id).latest_on_disk();
+    if (!latest || !object.is_accepted()) continue;
+    if (earlier && earlier->checkpoint.id == latest->checkpoint.id && earlier->layout == latest->layout) continue;
+    for (const auto& [name, file] : disk.files)
+      if (file->committed_by == 0 && !file->receipt && file->label.checkpoint.id == latest->checkpoint.id)
+        file->committed_by = after.job;
+  }
+}
+
+void Judge::check_removals(const record::Record& record, FakeDisk& disk) {
+  for (const auto& file : std::exchange(disk.removed, {})) {
+    const Checkpoint& gone = file->label.checkpoint;
+    if (file->committed_by == 0 || file->committed_by == record.job || gone.is_task || gone.outer != 0) continue;
+    const auto has_its_work = [&](const auto& each) {
+      const record::Saved* own = each.second.latest_on_disk();
+      return own && (own->checkpoint.id == gone.id || is_ancestor(gone.label, own->checkpoint.label));
+    };
+    EXPECT_TRUE(std::ranges::any_of(record.catalog.of(0).objects, has_its_work))
+        << "step " << gone.step << " of another branch was committed, and a file of it has been removed";
+  }
+}
+
 void Judge::check_leaver(Token host, const record::Record& record) const {
   EXPECT_TRUE(record.ending || !owed_.contains(host)) << "a host has been let go with a shard that is needed";
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "launcher/store/store.h"
+#include "store/simulation/media.h"
 
 namespace halyard::launcher::store {
 
@@ -13,6 +14,10 @@ class Judge {
   void note_version(const record::Record& before, const record::Record& after);
   // From its commit until it is superseded, each holder has its shard, and on its disk if that was reported.
   void check_holder(Token host, const Store& store) const;
+  // Marks the files of what that version has just committed on the disks.
+  static void note_commits(const record::Record& before, const record::Record& after, FakeDisk& disk);
+  // Of what other jobs have committed, a job removes only its own ancestors, done tasks and inner loops.
+  static void check_removals(const record::Record& record, FakeDisk& disk);
   // No live checkpoint needs a host that has been let go.
   void check_leaver(Token host, const record::Record& record) const;
 

@@ -85,7 +85,9 @@ class FakeDisk::OpenFile final : public Space {
     is_sealed_ = true;
   }
   void remove() override {
-    if (is_sealed_ && disk_.spend_write()) disk_.unsynced_removals_.insert(disk_.files.extract(name_));
+    if (!is_sealed_ || !disk_.spend_write()) return;
+    disk_.removed.push_back(file_);
+    disk_.unsynced_removals_.insert(disk_.files.extract(name_));
   }
   Fd share() const override { return {}; }
 
@@ -111,6 +113,11 @@ void FakeDisk::note_tenancy() {
   if (!tenants.contains(tenant) && spend_write()) tenants.insert(tenant);
 }
 
+void FakeDisk::add_tenant(Token launcher) {
+  if (is_full) throw std::runtime_error("has a full disk");
+  if (spend_write()) tenants.insert(launcher);
+}
+
 std::string FakeDisk::describe() const {
   std::set<std::string> lines;
   for (const auto& [name, file] : files) {
@@ -125,6 +132,9 @@ std::string FakeDisk::describe() const {
       line += fmt::format("; by {:04x} in run {}, layout {}, of", file->writer >> 48, receipt->run, receipt->layout);
       for (const record::Witness& each : receipt->witnesses)
         line += fmt::format(" {:04x}{}", each.host >> 48, each.votes ? "" : " (no vote)");
+      line += fmt::format("; {} voters; settled", receipt->voters);
+      for (const record::Stamp& last : receipt->settled.last)
+        line += fmt::format(" {}{}", last.run, last.count == UINT64_MAX ? "" : " in part");
     }
     lines.insert(line);
   }

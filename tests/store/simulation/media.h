@@ -27,11 +27,13 @@ class FakeDisk final : public Disk {
     Bytes bytes;
     Token writer = kNoToken;  // these two are of a receipt
     Token named_after = kNoToken;
+    JobId committed_by = 0;  // for the judge: the first job whose record has counted on this shard
   };
 
   Contents open(JobId job, HostIndex index) override;
   std::unique_ptr<Space> allocate(const Label& label) override;
   void note_tenancy() override;
+  void add_tenant(Token launcher) override;
   std::unique_ptr<Space> write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
                                        const Space* replaced, Token writer) override;
 
@@ -46,6 +48,7 @@ class FakeDisk final : public Disk {
   bool has_power() const { return writes_left > 0; }
 
   std::map<Bytes, std::shared_ptr<File>> files;
+  std::vector<std::shared_ptr<File>> removed;  // since the judge last looked
   std::map<std::string, Bytes> kept_notes;
   std::set<Token> tenants;
   Token tenant = kNoToken;

@@ -18,7 +18,9 @@ struct Attendance {
   std::vector<Witness> absent;
 
   // What was promised is kept. Beyond that, the absent machines must be fewer than these.
-  bool is_quorum() const { return holders + latest->disks_lost >= latest->holders || 2 * voters > latest->voters; }
+  bool is_quorum() const { return is_within_promise() || has_most_voters(); }
+  bool is_within_promise() const { return holders + latest->disks_lost >= latest->holders; }
+  bool has_most_voters() const { return 2 * voters > latest->voters; }
   bool is_full() const { return holders >= latest->holders; }
 };
 
@@ -27,9 +29,13 @@ struct Candidate {
   std::optional<Attendance> disks;             // if it is known to have been committed
   std::map<Rank, std::vector<Token>> sources;  // empty unless every part can be had
   bool may_be_committed = false;               // though it has no `disks`
-  bool has_quorum_by_intent = false;
+  std::optional<Attendance> intent;
+  std::vector<Attendance> by_each_kind;
 
-  bool is_unproven() const { return !disks && !may_be_committed && sources.empty(); }
+  const Stamp& stamp() const { return checkpoint.id.stamp; }
+  bool has_quorum_by_intent() const { return intent && intent->is_quorum(); }
+  bool has_no_receipt() const { return !disks && !may_be_committed; }
+  bool is_unproven() const { return has_no_receipt() && sources.empty(); }
 };
 
 // `replicas` are of one checkpoint. A disk that has nothing of it, or of the next, is an old or an empty one, whoever
@@ -115,6 +121,22 @@ const Checkpoint& best_labelled(const Replicas& replicas) {
   return std::ranges::max_element(replicas, {}, knowledge)->finding->checkpoint;
 }
 
+// Whether the job that began `save` did without it, as `other` shows.
+bool was_discarded(const Candidate& save, const Candidate& other) {
+  if (!save.has_no_receipt() || are_of_one_branch(save.checkpoint.label, other.checkpoint.label)) return false;
+  if (!other.disks)
+    return !other.sources.empty() && save.stamp().run == other.stamp().run && save.stamp() < other.stamp();
+  const Receipt& receipt = *other.disks->latest;
+  return receipt.settled.contains(save.stamp()) && std::ranges::count(receipt.abandoned, save.stamp()) == 0;
+}
+
+// A lost host's disk can make such a save whole. It would then compete with the one that was committed in its place.
+void rule_out_discarded(std::vector<Candidate>& candidates) {
+  for (Candidate& save : candidates)
+    if (std::ranges::any_of(candidates, [&](const Candidate& other) { return was_discarded(save, other); }))
+      save.sources.clear();
+}
+
 std::vector<Candidate> candidates_in(const Replicas& work, const Replicas& unreadable) {
   using enum Receipt::Kind;
   std::map<std::pair<uint64_t, Stamp>, Replicas> by_count;
@@ -134,13 +156,17 @@ std::vector<Candidate> candidates_in(const Replicas& work, const Replicas& unrea
     const std::set<Token> tenants = tenants_of(replicas, work, false);
     candidate.disks = attendance_of(replicas, tenants, kCommit);
     if (candidate.disks) has_quorum = candidate.disks->is_quorum();
-    if (const auto copy = attendance_of(replicas, tenants, kCopy);
-        copy && (candidate.disks ? copy->is_quorum() && !candidate.disks->is_full() : copy->is_quorum() || !has_quorum))
+    if (candidate.disks) candidate.by_each_kind.push_back(*candidate.disks);
+    const std::optional<Attendance> copy = attendance_of(replicas, tenants, kCopy);
+    if (copy && (candidate.disks ? copy->is_quorum() && !candidate.disks->is_full() : copy->is_quorum() || !has_quorum))
       candidate.disks = copy;
-    if (const auto intent = attendance_of(replicas, tenants_of(replicas, work, true), kIntent))
-      candidate.may_be_committed = true, candidate.has_quorum_by_intent = intent->is_quorum();
+    candidate.intent = attendance_of(replicas, tenants_of(replicas, work, true), kIntent);
+    candidate.may_be_committed |= candidate.intent.has_value();
+    for (const std::optional<Attendance>& each : {copy, candidate.intent})
+      if (each) candidate.by_each_kind.push_back(*each);
     candidates.push_back(std::move(candidate));
   }
+  rule_out_discarded(candidates);
   return candidates;
 }
 
@@ -194,9 +220,7 @@ StoredObject resume_from(const std::vector<Candidate>& candidates, const Candida
   std::vector<const Candidate*> committed;
   std::vector<archive::Label> labels;
   for (const Candidate& each : candidates)
-    if (each.disks || each.may_be_committed ||
-        (!each.sources.empty() && beats(each.checkpoint.label, whole.checkpoint.label)))
-      committed.push_back(&each), labels.push_back(each.checkpoint.label);
+    if (!each.is_unproven()) committed.push_back(&each), labels.push_back(each.checkpoint.label);
   const std::vector<archive::Fate> fates = retain(labels, whole.checkpoint.label);
   for (size_t each = 0; each < fates.size(); ++each) {
     const Candidate& other = *committed[each];
@@ -208,16 +232,54 @@ StoredObject resume_from(const std::vector<Candidate>& candidates, const Candida
   return object;
 }
 
-// With a quorum of the disks here, one that has neither all its parts nor a receipt was never committed. That says
-// nothing of another branch, which may have had other disks.
-std::vector<Stamp> unfinished_among(const std::vector<Candidate>& candidates, const std::vector<Stamp>& abandoned) {
+// Whether all that a job has committed beyond these receipts is whole here: it cannot have gone on without these disks,
+// and no more of its last holders are absent than it has promised to survive.
+bool sees_last_saves(uint64_t run, std::vector<Attendance> disks) {
+  std::erase_if(disks, [&](const Attendance& each) { return each.latest->run != run; });
+  const auto layout_of = [](const Attendance& each) { return each.latest->layout; };
+  const auto was_needed = [](const Attendance& each) { return each.is_full() || each.has_most_voters(); };
+  return std::ranges::any_of(disks, was_needed) && std::ranges::max_element(disks, {}, layout_of)->is_within_promise();
+}
+
+// `committed` is the object's checkpoint, or an ancestor of it. The job takes over what that one's receipts have
+// settled. If it `is_last` of those with receipts, enough disks settle the rest of their writers' saves too.
+void settle(StoredObject& object, const Candidate& committed, bool is_last) {
+  for (const Attendance& disks : committed.by_each_kind) {
+    const Receipt& receipt = *disks.latest;
+    for (const Stamp& last : receipt.settled.last) object.settled.add(last);
+    if (is_last && sees_last_saves(receipt.run, committed.by_each_kind)) object.settled.add_run(receipt.run);
+  }
+  for (const Attendance& disks : committed.by_each_kind)
+    for (const Stamp& stamp : disks.latest->abandoned)
+      if (object.settled.contains(stamp) && !object.has_on_disk(stamp) &&
+          std::ranges::count(object.abandoned, stamp) == 0)
+        object.abandoned.push_back(stamp);
+}
+
+// A work that has no receipt at all can still show that a save was never committed: enough of the disks that its
+// incarnation wrote to are here, and it is not whole.
+void settle_first_saves(StoredObject& object, const std::vector<Candidate>& candidates, const Replicas& work) {
+  if (!std::ranges::all_of(candidates, &Candidate::has_no_receipt)) return;
+  for (const Candidate& each : candidates) {
+    std::set<const StoreReport*> disks;
+    for (const Replica& replica : work)
+      if (const Stamp& its = replica.finding->checkpoint.id.stamp;
+          its.run == each.stamp().run && its.incarnation == each.stamp().incarnation)
+        disks.insert(replica.store);
+    if (each.is_unproven() && each.checkpoint.disks_needed > 0 && disks.size() >= each.checkpoint.disks_needed)
+      object.settled.add(each.stamp());
+  }
+}
+
+// The settled saves that have neither all their parts nor a receipt, unless they are of an abandoned branch.
+std::vector<Stamp> unfinished_among(const std::vector<Candidate>& candidates, const StoredObject& object) {
   std::vector<Stamp> unfinished;
   for (const Candidate& each : candidates) {
     const auto is_its_branch = [&](const Candidate& other) {
-      return std::ranges::count(abandoned, other.checkpoint.id.stamp) > 0 &&
+      return std::ranges::count(object.abandoned, other.stamp()) > 0 &&
              are_of_one_branch(other.checkpoint.label, each.checkpoint.label);
     };
-    if (each.is_unproven() && std::ranges::none_of(candidates, is_its_branch))
+    if (each.is_unproven() && object.settled.contains(each.stamp()) && std::ranges::none_of(candidates, is_its_branch))
       unfinished.push_back(each.checkpoint.id.stamp);
   }
   return unfinished;
@@ -250,7 +312,6 @@ StoredObject choose_checkpoint(const Replicas& work, const Replicas& unreadable,
         disks.is_quorum() || (!goes_back && std::ranges::any_of(best, each + 1, &Candidate::has_quorum_by_intent));
     if (!whole || !(are_enough || terms.is_forced) || (goes_back && !disks.is_full() && !terms.has_waited))
       return {.saved = as_missing(committed.checkpoint, disks, whole)};
-    if (are_enough) object.choice.leftovers = unfinished_among(candidates, object.abandoned);
     const std::string lack = describe_lack(disks, committed.checkpoint.step);
     if (goes_back)
       object.saved.value().remark = fmt::format("{}, so the job goes back to step {}", lack, whole->checkpoint.step);
@@ -258,6 +319,14 @@ StoredObject choose_checkpoint(const Replicas& work, const Replicas& unreadable,
       object.saved.value().remark = lack + ", and a later checkpoint may be on the others" + name_absent(disks.absent);
     break;
   }
+  const auto has_receipts = [](const Candidate* each) { return each->disks.has_value(); };
+  const auto is_own = [&](const Candidate* each) {
+    return has_receipts(each) && are_of_one_branch(each->checkpoint.label, whole->checkpoint.label);
+  };
+  if (const auto own = std::find_if(best, order.end(), is_own); own != order.end())
+    settle(object, **own, std::none_of(order.begin(), own, has_receipts));
+  settle_first_saves(object, candidates, work);
+  object.choice.leftovers = unfinished_among(candidates, object);
   return object;
 }
 

@@ -169,7 +169,10 @@ StoredObject choose_work(const Evidence& evidence, const Circumstances& job) {
   object.choice.is_of_other_command = best && !best->same_command;
   for (const Offer& each : offers) {
     if (!each.fits || each.same_command == object.choice.is_of_other_command) continue;
-    if (each.object.saved) object.pass_over(each.object.saved->checkpoint.label);
+    if (each.object.saved)
+      object.pass_over(each.object.saved->checkpoint.label);
+    else if (evidence.requester)
+      std::ranges::copy(each.object.choice.leftovers, std::back_inserter(object.choice.leftovers));
     std::set<Stamp> seen;
     for (const Replica& replica : *each.work)
       if (replica.finding->receipt && seen.insert(replica.finding->checkpoint.id.stamp).second)
@@ -267,6 +270,7 @@ void make_small(StoredObject& object) {
   if (object.state == State::kFound) {
     if (!saved.is_missing()) saved.sources = {{saved.ranks[0].first, {}}};
     object.before.reset(), object.abandoned.clear(), object.choice.leftovers.clear();
+    object.settled = {};
   }
   drop_repeated_sources(saved);
   if (object.before) drop_repeated_sources(*object.before);

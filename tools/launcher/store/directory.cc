@@ -23,7 +23,7 @@ namespace fs = std::filesystem;
 
 // An empty file, with the time and a launcher's token in its name. Only the latest are kept.
 constexpr std::string_view kTenancyPrefix = "tenant-";
-constexpr size_t kMostTenancies = 16;
+constexpr size_t kMostTenancies = 64;
 // How long a job waits for the locks of one that may just have been killed.
 constexpr Duration kLockTimeout = 2s;
 // In a shared directory a folder is left so long for the host that has the index of its last owner, and so its ranks.
@@ -294,12 +294,19 @@ Disk::Contents Directory::open(JobId job, HostIndex index) try {
 }
 
 void Directory::note_tenancy() try {
-  if (std::exchange(has_noted_tenancy_, true)) return;
-  archive::make_empty_file(
-      own_->folder, fmt::format("{}{:016x}-{:016x}", kTenancyPrefix, static_cast<uint64_t>(unix_now()), self_.token));
-  own_->folder.sync();
+  if (!std::exchange(has_noted_tenancy_, true)) add_tenant(self_.token);
 } catch (const std::system_error&) {
   return;  // the folder's name tells the next launcher
+}
+
+void Directory::add_tenant(Token launcher) try {
+  const Folder& folder = own_folder().folder;
+  const std::string name =
+      fmt::format("{}{:016x}-{:016x}", kTenancyPrefix, static_cast<uint64_t>(unix_now()), launcher);
+  if (!archive::has_name(folder, name)) archive::make_empty_file(folder, name);
+  folder.sync();
+} catch (const std::system_error& error) {
+  throw std::system_error(error.code(), "cannot write to " + path_.string());
 }
 
 std::unique_ptr<Space> Directory::allocate(const Label& label) {

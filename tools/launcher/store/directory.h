@@ -17,6 +17,7 @@ class Directory final : public Disk {
   Contents open(JobId job, HostIndex index) override;
   std::unique_ptr<Space> allocate(const Label& label) override;
   void note_tenancy() override;
+  void add_tenant(Token launcher) override;
   std::unique_ptr<Space> write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,
                                        const Space* replaced, Token writer) override;
 

@@ -11,7 +11,9 @@ Bytes key_of(const HandedFile& file) {
   return key;
 }
 
-uint64_t blocks_of(const HandedFile& file) { return file.receipt || !file.note.empty() ? 0 : file.label.blocks(); }
+uint64_t blocks_of(const HandedFile& file) {
+  return file.receipt || file.writer != kNoToken || !file.note.empty() ? 0 : file.label.blocks();
+}
 
 }  // namespace
 
@@ -40,6 +42,10 @@ void Handover::list_files() {
   for (const auto& [object, filed] : holdings_.receipts().all())
     if (!is_in_catalogs_care(filed.checkpoint.id))
       files.push_back({.label = {filed.checkpoint}, .receipt = filed.receipt, .writer = filed.writer});
+  // A disk counts as a holder even if it was stopped before its receipt, so the heir's must be known for this one.
+  if (!files.empty() && files.back().note.empty())
+    for (const Token tenant : holdings_.tenants())
+      if (tenant != kNoToken) files.push_back({.writer = tenant});
   std::erase_if(files, [&](const HandedFile& each) { return handed_.contains(key_of(each)); });
   if (!files.empty() && !queue_.empty() && key_of(files[0]) == key_of(queue_[0]))
     files[0].first = queue_[0].first;
@@ -173,6 +179,7 @@ void Handover::add_to(record::StoreReport& report) const {
 uint64_t Handover::take(const HandedFile& piece, Incoming& incoming) {
   if (!piece.note.empty()) return holdings_.usable_disk().add_note(piece.note, piece.bytes), 0;
   if (piece.receipt) return holdings_.adopt(piece.label.checkpoint, *piece.receipt, piece.writer), 0;
+  if (piece.writer != kNoToken) return holdings_.adopt_tenant(piece.writer), 0;
   std::shared_ptr<Blob>& blob = incoming.partial;
   if (!blob || blob->label().id() != piece.label.id()) blob = holdings_.allocate_for_other(piece.label);
   if (!blob) return piece.label.blocks();

@@ -46,7 +46,7 @@ class Handover {
   bool is_leaving_ = false;
   HostIndex index_ = kNoHost;     // the last that this host has had
   bool has_files_ = false;        // while it stays
-  std::deque<HandedFile> queue_;  // the notes, the shards, and then the receipts; the first is on its way
+  std::deque<HandedFile> queue_;  // the notes, shards, receipts and tenants; the first is on its way
   std::optional<std::map<std::string, Bytes>> notes_;  // as they were when it began to leave
   std::set<Bytes> handed_;                             // to `heir_`
   Token heir_ = kNoToken;

@@ -147,8 +147,9 @@ size_t Holdings::bytes_on_disk(const CheckpointId& id) const {
   return bytes;
 }
 
-// The disk has room for three checkpoints. An abandoned one takes the place of a third, and so may a resumed one that
-// lies in two layouts. On a disk that has lacked room, the older of the job's two then makes way for the next save.
+// The disk has room for three checkpoints. One of another branch takes the place of a third, and so may a resumed one
+// that lies in two layouts. On a disk that has lacked room, the older of the job's two then makes way for the next
+// save.
 void Holdings::remove_fallback(const CheckpointId& next) {
   const record::StoredObject& object = context_.catalog().object(next.world, next.object);
   if (!object.is_accepted() || object.on_disk.size() < 2 || context_.saved(next)) return;
@@ -157,7 +158,14 @@ void Holdings::remove_fallback(const CheckpointId& next) {
   const auto is_swollen = [&](const CheckpointId& one, const CheckpointId& other) {
     return one.stamp.run != next.stamp.run && bytes_on_disk(one) > bytes_on_disk(other);
   };
-  if (object.abandoned.empty() && !is_swollen(fallback, latest) && !is_swollen(latest, fallback)) return;
+  const auto is_of_other_branch = [&](const auto& each) {
+    const CheckpointId& its = each.first.part.checkpoint;
+    return each.second.inherited && its.world == next.world && its.object == next.object &&
+           !object.has_on_disk(its.stamp);
+  };
+  if (object.abandoned.empty() && std::ranges::none_of(held_, is_of_other_branch) && !is_swollen(fallback, latest) &&
+      !is_swollen(latest, fallback))
+    return;
   receipts_.remove(fallback, Removal::kSuperseded);
   for (auto* files : {&held_, &aside_}) {
     for (auto each = files->lower_bound({{fallback}, {0, 0}});
@@ -353,6 +361,11 @@ void Holdings::adopt(const Checkpoint& checkpoint, const record::Receipt& receip
   receipts_.adopt(usable_disk(), checkpoint, receipt, writer);
   tenants_.insert(writer);
   least_run_ = std::max({least_run_, checkpoint.id.stamp.run + 1, receipt.run + 1});
+}
+
+void Holdings::adopt_tenant(Token tenant) {
+  usable_disk().add_tenant(tenant);
+  tenants_.insert(tenant);
 }
 
 // The job may have taken it up meanwhile.

@@ -40,6 +40,7 @@ class Holdings {
 
   // What follows is for Handover.
   const Receipts& receipts() const { return receipts_; }
+  const std::set<Token>& tenants() const { return tenants_; }
   // Of the files on the disk, whether they can be read or not.
   std::vector<Label> files() const;
   // Those of which not even the label can be read.
@@ -47,10 +48,11 @@ class Holdings {
   std::optional<ByteView> read_blocks(const ShardId& id, uint64_t first, uint64_t count, Bytes& buffer);
   // Throws if there is none.
   Disk& usable_disk() const;
-  // For a file of another host's. Returns null if the disk has it already. These three throw if the disk refuses.
+  // For a file of another host's. Returns null if the disk has it already. These four throw if the disk refuses.
   std::shared_ptr<Blob> allocate_for_other(const Label& label);
   void adopt(std::shared_ptr<Blob> blob);
   void adopt(const Checkpoint& checkpoint, const record::Receipt& receipt, Token writer);
+  void adopt_tenant(Token tenant);
   // Undoes the first of those, while the other host still has the file.
   void give_back(const ShardId& id);
 

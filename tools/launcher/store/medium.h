@@ -107,6 +107,8 @@ class Disk {
   virtual std::unique_ptr<Space> allocate(const Label& label) = 0;
   // Makes this launcher one of the next one's `tenants`, though it has written no file. It does not throw.
   virtual void note_tenancy() = 0;
+  // The same for one whose files have been handed on to this disk. It throws if the disk refuses.
+  virtual void add_tenant(Token launcher) = 0;
   // It takes the place of the receipt `replaced`, if any, so that no crash leaves both. The result can only be removed.
   // `writer` is the launcher that vouches for it, and becomes one of the next one's `tenants`.
   virtual std::unique_ptr<Space> write_receipt(const Checkpoint& checkpoint, const record::Receipt& receipt,

@@ -70,14 +70,14 @@ struct Working {
   HALYARD_FIELDS()
 };
 
-// Some blocks of a file that a leaving host hands on as it is, or a receipt, or a note. With no blocks, it only asks
-// how far the heir has come.
+// Some blocks of a file that a leaving host hands on as it is, or a receipt, a note or a tenant. With no blocks, it
+// only asks how far the heir has come.
 struct HandedFile {
   uint32_t attempt = 0;  // an heir that fails drops all that it has of this one
   uint64_t number = 0;   // it rises with each answer
   Label label;
   std::optional<record::Receipt> receipt;
-  Token writer = kNoToken;  // of the receipt
+  Token writer = kNoToken;  // of the receipt; without one, a tenant of the disk
   std::string note;         // its name; `bytes` are all of it
   uint64_t first = 0;
   uint32_t count = 0;

@@ -110,7 +110,8 @@ void Receipts::write_new(Disk& disk) {
       const record::Saved* latest = object.latest_on_disk();
       if (!latest || latest->is_missing() || !wants_copies(*context_.record, latest->checkpoint.id)) continue;
       if (latest->on_disk) write(disk, *latest, latest->layout, run, object.is_accepted() ? kCommit : kCopy);
-      if (latest->layout < stored.current_layout() && !context_.record->ending)
+      const bool awaits_commit = latest->layout < stored.current_layout() || !latest->on_disk;
+      if (awaits_commit && !stored.layouts.empty() && !context_.record->ending)
         write(disk, *latest, stored.current_layout(), run, kIntent);
     }
   }
@@ -123,7 +124,7 @@ void Receipts::write(Disk& disk, const record::Saved& saved, record::Serial layo
   const auto [first, last] = filed_.equal_range({id.world, id.object});
   const auto is_current = [&](const auto& each) {
     const Filed& filed = each.second;
-    return (!filed.inherited || filed.receipt.run == run) && filed.receipt.kind == kind && filed.checkpoint.id == id &&
+    return filed.receipt.run == run && filed.receipt.kind == kind && filed.checkpoint.id == id &&
            filed.receipt.layout == layout;
   };
   if (std::any_of(first, last, is_current)) return;
@@ -134,7 +135,11 @@ void Receipts::write(Disk& disk, const record::Saved& saved, record::Serial layo
            filed.checkpoint.id.stamp.incarnation == id.stamp.incarnation && filed.keepers == context_.record->keepers;
   });
   Receipt receipt = alike == last ? receipt_for(saved, layout) : alike->second.receipt;
-  receipt.abandoned = context_.catalog().object(id.world, id.object).abandoned;
+  const record::StoredObject& object = context_.catalog().object(id.world, id.object);
+  receipt.abandoned = object.abandoned;
+  receipt.settled = object.settled;
+  receipt.settled.remove_run(run);  // which a launcher of this job may have left on the disks, and which goes on
+  if (id.stamp.run == run) receipt.settled.add(id.stamp);
   receipt.run = run;
   receipt.kind = kind;
   if (receipt.role == Receipt::Role::kNone && (first == last || kind != Receipt::Kind::kCommit)) return;

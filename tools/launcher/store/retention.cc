@@ -16,16 +16,11 @@ bool is_of_done_task(const Context& context, const Checkpoint& checkpoint) {
          context.record->tasks.done.contains(checkpoint.id.world);
 }
 
-// The leader judges the saves that it hears of in time. This is for a disk that comes later, and for a job that was
-// killed in its first save. The caller has seen no receipt of the checkpoint's branch.
-bool was_cut_short(const Context& context, const StoredObject& object, const Checkpoint& checkpoint) {
-  const record::Saved* latest = object.latest_on_disk();
-  if (!object.is_accepted() || !latest) return false;
-  const archive::Label& label = checkpoint.label;
-  const archive::Label& own = latest->checkpoint.label;
-  const bool is_first_save = checkpoint.parent_count == 0 && label.ancestry.empty() &&
-                             context.has_own_words(checkpoint) && checkpoint.command == latest->checkpoint.command;
-  return (label.work == own.work || is_first_save) && label.choice == own.choice && label.distance < own.distance;
+// The leader judges the saves that it hears of in time. This is for a disk that comes later. That a disk has no receipt
+// proves nothing, since it may have been stopped just after the commit.
+bool was_cut_short(const StoredObject& object, const Checkpoint& checkpoint) {
+  return object.is_accepted() && checkpoint.label.work == object.saved->checkpoint.label.work &&
+         object.settled.contains(checkpoint.id.stamp);
 }
 
 // What must be so for each reason, whichever way the caller has come to it.
@@ -37,7 +32,9 @@ bool is_sound(const Context& context, const Checkpoint& checkpoint, Removal why)
     case Removal::kSuperseded:
       return object.is_accepted() && latest && is_ancestor(checkpoint.label, latest->checkpoint.label);
     case Removal::kUnfinished:
-      return !object.has_on_disk(id.stamp) && !is_among(object.abandoned, checkpoint) && !context.saved(id);
+      return !object.has_on_disk(id.stamp) && !is_among(object.abandoned, checkpoint) && !context.saved(id) &&
+             (id.stamp.run == context.catalog().of(id.world).run || object.settled.contains(id.stamp) ||
+              is_among(object.choice.leftovers, checkpoint));
     case Removal::kSurplus:
       return true;  // that depends on the file, so its holder asserts it
     case Removal::kTaskDone:
@@ -64,7 +61,7 @@ std::optional<Removal> reason_to_remove(const Context& context, const Checkpoint
   if (id.stamp.run == stored.run)
     return if_so(!may_commit(*context.record, id),
                  checkpoint.outer != 0 && !object.saved ? Removal::kLoopPassed : Removal::kUnfinished);
-  if (object.saved) return if_so(!has_receipts && was_cut_short(context, object, checkpoint), Removal::kUnfinished);
+  if (object.saved) return if_so(!has_receipts && was_cut_short(object, checkpoint), Removal::kUnfinished);
   return if_so(is_left_behind(stored, checkpoint, true) &&
                    !context.catalog().object(id.world, checkpoint.outer).choice.is_by_stranger(checkpoint),
                Removal::kLoopPassed);

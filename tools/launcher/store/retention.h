@@ -8,7 +8,7 @@ namespace halyard::launcher::store {
 
 enum class Removal : uint8_t {
   kSuperseded,  // it is an ancestor of the job's latest on the disks: archive/rule.h
-  kUnfinished,  // its save was never committed on the disks, and will not be
+  kUnfinished,  // its save is known never to have been committed on the disks, and will not be
   kSurplus,     // the checkpoint stays, and needs this copy no longer
   kTaskDone,
   kLoopPassed,  // the loop around its object has been saved beyond it

@@ -316,6 +316,9 @@ Checkpoint Store::checkpoint_for(const Request& request, const CheckpointId& id)
                         .command = record::SavedCommand::of(asked.command),
                         .words = context_.config.words,
                         .is_task = record.has_tasks()};
+  const record::Ring& ring = record.catalog.latest_ring();
+  if (const auto hosts = std::ssize(ring) - std::ranges::count(ring, kNoToken); hosts > 0 && hosts <= UINT16_MAX)
+    checkpoint.disks_needed = static_cast<uint16_t>(hosts - disk_losses_survived(ring, checkpoint.redundancy));
   if (const record::Saved* parent = latest_for(request);
       parent && parent->checkpoint.label.work == checkpoint.label.work) {
     checkpoint.parent_count = parent->checkpoint.label.point.count;

@@ -2,6 +2,21 @@
 
 namespace halyard::launcher::record {
 
+bool SettledSaves::contains(const Stamp& stamp) const {
+  return std::ranges::any_of(last, [&](const Stamp& each) { return each.run == stamp.run && stamp <= each; });
+}
+
+void SettledSaves::add(const Stamp& stamp) {
+  if (contains(stamp)) return;
+  remove_run(stamp.run);
+  last.insert(std::ranges::upper_bound(last, stamp), stamp);
+  if (last.size() > kMostRuns) last.erase(last.begin());
+}
+
+void SettledSaves::remove_run(uint64_t run) {
+  std::erase_if(last, [&](const Stamp& each) { return each.run == run; });
+}
+
 bool is_ahead(const archive::Label& one, const archive::Label& other) {
   return beats(one, other) && std::tie(one.choice, one.distance) != std::tie(other.choice, other.distance);
 }

@@ -18,6 +18,21 @@ struct Stamp {
   auto operator<=>(const Stamp&) const = default;
 };
 
+// The saves of one work whose outcome is known. Each of them is an ancestor of the checkpoint beside which this stands,
+// or is listed there as abandoned, or was never committed on the disks. Of any other save, absent disks may know more.
+struct SettledSaves {
+  static constexpr size_t kMostRuns = 32;
+
+  std::vector<Stamp> last;  // for each of the latest runs
+  HALYARD_FIELDS(last)
+
+  bool contains(const Stamp& stamp) const;
+  // With the earlier saves of its run.
+  void add(const Stamp& stamp);
+  void add_run(uint64_t run) { add({run, UINT64_MAX, UINT64_MAX}); }
+  void remove_run(uint64_t run);
+};
+
 struct CheckpointId {
   WorldId world = 0;
   ObjectId object = 0;
@@ -69,8 +84,9 @@ struct Checkpoint {
   SavedCommand command;
   uint64_t words = 0;  // a digest of the program and arguments that its launcher was given
   bool is_task = false;
+  uint16_t disks_needed = 0;  // once it is committed, any so many of its hosts' disks have all of it; 0 if not known
   HALYARD_FIELDS(id, step, members, world_ranks, redundancy, label, parent_count, parent_step, outer, outer_step, name,
-                 command, words, is_task)
+                 command, words, is_task, disks_needed)
 
   // Of files that are lost or cannot be read, the record may know no more than the id.
   bool has_label() const { return label.point != archive::Point(); }
@@ -116,7 +132,8 @@ struct Receipt {
   std::vector<Stamp> abandoned;    // as in StoredObject
   std::vector<HeldShards> held;    // what this disk must have
   Kind kind = Kind::kCommit;
-  HALYARD_FIELDS(run, layout, holders, voters, disks_lost, role, witnesses, abandoned, held, kind)
+  SettledSaves settled;
+  HALYARD_FIELDS(run, layout, holders, voters, disks_lost, role, witnesses, abandoned, held, kind, settled)
 };
 
 }  // namespace halyard::launcher::record

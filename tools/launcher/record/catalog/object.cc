@@ -56,6 +56,7 @@ void StoredObject::commit_save(const Saved& next) {
     // The ranks have started afresh, or have gone on from a shared directory.
     std::ranges::move(std::exchange(on_disk, {}), std::back_inserter(abandoned));
     before.reset();
+    settled = {};
   } else if (last && has_on_disk(last->checkpoint.id.stamp)) {
     before = std::move(last);
   }

@@ -89,9 +89,10 @@ struct StoredObject {
   std::optional<FailedSave> failed;  // nothing up to this one can be committed any more
   std::vector<Stamp> on_disk;        // the latest whose files are whole, and then the one before
   std::vector<Stamp> abandoned;      // committed ones that the job has knowingly done without; their files stay
+  SettledSaves settled;              // of earlier jobs
   Stamp outer_at_save;               // the latest of the loop around it, when `saved` was committed
   Choice choice;
-  HALYARD_FIELDS(state, course, saved, before, failed, on_disk, abandoned, outer_at_save, choice)
+  HALYARD_FIELDS(state, course, saved, before, failed, on_disk, abandoned, settled, outer_at_save, choice)
 
   // The events.
   void revise(const StoredObject& chosen);
