@@ -1,5 +1,6 @@
 """A job has moved to spares, and its first hosts are started again, perhaps behind a cut from those."""
 import os
+import re
 import signal
 import subprocess
 import tempfile
@@ -64,7 +65,20 @@ class MovedJob(unittest.TestCase):
         for launcher in self.returned:
             launcher.wait()
             self.assertNotIn("is stepping", launcher.out)
-        self.assertEqual([note for note in NOTES.iterdir() if "-" not in note.name], [])  # a keeper's shows its end, and stays
+        self.leaves_only_proof_of_its_end()
+
+    def leaves_only_proof_of_its_end(self) -> None:
+        """A keeper's note stays for first hosts that have missed the end. Nothing else does, and it delays no job."""
+        names = [note.name for note in NOTES.iterdir()]
+        self.assertEqual([name for name in names if not re.fullmatch("[0-9a-f]+-[0-9a-f]{16}", name)], [])
+        self.assertLessEqual(len(names), len(self.spares + self.returned))
+        self.job.stop_file.unlink()
+        self.start_again(HOLDS_BACK)
+        for launcher in self.returned:
+            launcher.wait_for("is stepping")
+            self.assertNotIn(HOLDS_BACK, launcher.out)
+        self.finishes(self.returned)
+        self.assertCountEqual([note.name for note in NOTES.iterdir()], names)
 
 
 class Notes(MovedJob):
@@ -91,7 +105,9 @@ class Notes(MovedJob):
         self.job.signal(signal.SIGKILL, 3, 4, 5)
         for note in NOTES.glob("*-*"):  # the keepers' notes are on their own machines
             note.unlink()
+        began = time.monotonic()
         self.start_again("is stepping", REJOIN_TIMEOUT="3s")
+        self.assertGreaterEqual(time.monotonic() - began, 3)
         self.finishes(self.returned)
 
 
