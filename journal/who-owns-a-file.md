@@ -82,6 +82,9 @@ it won the tie against the committed one, and that became an abandoned branch. A
 
 It then found three leaks in the proof, in 900 lives: a drain under way left half of the keepers on the last holders, though an earlier layout had most; receipts that were written before the job had a run did not name it; and a full disk had left a work with no receipt.
 
+Seed 31004376, one of 1,800 more, still fails that check. Its new job had two disks too few when it chose, which is beyond the promise, so the save that the last job was killed in stays in doubt. Removing it would be the old fault.
+Settling it once the missing disks come back was not built.
+
 **Seed 279 of `Cluster` with drains** was refused with every disk that was left. A disk counts as a holder by its launcher's token, and a drain handed on tokens only inside receipts. That disk had been stopped before its receipt. A drain now hands on the tenants too.
 
 ## What is left
