@@ -29,6 +29,7 @@ describe the old one, which commit d20d084 has.
 | [step-deadlines](step-deadlines.md) | How is a hang ended that the library cannot see? |
 | [knowing-the-memory](knowing-the-memory.md) | How do snapshots stay within a host's memory, and who is replaced if they cannot? |
 | [hosts-lost-together](hosts-lost-together.md) | Why did two lost hosts cost 4 s more than one? |
+| [waves](waves.md) | How does a job outlive machines that go faster than verdicts come? |
 | [declared-inputs](declared-inputs.md) | How does a job know that its input is still the same, or that it had finished? |
 | [declared-state](declared-state.md) | How are time levels declared, and where does state go whose size changes? |
 | [tasks](tasks.md) | How do thousands of shots share one pool, and what does that cost? |

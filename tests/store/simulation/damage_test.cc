@@ -78,6 +78,7 @@ TEST_F(Damage, AFetchTurnsToAnotherCopyIfItsSourceFallsSilent) {
     const size_t before = three.shard_traffic;
     ASSERT_TRUE(three.run_until([&] { return three.shard_traffic > before + kMiB; }));
     std::swap(three.hosts[0].store_is_deaf, three.hosts[1].store_is_deaf);
+    ASSERT_TRUE(three.run_until([&] { return three.world().incarnation == 1; }));
     EXPECT_EQ(large.restore(three).found, Found::kPart);
   }
 }

@@ -23,6 +23,7 @@ void Narrator::follow(const Record& record) {
                                          host_.options.host_index));
   }
   follow_self(record);
+  follow_shards(record);
   if (record.has_tasks()) return;  // see TaskLedger
   tell_of_obstacle(record);
   for (const auto& [id, world] : record.worlds) {
@@ -58,6 +59,16 @@ void Narrator::tell_of_obstacle(const Record& record) {
       record.worlds.at(0).runs_on(0, host_.token))
     host_.output.say(
         fmt::format("warning: the job keeps its {}, since {}", record.shape.text(), record.recut.obstacle));
+}
+
+void Narrator::follow_shards(const Record& record) {
+  bool is_rebuilding = false;
+  for (const auto& [world, stored] : record.catalog.worlds)
+    for (const auto& [id, object] : stored.objects)
+      is_rebuilding |=
+          object.saved && object.saved->layout != record::kNoSerial && object.saved->layout != stored.current_layout();
+  if (std::exchange(is_rebuilding_, is_rebuilding) != is_rebuilding)
+    host_.output.events().record("{} {}", is_rebuilding ? "rebuilding" : "rebuilt", record.version);
 }
 
 // Rank 0's output is the one that people watch, and a scheduler merges the output of all hosts. So a restart is

@@ -18,12 +18,14 @@ class Narrator {
  private:
   void follow_self(const Record& record);
   void tell_of_obstacle(const Record& record);
+  void follow_shards(const Record& record);
   void follow_world(const Record& record, const record::World& world);
 
   const Host& host_;
   bool has_begun_ = false;
   bool has_told_obstacle_ = false;
   uint32_t resizings_ = 0;  // Resizing::count, in the latest incarnation
+  bool is_rebuilding_ = false;
   record::Member self_;
   std::map<record::WorldId, Incarnation> incarnations_;
   std::vector<Token> holders_;  // by index, in the latest incarnation

@@ -11,7 +11,8 @@ bool suits(const Record& record, const Member& spare, HostIndex index) {
   return command == record.commands[index] || std::ranges::count(record.commands, command) == 0;
 }
 
-// Adds the members that are shunned, or those that are not. A spare takes the index that it asked for, if it can.
+// Adds the members that are shunned, or those that are not. A spare takes the index that it asked for, if it can, or
+// else the one whose checkpoints it already has.
 void add_holders(const Situation& situation, bool shunned, std::vector<Token>& holders) {
   const Record& record = situation.record;
   const auto take = [&](const Member& member, HostIndex index) {
@@ -25,6 +26,11 @@ void add_holders(const Situation& situation, bool shunned, std::vector<Token>& h
         situation.hears(host))
       spares.push_back(&member);
   std::erase_if(spares, [&](const Member* spare) { return take(*spare, spare->applicant.asked_index); });
+  const Ring& ring = record.catalog.latest_ring();
+  std::erase_if(spares, [&](const Member* spare) {
+    const auto place = std::ranges::find(ring, spare->token());
+    return place != ring.end() && take(*spare, static_cast<HostIndex>(place - ring.begin()));
+  });
   for (HostIndex index = 0; index < record.hosts; ++index) {
     if (holders[index] != kNoToken) continue;
     const auto taker = std::ranges::find_if(spares, [&](const Member* spare) { return take(*spare, index); });

@@ -112,7 +112,7 @@ std::vector<Token> best_keepers(const Situation& situation) {
   std::vector<Token> keepers;
   const auto fill_up_to = [&](size_t count, const auto& suits) {
     const auto fits = [&](const Member* member) {
-      return keepers.size() < count && member && suits(*member) &&
+      return keepers.size() < count && member && (!member->silent || record.has_tasks()) && suits(*member) &&
              !has_gone_after_finishing(situation, member->token());
     };
     for (const Token keeper : record.keepers)

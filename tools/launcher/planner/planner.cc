@@ -44,6 +44,7 @@ Entry Planner::next_step(const Situation& situation) {
   for (const auto rule : {plan_members, plan_pool, plan_drains, plan_departures, plan_resizing})
     if (Entry entry = rule(situation); !entry.empty()) return entry;
   if (Entry entry = plan_blocked_drains(situation, drains_blocked_since_); !entry.empty()) return entry;
+  if (Entry entry = rebuild_.next_step(situation); !entry.empty()) return entry;
   if (Entry entry = health_.next_step(situation); !entry.empty()) return entry;
   if (Entry entry = plan_keepers(situation, wanted_keepers_); !entry.empty()) return entry;
   return only_world ? only_world->next_step() : next_steps_of_tasks(situation);

@@ -3,6 +3,7 @@
 
 #include "launcher/planner/health_plan.h"
 #include "launcher/planner/member_plan.h"
+#include "launcher/planner/rebuild_plan.h"
 #include "launcher/planner/task_plan.h"
 #include "launcher/planner/world_plan.h"
 
@@ -20,6 +21,7 @@ class Planner {
   std::map<WorldId, WorldTimes> times_;
   WantedKeepers wanted_keepers_;
   HealthPlan health_;
+  RebuildPlan rebuild_;
   Time drains_blocked_since_ = kNever;
   TaskPlan tasks_;
   Version last_loss_ = 0;

@@ -23,7 +23,7 @@ struct Member {
   bool shunned = false;    // it is slow, or incarnations keep failing there, so it gets ranks only if no other host can
   bool proven = false;     // it founded the job, or its ranks have come through halyard_init
   uint32_t blames = 0;     // the cuts and failed starts in a row that it has had a part in, or the failed tasks
-  bool silent = false;     // with tasks: it is given no shards, while its own tasks may only be behind a full link
+  bool silent = false;     // it is given no shards, though its ranks may only be paused or behind a full link
   bool has_input = false;  // a whole copy of rank 0's
   bool sick = false;     // checkpoints do not reach it, so it is given no shards, and ranks only as if it were shunned
   bool stalled = false;  // its disk does not answer, or it lacks ports, so it is given no ranks

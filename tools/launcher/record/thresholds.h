@@ -61,6 +61,10 @@ constexpr size_t kFailedStartsToCrowd = 5;
 constexpr uint64_t kRestartsOnTrust = 20;
 constexpr uint64_t kErrorsOnTrust = 2;
 
+// After so many hosts were wrongly taken for overdue, the patience is beyond the time to a verdict.
+constexpr uint32_t kMostFalseAlarms = 2;
+constexpr Duration kFalseAlarmsKept = 600s;
+
 // A task that is cut off whole notices nothing, and must stop all the same. So with tasks a full link may starve a
 // lease only for this long, and a task that has lost all its hosts waits as much longer for its restart.
 constexpr Duration kWatchedBeyondLease = 7s;
@@ -90,6 +94,9 @@ struct Periods {
   Duration held_back;  // zero if every host calls the leader itself
   Duration silence;    // after this a host may be lost
   Duration startup;
+  // Two reports in a row are missing. Its shards may be rebuilt elsewhere, which fails nobody.
+  Duration overdue = silence * 3 / 8 + report - kReportInterval + held_back;
+  Duration all_have_called = report * 3 / 2 + 5 * held_back;  // a new leader
   Duration unwatched_silence = silence + 400ms;  // it is lost, and those who wait for it still hear so within 3 s
   Duration lease = silence - held_back + 1s;
   Duration spare_silence = silence + 3s;

@@ -151,7 +151,8 @@ void Fetch::note_progress_of_hosts() {
 
 void Fetch::review() {
   for (const auto& [shard, source] : std::map(sources_))
-    if (!context_.record->member(source.host)) forget_source(shard);
+    if (const record::Member* member = context_.record->member(source.host); !member || member->silent)
+      forget_source(shard);
   if (!has_sources_for(data_)) search_at_ = std::min(search_at_, context_.now + kFirstRetry);
 }
 

@@ -43,6 +43,7 @@ void Mover::review() {
       if (object.saved && !context_.record->ending) take_on_repair(*object.saved, stored.current_layout());
   for (auto& [part, fetch] : fetches_) fetch.review();
   handing_over_.clear();
+  exposed_.clear();
   for (const auto& [world, stored] : catalog.worlds)
     for (const auto& [id, object] : stored.objects)
       if (object.saved) note_hand_over(*object.saved);
@@ -59,6 +60,7 @@ void Mover::note_hand_over(const record::Saved& saved) {
   for (const Token host : before) {
     const record::Member* member = context_.record->member(host);
     gone += host != kNoToken && !member;
+    if (host != kNoToken && (!member || member->silent)) exposed_.insert(world);
     if (member && member->leaving == record::Member::Leaving::kNotice &&
         std::ranges::count(context_.catalog().ring_of(world, layout), host) == 0)
       leavers.insert(host);
@@ -115,11 +117,29 @@ bool Mover::awaits_other_parts(const Checkpoint& checkpoint) const {
   return false;
 }
 
+// A rebuilding sends far less than a save, and the next loss may come at any time. One that stands still or has failed
+// holds up nothing, since the save may be the only cure.
+bool Mover::is_rebuilding(record::WorldId world) const {
+  return exposed_.contains(world) && std::ranges::any_of(duties_, [&](const auto& each) {
+           const auto& [part, duty] = each;
+           if (!duty.is_repair || part.checkpoint.world != world || duty.retry_at != kLongAgo || !duty.error.empty())
+             return false;
+           if (!duty.spread) {
+             const auto fetch = fetches_.find(part);
+             return fetch == fetches_.end() || context_.now - fetch->second.progress_at() < kLongestRetry;
+           }
+           std::set<Token> silent;
+           duty.spread->add_silent_holders(kLongestRetry, silent);
+           return !duty.spread->is_done() && silent.empty();
+         });
+}
+
 Time Mover::advance_save(const PartId& part, Duty& duty) {
   if (duty.layout == record::kNoSerial || !duty.new_part) return kNever;
   if (!duty.has_begun && awaits_other_parts(duty.checkpoint)) return kNever;
   if (!duty.spread) {
     if (handing_over_.contains(part.checkpoint.world)) return kNever;
+    if (is_rebuilding(part.checkpoint.world)) return context_.now + kFirstRetry;
     const auto& before = context_.catalog().object(part.checkpoint.world, part.checkpoint.object).saved;
     const std::shared_ptr<Blob> base = before ? holdings_.find({{before->checkpoint.id, part.rank}}) : nullptr;
     const bool is_new = !std::exchange(duty.has_begun, true);

@@ -58,6 +58,7 @@ class Mover {
   void take_on_repair(const record::Saved& saved, record::Serial layout);
   void note_hand_over(const record::Saved& saved);
   bool awaits_other_parts(const Checkpoint& checkpoint) const;
+  bool is_rebuilding(record::WorldId world) const;
   Time advance_save(const PartId& part, Duty& duty);
   bool must_stay_on_disk(const CheckpointId& id) const;
   Time advance_repair(const PartId& part, Duty& duty);
@@ -66,6 +67,7 @@ class Mover {
   Holdings& holdings_;
   Links links_;
   std::set<record::WorldId> handing_over_;  // their new saves wait
+  std::set<record::WorldId> exposed_;       // a holder of one of their checkpoints has gone
   std::map<PartId, Duty> duties_;
   std::map<PartId, Fetch> fetches_;
   std::set<PartId> wanted_;
