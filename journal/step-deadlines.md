@@ -20,7 +20,11 @@ And a rank in a save may be waiting for the very one that hangs. So the rule is 
 
 A save counts as the library's work only once every member has voted, since until then it waits for their programs. A job that hangs has at most one such save left, so the excuse ends.
 
-The price is that a group which steps for ever hides another that hangs. The deadline fires once the first has ended.
+By that rule alone, a group which stepped for ever hid another that hung. So each rank's page also names the group of its innermost loop, and launchers report those ranks that are past the step's deadline, by group.
+A group has hung if all its members are, and one of them is outside the library, or they wait only for each other. A loop around a subgroup's is safe, since the subgroup's ranks do not count for it.
+
+That leaves three cases. A group that waits inside MPI for another, for longer than the deadline, is restarted: the user has said that no step takes so long. A group that hangs outside any loop is still hidden, since it looks like a coordinator.
+And without `--restarts` the other groups finish first, as they are promised to.
 
 ## A wrong guess
 

@@ -40,6 +40,8 @@ namespace halyard {
   X(saved_step, "the step of the latest checkpoint that this process has seen saved")             \
   X(saved_ns, "the monotonic clock when it saw that")                                             \
   X(open_loops, "checkpoint objects that have been restored, and have not yet ended")             \
+  X(loop_members, "the number of members of the latest of those")                                 \
+  X(loop_group, "a number that names those members")                                              \
   X(checkpoint_work, "saves and restores under way that need nothing more of any rank's program") \
   X(verdicts, "failures that this process has learnt of")                                         \
   X(clock_ns, "the monotonic clock when this process last noted it, as it does at every heartbeat")

@@ -23,6 +23,13 @@ void leave_if_job_has_ended(const Session& session) {
     agent.resign(agent.view().error_for(verdicts.front()));
 }
 
+// For the launcher's deadlines.
+void show_group_of(const Session& session) {
+  Counters& counters = session.agent().counters();
+  counters.loop_members.set(session.group().members().size());
+  counters.loop_group.set(session.group().members().digest());
+}
+
 }  // namespace
 
 Moves::Seat::Seat(Moves& moves, const Session& session, const std::atomic<bool>& is_saving, bool is_loop)
@@ -36,12 +43,14 @@ Moves::Seat::Seat(Moves& moves, const Session& session, const std::atomic<bool>&
                                                          .latest_call = tick,
                                                          .is_stepped = is_loop});
   session.agent().counters().open_loops.change(1);
+  show_group_of(session);
 }
 
 Moves::Seat::~Seat() {
   const std::lock_guard lock(moves_.mutex_);
   self_->session->agent().counters().open_loops.change(-1);
   moves_.objects_.erase(self_);
+  if (!moves_.objects_.empty()) show_group_of(*moves_.objects_.back().session);
 }
 
 uint64_t Moves::Seat::count_call(uint64_t step, bool is_step) {

@@ -50,6 +50,23 @@ class Hangs(Test):
                 self.assertEqual((status, lines[-1]), (0, "result 66"), errors)
                 self.assertIn(f"HALYARD_OUTSIDE_TIMEOUT: rank 1 {words}", errors)
 
+    def test_a_group_that_keeps_stepping_does_not_hide_it(self) -> None:
+        self.write("""
+            halyard.init(resilient=True)
+            team = halyard.Group([0, 2] if halyard.rank() % 2 == 0 else [1, 3])
+            def advance(step):
+                if (step, halyard.rank(), halyard.incarnation()) == (7, 3, 0):
+                    time.sleep(1000)
+                time.sleep(0.02)
+                team.barrier()
+            steps = 10**6 if halyard.incarnation() == 0 else 10
+            loop(halyard.Checkpoint({"u": np.ones(1)}, group=team, interval_steps=10**6), advance, steps)
+            halyard.finalize()""")
+        status, _, errors = self.outcome(self.start(ranks=4, hosts=2, options="--restarts 1", HALYARD_STEP_TIMEOUT="2s"))
+        self.assertEqual(status, 0, errors)
+        self.assertIn("one group has taken a step within HALYARD_STEP_TIMEOUT: rank 3 at step 7, outside the library; "
+                      "rank 1 at step 7, waiting in the library (barrier); restarting", errors)
+
     def test_a_task_that_never_joins_is_restarted_alone(self) -> None:
         script = '[ $HALYARD_TASK = 0 ] || [ -e hung ] || { touch hung; sleep 1000; }; echo done'
         job = self.start("-c", script, program="sh", options="--tasks 2 --ranks-per-task 1 --restarts 1", HALYARD_OUTSIDE_TIMEOUT="2s")
@@ -76,6 +93,17 @@ class NoHangs(Test):
                 loop(halyard.Checkpoint({"u": np.ones(1)}, group=alone), lambda step: time.sleep(0.25), 32)
             halyard.finalize()""")
         self.assertEqual(self.lines(self.start(hosts=2, HALYARD_STEP_TIMEOUT="2s", HALYARD_OUTSIDE_TIMEOUT="5s")), ["from 0"])
+
+    def test_a_group_may_wait_in_its_loop_for_another_that_steps(self) -> None:
+        self.write("""
+            halyard.init(resilient=True)
+            checkpoint = halyard.Checkpoint({"u": np.ones(1)}, group=halyard.Group([halyard.rank()]))
+            if halyard.rank() == 0:
+                loop(checkpoint, lambda step: halyard.world.barrier(), 1)
+            else:
+                loop(checkpoint, lambda step: halyard.world.barrier() if step == 16 else time.sleep(0.25), 17)
+            halyard.finalize()""")
+        self.assertEqual(self.outcome(self.start(hosts=2, options="--restarts 1", HALYARD_STEP_TIMEOUT="2s")), (0, ["from 0"], ""))
 
     def test_a_save_may_take_any_time(self) -> None:
         """It waits for a reader that has stalled."""

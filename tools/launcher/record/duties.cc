@@ -20,6 +20,7 @@ Duties::Order Duties::review(const Record& record, const Facts& facts) {
   report_.computes = is_running && facts.computes;
   report_.keeps_local_file = facts.keeps_local_file;
   report_.standstill = is_running ? facts.standstill : std::nullopt;
+  report_.still_groups = is_running ? facts.still_groups : decltype(facts.still_groups)();
   report_.move = world ? world->move : 0;
   report_.readiness = is_running || report_.works_apart ? facts.readiness : WorldReport::Readiness::kIdle;
   return order;

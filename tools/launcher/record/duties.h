@@ -37,6 +37,7 @@ class Duties {
     bool computes = false;
     bool keeps_local_file = false;
     std::optional<Standstill> standstill{};
+    std::map<uint64_t, StillGroup> still_groups{};
   };
 
   Duties(Token self, WorldId world) : self_(self), report_{.world = world} {}

@@ -27,6 +27,14 @@ struct Standstill {
   HALYARD_FIELDS(is_in_loop, is_past_step_timeout, is_past_outside_timeout, ranks)
 };
 
+// Those of a host's ranks that have one group's loop as their innermost, and are past HALYARD_STEP_TIMEOUT.
+struct StillGroup {
+  uint32_t members = 0;  // on all hosts
+  std::map<Standstill::Position, TaskSet> ranks;
+  TaskSet awaited;  // by those that wait in the library
+  HALYARD_FIELDS(members, ranks, awaited)
+};
+
 // A launcher has one for each world that is placed on it, or of which it still has a process. Its duties are these.
 //
 // 1. It starts its ranks of an open incarnation once, when its own processes of earlier ones have gone.
@@ -77,8 +85,10 @@ struct WorldReport {
   bool keeps_local_file = false;  // as in Report::Kind
   bool lacked_memory = false;     // for a snapshot, a part or a shard
   std::optional<Standstill> standstill;
+  std::map<uint64_t, StillGroup> still_groups{};  // by their digests
   HALYARD_FIELDS(world, incarnation, oldest_process, phase, progress, watched, congested, waits_in_init, is_overdue,
-                 move, readiness, failure, silent, works_apart, computes, keeps_local_file, lacked_memory, standstill)
+                 move, readiness, failure, silent, works_apart, computes, keeps_local_file, lacked_memory, standstill,
+                 still_groups)
 
   bool is_busy() const { return readiness == Readiness::kBusy || readiness == Readiness::kHeldUp; }
   bool stands() const { return readiness == Readiness::kStanding || readiness == Readiness::kHeldUp; }

@@ -41,14 +41,52 @@ bool StepWatch::is_excused(const RankProcess& process) const {
          (page_.move != 0 && process.held_up_by() == page_.move);
 }
 
+uint64_t StepWatch::progress_of(const RankProcess& process) const {
+  const uint64_t digest = mix(process.rank(), process.member_pid(), static_cast<uint64_t>(process.stage()));
+  const inspect::Reader* page = page_of(process);
+  return page ? mix(digest, page->counters().steps.get(), page->counters().open_loops.get()) : digest;
+}
+
 uint64_t StepWatch::digest_of_progress() const {
   uint64_t digest = 0;
-  for (const auto& [rank, process] : ranks_.processes()) {
-    digest = mix(digest, rank, process.member_pid(), static_cast<uint64_t>(process.stage()));
-    if (const inspect::Reader* page = page_of(process))
-      digest = mix(digest, page->counters().steps.get(), page->counters().open_loops.get());
-  }
+  for (const auto& [rank, process] : ranks_.processes()) digest = mix(digest, progress_of(process));
   return digest;
+}
+
+StepWatch::StillGroups StepWatch::still_groups() const {
+  StillGroups groups;
+  for (const auto& [rank, clock] : clocks_) {
+    if (!clock.alone) continue;
+    const auto process = ranks_.processes().find(rank);
+    if (process == ranks_.processes().end() || progress_of(process->second) != clock.progress) continue;
+    const inspect::Reader* page = page_of(process->second);
+    if (!page) continue;
+    record::StillGroup& group = groups[page->counters().loop_group.get()];
+    group.members = clock.alone->members;
+    group.awaited.add(clock.alone->awaited);
+    for (const auto& [place, ranks] : clock.alone->ranks) group.ranks[place].add(ranks);
+  }
+  return groups;
+}
+
+void StepWatch::look_at_rank(const RankProcess& process, bool is_host_excused) {
+  RankClock& clock = clocks_[process.rank()];
+  const inspect::Reader* page = page_of(process);
+  const uint64_t progress = progress_of(process);
+  if (progress != clock.progress || is_host_excused || !page || page->counters().open_loops.get() == 0 ||
+      is_excused(process)) {
+    clock = {progress};
+    return;
+  }
+  clock.still_for += period_;
+  if (host_.settings.step_timeout == 0s || clock.still_for < host_.settings.step_timeout) return;
+  record::StillGroup alone{static_cast<uint32_t>(page->counters().loop_members.get())};
+  alone.ranks[place_of(process)].add(process.rank());
+  for (const inspect::SeenWait& wait : page->read(inspect::Detail::kBrief).waits) {
+    if (wait.named().empty()) alone.awaited.add(0, page->facts().ranks);
+    for (const Rank rank : wait.named()) alone.awaited.add(rank);
+  }
+  clock.alone = std::move(alone);
 }
 
 std::optional<record::Standstill> StepWatch::standstill() const {
@@ -61,8 +99,10 @@ void StepWatch::look() {
   const uint64_t progress = digest_of_progress();
   bool is_in_loop = false;
   // A reader that has stalled holds up ranks that print, and no restart would cure that.
-  bool is_any_excused = ranks_.is_starting() || host_.output.full();
+  const bool is_host_excused = ranks_.is_starting() || host_.output.full();
+  bool is_any_excused = is_host_excused;
   for (const auto& [rank, process] : ranks_.processes()) {
+    look_at_rank(process, is_host_excused);
     is_any_excused |= is_excused(process);
     if (const inspect::Reader* page = page_of(process)) is_in_loop |= page->counters().open_loops.get() != 0;
   }

@@ -11,14 +11,25 @@ namespace halyard::launcher {
 
 class StepWatch {
  public:
+  using StillGroups = std::map<uint64_t, record::StillGroup>;
+
   StepWatch(const Host& host, LocalRanks& ranks, const LauncherPage& page);
 
   void on_page(Rank rank, const Fd& file);
   // As in WorldReport.
   std::optional<record::Standstill> standstill() const;
+  StillGroups still_groups() const;
 
  private:
+  struct RankClock {
+    uint64_t progress = 0;
+    Duration still_for{};
+    std::optional<record::StillGroup> alone;  // once it is past the deadline
+  };
+
   void look();
+  void look_at_rank(const RankProcess& process, bool is_host_excused);
+  uint64_t progress_of(const RankProcess& process) const;
   uint64_t digest_of_progress() const;
   const inspect::Reader* page_of(const RankProcess& process) const;
   bool is_excused(const RankProcess& process) const;
@@ -29,6 +40,7 @@ class StepWatch {
   const LauncherPage& page_;
   const Duration period_;
   std::map<Rank, inspect::Reader> pages_;
+  std::map<Rank, RankClock> clocks_;
   uint64_t progress_ = 0;  // at the latest look
   Duration still_for_{};
   std::optional<record::Standstill> standstill_;

@@ -194,7 +194,8 @@ Duties::Facts WorldPart::facts(const record::World& world, const Circumstances& 
       .works_apart = ranks_.count(works_apart) > 0,
       .computes = run_ && run_->work_watch.computes(),
       .keeps_local_file = keeps_local_file_,
-      .standstill = run_ ? run_->step_watch.standstill() : std::nullopt};
+      .standstill = run_ ? run_->step_watch.standstill() : std::nullopt,
+      .still_groups = run_ ? run_->step_watch.still_groups() : StepWatch::StillGroups()};
 }
 
 void WorldPart::start(const Record& record) {
