@@ -11,7 +11,6 @@ Each was made against a commit shortly before this page, so use `git apply --3wa
 
 ## Open, with no patch
 
-- A group that keeps stepping hides a hung one from the deadlines. The estimate of memory leaves out shards.
 
 ## Tests that are weaker, or cover less
 

@@ -23,6 +23,11 @@ module halyard_checkpoints
     type(c_ptr), private :: handle = c_null_ptr
   end type
 
+  ! One more argument of the first would break the programs that are linked with it.
+  interface halyard_checkpoint_create
+    module procedure halyard_checkpoint_create, create_with_interval
+  end interface
+
   interface
     ! A save then copies the array of that name only where halyard_checkpoint_changed has said.
     subroutine halyard_checkpoint_track(checkpoint, name, stat) bind(c, name='halyard_fortran_checkpoint_track')
@@ -44,6 +49,20 @@ contains
     integer, intent(in), optional :: interval_steps, seconds_between_failures, redundancy, hosts_lost
     logical, intent(in), optional :: start_again_if_lost
     integer, intent(out), optional :: stat
+
+    call create_with_interval(group, checkpoint, 0, directory, name, description, program, interval_steps, &
+                              seconds_between_failures, redundancy, hosts_lost, start_again_if_lost, stat)
+  end subroutine
+
+  subroutine create_with_interval(group, checkpoint, directory_interval_steps, directory, name, description, program, &
+                                  interval_steps, seconds_between_failures, redundancy, hosts_lost, start_again_if_lost, stat)
+    type(halyard_group), intent(in) :: group
+    type(halyard_checkpoint), intent(out) :: checkpoint
+    integer, intent(in) :: directory_interval_steps
+    character(*), intent(in), optional :: directory, name, description, program
+    integer, intent(in), optional :: interval_steps, seconds_between_failures, redundancy, hosts_lost
+    logical, intent(in), optional :: start_again_if_lost
+    integer, intent(out), optional :: stat
     type(checkpoint_options) :: options
     character(:), allocatable, target :: c_directory, c_name, c_description, c_program
 
@@ -54,6 +73,7 @@ contains
     call to_c_string(description, c_description, options%description)
     call to_c_string(program, c_program, options%program)
     if (present(interval_steps)) options%interval_steps = interval_steps
+    options%directory_interval_steps = directory_interval_steps
     if (present(seconds_between_failures)) options%seconds_between_failures = seconds_between_failures
     if (present(redundancy)) options%redundancy = redundancy
     if (present(hosts_lost)) options%hosts_lost = hosts_lost
@@ -61,6 +81,8 @@ contains
     if (present(start_again_if_lost)) options%start_again_if_lost = merge(1, 0, start_again_if_lost)
     if (options%interval_steps < 0) then
       call refuse(HALYARD_INVALID_ARGUMENT, 'interval_steps must not be negative', stat)
+    else if (directory_interval_steps < 0) then
+      call refuse(HALYARD_INVALID_ARGUMENT, 'directory_interval_steps must not be negative', stat)
     else
       call report(c_checkpoint_create(handle_of(group), options, checkpoint%handle), stat)
     end if

@@ -10,6 +10,7 @@ module halyard_checkpoints_c
     integer(c_int64_t) :: interval_steps = 0
     real(c_double) :: seconds_between_failures = 0
     integer(c_int) :: redundancy = 0, hosts_lost = 0, start_again_if_lost = 0
+    integer(c_int64_t) :: directory_interval_steps = 0
   end type
 
   type, bind(c) :: halyard_checkpoint_info

@@ -65,6 +65,11 @@ typedef struct halyard_checkpoint_options {
    * The job then finishes with nobody's help; that gain was not measured. It is off by default because all the work is
    * repeated. Turn it on for a short job that nobody watches. See journal/checkpoint-loop.md. */
   int start_again_if_lost;
+  /* If this is not 0, a save that halyard_checkpoint_step makes goes to `directory` only once in so many steps, and the
+   * others stay with the hosts. A job that loses those goes back to the directory, with a warning.
+   * Most saves then wait for no file server. It is off by default because saved work may then be repeated. Turn it
+   * on if the directory is slow. See journal/waves.md. */
+  uint64_t directory_interval_steps;
 } halyard_checkpoint_options;
 
 /* Creating and adding need no other member, and work in a broken group. `options` may be NULL. */

@@ -75,9 +75,13 @@ uint64_t contents_of(const char* program, std::span<const char* const> script) {
 
 Options checked_options(const halyard_checkpoint_options* pointer, const Group& group,
                         std::span<const char* const> script) {
-  if (pointer && pointer->size < sizeof *pointer)
+  constexpr size_t kOlderSize = offsetof(halyard_checkpoint_options, directory_interval_steps);
+  if (pointer && pointer->size < sizeof *pointer && pointer->size != kOlderSize)
     fail(HALYARD_INVALID_ARGUMENT, "set the options' size to sizeof(halyard_checkpoint_options)");
-  const halyard_checkpoint_options given = pointer ? *pointer : halyard_checkpoint_options{};
+  halyard_checkpoint_options given{};
+  if (pointer) std::memcpy(&given, pointer, std::min(pointer->size, sizeof given));
+  if (given.directory_interval_steps != 0 && !given.directory)
+    fail(HALYARD_INVALID_ARGUMENT, "directory_interval_steps needs a directory");
   if (given.directory && !*given.directory) fail(HALYARD_INVALID_ARGUMENT, "the directory must be NULL or a path");
   if (given.name && (!*given.name || std::strchr(given.name, '/')))
     fail(HALYARD_INVALID_ARGUMENT, "the name '{}' must be usable as a file's, with no '/'", given.name);
@@ -96,6 +100,7 @@ Options checked_options(const halyard_checkpoint_options* pointer, const Group& 
       .command = command_of(given.program, script),
       .place = process().checkpoints().identities.place_here(group.agent().settings().task),
       .interval_steps = given.interval_steps,
+      .directory_interval_steps = given.directory_interval_steps,
       .time_between_failures = seconds > 0 ? std::optional(Duration(std::llround(seconds * 1e9))) : std::nullopt,
       .redundancy = static_cast<uint16_t>(redundancy),
       .hosts_lost = static_cast<uint16_t>(given.hosts_lost),

@@ -111,6 +111,15 @@ bool History::has_fallback_for(const Label& next) const {
   return latest && latest->label && !with_fate(Fate::kFallback, *latest->label).empty();
 }
 
+// An ancestry is short, and must still name both of the directory's checkpoints when their turn comes to be removed.
+bool History::is_due(const Label& next, uint64_t interval) const {
+  const Held* latest = interval == 0 ? nullptr : nearest_ancestor_of(next);
+  if (!latest || !latest->label) return true;
+  Label recent = next;
+  recent.ancestry.resize(std::min(recent.ancestry.size(), kMostTimelines / 4));
+  return next.distance / interval != latest->label->distance / interval || !is_ancestor(*latest->label, recent);
+}
+
 void History::add(const CheckpointId& id, const Label& label) { held_.insert(held_.begin(), {id, kUsable, label}); }
 
 void History::remove(const CheckpointId& id) {

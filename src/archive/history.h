@@ -50,6 +50,8 @@ class History {
   // Among the usable ones.
   const Held* nearest_ancestor_of(const Label& next) const;
   bool has_fallback_for(const Label& next) const;
+  // Whether a directory that is to get a checkpoint once in so many steps, or every one if that is 0, needs this one.
+  bool is_due(const Label& next, uint64_t interval) const;
 
   void add(const CheckpointId& id, const Label& label);
   void remove(const CheckpointId& id);

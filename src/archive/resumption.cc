@@ -145,7 +145,8 @@ void Resumer::begin_timeline() {
   result_.continues_offer = offer_.label && (offer_.label->point == label->point || is_ancestor(*offer_.label, *label));
   const bool is_choice = wish_.has_step && label->job != wish_.job && label->step == wish_.step;
   if (is_choice) result_.timeline.follow_choice(std::max(highest_choice + 1, quest_.clock), wish_.step);
-  result_.is_unwritten = is_choice || (!quest_.directory.empty() && !history_.has_copy_of(*label));
+  result_.is_unwritten = is_choice || (!quest_.directory.empty() && !history_.has_copy_of(*label) &&
+                                       history_.is_due(*label, quest_.directory_interval));
 }
 
 }  // namespace

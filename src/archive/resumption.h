@@ -27,6 +27,7 @@ struct Quest {
   bool is_inner = false;  // the object was made inside another's loop
   uint64_t timeline = 0;  // the id of the one that is to begin
   uint64_t clock = 0;     // seconds; by them a choice is also above those on disks that this job does not have
+  uint64_t directory_interval = 0;  // as in History::is_due
 };
 
 struct Places {

@@ -100,6 +100,8 @@ struct StoreRequest {
   archive::PackedLabel label{};  // of kSave; it is the same at every member, and has `count` and `step`
   uint64_t has_fallback = 0;     // of kRestore: if this is lost, the shared directory has an older checkpoint
   archive::Wish wish{};          // of kRestore
+  uint64_t patience = 0;         // of kRestore: nanoseconds within which an answer still counts as prompt
+  uint64_t step_time = 0;        // of kSave: the nanoseconds that a step takes, or 0
 
   // The rest is the same in every request about an object, from every member.
   uint32_t is_same_work = 0;  // HALYARD_SAME_WORK: an earlier job's checkpoint is taken whatever its command
@@ -138,6 +140,9 @@ struct StoreAnswer {
   // or fits the wish.
   archive::PackedLabel passed_over{};
   uint64_t is_of_format_3 = 0;
+  uint64_t step_time = 0;  // of a restore: as in the object's latest kSave on this host
+  // Of a restore: the memory that this host has yet to take for shards, in hundredths of one part.
+  uint64_t shards_to_come = 0;
   std::array<char, 944> reason{};  // ends in a zero
 };
 

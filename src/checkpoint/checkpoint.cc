@@ -294,7 +294,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
     if (move != 0)
       save_for_move(step, move);
     else if (is_due)
-      start_save(step, Reason::kUsual);
+      start_save(step, Reason::kUsual, 0, is_step);
     else if (rehearsal_ && is_symmetric_)
       start_save(step, Reason::kLook);
     if (rehearsal_) rehearsal_->after({step}, [&] { finish_save(); });
@@ -327,9 +327,13 @@ Duration Checkpoint::copy_state() {
 }
 
 // The members meet for a move whatever they keep, since none may stand still while another needs it to go on.
-void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move) {
+void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move, bool is_periodic) {
   finish_save();
-  outcome_ = {.step = step, .distance = storage_->odometer().distance(), .reason = reason};
+  outcome_ = {.step = step,
+              .distance = storage_->odometer().distance(),
+              .reason = reason,
+              .is_periodic = is_periodic,
+              .follows_cheap = outcome_.saved.has_skipped_directory};
   if (reason != Reason::kLook) {
     const OwnWork work(session_);
     pacer_->on_save_began();
@@ -364,7 +368,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   struct {
     Unanimous position, siblings;
     SnapshotBarrier::Outcome barrier;
-    uint64_t distance, flush_error, first_warner;
+    uint64_t distance, flush_error, first_warner, is_asked;
     RecutVote::Words recut;
   } vote{Unanimous(position),
          Unanimous(siblings),
@@ -372,6 +376,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
          outcome_.distance,
          static_cast<uint64_t>(files.error),
          warner,
+         !outcome_.is_periodic,
          recut_vote_.cast(storage_->layout(), files.notes)};
   messenger_.maximum(vote);
   const OwnWork work(session_);
@@ -387,12 +392,13 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   // A commit needs every member's part, so each holds back only its own.
   await_delivery_of_output(session_, !options_.directory.empty());
   const Duration began = storage_->processor_time();
+  using enum Storage::Occasion;
+  const auto occasion = outcome_.reason == Reason::kInitialState ? kInitialState : vote.is_asked ? kAsked : kPeriodic;
   outcome_.flush_error = static_cast<int>(vote.flush_error);
   if (outcome_.flush_error != 0)
     outcome_.saved.error = error_of_flush(outcome_.step, outcome_.flush_error);
   else if (!outcome_.has_missed_barrier || !is_symmetric_)
-    storage_->set_notes(files.notes.encode()),
-        outcome_.saved = storage_->save(outcome_.step, vote.distance, outcome_.reason == Reason::kInitialState);
+    storage_->set_notes(files.notes.encode()), outcome_.saved = storage_->save(outcome_.step, vote.distance, occasion);
   else if (vote.barrier.wasted != 0 && vote.barrier.is_hopeless != 0 && outcome_.reason == Reason::kUsual &&
            vote.barrier.earlier_misses + 1 >= kMostMissedBarriers)
     outcome_.saved.error =
@@ -403,7 +409,9 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   if (warner != 0 && warner == vote.first_warner && (session_.launch().restarts || outcome_.saved.in_directory))
     std::fprintf(stderr, "halyard: warning: %s\n", files.warning.c_str());
   if (!outcome_.saved.is_saved) return pacer_->on_save_ended(std::nullopt);
-  pacer_->on_save_ended(copy_time_ + storage_->processor_time() - began);
+  // A rare write to the directory says nothing about how often the hosts can afford a save.
+  const bool is_typical = !outcome_.follows_cheap || outcome_.saved.has_skipped_directory;
+  pacer_->on_save_ended(is_typical ? std::optional(copy_time_ + storage_->processor_time() - began) : std::nullopt);
   if (const Timings timings = pacer_->schedule().timings(now()); options_.interval_steps == 0)
     storage_->note_pace({timings.cost, timings.save});
   if (!outcome_.saved.is_where_wanted()) return;

@@ -76,6 +76,8 @@ class Checkpoint {
     uint64_t step = 0;
     uint64_t distance = 0;
     Reason reason = Reason::kUsual;
+    bool is_periodic = false;    // neither the program nor a move has asked for it
+    bool follows_cheap = false;  // the one before has skipped the directory
     Storage::Saved saved;
     int flush_error = 0;  // any member's errno
     bool has_missed_barrier = false;
@@ -93,7 +95,7 @@ class Checkpoint {
   void make_call(uint64_t step, bool is_step, bool is_due);
   void save_for_move(uint64_t step, uint64_t move);
   Duration copy_state();
-  void start_save(uint64_t step, Reason reason, uint64_t move = 0);
+  void start_save(uint64_t step, Reason reason, uint64_t move = 0, bool is_periodic = false);
   void complete_save(uint64_t position, uint64_t siblings, bool meets);
   void finish_save();
   void report_failed_save();

@@ -39,6 +39,7 @@ checkpoint_script_tests(durability_test.py FailedWrites FailedFlush SecondJobs S
 checkpoint_script_tests(output_test.py BesideAStalledReader UnfinishedLines PowerCuts TextOfAnotherThread)
 checkpoint_script_tests(deadlines_test.py Hangs NoHangs)
 checkpoint_script_tests(memory_test.py Memory)
+checkpoint_script_tests(intervals_test.py DirectoryInterval)
 checkpoint_script_tests(turns_test.py Turns TurnsAtAMove)
 checkpoint_script_tests(levels_test.py DeclaredLevels UnseenLevels)
 checkpoint_script_tests(functions_test.py FunctionsInC FunctionsOfChangingSize FunctionsInPython)

@@ -51,6 +51,13 @@ class Memory(Test):
         self.assertEqual(status, 0, errors)
         self.assertEqual(errors.count("or about 121 MiB with the other ranks of its host"), 1, errors)
 
+    def test_the_estimate_includes_the_shards_of_two_checkpoints(self) -> None:
+        """On three hosts each part has two copies."""
+        errors = self.outcome(self.job(3, 3, 100))[2]
+        self.assertIn("warning: saves are likely to fail: rank 2 needs 41 MiB more memory for two snapshots of its state, "
+                      "and its host up to 81 MiB for other hosts' shards, but 100 MiB are free", errors)
+        self.assertEqual(self.outcome(self.job(3, 3, 140))[::2], (0, ""))
+
     def test_a_host_with_room_hears_nothing(self) -> None:
         self.assertEqual(self.outcome(self.job(1, 3, 140))[::2], (0, ""))
 

@@ -88,7 +88,8 @@ class Workload {
                                              .interval_steps = number("every"),
                                              .redundancy = static_cast<halyard_redundancy>(number("redundancy")),
                                              .hosts_lost = static_cast<int>(number("hosts_lost")),
-                                             .start_again_if_lost = static_cast<int>(number("start_again"))};
+                                             .start_again_if_lost = static_cast<int>(number("start_again")),
+                                             .directory_interval_steps = number("directory_every")};
     TRY(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint_));
     for (Other& other : others_) {
       TRY(create_named(options, "other-" + std::to_string(&other - others_.data()), &other.checkpoint));

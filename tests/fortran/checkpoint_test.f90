@@ -22,6 +22,8 @@ program checkpoint_test
   call halyard_grid_add_field(grid, u, 1, name='u')
   call halyard_grid_commit(grid)
 
+  call halyard_checkpoint_create(halyard_world, checkpoint, directory_interval_steps=20, stat=stat)
+  if (stat /= HALYARD_INVALID_ARGUMENT) print *, 'WRONG: an interval for no directory was accepted'
   call halyard_checkpoint_create(halyard_world, checkpoint, directory=' ', description='a ring', interval_steps=10)
   call halyard_checkpoint_add(checkpoint, 'every other', u(::2), stat)
   if (stat /= HALYARD_BAD_ARRAY) print *, 'WRONG: a section was accepted'

@@ -61,6 +61,8 @@ class Checkpoint:
         description: Whatever must be equal for a checkpoint to be valid, such as the model and its size.
             Without one, only the same script with the same arguments and working directory resumes.
         interval_steps: Save whenever the step is a multiple of this. With 0 the library chooses.
+        directory_interval_steps: If not 0, the directory gets a checkpoint only once in so many steps. A job that loses
+            the later ones, which stay with the hosts, goes back to that with a warning.
         seconds_between_failures: Its first guess for that choice. 0 means 600.
         hosts_lost: How many hosts may be lost at once. With 0 the library chooses.
         start_again_if_lost: If more than that is lost, go back to the initial state instead of raising
@@ -71,15 +73,15 @@ class Checkpoint:
                  directory: str | os.PathLike[str] | None = None, name: str | None = None, description: str | None = None,
                  interval_steps: int = 0, seconds_between_failures: float = 0, hosts_lost: int = 0,
                  redundancy: Literal["default", "copies", "erasure_code"] = "default",
-                 start_again_if_lost: bool = False) -> None:
-        # `start_again_if_lost` is off by default: halyard/checkpoint.h says why, and when to turn it on.
+                 start_again_if_lost: bool = False, directory_interval_steps: int = 0) -> None:
+        # The last two are off by default: halyard/checkpoint.h says why, and when to turn them on.
         self._state = State(vars(state) if isinstance(state, SimpleNamespace) else state, group)
         texts = {"directory": directory and os.fspath(directory), "name": name, "description": description,
                  "program": _program()}
         strings = {key: c_string(text or None) for key, text in texts.items()}
         options = sized("halyard_checkpoint_options", **strings, interval_steps=interval_steps, hosts_lost=hosts_lost,
                         seconds_between_failures=seconds_between_failures, start_again_if_lost=start_again_if_lost,
-                        redundancy=choose("redundancy", redundancy, _REDUNDANCIES))
+                        redundancy=choose("redundancy", redundancy, _REDUNDANCIES), directory_interval_steps=directory_interval_steps)
         words = [ffi.new("char[]", os.fsencode(word)) for word in _command()]
         self._handle = result_of("halyard_checkpoint", lib.halyard_checkpoint_create_for, group._handle, options, words, len(words))
         self._parts, self._is_in_work = list(self._state.parts()), False

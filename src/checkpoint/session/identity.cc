@@ -21,7 +21,7 @@ uint64_t Options::command_digest() const { return mix(command.program, command.a
 
 uint64_t Options::digest() const {
   return mix(identity(0), directory.empty(), interval_steps, time_between_failures.value_or(0s).count(), redundancy,
-             hosts_lost, start_again_if_lost);
+             hosts_lost, start_again_if_lost, directory_interval_steps);
 }
 
 Place Identities::place_here(std::optional<uint64_t> task) const {

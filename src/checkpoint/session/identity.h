@@ -54,6 +54,7 @@ struct Options {
   Place place;
   std::shared_ptr<DeclaredInputs> inputs{};
   uint64_t interval_steps = 0;
+  uint64_t directory_interval_steps = 0;
   std::optional<Duration> time_between_failures;
   uint16_t redundancy = 0;
   uint16_t hosts_lost = 0;

@@ -36,31 +36,34 @@ MemoryBudget::MemoryBudget(const Session& session, uint64_t snapshot_bytes)
   free_at_first_ = free_memory();
 }
 
-std::string MemoryBudget::describe_need(int snapshots, uint64_t free) const {
+std::string MemoryBudget::describe_need(int snapshots, uint64_t free, uint64_t shard_bytes) const {
   const auto mebibytes = [](uint64_t bytes) { return (bytes + kMiB - 1) / kMiB; };
   const uint64_t own = snapshots * snapshot_bytes_;
   const std::string with_others = members_here_ > 1 ? fmt::format(", or about {} MiB with the other ranks of its host",
                                                                   mebibytes(own * members_here_))
                                                     : "";
+  const std::string with_shards =
+      shard_bytes > 0 ? fmt::format(", and its host up to {} MiB for other hosts' shards", mebibytes(shard_bytes)) : "";
   return fmt::format(
-      "rank {} needs {} MiB more memory for {} of its state{}, but {} MiB are free, and {} are kept in reserve; give "
-      "the "
-      "job more memory or more hosts{}",
+      "rank {} needs {} MiB more memory for {} of its state{}{}, but {} MiB are free, and {} are kept in reserve; give "
+      "the job more memory or more hosts{}",
       session_.agent().self().rank, mebibytes(own), snapshots == 1 ? "a snapshot" : "two snapshots", with_others,
-      free / kMiB, kLeftFreeBytes / kMiB, snapshots == 1 ? "" : ", or --checkpoint-dir, which needs only one");
+      with_shards, free / kMiB, kLeftFreeBytes / kMiB,
+      snapshots == 1 ? "" : ", or --checkpoint-dir, which needs only one");
 }
 
-bool MemoryBudget::expects_room_for(int snapshots) const {
+bool MemoryBudget::expects_room_for(int snapshots, uint64_t shard_bytes) const {
   if (snapshot_bytes_ < kLeastCheckedBytes) return true;
   const uint64_t own = snapshots * snapshot_bytes_;
   const uint64_t addresses = free_address_space();
-  if (own * members_here_ <= room_beyond_reserve(free_at_first_) && own <= addresses) return true;
+  if (own * members_here_ + shard_bytes <= room_beyond_reserve(free_at_first_) && own <= addresses) return true;
   const Agent& agent = session_.agent();
   const auto is_here = [&](Rank rank) { return agent.host_of(rank) == agent.host_of(agent.self().rank); };
   if (own > addresses || *std::ranges::find_if(session_.group().members().ranks(), is_here) == agent.self().rank)
-    std::fprintf(stderr, "halyard: warning: saves are likely to fail%s: %s\n",
-                 own > addresses ? " under ulimit -v" : "",
-                 describe_need(snapshots, own > addresses ? addresses : free_at_first_).c_str());
+    std::fprintf(
+        stderr, "halyard: warning: saves are likely to fail%s: %s\n", own > addresses ? " under ulimit -v" : "",
+        (own > addresses ? describe_need(snapshots, addresses) : describe_need(snapshots, free_at_first_, shard_bytes))
+            .c_str());
   return false;
 }
 

@@ -11,8 +11,9 @@ class MemoryBudget {
   // It is made before any member has a snapshot of this object, so all those of a host see the same room.
   MemoryBudget(const Session& session, uint64_t snapshot_bytes);
 
-  // Whether the host has room for so many more of each of its members, if their states are alike. If not, this warns.
-  bool expects_room_for(int snapshots) const;
+  // Whether the host has room for so many more of each of its members, if their states are alike, and for the
+  // shards that its store is to take. If not, this warns.
+  bool expects_room_for(int snapshots, uint64_t shard_bytes) const;
   // Throws unless there is room now for so many more of this member's.
   void require(int snapshots) const;
   // How many bytes of pages may be made before asking again, while the other processes do the same, or else zero.
@@ -21,7 +22,7 @@ class MemoryBudget {
   [[noreturn]] void refuse(int snapshots) const;
 
  private:
-  std::string describe_need(int snapshots, uint64_t free) const;
+  std::string describe_need(int snapshots, uint64_t free, uint64_t shard_bytes = 0) const;
 
   const Session& session_;
   uint64_t snapshot_bytes_;

@@ -57,10 +57,10 @@ bool Snapshot::await_pages(FunctionRef<void()> check) const {
   return pages_ == Pages::kMade;
 }
 
-void Snapshots::prepare(bool expects_second) {
+void Snapshots::prepare(bool expects_second, uint64_t shard_bytes) {
   expects_second_ = expects_second;
   const bool is_first = std::exchange(is_first_, false);
-  if (!spare_ && (!is_first || budget_.expects_room_for(1 + expects_second))) spare();
+  if (!spare_ && (!is_first || budget_.expects_room_for(1 + expects_second, shard_bytes))) spare();
 }
 
 Snapshot& Snapshots::spare() {

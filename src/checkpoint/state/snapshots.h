@@ -61,8 +61,8 @@ class Snapshots {
       : layout_(layout), budget_(session, layout.part_bytes()) {}
 
   // Begins to make the spare. If the host seems to lack room for the first, and for a second if one is to come, this
-  // only warns, and leaves it to a save to try.
-  void prepare(bool expects_second);
+  // only warns, and leaves it to a save to try. Its store will need `shard_bytes` too.
+  void prepare(bool expects_second, uint64_t shard_bytes);
   // Makes it, if there is none. Throws if there is no room.
   Snapshot& spare();
   // The same, with all its pages made.

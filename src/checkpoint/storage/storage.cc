@@ -94,6 +94,7 @@ void Storage::note_same_work() {
 // What this throws, every member has, unless the session has broken.
 void Storage::find(Loaded& loaded) {
   const bool has_directory = !options_.directory.empty();
+  patience_ = 0s;
   if (!agree_on_memory(loaded, !has_directory)) return;
   // A running job does without a directory that has become unusable, as it does when a write fails.
   const bool was_used = world_incarnation > 0 && loaded.count > 0;
@@ -103,15 +104,40 @@ void Storage::find(Loaded& loaded) {
     if (!was_used || !loaded.state || error->status() != HALYARD_NO_RESOURCES) throw Error(*error);
   }
   const auto await_hosts = [&] {
-    return agree_on_memory(loaded, true) ? std::optional(offer_of(loaded)) : std::nullopt;
+    const Duration cost = cost_of_going_back(loaded);
+    const bool waits_in_full = cost >= session_.agent().settings().startup_timeout;
+    patience_ = waits_in_full ? 0s : cost;
+    return agree_on_memory(loaded, waits_in_full) ? std::optional(offer_of(loaded)) : std::nullopt;
   };
   const auto read = [&](const std::optional<archive::Rival>& rival) { return read_directory(loaded, rival); };
   const archive::SharedDirectory* files = directory_.files();
-  const archive::Quest quest{wish_, options_.full_name(), options_.directory, options_.place.names != 0, fresh_id_,
-                             clock_};
+  const archive::Quest quest{wish_,
+                             options_.full_name(),
+                             options_.directory,
+                             options_.place.names != 0,
+                             fresh_id_,
+                             clock_,
+                             options_.directory_interval_steps};
   if (const auto found =
           archive::resume(quest, {offer_of(loaded), files ? &files->history() : nullptr, await_hosts, read}))
     go_on_from(*found, loaded);
+}
+
+// To wait for as long as that, and then go back, costs at most twice what the better choice would have. A job whose
+// directory was to have every checkpoint has not agreed to repeat any work.
+Duration Storage::cost_of_going_back(const Loaded& lost) const {
+  const archive::SharedDirectory* files = directory_.files();
+  if (options_.directory_interval_steps == 0 || !files || !lost.label || step_time_ == 0s) return Duration::max();
+  const archive::Held* fallback = files->history().nearest_ancestor_of(*lost.label);
+  if (!fallback || !fallback->label) return Duration::max();
+  const uint64_t steps = lost.label->distance - fallback->label->distance;
+  return std::cmp_less(steps, Duration::max() / step_time_) ? static_cast<int64_t>(steps) * step_time_
+                                                            : Duration::max();
+}
+
+uint64_t Storage::measure_step(uint64_t distance) const {
+  if (options_.directory_interval_steps == 0 || distance <= loaded_distance_) return 0;
+  return std::max<uint64_t>((now() - loaded_at_).count() / (distance - loaded_distance_), 1);
 }
 
 // Collective. Unless it returns a label, `loaded` is as it was.
@@ -144,6 +170,7 @@ void Storage::go_on_from(const archive::Resumption& resumption, Loaded& loaded) 
   if (!label && loaded.origin != HALYARD_ORIGIN_START) loaded = {};
   timeline_ = resumption.timeline;
   odometer_ = label ? archive::Odometer(*label) : archive::Odometer();
+  loaded_at_ = now(), loaded_distance_ = odometer_.distance();
   count_ = std::max(count_, resumption.highest_count);
   loaded.continues_store = resumption.continues_offer;
   if (resumption.loss) loaded = {.origin = HALYARD_ORIGIN_LOST, .loss = *resumption.loss};
@@ -198,11 +225,14 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
   if (!session_.launch().has_store()) return {};
   const archive::SharedDirectory* files = directory_.files();
   StoreCall call(session_, {.kind = StoreRequest::Kind::kRestore,
+                            .hosts_lost = options_.hosts_lost,
+                            .redundancy = options_.redundancy,
                             .count = waits_for_holders ? 0 : UINT64_MAX,
                             .other_rank = other_rank,
                             .takes_sample = takes_sample_ && other_rank < 0,
                             .has_fallback = files && files->history().best(wish_),
-                            .wish = wish_});
+                            .wish = wish_,
+                            .patience = static_cast<uint64_t>(patience_.count())});
   const StoreAnswer answer = call.await();
   if (answer.status != HALYARD_OK) throw Error(answer.status, answer.reason.data());
   Loaded loaded{.origin = answer.found == Found::kLost ? HALYARD_ORIGIN_LOST : HALYARD_ORIGIN_START,
@@ -215,6 +245,8 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
                 .loss = answer.reason.data(),
                 .is_sample = answer.found == Found::kSample};
   earlier_pace_ = answer.pace;
+  shards_to_come_ = answer.shards_to_come;
+  step_time_ = Duration(answer.step_time);
   earlier_exchanges_ = answer.exchanges;
   if (other_rank < 0) has_disk_ = answer.has_disk != 0;
   expects_two_snapshots_ = answer.found == Found::kNothing && answer.has_disk == 0;
@@ -267,7 +299,8 @@ bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_
   const bool leads = session_.group().members().self() == 0;
   struct {
     Unanimous checkpoint;
-    uint64_t count, step, exists, is_missing, is_forgotten, has_error, needs_recut, is_sample, is_unwritten, lacks_disk;
+    uint64_t count, step, exists, is_missing, is_forgotten, has_error, needs_recut, is_sample, is_unwritten, lacks_disk,
+        step_time;
     archive::PackedLabel label, passed_over;
     uint64_t fresh_id = random_word(), clock = std::max<time_t>(time(nullptr), 0);
   } words{Unanimous(mix(loaded.count, loaded.label ? loaded.label->point.timeline : 0)),
@@ -281,10 +314,12 @@ bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_
           loaded.is_sample,
           loaded.is_unwritten,
           !has_disk_,
+          static_cast<uint64_t>(step_time_.count()),
           archive::PackedLabel::of(loaded.label),
           archive::PackedLabel::of(leads ? loaded.passed_over : std::nullopt)};
   messenger_.maximum(words);
   has_disk_ = words.lacks_disk == 0;
+  step_time_ = Duration(words.step_time);
   fresh_id_ = words.fresh_id;
   clock_ = words.clock;
   if (words.is_sample) {
@@ -340,7 +375,9 @@ void Storage::recut_from_store(Loaded& loaded) {
 
 // Waiting for the pages keeps the first pauses as short as later ones. A restart is in too much of a hurry for that.
 void Storage::prepare_spare() {
-  error_of([&] { snapshots_.prepare(expects_two_snapshots_ && !restored_file_); });
+  error_of([&] {
+    snapshots_.prepare(expects_two_snapshots_ && !restored_file_, layout_.part_bytes() / 100 * shards_to_come_);
+  });
   for (; world_incarnation == 0 && !snapshots_.is_ready(); std::this_thread::sleep_for(kPagesCheckPeriod))
     session_.check();
 }
@@ -362,45 +399,57 @@ void Storage::set_notes(Bytes notes) {
   snapshots_.spare().copy_preamble();
 }
 
-// The store works while the files are written.
-Storage::Saved Storage::save(uint64_t step, uint64_t distance, bool is_initial) {
+// The store works while the files are written. But a job that is to go back to its directory must have something there
+// before it has anything to lose.
+StoreAnswer Storage::deliver(const archive::Label& label, Occasion occasion, Saved& saved) {
   const Snapshot& snapshot = snapshots_.spare();
-  if (!has_accepted_) accept({});  // a loop of the program's own has gone on after HALYARD_NO_CHECKPOINT
-  Saved saved{.error = shared_error_of([&] { open_directory(true, true); })};
-  count_ = count_after(count_, is_initial);
-  const archive::Label label = timeline_.label(count_, step, distance);
+  const archive::SharedDirectory* directory = directory_.files();
+  saved.in_store = session_.launch().has_store() && !store_has_closed_;
+  const uint64_t interval = saved.in_store && directory ? options_.directory_interval_steps : 0;
+  const bool is_directory_first = interval != 0 && !directory->history().nearest_ancestor_of(label);
+  saved.has_skipped_directory =
+      interval != 0 && occasion == Occasion::kPeriodic && !directory->history().is_due(label, interval);
+  const StoreRequest request{.kind = StoreRequest::Kind::kSave,
+                             .hosts_lost = options_.hosts_lost,
+                             .redundancy = options_.redundancy,
+                             .count = count_,
+                             .step = label.step,
+                             .bytes = snapshot.part().size(),
+                             .label = archive::PackedLabel::of(label),
+                             .step_time = measure_step(label.distance)};
   std::optional<StoreCall> call;
-  if (session_.launch().has_store() && !store_has_closed_)
-    call.emplace(session_,
-                 StoreRequest{.kind = StoreRequest::Kind::kSave,
-                              .hosts_lost = options_.hosts_lost,
-                              .redundancy = options_.redundancy,
-                              .count = count_,
-                              .step = step,
-                              .bytes = snapshot.part().size(),
-                              .label = archive::PackedLabel::of(label)},
-                 &snapshot.file());
+  if (saved.in_store && !is_directory_first) call.emplace(session_, request, &snapshot.file());
   if (std::exchange(expects_two_snapshots_, false))
     error_of([&] { snapshots_.make_second(std::exchange(restored_file_, {})); });
   const auto write = [label, part = snapshot.part(), memory = snapshot.memory()](Files& files, auto&) {
     files->save(label, part);
   };
-  if (directory_.files()) saved.error = shared_error_of([&] { use_directory(write); });
+  const bool writes = directory && !saved.has_skipped_directory;
+  if (writes) saved.error = shared_error_of([&] { use_directory(write); });
   if (saved.error) session_.check();
-  saved.in_directory = directory_.files() && !saved.error;
+  saved.in_directory = writes && !saved.error;
+  if (is_directory_first) call.emplace(session_, request, &snapshot.file());
+  return call ? call->await() : StoreAnswer{.on_disk = saved.in_directory};
+}
 
-  const StoreAnswer answer = call ? call->await() : StoreAnswer{.on_disk = saved.in_directory};
+Storage::Saved Storage::save(uint64_t step, uint64_t distance, Occasion occasion) {
+  const bool is_initial = occasion == Occasion::kInitialState;
+  if (!has_accepted_) accept({});  // a loop of the program's own has gone on after HALYARD_NO_CHECKPOINT
+  Saved saved{.error = shared_error_of([&] { open_directory(true, true); })};
+  count_ = count_after(count_, is_initial);
+  const archive::Label label = timeline_.label(count_, step, distance);
+  const StoreAnswer answer = deliver(label, occasion, saved);
   if (answer.status == HALYARD_PEER_FAILED && !std::exchange(store_has_closed_, true))
     session_.warn("a rank outside this group has failed, so the hosts keep no more checkpoints; use --restarts");
   if (store_has_closed_) {
+    saved.in_store = false;
     saved.is_saved = saved.in_directory;
     saved.is_too_late = !saved.is_saved;
     return saved;
   }
   if (answer.status != HALYARD_OK) return {.error = Error(answer.status, answer.reason.data())};
-  if (!call && saved.error) return saved;  // it is nowhere but in this process
+  if (!saved.in_store && saved.error) return saved;  // it is nowhere but in this process
   saved.is_saved = true;
-  saved.in_store = call.has_value();
   saved.hosts_lost = answer.hosts_lost;
   saved.in_directory |= !directory_.files() && answer.on_disk != 0;
   if (has_disk_ && options_.directory.empty() && answer.on_disk == 0 && !is_initial)

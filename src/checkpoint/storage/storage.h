@@ -48,6 +48,7 @@ class Storage {
     bool in_store = false;
     bool is_too_late = false;  // another group's failure has closed the incarnation, and there will be no other
     bool in_directory = false;
+    bool has_skipped_directory = false;
     std::optional<Error> error;
     std::optional<Error> missed_disks;  // it is in memory, despite --checkpoint-dir; that matters only for the last
 
@@ -90,8 +91,13 @@ class Storage {
   uint64_t choice() const { return timeline_.choice(); }
   // For the program's thread, which tells it each step. `load` sets it.
   archive::Odometer& odometer() { return odometer_; }
-  // Saves the spare snapshot. An initial state is given back by `load` as HALYARD_ORIGIN_START.
-  Saved save(uint64_t step, uint64_t distance, bool is_initial);
+  enum class Occasion : uint8_t {
+    kPeriodic,      // it goes to the directory only if that is due one
+    kAsked,         // by the program, or for a move, after which the job may end
+    kInitialState,  // `load` gives it back as HALYARD_ORIGIN_START
+  };
+  // Saves the spare snapshot.
+  Saved save(uint64_t step, uint64_t distance, Occasion occasion);
 
   // For the thread that waits for one of those.
   void watch_directory() { team_.watch(options_.directory); }
@@ -112,6 +118,9 @@ class Storage {
   void find(Loaded& loaded);
   Loaded find_in_memory(bool waits_for_holders, Rank other_rank = -1, int bad_reads = 0);
   bool agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_again = false);
+  Duration cost_of_going_back(const Loaded& lost) const;
+  uint64_t measure_step(uint64_t distance) const;
+  StoreAnswer deliver(const archive::Label& label, Occasion occasion, Saved& saved);
   void recut_from_store(Loaded& loaded);
   void use_directory(DirectoryThread::Call call);
   void open_directory(bool was_used, bool has_state);
@@ -129,6 +138,7 @@ class Storage {
   MessengerTeam team_{messenger_};
   DirectoryThread directory_{session_, team_};
   bool expects_two_snapshots_ = false;  // the store keeps parts in memory
+  uint64_t shards_to_come_ = 0;         // as in StoreAnswer
   Fd restored_file_;                    // the first save frees it, and its pages need not be made
   bool compresses_ = false;             // parts go to other hosts, and to no file
   bool has_disk_ = false;               // every member's host has --checkpoint-dir
@@ -143,6 +153,10 @@ class Storage {
   archive::Label latest_;  // of the latest snapshot
   uint64_t fresh_id_ = 0;  // a random number that the members have agreed on, for the next timeline
   uint64_t clock_ = 0;     // likewise agreed, as in archive::Quest
+  Duration step_time_{};   // before the restart; likewise agreed
+  Duration patience_{};    // with hosts that do not answer, if that is less than HALYARD_STARTUP_TIMEOUT
+  Time loaded_at_{};
+  uint64_t loaded_distance_ = 0;
   archive::Timeline timeline_;
   archive::Odometer odometer_;
 };

@@ -400,8 +400,11 @@ TEST_F(Checkpoint, AWaitRunsOutInTimeThoughTheOthersHaveComeToASave) {
 
 TEST_F(Checkpoint, RefusesMisuse) {
   halyard_checkpoint other = nullptr;
-  for (halyard_checkpoint_options options : std::vector<halyard_checkpoint_options>{
-           {.directory = ""}, {.name = "a/b"}, {.seconds_between_failures = -1}, {.hosts_lost = 5}}) {
+  for (halyard_checkpoint_options options : std::vector<halyard_checkpoint_options>{{.directory = ""},
+                                                                                    {.name = "a/b"},
+                                                                                    {.seconds_between_failures = -1},
+                                                                                    {.hosts_lost = 5},
+                                                                                    {.directory_interval_steps = 5}}) {
     options.size = sizeof options;
     EXPECT_STATUS(halyard_checkpoint_create(group_, &options, &other), HALYARD_INVALID_ARGUMENT);
   }

@@ -1,5 +1,7 @@
 #include "launcher/store/store.h"
 
+#include <cmath>
+
 #include "halyard/checkpoint.h"
 #include "launcher/core/wording.h"
 
@@ -123,6 +125,7 @@ void Store::receive(Token from, Body& body) {
 void Store::serve(Request request, Time now) {
   const StoreRequest& asked = request.asked;
   if (asked.kind == StoreRequest::Kind::kAccept) losses_.erase({request.world, request.incarnation});
+  if (asked.step_time != 0) notes_[{request.world, asked.object}][request.rank].step_time = asked.step_time;
   if (asked.kind == StoreRequest::Kind::kSave || asked.kind == StoreRequest::Kind::kRestore)
     return waiting_.push_back({std::move(request), now});
   Use& use = uses_[key_of(request)];
@@ -186,6 +189,7 @@ Time Store::poll(Time now) {
     if (answer && each->request.asked.kind == StoreRequest::Kind::kRestore) {
       const record::Saved* latest = latest_for(each->request);
       answer->answer.passed_over = archive::PackedLabel::of(passed_over_in(context_, each->request, latest));
+      answer->answer.shards_to_come = shards_to_come(each->request, answer->answer.found);
     }
     if (answer && answer->part) {
       answer->answer.checksum = answer->part->label().checksum;
@@ -295,20 +299,36 @@ Answer Store::sample(const record::Saved& saved) {
   return answer;
 }
 
-// Every member's store gives the same.
-Checkpoint Store::checkpoint_for(const Request& request, const CheckpointId& id) const {
+record::Redundancy Store::redundancy_for(const Request& request) const {
   const StoreRequest& asked = request.asked;
   const record::Record& record = *context_.record;
   // Shards that nothing could ever restore would only make a group wait for the hosts of other groups.
   const bool needs_no_shards = !record.outlives_failures() && !holdings_.has_disk() &&
                                std::cmp_less(asked.members, record.worlds.at(request.world).ranks);
   const uint16_t losses = std::min<uint16_t>(asked.hosts_lost, record::kMostHostsLost);
+  return {needs_no_shards ? record::Redundancy::kNone : losses, asked.redundancy == HALYARD_REDUNDANCY_COPIES};
+}
+
+// It is the mean of all hosts. The shards of one checkpoint stay until the next has all of its own.
+uint64_t Store::shards_to_come(const Request& request, Found found) const {
+  if (holdings_.has_disk() || !context_.record->worlds.contains(request.world)) return 0;
+  const record::Ring ring = ring_for(*context_.record, context_.catalog().latest_ring());
+  const auto hosts = static_cast<double>(std::ssize(ring) - std::ranges::count(ring, kNoToken));
+  const int checkpoints = found == Found::kPart ? 1 : 2;
+  if (hosts == 0) return 0;
+  return std::llround(100 * checkpoints * size_of_shards(ring, redundancy_for(request)) * request.asked.members /
+                      hosts);
+}
+
+// Every member's store gives the same.
+Checkpoint Store::checkpoint_for(const Request& request, const CheckpointId& id) const {
+  const StoreRequest& asked = request.asked;
+  const record::Record& record = *context_.record;
   Checkpoint checkpoint{.id = id,
                         .step = asked.step,
                         .members = asked.members,
                         .world_ranks = record.worlds.at(request.world).ranks,
-                        .redundancy = {needs_no_shards ? record::Redundancy::kNone : losses,
-                                       asked.redundancy == HALYARD_REDUNDANCY_COPIES},
+                        .redundancy = redundancy_for(request),
                         .label = asked.label.unpacked().value(),
                         .outer = asked.outer_object,
                         .outer_step = asked.outer_step,
@@ -388,7 +408,8 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
   const record::StoredObject& object = context_.catalog().object(request.world, part.checkpoint.object);
   const bool has_other_copy = request.asked.count != 0 && part.checkpoint.stamp.count <= request.asked.count;
   const auto has_waited = [&](Time since, Duration most) {
-    return context_.now - since >= (has_other_copy ? kPatienceWithOtherCopy : most);
+    return context_.now - since >=
+           (has_other_copy ? std::max(kPatienceWithOtherCopy, Duration(request.asked.patience)) : most);
   };
 
   // An earlier job's checkpoint may yet prove damaged at another member, and be given up for the one before.
@@ -431,7 +452,9 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
 // A restart would only wait as long again, unless the holders are merely silent, or the ranks have a fallback.
 Answer Store::report_loss(const Request& request, const record::Saved& saved, std::string_view why, bool is_for_good) {
   if (is_for_good && !request.asked.has_fallback) losses_.insert({request.world, request.incarnation});
-  return {.answer = answer_about(saved.checkpoint, Found::kLost, why)};
+  Answer answer{.answer = answer_about(saved.checkpoint, Found::kLost, why)};
+  answer.answer.step_time = notes_[{request.world, request.asked.object}][request.rank].step_time;
+  return answer;
 }
 
 Answer Store::hand_out(const Request& request, const record::Saved& saved, std::shared_ptr<Blob> part) {
@@ -447,6 +470,7 @@ Answer Store::hand_out(const Request& request, const record::Saved& saved, std::
   const RankNotes& notes = notes_[{request.world, request.asked.object}][request.rank];
   answer.answer.exchanges = notes.exchanges;
   answer.answer.own_program = notes.program;
+  answer.answer.step_time = notes.step_time;
   answer.answer.bytes = answer.part->label().part_bytes;
   return answer;
 }

@@ -71,6 +71,7 @@ class Store {
   struct RankNotes {
     ExchangeNotes exchanges{};
     OwnProgram program{};
+    uint64_t step_time = 0;
   };
   using UseKey = std::tuple<record::WorldId, Incarnation, record::ObjectId>;
 
@@ -82,6 +83,8 @@ class Store {
   bool awaits_acceptance(const Use& use) const;
   bool has_gone_on_from(const CheckpointId& former, record::ObjectId id) const;
   void note_acceptance(const Request& request, Use& use) const;
+  record::Redundancy redundancy_for(const Request& request) const;
+  uint64_t shards_to_come(const Request& request, StoreAnswer::Found found) const;
   Checkpoint checkpoint_for(const Request& request, const CheckpointId& id) const;
   std::optional<Answer> try_to_answer(Waiting& waiting);
   Answer answer_with_nothing(const Request& request);

@@ -114,6 +114,11 @@ std::vector<Seat> seats_for(const World& world, const Ring& ring) {
 
 int losses_survived(const Ring& ring, Redundancy wanted) { return code_for(ring, wanted).losses; }
 
+double size_of_shards(const Ring& ring, Redundancy wanted) {
+  const Code code = code_for(ring, wanted);
+  return static_cast<double>(code.shards()) / code.data;
+}
+
 int disk_losses_survived(const Ring& ring, Redundancy wanted) {
   return std::min(losses_survived(ring, wanted), (hosts_in(ring) - 1) / 2);
 }

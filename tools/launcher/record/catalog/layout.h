@@ -82,7 +82,9 @@ std::vector<Seat> seats_for(const World& world, const Ring& ring);
 
 // How many hosts can be lost at once, whichever they are.
 int losses_survived(const Ring& ring, Redundancy wanted);
-// The same for a later job, which also needs enough disks to know that the checkpoint is the latest.
+// The size of all of a part's shards, as a multiple of its own.
+double size_of_shards(const Ring& ring, Redundancy wanted);
+// As `losses_survived` for a later job, which also needs enough disks to know that the checkpoint is the latest.
 int disk_losses_survived(const Ring& ring, Redundancy wanted);
 // The owner is the rank's own host, if that is in the ring.
 Token owner_of(const Ring& ring, const StoreLayout& layout, Rank rank);
