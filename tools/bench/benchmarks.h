@@ -27,7 +27,7 @@ struct HaloOptions {
   uint64_t steps = 2000;
   double seconds = 0;  // if not zero, run for this long instead
   uint64_t warmup = 20;
-  uint64_t turn = 50;  // the timed steps that a variant makes at a time
+  uint64_t turn = 25;  // the timed steps that a variant makes at a time
   double rate = 0;     // steps a second; 0 is flat out
   size_t bytes = 64 << 10;
   Duration compute{};
