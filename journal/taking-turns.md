@@ -52,19 +52,22 @@ On 24 of the machines, with two hosts lost a minute apart and a slow one moved, 
 
 ## Where things stood on one machine
 
-These are of edc8a093, on a quiet virtual machine with 32 EPYC cores, with turns of 30 to 200. They are the start for work on the step.
+These are of edc8a093, on quiet virtual machines with 32 EPYC cores, with turns of 25 to 200. We looked at the processor of only the second, a Zen 3. They are the start for work on the step.
 
 | Over TCP | Unsealed | Sealed |
 |---|--:|--:|
 | 27 ranks on eight cores, stamped, over the floor with CUBIC | 1.04 ± 0.05 | 0.56 ± 0.02 |
-| The same over the floor with BBR | 0.84 ± 0.04 | 0.45 ± 0.01 |
+| The same over the floor with BBR; on the second machine | 0.84 ± 0.04; 0.92 ± 0.02 | 0.45 ± 0.01; 0.53 ± 0.01 |
 | 27 ranks on 32 cores, over the floor with CUBIC; with BBR | 1.47 ± 0.27; 1.49 ± 0.26 | 0.74 ± 0.05; 0.75 ± 0.04 |
 | 216 ranks, a wavefield: compression on over off | 0.44 ± 0.01 | 0.60 ± 0.02 |
 | The grid object over the best of 14 ways of its peers, in four rounds | 1.18 (1.12 to 1.32) | 0.55 (0.54 to 0.57) |
 
 **The lead over the floor depends on the floor's congestion control, and on idle cores.** On crowded cores BBR makes the floor 1.24 times as fast as CUBIC or Reno, with a fifth less processor time, and we do not know why. The library uses Reno there.
-With a core for each rank the three are level, and the library leads a floor that sleeps, for the same processor time. We made no run against the floor that spins.
+With a core for each rank the three are level, and the library leads a floor that sleeps, for the same processor time. With ranks bound to cores, it made 1.54 ± 0.10 of that floor, and 1.22 ± 0.08 of one that spins.
 
-Sealing halved the raw rate on that machine. On another, the grid object kept 0.86 of it in a single run. [The cost depends on the processor](sealed-paths.md#what-it-costs).
+Sealing nearly halved the raw rate there. On a busy Zen 5, the grid object kept 0.86 of it in a single run. [The cost depends on the processor](sealed-paths.md#what-it-costs).
+
+A host with four ranks on one core and 16 raw strips to send made 77 system calls in a step with encryption, and 58 with only a checksum. With 12 compressed strips it made 65 and 117, and the floor 33.
+Nearly all the difference between those runs is in yields and polls, so one run says little.
 
 The prototype of `peers.c` assumed that MPICH matches two edges to one neighbour in reverse order. Version 5.0.2 then gave wrong cells, so the program now asks which message comes where.
