@@ -7,9 +7,8 @@
 
 #include "base/command.h"
 #include "base/digest.h"
+#include "base/file_names.h"
 #include "base/settings.h"
-#include "checkpoint/files/file_notes.h"
-#include "checkpoint/files/ignored_files.h"
 
 namespace halyard::rehearsal {
 namespace {
@@ -57,13 +56,13 @@ WrittenFiles::Sight WrittenFiles::look() const {
 Written WrittenFiles::read() const {
   const Sight after = look();
   Written written{.has_seen_all = after.is_complete};
-  checkpoint::IgnoredFiles ignored;
+  IgnoredFiles ignored;
   for (const Settings settings = Settings::from_environment(); const std::string& pattern : settings.ignored_files)
     ignored.add(pattern);
   for (const auto& [path, state] : after.files) {
     const auto known = before_.find(path);
     if (known != before_.end() && known->second == state) continue;
-    if (ignored.contains(checkpoint::name_of_file(path))) {
+    if (ignored.contains(name_of_file(path))) {
       written.ignored.insert(path);
       continue;
     }

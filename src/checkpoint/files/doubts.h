@@ -7,7 +7,6 @@
 
 #include "agent/agent.h"
 #include "checkpoint/files/file_notes.h"
-#include "checkpoint/files/ignored_files.h"
 
 namespace halyard::checkpoint {
 

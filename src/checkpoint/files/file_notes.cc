@@ -5,10 +5,6 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include <array>
-#include <climits>
-#include <filesystem>
-
 #include "archive/sealed_block.h"
 #include "archive/sharing.h"
 #include "base/digest.h"
@@ -18,12 +14,6 @@ namespace halyard::checkpoint {
 namespace {
 
 constexpr archive::Magic kNotesMagic{'H', 'A', 'L', 'Y', 'F', 'I', 'L', '1'};
-
-constinit std::array<char, PATH_MAX> first_folder{};
-
-[[gnu::constructor]] void note_first_folder() {
-  if (!getcwd(first_folder.data(), first_folder.size())) first_folder[0] = 0;
-}
 
 uint64_t this_machine() {
   static const uint64_t machine = [] {
@@ -105,24 +95,6 @@ std::optional<FileNotes> FileNotes::decode(ByteView bytes) {
   };
   get_all(notes.files), get_all(notes.doubts);
   return reader->has_overrun() ? std::nullopt : std::optional(std::move(notes));
-}
-
-// A path such as /dev/stdout may lead to a pipe, which has none.
-std::string name_of_file(const std::string& path) {
-  const std::filesystem::path whole = std::filesystem::absolute(path);
-  std::error_code error;
-  const std::filesystem::path resolved = weakly_canonical(whole, error);
-  return name_of_resolved_file(error || (exists(whole, error) && !exists(resolved, error)) ? whole : resolved);
-}
-
-std::string name_of_resolved_file(const std::string& path) {
-  const std::string_view folder = first_folder.data();
-  const bool is_within = folder.size() > 1 && path.starts_with(folder) && path[folder.size()] == '/';
-  return is_within ? path.substr(folder.size() + 1) : path;
-}
-
-std::string path_of_file(const std::string& name) {
-  return name.starts_with('/') ? name : fmt::format("{}/{}", first_folder.data(), name);
 }
 
 // A plain stat on NFS may give a size from before another host wrote.

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/file_names.h"
 
 namespace halyard::checkpoint {
 
@@ -70,13 +71,8 @@ struct FileNotes {
   static std::optional<FileNotes> decode(ByteView bytes);
 };
 
-// A file's name is its path with no links, and is relative if it lies within the folder in which the process began. So
-// a job may be moved together with its files.
 constexpr const char* kNameOfStandardOutput = "/dev/stdout";  // and of any file that the process has inherited
 constexpr const char* kNameOfPipesToChildren = "/dev/popen";
-std::string name_of_file(const std::string& path);
-std::string name_of_resolved_file(const std::string& path);
-std::string path_of_file(const std::string& name);
 // All zeros if it is missing.
 struct stat facts_of_file(const std::string& name);
 // This machine, if the file is on a disk of its own. Otherwise 0.

@@ -1,0 +1,25 @@
+// A file's name is its path with no links, and is relative if it lies within the folder in which the process began. So
+// a job may be moved together with its files.
+#pragma once
+
+#include <set>
+#include <string>
+
+namespace halyard {
+
+std::string name_of_file(const std::string& path);
+std::string name_of_resolved_file(const std::string& path);
+std::string path_of_file(const std::string& name);
+
+// The files of which the user has said that they do not matter.
+class IgnoredFiles {
+ public:
+  void add(const std::string& pattern);
+  // `name` is as from name_of_file.
+  bool contains(const std::string& name) const;
+
+ private:
+  std::set<std::string> patterns_, names_;
+};
+
+}  // namespace halyard
