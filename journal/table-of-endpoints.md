@@ -65,7 +65,7 @@ Neither half gains much by itself: with new ports every part differs, and with n
   A spare could pass on changes that it cannot read, and fetch one copy for itself. That would spare only its children, and was not built.
 - **MPI's own exchange** at each start uses the same tree, and is sent whole.
 - **The work** of building the table is still proportional to the job on each host. So is the baseline's memory, about 2 MB on 10,000 hosts by calculation.
-- **The first roster** still goes from one hub to every founder.
+- **The first roster** went from one hub to every founder. [It now has heads](ten-thousand-hosts.md#heads-for-the-roster), which grew from the patch below.
 
 ## A tree for the roster, which was not merged
 

@@ -129,11 +129,28 @@ A general compressor would have been one more dependency, and was not tried. The
 
 ### What still grows with the job
 
-Both are by calculation. The first [has since been cured](table-of-endpoints.md).
+Both are by calculation, and have since been cured: [the first](table-of-endpoints.md), and the second in the next section.
 
 - **The table of endpoints** goes down a tree at each start, at about 30 bytes a rank. With 40,000 ranks a host takes 1.2 MB once, and a quarter of the hosts pass on four copies. Not to send it again, ranks would have to take their earlier ports,
   hosts would keep the pids and socket names to themselves, and the gather would send only the parts that have changed, with a digest. Errors could then no longer name another host's pid. On 1,000 real machines the table and the new processes together took 0.08 to 0.22 s.
 - **The roster** goes from the hub to every founder, once in a job, at 58 bytes a host. On 10,000 hosts that is 5.8 GB, and nearly a minute at the hub's pace. It needs a tree before a job of that size can start in the default time.
+
+### Heads for the roster
+
+[A tree of four children](table-of-endpoints.md#a-tree-for-the-roster-which-was-not-merged) has seven levels on 10,000 hosts, and each needs new routes, which can take 3 s. So there is one level: the hub serves 100 *heads* first, and each of those serves 99 others.
+The hub goes on to whoever has not hung up, so a lost head needs no timeout. Jobs of up to 1,024 hosts have no heads, since the hub alone is quicker there than a slow route.
+
+`FirstStarts` in `mesh_test` runs the real hub against a model of its pace, links of 1 Gbit/s, and routes that open within 3 s. It counts from the launch, so 3 s of each figure is the first call.
+
+| Until all 10,000 hosts have the roster | s |
+|---|--:|
+| With no heads | 53 |
+| With heads | 7.1 |
+| With four of those lost | 8.5 |
+
+A founder must now take calls before it has the roster. A call used to make it a latecomer after 2 s, which a keeper then sends the whole record. With heads it waits for as long as its hub is there.
+
+The model charges no processor time, and ends at the roster: the table of endpoints follows, down a tree with new routes of its own. Real meetings with heads have run with 256 hosts in one process, and never with whole launchers.
 
 ### What was not deleted
 

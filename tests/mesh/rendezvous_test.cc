@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "launcher/core/descriptors.h"
 #include "mesh/loops.h"
 #include "path/interfaces.h"
 #include "path/secret.h"
@@ -101,6 +102,37 @@ TEST_F(Meetings, GiveEveryFounderOneRosterAndAMeshThatWorks) {
     each.mesh.send(each.met.founders.at(7).contact.token, Channel::kRecord, {});
   }
   EXPECT_TRUE(until([&] { return heard == terms_.hosts; }));
+}
+
+// The hub's first burst has room for about 70 rosters.
+class LargeMeetings : public Meetings {
+ protected:
+  void start_until_a_head_has_met() {
+    terms_.hosts = 256, terms_.most_without_heads = 100;
+    raise_descriptor_limit(12 * terms_.hosts, "play every host");
+    for (HostIndex index = 0; index < terms_.hosts; ++index) {
+      start(index);
+      if (index == 0) settle();  // so that it serves the hub
+    }
+    ASSERT_TRUE(until([&] { return launchers_.back()->met.job != 0; }));
+  }
+  bool have_all_met() const {
+    return std::ranges::all_of(launchers_, [](auto& each) { return !each || each->paused || each->met.job; });
+  }
+};
+
+TEST_F(LargeMeetings, NeedTheHubOnlyForTheHeads) {
+  start_until_a_head_has_met();
+  launchers_[0]->paused = true;
+  ASSERT_TRUE(until([&] { return have_all_met(); }));
+  for (const auto& each : std::span(launchers_).subspan(1)) ASSERT_EQ(each->met.founders.size(), terms_.hosts);
+}
+
+TEST_F(LargeMeetings, NeedNoHead) {
+  start_until_a_head_has_met();
+  for (size_t head = launchers_.size() - 16; head < launchers_.size(); ++head) launchers_[head]->paused = true;
+  ASSERT_TRUE(until([&] { return have_all_met(); }));
+  for (const auto& each : std::span(launchers_).first(240)) ASSERT_EQ(each->met.founders.size(), terms_.hosts);
 }
 
 TEST_F(Meetings, NeedOnlyOneEntryOfAList) {

@@ -8,9 +8,9 @@
 namespace halyard::launcher {
 
 // Those from kFirstBulkChannel on have connections of their own, so that the others never wait behind them.
-enum class Channel : uint8_t { kRecord, kGather, kStore, kLoad, kEnding, kShards, kInput };
+enum class Channel : uint8_t { kRecord, kGather, kStore, kLoad, kEnding, kRoster, kShards, kInput };
 constexpr Channel kFirstBulkChannel = Channel::kShards;
-constexpr size_t kChannels = 7;
+constexpr size_t kChannels = 8;
 
 // A message arrives whole and unchanged, or not at all. It may be lost, late, repeated or overtaken, so every user
 // repeats its state until it sees the effect. Between healthy hosts none of that happens, even to the first message.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "launcher/mesh/message.h"
+#include "launcher/mesh/roster_tree.h"
 
 namespace halyard::launcher::mesh {
 
@@ -23,8 +24,9 @@ class Hub {
   static constexpr Duration kTick = 250ms;
 
   // `self` is the launcher that serves the hub.
-  Hub(const Fit& fit, const Applicant& self, ShortStart short_start = {})
-      : fit_(fit), self_(self), short_start_(std::move(short_start)) {}
+  Hub(const Fit& fit, const Applicant& self, ShortStart short_start = {},
+      HostIndex most_without_heads = RosterTree::kMostWithoutHeads)
+      : fit_(fit), self_(self), short_start_(std::move(short_start)), tree_(fit.hosts, most_without_heads) {}
 
   // A caller from another machine came to `address`.
   void reached_at(const IpAddress& address) { status_.address = address; }
@@ -81,6 +83,7 @@ class Hub {
   Fit fit_;
   Applicant self_;
   ShortStart short_start_;
+  RosterTree tree_;
   std::map<ConnectionId, Caller> callers_;
   std::map<Token, ConnectionId> connection_of_;
   HubStatus status_;

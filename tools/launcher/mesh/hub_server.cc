@@ -5,19 +5,9 @@
 #include "launcher/core/descriptors.h"
 
 namespace halyard::launcher::mesh {
-namespace {
-
-// The roster, sent to 1,000 hosts at once, would overflow the first queue on the way, and leave each connection to its
-// retransmit timer.
-constexpr size_t kBurstBytes = kMiB;
-constexpr Duration kBurstGap = 10ms;
-// A poll looks at every caller, so a large hub lets news gather first.
-constexpr Duration kPollDelayPerCaller = 10us;
-
-}  // namespace
 
 HubServer::HubServer(const HubContext& context, Fd listener, const HubAddress& entry)
-    : hub_(context.own.fit, context.own.applicant, context.short_start),
+    : hub_(context.own.fit, context.own.applicant, context.short_start, context.most_without_heads),
       on_damage_(context.on_damage),
       listener_(std::move(listener)),
       ticker_(context.loop),
@@ -93,7 +83,9 @@ void HubServer::send_burst() {
   for (size_t sent = 0; !unsent_.empty(); unsent_.pop_front()) {
     if (sent >= kBurstBytes) return pacer_.set(kBurstGap, [this] { send_burst(); });
     const auto& [id, bytes] = unsent_.front();
-    if (const auto found = connections_.find(id); found != connections_.end()) found->second->send(bytes);
+    const auto found = connections_.find(id);
+    if (found == connections_.end()) continue;  // as when a head has given it the roster
+    found->second->send(bytes);
     sent += bytes->size();
   }
   if (!acceptor_)

@@ -19,10 +19,18 @@ struct HubContext {
   Loop::Handler on_damage = [] {};
   std::optional<IpAddress> advertised{};
   ShortStart short_start{};
+  HostIndex most_without_heads = RosterTree::kMostWithoutHeads;
 };
 
 class HubServer {
  public:
+  // The roster, sent to 1,000 hosts at once, would overflow the first queue on the way, and leave each connection to
+  // its retransmit timer.
+  static constexpr size_t kBurstBytes = kMiB;
+  static constexpr Duration kBurstGap = 10ms;
+  // A poll looks at every caller, so a large hub lets news gather first.
+  static constexpr Duration kPollDelayPerCaller = 10us;
+
   // Throws if the launcher may not have a descriptor for each host.
   HubServer(const HubContext& context, Fd listener, const HubAddress& entry);
 

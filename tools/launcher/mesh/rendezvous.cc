@@ -45,6 +45,10 @@ class Rendezvous::State final : HubClient::Owner {
       return;
     }
     context_.short_start = terms.short_start;
+    context_.most_without_heads = terms.most_without_heads;
+    mesh.subscribe(Channel::kRoster, [this](Token /*head*/, ByteView message) {
+      if (is_looking()) found(encoding::decode<Roster>(message));
+    });
     join_.allows_missing = terms.allows_missing;
     impatience_.set(settings.startup_timeout / 2, [this] {
       join_.is_impatient = true;
@@ -147,6 +151,7 @@ class Rendezvous::State final : HubClient::Owner {
     };
     return std::ranges::count_if(keepers, is_first) < std::ssize(context_.short_start.first_keepers);
   }
+  RosterTree tree() const { return RosterTree(join_.fit.hosts, context_.most_without_heads); }
   bool is_looking() const { return !is_over_ && !join_.membership; }
 
   void on_connected(HubClient& client) override {
@@ -236,7 +241,10 @@ class Rendezvous::State final : HubClient::Owner {
       for (HubClient& client : clients_)
         if (const JobId job = client.news().proposal.job; job != 0 && (pledged() == 0 || pledged() == job))
           client.pledge();
-      if (job_ == 0 && pledged() != 0 && !doubter_.pending()) doubter_.set(kRosterOverdue, [this] { await_call(); });
+      if (tree().has_heads())
+        await_head();
+      else if (job_ == 0 && pledged() != 0 && !doubter_.pending())
+        doubter_.set(kRosterOverdue, [this] { await_call(); });
     } else if (shown->job != job_ && pledged() == 0) {
       come_late();
     } else if (!meeter_.pending() && (shown->job == job_ || shown->job == pledged())) {
@@ -255,6 +263,9 @@ class Rendezvous::State final : HubClient::Owner {
       mesh_.learn(founder.contact);
       founders_.insert(founder.contact.token);
     }
+    for (const HostIndex index : tree().served_by(own->asked_index))
+      if (const Token other = roster.founders.at(index).contact.token; !is_absent(other))
+        mesh_.send(other, Channel::kRoster, encoding::encode(roster));
     if (context_.short_start.is_pool) name_absent(roster.founders);
     become_member();
     listener_.on_met(
@@ -276,11 +287,28 @@ class Rendezvous::State final : HubClient::Owner {
   void await_call() {
     const JobId job = pledged();
     if (job == 0 || job_ != 0) return;
+    mesh_.join(job, [this, job](Token founder) { follow_caller(job, founder); });
+  }
+
+  void follow_caller(JobId job, Token founder) {
+    if (!is_looking() || job_ != 0 || (pledged() != 0 && pledged() != job)) return;
+    job_ = job;
+    listener_.on_met({.job = job, .self = join_.applicant, .route = route_, .members = {founder}});
+  }
+
+  void await_head() {
+    const JobId job = pledged();
+    if (job == 0 || job_ != 0 || std::exchange(awaited_, job) == job) return;
+    doubter_.cancel();
     mesh_.join(job, [this, job](Token founder) {
-      if (!is_looking() || job_ != 0 || (pledged() != 0 && pledged() != job)) return;
-      job_ = job;
-      listener_.on_met({.job = job, .self = join_.applicant, .route = route_, .members = {founder}});
+      if (!doubter_.pending()) doubt_roster(job, founder);
     });
+  }
+
+  // A latecomer is sent the whole record by a keeper, which thousands must not need. So it waits while a hub is there.
+  void doubt_roster(JobId job, Token founder) {
+    doubter_.set(kRosterOverdue,
+                 [=, this] { pledged() == job ? doubt_roster(job, founder) : follow_caller(job, founder); });
   }
 
   void come_late() {
@@ -390,7 +418,8 @@ class Rendezvous::State final : HubClient::Owner {
   std::optional<EarlierJob> earlier_job_;
 
   IpAddress route_;
-  JobId job_ = 0;  // the latest that it has met
+  JobId job_ = 0;      // the latest that it has met
+  JobId awaited_ = 0;  // the one whose roster it would take from a head
   std::set<Token> founders_;
   std::vector<Token> members_shown_;
   size_t tries_ = 0;

@@ -7,6 +7,7 @@
 
 #include "launcher/mesh/mesh.h"
 #include "launcher/mesh/message.h"
+#include "launcher/mesh/roster_tree.h"
 
 namespace halyard::launcher::mesh {
 
@@ -18,6 +19,7 @@ struct Terms {
   std::string work;
   ShortStart short_start{};
   bool allows_missing = false;  // as in Join; launchers may differ in this too
+  HostIndex most_without_heads = RosterTree::kMostWithoutHeads;
 };
 
 struct Meeting {
