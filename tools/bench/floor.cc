@@ -25,8 +25,15 @@ struct FloorListener {
   uint64_t token = 0;
 };
 
-Fd call_neighbour(const FloorListener& listener, int their_edge) {
+// This must precede the connection: a socket that has begun with BBR goes on pacing, with a timer for each packet.
+void choose_congestion_control(const Fd& socket, const std::string& name) {
+  if (!name.empty() && setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) != 0)
+    fail_errno(fmt::format("choose the congestion control '{}'", name));
+}
+
+Fd call_neighbour(const FloorListener& listener, int their_edge, const std::string& congestion) {
   Fd socket = Fd::checked(::socket(listener.address.family(), SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket");
+  choose_congestion_control(socket, congestion);
   const uint64_t hello = listener.token + their_edge;
   if (connect(socket.get(), listener.address.get(), listener.address.size()) != 0 ||
       send(socket.get(), &hello, sizeof hello, MSG_NOSIGNAL) != sizeof hello)
@@ -66,13 +73,15 @@ void Floor::connect_sockets() {
   const Settings settings = Settings::from_environment();
   const IpAddress address = select_addresses(settings)[0];
   const BoundSocket bound = bind_socket(SOCK_STREAM, address, settings.ports);
+  choose_congestion_control(bound.socket, options_.congestion);
   const FloorListener mine{{address, bound.port}, std::random_device()()};
   std::vector<FloorListener> all(job_size());
   must(halyard_allgather(HALYARD_WORLD, &mine, all.data(), sizeof mine));
 
   const auto lacks_socket = [](const Way& way) { return !way.their_memory && !way.socket; };
   for (int edge = 1; edge < kEdges; edge += 2)
-    if (lacks_socket(ways_[edge])) ways_[edge].socket = call_neighbour(all[ways_[edge].edge.member], edge ^ 1);
+    if (lacks_socket(ways_[edge]))
+      ways_[edge].socket = call_neighbour(all[ways_[edge].edge.member], edge ^ 1, options_.congestion);
 
   const auto is_readable = [timeout_ms = static_cast<int>(settings.startup_timeout / 1ms)](const Fd& socket) {
     pollfd wanted{socket.get(), POLLIN, 0};
@@ -92,9 +101,6 @@ void Floor::connect_sockets() {
 
 void Floor::tune(const Fd& socket) const {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  const std::string& name = options_.congestion;
-  if (!name.empty() && setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) != 0)
-    fail_errno(fmt::format("choose the congestion control '{}'", name));
   if (!options_.short_rto) return;
   if (TcpSupport::get().min_rto == Duration::zero()) fail(HALYARD_INVALID_ARGUMENT, "--short-rto needs Linux 6.15");
   shorten_retransmit_timeout(socket);
