@@ -13,6 +13,7 @@ module halyard_checkpoints
   public :: halyard_checkpoint_wait, halyard_checkpoint_get_info, halyard_checkpoint_info
   public :: halyard_checkpoint_add_input, halyard_checkpoint_track, halyard_checkpoint_changed
   public :: halyard_checkpoint_mark_field, halyard_checkpoint_mark_cells, halyard_checkpoint_mark_alike
+  public :: halyard_checkpoint_mark_field_alike
 
   integer, parameter, public :: HALYARD_REDUNDANCY_DEFAULT = 0, HALYARD_REDUNDANCY_COPIES = 1, &
                                 HALYARD_REDUNDANCY_ERASURE_CODE = 2
@@ -115,6 +116,16 @@ contains
     integer, intent(in) :: field
     integer, intent(out), optional :: stat
     call report(c_checkpoint_mark_field(checkpoint%handle, trim(name)//c_null_char, grid_handle(grid), field - 1), stat)
+  end subroutine
+
+  subroutine halyard_checkpoint_mark_field_alike(checkpoint, name, grid, field, stat)
+    type(halyard_checkpoint), intent(in) :: checkpoint
+    character(*), intent(in) :: name
+    type(halyard_grid), intent(in) :: grid
+    integer, intent(in) :: field
+    integer, intent(out), optional :: stat
+    call report(c_checkpoint_mark_field_alike(checkpoint%handle, trim(name)//c_null_char, grid_handle(grid), &
+                                              field - 1), stat)
   end subroutine
 
   ! The boxes are in global indices, which count from 1.

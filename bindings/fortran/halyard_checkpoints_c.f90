@@ -53,6 +53,14 @@ module halyard_checkpoints_c
       integer(c_int), value :: field
     end function
 
+    integer(c_int) function c_checkpoint_mark_field_alike(checkpoint, name, grid, field) &
+        bind(c, name='halyard_checkpoint_mark_field_alike')
+      import
+      type(c_ptr), value :: checkpoint, grid
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: field
+    end function
+
     integer(c_int) function c_checkpoint_mark_cells(checkpoint, name, grid, boxes, count, value_bytes, rows) &
         bind(c, name='halyard_checkpoint_mark_cells')
       import

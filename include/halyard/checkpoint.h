@@ -127,6 +127,11 @@ HALYARD_API halyard_status halyard_checkpoint_add_input(halyard_checkpoint check
  * The first is for an array that is laid out as the grid's field, such as another time level. */
 HALYARD_API halyard_status halyard_checkpoint_mark_field(halyard_checkpoint checkpoint, const char* name,
                                                          halyard_grid grid, int field);
+/* The same, where the checkpoint's members form groups that each have such a grid, and all hold the field alike, as the
+ * teams of an inversion hold its model. The groups may then change in number and size. A restore on other blocks fails
+ * if they did not hold it alike. */
+HALYARD_API halyard_status halyard_checkpoint_mark_field_alike(halyard_checkpoint checkpoint, const char* name,
+                                                               halyard_grid grid, int field);
 /* For values that belong to some cells, such as receivers' traces. The bytes are `rows` rows. Each has `value_bytes`
  * for every cell of each box in turn, in the grid's order. The boxes are in global indices. A cell may come more than
  * once. Values of cells outside the caller's block are padding, and must be all one value. */

@@ -222,6 +222,14 @@ halyard_status halyard_checkpoint_mark_field(halyard_checkpoint checkpoint, cons
   });
 }
 
+halyard_status halyard_checkpoint_mark_field_alike(halyard_checkpoint checkpoint, const char* name, halyard_grid grid,
+                                                   int field) {
+  return guarded([&] {
+    Checkpoint& marked = object(checkpoint).checkpoint;
+    mark_field_alike(marked, &required(name, "name"), object_of<Grid>(grid), field);
+  });
+}
+
 halyard_status halyard_private_checkpoint_mark_mask(halyard_checkpoint checkpoint, const char* name, halyard_grid grid,
                                                     int field) {
   return guarded([&] {

@@ -109,7 +109,7 @@ bool Section::is_sound() const {
       cells_in(shape.grid_cells) * shape.cell_bytes() > 0x1p62 ||
       !std::ranges::is_permutation(shape.axes, AxisOrder{0, 1, 2}))
     return false;
-  if (kind == Kind::kField)
+  if (is_array())
     return shape.array().overlap(shape.block_and_ghosts()) == shape.block_and_ghosts() &&
            cells_in(shape.extent) * shape.cell_bytes() == bytes;
   double row_bytes = 0;

@@ -51,6 +51,9 @@ struct Section {
     kCells,  // rows, each with a value for every cell of `boxes`; the shape gives the grid, the block and a value's
              // size
     kAlike,  // bytes that every member holds alike
+    // An array of a grid that each of several groups cuts for itself, and all hold alike. The first group has member 0.
+    kFirstGroupsField,
+    kOtherGroupsField,
   };
 
   Kind kind{};
@@ -59,6 +62,8 @@ struct Section {
   std::vector<CellBox> boxes{};
 
   bool operator==(const Section&) const = default;
+  bool is_of_groups() const { return kind == Kind::kFirstGroupsField || kind == Kind::kOtherGroupsField; }
+  bool is_array() const { return kind == Kind::kField || is_of_groups(); }
   // Whether the numbers fit each other, so that no sum of them overflows and no cell lies outside the bytes.
   bool is_sound() const;
 };

@@ -3,8 +3,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <map>
 
+#include "archive/recut_dealer.h"
 #include "archive/sealed_block.h"
 #include "base/digest.h"
 
@@ -28,25 +28,6 @@ std::string quoted(std::string_view name) {
   return name.starts_with("field '") || name.ends_with(" field") ? std::string(name) : fmt::format("'{}'", name);
 }
 
-// Visits the cells of one row of a section of cells, with the offset of each. Returns the row's size.
-size_t for_each_cell(const Section& section, FunctionRef<void(const Cells&, bool is_in_block, size_t offset)> visit) {
-  const auto [inner, middle, outer] = section.shape.axes;
-  size_t offset = 0;
-  Cells at{};
-  for (const CellBox& box : section.boxes)
-    for (at[outer] = box.low[outer]; at[outer] < box.high[outer]; ++at[outer])
-      for (at[middle] = box.low[middle]; at[middle] < box.high[middle]; ++at[middle])
-        for (at[inner] = box.low[inner]; at[inner] < box.high[inner]; ++at[inner], offset += section.shape.cell_bytes())
-          visit(at, section.shape.block().overlap({at, {at[0] + 1, at[1] + 1, at[2] + 1}}).count() > 0, offset);
-  return offset;
-}
-
-size_t row_bytes_of(const Section& section) {
-  size_t cells = 0;
-  for (const CellBox& box : section.boxes) cells += box.count();
-  return cells * section.shape.cell_bytes();
-}
-
 std::optional<std::string> obstacle(const Piece& found, const Piece& wanted) {
   const Section& own = *wanted.section;
   // What is held alike is compared anyway, so its mark may come after the save.
@@ -55,7 +36,8 @@ std::optional<std::string> obstacle(const Piece& found, const Piece& wanted) {
   if (!found.section) return "was saved with no mark";
   const Section& saved = *found.section;
   const auto form = [](const Section& section) {
-    return std::tie(section.kind, section.shape.type, section.shape.components, section.shape.ghost);
+    return std::tuple(section.is_of_groups() ? Kind::kFirstGroupsField : section.kind, section.shape.type,
+                      section.shape.components, section.shape.ghost);
   };
   if (saved.shape.grid_cells != own.shape.grid_cells)
     return fmt::format("is of a grid of {} cells, and not {}", fmt::join(saved.shape.grid_cells, "x"),
@@ -66,102 +48,11 @@ std::optional<std::string> obstacle(const Piece& found, const Piece& wanted) {
   return std::nullopt;
 }
 
-// One piece of a saved state.
-struct SavedPiece {
-  SavedState& state;
-  const Piece& piece;
-
-  ByteView at(size_t offset, size_t bytes) const { return state.at(piece.offset + offset, bytes); }
-  void for_each_window(FunctionRef<void(size_t offset, ByteView)> visit) const {
-    for (size_t offset = 0; offset < piece.bytes; offset += SavedState::kWindowBytes)
-      visit(offset, at(offset, std::min(SavedState::kWindowBytes, piece.bytes - offset)));
-  }
-};
-
-// The box is halved along its slowest axis until it lies within a window.
-void take_box(const FieldShape& found, SavedPiece saved, const FieldShape& wanted, ByteSpan state, const CellBox& box) {
-  PlacedLayout from = found.layout();
-  const int64_t begin = from.from(box.low).offset;
-  const int64_t end = from.from({box.high[0] - 1, box.high[1] - 1, box.high[2] - 1}).offset + found.cell_bytes();
-  for (const auto axis : {found.axes[2], found.axes[1], found.axes[0]}) {
-    if (box.length(axis) == 1 || std::cmp_less_equal(end - begin, SavedState::kWindowBytes)) continue;
-    CellBox lower = box, upper = box;
-    lower.high[axis] = upper.low[axis] = box.low[axis] + box.length(axis) / 2;
-    take_box(found, saved, wanted, state, lower);
-    return take_box(found, saved, wanted, state, upper);
-  }
-  from.layout.offset -= begin;
-  copy_cells(state.data(), wanted.layout(), saved.at(begin, end - begin).data(), from, box, wanted.cell_bytes(),
-             wanted.axes);
-}
-
-int64_t take_field(const FieldShape& found, SavedPiece saved, const FieldShape& wanted, ByteSpan state) {
-  CellBox given = found.block_and_ghosts();
-  for (int axis = 0; axis < kAxes; ++axis) {
-    if (const int64_t low = found.block().low[axis]; low > 0) given.low[axis] = low;
-    if (const int64_t high = found.block().high[axis]; high < found.grid_cells[axis]) given.high[axis] = high;
-  }
-  const CellBox box = given.overlap(wanted.block_and_ghosts());
-  if (box.count() > 0) take_box(found, saved, wanted, state, box);
-  return box.count();
-}
-
-// A cell that comes several times gets its values in the order in which they were saved.
-int64_t take_cells(const Section& found, SavedPiece saved, const Section& wanted, ByteSpan state) {
-  std::multimap<Cells, size_t> offered;
-  const size_t saved_row = for_each_cell(found, [&](const Cells& cell, bool is_in_block, size_t offset) {
-    if (is_in_block) offered.emplace(cell, offset);
-  });
-  std::vector<std::pair<size_t, size_t>> moves;
-  const size_t row = for_each_cell(wanted, [&](const Cells& cell, bool is_in_block, size_t offset) {
-    if (const auto first = offered.lower_bound(cell); is_in_block && first != offered.end() && first->first == cell)
-      moves.emplace_back(offered.extract(first).mapped(), offset);
-  });
-  std::ranges::sort(moves);
-  for (size_t start = 0; !moves.empty() && !state.empty(); start += saved_row, state = state.subspan(row))
-    for (const auto& [from, to] : moves)
-      copy_bytes(saved.at(start + from, wanted.shape.cell_bytes()), state.subspan(to));
-  return std::ssize(moves);
-}
-
-// Adds to the count of cells that each piece has been given.
-void take_from_part(const Layout& found, SavedState& saved, const Layout& wanted, ByteSpan state,
-                    std::vector<int64_t>& counts) {
-  const std::vector<Piece> held = pieces_in(found), kept = pieces_in(wanted);
-  counts.resize(kept.size());
-  for (size_t index = 0; index < kept.size(); ++index) {
-    const Section& own = kept[index].section.value();
-    const SavedPiece from{saved, held.at(index)};
-    const ByteSpan to = state.subspan(kept[index].offset, own.bytes);
-    if (own.kind == Kind::kAlike)
-      from.for_each_window([&](size_t offset, ByteView bytes) { copy_bytes(bytes, to.subspan(offset)); });
-    if (own.kind == Kind::kField) counts[index] += take_field(held[index].section.value().shape, from, own.shape, to);
-    if (own.kind == Kind::kCells) counts[index] += take_cells(held[index].section.value(), from, own, to);
-  }
-}
-
 int64_t cells_needed_by(const Section& section) {
-  if (section.kind == Kind::kField) return section.shape.block_and_ghosts().count();
+  if (section.is_array()) return section.shape.block_and_ghosts().count();
   int64_t cells = 0;
   for (const CellBox& box : section.boxes) cells += box.overlap(section.shape.block()).count();
   return cells;
-}
-
-// A box around a member's blocks, in fractions of their grids, so that one serves for all its grids.
-CellBox reach_of(const std::vector<Piece>& pieces, bool with_ghosts) {
-  constexpr int64_t kFar = int64_t{1} << 60;
-  CellBox reach{{kFar, kFar, kFar}, {}};
-  for (const Piece& piece : pieces) {
-    if (!piece.section || piece.section->kind == Kind::kAlike) continue;
-    const FieldShape& shape = piece.section->shape;
-    const CellBox box = (with_ghosts ? shape.block_and_ghosts() : shape.block()).overlap({{}, shape.grid_cells});
-    for (int axis = 0; axis < kAxes; ++axis) {
-      const auto fraction = [&](int64_t at) { return static_cast<int64_t>(0x1p52 * at / shape.grid_cells[axis]); };
-      reach.low[axis] = std::min(reach.low[axis], fraction(box.low[axis]));
-      reach.high[axis] = std::max(reach.high[axis], fraction(box.high[axis]));
-    }
-  }
-  return reach;
 }
 
 // What all must know of one part.
@@ -188,7 +79,7 @@ Bytes value_of_gaps(const Piece& piece, const Section& section, SavedPiece saved
   });
   if (like_first == cells && (cells != 1 || std::ranges::max(first) == std::byte{0})) return first;
   refuse_checkpoint(fmt::format("cannot be cut anew, since {} holds values {}", quoted(piece.name),
-                                section.kind == Kind::kField
+                                section.is_array()
                                     ? "beyond its ghost cells; make them ghost cells, or leave them out of its extent"
                                     : "for cells outside the member's block; mark cells by their global indices"));
 }
@@ -230,7 +121,7 @@ void share_gap_values(Rounds& rounds, const std::vector<Piece>& pieces, GapValue
 
 PartFacts facts_of(const Layout& layout, SavedState& saved, GapValues& gaps) {
   const std::vector<Piece> pieces = pieces_in(layout);
-  PartFacts facts{.reach = reach_of(pieces, false)};
+  PartFacts facts{.reach = reach_of(pieces, Reach::kGiven)};
   for (size_t index = 0; const Piece& piece : pieces) {
     const SavedPiece bytes{saved, piece};
     const Kind kind = piece.section ? piece.section->kind : Kind::kAlike;
@@ -253,40 +144,141 @@ void require_alike(const PartFacts& first, const PartFacts& other, size_t member
                                 names.empty() ? "their entries" : fmt::to_string(fmt::join(names, " or "))));
 }
 
-// Collective. Every part is read by one member. Returns those that this member needs, unless any is damaged.
-std::optional<std::vector<size_t>> find_needed_parts(Rounds& rounds, size_t parts, const std::vector<Piece>& pieces,
-                                                     ReadPart read, GapValues& gaps) {
-  const CellBox own = reach_of(pieces, true);
-  std::vector<size_t> needed;
-  PartFacts first;
-  for (size_t start = 0; start < parts; start += rounds.members()) {
-    const size_t count = std::min(rounds.members(), parts - start);
+// A field that every group holds alike, as far as one member has seen it. The sums do not depend on the cuts.
+struct GroupSums {
+  uint64_t of_first = 0;
+  uint64_t of_others = 0;
+  uint64_t cells_of_others = 0;
+
+  void add(const Section& section, SavedPiece saved) {
+    const FieldShape& shape = section.shape;
+    const PlacedLayout layout = shape.layout();
+    const auto [inner, middle, outer] = shape.axes;
+    const CellBox block = shape.block();
+    uint64_t sum = 0;
+    Cells at{};
+    for (at[outer] = block.low[outer]; at[outer] < block.high[outer]; ++at[outer])
+      for (at[middle] = block.low[middle]; at[middle] < block.high[middle]; ++at[middle])
+        for (at[inner] = block.low[inner]; at[inner] < block.high[inner]; ++at[inner])
+          sum += mix(at[0], at[1], at[2], digest(saved.at(layout.from(at).offset, shape.cell_bytes())));
+    (section.kind == Kind::kFirstGroupsField ? of_first : of_others) += sum;
+    if (section.kind == Kind::kOtherGroupsField) cells_of_others += block.count();
+  }
+};
+
+// One member's part in a recut.
+class Recutter {
+ public:
+  Recutter(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, ReadPart read, GapValues& gaps)
+      : rounds_(rounds), parts_(parts), pieces_(pieces_in(layout)), target_{pieces_, state}, read_(read), gaps_(gaps) {
+    gaps_.assign(pieces_.size(), {});
+  }
+
+  // Collective. Every part is read by one member, which passes its cells on if there is a `dealer`. Returns whether
+  // all are whole.
+  bool survey(Dealer* dealer) {
+    for (size_t start = 0; start < parts_; start += rounds_.members()) {
+      std::optional<OpenPart> part;
+      const std::vector<CellBox> reaches = look_at_parts(start, part);
+      if (reaches.empty()) return false;
+      std::vector<size_t> readers;
+      for (size_t reader = 0; reader < reaches.size(); ++reader)
+        if (are_touching(reaches[reader], own_reach_) || start + reader == rounds_.member() % parts_)
+          readers.push_back(reader), needed_.push_back(start + reader);
+      if (dealer) rounds_.run([&] { dealer->deal(part ? &*part : nullptr, readers, target_); }, [] { return Bytes(); });
+    }
+    share_gap_values(rounds_, pieces_, gaps_);
+    require_groups_alike();
+    return true;
+  }
+
+  // Collective. Returns whether the parts were still whole.
+  bool finish(bool reads_parts) {
+    const auto take_part = [&](const Layout& found, SavedState saved) {
+      for (size_t index = 0; const Piece& piece : pieces_in(found)) target_.take(index++, piece, saved);
+    };
+    const auto take = [&]() -> uint8_t {
+      for (const size_t part : needed_)
+        if (reads_parts && !read_(part, take_part)) return false;
+      for (size_t index = 0; index < pieces_.size(); ++index)
+        if (target_.cells_taken(index) != cells_needed_by(pieces_[index].section.value()))
+          refuse_checkpoint(fmt::format("does not hold each cell of {} once", quoted(pieces_[index].name)));
+      return true;
+    };
+    const auto count_damaged = [](const std::vector<uint8_t>& are_whole) {
+      return Bytes(std::ranges::min(are_whole) == 0);
+    };
+    return rounds_.run<uint8_t>(take, count_damaged).empty();
+  }
+
+  const CellBox& own_reach() const { return own_reach_; }
+
+ private:
+  // Collective. The members read one part each, from `start` on. Returns their reaches, unless any is damaged.
+  std::vector<CellBox> look_at_parts(size_t start, std::optional<OpenPart>& part) {
+    const size_t count = std::min(rounds_.members(), parts_ - start);
     const auto look = [&] {
       PartFacts facts{.is_damaged = 1};
-      if (rounds.member() < count)
-        read(start + rounds.member(),
-             [&](const Layout& found, SavedState saved) { facts = facts_of(found, saved, gaps); });
+      const auto use = [&](const Layout& found, SavedState saved) {
+        facts = facts_of(found, saved, gaps_);
+        for (size_t index = 0; const Piece& piece : pieces_in(found)) {
+          if (piece.section && piece.section->is_of_groups()) sums_.at(index).add(*piece.section, {saved, piece});
+          ++index;
+        }
+        part = {start + rounds_.member(), &found, std::move(saved)};
+      };
+      if (rounds_.member() < count) read_(start + rounds_.member(), use);
       return facts;
     };
     const auto compare = [&](const std::vector<PartFacts>& all) {
-      if (start == 0) first = all[0];
+      if (start == 0) first_ = all[0];
       Bytes reaches(count * sizeof(CellBox));
       for (size_t index = 0; index < count; ++index) {
         if (all[index].is_damaged) return Bytes();
-        require_alike(first, all[index], start + index, pieces);
+        require_alike(first_, all[index], start + index, pieces_);
         copy_bytes(bytes_of(all[index].reach), ByteSpan(reaches).subspan(index * sizeof(CellBox)));
       }
       return reaches;
     };
-    const Bytes reaches = rounds.run<PartFacts>(look, compare);
-    if (reaches.empty()) return std::nullopt;
-    ValueReader reader(reaches);
-    for (size_t member = start; member < start + count; ++member)
-      if (std::ranges::min(reader.get<CellBox>().overlap(own).lengths()) > 0) needed.push_back(member);
+    return boxes_in(rounds_.run<PartFacts>(look, compare));
   }
-  if (needed.empty()) needed.push_back(rounds.member() % parts);  // for what is held alike
-  return needed;
-}
+
+  // Collective.
+  void require_groups_alike() {
+    if (std::ranges::none_of(pieces_, [](const Piece& each) { return each.section.value().is_of_groups(); })) return;
+    std::vector<GroupSums> all(rounds_.member() == 0 ? sums_.size() * rounds_.members() : 0);
+    const auto compare = [&] {
+      for (size_t index = 0; index < pieces_.size(); ++index) {
+        GroupSums sums;
+        for (size_t at = index; at < all.size(); at += pieces_.size()) {
+          sums.of_first += all[at].of_first, sums.of_others += all[at].of_others;
+          sums.cells_of_others += all[at].cells_of_others;
+        }
+        if (sums.cells_of_others == 0) continue;
+        const uint64_t groups =
+            sums.cells_of_others / CellBox{{}, pieces_[index].section.value().shape.grid_cells}.count();
+        if (sums.of_others != groups * sums.of_first)
+          refuse_checkpoint(
+              fmt::format("cannot be cut anew, since its groups did not hold {} alike", quoted(pieces_[index].name)));
+      }
+      return Bytes();
+    };
+    const ByteView own = std::as_bytes(std::span(sums_));
+    rounds_.run_on_bytes(
+        own.size(), [&](ByteSpan to) { copy_bytes(own, to); }, std::as_writable_bytes(std::span(all)), compare);
+  }
+
+  Rounds& rounds_;
+  const size_t parts_;
+  const std::vector<Piece> pieces_;
+  const CellBox own_reach_ = reach_of(pieces_, Reach::kWanted);
+  RecutTarget target_;
+  const ReadPart read_;
+  GapValues& gaps_;
+  PartFacts first_;
+  std::vector<GroupSums> sums_{pieces_.size()};
+  std::vector<size_t> needed_;  // the parts that touch this member's blocks, and one for what is held alike
+};
 
 }  // namespace
 
@@ -348,27 +340,12 @@ void refuse_checkpoint(std::string_view words) {
        words);
 }
 
-bool recut(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, ReadPart read, GapValues& gaps) {
-  const std::vector<Piece> pieces = pieces_in(layout);
-  gaps.assign(pieces.size(), {});
-  const std::optional<std::vector<size_t>> needed = find_needed_parts(rounds, parts, pieces, read, gaps);
-  if (!needed) return false;
-  share_gap_values(rounds, pieces, gaps);
-  const auto take = [&, &members = *needed]() -> uint8_t {
-    std::vector<int64_t> counts;
-    for (const size_t member : members)
-      if (!read(member,
-                [&](const Layout& found, SavedState saved) { take_from_part(found, saved, layout, state, counts); }))
-        return false;
-    for (size_t index = 0; index < pieces.size(); ++index)
-      if (counts[index] != cells_needed_by(pieces[index].section.value()))
-        refuse_checkpoint(fmt::format("does not hold each cell of {} once", quoted(pieces[index].name)));
-    return true;
-  };
-  const auto count_damaged = [](const std::vector<uint8_t>& are_whole) {
-    return Bytes(std::ranges::min(are_whole) == 0);
-  };
-  return rounds.run<uint8_t>(take, count_damaged).empty();
+bool recut(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, ReadPart read, GapValues& gaps,
+           Courier* courier) {
+  Recutter recutter(rounds, parts, layout, state, read, gaps);
+  std::optional<Dealer> dealer;
+  if (courier) dealer.emplace(rounds, *courier, parts, recutter.own_reach());
+  return recutter.survey(dealer ? &*dealer : nullptr) && recutter.finish(!dealer);
 }
 
 void fill_gaps(const Layout& layout, const GapValues& gaps, ByteSpan state) {

@@ -1,5 +1,6 @@
-// Restores a checkpoint that was saved from other blocks. Each member reads the parts that touch its own block, and
-// takes its cells from them. journal/fields.md has the reasons.
+// Restores a checkpoint that was saved from other blocks. From files, each member reads the parts that touch its own
+// block. From the hosts' stores, each part is read by one member, which sends its cells on.
+// journal/fields.md has the reasons.
 //
 // A ghost cell inside the grid gets the value of the cell that it stands for. One beyond the grid's end gets what the
 // block at that end had there. So every member gets a window on the array that a job of one rank would have.
@@ -37,8 +38,22 @@ std::vector<Piece> pieces_in(const Layout& layout);
 // Gives a part's layout and state to `use`, once it has found no obstacle. Returns false if the part is damaged.
 using UsePart = FunctionRef<void(const Layout&, SavedState state)>;
 using ReadPart = FunctionRef<bool(size_t member, UsePart use)>;
-// Collective. Fills all of `state` but its gaps, finds their values, and returns whether every part was whole.
-bool recut(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, ReadPart read, GapValues& gaps);
+
+// Carries messages between two members, in order.
+class Courier {
+ public:
+  static constexpr size_t kMostBytes = 63 * kKiB;
+
+  virtual ~Courier() = default;
+  virtual void send(size_t member, ByteView message) = 0;
+  // Waits for a message from any of those members, and prefers the first.
+  virtual std::pair<size_t, Bytes> receive(std::span<const size_t> members) = 0;
+};
+
+// Collective. Fills all of `state` but its gaps, finds their values, and returns whether every part was whole. With a
+// `courier`, no part is read twice, and what `read` has shown must last until it is next called.
+bool recut(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, ReadPart read, GapValues& gaps,
+           Courier* courier = nullptr);
 // Gives those values to the gaps that have one.
 void fill_gaps(const Layout& layout, const GapValues& gaps, ByteSpan state);
 

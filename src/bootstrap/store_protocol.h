@@ -118,6 +118,7 @@ struct StoreAnswer {
     kForgotten,  // an earlier incarnation destroyed the object
     kLost,       // too few of the holders of `step` have answered within HALYARD_STARTUP_TIMEOUT; `reason` names them
     kSample,     // a job of another size saved it; this may carry any member's part; asking again takes it up
+    kOfOtherRanks,  // this job saved it before it had this rank, which is to get its cells from the others
   };
 
   halyard_status status = HALYARD_OK;  // a save that fails does so at every member, and is never committed later

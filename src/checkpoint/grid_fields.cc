@@ -32,6 +32,13 @@ bool has_other_members(const Checkpoint& checkpoint, const Grid& grid) {
   return !std::ranges::is_permutation(grid.group().members().ranks(), checkpoint.group().members().ranks());
 }
 
+archive::Section section_of_array(archive::Section::Kind kind, std::string_view name, const Grid& grid, int index) {
+  const Field& field = grid.field(index);
+  if (field.memory().size() != 1)
+    fail(HALYARD_INVALID_ARGUMENT, "'{}' cannot be laid out as {}, whose array is not contiguous", name, field.label());
+  return {kind, field.array_bytes(), shape_of(grid, field)};
+}
+
 void mark_on_grid(Checkpoint& checkpoint, std::string_view name, const Grid& grid, archive::Section section) {
   if (has_other_members(checkpoint, grid))
     fail(HALYARD_INVALID_ARGUMENT, "'{}' cannot be marked, since the grid's members are not the checkpoint's", name);
@@ -76,10 +83,19 @@ void add_grid(Checkpoint& checkpoint, const std::function<const Grid&()>& find_g
 }
 
 void mark_field(Checkpoint& checkpoint, std::string_view name, const Grid& grid, int index) {
-  const Field& field = grid.field(index);
-  if (field.memory().size() != 1)
-    fail(HALYARD_INVALID_ARGUMENT, "'{}' cannot be laid out as {}, whose array is not contiguous", name, field.label());
-  mark_on_grid(checkpoint, name, grid, {archive::Section::Kind::kField, field.array_bytes(), shape_of(grid, field)});
+  mark_on_grid(checkpoint, name, grid, section_of_array(archive::Section::Kind::kField, name, grid, index));
+}
+
+void mark_field_alike(Checkpoint& checkpoint, std::string_view name, const Grid& grid, int index) {
+  using enum archive::Section::Kind;
+  const std::span<const Rank> all = checkpoint.group().members().ranks(), own = grid.group().members().ranks();
+  const std::set<Rank> members(all.begin(), all.end());
+  if (!std::ranges::all_of(own, [&](Rank rank) { return members.contains(rank); }))
+    fail(HALYARD_INVALID_ARGUMENT, "'{}' cannot be marked, since the grid has members that the checkpoint has not",
+         name);
+  const bool is_first = std::ranges::count(own, all.front()) > 0;
+  checkpoint.memory_to_add_to().mark(
+      name, section_of_array(is_first ? kFirstGroupsField : kOtherGroupsField, name, grid, index));
 }
 
 void mark_mask(Checkpoint& checkpoint, std::string_view name, const Grid& grid, int index) {

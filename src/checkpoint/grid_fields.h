@@ -10,6 +10,8 @@ namespace halyard::checkpoint {
 void add_grid(Checkpoint& checkpoint, const std::function<const Grid&()>& find_grid);
 
 // As halyard_private_checkpoint_mark_mask.
+// The grid is of some of the checkpoint's members, and the others have one like it.
+void mark_field_alike(Checkpoint& checkpoint, std::string_view name, const Grid& grid, int index);
 void mark_mask(Checkpoint& checkpoint, std::string_view name, const Grid& grid, int index);
 // As halyard_checkpoint_mark_field and halyard_checkpoint_mark_cells.
 void mark_field(Checkpoint& checkpoint, std::string_view name, const Grid& grid, int index);

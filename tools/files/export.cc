@@ -46,7 +46,8 @@ std::map<std::string, size_t> levels_in(const Layout& layout) {
 std::map<std::string, SavedField> fields_in(const Layout& layout, uint64_t step) {
   std::map<std::string, std::vector<SavedField>> entries;
   for (const Piece& piece : pieces_in(layout)) {
-    if (!piece.section || piece.section->kind != Section::Kind::kField) continue;
+    if (!piece.section || !piece.section->is_array() || piece.section->kind == Section::Kind::kOtherGroupsField)
+      continue;
     std::string_view name = piece.name;
     ValueType type = ValueType::of_field(piece.section->shape.type);
     const size_t colon = name.rfind(": ");

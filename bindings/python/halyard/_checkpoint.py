@@ -118,6 +118,12 @@ class Checkpoint:
         for part_name in self._state.part_names(name):
             self._mark_field(part_name, field)
 
+    def mark_field_alike(self, name: str, field: Field) -> None:
+        """The same for a field of a smaller group's grid, if every group holds it alike. The groups may then change."""
+        for array in self._state.arrays_of(name):
+            field._alike(array)
+        self._mark(name, lib.halyard_checkpoint_mark_field_alike, field._grid._handle, field._index)
+
     def mark_cells(self, name: str, grid: Grid, cells: ArrayLike, axis: int = 0) -> None:
         """Says that along ``axis`` this entry has values for those cells of the member's block, such as receivers' traces.
 

@@ -97,15 +97,22 @@ void Messenger::send(Member to, ByteView body) {
 
 Bytes Messenger::receive(Member sender) {
   for (Bytes body;;) {
-    const Bytes piece = receive_piece({session_.group().members().rank_of(sender)});
+    const Bytes piece = receive_piece(std::array{static_cast<size_t>(sender)}).second;
     body.insert(body.end(), piece.begin(), piece.end());
     if (piece.size() < Messages::kMaxBytes) return body;
   }
 }
 
-Bytes Messenger::receive_piece(Identity from) {
+std::pair<size_t, Bytes> Messenger::receive_piece(std::span<const size_t> senders) {
+  const auto rank_of = [&](size_t member) { return session_.group().members().rank_of(static_cast<Member>(member)); };
+  const Rank awaited = rank_of(senders.front());
   std::optional<Bytes> piece;
-  const auto arrived = [&] { return piece || (piece = agent_.messages().take(from, tag_)); };
+  size_t sender = 0;
+  const auto arrived = [&] {
+    for (size_t turn = 0; !piece && turn < senders.size(); ++turn)
+      piece = agent_.messages().take({rank_of(sender = senders[turn])}, tag_);
+    return piece.has_value();
+  };
   ArrivalCount& arrivals = agent_.messages().mailbox().arrivals();
   for (uint64_t seen = arrivals.read(); !arrived(); seen = arrivals.read()) {
     session_.check();
@@ -115,12 +122,12 @@ Bytes Messenger::receive_piece(Identity from) {
     }
     try {
       agent_.waits().wait_for(
-          arrived, [&] { session_.check(); }, {Activity::kCollective, {&from.rank, 1}}, now() + kPollPeriod);
+          arrived, [&] { session_.check(); }, {Activity::kCollective, {&awaited, 1}}, now() + kPollPeriod);
     } catch (const Error& error) {
       if (error.status() != HALYARD_TIMED_OUT) throw;
     }
   }
-  return std::move(piece).value_or(Bytes());
+  return {sender, std::move(piece).value_or(Bytes())};
 }
 
 void Event::set() {

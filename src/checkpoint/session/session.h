@@ -57,7 +57,7 @@ class Session {
 bool is_incarnation_over(const Agent& agent);
 
 // Messages of one topic between two members stay in order, and topics are independent of each other.
-enum class Topic : uint64_t { kPoll, kSave };
+enum class Topic : uint64_t { kPoll, kSave, kRecut };
 
 // One background thread's use of a session. It waits by sleeping, so that it never takes the event loop or a core from
 // the exchange. It becomes urgent while the program is waiting for it, and then waits as any call does.
@@ -79,6 +79,10 @@ class Messenger {
     maximum_of_each(words_of(words), sums);
   }
 
+  void send(Member to, ByteView body);
+  // For bodies of less than one message. It waits for one from any of those members, and says which has sent it.
+  std::pair<size_t, Bytes> receive_piece(std::span<const size_t> senders);
+
   template <typename Words>
   static std::span<uint64_t> words_of(Words& words) {
     static_assert(std::has_unique_object_representations_v<Words> && alignof(Words) == alignof(uint64_t));
@@ -87,9 +91,7 @@ class Messenger {
 
  private:
   void maximum_of_each(std::span<uint64_t> words, size_t sums);
-  void send(Member to, ByteView body);
   Bytes receive(Member sender);
-  Bytes receive_piece(Identity from);
 
   Session& session_;
   Agent& agent_;

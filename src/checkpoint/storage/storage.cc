@@ -252,6 +252,10 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
   expects_two_snapshots_ = answer.found == Found::kNothing && answer.has_disk == 0;
   compresses_ = answer.has_disk == 0 && options_.directory.empty() && session_.launch().hosts > 1 &&
                 !codec::best_kernels().is_emulated;
+  if (answer.found == Found::kOfOtherRanks) {
+    loaded.origin = HALYARD_ORIGIN_MEMORY, loaded.state = ByteView(), loaded.is_unwritten = answer.on_disk == 0;
+    loaded.members = answer.members, loaded.needs_recut = true;
+  }
   if (answer.found != Found::kPart && answer.bytes == 0) return loaded;
 
   if (other_rank < 0 && has_changed_roles(answer.own_program, options_) && !session_.stored().is_same_work)
@@ -344,33 +348,6 @@ bool Storage::agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_
   loaded.error = error;
   if (words.needs_recut && !words.has_error && loaded.state) recut_from_store(loaded);
   return !words.has_error;
-}
-
-// Not into the spare snapshot, since a damaged checkpoint from the directory may yet be read into that.
-void Storage::recut_from_store(Loaded& loaded) {
-  const Members& members = session_.group().members();
-  archive::Rounds rounds(team_, members.ranks(), members.self());
-  restored_file_ = {};
-  loaded.part = {};
-  loaded.notes.clear();
-  loaded.buffer.resize(layout_.state_bytes());
-  loaded.state = loaded.recut = loaded.buffer;
-  const auto read = [&](size_t member, archive::UsePart use) {
-    const auto place = static_cast<Member>(member);
-    const Loaded part = find_in_memory(true, session_.is_whole_job() ? place : members.rank_of(place));
-    if (!part.state || !part.layout || part.count != loaded.count) return false;
-    if (member % rounds.members() == rounds.member()) loaded.notes[member] = part.layout->notes();
-    const size_t start = part.layout->preamble().size();
-    archive::SavedState saved = part.part.from(start);
-    if (part.part_bytes >= part.layout->part_bytes()) return use(*part.layout, saved), true;
-    const Bytes whole = expand_state(*part.layout, saved.at(0, part.part_bytes - start), [&] { session_.check(); });
-    return use(*part.layout, archive::SavedState(whole)), true;
-  };
-  if (archive::recut(rounds, loaded.members, layout_, loaded.recut, read, loaded.gaps)) return;
-  loaded = {.origin = HALYARD_ORIGIN_LOST,
-            .count = loaded.count,
-            .label = loaded.label,
-            .loss = fmt::format("the checkpoint of step {} has been lost: a part cannot be rebuilt", loaded.step)};
 }
 
 // Waiting for the pages keeps the first pauses as short as later ones. A restart is in too much of a hurry for that.

@@ -430,6 +430,12 @@ std::optional<Answer> Store::advance_restore(Waiting& waiting, const record::Sav
   if (awaits_other_objects(request, saved.checkpoint) &&
       !has_waited(waiting.since, patience_with_other_objects(context_)))
     return std::nullopt;
+  if (request.asked.other_rank < 0 && rank != part.rank &&
+      part.checkpoint.stamp.run == context_.catalog().of(request.world).run) {
+    Answer answer{.answer = describe(request, saved)};
+    answer.answer.found = Found::kOfOtherRanks;
+    return answer;
+  }
   // A rank that cuts parts anew reads their files by windows, since each may be far larger than its own.
   const bool is_recut = request.asked.other_rank >= 0 || request.asked.members != saved.checkpoint.members;
   if (std::shared_ptr<Blob> whole = is_recut ? holdings_.find_verified({part}) : holdings_.load(part))

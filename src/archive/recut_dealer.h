@@ -1,0 +1,59 @@
+// A recut in which each part is fetched and decoded once. Its reader sends every member an *excerpt* of each piece: a
+// small section with only the cells in that member's reach.
+//
+// A receiver grants each reader a few messages at a time, so its mailbox stays small and nobody waits in a send.
+#pragma once
+
+#include <map>
+
+#include "archive/recut_cells.h"
+
+namespace halyard::archive {
+
+struct OpenPart {
+  size_t number = 0;
+  const Layout* layout = nullptr;
+  SavedState state;
+};
+
+class Dealer {
+ public:
+  // Collective.
+  Dealer(Rounds& rounds, Courier& courier, size_t parts, const CellBox& own_reach);
+
+  // Collective. Deals `part` out, unless it is null, and takes what the members `readers` deal to this one.
+  void deal(OpenPart* part, std::span<const size_t> readers, RecutTarget& target);
+
+ private:
+  // The last byte of a message.
+  enum class Word : uint8_t { kGrant, kSome, kRest, kEnd, kThanks };
+  struct Peer {
+    bool gives = false;  // until its kEnd
+    bool takes = false;  // until its kThanks
+    size_t credit = 0;   // the messages that it will take
+    size_t used = 0;     // those that it has sent
+    Bytes unfinished;    // an excerpt of which only some has come
+  };
+
+  void deal_piece(size_t member, size_t index, SavedPiece saved, bool gives_alike);
+  void deal_box(size_t member, size_t index, SavedPiece saved, const CellBox& box);
+  void send_excerpt(size_t member, size_t index, const Section& section, size_t offset,
+                    FunctionRef<void(ByteSpan)> fill);
+  void say(size_t member, Word word, uint8_t count = 0);
+  void hear();
+  void take_excerpt(Bytes excerpt);
+
+  Courier& courier_;
+  const size_t self_;
+  const size_t parts_;
+  std::vector<CellBox> reaches_;  // of every member
+
+  // These are for one deal.
+  RecutTarget* target_ = nullptr;
+  std::map<size_t, Peer> peers_;
+  std::vector<size_t> awaited_;  // those that have more to say, the longest unheard first
+  uint8_t half_window_ = 0;
+  Bytes message_;
+};
+
+}  // namespace halyard::archive
