@@ -182,11 +182,14 @@ class Recutter {
       const std::vector<CellBox> reaches = look_at_parts(start, part);
       if (reaches.empty()) return false;
       std::vector<size_t> readers;
-      for (size_t reader = 0; reader < reaches.size(); ++reader)
-        if (are_touching(reaches[reader], own_reach_) || start + reader == rounds_.member() % parts_)
-          readers.push_back(reader), needed_.push_back(start + reader);
+      for (size_t reader = 0; reader < reaches.size(); ++reader) {
+        const bool is_needed = are_touching(reaches[reader], own_reach_);
+        if (is_needed) needed_.push_back(start + reader);
+        if (is_needed || start + reader == rounds_.member() % parts_) readers.push_back(reader);
+      }
       if (dealer) rounds_.run([&] { dealer->deal(part ? &*part : nullptr, readers, target_); }, [] { return Bytes(); });
     }
+    if (needed_.empty()) needed_.push_back(rounds_.member() % parts_);  // for what is held alike
     share_gap_values(rounds_, pieces_, gaps_);
     require_groups_alike();
     return true;
@@ -277,7 +280,7 @@ class Recutter {
   GapValues& gaps_;
   PartFacts first_;
   std::vector<GroupSums> sums_{pieces_.size()};
-  std::vector<size_t> needed_;  // the parts that touch this member's blocks, and one for what is held alike
+  std::vector<size_t> needed_;  // the parts that touch this member's blocks
 };
 
 }  // namespace

@@ -7,9 +7,9 @@ foreach(run shm:1 shm:6 tcp:4)
   set_tests_properties(fields.numpy.${paths}.${ranks} PROPERTIES LABELS unsanitized)
 endforeach()
 
-halyard_python_tests(fields resume_test.py Seismic SeismicOnLocalDisks FromPython Refusals Exports)
+halyard_python_tests(fields resume_test.py Seismic SeismicOnLocalDisks FromPython Refusals Groups Exports)
 halyard_python_tests(fields levels_test.py ExportedLevels)
-set_tests_properties(fields.ExportedLevels fields.FromPython fields.Refusals fields.Exports PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION
+set_tests_properties(fields.ExportedLevels fields.FromPython fields.Refusals fields.Groups fields.Exports PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION
                      PYTHON=set:${HALYARD_PYTHON})
 
 if(TARGET halyard_fortran)

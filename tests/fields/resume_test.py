@@ -175,6 +175,44 @@ class Refusals(Test):
         self.assertIn(f"from 4 checksum {calm()[0]}", waves(3, {"hosts": 3, "disks": disks}, odd="unmarked"))
 
 
+class Groups(Test):
+    """Each team of so many ranks has the whole model. The last team's may be spoilt."""
+    PROGRAM = textwrap.dedent("""
+        import sys, numpy as np, halyard
+        halyard.init()
+        directory, size, spoilt = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
+        first = halyard.rank() // size * size
+        team = halyard.Group(range(first, min(first + size, halyard.size())))
+        grid = halyard.Grid((14, 9), group=team)
+        model = grid.zeros(ghost=1)
+        field = grid.add_field(model, ghost=1)
+        whole = np.arange(14 * 9.0).reshape(14, 9)
+        checkpoint = halyard.Checkpoint({"model": model}, directory=directory or None)
+        checkpoint.mark_field_alike("model", field)
+        def work(step):
+            if step == 0:
+                field.scatter(whole)
+                model[1, 1] += spoilt * (halyard.rank() == halyard.size() - 1)
+                checkpoint.save(1)
+            elif (found := field.gather(root=0)) is not None:
+                print("resumed", (found == whole).all())
+        checkpoint.run(work)
+    """)
+
+    def teams(self, ranks, size, spoilt=0, **keywords):
+        return run(ranks, PYTHON, "-c", self.PROGRAM, "" if "disks" in keywords else self.saved, size, spoilt, **keywords)
+
+    def test_a_field_that_every_group_holds_alike_goes_to_other_groups(self):
+        for where in {}, {"disks": [self.folder / "disk"]}:
+            self.teams(5, 2, **where)
+            self.assertEqual(self.teams(6, 3, **where).count("resumed True"), 2)
+            self.assertEqual(self.teams(5, 4, **where).count("resumed True"), 2)
+
+    def test_it_is_refused_if_they_did_not(self):
+        self.teams(6, 2, spoilt=1)
+        self.assertIn("its groups did not hold 'model", self.teams(3, 3, success=False))
+
+
 class Exports(Test):
     def check(self, text):
         script = "import halyard, numpy as np, sys\nfrom numpy.testing import assert_array_equal as equal\n" + textwrap.dedent(text)

@@ -1,6 +1,6 @@
 add_subdirectory(unit)
 
-add_executable(record_sim main.cc judge.cc pool.cc ranks.cc survey.cc trial.cc)
+add_executable(record_sim main.cc judge.cc pool.cc ranks.cc resizing.cc survey.cc trial.cc)
 target_link_libraries(record_sim PRIVATE halyard_launcher_paxos)
 
 foreach(weather calm moves shutdown cut storm stopped returning)
@@ -15,6 +15,7 @@ foreach(hosts 5 17 40)
   add_test(NAME record.together_of_${hosts} COMMAND record_sim together 1 40 ${hosts})
   set_tests_properties(record.leader_of_${hosts} record.together_of_${hosts} PROPERTIES TIMEOUT 600)
 endforeach()
+add_test(NAME record.resizing COMMAND record_sim resizing 1 50)
 add_test(NAME record.early_loss_of_two COMMAND record_sim early 1 200 2)
 add_test(NAME record.unsaved COMMAND record_sim unsaved 1 10 5)
 add_test(NAME record.large COMMAND record_sim storm 1 2 1000)

@@ -25,12 +25,14 @@ int main(int count, char** words) {
                : 1;
   if (count == 3 && words[1] == std::string("traffic"))
     return halyard::sim::run_traffic(std::stoi(words[2])) < 1e7 ? 0 : 1;
-  if (count < 4 || count > 5 || !weathers.contains(words[1])) {
+  const bool resizes = count == 4 && words[1] == std::string("resizing");
+  if (count < 4 || count > 5 || !(resizes || weathers.contains(words[1]))) {
     fmt::print(
         stderr,
         "usage: record_sim calm|full-link|moves|unsaved|shutdown|cut|leader|together|early|storm|apart|task-storm|"
         "stopped|returning FIRST-SEED SEEDS [HOSTS]\n"
         "       record_sim survey RANKS-PER-TASK MINUTES [SECONDS-BETWEEN-SAVES]\n"
+        "       record_sim resizing FIRST-SEED SEEDS\n"
         "       record_sim traffic HOSTS\n");
     return 2;
   }
@@ -40,7 +42,8 @@ int main(int count, char** words) {
   uint64_t violations = 0;
   for (uint64_t seed = first; seed < first + seeds; ++seed) {
     try {
-      finished += run_trial(weathers.at(words[1]), seed, count == 5 ? std::stoi(words[4]) : 0, seeds == 1);
+      finished += resizes ? halyard::sim::run_resizing(seed, seeds == 1)
+                          : run_trial(weathers.at(words[1]), seed, count == 5 ? std::stoi(words[4]) : 0, seeds == 1);
     } catch (const std::exception& broken) {
       fmt::print("seed {} breaks this: {}\n", seed, broken.what());
       std::fflush(stdout);

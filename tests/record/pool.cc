@@ -26,11 +26,13 @@ Record with_only_keepers(Record record) {
 
 }  // namespace
 
-Pool::Pool(Dice& dice, int hosts, uint32_t restarts, const Tasks& tasks, Rank ranks) : dice_(dice) {
+Pool::Pool(Dice& dice, int hosts, uint32_t restarts, const Tasks& tasks, Rank ranks, const HostRange& range)
+    : dice_(dice) {
   std::vector<Applicant> founders;
   for (HostIndex index = 0; index < static_cast<HostIndex>(hosts); ++index)
     founders.push_back({{add_machine().token}, index, restarts});
-  const Record first = found_job(dice.word(), ranks > 0 ? ranks : hosts * 3 + dice.between(0, hosts), founders, tasks);
+  const Record first =
+      found_job(dice.word(), ranks > 0 ? ranks : hosts * 3 + dice.between(0, hosts), founders, tasks, range);
   judge_.see_version(first, true);
   const Record few = with_only_keepers(first);
   for (const Applicant& founder : founders) {
@@ -183,6 +185,7 @@ void Pool::follow_orders(Machine& machine, WorldId id, Part& part) {
 void Pool::do_duties(Machine& machine) {
   judge_record(machine);
   const Record& known = *machine.node->record();
+  add_to_report(machine);
   machine.report.worlds.clear();
   machine.report.store = {};
   for (auto& [id, part] : machine.parts) {

@@ -23,7 +23,7 @@ class Pool {
   };
 
   // With `ranks` zero, each host has three or four.
-  Pool(Dice& dice, int hosts, uint32_t restarts, const Tasks& tasks = {}, Rank ranks = 0);
+  Pool(Dice& dice, int hosts, uint32_t restarts, const Tasks& tasks = {}, Rank ranks = 0, const HostRange& range = {});
 
   Machine& add_spare();
   void switch_off(Machine& machine);
@@ -54,7 +54,8 @@ class Pool {
   bool has_lingerers = true;      // some ranks take all their grace
   bool judges_admissions = true;  // which takes time in proportion to the square of the hosts
   bool traces = false;
-  Duration work_after_finalize = 500ms;  // at most
+  std::function<void(Machine&)> add_to_report = [](Machine&) {};  // before its duties are reviewed
+  Duration work_after_finalize = 500ms;                           // at most
   bool observers_differ =
       false;                  // in whom they accuse, of several silent hosts; else the first verdict is the only one
   bool could_differ = false;  // there has been such a choice

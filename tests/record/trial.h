@@ -26,6 +26,9 @@ enum class Weather {
 // the keepers for good, so that only safety could be checked.
 bool run_trial(Weather weather, uint64_t seed, int hosts, bool traces);
 
+// The job is resized by hand and by its range, with a fault at some moment of each change. Throws likewise.
+bool run_resizing(uint64_t seed, bool traces);
+
 // Runs 100,000 tasks of about a minute on 1,000 hosts with 4,096 slots, for at most so long, and prints the record's
 // traffic. Returns the most bits a second of messages that any host has sent, or received.
 // With `seconds_between_saves` zero, the tasks keep no checkpoints.

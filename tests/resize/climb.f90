@@ -3,7 +3,7 @@ program climb
   use, intrinsic :: iso_fortran_env, only: output_unit
   use halyard
   implicit none
-  real(8), allocatable, target :: u(:, :)
+  real(8), allocatable, target :: u(:, :), fixed(:, :)
   real(8), allocatable :: start(:, :)
   character(300) :: stop_file
   integer :: rank, ranks, nx, ny, step, stat, stops, i, j
@@ -26,11 +26,14 @@ program climb
   call halyard_grid_commit(grid)
   call halyard_checkpoint_create(HALYARD_WORLD, checkpoint)
   call halyard_checkpoint_add_grid(checkpoint, grid)
+  allocate (fixed, source=u)
+  call halyard_checkpoint_add(checkpoint, 'fixed', fixed)
+  call halyard_checkpoint_mark_field_alike(checkpoint, 'fixed', grid, 1)
   stat = HALYARD_OK
   do while (halyard_checkpoint_loop(checkpoint, stat, step))
     stops = 0
     do while (stops == 0)
-      if (any(abs(u(1:nx, 1:ny) - start - step) > 0)) error stop 'WRONG'
+      if (any(abs(u(1:nx, 1:ny) - fixed(1:nx, 1:ny) - step) + abs(fixed(1:nx, 1:ny) - start) > 0)) error stop 'WRONG'
       call halyard_checkpoint_step(checkpoint, step, stat)
       if (stat /= HALYARD_OK) exit
       u(1:nx, 1:ny) = u(1:nx, 1:ny) + 1
@@ -46,5 +49,5 @@ program climb
   if (stat /= HALYARD_OK) error stop halyard_message(stat)
   print '(i0, a)', rank, ' done'
   call halyard_finalize()
-  deallocate (u, start)
+  deallocate (u, start, fixed)
 end program

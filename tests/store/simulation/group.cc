@@ -72,7 +72,12 @@ bool Group::advance(Job& job) {
       call.ticket = job.ask(incarnation_, rank, request_, kind() == Kind::kSave ? state_of(rank, step) : Bytes(), task);
       call.due = job.now() + 100ms;
     }
-    if (call.ticket && *call.ticket && !std::exchange(call.judged, true)) judge(job, rank, **call.ticket);
+    if (!call.ticket || !*call.ticket || std::exchange(call.judged, true)) continue;
+    if (Reply& reply = **call.ticket; reply.found == Found::kOfOtherRanks) {
+      EXPECT_GE(rank, static_cast<Rank>(reply.members));
+      reply.found = Found::kPart, reply.part = state_of(rank, reply.step);  // as a recut would give it
+    }
+    judge(job, rank, **call.ticket);
   }
   if (!std::ranges::all_of(calls_, &Call::judged)) return false;
   if (kind() == Kind::kRestore && accepts && !std::exchange(has_agreed_, true)) accept(job);

@@ -25,6 +25,9 @@ class Group {
   Reply save(Job& job) { return ++step, call(job, Kind::kSave); }
   Reply restore(Job& job) { return call(job, Kind::kRestore); }
 
+  // For a group of the whole job, from its next call on.
+  void resize(Rank ranks) { ranks_ = of_all(ranks).ranks_; }
+
   Incarnation incarnation() const { return incarnation_; }
   Kind kind() const { return request_.kind; }
   Reply worst_reply() const;

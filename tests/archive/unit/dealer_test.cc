@@ -1,0 +1,152 @@
+// Members that are threads deal random cuts of a grid to each other, and must get what reading the parts gives.
+#include <gmock/gmock.h>
+
+#include <barrier>
+#include <condition_variable>
+#include <deque>
+#include <numeric>
+#include <thread>
+
+#include "archive/lone_member.h"
+#include "base/digest.h"
+#include "base/split_mix.h"
+
+namespace halyard::archive {
+namespace {
+
+constexpr Cells kGrid{40, 36, 50};
+
+struct Post {
+  explicit Post(size_t members) : barrier(static_cast<ptrdiff_t>(members)), offers(members) {}
+
+  std::barrier<> barrier;
+  std::vector<ByteView> offers;
+  std::mutex mutex;
+  std::condition_variable has_come;
+  std::map<std::pair<size_t, size_t>, std::deque<Bytes>> queues;  // by sender and receiver
+  size_t bytes = 0;
+  size_t longest_queue = 0;
+};
+
+class DealingMember final : public Team, public Courier {
+ public:
+  DealingMember(Post& post, size_t self) : post_(post), self_(self) {}
+
+  void gather(ByteView own, ByteSpan all) override {
+    meet(own, [&] {
+      for (size_t member = 0; self_ == 0 && member < post_.offers.size(); ++member)
+        copy_bytes(post_.offers[member], all.subspan(member * own.size()));
+    });
+  }
+  void broadcast(ByteSpan bytes, int root) override {
+    meet(bytes, [&] {
+      if (std::cmp_not_equal(root, self_)) copy_bytes(post_.offers[root], bytes);
+    });
+  }
+  void send(size_t member, ByteView message) override {
+    EXPECT_LE(message.size(), kMostBytes);
+    const std::lock_guard lock(post_.mutex);
+    std::deque<Bytes>& queue = post_.queues[{self_, member}];
+    post_.bytes += queue.emplace_back(message.begin(), message.end()).size();
+    post_.longest_queue = std::max(post_.longest_queue, queue.size());
+    post_.has_come.notify_all();
+  }
+  std::pair<size_t, Bytes> receive(std::span<const size_t> members) override {
+    for (std::unique_lock lock(post_.mutex);; post_.has_come.wait(lock))
+      for (const size_t member : members)
+        if (std::deque<Bytes>& queue = post_.queues[{member, self_}]; !queue.empty()) {
+          std::pair taken(member, std::move(queue.front()));
+          queue.pop_front();
+          return taken;
+        }
+  }
+
+ private:
+  void meet(ByteView own, FunctionRef<void()> read) {
+    post_.offers[self_] = own;
+    post_.barrier.arrive_and_wait();
+    read();
+    post_.barrier.arrive_and_wait();
+  }
+
+  Post& post_;
+  size_t self_;
+};
+
+// It has a field with ghost cells, long traces at the cells of a line, and bytes that are held alike.
+SavedPart part_for(const CellBox& block, int32_t components, AxisOrder axes) {
+  FieldShape shape{HALYARD_FIELD_INT32, components, 3, axes, kGrid, block.low, block.lengths()};
+  Section traces{Section::Kind::kCells, 0, shape};
+  for (int axis = 0; axis < kAxes; ++axis)
+    shape.ghost[axis] = {2, 1}, shape.origin[axis] = 2, shape.extent[axis] = shape.cells[axis] + 3;
+  const Section field{Section::Kind::kField, static_cast<uint64_t>(shape.array().count() * shape.cell_bytes()), shape};
+  if (const CellBox line = block.overlap({{0, 5, 7}, {kGrid[0], 6, 8}}); line.count() > 0)
+    traces.boxes = {line}, traces.bytes = line.count() * shape.cell_bytes() * 700;
+  const Section alike{Section::Kind::kAlike, 150'000};
+  SavedPart part{
+      Layout({{.name = "all", .bytes = field.bytes + traces.bytes + alike.bytes, .marks = {field, traces, alike}}})};
+  part.state.resize(part.layout.state_bytes());
+  for (size_t at = 0; at < part.state.size(); ++at) {
+    const size_t from_end = part.state.size() - at;
+    if (from_end <= alike.bytes || block.low[0] % 2 == 0)
+      part.state[at] =
+          static_cast<std::byte>(from_end <= alike.bytes ? mix(from_end) : mix(at, block.low[1], block.low[2]));
+  }
+  return part;
+}
+
+std::vector<SavedPart> random_cut(uint64_t& seed, int32_t components) {
+  std::vector<CellBox> blocks{{{}, kGrid}};
+  for (int axis = 0; axis < kAxes; ++axis)
+    for (uint64_t cuts = split_mix(seed) % (axis == 0 ? 3 : 2); cuts > 0; --cuts) {
+      const auto at = static_cast<int64_t>(1 + split_mix(seed) % (kGrid[axis] - 1));
+      for (size_t index = blocks.size(); index-- > 0;)
+        if (blocks[index].low[axis] < at && at < blocks[index].high[axis]) {
+          blocks.push_back(CellBox(blocks[index]));
+          blocks.back().low[axis] = blocks[index].high[axis] = at;
+        }
+    }
+  const AxisOrder axes = split_mix(seed) % 2 == 0 ? AxisOrder{0, 1, 2} : AxisOrder{2, 1, 0};
+  std::vector<SavedPart> parts;
+  parts.reserve(blocks.size());
+  for (const CellBox& block : blocks) parts.push_back(part_for(block, components, axes));
+  return parts;
+}
+
+TEST(Dealer, EachPartIsReadOnceAndEachMemberGetsLittleMoreThanItsOwnCells) {
+  for (uint64_t trial = 1; trial <= 16; ++trial) {
+    uint64_t seed = trial;
+    const int32_t components = trial % 4 == 0 ? 12 : 1;
+    const std::vector<SavedPart> parts = random_cut(seed, components);
+    std::vector<SavedPart> members = random_cut(seed, components);
+    std::vector<Rank> ranks(members.size());
+    std::iota(ranks.begin(), ranks.end(), 0);
+    Post post(members.size());
+    std::atomic<size_t> reads = 0;
+    const auto run = [&](size_t self) {
+      DealingMember member(post, self);
+      Rounds rounds(member, ranks, static_cast<int>(self));
+      SavedPart& own = members[self];
+      Bytes expected(own.state.size());
+      recut_alone(parts, own.layout, expected);
+      const auto read = [&](size_t part, UsePart use) {
+        return ++reads, use(parts[part].layout, SavedState(parts[part].state)), true;
+      };
+      GapValues gaps;
+      EXPECT_TRUE(recut(rounds, parts.size(), own.layout, own.state, read, gaps, &member));
+      EXPECT_TRUE(own.state == expected) << "member " << self << " of trial " << trial;
+    };
+    std::vector<std::thread> threads;
+    size_t wanted = 0;
+    for (size_t self = 0; self < members.size(); ++self)
+      wanted += members[self].state.size(), threads.emplace_back(run, self);
+    for (std::thread& thread : threads) thread.join();
+    EXPECT_EQ(reads, parts.size());
+    EXPECT_LE(post.bytes, wanted + wanted / 4);
+    EXPECT_LE(post.longest_queue, 40U);
+    EXPECT_TRUE(std::ranges::all_of(post.queues, [](const auto& each) { return each.second.empty(); }));
+  }
+}
+
+}  // namespace
+}  // namespace halyard::archive
