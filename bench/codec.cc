@@ -1,7 +1,8 @@
-// usage: codec-bench SET STREAMS float|double VALUES wave|FILE...
+// usage: codec-bench SET STREAMS float|double[:BITS] VALUES wave|FILE...
 // Measures the codec alone, on strips of VALUES values: those of `halyard bench halo --data wave`, or recordings, which
 // record_strips.c makes. SET is an instruction set, such as AVX2, or "best". The streams take turns, so one stream has
 // its history in the cache and several hundred do not. Every strip is checked. The first 32 are not counted.
+// With BITS the strips are rounded.
 #include "codec/codec.h"
 
 #include <chrono>
@@ -13,6 +14,7 @@
 
 #include "base/private_pages.h"
 #include "bench/wavefield.h"
+#include "codec/rounded.h"
 
 using namespace halyard;
 using namespace halyard::codec;
@@ -44,6 +46,7 @@ class Source {
   size_t steps_ = kWaveSteps;
 };
 
+template <typename Encoder, typename Decoder>
 int measure(const InstructionSet& set, size_t streams, const StreamShape& shape, const Source& source) {
   using Clock = std::chrono::steady_clock;
   const PrivatePages memory = PrivatePages::huge(2 * streams * shape.history_bytes());
@@ -65,6 +68,7 @@ int measure(const InstructionSet& set, size_t streams, const StreamShape& shape,
       const auto encoded = Clock::now();
       const bool accepted = decoders[stream].decode(message.span().first(length), decoded.span()) == length;
       const auto ended = Clock::now();
+      if (shape.bits != 0) round_strip(shape.element, shape.bits, strip.span(), strip.span());
       if (!accepted || std::memcmp(strip.data(), decoded.data(), strip.size()) != 0)
         return std::fprintf(stderr, "stream %zu is wrong at step %zu\n", stream, step), 1;
       if (step < kUncountedSteps) continue;
@@ -81,12 +85,14 @@ int measure(const InstructionSet& set, size_t streams, const StreamShape& shape,
 
 int main(int argc, char** argv) {
   if (argc < 6 || std::atol(argv[2]) < 1 || std::atol(argv[4]) < 1)
-    return std::fputs("usage: codec-bench SET STREAMS float|double VALUES wave|FILE...\n", stderr), 2;
-  const Element element = argv[3] == std::string_view("double") ? Element::kFloat64 : Element::kFloat32;
-  const StreamShape shape{element, std::stoul(argv[4]) * size_of(element)};
+    return std::fputs("usage: codec-bench SET STREAMS float|double[:BITS] VALUES wave|FILE...\n", stderr), 2;
+  const Element element = std::string_view(argv[3]).starts_with("double") ? Element::kFloat64 : Element::kFloat32;
+  const char* const colon = std::strchr(argv[3], ':');
+  const StreamShape shape{element, std::stoul(argv[4]) * size_of(element), kMaxDepth, colon ? std::stoi(colon + 1) : 0};
+  const auto run = colon ? measure<RoundedEncoder, RoundedDecoder> : measure<Encoder, Decoder>;
   const Source source({argv + 5, argv + argc}, shape.strip_bytes);
   for (const InstructionSet& set : instruction_sets())
     if (argv[1] == std::string_view(set.name) || argv[1] == std::string_view("best"))
-      return measure(set, std::stoul(argv[2]), shape, source);
+      return run(set, std::stoul(argv[2]), shape, source);
   return std::fprintf(stderr, "this processor has no instruction set named %s\n", argv[1]), 2;
 }

@@ -1,25 +1,11 @@
 #include "codec/codec.h"
 
-#include <cfenv>
 #include <cstring>
+
+#include "codec/default_arithmetic.h"
 
 namespace halyard::codec {
 namespace {
-
-// Gives the codec round-to-nearest with no flushing and no traps, and afterwards restores the program's settings and
-// flags.
-class DefaultArithmetic {
- public:
-  DefaultArithmetic() {
-    std::fegetenv(&saved_);
-    std::fesetenv(FE_DFL_ENV);
-  }
-  DefaultArithmetic(const DefaultArithmetic&) = delete;
-  ~DefaultArithmetic() { std::fesetenv(&saved_); }
-
- private:
-  std::fenv_t saved_;
-};
 
 // Weights travel in the type of the strip's values.
 template <typename Real>

@@ -13,4 +13,7 @@ constexpr size_t size_of(Element element) {
   return element == Element::kFloat64 ? 8 : element == Element::kFloat32 ? 4 : 1;
 }
 
+// How many bits of a strip's largest value a program may ask to keep. See rounded_format.h.
+constexpr int kFewestRoundedBits = 2, kMostRoundedBits = 15;
+
 }  // namespace halyard

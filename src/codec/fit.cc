@@ -82,7 +82,7 @@ double Fit::add(Batch& batch) {
   for (size_t run = 0; run < kBatchValues; run += kRunValues) {
     double nearby = 0, shorter_nearby = 0;
     for (size_t at = run; at < run + kRunValues; ++at) {
-      const double rounding = precision_ * (std::abs(batch[0][at]) + std::abs(rows[order_ - 1][at]));
+      const double rounding = quantum_ + precision_ * (std::abs(batch[0][at]) + std::abs(rows[order_ - 1][at]));
       nearby += rounding + std::abs(residuals[at]);
       shorter_nearby += rounding + std::abs(shorter_residuals[at]);
     }

@@ -16,8 +16,8 @@ using Batch = std::array<std::array<double, kBatchValues>, kMaxDepth + 1>;
 // less correlated than the values themselves. With all their weights at 1 it would extrapolate a polynomial.
 class Fit {
  public:
-  // `precision` is the relative size of the values' last place.
-  explicit Fit(double precision) : precision_(precision) {}
+  // The size of a value's last place is `precision` times the value, plus `quantum`.
+  Fit(double precision, double quantum) : precision_(precision), quantum_(quantum) {}
 
   // How many strips the prediction uses.
   size_t order() const { return order_; }
@@ -37,7 +37,7 @@ class Fit {
  private:
   std::optional<Vector> solve(size_t order) const;
 
-  double precision_;
+  double precision_, quantum_;
   size_t order_ = 0;
   Vector weights_{1};
   Vector shorter_{};  // the best weights without the two oldest strips

@@ -1,27 +1,12 @@
 // The pass that predicts a strip, codes it, enters it into the history and takes its checksum. Highway compiles this
 // file once for each instruction set.
-//
-// Only Highway's headers are used, and the instruction set is chosen at the end of this file. Loading its library would
-// cost every process a timing loop of 3 ms.
 #include "codec/kernels.h"
 
 #include <isa-l/crc64.h>
 
 #include <algorithm>
 
-#if !defined(__x86_64__) && !defined(__i386__)
-#define HWY_COMPILE_ONLY_STATIC  // elsewhere the compiler's own target is used, which on Arm has NEON
-#endif
-// The kernels need vectors whose size is known at compile time, so Arm processors with SVE use NEON. SSE has neither a
-// shift for each lane nor a fused multiply-add, so it would gain little on emulated vectors.
-#define HWY_DISABLED_TARGETS (HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV | HWY_SSSE3 | HWY_SSE4)
-// Under GCC before 12.3 Highway would emulate a single lane, which is less than a group. The tests compare the wider
-// emulation with every other set.
-#define HWY_BROKEN_EMU128 0
-// The kernels use none of these extensions, so the choice need not look for them.
-#define HWY_DISABLE_PCLMUL_AES
-#define HWY_DISABLE_F16C
-#define HWY_IS_DEBUG_BUILD 0  // its assertions call the library
+#include "codec/targets.h"
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "codec/kernels.cc"
 #include <hwy/foreach_target.h>  // before highway.h
@@ -188,9 +173,12 @@ uint64_t store(const Pass& pass, ByteView strip, bool as_decoder) {
 
 }  // namespace
 
+const RoundedKernels& rounded_kernels(Element element);  // in rounded_kernels.cc
+
 const Kernels* kernels() {
   static constexpr Kernels kKernels{{encode<float>, decode<float>, store<float>},
                                     {encode<double>, decode<double>, store<double>},
+                                    rounded_kernels,
                                     HWY_TARGET == HWY_EMU128};
   return &kKernels;
 }

@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 #include "codec/element.h"
-#include "codec/format.h"
+#include "codec/rounded_format.h"
 
 namespace halyard::codec {
 
@@ -38,8 +38,37 @@ struct ElementKernels {
   uint64_t (*store)(const Pass&, ByteView strip, bool as_decoder);
 };
 
+// The quantum's exponent, and the bits that the largest multiple of it has.
+struct Quantum {
+  int exponent;
+  int bits;
+};
+
+// The part of a history of rounded strips that one strip touches. Each has its tiles in the order of the pass.
+struct RoundedPass {
+  Quantum quantum;
+  size_t order;  // how many strips predict this one
+  std::array<float, kMaxRoundedDepth> weights;
+  std::array<const std::byte*, kMaxRoundedDepth> past;  // newest first
+  std::byte* present;                                   // which may be the oldest of those
+};
+
+// See rounded_format.h.
+struct RoundedKernels {
+  struct Survey {
+    Quantum quantum;
+    bool is_finite;
+  };
+  Survey (*survey)(ByteView strip, int bits);
+  void (*round)(Quantum, ByteView from, ByteSpan to);
+  // These two enter the strip into the history, and give its checksum. The body starts with the widths.
+  ElementKernels::Encoded (*encode)(const RoundedPass&, ByteView strip, std::byte* body);
+  std::optional<uint64_t> (*decode)(const RoundedPass&, ByteView body, ByteSpan strip);
+};
+
 struct Kernels {
   ElementKernels floats, doubles;
+  const RoundedKernels& (*rounded)(Element);
   bool is_emulated;  // and then too slow to gain on any network
 
   const ElementKernels& of(Element element) const { return element == Element::kFloat32 ? floats : doubles; }

@@ -207,6 +207,31 @@ constexpr ptrdiff_t kReach = kMaxCodedRoundBytes + kLineBytes;
 // So the bottom of the stack is read from a copy, which has that much room below it, and a vector's above.
 using StackBottom = std::array<std::byte, 2 * kReach + kLineBytes>;
 
+class Stack {
+ public:
+  HALYARD_KERNEL Stack(ByteView words, StackBottom& spare)
+      : top(words.data() + words.size()), bottom_(words.data()), copy_(spare.data() + kReach) {}
+
+  // Returns false if the last round has read below the bottom.
+  HALYARD_KERNEL bool begin_round() {
+    const ptrdiff_t left = top - bottom_;
+    if (HWY_LIKELY(left >= kReach)) {
+      HALYARD_UNROLLED for (size_t line = 0; line < 3; ++line) __builtin_prefetch(top - kReach + line * kCacheLine);
+    } else if (bottom_ != copy_) {
+      std::memcpy(copy_, bottom_, left);
+      bottom_ = copy_, top = copy_ + left;
+    }
+    return left >= 0;
+  }
+  HALYARD_KERNEL bool is_empty() const { return top == bottom_; }
+
+  const std::byte* top;
+
+ private:
+  const std::byte* bottom_;
+  std::byte* copy_;
+};
+
 template <typename Real, size_t kJoined>
 class Reader {
   using V = Vectors<Real>;
@@ -215,23 +240,11 @@ class Reader {
  public:
   // `body` has at least the lanes' state.
   HALYARD_KERNEL Reader(const std::byte* flags, ByteView body, StackBottom& spare)
-      : flags_(flags),
-        bottom_(body.data()),
-        top_(body.last(Lanes<Real>::kStateBytes).data()),
-        copy_(spare.data() + kReach) {
-    lanes_.restore(top_);
+      : flags_(flags), stack_(body.first(body.size() - Lanes<Real>::kStateBytes), spare) {
+    lanes_.restore(stack_.top);
   }
 
-  HALYARD_KERNEL bool begin_round() {
-    const ptrdiff_t left = top_ - bottom_;
-    if (HWY_LIKELY(left >= kReach)) {
-      HALYARD_UNROLLED for (size_t line = 0; line < 3; ++line) __builtin_prefetch(top_ - kReach + line * kCacheLine);
-    } else if (bottom_ != copy_) {
-      std::memcpy(copy_, bottom_, left);
-      bottom_ = copy_, top_ = copy_ + left;
-    }
-    return left >= 0;
-  }
+  HALYARD_KERNEL bool begin_round() { return stack_.begin_round(); }
 
   HALYARD_KERNEL void code(size_t index, std::byte* values, Tile<Real>& tile) {
     if (HWY_UNLIKELY(flags_ && (std::to_integer<int>(flags_[index / 8] >> index % 8) & 1))) {
@@ -246,7 +259,7 @@ class Reader {
     }
   }
 
-  HALYARD_KERNEL bool is_finished() const { return top_ == bottom_; }
+  HALYARD_KERNEL bool is_finished() const { return stack_.is_empty(); }
 
  private:
   // By the exponent of the top bits as a float. It is exact below kEscapeBits, and otherwise more than that.
@@ -272,12 +285,12 @@ class Reader {
         V::store(Values<Real>::to_raw(tile.kept[v]), values + v * V::kSize);
         window = V::left(window, length), total = total + length;
       }
-      lanes_.skip(part, top_, hn::IfThenElse(escapes[part], all<Real, kEscapeBits>(), total));
+      lanes_.skip(part, stack_.top, hn::IfThenElse(escapes[part], all<Real, kEscapeBits>(), total));
     }
     if (HWY_LIKELY(!V::any_in_line(escapes))) return;
     HALYARD_UNROLLED for (size_t left = kJoined * V::kInLine; left > 0; --left) {
       const size_t v = first + left - 1;
-      const Words raw = V::pull(top_, escapes[v % V::kInLine], V::load(values + v * V::kSize));
+      const Words raw = V::pull(stack_.top, escapes[v % V::kInLine], V::load(values + v * V::kSize));
       V::store(raw, values + v * V::kSize);
       tile.kept[v] = Values<Real>::to_kept(raw);
     }
@@ -285,9 +298,7 @@ class Reader {
 
   Lanes<Real> lanes_;
   const std::byte* flags_;
-  const std::byte* bottom_;
-  const std::byte* top_;
-  std::byte* copy_;
+  Stack stack_;
 };
 
 }  // namespace halyard::codec::HWY_NAMESPACE

@@ -25,6 +25,8 @@ constexpr size_t kStripsInReview = 16;
 constexpr size_t kGrowthDivisor = 16, kReviewsBetweenTrials = 16;
 // A wave may gain little from four strips, and much from eight.
 constexpr size_t kLeastTrialDepth = 8;
+// Samples of rounded strips are in quanta. A code takes a bit even for a residual of zero.
+constexpr double kRoundedLastPlace = 0.5;
 
 // Samples from the leader's tiles, whose history is whole. The places differ for each `number`.
 template <typename Real>
@@ -35,8 +37,7 @@ void take_samples(const History& history, ByteView strip, size_t order, uint64_t
   const uint64_t runs = (bytes + sizeof(Run) - 1) / sizeof(Run);
   std::array<size_t, kBatchValues / kRunValues> places;
   for (size_t each = 0; each < places.size(); ++each) {
-    const uint64_t fraction = (number * places.size() + each) * 0x9e3779b97f4a7c15 >> 32;
-    places[each] = (fraction * runs >> 32) * sizeof(Run);
+    places[each] = sampled_place(number * places.size() + each, runs) * sizeof(Run);
     for (size_t age = 0; age < order; ++age) __builtin_prefetch(history.past(age) + places[each]);
   }
 
@@ -58,25 +59,31 @@ void take_samples(const History& history, ByteView strip, size_t order, uint64_t
 Tuner::Tuner(const StreamShape& shape)
     : shape_(shape),
       fit_(shape.element == Element::kFloat32 ? std::numeric_limits<float>::epsilon()
-                                              : std::numeric_limits<double>::epsilon()),
+                                              : std::numeric_limits<double>::epsilon(),
+           shape.bits != 0 ? kRoundedLastPlace : 0),
       depth_(shape.depth),
       last_bytes_(shape.strip_bytes) {}
 
 std::optional<Weights> Tuner::study(const History& history, ByteView strip) {
-  const size_t order = std::clamp<size_t>(history.size(), 1, std::max<size_t>(calm_strips_, 1));
-  const bool is_settled = calm_strips_++ > changed_at_ + shape_.depth + kStripsToSettle;
-  if (history.size() == 0) return std::nullopt;
-  if (order != fit_.order()) fit_.set_order(order);
   const auto take = shape_.element == Element::kFloat32 ? take_samples<float> : take_samples<double>;
+  return study(history.size(), history.position(),
+               [&](size_t order, uint64_t number, Batch& batch) { take(history, strip, order, number, batch); });
+}
+
+std::optional<Weights> Tuner::study(size_t history_size, uint32_t position, TakeSamples take) {
+  const size_t order = std::clamp<size_t>(history_size, 1, std::max<size_t>(calm_strips_, 1));
+  const bool is_settled = calm_strips_++ > changed_at_ + shape_.depth + kStripsToSettle;
+  if (history_size == 0) return std::nullopt;
+  if (order != fit_.order()) fit_.set_order(order);
   const size_t batches = is_settled ? 1 : kBatchesWhileUnsettled;
   for (size_t each = 0; each < batches; ++each) {
     Batch batch;
-    take(history, strip, fit_.order(), history.position() * batches + each, batch);
+    take(fit_.order(), position * batches + each, batch);
     const double bits = fit_.add(batch);
     if (is_settled && fitted_order_ == depth_) bits_by_oldest_ += bits, ++strips_reviewed_;
   }
 
-  if (is_settled && history.position() % kStripsInFit != 0) return std::nullopt;
+  if (is_settled && position % kStripsInFit != 0) return std::nullopt;
   if (strips_reviewed_ >= kStripsInReview) review_depth();
   fit_.refine();
   fitted_order_ = fit_.order();
@@ -96,8 +103,9 @@ void Tuner::review_depth() {
 }
 
 void Tuner::note_length(size_t bytes) {
-  if (bytes > last_bytes_ + shape_.strip_bytes / kJumpDivisor) *this = Tuner(shape_);
-  if (bytes > last_bytes_ + shape_.strip_bytes / kChangeDivisor) changed_at_ = calm_strips_;
+  const size_t whole = shape_.bits != 0 ? shape_.values() * sizeof(int16_t) : shape_.strip_bytes;
+  if (bytes > last_bytes_ + whole / kJumpDivisor) *this = Tuner(shape_);
+  if (bytes > last_bytes_ + whole / kChangeDivisor) changed_at_ = calm_strips_;
   last_bytes_ = bytes;
 }
 

@@ -1,10 +1,14 @@
 // The encoder's choices: the weights, how many strips the history keeps, and the method. Messages carry them all.
 #pragma once
 
+#include "base/function_ref.h"
 #include "codec/fit.h"
 #include "codec/history.h"
 
 namespace halyard::codec {
+
+// One of `count` places, spread evenly over successive numbers.
+inline size_t sampled_place(uint64_t number, size_t count) { return (number * 0x9e3779b97f4a7c15 >> 32) * count >> 32; }
 
 class Tuner {
  public:
@@ -12,6 +16,9 @@ class Tuner {
 
   // Looks at the next strip, before it enters the history. Returns new weights for it, if any are due.
   std::optional<Weights> study(const History& history, ByteView strip);
+  // The same for any history. `take` fills a batch for so many strips, from places that differ for each number.
+  using TakeSamples = FunctionRef<void(size_t order, uint64_t number, Batch&)>;
+  std::optional<Weights> study(size_t history_size, uint32_t position, TakeSamples take);
   // Takes the length of that strip's codes.
   void note_length(size_t bytes);
 
