@@ -201,9 +201,9 @@ class MpiSolver {
 };
 
 void run(const Options& survey, int rank, int ranks) {
-  if (survey.shots > 1 || survey.exchange_every > 1 || !survey.crashes.empty() || !survey.image_file.empty() ||
-      !survey.traces_file.empty())
-    fail("the MPI twin has no --shots, --exchange-every, --crash, --image or --traces");
+  if (survey.shots > 1 || survey.exchange_every > 1 || survey.bits != 0 || !survey.crashes.empty() ||
+      !survey.image_file.empty() || !survey.traces_file.empty())
+    fail("the MPI twin has no --shots, --exchange-every, --bits, --crash, --image or --traces");
   const Box grid = survey.grid();
   const std::optional<Point> shape = least_area(grid, ranks, [&](Point blocks) {
     return std::ranges::all_of(Point{0, 1, 2}, [&](int axis) {

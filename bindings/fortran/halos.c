@@ -30,7 +30,7 @@ static int take_notes(halyard_halo halo, const halyard_edge* edges, const halyar
 }
 
 int halyard_fortran_halo_create(halyard_group group, const halyard_edge* edges, const halyard_strip_type* types,
-                                size_t count, halyard_halo* halo) {
+                                const int* bits, size_t count, halyard_halo* halo) {
   halyard_edge* longer = calloc(count + 1, sizeof *longer);
   if (!longer) {
     halyard_halo_create(group, NULL, 0, NULL);  // refused too, which breaks the group
@@ -42,7 +42,7 @@ int halyard_fortran_halo_create(halyard_group group, const halyard_edge* edges, 
     longer[i].send_bytes = with_type_code(edges[i].send_bytes);
     longer[i].receive_bytes = with_type_code(edges[i].receive_bytes);
   }
-  const int status = halyard_halo_create_typed(group, longer, types, count, halo);
+  const int status = halyard_halo_create_rounded(group, longer, types, bits, count, halo);
   free(longer);
   if (!status) return take_notes(*halo, edges, types, count);
   if (status != HALYARD_MISMATCH) return status;

@@ -127,11 +127,12 @@ module halyard_c
       import
       integer(c_int), intent(out) :: out
     end function
-    integer(c_int) function c_halo_create(group, edges, types, count, halo) bind(c, name='halyard_fortran_halo_create')
+    integer(c_int) function c_halo_create(group, edges, types, bits, count, halo) &
+        bind(c, name='halyard_fortran_halo_create')
       import
       type(c_ptr), value :: group
       type(halyard_edge), intent(in) :: edges(*)
-      integer(c_int), intent(in) :: types(*)
+      integer(c_int), intent(in) :: types(*), bits(*)
       integer(c_size_t), value :: count
       type(c_ptr), intent(out) :: halo
     end function

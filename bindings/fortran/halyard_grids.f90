@@ -8,7 +8,7 @@ module halyard_grids
   private
 
   public :: halyard_grid_create, halyard_grid_destroy, halyard_grid_block, halyard_grid_commit
-  public :: halyard_grid_bind_step, halyard_grid_wait, halyard_grid_test
+  public :: halyard_grid_round_field, halyard_grid_bind_step, halyard_grid_wait, halyard_grid_test
   public :: halyard_grid_regions, halyard_grid_vector_regions, grid_handle
   public :: halyard_grid_scatter, halyard_grid_gather, halyard_grid_read_npy, halyard_grid_write_npy
 
@@ -115,6 +115,13 @@ contains
     integer, intent(in) :: of_member
     integer, intent(out) :: stat
     call halyard_grid_block(grid, block, member=of_member, stat=stat)
+  end subroutine
+
+  subroutine halyard_grid_round_field(grid, field, bits, stat)
+    type(halyard_grid), intent(in) :: grid
+    integer, intent(in) :: field, bits
+    integer, intent(out), optional :: stat
+    call report(c_grid_round_field(grid%handle, field - 1, bits), stat)
   end subroutine
 
   subroutine halyard_grid_commit(grid, stat)

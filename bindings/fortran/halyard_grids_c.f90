@@ -56,6 +56,11 @@ module halyard_grids_c
       integer(c_int), value :: member
       type(c_block), intent(out) :: block
     end function
+    integer(c_int) function c_grid_round_field(grid, field, bits) bind(c, name='halyard_grid_round_field')
+      import
+      type(c_ptr), value :: grid
+      integer(c_int), value :: field, bits
+    end function
     integer(c_int) function c_grid_commit(grid) bind(c, name='halyard_grid_commit')
       import
       type(c_ptr), value :: grid

@@ -19,26 +19,30 @@ module halyard_halos
 contains
 
   ! `types` has one of the HALYARD_STRIP constants for each edge. It lets strips of reals be compressed.
-  subroutine halyard_halo_create(group, edges, halo, stat, types)
+  ! `bits` has a number for each edge too: what its strips are rounded to, or 0 to keep them exact.
+  subroutine halyard_halo_create(group, edges, halo, stat, types, bits)
     type(halyard_group), intent(in) :: group
     type(halyard_edge), intent(in) :: edges(:)
     type(halyard_halo), intent(out) :: halo
     integer, intent(out), optional :: stat
-    integer, intent(in), optional :: types(:)
-    integer(c_int), allocatable :: c_types(:)
+    integer, intent(in), optional :: types(:), bits(:)
+    integer(c_int), allocatable :: c_types(:), c_bits(:)
     integer(c_int) :: refused
     ! Each refusal makes a call that the library refuses too, so that this rank cannot go on a call behind.
     if (.not. is_made(group, stat)) then
-      refused = c_halo_create(transfer(-1_c_intptr_t, halo%handle), edges, [0], 0_c_size_t, halo%handle)
+      refused = c_halo_create(transfer(-1_c_intptr_t, halo%handle), edges, [0], [0], 0_c_size_t, halo%handle)
       return
     end if
     c_types = spread(HALYARD_STRIP_BYTES, 1, size(edges))
     if (present(types)) c_types = types
-    if (size(c_types) /= size(edges)) then
-      refused = c_halo_create(handle_of(group), [halyard_edge(0, 0, 0, 0, 0)], [-1], 1_c_size_t, halo%handle)
-      call refuse(HALYARD_BAD_ARRAY, 'types needs one element for each edge', stat)
+    c_bits = spread(0, 1, size(edges))
+    if (present(bits)) c_bits = bits
+    if (size(c_types) /= size(edges) .or. size(c_bits) /= size(edges)) then
+      refused = c_halo_create(handle_of(group), [halyard_edge(0, 0, 0, 0, 0)], [-1], [0], 1_c_size_t, halo%handle)
+      call refuse(HALYARD_BAD_ARRAY, trim(merge('types', 'bits ', size(c_types) /= size(edges))) // &
+                  ' needs one element for each edge', stat)
     else
-      call report(c_halo_create(handle_of(group), edges, c_types, size(edges, kind=c_size_t), halo%handle), stat)
+      call report(c_halo_create(handle_of(group), edges, c_types, c_bits, size(edges, kind=c_size_t), halo%handle), stat)
     end if
   end subroutine
 

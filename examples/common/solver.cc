@@ -3,13 +3,14 @@
 namespace seismic {
 namespace {
 
-halyard_grid create_grid(const Survey& survey, halyard_group group) {
+halyard_grid create_grid(const Survey& survey, halyard_group group, Point blocks, halyard_placement placement) {
   const Box cells = survey.grid();
   const halyard_grid_options options{.size = sizeof options,
                                      .dimensions = 3,
                                      .cells = {cells.length(0), cells.length(1), cells.length(2)},
-                                     .blocks = {survey.blocks[0], survey.blocks[1], survey.blocks[2]},
-                                     .min_block_cells = survey.ghost_width()};
+                                     .blocks = {blocks[0], blocks[1], blocks[2]},
+                                     .min_block_cells = survey.ghost_width(),
+                                     .placement = placement};
   halyard_grid grid = nullptr;
   if (halyard_grid_create(group, &options, &grid) != HALYARD_OK) throw TooManyRanks(halyard_last_error()->message);
   return grid;
@@ -19,6 +20,18 @@ halyard_block own_block(halyard_grid grid) {
   halyard_block block;
   must(halyard_grid_block(grid, &block));
   return block;
+}
+
+// A rounded result depends on the cuts, so those are then chosen without regard to the hosts.
+halyard_grid create_grid(const Survey& survey, halyard_group group) {
+  Point blocks = survey.blocks;
+  if (survey.bits != 0) {
+    halyard_grid plain = create_grid(survey, group, blocks, HALYARD_PLACE_LAST_FASTEST);
+    const halyard_block block = own_block(plain);
+    blocks = {block.blocks[0], block.blocks[1], block.blocks[2]};
+    must(halyard_grid_destroy(plain));
+  }
+  return create_grid(survey, group, blocks, HALYARD_PLACE_BY_HOST);
 }
 
 }  // namespace
@@ -36,6 +49,7 @@ void Solver::connect(Wave& wave) {
                                .data = wave.level(0).data(),
                                .bytes = wave.level(0).size_bytes()};
   must(halyard_grid_add_field(grid_, &pressure, nullptr));
+  if (survey_.bits != 0) must(halyard_grid_round_field(grid_, 0, survey_.bits));
   must(halyard_grid_commit(grid_));
   must(halyard_grid_vector_regions(grid_, nullptr, 0, kShortestRow, &regions_));
   is_connected_ = true;

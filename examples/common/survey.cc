@@ -50,14 +50,15 @@ uint64_t digest_of(const Survey& survey) {
   const std::string text = fmt::format("{} {} {} {} {} {} {} {} {} {} {}", model.size, model.spacing, model.slowest,
                                        model.fastest, model.digest, survey.time_step, survey.frequency, survey.steps,
                                        survey.sources, survey.receivers, survey.noise_sources);
-  return XXH3_64bits(text.data(), text.size()) | 1;
+  return XXH3_64bits_withSeed(text.data(), text.size(), survey.bits) | 1;
 }
 
 std::string describe(const Survey& survey, Point blocks) {
   const Model& model = survey.model;
-  return fmt::format("{} cells of {} m in {} blocks, {:g} to {:g} m/s, a source of {:g} Hz, {} steps of {:g} ms\n",
+  return fmt::format("{} cells of {} m in {} blocks, {:g} to {:g} m/s, a source of {:g} Hz, {} steps of {:g} ms{}\n",
                      fmt::join(model.size, "x"), cell_text(model), fmt::join(blocks, "x"), model.slowest, model.fastest,
-                     survey.frequency, survey.steps, survey.time_step * 1e3);
+                     survey.frequency, survey.steps, survey.time_step * 1e3,
+                     survey.bits != 0 ? fmt::format(", ghost cells ROUNDED to {} bits", survey.bits) : "");
 }
 
 }  // namespace seismic

@@ -24,6 +24,7 @@ struct Survey {
   std::vector<Point> sources;    // one for each shot
   std::vector<Point> receivers;  // the same for every shot
   int noise_sources = 0;         // scattered through the model, each firing again and again
+  int bits = 0;                  // that ghost cells are rounded to; 0 if they are exact
   uint64_t digest = 0;           // of all the above, which decide the result; never 0
 
   int exchange_every = 1;  // steps

@@ -91,6 +91,9 @@ void add_measuring_options(CLI::App& app, Options& survey) {
   app.add_option("--exchange-every", survey.exchange_every, "With 2, exchange twice as many cells half as often")
       ->check(CLI::Range(1, 2))
       ->option_text("STEPS=1");
+  app.add_option("--bits", survey.bits, "Round the ghost cells to so many bits, which changes the result")
+      ->check(CLI::Range(2, 15))
+      ->option_text("N");
   app.add_option("--blocks", survey.blocks, "Cut each axis into so many blocks; 0 lets the library choose")
       ->delimiter('x')
       ->check(CLI::Range(0, 1'000'000))

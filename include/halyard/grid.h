@@ -113,6 +113,10 @@ typedef struct halyard_field {
 /* Adds a field to a grid that is not yet committed. It needs no communication. Fields are numbered from 0 in the order
  * in which they are added. `index` may be NULL. */
 HALYARD_API halyard_status halyard_grid_add_field(halyard_grid grid, const halyard_field* field, int* index);
+/* Has a field's ghost cells rounded to so many bits, as in halyard_halo_create_rounded, where a strip is all that one
+ * neighbour gets of the field. It comes before the commit, and every member gives the same number. The result then
+ * depends on the cuts, so the call is refused if the library was left to choose those to suit the hosts. */
+HALYARD_API halyard_status halyard_grid_round_field(halyard_grid grid, int field, int bits);
 /* Gives a field another time level: a further array of the same layout. The field's own array is level 0, and the
  * others follow in the order of these calls, which come before the commit. Of n levels, step s has level s modulo n, so
  * nothing is ever swapped. `bytes` may be 0, as in halyard_field. */

@@ -50,6 +50,13 @@ typedef enum halyard_strip_type {
  * predicted from the values that were at its place in the edge's earlier strips, so keep each cell at one place. */
 HALYARD_API halyard_status halyard_halo_create_typed(halyard_group group, const halyard_edge* edges,
                                                      const halyard_strip_type* types, size_t count, halyard_halo* halo);
+/* As halyard_halo_create_typed, with an entry of `bits` for each edge too: 0 to keep its strips exact, or 2 to 15 to
+ * round them, so that they compress better. Both ends give the same number. A finite value then arrives changed by at
+ * most 2^-bits of the strip's largest finite magnitude, or by half the smallest normal number if that is more. NaNs and
+ * infinities arrive as they are. What arrives depends on the strip alone: not on hosts, settings or restarts. */
+HALYARD_API halyard_status halyard_halo_create_rounded(halyard_group group, const halyard_edge* edges,
+                                                       const halyard_strip_type* types, const int* bits, size_t count,
+                                                       halyard_halo* halo);
 /* Collective over the group. The object is gone whatever the status. */
 HALYARD_API halyard_status halyard_halo_destroy(halyard_halo halo);
 

@@ -128,6 +128,10 @@ halyard_status halyard_grid_add_field(halyard_grid handle, const halyard_field* 
   });
 }
 
+halyard_status halyard_grid_round_field(halyard_grid grid, int field, int bits) {
+  return guarded([&] { object(grid).round_field(field, bits); });
+}
+
 halyard_status halyard_grid_commit(halyard_grid grid) {
   return guarded([&] { process().object_for<Grid>(grid).commit(); });
 }

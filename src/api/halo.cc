@@ -94,6 +94,18 @@ halyard_status halyard_halo_create_typed(halyard_group handle, const halyard_edg
   return guarded([&] { create_halo(handle, checked_edges, halo); });
 }
 
+halyard_status halyard_halo_create_rounded(halyard_group handle, const halyard_edge* edges,
+                                           const halyard_strip_type* types, const int* bits, size_t count,
+                                           halyard_halo* halo) {
+  const auto checked_edges = [&] {
+    std::vector<HaloEdge> result = halo_edges(items(edges, count, "edges"), items(types, count, "types"));
+    const std::span all_bits = items(bits, count, "bits");
+    for (size_t edge = 0; edge < count; ++edge) result[edge].sections[0].bits = all_bits[edge];
+    return result;
+  };
+  return guarded([&] { create_halo(handle, checked_edges, halo); });
+}
+
 halyard_status halyard_halo_destroy(halyard_halo halo) {
   return guarded([&] {
     Halo& destroyed = object(halo);

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "archive/recut.h"
+#include "halo/edges.h"
 
 namespace halyard::checkpoint {
 
@@ -11,6 +12,7 @@ RecutVote::Words RecutVote::cast(const archive::Layout& layout, const FileNotes&
   if (!session_.launch().restarts || has_told_of_obstacle_) return {};
   const Members& members = session_.group().members();
   if (!session_.is_whole_job()) obstacle_ = "a group that is not the whole job keeps a checkpoint";
+  if (has_rounded_strips()) obstacle_ = "its strips are rounded, so its result depends on the cuts";
   if (obstacle_.empty() && !has_told_of_save_) obstacle_ = archive::obstacle_in(layout).value_or("");
   const bool writes_for_all = members.self() == 0 && members.size() > 1;
   uint64_t names = 0;

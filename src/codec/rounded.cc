@@ -113,7 +113,8 @@ size_t RoundedEncoder::encode(ByteView strip, ByteSpan output) {
   header.depth = tuner_.depth();
   std::array<float, kMaxRoundedDepth> weights{};
   const auto unscaled = by_strip(weights_);
-  for (size_t age = 0; age < header.weights; ++age) weights[age] = static_cast<float>(unscaled[age] * scale(age, exponent));
+  for (size_t age = 0; age < header.weights; ++age)
+    weights[age] = static_cast<float>(unscaled[age] * scale(age, exponent));
   std::memcpy(&output[sizeof header], &weights, sizeof weights);
 
   RoundedPass pass = history_.advance(survey.quantum, header.depth);

@@ -102,6 +102,8 @@ Decomposition::Decomposition(const halyard_grid_options& options, std::span<cons
     periodic_[axis] = options.periodic[axis] != 0;
   }
   shape_ = choose_shape(options, hosts);
+  shape_follows_hosts_ =
+      options.placement == HALYARD_PLACE_BY_HOST && allowed_shapes(options, static_cast<int>(hosts.size())).size() > 1;
   for (int axis = 0; axis < kAxes; ++axis)
     cuts_[axis] = cut_axis(axis, cells_[axis], shape_[axis], options.block_cells[axis]);
   members_ = place_members(options, hosts);

@@ -34,6 +34,8 @@ class Decomposition {
   AxisOrder axis_order() const { return axis_order_of(order_ == HALYARD_ORDER_FORTRAN, dimensions_); }
 
   Shape shape() const { return shape_; }
+  // Whether the same options might give another shape on other hosts.
+  bool shape_follows_hosts() const { return shape_follows_hosts_; }
   // The first cell of each block along the axis, and then the grid's length.
   std::span<const int64_t> cuts(int axis) const { return cuts_[axis]; }
   // The member at each place, with the first axis varying fastest.
@@ -56,6 +58,7 @@ class Decomposition {
   std::array<bool, kAxes> periodic_{};
   halyard_order order_;
   Shape shape_{};
+  bool shape_follows_hosts_ = false;
   std::array<std::vector<int64_t>, kAxes> cuts_;
   std::vector<Member> members_;
 };

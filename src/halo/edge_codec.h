@@ -6,9 +6,11 @@
 #pragma once
 
 #include <optional>
+#include <variant>
 
 #include "base/private_pages.h"
 #include "codec/codec.h"
+#include "codec/rounded.h"
 #include "halo/edge_buffers.h"
 
 namespace halyard {
@@ -50,12 +52,15 @@ class EdgeCodec {
   };
   struct Stream {
     bool can_compress() const { return encoder && backoff.strips_left == 0; }
+    void restart();
 
-    std::optional<codec::Encoder> encoder;
-    std::optional<codec::Decoder> decoder;
+    Section section;
+    std::optional<std::variant<codec::Encoder, codec::RoundedEncoder>> encoder;
+    std::optional<std::variant<codec::Decoder, codec::RoundedDecoder>> decoder;
     NoiseBackoff backoff;
   };
 
+  // It returns 0 if the section must travel as it is.
   size_t encode_section(Stream& stream, ByteView section, ByteSpan output);
   std::optional<size_t> decode_section(Stream& stream, ByteSpan contents) const;
 

@@ -1,14 +1,18 @@
 #include "halo/edges.h"
 
 #include <algorithm>
+#include <atomic>
 #include <set>
 
 #include "base/digest.h"
+#include "codec/rounded.h"
 
 namespace halyard {
 namespace {
 
 constexpr uint64_t kBuckets = 64;
+
+std::atomic<bool> has_rounded = false;
 
 uint64_t word(int value) { return static_cast<uint32_t>(value); }
 
@@ -16,9 +20,9 @@ uint64_t word(int value) { return static_cast<uint32_t>(value); }
 uint64_t term(const HaloEdge& edge, Member self) {
   uint64_t forward = mix(word(self), word(edge.member), word(edge.send_tag), word(edge.receive_tag));
   uint64_t mirrored = mix(word(edge.member), word(self), word(edge.receive_tag), word(edge.send_tag));
-  for (const auto& [send_bytes, receive_bytes, element] : edge.sections) {
-    forward = mix(forward, send_bytes, receive_bytes, element);
-    mirrored = mix(mirrored, receive_bytes, send_bytes, element);
+  for (const auto& [send_bytes, receive_bytes, element, bits] : edge.sections) {
+    forward = mix(forward, send_bytes, receive_bytes, element, bits);
+    mirrored = mix(mirrored, receive_bytes, send_bytes, element, bits);
   }
   return forward - mirrored;
 }
@@ -28,11 +32,15 @@ std::string describe(const HaloEdge& edge) {
   for (const Section& section : edge.sections) send_bytes += section.send_bytes, receive_bytes += section.receive_bytes;
   const Element element = edge.sections.size() == 1 ? edge.sections[0].element : Element::kOpaque;
   const char* type = element == Element::kFloat32 ? " of floats" : element == Element::kFloat64 ? " of doubles" : "";
-  return fmt::format(" (sends {} bytes{} with tag {}, receives {} with tag {})", send_bytes, type, edge.send_tag,
-                     receive_bytes, edge.receive_tag);
+  const int bits = edge.sections.size() == 1 ? edge.sections[0].bits : 0;
+  return fmt::format(" (sends {} bytes{}{} with tag {}, receives {} with tag {})", send_bytes, type,
+                     bits != 0 ? fmt::format(" rounded to {} bits", bits) : "", edge.send_tag, receive_bytes,
+                     edge.receive_tag);
 }
 
 void check_section(const Section& section, size_t most_bytes) {
+  check_rounding(section.element, section.bits, "an edge");
+  if (section.bits != 0) has_rounded = true;
   for (const size_t bytes : {section.send_bytes, section.receive_bytes}) {
     if (bytes > most_bytes)
       fail(HALYARD_INVALID_ARGUMENT, "a strip of {} bytes is longer than the limit of {}", bytes, most_bytes);
@@ -56,6 +64,24 @@ void check_section(const Section& section, size_t most_bytes) {
 }
 
 }  // namespace
+
+void deliver(const Section& section, ByteView from, ByteSpan to) {
+  if (section.bits != 0)
+    codec::round_strip(section.element, section.bits, from, to);
+  else if (from.data() != to.data())
+    copy_bytes(from, to);
+}
+
+void check_rounding(Element element, int bits, std::string_view what) {
+  if (bits == 0) return;
+  if (element == Element::kOpaque)
+    fail(HALYARD_INVALID_ARGUMENT, "{} cannot be rounded, since it holds neither floats nor doubles", what);
+  if (bits < kFewestRoundedBits || bits > kMostRoundedBits)
+    fail(HALYARD_INVALID_ARGUMENT, "{} cannot be rounded to {} bits: give {} to {}, or 0 to keep it exact", what, bits,
+         kFewestRoundedBits, kMostRoundedBits);
+}
+
+bool has_rounded_strips() { return has_rounded; }
 
 void check_edges(std::span<const HaloEdge> edges, const Members& members, size_t most_bytes) {
   std::set<std::pair<Member, int>> sent;

@@ -14,7 +14,16 @@ struct Section {
   size_t send_bytes = 0;
   size_t receive_bytes = 0;
   Element element = Element::kOpaque;
+  int bits = 0;  // that the receiver gets of its largest value; 0 for all
 };
+
+// Turns a section as it was packed into what its receiver must get. `to` may be the same memory. So a strip is rounded
+// on every route: here if it has travelled as it is, and otherwise by its codec.
+void deliver(const Section& section, ByteView from, ByteSpan to);
+// Throws unless such values can be rounded to so many bits, or `bits` is 0. `what` names them.
+void check_rounding(Element element, int bits, std::string_view what);
+// Whether this process has ever made a halo object that rounds. Its results then depend on where the cuts are.
+bool has_rounded_strips();
 
 struct HaloEdge {
   Member member = HALYARD_NO_MEMBER;

@@ -24,6 +24,9 @@ class Field {
   int64_t ghost(int axis, int side) const { return ghost_[axis][side]; }
   Cells block_cells() const { return block_cells_; }
   halyard_fill fill() const { return fill_; }
+  // That its ghost cells are rounded to; 0 if they are exact.
+  int bits() const { return bits_; }
+  void set_bits(int bits) { bits_ = bits; }
 
   // The two boxes of an exchange with the neighbour that is `step` away, where 0 is the block's first cell. They are
   // empty if the field needs nothing from that direction.
@@ -57,6 +60,7 @@ class Field {
   int64_t cell_bytes_;
   std::array<std::array<int64_t, 2>, kAxes> ghost_{};
   halyard_fill fill_;
+  int bits_ = 0;
 
   Cells block_cells_;
   Cells extent_{1, 1, 1};

@@ -16,8 +16,8 @@ std::vector<HaloEdge> edges_of(const ExchangePlan& plan, std::span<const Field> 
   for (const auto& [member, sections] : plan.neighbours) {
     HaloEdge& edge = edges.emplace_back(HaloEdge{.member = member, .selectable = true});
     for (size_t field = 0; field < fields.size(); ++field)
-      edge.sections.push_back(
-          {sections[field].send_bytes, sections[field].receive_bytes, element_of(fields[field].type())});
+      edge.sections.push_back({sections[field].send_bytes, sections[field].receive_bytes,
+                               element_of(fields[field].type()), fields[field].bits()});
   }
   return edges;
 }
@@ -34,6 +34,19 @@ size_t Grid::add_field(const halyard_field& description) {
   levels_.resize(fields_.size() + 1);
   fields_.emplace_back(description, fields_.size(), decomposition_, block_.lengths());
   return fields_.size() - 1;
+}
+
+void Grid::round_field(int index, int bits) {
+  require_uncommitted();
+  Field& field = fields_[checked_field(index)];
+  check_rounding(element_of(field.type()), bits, field.label());
+  const Shape shape = decomposition_.shape();
+  if (bits != 0 && decomposition_.shape_follows_hosts())
+    fail(HALYARD_INVALID_ARGUMENT,
+         "{} cannot be rounded: the result would depend on where the grid is cut, which the library has chosen to suit "
+         "these hosts; give the number of blocks along each axis in the grid's options, such as {}",
+         field.label(), fmt::to_string(fmt::join(shape.begin(), shape.begin() + decomposition_.dimensions(), "x")));
+  field.set_bits(bits);
 }
 
 void Grid::add_level(int field, void* data, size_t bytes) {

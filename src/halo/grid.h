@@ -13,10 +13,11 @@ class Grid {
   // The indices that a caller lists. With no list it means every field.
   using FieldList = std::optional<std::span<const int>>;
 
-  // These three need no communication.
+  // These four need no communication.
   // Blocks are dealt to the members as if they were on those `hosts`.
   Grid(Group& group, const halyard_grid_options& options, std::span<const HostIndex> hosts);
   size_t add_field(const halyard_field& description);
+  void round_field(int field, int bits);
   void add_level(int field, void* data, size_t bytes);
 
   // These two are collective. After `close`, which may throw, the object can only be destroyed.

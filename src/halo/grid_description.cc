@@ -34,11 +34,13 @@ GridDescription::Properties GridDescription::describe(const Decomposition& decom
 GridDescription::Properties GridDescription::describe(const Field& field, size_t index) {
   const std::string& label = field.label();
   const std::string here = field.name().empty() ? "" : fmt::format(", which is '{}' here,", field.name());
-  Properties properties{{fmt::format("the name of {}{}", field_ordinal(index), here),
-                         halyard::digest(std::as_bytes(std::span(field.name()))), Format::kDigest},
-                        {"the type of " + label, field.type(), Format::kType},
-                        {"the number of components of " + label, static_cast<uint64_t>(field.components())},
-                        {"the fill of " + label, field.fill(), Format::kFill}};
+  Properties properties{
+      {fmt::format("the name of {}{}", field_ordinal(index), here),
+       halyard::digest(std::as_bytes(std::span(field.name()))), Format::kDigest},
+      {"the type of " + label, field.type(), Format::kType},
+      {"the number of components of " + label, static_cast<uint64_t>(field.components())},
+      {"the fill of " + label, field.fill(), Format::kFill},
+      {fmt::format("the number of bits that {} is rounded to", label), static_cast<uint64_t>(field.bits())}};
   for (int axis = 0; axis < kAxes; ++axis)
     for (const int side : {0, 1})
       properties.push_back(

@@ -247,7 +247,7 @@ void Halo::accept_strips(std::optional<Unpack> unpack) {
       const Edge& edge = edges_[index];
       ByteSpan contents = edge.buffers.received_section(edge.buffers.incoming(step_ % 2), section);
       if (edge.rank == kNoRank || contents.empty()) continue;
-      if (edge.is_compressed) {
+      if (needs_expanding(index, section)) {
         contents = scratch_.span().first(contents.size());
         expand(index, section, contents);
       }
@@ -258,18 +258,27 @@ void Halo::accept_strips(std::optional<Unpack> unpack) {
 
 void Halo::fill_inbox(size_t index) {
   Edge& edge = edges_[index];
-  const ByteSpan strip = edge.is_compressed ? edge.program.place_to_expand() : edge.buffers.incoming(step_ % 2);
-  if (edge.is_compressed) expand(index, 0, edge.buffers.received_section(strip, 0));
+  const bool expands = needs_expanding(index, 0);
+  const ByteSpan strip = expands ? edge.program.place_to_expand() : edge.buffers.incoming(step_ % 2);
+  if (expands) expand(index, 0, edge.buffers.received_section(strip, 0));
   edge.program.on_received(strip);
+}
+
+bool Halo::needs_expanding(size_t edge, size_t section) const {
+  return edges_[edge].is_compressed || descriptions_[edge].sections[section].bits != 0;
 }
 
 // A section that cannot be expanded is read from the neighbour's outbox, which stays as it is until this member has
 // started the next step.
 void Halo::expand(size_t index, size_t section, ByteSpan contents) {
-  if (compression_->decode(index, section, contents)) return;
   const Edge& edge = edges_[index];
+  const Section& description = descriptions_[index].sections[section];
+  if (!edge.is_compressed)
+    return deliver(description, edge.buffers.received_section(edge.buffers.incoming(step_ % 2), section), contents);
+  if (compression_->decode(index, section, contents)) return;
   const Address original = edge.destination.outbox[step_ % 2] + edge.buffers.received_offset(section);
   group_.read_from(edge.rank, original, contents);
+  deliver(description, contents, contents);
 }
 
 void Halo::unpack_inboxes(Unpack unpack) {

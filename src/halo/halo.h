@@ -114,6 +114,7 @@ class Halo final : public Attachment {
   void require_same_selection(const Edge& edge);
   void accept_strips(std::optional<Unpack> unpack);
   void fill_inbox(size_t edge);
+  bool needs_expanding(size_t edge, size_t section) const;
   void expand(size_t edge, size_t section, ByteSpan contents);
   void unpack_inboxes(Unpack unpack);
   Alternating<SignalCounter>& arrivals() const { return *reinterpret_cast<Alternating<SignalCounter>*>(block_.get()); }

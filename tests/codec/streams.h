@@ -3,12 +3,15 @@
 #pragma once
 
 #include <bit>
+#include <cmath>
 #include <cstring>
+#include <limits>
 #include <memory>
 #include <utility>
 
 #include "base/split_mix.h"
 #include "codec/codec.h"
+#include "codec/rounded.h"
 
 namespace halyard::codec::test {
 
@@ -80,6 +83,31 @@ inline Bytes make_strip(const StreamShape& shape, Kind kind, int step) {
   return strip;
 }
 
+// What rounded_format.h says, in steps that are all exact, and so the same in every rounding mode.
+template <typename Real>
+void round_plainly(std::span<Real> values, int bits) {
+  Real largest = std::numeric_limits<Real>::denorm_min();
+  for (const Real value : values)
+    if (std::isfinite(value)) largest = std::max(largest, std::abs(value));
+  const int exponent = std::max(std::ilogb(largest) + 1 - bits, std::numeric_limits<Real>::min_exponent - 1);
+  for (Real& value : values) {
+    if (!std::isfinite(value)) continue;
+    const Real quanta = std::ldexp(std::abs(value), -exponent), fraction = quanta - std::floor(quanta);
+    int whole = static_cast<int>(quanta);
+    whole = std::min(whole + (fraction > 0.5 || (fraction == 0.5 && whole % 2 == 1)), (1 << bits) - 1);
+    value = std::ldexp(static_cast<Real>(value < 0 ? -whole : whole), exponent);
+  }
+}
+
+// What the receiver of a strip must get.
+inline Bytes as_received(const StreamShape& shape, Bytes strip) {
+  if (shape.bits != 0 && shape.element == Element::kFloat32)
+    round_plainly(std::span(reinterpret_cast<float*>(strip.data()), shape.values()), shape.bits);
+  if (shape.bits != 0 && shape.element == Element::kFloat64)
+    round_plainly(std::span(reinterpret_cast<double*>(strip.data()), shape.values()), shape.bits);
+  return strip;
+}
+
 // An encoder or a decoder with its memory, which starts as garbage and has no bytes to spare.
 template <typename Coder>
 struct End {
@@ -88,7 +116,9 @@ struct End {
   };
 
   explicit End(const StreamShape& shape, const Kernels& kernels = best_kernels())
-      : shape(shape), memory(shape.history_bytes() / kCacheLine), coder(shape, history().data(), kernels) {}
+      : shape(shape),
+        memory((shape.bits != 0 ? RoundedHistory::bytes_for(shape) : shape.history_bytes()) / kCacheLine),
+        coder(shape, history().data(), kernels) {}
   ByteSpan history() { return std::as_writable_bytes(std::span(memory)); }
 
   StreamShape shape;
@@ -96,13 +126,15 @@ struct End {
   Coder coder;
 };
 
-inline Bytes encode(End<Encoder>& end, ByteView strip) {
-  Bytes output(Encoder::output_space(end.shape));
+template <typename Coder>
+Bytes encode(End<Coder>& end, ByteView strip) {
+  Bytes output(Coder::output_space(end.shape));
   const size_t length = end.coder.encode(strip, output);
   return {output.begin(), output.begin() + length};
 }
 
-inline std::optional<Bytes> decode(End<Decoder>& end, ByteView message) {
+template <typename Coder>
+std::optional<Bytes> decode(End<Coder>& end, ByteView message) {
   Bytes strip(end.shape.strip_bytes);
   if (end.coder.decode(message, strip) != message.size()) return std::nullopt;
   return strip;

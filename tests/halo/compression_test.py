@@ -24,6 +24,12 @@ class Solver(unittest.TestCase):
         self.assertEqual(self.checksum(hosts=2), expected)
         self.assertEqual(self.checksum("--crash", "1@150", HALYARD_COMPRESS="on", HALYARD_IMPAIR="history=0.02"), expected)
 
+    def test_a_rounded_checksum_is_another_and_just_as_constant(self):
+        expected = self.checksum("--bits", "12", HALYARD_COMPRESS="off")
+        self.assertNotEqual(self.checksum(HALYARD_COMPRESS="off"), expected)
+        self.assertEqual(self.checksum("--bits", "12", hosts=2), expected)
+        self.assertEqual(self.checksum("--bits", "12", "--crash", "1@150", HALYARD_COMPRESS="on", HALYARD_IMPAIR="history=0.02"), expected)
+
 
 if __name__ == "__main__":
     unittest.main()

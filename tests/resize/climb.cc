@@ -1,7 +1,8 @@
 // A grid whose every cell, ghost cells included, has a value that follows from its place and the step. It checks them
 // all at each step. It runs until the file `stop` is in its folder.
 //
-//   climb FOLDER [every=STEPS] [cells=N] [rigid=unmarked|functions|files|places|group] [refuses=RANKS:HOW] [rejoin=1]
+//   climb FOLDER [every=STEPS] [cells=N] [rigid=unmarked|functions|files|places|group|rounded] [refuses=RANKS:HOW]
+//   [rejoin=1]
 //
 // While a file named hold-MOMENT is there, the ranks wait at that moment: init, restore, steps or step.
 #include <fmt/format.h>
@@ -100,6 +101,13 @@ void add_obstacle(halyard_checkpoint checkpoint) {
   const std::string& kind = arguments["rigid"];
   const std::string path = folder / fmt::format("output-{}", rank);
   if (kind == "unmarked" && rank == ranks - 1) must(halyard_checkpoint_add(checkpoint, "own", &own, sizeof own));
+  if (kind == "rounded") {
+    const halyard_edge edge{rank, 0, 0, sizeof(float), sizeof(float)};
+    const halyard_strip_type type = HALYARD_STRIP_FLOAT;
+    const int bits = 15;
+    halyard_halo halo = nullptr;
+    must(halyard_halo_create_rounded(HALYARD_WORLD, &edge, &type, &bits, 1, &halo));
+  }
   if (kind == "functions")
     must(halyard_checkpoint_add_functions(
         checkpoint, "own", [](void*, halyard_state_writer) { return 0; }, [](void*, const void*, size_t) { return 0; },

@@ -102,7 +102,7 @@ class Ranges(ResizeTest):
 class Obstacles(ResizeTest):
     def test_the_first_save_tells_and_the_job_keeps_its_shape(self) -> None:
         for kind, words in (("unmarked", "'own' is neither"), ("functions", "saved by functions"), ("group", "not the whole job"),
-                            ("files", "output-1' belongs to rank 1"), ("places", "different files")):
+                            ("files", "output-1' belongs to rank 1"), ("places", "different files"), ("rounded", "are rounded")):
             with self.subTest(kind):
                 job = self.climb(f"rigid={kind}", "every=1000000", "cells=24", options=["--max-hosts", 4], ranks=3, spares=[3])
                 job.launchers[0].wait_for("the job keeps its 3 ranks on 3 hosts")

@@ -26,6 +26,14 @@ halyard_status halyard_halo_create_typed(halyard_group group, const halyard_edge
   return real(group, edges, types, count, halo);
 }
 
+halyard_status halyard_halo_create_rounded(halyard_group group, const halyard_edge* edges,
+                                           const halyard_strip_type* types, const int* bits, size_t count,
+                                           halyard_halo* halo) {
+  const __typeof__(&halyard_halo_create_rounded) real = dlsym(RTLD_NEXT, "halyard_halo_create_rounded");
+  kill_first_rank_1();
+  return real(group, edges, types, bits, count, halo);
+}
+
 halyard_status halyard_grid_commit(halyard_grid grid) {
   const __typeof__(&halyard_grid_commit) real = dlsym(RTLD_NEXT, "halyard_grid_commit");
   kill_first_rank_1();

@@ -33,6 +33,7 @@ struct HaloOptions {
   Duration compute{};
   std::array<int, 3> grid{};  // zeros let the library choose
   bool wave = false;          // strips like a wavefield's, in place of random bytes
+  int bits = 0;               // that those are rounded to; 0 if they are exact
   bool stamp = false;
   bool boxes = false;  // the outboxes and inboxes, in place of the calls that lend
   bool shuffle = false;

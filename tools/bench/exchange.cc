@@ -11,6 +11,10 @@ namespace {
 // The last word of a strip carries the step at which its sender will stop. That way a timed run ends everywhere at
 // once, and no collective call disturbs what is being measured.
 constexpr size_t kTrailer = sizeof(uint64_t);
+// No word survives rounding. So a rounded strip ends with the number of steps left, up to a limit, as a float for each
+// bit: zero, or the wave's amplitude.
+constexpr size_t kRoundedTrailerValues = 16;
+constexpr uint64_t kManySteps = (uint64_t{1} << kRoundedTrailerValues) - 1;
 
 }  // namespace
 
@@ -40,7 +44,29 @@ HaloExchange::HaloExchange(const HaloOptions& options) : options_(options), rank
     const bool floats = !options.stamp && (edge.send_bytes | edge.receive_bytes) % sizeof(float) == 0;
     return floats ? HALYARD_STRIP_FLOAT : HALYARD_STRIP_BYTES;
   });
-  must(halyard_halo_create_typed(HALYARD_WORLD, edges_.data(), types.data(), edges_.size(), &halo_));
+  std::array<int, kEdges> bits{};
+  bits.fill(options.bits);
+  must(options.bits == 0
+           ? halyard_halo_create_typed(HALYARD_WORLD, edges_.data(), types.data(), kEdges, &halo_)
+           : halyard_halo_create_rounded(HALYARD_WORLD, edges_.data(), types.data(), bits.data(), kEdges, &halo_));
+}
+
+size_t HaloExchange::trailer_bytes() const {
+  return options_.bits != 0 ? kRoundedTrailerValues * sizeof(float) : kTrailer;
+}
+
+void HaloExchange::write_rounded_end(std::byte* trailer, float one) const {
+  const uint64_t left = std::min(end_ - step_, kManySteps);
+  for (size_t bit = 0; bit < kRoundedTrailerValues; ++bit)
+    reinterpret_cast<float*>(trailer)[bit] = left >> bit & 1 ? one : 0;
+}
+
+uint64_t HaloExchange::read_rounded_end(const std::byte* trailer) const {
+  uint64_t left = 0;
+  for (size_t bit = 0; bit < kRoundedTrailerValues; ++bit)
+    left |= uint64_t{reinterpret_cast<const float*>(trailer)[bit] != 0} << bit;
+  if (left == std::min(end_ - step_, kManySteps)) return end_;
+  return left == kManySteps ? kNoEnd : step_ + left;
 }
 
 void HaloExchange::restart(uint64_t epoch, uint64_t first, uint64_t end) {
@@ -71,7 +97,7 @@ void HaloExchange::start() {
   const halyard_pack pack = [](size_t edge, void* strip, size_t bytes, void* argument) {
     HaloExchange& self = *static_cast<HaloExchange*>(argument);
     const auto write = [&] {
-      self.write_strip(static_cast<int>(edge), {static_cast<std::byte*>(strip), bytes - kTrailer});
+      self.write_strip(static_cast<int>(edge), {static_cast<std::byte*>(strip), bytes - self.trailer_bytes()});
     };
     self.options_.stamp ? write() : self.as_own_work(write);
   };
@@ -89,7 +115,7 @@ void HaloExchange::wait() {
   const halyard_unpack unpack = [](size_t edge, const void* strip, size_t bytes, void* argument) {
     HaloExchange& self = *static_cast<HaloExchange*>(argument);
     const auto check = [&] {
-      self.check_strip(static_cast<int>(edge), {static_cast<const std::byte*>(strip), bytes - kTrailer});
+      self.check_strip(static_cast<int>(edge), {static_cast<const std::byte*>(strip), bytes - self.trailer_bytes()});
     };
     self.options_.stamp ? check() : self.as_own_work(check);
   };
@@ -124,15 +150,20 @@ void HaloExchange::write_strip(int edge, std::span<std::byte> body) {
     wavefield_->fill(body, mix(epoch_, rank_ * kEdges + edge), step_);
   else
     (options_.stamp ? stamp : fill)(body, seed);
-  store_word(body.data() + body.size(), seed ^ end_);
+  if (options_.bits != 0)
+    write_rounded_end(body.data() + body.size(), Wavefield::amplitude(mix(epoch_, rank_ * kEdges + edge)));
+  else
+    store_word(body.data() + body.size(), seed ^ end_);
 }
 
 void HaloExchange::check_strip(int edge, std::span<const std::byte> body) {
   const uint64_t sender = edges_[edge].member * kEdges + (edge ^ 1), seed = mix(epoch_, step_, sender);
-  uint64_t wrong = wavefield_ ? wavefield_->count_wrong(body, mix(epoch_, sender), step_)
-                              : (options_.stamp ? count_wrong_stamps : count_wrong)(body, seed);
+  uint64_t wrong = options_.bits != 0 ? wavefield_->count_too_far(body, mix(epoch_, sender), step_, options_.bits)
+                   : wavefield_       ? wavefield_->count_wrong(body, mix(epoch_, sender), step_)
+                                      : (options_.stamp ? count_wrong_stamps : count_wrong)(body, seed);
 
-  const uint64_t their_end = seed ^ load_word(body.data() + body.size());
+  const std::byte* const trailer = body.data() + body.size();
+  const uint64_t their_end = options_.bits != 0 ? read_rounded_end(trailer) : seed ^ load_word(trailer);
   if (their_end != end_) {
     const bool possible = their_end == kNoEnd || (their_end > step_ && their_end <= step_ + diameter());
     if (possible && options_.seconds > 0)

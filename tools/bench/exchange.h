@@ -36,6 +36,9 @@ class HaloExchange {
 
  private:
   size_t strip_bytes(int sender, int edge) const;
+  size_t trailer_bytes() const;
+  void write_rounded_end(std::byte* trailer, float one) const;
+  uint64_t read_rounded_end(const std::byte* trailer) const;
   Duration compute_time() const;
   void as_own_work(FunctionRef<void()> work);
   void start();

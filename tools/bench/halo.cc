@@ -170,12 +170,13 @@ class HaloRun {
 
   void print_heading() const {
     say(fmt::format("Halo exchange{}: {}", options_.floor.on ? " on bare sockets and memcpy" : "", describe_job()));
-    say(fmt::format("{} grid{}, six strips of {}{} a step, {}", fmt::join(exchange_->shape(), "x"),
-                    options_.shuffle ? " (shuffled)" : "", options_.uneven ? "about " : "",
-                    readable_bytes(options_.bytes),
-                    options_.stamp  ? "only one word in each 4 KiB written and checked"
-                    : options_.wave ? "a wavefield, with every byte checked"
-                                    : "every byte fresh and checked"));
+    say(fmt::format(
+        "{} grid{}, six strips of {}{} a step, {}", fmt::join(exchange_->shape(), "x"),
+        options_.shuffle ? " (shuffled)" : "", options_.uneven ? "about " : "", readable_bytes(options_.bytes),
+        options_.stamp  ? "only one word in each 4 KiB written and checked"
+        : options_.bits ? fmt::format("a wavefield ROUNDED to {} bits, with every value checked", options_.bits)
+        : options_.wave ? "a wavefield, with every byte checked"
+                        : "every byte fresh and checked"));
   }
 
   Json report() {
@@ -196,6 +197,7 @@ class HaloRun {
                 {"rate", options_.rate},
                 {"compute_us", in_microseconds(options_.compute)},
                 {"data", options_.wave ? "wave" : "random"},
+                {"bits", options_.bits},
                 {"stamp", options_.stamp},
                 {"floor", options_.floor.on},
                 {"shuffle", options_.shuffle},

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <cstring>
 
 #include "bench/strip.h"
@@ -72,7 +73,26 @@ FOR_EACH_VECTOR_UNIT bool holds_run(Run run, const float* strip) {
   return differences == 0;
 }
 
+// As bits, which are in the order of magnitudes, and greatest for a NaN.
+struct Extremes {
+  int32_t value = 0, error = 0;
+};
+
+FOR_EACH_VECTOR_UNIT Extremes with_run(Extremes so_far, Run run, const float* strip) {
+  int32_t value = so_far.value, error = so_far.error;
+#pragma omp simd reduction(max : value, error)
+  for (size_t at = 0; at < run.values; ++at) {
+    const int32_t own_value = std::bit_cast<int32_t>(run[at]) & INT32_MAX;
+    const int32_t own_error = std::bit_cast<int32_t>(strip[at] - run[at]) & INT32_MAX;
+    value = own_value > value ? own_value : value;
+    error = own_error > error ? own_error : error;
+  }
+  return {value, error};
+}
+
 }  // namespace
+
+float Wavefield::amplitude(uint64_t stream) { return 1e-3F * static_cast<float>(1 + mix(stream, 2) % 1'000'000); }
 
 Wavefield::Wavefield() : waves_{make_wave(kPeriods[0]), make_wave(kPeriods[1])} {}
 
@@ -80,12 +100,11 @@ Wavefield::Wavefield() : waves_{make_wave(kPeriods[0]), make_wave(kPeriods[1])} 
 template <typename Visit>
 void Wavefield::for_each_run(size_t values, uint64_t stream, uint64_t step, const Visit& visit) const {
   const auto& [forward, backward] = waves_;
-  const float amplitude = 1e-3F * static_cast<float>(1 + mix(stream, 2) % 1'000'000);
   size_t ahead = (mix(stream, 0) % kPeriods[0] + step) % kPeriods[0] * kRowCells;
   size_t behind = (mix(stream, 1) % kPeriods[1] + kPeriods[1] - step % kPeriods[1]) % kPeriods[1] * kRowCells;
   for (size_t done = 0; done < values;) {
     const size_t count = std::min({values - done, forward.size() - ahead, backward.size() - behind});
-    visit(done, Run{&forward[ahead], &backward[behind], amplitude, count});
+    visit(done, Run{&forward[ahead], &backward[behind], amplitude(stream), count});
     done += count;
     ahead = (ahead + count) % forward.size();
     behind = (behind + count) % backward.size();
@@ -107,6 +126,21 @@ uint64_t Wavefield::count_wrong(std::span<const std::byte> strip, uint64_t strea
   std::vector<std::byte> expected(strip.size());
   fill(expected, stream, step);
   return count_wrong_against(strip, expected);
+}
+
+// The rest of the strip may hold the amplitude, which then counts towards the largest value.
+uint64_t Wavefield::count_too_far(std::span<const std::byte> strip, uint64_t stream, uint64_t step, int bits) const {
+  const auto* values = reinterpret_cast<const float*>(strip.data());
+  const size_t count = strip.size() / sizeof(float);
+  Extremes most{std::bit_cast<int32_t>(amplitude(stream))};
+  for_each_run(count, stream, step, [&](size_t first, Run run) { most = with_run(most, run, values + first); });
+  const float bound = std::ldexp(std::bit_cast<float>(most.value), -bits);
+  if (std::bit_cast<float>(most.error) <= bound) return 0;
+  uint64_t wrong = 0;
+  for_each_run(count, stream, step, [&](size_t first, Run run) {
+    for (size_t at = 0; at < run.values; ++at) wrong += !(std::abs(values[first + at] - run[at]) <= bound);
+  });
+  return std::max<uint64_t>(wrong, 1) * sizeof(float);
 }
 
 }  // namespace halyard::bench

@@ -21,6 +21,10 @@ class Wavefield {
   void fill(std::span<std::byte> strip, uint64_t stream, uint64_t step) const;
   // How many bytes differ from what `fill` writes.
   uint64_t count_wrong(std::span<const std::byte> strip, uint64_t stream, uint64_t step) const;
+  // How many bytes hold values that are further from those than rounding to `bits` allows.
+  uint64_t count_too_far(std::span<const std::byte> strip, uint64_t stream, uint64_t step, int bits) const;
+  // No value of the stream is more than twice this.
+  static float amplitude(uint64_t stream);
 
  private:
   template <typename Visit>

@@ -12,6 +12,7 @@
 #include "bench/run.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "codec/element.h"
 
 namespace halyard::bench {
 namespace {
@@ -92,6 +93,11 @@ void add_exchange_options(CLI::App& command, HaloOptions& options) {
   add_parsed(command, "--data", options.wave, parse_data, "Random bytes, or floats like a wavefield's, which compress")
       ->type_name("random|wave")
       ->default_str("random");
+  // Shows what a program gains by asking for rounded strips. Off because that is not the same exchange. See
+  // journal/rounded-strips.md.
+  command.add_option("--bits", options.bits, "Round the wavefield to so many bits; 0 keeps it exact")
+      ->check(CLI::Range(0, kMostRoundedBits))
+      ->type_name("N");
   // Leaves out nearly all the filling and checking: 27 ranks made 30,855 steps a second over shared memory, against
   // 5,183. Off because real programs touch every byte, and a torn strip would be missed. Turn it on to compare with
   // programs that stamp. See journal/benchmark-strips.md, and journal/performance-record.md for the figures.
@@ -125,6 +131,8 @@ void prepare_exchange(HaloOptions& options, const CommonOptions& common) {
     fail(HALYARD_INVALID_ARGUMENT, "--data wave writes every byte, so it excludes --stamp");
   if (options.wave && options.bytes % sizeof(float) != 0)
     fail(HALYARD_INVALID_ARGUMENT, "--data wave sends floats, so --bytes must be a multiple of 4");
+  if (options.bits != 0 && (!options.wave || options.floor.on || options.bytes < 256))
+    fail(HALYARD_INVALID_ARGUMENT, "--bits needs --data wave and strips of at least 256 bytes, and excludes --floor");
   if (options.uneven && options.compute == Duration::zero()) options.compute = 200us;
   const FloorOptions& floor = options.floor;
   if (floor.on && (options.boxes || options.quiet || common.job.restarts))
@@ -139,7 +147,8 @@ const std::map<std::string_view, std::string_view> kKnownVariants{
     {"on", "HALYARD_COMPRESS=on"},
     {"off", "HALYARD_COMPRESS=off"},
     {"sealed", "HALYARD_SEAL_LOCAL=on"},
-    {"floor", "--floor --stamp --congestion cubic"},
+    {"rounded", "--data wave --bits 15"},
+    {"floor", "--floor --bits 0 --stamp --congestion cubic"},
     {"floor-20K", "floor --bytes 20K"},
     {"floor-4K", "floor --bytes 4K"},
     {"floor-bbr", "floor --congestion bbr"},

@@ -124,6 +124,15 @@ class Grid:
         self._fields.append(Field(self, result_of("int", lib.halyard_grid_add_field, self._handle, described), levels, widths))
         return self._fields[-1]
 
+    def round_field(self, field: Field, bits: int) -> None:
+        """Has the field's ghost cells rounded to so many bits, from 2 to 15, of the largest value that a neighbour gets.
+
+        The result then depends on the cuts, so the grid must have been given its ``blocks``.
+        """
+        if field not in self._fields:
+            raise TypeError("give a field that this grid's add_field returned")
+        check(lib.halyard_grid_round_field(self._handle, self._fields.index(field), bits))
+
     def commit(self) -> None:
         """Compares the members' fields, and opens the paths to the neighbours. Collective."""
         check(lib.halyard_grid_commit(self._handle))

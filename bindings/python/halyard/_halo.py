@@ -20,7 +20,7 @@ class Edge:
     """One neighbour. Its edge back has the two tags, and the two shapes, swapped, and the same dtype.
 
     ``member`` is None at an open end, where nothing is sent and the inbox holds zeros. ``receive_shape`` is ``shape``
-    by default.
+    by default. ``bits``, from 2 to 15, rounds strips of floats to so many bits of their largest value; both ends give the same.
     """
 
     member: int | None
@@ -29,6 +29,7 @@ class Edge:
     send_tag: int = 0
     receive_tag: int = 0
     receive_shape: Shape | None = None
+    bits: int = 0
 
 
 class Halo:
@@ -49,9 +50,10 @@ class Halo:
                 (NO_MEMBER if edge.member is None else edge.member, _tag(is_mixed, edge.send_tag, *sent),
                  _tag(is_mixed, edge.receive_tag, *received), bytes_for(*sent), bytes_for(*received))
                 for edge, is_mixed, sent, received in zip(edges, mixed, self._sent, self._received)])
+            bits = ffi.new("int[]", [edge.bits for edge in edges])
         try:
-            self._handle = result_of("halyard_halo", lib.halyard_halo_create_typed, group._handle, described,
-                                     [_strip_type(edge.dtype) for edge in edges], len(edges))
+            self._handle = result_of("halyard_halo", lib.halyard_halo_create_rounded, group._handle, described,
+                                     [_strip_type(edge.dtype) for edge in edges], bits, len(edges))
         except Mismatch as error:
             error.args = (f"{error} (in Python a tag also stands for the strip's dtype and shape, which must agree too)",)
             raise

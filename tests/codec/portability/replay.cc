@@ -30,6 +30,41 @@ void flush_denormals_and_round_up() {
 #endif
 }
 
+struct Totals {
+  size_t raw_bytes = 0, message_bytes = 0;
+};
+
+// Writes a stream's messages to `file`, or if that is null checks those in `rest`. A rounded strip may have none.
+template <typename Encoder, typename Decoder>
+bool replay(const StreamShape& shape, Kind kind, const Kernels& kernels, std::ostream* file, ByteView& rest,
+            Totals& totals) {
+  End<Encoder> encoder(shape, kernels);
+  End<Decoder> decoder(shape, kernels);
+  for (int step = 0; step < 36; ++step) {
+    const Bytes strip = make_strip(shape, kind, step);
+    totals.raw_bytes += strip.size();
+    if (file) {
+      const Bytes message = encode(encoder, strip);
+      file->put(!message.empty()).write(reinterpret_cast<const char*>(message.data()), message.size());
+      totals.message_bytes += message.size();
+      continue;
+    }
+    std::fenv_t odd;
+    std::fegetenv(&odd), std::fesetenv(FE_DFL_ENV);
+    const Bytes expected = as_received(shape, strip);
+    std::fesetenv(&odd);
+    Bytes decoded(strip.size()), rounded = strip;
+    if (shape.bits != 0) round_strip(shape.element, shape.bits, strip, rounded, kernels);
+    const bool has_message = rest[0] != std::byte{0};
+    const std::optional<size_t> length = has_message ? decoder.coder.decode(rest.subspan(1), decoded) : 0;
+    if (!length || (has_message && decoded != expected) || rounded != expected)
+      return std::printf("kind %d with %d bits is wrong at step %d\n", int(kind), shape.bits, step), false;
+    rest = rest.subspan(1 + *length);
+    totals.message_bytes += *length;
+  }
+  return true;
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -47,29 +82,19 @@ int main(int argc, char** argv) {
   ByteView rest = std::as_bytes(std::span(recorded));
   if (!encoding) flush_denormals_and_round_up();
 
-  size_t raw_bytes = 0, message_bytes = 0;
+  Totals totals;
   for (const Element element : {Element::kFloat32, Element::kFloat64}) {
     for (const Kind kind : kKinds) {
-      const StreamShape shape{element, 600 * size_of(element)};
-      End<Encoder> encoder(shape, kernels);
-      End<Decoder> decoder(shape, kernels);
-      for (int step = 0; step < 36; ++step) {
-        const Bytes strip = make_strip(shape, kind, step);
-        raw_bytes += strip.size();
-        if (encoding) {
-          const Bytes message = encode(encoder, strip);
-          file.write(reinterpret_cast<const char*>(message.data()), message.size());
-          message_bytes += message.size();
-          continue;
-        }
-        Bytes decoded(strip.size());
-        const std::optional<size_t> length = decoder.coder.decode(rest, decoded);
-        if (!length || decoded != strip) return std::printf("kind %d is wrong at step %d\n", int(kind), step), 1;
-        rest = rest.subspan(*length);
-        message_bytes += *length;
-      }
+      StreamShape shape{element, 600 * size_of(element)};
+      if (!replay<Encoder, Decoder>(shape, kind, kernels, encoding ? &file : nullptr, rest, totals)) return 1;
+      shape.bits = kMostRoundedBits;
+      Totals rounded;
+      if (!replay<RoundedEncoder, RoundedDecoder>(shape, kind, kernels, encoding ? &file : nullptr, rest, rounded))
+        return 1;
+      if (kind == Kind::kWave && rounded.message_bytes == 0) return 1;
     }
   }
+  const auto [raw_bytes, message_bytes] = totals;
   std::printf("%s: %zu bytes as %zu\n", set->name, raw_bytes, message_bytes);
   return rest.empty() && message_bytes < raw_bytes * 3 / 4 ? 0 : 1;  // stored strips would prove nothing
 }

@@ -18,15 +18,19 @@ uint64_t counter(const char* name) {
 // A ring that sends floats forwards, and a different number of doubles backwards, along separate edges.
 class TypedRing {
  public:
-  explicit TypedRing(size_t floats = 1500, size_t doubles = 333)
-      : shapes_{{{Element::kFloat32, 4 * floats}, {Element::kFloat64, 8 * doubles}}} {
+  explicit TypedRing(size_t floats = 1500, size_t doubles = 333, int bits = 0)
+      : shapes_{{{Element::kFloat32, 4 * floats, codec::kMaxDepth, bits},
+                 {Element::kFloat64, 8 * doubles, codec::kMaxDepth, bits}}} {
     const int next = (my_rank() + 1) % job_size(), last = (my_rank() + job_size() - 1) % job_size();
     edges_ = {{next, 0, 1, 4 * floats, 0},
               {last, 2, 3, 8 * doubles, 0},
               {last, 1, 0, 0, 4 * floats},
               {next, 3, 2, 0, 8 * doubles}};
     const std::array types{HALYARD_STRIP_FLOAT, HALYARD_STRIP_DOUBLE, HALYARD_STRIP_FLOAT, HALYARD_STRIP_DOUBLE};
-    EXPECT_OK(halyard_halo_create_typed(HALYARD_WORLD, edges_.data(), types.data(), edges_.size(), &halo_));
+    const std::array all_bits{bits, bits, bits, bits};
+    EXPECT_OK(bits == 0 ? halyard_halo_create_typed(HALYARD_WORLD, edges_.data(), types.data(), 4, &halo_)
+                        : halyard_halo_create_rounded(HALYARD_WORLD, edges_.data(), types.data(), all_bits.data(), 4,
+                                                      &halo_));
   }
   TypedRing(const TypedRing&) = delete;
   ~TypedRing() { EXPECT_OK(halyard_halo_destroy(halo_)); }
@@ -50,7 +54,7 @@ class TypedRing {
       for (const size_t edge : {2, 3}) {
         const void* strip = nullptr;
         EXPECT_OK(halyard_halo_inbox(halo_, edge, &strip));
-        const Bytes expected = make_strip(shapes_[edge - 2], kind, step_ + edges_[edge].member);
+        const Bytes expected = strip_from(edge, kind);
         EXPECT_TRUE(std::equal(expected.begin(), expected.end(), static_cast<const std::byte*>(strip)))
             << "edge " << edge << ", step " << step_;
       }
@@ -73,11 +77,15 @@ class TypedRing {
     };
     ASSERT_OK(halyard_halo_start_with(halo_, pack, this));
     ASSERT_OK(halyard_halo_wait_with(halo_, unpack, received.data()));
-    for (const size_t edge : {2, 3})
-      EXPECT_TRUE(received[edge] == make_strip(shapes_[edge - 2], Kind::kWave, step_ + edges_[edge].member)) << step_;
+    for (const size_t edge : {2, 3}) EXPECT_TRUE(received[edge] == strip_from(edge, Kind::kWave)) << step_;
   }
 
  private:
+  Bytes strip_from(size_t edge, Kind kind) const {
+    return codec::test::as_received(shapes_[edge - 2],
+                                    make_strip(shapes_[edge - 2], kind, step_ + edges_[edge].member));
+  }
+
   const std::array<codec::StreamShape, 2> shapes_;
   std::vector<halyard_edge> edges_;
   halyard_halo halo_ = nullptr;
@@ -161,6 +169,72 @@ TEST(Compressed, LoansAndBoxesShareOneHistory) {
   EXPECT_GT(ring.run(2, Kind::kWave), 1.7);
   ring.step_with_loans();
   EXPECT_EQ(counter("strips_refetched"), 0);
+}
+
+// These run on every route: shared memory, TCP with and without compression, and with strips that are read again.
+TEST(Rounded, EveryKindOfValueArrivesWithTheSameBits) {
+  std::fesetround(std::array{FE_TONEAREST, FE_UPWARD, FE_TOWARDZERO}[my_rank() % 3]);
+  for (const auto& [floats, doubles, bits] : {std::array{8201, 333, 15}, std::array{3, 700, 7}}) {
+    TypedRing ring(floats, doubles, bits);
+    const double ratio = ring.run(40, Kind::kWave);
+    if (counter("compressible_bytes") != 0 && counter("strips_refetched") == 0) {
+      EXPECT_GT(ratio, 3);
+    }
+    for (const Kind kind : codec::test::kKinds) ring.run(12, kind);
+    for (int step = 0; step < 30; ++step) ring.step_with_loans();
+  }
+  std::fesetround(FE_TONEAREST);
+  EXPECT_EQ(counter("strips_refetched") != 0, std::getenv("HALYARD_IMPAIR") != nullptr);
+}
+
+TEST(Rounded, EndsThatDisagreeOrAskTheImpossibleAreAnErrorEverywhere) {
+  const auto create = [](halyard_strip_type type, int bits) {
+    const halyard_edge edge{job_size() - 1 - my_rank(), 0, 0, 64, 64};
+    halyard_halo halo = nullptr;
+    return halyard_halo_create_rounded(HALYARD_WORLD, &edge, &type, &bits, 1, &halo);
+  };
+  for (const int bits : {-1, 1, 16}) EXPECT_STATUS(create(HALYARD_STRIP_FLOAT, bits), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(create(HALYARD_STRIP_BYTES, 8), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(create(HALYARD_STRIP_FLOAT, my_rank() == 0 ? 15 : 0), HALYARD_MISMATCH);
+}
+
+TEST(Rounded, AGridRoundsOnlyTheGhostCellsOfTheFieldsThatAsk) {
+  constexpr int kColumns = 600;
+  const codec::StreamShape shape{Element::kFloat32, 4 * kColumns, codec::kMaxDepth, 9};
+  halyard_grid_options options{.size = sizeof options, .dimensions = 2, .cells = {job_size(), kColumns}};
+  std::array<Bytes, 2> arrays{Bytes(3 * shape.strip_bytes), Bytes(3 * shape.strip_bytes)};
+  halyard_grid grid = nullptr;
+  ASSERT_OK(halyard_grid_create(HALYARD_WORLD, &options, &grid));
+  std::vector<float> whole(job_size() * kColumns);
+  const halyard_field any{.size = sizeof any, .type = HALYARD_FIELD_FLOAT, .data = whole.data()};
+  ASSERT_OK(halyard_grid_add_field(grid, &any, nullptr));
+  EXPECT_STATUS(halyard_grid_round_field(grid, 0, shape.bits), HALYARD_INVALID_ARGUMENT);
+  EXPECT_THAT(last_message(), testing::HasSubstr("give the number of blocks"));
+  EXPECT_OK(halyard_grid_destroy(grid));
+
+  options.blocks[0] = job_size();
+  ASSERT_OK(halyard_grid_create(HALYARD_WORLD, &options, &grid));
+  for (Bytes& array : arrays) {
+    const halyard_field field{
+        .size = sizeof field, .type = HALYARD_FIELD_FLOAT, .ghost = {{1, 1}}, .data = array.data()};
+    ASSERT_OK(halyard_grid_add_field(grid, &field, nullptr));
+  }
+  ASSERT_OK(halyard_grid_round_field(grid, 1, shape.bits));
+  ASSERT_OK(halyard_grid_commit(grid));
+  halyard_block block;
+  ASSERT_OK(halyard_grid_block(grid, &block));
+  for (int step = 0; step < 20; ++step) {
+    const auto row_of = [&](int row) { return make_strip(shape, Kind::kWave, step + block.place[0] + row - 1); };
+    for (Bytes& array : arrays) std::ranges::copy(row_of(1), &array[shape.strip_bytes]);
+    ASSERT_OK(halyard_grid_exchange(grid, nullptr, 0));
+    for (const int row : {0, 1, 2}) {
+      if (row != 1 && block.neighbour[0][row / 2] == HALYARD_NO_MEMBER) continue;
+      const Bytes exact = row_of(row), rounded = row == 1 ? exact : codec::test::as_received(shape, exact);
+      EXPECT_TRUE(std::equal(exact.begin(), exact.end(), &arrays[0][row * shape.strip_bytes])) << step;
+      EXPECT_TRUE(std::equal(rounded.begin(), rounded.end(), &arrays[1][row * shape.strip_bytes])) << step;
+    }
+  }
+  EXPECT_OK(halyard_grid_destroy(grid));
 }
 
 // HALYARD_IMPAIR damages histories.
