@@ -10,6 +10,7 @@ program grid_test
   call arrays_of_every_kind_are_filled()
   call time_levels_rotate_and_regions_overlap()
   call the_programs_own_decomposition_is_kept()
+  call a_field_and_an_edge_are_rounded()
   call mistakes_are_refused()
   call halyard_finalize()
 
@@ -33,6 +34,33 @@ contains
     integer, intent(in) :: i, j
     value_at = int(10 * modulo(block%first(1) + i - 2, 9_int64) + modulo(block%first(2) + j - 2, 8_int64)) + 1
   end function
+
+  subroutine a_field_and_an_edge_are_rounded()
+    real, parameter :: exact(3) = [7.0, 2.4, -0.6], rounded(3) = [7.0, 2.0, -1.0]
+    type(halyard_grid) :: grid
+    type(halyard_halo) :: halo
+    real, target :: u(3, 0:2)
+    integer :: field
+
+    call halyard_grid_create(HALYARD_WORLD, [3_int64, 6_int64], grid, periodic=[.false., .true.], blocks=[1, 6])
+    u = spread(exact, 2, 3)
+    call halyard_grid_add_field(grid, u, [0, 1], field=field)
+    call halyard_grid_round_field(grid, field, 16, stat)
+    call expect_refusal(HALYARD_INVALID_ARGUMENT, '16 bits')
+    call halyard_grid_round_field(grid, field, 3)
+    call halyard_grid_commit(grid)
+    call halyard_grid_exchange(grid)
+    call expect(all(u(:, 0) == rounded .and. u(:, 1) == exact), 'only the ghost cells are rounded')
+    call halyard_grid_destroy(grid)
+
+    call halyard_halo_create(HALYARD_WORLD, [halyard_edge(rank, 0, 0, 12, 12)], halo, types=[HALYARD_STRIP_FLOAT], bits=[3])
+    call halyard_halo_pack(halo, 1, exact)
+    call halyard_halo_start(halo)
+    call halyard_halo_wait(halo)
+    call halyard_halo_unpack(halo, 1, u(:, 1))
+    call expect(all(u(:, 1) == rounded), 'a strip is rounded')
+    call halyard_halo_destroy(halo)
+  end subroutine
 
   subroutine arrays_of_every_kind_are_filled()
     type(halyard_grid) :: grid

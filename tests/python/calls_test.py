@@ -174,6 +174,26 @@ class Exchanges(unittest.TestCase):
                 equal(halo.inbox(edge), 0 if other is None else values(other, (4, 8)) * step + 1 - edge)
         halo.close()
 
+    def test_an_edge_and_a_field_are_rounded_if_they_ask(self):
+        exact, rounded = [7.0, 2.4, np.inf, -0.6], [7.0, 2.0, np.inf, -1.0]
+        halo = halyard.Halo([halyard.Edge(RANK, 4, "float32", bits=3)])
+        halo.outbox(0)[...] = exact
+        halo.start()
+        halo.wait()
+        equal(halo.inbox(0), rounded)
+        halo.close()
+
+        grid = halyard.Grid((SIZE, 4), blocks=(SIZE, 1), periodic=(True, False))
+        array = np.array([exact] * 3)
+        field = grid.add_field(array, (1, 0))
+        self.assertRaises(halyard.InvalidArgument, grid.round_field, field, 16)
+        grid.round_field(field, 3)
+        grid.commit()
+        grid.exchange()
+        equal(array[1], exact)
+        equal(array[0], rounded if SIZE > 1 else exact)
+        grid.close()
+
     def test_a_halo_sends_what_was_packed_last(self):
         left, right = (RANK - 1 if RANK > 0 else None), (RANK + 1 if RANK < SIZE - 1 else None)
         halo = halyard.Halo([halyard.Edge(left, (4, 8), "float32", 0, 1), halyard.Edge(right, (4, 8), "float32", 1, 0)])
