@@ -27,6 +27,24 @@ A false alarm costs traffic, and a save is committed only under a layout that la
 A host's new saves wait while its own part of a rebuilding gets on, since that sends a fifth of what a save does. One that has stood still for 2 s holds up nothing: the save may be the only cure.
 A pool keeps its own rule, and has no early rebuilding.
 
+## Measured
+
+Six hosts and their spares were namespaces on four cores of a busy machine, built without link-time optimization. Each had one rank with a wavefield, which compresses by half. The times are the event log's, from `rebuilding` to `rebuilt`.
+One TCP stream between two of them carried 1.1 GB/s, and six 3.6 GB/s.
+
+| State of a rank | Lost | Begins after, s | Takes, s | Sent, GB | Times one stream's time |
+|---|---|--:|--:|--:|--:|
+| 256 MiB | One host, in two runs | 0.73, 0.58 | 0.65, 0.48 | 0.29 | 2.5, 1.8 |
+| 256 MiB | Two at once | 0.57 | 0.80 | 0.55 | 1.6 |
+| 1 GiB | Three, 5 s apart | 0.69 to 0.75 | 3.2, 3.1, 2.4 | About 1.15 | 2.3 to 3.1 |
+| 32 MiB | Two every 2 s, three times | 0.70 to 0.75 | 0.18 to 0.25 | | |
+
+The goal was twice TCP's time, so 1 GiB misses it. We did not profile that. The spare takes every byte on one thread, into fresh pages, and each sender first checks its whole part.
+So waves 2 s apart are outlived up to about 256 MiB on a host, and beyond that they need the directory.
+
+The last row gave the calm checksum, where release 0.2 had not finished after 200 s. So did the seismic example on six hosts, through four such waves that took every first host and two spares.
+After the last wave the ranks were placed in 2.9 s, but restored only 5 s later. Presumably they waited out hosts that were lost during a start, of which no rank had word.
+
 ## The directory's interval
 
 It is in steps, which the label already counts. Seconds would need the members to agree on a clock, and a time that outlives restarts. The directory is written at least once in eight timelines too, or its checkpoints would drop out of the ancestry, and never be removed.
