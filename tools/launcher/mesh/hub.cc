@@ -34,7 +34,8 @@ void Hub::send_where(Message message, auto wants) {
   for (auto& [id, caller] : callers_)
     if (wants(caller)) to.push_back(id);
   if (std::holds_alternative<Roster>(message))
-    std::ranges::stable_partition(to, [&](ConnectionId id) { return tree_.is_head(callers_.at(id).index()); });
+    std::stable_partition(to.begin(), to.end(),
+                          [&](ConnectionId id) { return tree_.is_head(callers_.at(id).index()); });
   if (!to.empty()) deliveries_.push_back({std::move(to), std::move(message)});
 }
 
