@@ -37,6 +37,12 @@ module halyard_grids
     integer(c_int64_t) :: first(3), last(3)
   end type
 
+  ! What each cell from `first` to `last` of the whole grid costs. Entries for axes that it does not have are ignored.
+  type, public :: halyard_cost
+    integer(c_int64_t) :: first(3), last(3)
+    real(c_double) :: cost
+  end type
+
   ! A third argument by position, and nothing after it, could be a `stat`. It would be taken for the member.
   interface halyard_grid_block
     module procedure halyard_grid_block, block_by_position
@@ -47,7 +53,7 @@ contains
   ! `cells` has one element for each axis, and so do `periodic` and `blocks`. `block_cells` lists the lengths of the
   ! blocks along the first axis, then the second, then the third. `cells` and `block_cells` are of kind 4 or 8.
   subroutine halyard_grid_create(group, cells, grid, periodic, blocks, min_block_cells, block_cells, placement, &
-                                 members, stat)
+                                 members, stat, costs)
     type(halyard_group), intent(in) :: group
     type(*), intent(in) :: cells(..)
     type(halyard_grid), intent(out) :: grid
@@ -55,9 +61,11 @@ contains
     integer, intent(in), optional :: blocks(:), min_block_cells, placement, members(:)
     type(*), intent(in), optional :: block_cells(..)
     integer, intent(out), optional :: stat
+    type(halyard_cost), intent(in), optional :: costs(:)
     type(grid_options) :: options
+    type(c_cost), allocatable, target :: boxes(:)
     integer(c_int), allocatable, target :: listed(:)
-    integer :: group_size, status
+    integer :: group_size, status, i
 
     if (.not. is_made(group, stat)) return
     options%size = c_sizeof(options)
@@ -71,6 +79,11 @@ contains
     end if
     if (present(min_block_cells)) options%min_block_cells = min_block_cells
     if (present(placement)) options%placement = placement
+    if (present(costs)) then
+      boxes = [(c_cost(costs(i)%first - 1, costs(i)%last, costs(i)%cost), i = 1, size(costs))]
+      options%cost_count = size(boxes)
+      if (size(boxes) > 0) options%costs = c_loc(boxes)
+    end if
     status = c_group_size(handle_of(group), group_size)
     if (present(members) .and. status == HALYARD_OK) then
       if (.not. has_size(size(members), group_size, 'members must list the whole group', stat)) return

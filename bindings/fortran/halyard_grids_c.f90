@@ -14,6 +14,13 @@ module halyard_grids_c
     type(c_ptr) :: block_cells(3) = c_null_ptr
     integer(c_int) :: placement = 0
     type(c_ptr) :: members = c_null_ptr
+    type(c_ptr) :: costs = c_null_ptr
+    integer(c_size_t) :: cost_count = 0
+  end type
+
+  type, bind(c) :: c_cost
+    integer(c_int64_t) :: low(3), high(3)
+    real(c_double) :: cost
   end type
 
   type, bind(c) :: c_block

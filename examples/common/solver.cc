@@ -5,12 +5,21 @@ namespace {
 
 halyard_grid create_grid(const Survey& survey, halyard_group group, Point blocks, halyard_placement placement) {
   const Box cells = survey.grid();
+  const Box model = Box{{}, survey.model.size};
+  halyard_cost costs[2]{{.cost = static_cast<double>(survey.sponge_cost)}, {.cost = 1}};
+  for (int axis = 0; axis < 3; ++axis) {
+    costs[0].high[axis] = cells.length(axis);
+    costs[1].low[axis] = model.low[axis] - cells.low[axis];
+    costs[1].high[axis] = model.high[axis] - cells.low[axis];
+  }
   const halyard_grid_options options{.size = sizeof options,
                                      .dimensions = 3,
                                      .cells = {cells.length(0), cells.length(1), cells.length(2)},
                                      .blocks = {blocks[0], blocks[1], blocks[2]},
                                      .min_block_cells = survey.ghost_width(),
-                                     .placement = placement};
+                                     .placement = placement,
+                                     .costs = costs,
+                                     .cost_count = survey.cuts_by_cost ? std::size(costs) : 0};
   halyard_grid grid = nullptr;
   if (halyard_grid_create(group, &options, &grid) != HALYARD_OK) throw TooManyRanks(halyard_last_error()->message);
   return grid;

@@ -29,6 +29,8 @@ struct Survey {
 
   int exchange_every = 1;  // steps
   Point blocks{};          // along each axis; the library chooses where it is 0
+  int sponge_cost = 1;     // how often each absorbing cell is computed
+  bool cuts_by_cost = false;
   std::vector<std::string> warnings;
 
   // So many cells along each axis that the wave travels on.

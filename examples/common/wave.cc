@@ -31,7 +31,8 @@ Wave::Wave(const Survey& survey, int shot, const Box& block)
       padded_(block.grown(survey.margin(survey.ghost_width()))),
       receivers_(receivers_in(survey, block)),
       courant_(computed_.cells(), computed_.index(block.low)),
-      state_(state_size(survey, block), padded_.index(block.low)) {
+      state_(state_size(survey, block), padded_.index(block.low)),
+      scratch_(survey.sponge_cost > 1 ? padded_.cells() : 0, padded_.index(block.low)) {
   const Point size = survey.model.size;
   const Metres spacing = survey.model.spacing;
   const auto nearest = [&](int at, int axis) { return std::clamp(at, 0, size[axis] - 1); };
@@ -60,11 +61,23 @@ size_t Wave::state_size(const Survey& survey, const Box& block) {
 }
 
 void Wave::advance(const Box& part, int step) {
+  compute(part, step, state_.all().subspan((step + 1) % 2 * padded_.cells()));
+  Box rest = part;
+  for (int axis = 0; axis < 3 && survey_.sponge_cost > 1; ++axis) {
+    Box below = rest, above = rest;
+    below.high[axis] = rest.low[axis] = std::clamp(0, part.low[axis], part.high[axis]);
+    above.low[axis] = rest.high[axis] = std::clamp(survey_.model.size[axis], part.low[axis], part.high[axis]);
+    for (const Box& layer : {below, above})
+      for (int again = 1; again < survey_.sponge_cost; ++again) compute(layer, step, scratch_.all());
+  }
+}
+
+void Wave::compute(const Box& part, int step, std::span<float> other) {
   if (part.cells() == 0) return;
   const auto sponge = [&](int axis) { return &sponge_[axis][part.low[axis] - computed_.low[axis]]; };
   sweep({.cells = {part.length(0), part.length(1), part.length(2)},
          .now = field(step, part.low),
-         .other = field(step + 1, part.low),
+         .other = &other[padded_.index(part.low)],
          .dx = ptrdiff_t{padded_.length(2)} * padded_.length(1),
          .dy = survey_.is_2d ? 0 : padded_.length(2),
          .courant = &courant_[computed_.index(part.low)],

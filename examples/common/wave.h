@@ -42,6 +42,8 @@ class Wave {
   uint64_t checksum(int step);
 
  private:
+  void compute(const Box& part, int step, std::span<float> other);
+
   // The state is two fields, taking turns, the block's receivers' samples, and a snapshot column for each x. The
   // samples are in the order of time, so that few blocks of them change between two checkpoints.
   float* samples(size_t step) { return &state_[2 * padded_.cells()] + step * receivers_.size(); }
@@ -59,6 +61,7 @@ class Wave {
   AlignedFloats courant_;                     // for each cell, the part of it that a wave crosses along x in a step
   std::array<std::vector<float>, 3> sponge_;  // along each axis, the damping for each cell crossed
   AlignedFloats state_;
+  AlignedFloats scratch_;  // for the sweeps that only make the sponge dearer
 };
 
 }  // namespace seismic

@@ -94,6 +94,13 @@ void add_measuring_options(CLI::App& app, Options& survey) {
   app.add_option("--bits", survey.bits, "Round the ghost cells to so many bits, which changes the result")
       ->check(CLI::Range(2, 15))
       ->option_text("N");
+  app.add_option("--sponge-cost", survey.sponge_cost,
+                 "Compute each absorbing cell N times, to make it as dear as a PML's")
+      ->check(CLI::Range(1, 100))
+      ->option_text("N=1");
+  // With --sponge-cost it gains what well-chosen cuts do. Off so that measured cuts can be compared with declared
+  // ones.
+  app.add_flag("--cut-by-cost", survey.cuts_by_cost, "Tell the library what the absorbing cells cost");
   app.add_option("--blocks", survey.blocks, "Cut each axis into so many blocks; 0 lets the library choose")
       ->delimiter('x')
       ->check(CLI::Range(0, 1'000'000))

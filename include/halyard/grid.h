@@ -29,6 +29,14 @@ typedef enum halyard_placement {
   HALYARD_PLACE_FIRST_FASTEST /* the same, with the first axis varying fastest */
 } halyard_placement;
 
+/* What it costs to compute each cell with low[axis] <= index < high[axis], where the indices are those of the whole
+ * grid. */
+typedef struct halyard_cost {
+  int64_t low[3];
+  int64_t high[3];
+  double cost;
+} halyard_cost;
+
 /* Zero the structure, set `size`, `dimensions` and `cells`, then set what else you need. Every member gives the same
  * values. */
 typedef struct halyard_grid_options {
@@ -42,14 +50,19 @@ typedef struct halyard_grid_options {
    * `min_block_cells` along an axis that it cuts. Set that to the widest ghost region that you will ask for. */
   int blocks[3];
   int64_t min_block_cells;
-  /* The lengths of the blocks[axis] blocks along an axis, from its low end. If it is NULL they are as equal as they
-   * can be, and the longer ones come first. */
+  /* The lengths of the blocks[axis] blocks along an axis, from its low end. If it is NULL, and there are no
+   * `costs`, they are as equal as they can be, and the longer ones come first. */
   const int64_t* block_cells[3];
 
   halyard_placement placement;
   /* If it is not NULL, the member that gets each block, listed in the order that `placement` names. `placement` must
    * then not be HALYARD_PLACE_BY_HOST, and `blocks` must have no zeros. */
   const int* members;
+
+  /* Up to 32 boxes. A cell costs what the last one that holds it says, or 1 if none does. The axes that have no
+   * `block_cells` are then cut so that the dearest block is as cheap as it can be made. */
+  const halyard_cost* costs;
+  size_t cost_count;
 } halyard_grid_options;
 
 /* Cuts the grid into blocks. It needs no communication, and gives a rank the same block in every incarnation. */

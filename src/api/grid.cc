@@ -26,6 +26,14 @@ const Struct& checked_struct(const Struct* given, const char* argument, const ch
   return *given;
 }
 
+halyard_grid_options whole_options(const halyard_grid_options& given) {
+  constexpr size_t kOlderSize = offsetof(halyard_grid_options, costs);  // an older header ends there
+  halyard_grid_options options{};
+  if (given.size != kOlderSize) return checked_struct(&given, "options", "halyard_grid_options");
+  std::memcpy(&options, &given, kOlderSize);
+  return options;
+}
+
 // A C caller can pass any number as an enumerator.
 void check_field_type(const halyard_field_type& type) {
   int number = 0;
@@ -78,8 +86,7 @@ halyard_status halyard_grid_create(halyard_group handle, const halyard_grid_opti
   return guarded([&] {
     Group& group = process().group(handle);
     halyard_grid& result = required(grid, "grid");
-    const halyard_grid_options options =
-        checkpoint::with_cuts(group, checked_struct(given, "options", "halyard_grid_options"));
+    const halyard_grid_options options = checkpoint::with_cuts(group, whole_options(required(given, "options")));
     checked_choice(options.order, HALYARD_ORDER_FORTRAN, "an order of arrays");
     checked_choice(options.placement, HALYARD_PLACE_FIRST_FASTEST, "a placement");
     NewHandle reserved;

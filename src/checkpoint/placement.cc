@@ -55,7 +55,8 @@ std::vector<HostIndex> Placement::homes(const Agent& agent) const {
   return homes;
 }
 
-std::vector<HostIndex> Placement::hosts_for_grid(const Group& group, const halyard_grid_options& options) {
+std::vector<HostIndex> Placement::hosts_for_grid(const Group& group, halyard_grid_options options) {
+  options.cost_count = 0;  // costs move the cuts, and give no block to another member
   if (options.placement != HALYARD_PLACE_BY_HOST) return group.members().hosts(group.agent());
   const Decomposition checked(options, std::vector<HostIndex>(group.members().size()));
   std::array<std::vector<int64_t>, 3> lengths;  // the program's own need not outlast its call

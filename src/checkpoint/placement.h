@@ -23,7 +23,7 @@ class Placement {
   std::vector<HostIndex> homes(const Agent& agent) const;
 
   // These two give the hosts by member. They throw if the group's members would not all deal alike.
-  std::vector<HostIndex> hosts_for_grid(const Group& group, const halyard_grid_options& options);
+  std::vector<HostIndex> hosts_for_grid(const Group& group, halyard_grid_options options);
   std::vector<HostIndex> hosts_for_proposal(const Group& group, Shape shape);
 
   // `group` is restoring unmarked memory, which was saved with those `homes`. Throws if they would have dealt any of

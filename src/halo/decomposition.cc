@@ -82,6 +82,14 @@ std::vector<int64_t> cut_axis(int axis, int64_t cells, int blocks, const int64_t
   return cuts;
 }
 
+Cuts cuts_by_cost(const halyard_grid_options& options, const Cuts& even) {
+  const CostMap costs(options);
+  Cells thinnest;
+  for (int axis = 0; axis < kAxes; ++axis)
+    thinnest[axis] = options.block_cells[axis] ? INT64_MAX : std::max<int64_t>(options.min_block_cells, 1);
+  return balance_cuts(even, thinnest, [&](const Cuts& cuts) { return costs.of_blocks(cuts); });
+}
+
 void check_each_member_once(std::span<const int> members) {
   std::vector<bool> seen(members.size());
   for (const int member : members) {
@@ -106,6 +114,7 @@ Decomposition::Decomposition(const halyard_grid_options& options, std::span<cons
       options.placement == HALYARD_PLACE_BY_HOST && allowed_shapes(options, static_cast<int>(hosts.size())).size() > 1;
   for (int axis = 0; axis < kAxes; ++axis)
     cuts_[axis] = cut_axis(axis, cells_[axis], shape_[axis], options.block_cells[axis]);
+  if (options.cost_count > 0) cuts_ = cuts_by_cost(options, cuts_);
   members_ = place_members(options, hosts);
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/box_copy.h"
+#include "halo/cost_map.h"
 #include "halo/placement.h"
 #include "halyard/grid.h"
 
@@ -59,7 +60,7 @@ class Decomposition {
   halyard_order order_;
   Shape shape_{};
   bool shape_follows_hosts_ = false;
-  std::array<std::vector<int64_t>, kAxes> cuts_;
+  Cuts cuts_;
   std::vector<Member> members_;
 };
 

@@ -15,6 +15,12 @@ constexpr int64_t kMaxGridCells = int64_t{1} << 56;
 constexpr size_t kShapesToPlace = 8;
 // A shape with a larger surface must send at least one part in this many less between hosts to be chosen.
 constexpr int64_t kShapeTieDivisor = 50;
+// So many boxes of costs cut a grid into 65 parts along each axis at most, which takes a tenth of a second to balance.
+constexpr size_t kMostCostBoxes = 32;
+constexpr double kDearestCell = 1e12;
+// Cuts that went the whole way would swing to and fro across the edge of a dear layer.
+constexpr double kShareOfWayToEqualSlabs = 0.5;
+constexpr int kRoundsOfCutting = 25;
 
 // Compression. journal/when-to-compress.md has the measurements.
 

@@ -165,6 +165,13 @@ contains
     call expect(all(block%neighbour(:, 1) == [2, 0]) .and. all(block%neighbour(:, 2) == [4, HALYARD_NO_MEMBER]), &
                 'its neighbours are named')
     call halyard_grid_destroy(grid)
+
+    call halyard_grid_create(HALYARD_WORLD, [60], grid, costs=[halyard_cost([1, 1, 1], [10, 1, 1], 7.0)])
+    call halyard_grid_block(grid, block, member=5)
+    call expect(block%cells(1) >= 20 .and. block%cells(1) <= 21, 'a block of cheap cells is long')
+    call halyard_grid_block(grid, block, member=0)
+    call expect(block%cells(1) == 3, 'a block of dear cells is short')
+    call halyard_grid_destroy(grid)
   end subroutine
 
   subroutine mistakes_are_refused()

@@ -248,6 +248,20 @@ class Exchanges(unittest.TestCase):
             self.assertRaisesRegex(ValueError, "strides", field.bind, np.zeros(np.add(padded, 1), dtype))
             grid.close()
 
+    def test_blocks_are_uneven_by_their_lengths_or_by_the_cells_costs(self) -> None:
+        def lengths(**options: object) -> list[tuple[int, ...]]:
+            grid = halyard.Grid((240, 6), placement="first_fastest", **options)
+            shapes = [grid.block_of(member).shape for member in range(SIZE)]
+            grid.close()
+            return shapes
+
+        self.assertEqual(lengths(blocks=[np.array([40, 200]), (5, 1)]), [(40, 5), (200, 5), (40, 1), (200, 1)])
+        self.assertEqual(lengths(blocks=[(40, 200), 2]), [(40, 3), (200, 3)] * 2)
+        self.assertEqual(lengths(costs=[(np.s_[:, :], 4), (np.s_[24:-24], 1)]), [(24, 6), (96, 6), (96, 6), (24, 6)])
+        self.assertRaisesRegex(halyard.Error, "do not add up", lengths, blocks=[(40, 100), 2])
+        self.assertRaisesRegex(ValueError, "no step", lengths, costs=[(np.s_[::2], 4)])
+        self.assertRaisesRegex(halyard.Error, "cost must be", lengths, costs=[(np.s_[:2], -4)])
+
     def test_an_array_without_room_for_its_ghost_cells_is_refused(self):
         grid = halyard.Grid((8, 8))
         self.assertRaisesRegex(ValueError, r"\(6, 6\), not \(4, 4\)", grid.add_field, np.zeros(grid.block.shape), 1)

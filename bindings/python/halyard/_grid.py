@@ -53,21 +53,29 @@ class Grid:
     Args:
         shape: The cells of the whole grid, without ghost cells.
         periodic: Whether the axes wrap around, for all or for each.
-        blocks: How many blocks each axis is cut into. The library chooses where it is 0.
+        blocks: How many blocks each axis is cut into. The library chooses where it is 0. An axis's entry may instead list
+            its blocks' lengths, as in ``blocks=[(20, 60, 20), 2]``.
         min_block: The library cuts no block thinner than this. Give the widest ghost region that you will use.
         order: Whether the arrays are in C or in Fortran order.
         placement: Which member gets which block. ``"last_fastest"`` is as in ``MPI_Cart_create``.
+        costs: Up to 32 pairs of a box of the whole grid and what each of its cells costs, as in ``(np.s_[:20, :], 4)``. A cell
+            costs what the last box that holds it says, or else 1. The cuts then make the blocks about equally dear.
     """
 
     def __init__(self, shape: Shape, *, periodic: bool | Sequence[bool] = False, group: Group = world,
-                 blocks: int | Sequence[int] = 0, min_block: int = 1, order: Literal["C", "F"] = "C",
-                 placement: Literal["by_host", "last_fastest", "first_fastest"] = "by_host") -> None:
+                 blocks: int | Sequence[int | Sequence[int]] = 0, min_block: int = 1, order: Literal["C", "F"] = "C",
+                 placement: Literal["by_host", "last_fastest", "first_fastest"] = "by_host",
+                 costs: Sequence[tuple[slice | Slices, float]] = ()) -> None:
         self.shape, self.group, self._order = as_shape(shape), group, order
         if not 1 <= len(self.shape) <= 3:
             raise ValueError(f"a grid has one to three dimensions, not {len(self.shape)}")
+        axes = self._for_each_axis(blocks, "blocks")
+        lengths = [ffi.new("int64_t[]", list(axis)) if np.ndim(axis) else ffi.NULL for axis in axes]
+        boxes = ffi.new("halyard_cost[]", [(*self._corners(box), cost) for box, cost in costs])
         options = sized("halyard_grid_options", dimensions=len(self.shape), cells=self.shape,
                         periodic=[bool(wraps) for wraps in self._for_each_axis(periodic, "periodic")],
-                        blocks=self._for_each_axis(blocks, "blocks"), min_block_cells=min_block,
+                        blocks=[len(axis) if np.ndim(axis) else axis for axis in axes], block_cells=lengths,
+                        min_block_cells=min_block, costs=boxes, cost_count=len(boxes),
                         order=choose("order", order, _ORDERS), placement=choose("placement", placement, _PLACEMENTS))
         self._handle = result_of("halyard_grid", lib.halyard_grid_create, group._handle, options)
         self._fields: list[Field] = []
@@ -189,6 +197,13 @@ class Grid:
         if len(values) != len(self.shape):
             raise ValueError(f"{what} has {len(values)} entries, and the grid has {len(self.shape)} axes")
         return values
+
+    def _corners(self, box: slice | Slices) -> tuple[list[int], list[int]]:
+        slices = box if isinstance(box, tuple) else (box,)
+        if len(slices) > len(self.shape) or not all(isinstance(each, slice) and each.step in (None, 1) for each in slices):
+            raise ValueError(f"a box of the costs has at most one slice for each axis, with no step, unlike {box}")
+        spans = [range(length)[each] for length, each in zip(self.shape, slices + (slice(None),) * 3)]
+        return [span.start for span in spans], [span.start + len(span) for span in spans]
 
     def _widths(self, ghost: Ghost) -> list[tuple[int, int]]:
         pairs = (np.broadcast_to(width, 2) for width in self._for_each_axis(ghost, "ghost"))

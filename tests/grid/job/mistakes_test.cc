@@ -88,6 +88,11 @@ TEST(GridMistakes, InTheOptionsAreRefused) {
     return halyard_grid_create(HALYARD_WORLD, &options, &grid);
   };
   EXPECT_REFUSED(create([](auto& o) { o.size = 0; }), "sizeof(halyard_grid_options)");
+  EXPECT_REFUSED(create([](auto& o) { o.cost_count = 1; }), "the costs must be a list");
+  const auto as_with_an_older_header = [](auto& o) {
+    o.cost_count = 1, o.size = offsetof(halyard_grid_options, costs);
+  };
+  EXPECT_EQ(create(as_with_an_older_header), HALYARD_OK);
   EXPECT_REFUSED(create([](auto& o) { o.dimensions = 4; }), "1, 2 or 3 dimensions");
   EXPECT_REFUSED(create([](auto& o) { o.cells[1] = 0; }), "0 cells along the second axis");
   EXPECT_REFUSED(create([](auto& o) { o.cells[2] = 5; }), "describe the third axis");
