@@ -61,10 +61,9 @@ void Grid::commit() {
     plan_ = plan_exchange(decomposition_, self, fields_);
     chosen_.reserve(fields_.size());
   });
-  const auto compare = [self, description = GridDescription(decomposition_, fields_)](ControlExchange& control) {
-    description.require_agreement(control, self);
-  };
-  halo_ = &Halo::create(group_, edges_of(plan_, fields_), compare);
+  const GridDescription description(decomposition_, fields_);
+  const auto explain = [self, description](ControlExchange& control) { description.name_difference(control, self); };
+  halo_ = &Halo::create(group_, edges_of(plan_, fields_), {description.digest(), explain});
 }
 
 void Grid::close() {

@@ -94,11 +94,7 @@ void GridDescription::compare(const Properties& properties, ControlExchange& con
   }
 }
 
-void GridDescription::require_agreement(ControlExchange& control, Member self) const {
-  std::array<uint64_t, 2> digests{digest(), ~digest()};
-  control.maximum(digests);
-  if (digests[0] == ~digests[1]) return;
-
+void GridDescription::name_difference(ControlExchange& control, Member self) const {
   compare(grid_, control, self);
   std::array<uint64_t, 1> fewest{~uint64_t{fields_.size()}};
   control.maximum(fewest);

@@ -13,9 +13,10 @@ class GridDescription {
  public:
   GridDescription(const Decomposition& decomposition, std::span<const Field> fields);
 
+  uint64_t digest() const;
   // Collective. Throws HALYARD_MISMATCH at every member unless all have the same description. The message names the
-  // first property that differs, and two members that disagree about it. If they agree, it takes one round.
-  void require_agreement(ControlExchange& control, Member self) const;
+  // first property that differs, and two members that disagree about it.
+  void name_difference(ControlExchange& control, Member self) const;
 
  private:
   // How a message shows a value.
@@ -29,7 +30,6 @@ class GridDescription {
 
   static Properties describe(const Decomposition& decomposition);
   static Properties describe(const Field& field, size_t index);
-  uint64_t digest() const;
   static std::string show(Format format, uint64_t value);
   static void compare(const Properties& properties, ControlExchange& control, Member self);
 

@@ -17,9 +17,12 @@ namespace halyard {
 
 class Halo final : public Attachment {
  public:
-  // Compares what an object that is built on the halo, such as a grid, was told at each member. It runs at every member
-  // before the edges are matched, and throws at all of them or at none. A plain halo object has none.
-  using Compare = std::function<void(ControlExchange&)>;
+  // What an object that is built on the halo, such as a grid, was told at this member. A plain halo object has none.
+  struct Compare {
+    uint64_t digest;
+    // If the members' digests differ, it runs at each before the edges are matched, and throws at all or at none.
+    std::function<void(ControlExchange&)> explain;
+  };
   // These are lent each selected section that is not empty, of each edge that has a neighbour. The memory may serve
   // another section as soon as they return, so that it never leaves the cache.
   using Pack = FunctionRef<void(size_t edge, size_t section, ByteSpan)>;
@@ -89,8 +92,9 @@ class Halo final : public Attachment {
   };
 
   // halo_set_up.cc
-  void open();
-  void agree_on_features(ControlExchange& control);
+  struct Features;
+  Features offer_features();
+  void open(const Features& anywhere);
   void exchange_destinations(ControlExchange& control);
   Destination own_destination(size_t edge) const;
   void announce_departure();

@@ -9,16 +9,24 @@
 
 namespace halyard {
 
+// Members merge these by taking the maximum of each word, in the round that checks the call.
+struct Halo::Features {
+  uint64_t failed_rank_plus_one, is_grid, is_plain, compresses, nonce, digest, complement_of_digest;
+};
+
 Halo& Halo::create(Group& group, std::vector<HaloEdge> edges, Compare compare) {
   std::unique_ptr<Halo> halo;
-  const std::exception_ptr fault =
-      capture_error([&] { halo = std::make_unique<Halo>(group, std::move(edges), std::move(compare)); });
+  Features features{};
+  const std::exception_ptr fault = capture_error([&] {
+    halo = std::make_unique<Halo>(group, std::move(edges), std::move(compare));
+    features = halo->offer_features();
+  });
   try {
-    Rank failed_rank = fault ? group.agent().self().rank : kNoRank;
-    const ByteSpan note = writable_bytes_of(failed_rank);
-    allreduce(group, {CollectiveCall::kHaloCreate}, built_in_reduction(HALYARD_INT32, HALYARD_MAX), note, note);
-    throw_if_any_failed(fault, failed_rank, "halyard_halo_create");
-    halo->open();
+    if (fault) features.failed_rank_plus_one = group.agent().self().rank + 1U;
+    const ByteSpan words = writable_bytes_of(features);
+    allreduce(group, {CollectiveCall::kHaloCreate}, built_in_reduction(HALYARD_UINT64, HALYARD_MAX), words, words);
+    throw_if_any_failed(fault, static_cast<Rank>(features.failed_rank_plus_one) - 1, "halyard_halo_create");
+    halo->open(features);
   } catch (...) {
     // A neighbour for whom the call ended well may be sending already.
     if (halo && group.state().is_broken()) halo->retire();
@@ -85,8 +93,10 @@ Halo::Halo(Group& group, std::vector<HaloEdge> edges, Compare compare)
   scratch_ = PrivatePages(longest);
 }
 
-void Halo::open() {
+void Halo::open(const Features& anywhere) {
   Agent& agent = group_.agent();
+  sequence_ = anywhere.nonce;
+  if (!anywhere.compresses) compression_.reset();
   agent.recorder().note_progress({topic_, 0});
   std::ranges::sort(send_order_, {}, [&](size_t edge) {
     const Rank rank = edges_[edge].rank;
@@ -95,8 +105,9 @@ void Halo::open() {
   group_.collectively([&](AbortCheck abort_check) {
     ControlExchange control(agent, group_.members(), mix(group_.state().id(), CollectiveCall::kHaloCreate),
                             abort_check);
-    agree_on_features(control);
-    if (compare_) compare_(control);
+    if (anywhere.is_grid && anywhere.is_plain)
+      fail(HALYARD_MISMATCH, "some members made a grid where others made a halo object; make them in the same order");
+    if (anywhere.digest != ~anywhere.complement_of_digest) compare_.explain(control);
     match_edges(descriptions_, group_.members(), control);
     control.connect(neighbours_);
     exchange_destinations(control);
@@ -105,19 +116,16 @@ void Halo::open() {
   group_.groups().note_tree_connected(group_);
 }
 
-void Halo::agree_on_features(ControlExchange& control) {
+Halo::Features Halo::offer_features() {
   std::vector<Rank> ranks(edges_.size());
   std::ranges::transform(edges_, ranks.begin(), &Edge::rank);
   compression_.emplace(group_.agent(), descriptions_, ranks);
-
-  std::array<uint64_t, 4> anywhere{compare_ != nullptr, compare_ == nullptr, compression_->offers_any(),
-                                   control.propose_nonce()};
-  control.maximum(anywhere);
-  const auto [any_grid, any_plain, any_compression, nonce] = anywhere;
-  sequence_ = nonce;
-  if (any_grid && any_plain)
-    fail(HALYARD_MISMATCH, "some members made a grid where others made a halo object; make them in the same order");
-  if (!any_compression) compression_.reset();
+  return {.is_grid = compare_.explain != nullptr,
+          .is_plain = compare_.explain == nullptr,
+          .compresses = compression_->offers_any(),
+          .nonce = mix(topic_, group_.agent().self().rank, now().time_since_epoch().count()),
+          .digest = compare_.digest,
+          .complement_of_digest = ~compare_.digest};
 }
 
 // Each member sends its destinations in the order of their receive tags, which is the order of the sender's send tags.
