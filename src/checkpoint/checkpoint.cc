@@ -87,14 +87,30 @@ uint64_t Checkpoint::restore(Use use) {
   const bool is_lost = loaded.origin == HALYARD_ORIGIN_LOST;
   const bool starts = !loaded.state && use == Use::kInLoop && (!is_lost || options_.start_again_if_lost);
   Agreement agreement(group(), loaded.error);
-  follow_placement(agreement, loaded);  // a restore that is refused changes no member's memory
+  // On a large job each round costs as much as several steps, so the members ask all that they can in one.
+  const archive::Layout& found = layout_found(loaded);
+  struct {
+    uint64_t has_other_homes, has_unmarked_bytes;
+    Resumption::Vote saver;
+    uint64_t has_left_initial_state = 0;
+  } words{!found.homes().empty() && found.homes() != storage_->layout().homes(), found.has_unmarked_bytes(),
+          Resumption::Vote::of(loaded)};
+  if (start != Start::kFromTheTop)
+    agreement.attempt([&] { words.has_left_initial_state = has_left_initial_state(starts, is_lost); });
+  agreement.maximum(words);
+  // A restore that is refused changes no member's memory.
+  if (words.has_other_homes && words.has_unmarked_bytes) follow_placement(agreement, found);
   // A saved initial state may be of an earlier job's input.
-  const bool renews = start != Start::kFromTheTop && vouch_for_initial_state(agreement, starts, is_lost) &&
-                      start == Start::kBeforeARejoin && loaded.origin == HALYARD_ORIGIN_START;
+  const bool renews =
+      !words.has_left_initial_state && start == Start::kBeforeARejoin && loaded.origin == HALYARD_ORIGIN_START;
   const bool saves_start = renews || (starts && start != Start::kFromTheTop);
   Resumption resumption(session_, options_, storage_->layout().provenance(), are_inputs_declared_);
-  if (loaded.state && !renews) resumption.judge(agreement, loaded);
-  if (loaded.state && !renews) files_.compare(agreement, loaded.notes, !loaded.recut.empty());
+  if (loaded.state && !renews)
+    refusing_for_good(session_.agent(), [&] {
+      agreement.attempt([&] { resumption.judge(loaded, words.saver); });
+      files_.compare(agreement, loaded.notes, !loaded.recut.empty());
+      agreement.maximum_of_each({});
+    });
   levels_.on_restored(storage_->earlier_exchanges(), loaded.step,
                       loaded.state && loaded.layout ? loaded.layout->turn() : 0,
                       world_incarnation == 0 && loaded.origin == HALYARD_ORIGIN_DIRECTORY);
@@ -133,15 +149,12 @@ uint64_t Checkpoint::restore(Use use) {
   return present_step_;
 }
 
+const archive::Layout& Checkpoint::layout_found(const Storage::Loaded& loaded) const {
+  return loaded.state && loaded.layout && loaded.recut.empty() ? *loaded.layout : storage_->layout();
+}
+
 // Collective.
-void Checkpoint::follow_placement(Agreement& agreement, const Storage::Loaded& loaded) {
-  const archive::Layout& own = storage_->layout();
-  const archive::Layout& found = loaded.state && loaded.layout && loaded.recut.empty() ? *loaded.layout : own;
-  struct {
-    uint64_t has_other_homes, has_unmarked_bytes;
-  } words{!found.homes().empty() && found.homes() != own.homes(), found.has_unmarked_bytes()};
-  agreement.maximum(words);
-  if (!words.has_other_homes || !words.has_unmarked_bytes) return;
+void Checkpoint::follow_placement(Agreement& agreement, const archive::Layout& found) {
   agreement.attempt([&] {
     registry_.placement.follow(group(), found.homes());
     storage_->set_homes(registry_.placement.homes(session_.agent()));
@@ -149,24 +162,20 @@ void Checkpoint::follow_placement(Agreement& agreement, const Storage::Loaded& l
   agreement.maximum_of_each({});
 }
 
-// Collective. Returns whether every member's memory is as its set-up has made it. Throws if the loop `starts` from
-// memory that is not the initial state. An inner loop's is made anew by the loop around it.
-bool Checkpoint::vouch_for_initial_state(Agreement& agreement, bool starts, bool is_lost) {
-  uint64_t was_left = 0;
-  agreement.attempt([&] {
-    const bool is_inner = options_.place.names != 0;
-    if (!session_.agent().settings().will_rejoin || (is_inner && !options_.start_again_if_lost)) return;
-    was_left = initial_state::was_left(stored_object());
-    if (!was_left)
-      initial_state::note(stored_object(), memory_);
-    else if (starts && (is_lost || !is_inner) && !initial_state::is_in(stored_object(), memory_))
-      fail(HALYARD_NO_CHECKPOINT,
-           "the checkpoint {}, and the memory no longer holds the initial state; to start again, set that "
-           "state anew after halyard_rejoin",
-           is_lost ? "has been lost" : "was destroyed or never saved");
-  });
-  agreement.maximum(was_left);
-  return !was_left;
+// Whether this member's memory is no longer as its set-up has made it. Throws if the loop `starts` from memory that is
+// not the initial state. An inner loop's is made anew by the loop around it.
+bool Checkpoint::has_left_initial_state(bool starts, bool is_lost) {
+  const bool is_inner = options_.place.names != 0;
+  if (!session_.agent().settings().will_rejoin || (is_inner && !options_.start_again_if_lost)) return false;
+  const bool was_left = initial_state::was_left(stored_object());
+  if (!was_left)
+    initial_state::note(stored_object(), memory_);
+  else if (starts && (is_lost || !is_inner) && !initial_state::is_in(stored_object(), memory_))
+    fail(HALYARD_NO_CHECKPOINT,
+         "the checkpoint {}, and the memory no longer holds the initial state; to start again, set that "
+         "state anew after halyard_rejoin",
+         is_lost ? "has been lost" : "was destroyed or never saved");
+  return was_left;
 }
 
 // What held the state is freed before the spare snapshot is made.
@@ -196,6 +205,7 @@ Checkpoint::Start Checkpoint::begin(Use use) {
     IdentityVote identity;
     uint64_t follows_a_loop, will_rejoin, is_symmetric = 0, declares_inputs = 0;
     WishVote wish{};
+    DeclaredInputs::Vote inputs{};
   } words{Unanimous(mix(options_.digest(), use)), IdentityVote(session_, options_),
           use == Use::kInLoop && registry_.identities.begin_loop(),
           use == Use::kInLoop && agent.settings().will_rejoin};
@@ -225,13 +235,14 @@ Checkpoint::Start Checkpoint::begin(Use use) {
       return is_symmetric_ && is_open() &&
              (rehearsal_ || (interval == 0 ? pacer_->has_order_for_next_call() : (present_step_ + 1) % interval == 0));
     });
+    words.inputs = options_.inputs->begin_to_read(session_);
   });
   agreement.maximum(words);
   if (!words.options.holds())
     fail_different_options(agreement, agent.self().rank, own_options == words.options.greatest);
   words.identity.combine_commands(agreement, session_, options_);
   if (storage) session_.set_stored(words.identity.result(session_, options_));
-  if (storage && words.declares_inputs) options_.inputs->read(agreement, session_);
+  if (storage && words.declares_inputs) options_.inputs->finish_reading(agreement, session_, words.inputs);
   if (storage) storage->set_provenance(options_.inputs->provenance(session_.launch().job));
   if (storage) storage->set_wish(words.wish);
   if (storage) storage_ = std::move(storage);

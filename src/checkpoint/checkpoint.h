@@ -86,9 +86,10 @@ class Checkpoint {
 
   bool is_open() const { return seat_ && pacer_; }
   Start begin(Use use);
-  void follow_placement(Agreement& agreement, const Storage::Loaded& loaded);
+  const archive::Layout& layout_found(const Storage::Loaded& loaded) const;
+  void follow_placement(Agreement& agreement, const archive::Layout& found);
   void take_state(Storage::Loaded& loaded);
-  bool vouch_for_initial_state(Agreement& agreement, bool starts, bool is_lost);
+  bool has_left_initial_state(bool starts, bool is_lost);
   void open(Use use);
   // Runs a call that needs an open object. An error that is this member's alone breaks the group.
   void in_session(FunctionRef<void()> body);

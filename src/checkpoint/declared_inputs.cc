@@ -57,6 +57,22 @@ struct SharedReading {
   bool has_settled = listing.time_to_settle() == 0s;
 };
 
+// Returns those that are too large for that.
+std::vector<SharedReading> read_alone(std::span<Input> inputs, const Settings& settings) {
+  std::vector<SharedReading> readings;
+  for (Input& input : inputs) {
+    InputListing listing(input.path);
+    input.bytes = listing.bytes();
+    if (input.bytes <= kInputBytesReadAlone)
+      input.sum = listing.read_share(0, 1, [] {});
+    else if (const std::optional<InputSum> known = KnownSums::of_process().find(listing.stamp(), settings))
+      input.sum = *known;
+    else
+      readings.push_back({&input, std::move(listing)});
+  }
+  return readings;
+}
+
 // The same for all who have the very same files. Only a server's file is known to be its namesakes on other hosts.
 uint64_t team_of(const SharedReading& reading, const Session& session) {
   const std::string& path = reading.input->path;
@@ -117,37 +133,36 @@ void DeclaredInputs::note(const std::string& path) {
   if (path != archive::kNoInput && std::ranges::count(inputs_, whole, &Input::path) == 0) inputs_.push_back({whole});
 }
 
-void DeclaredInputs::read(Agreement& agreement, const Session& session) {
+DeclaredInputs::Vote DeclaredInputs::begin_to_read(const Session& session) {
   const Settings& settings = session.agent().settings();
   const OwnWork work(session);
-  std::vector<SharedReading> readings;
-  agreement.attempt([&] {
-    for (Input& input : std::span(inputs_).subspan(known_)) {
-      InputListing listing(input.path);
-      input.bytes = listing.bytes();
-      if (input.bytes <= kInputBytesReadAlone)
-        input.sum = listing.read_share(0, 1, [] {});
-      else if (const std::optional<InputSum> known = KnownSums::of_process().find(listing.stamp(), settings))
-        input.sum = *known;
-      else
-        readings.push_back({&input, std::move(listing)});
-    }
-  });
-  uint64_t most = readings.size();
-  agreement.maximum(most);
-  if (most > 0) read_in_teams(agreement, session, readings, most);
+  if (!read_alone(std::span(inputs_).subspan(known_), settings).empty()) return {.needs_others = 1};
+  return {.lists = check_what_was_read(settings)};
+}
 
-  agreement.attempt([&] {
-    compare_with_survey(settings);
-    if (!settings.trust_inputs)
-      std::ranges::for_each(std::span(inputs_).subspan(known_), require_unchanged_since_the_start);
-  });
+Unanimous DeclaredInputs::check_what_was_read(const Settings& settings) const {
+  compare_with_survey(settings);
+  if (!settings.trust_inputs)
+    std::ranges::for_each(std::span(inputs_).subspan(known_), require_unchanged_since_the_start);
+  return Unanimous(archive::digest_of_inputs(inputs_));
+}
+
+void DeclaredInputs::finish_reading(Agreement& agreement, const Session& session, Vote vote) {
+  if (vote.needs_others) {
+    const Settings& settings = session.agent().settings();
+    const OwnWork work(session);
+    std::vector<SharedReading> readings;
+    agreement.attempt([&] { readings = read_alone(std::span(inputs_).subspan(known_), settings); });
+    uint64_t most = readings.size();
+    agreement.maximum(most);
+    if (most > 0) read_in_teams(agreement, session, readings, most);
+    agreement.attempt([&] { vote.lists = check_what_was_read(settings); });
+    agreement.maximum(vote.lists);
+  }
   const uint64_t own = archive::digest_of_inputs(inputs_);
-  Unanimous lists(own);
-  agreement.maximum(lists);
   known_ = inputs_.size();
   all_inputs_ = own;
-  if (lists.holds()) return;
+  if (vote.lists.holds()) return;
   const std::vector<uint64_t> each = gather_words(agreement, session.group().members(), {&own, 1});
   all_inputs_ = 0;
   for (const uint64_t list : std::set(each.begin(), each.end())) all_inputs_ += list;

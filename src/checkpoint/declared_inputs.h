@@ -5,6 +5,7 @@
 
 #include "archive/part.h"
 #include "base/settings.h"
+#include "checkpoint/session/unanimous.h"
 
 namespace halyard::checkpoint {
 
@@ -20,12 +21,20 @@ class DeclaredInputs {
   // It is true, too, if the program has said that there are none.
   bool are_declared() const { return are_declared_; }
 
-  // Collective, if any member has some. Members that name one large file each read a share of it.
-  void read(Agreement& agreement, const Session& session);
+  // Members merge these by taking the maximum of each word.
+  struct Vote {
+    uint64_t needs_others = 0;  // members that name one large file each read a share of it
+    Unanimous lists{};
+  };
+  // Reads what this member can by itself.
+  Vote begin_to_read(const Session& session);
+  // Collective, with the merged vote. It takes no round if all have the same inputs, and have read them.
+  void finish_reading(Agreement& agreement, const Session& session, Vote vote);
   archive::Provenance provenance(JobId job) const { return {job, all_inputs_, inputs_}; }
 
  private:
   void note(const std::string& path);
+  Unanimous check_what_was_read(const Settings& settings) const;
   void compare_with_survey(const Settings& settings) const;
 
   archive::Inputs inputs_;

@@ -39,44 +39,34 @@ class MarksAtExit {
 
 }  // namespace
 
-void Resumption::judge(Agreement& agreement, const Storage::Loaded& loaded) {
+Resumption::Vote Resumption::Vote::of(const Storage::Loaded& loaded) {
+  if (!loaded.layout) return {};
+  return {true, loaded.layout->provenance().job, loaded.layout->provenance().all_inputs};
+}
+
+void Resumption::judge(const Storage::Loaded& loaded, const Vote& found) {
+  if (!found.exists) return;  // it is this process's own snapshot
   const archive::Provenance saved = loaded.layout ? loaded.layout->provenance() : archive::Provenance();
   const bool is_same_work = session_.stored().is_same_work;
   const auto refuse = [&](const std::string& words) {
     fail(HALYARD_MISMATCH, "the checkpoint of step {} {}", loaded.step, words);
   };
-  struct {
-    uint64_t exists, job, all_inputs;
-  } found{loaded.layout.has_value(), saved.job, saved.all_inputs};
-  try {
-    agreement.maximum(found);
-    if (!found.exists) return;  // it is this process's own snapshot
-    // A script may run one program twice in a job.
-    const bool is_earlier = found.job != own_.job || (world_incarnation == 0 && loaded.is_from_files);
-    agreement.attempt([&] {
-      if (found.all_inputs == 0) return;
-      const auto words = other_input({found.job, found.all_inputs, saved.inputs}, !loaded.recut.empty());
-      if (words && !is_earlier) refuse(*words + "; it was changed while the job ran, so put it back, or start afresh");
-      if (words && !is_same_work) refuse(fmt::format("{}. {}", *words, archive::kCureForOtherInput));
-      if (words)
-        session_.warn(
-            fmt::format("the checkpoint of step {} {}; HALYARD_SAME_WORK lets it go on", loaded.step, *words));
-    });
-    const bool has_no_input = are_inputs_declared_ && own_.all_inputs == 0;
-    if (is_earlier && found.all_inputs == 0 && !has_no_input) unchecked_saver_ = found.job, step_ = loaded.step;
-    agreement.attempt([&] {
-      if (unchecked_saver_ && !is_same_work && !session_.stored().command.is_described && is_finished())
-        refuse(
-            "is of a job that has finished, and nothing shows that the input is still the same. To start afresh, "
-            "empty the directory or give another. To go on from it, run this with HALYARD_SAME_WORK=on. A job that "
-            "declares its input, as with halyard run --input, needs neither");
-    });
-    agreement.maximum_of_each({});
-  } catch (const Error& error) {
-    if (error.status() == HALYARD_MISMATCH)
-      session_.agent().bootstrap().report({.kind = Report::Kind::kMustNotRestart}, {});
-    throw;
+  // A script may run one program twice in a job.
+  const bool is_earlier = found.job != own_.job || (world_incarnation == 0 && loaded.is_from_files);
+  if (found.all_inputs != 0) {
+    const auto words = other_input({found.job, found.all_inputs, saved.inputs}, !loaded.recut.empty());
+    if (words && !is_earlier) refuse(*words + "; it was changed while the job ran, so put it back, or start afresh");
+    if (words && !is_same_work) refuse(fmt::format("{}. {}", *words, archive::kCureForOtherInput));
+    if (words)
+      session_.warn(fmt::format("the checkpoint of step {} {}; HALYARD_SAME_WORK lets it go on", loaded.step, *words));
   }
+  const bool has_no_input = are_inputs_declared_ && own_.all_inputs == 0;
+  if (is_earlier && found.all_inputs == 0 && !has_no_input) unchecked_saver_ = found.job, step_ = loaded.step;
+  if (unchecked_saver_ && !is_same_work && !session_.stored().command.is_described && is_finished())
+    refuse(
+        "is of a job that has finished, and nothing shows that the input is still the same. To start afresh, "
+        "empty the directory or give another. To go on from it, run this with HALYARD_SAME_WORK=on. A job that "
+        "declares its input, as with halyard run --input, needs neither");
 }
 
 // After a recut, the part that this member has read may be any other's.

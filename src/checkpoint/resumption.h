@@ -5,7 +5,6 @@
 // restored with a note.
 #pragma once
 
-#include "checkpoint/session/agreement.h"
 #include "checkpoint/storage/storage.h"
 
 namespace halyard::checkpoint {
@@ -16,8 +15,14 @@ class Resumption {
   Resumption(const Session& session, const Options& options, archive::Provenance own, bool are_inputs_declared)
       : session_(session), options_(options), own_(std::move(own)), are_inputs_declared_(are_inputs_declared) {}
 
-  // Collective, before any memory is changed. It throws at every member, or at none.
-  void judge(Agreement& agreement, const Storage::Loaded& loaded);
+  // Of the job that saved the checkpoint. Members merge these by taking the maximum of each word.
+  struct Vote {
+    static Vote of(const Storage::Loaded& loaded);
+
+    uint64_t exists, job, all_inputs;
+  };
+  // Before any memory is changed. Throws if this member refuses the checkpoint.
+  void judge(const Storage::Loaded& loaded, const Vote& found);
   // Once every member goes on, from that or afresh.
   void accept() const;
 

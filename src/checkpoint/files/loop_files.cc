@@ -45,7 +45,6 @@ void LoopFiles::compare(Agreement& agreement, const archive::NotesOfParts& saved
   if (found_.notes) found_.own = found_.notes->files;
   if (is_recut) share_after_recut(agreement, saved);
   agreement.attempt([&] { files_.compare(session_.agent(), found_, [&] { session_.check(); }); });
-  refusing_for_good(session_.agent(), [&] { agreement.maximum_of_each({}); });
 }
 
 // Any member may now be the one that opens a file. One of a rank that has gone, which none opens, keeps its tail.

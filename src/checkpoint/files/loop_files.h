@@ -13,7 +13,7 @@ class LoopFiles {
   LoopFiles(const LoopFiles&) = delete;
   ~LoopFiles() { leave(); }
 
-  // Collective. Throws at every member if some file is not as the checkpoint has noted it.
+  // Collective. It leaves an error with the agreement if some file is not as the checkpoint has noted it.
   void compare(Agreement& agreement, const archive::NotesOfParts& saved, bool is_recut);
   // After that, unless the loop starts from its initial state.
   void restore(uint64_t step);
