@@ -379,7 +379,13 @@ std::optional<Entry> WorldPlan::call_the_roll() const {
     if (!member || (is_heard && situation_.survey.of(host)->version >= world_.closed_in)) continue;
     if (!losses) losses.emplace();
     const bool is_silent = !is_heard && situation_.since(situation_.leased_at(host)) >= situation_.periods.silence;
-    if (situation_.is_settled() && waited >= (is_silent ? kRollCall : situation_.periods.long_silence))
+    const auto has_missed_it = [&](const WorldReport* each) { return each->silent.contains(host); };
+    const bool is_replaceable =
+        is_silent && std::ranges::any_of(reports_, has_missed_it) && situation_.has_free_spare();
+    const Duration patience = is_replaceable ? kRollCallAfterVerdict
+                              : is_silent    ? kRollCall
+                                             : situation_.periods.long_silence;
+    if (situation_.is_settled() && waited >= patience)
       losses->push_back(Departure{host, member->index, true, record_.version + 1});
   }
   return losses;

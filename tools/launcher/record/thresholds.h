@@ -40,9 +40,11 @@ constexpr size_t kAnswersKept = 256;          // departures, and refusals
 constexpr size_t kFullBatchBytes = size_t{2} << 20;
 constexpr size_t kLongestReportOrEntry = size_t{12} << 20;
 
-// A host that has just been cut off, or paused, gets this long to answer a roll call or a new leader. The first costs
-// nothing, since a lost host's processes take longer to end.
+// A host that has just been cut off, or paused, gets this long to answer a roll call or a new leader.
 constexpr Duration kRollCall = 500ms;
+// One that the ranks too have missed for the failure timeout gets less, if a spare is free. The new ranks can then
+// connect while its lease runs out.
+constexpr Duration kRollCallAfterVerdict = 100ms;
 constexpr Duration kToFindNewLeader = 1s;
 constexpr Duration kForBetterAccount = 500ms;  // when only the consequences of a failure have been reported
 // A rank has its own error within 3 s of a fault, and no verdict on it comes in under 2 s.
