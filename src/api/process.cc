@@ -165,6 +165,8 @@ Process::Process(Settings settings, Fd heap, const SharedData& shared_data, std:
   for (Rank rank = 0; rank < agent_.size(); ++rank)
     has_python_rank_ |= agent_.view().endpoint(rank).compares_types() == kPython;
   if (agent_.self().rank == 0 && world_incarnation == 0 && !finalized) agent_.settings().warn_of_misspellings();
+  // Ahead of the last round, so that no rank returns before every host has let its own through.
+  agent_.bootstrap().await_admission();
   try {
     // This process has joined by now, so a failure is for its next call to report.
     completes_without_failure([&] {

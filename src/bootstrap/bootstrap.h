@@ -98,6 +98,8 @@ class Bootstrap {
   virtual AddressList addresses() = 0;
   // Gives this process's endpoint, whose host and incarnation are ignored, and waits for everyone's.
   virtual Job exchange(const Endpoint& mine, Time deadline) = 0;
+  // After that, before the program is let go on: waits until no process of an earlier incarnation can be left.
+  virtual void await_admission() {}
   // These two may be called from any thread, and never throw.
   virtual void report(const Report& report, const Fd& attachment) = 0;
   virtual void abort(int exit_status) = 0;

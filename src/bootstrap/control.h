@@ -77,6 +77,13 @@ static_assert(std::has_unique_object_representations_v<Report>, "padding would b
 // The launcher's answer to an endpoint. With HALYARD_OK it carries a descriptor, the sealed table of every rank's
 // endpoint, and a second copy follows that carries the LauncherPage.
 struct Welcome {
+  // While old ranks may still be running, the new ones get the table early, and can connect to each other.
+  enum class Kind : uint32_t {
+    kWhole,
+    kEarly,      // halyard_init must not return before one of the next kind, or a refusal
+    kAdmission,  // it comes alone, and carries nothing
+  };
+
   halyard_status status = HALYARD_OK;
   Rank rank = kNoRank;
   JobId job = 0;                    // this incarnation's
@@ -92,8 +99,9 @@ struct Welcome {
   uint32_t seconds_run = 0;         // since the world's first start
   uint32_t hosts = 0;               // how many the incarnation runs on
   uint32_t spans_a_cut = 0;         // an earlier task has found two of them cut from each other
-  Verdict verdict;                  // with HALYARD_PEER_FAILED
-  std::array<char, 248> reason{};   // with any other failure; ends in a zero
+  Kind kind = Kind::kWhole;
+  Verdict verdict;                 // with HALYARD_PEER_FAILED
+  std::array<char, 248> reason{};  // with any other failure; ends in a zero
 };
 
 // PMIX_NAMESPACE begins with this where our launcher is the server.

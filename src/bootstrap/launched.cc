@@ -121,6 +121,7 @@ class Launched final : public Bootstrap {
            pidfd);
     // Only the launcher knows when the next incarnation begins, and it counts the timeout from then.
     const Welcome welcome = await_welcome(is_rejoining_ ? kNever : deadline);
+    if (welcome.kind == Welcome::Kind::kEarly) admission_due_ = deadline;
     if (pidfd) lifeline_.emplace(control_);
     launch_ = {.job = welcome.lasting_job,
                .page = reinterpret_cast<const LauncherPage*>(page_.data()),
@@ -143,6 +144,10 @@ class Launched final : public Bootstrap {
     check_ip_version(job, mine);
     if (job.endpoints.size() == 1) take_exit_inside_mpi_abort_for_abort();
     return job;
+  }
+
+  void await_admission() override {
+    if (Fd nothing; admission_due_) await_answer(*std::exchange(admission_due_, std::nullopt), nothing);
   }
 
   // The failure detector must not wait for a stopped launcher. Only a report that an exit may follow is waited for.
@@ -171,7 +176,8 @@ class Launched final : public Bootstrap {
     return {reinterpret_cast<const Endpoint*>(table_.data()), table_.size() / sizeof(Endpoint)};
   }
 
-  Welcome await_welcome(Time deadline) {
+  // Throws if it is a refusal.
+  Welcome await_answer(Time deadline, Fd& attachment) {
     if (!await_answer_in_start_up(control_.get(), deadline)) {
       report({.kind = Kind::kOverdue}, {});
       if (!await_socket(control_.get(), POLLIN, now() + kLauncherTimeout))
@@ -179,14 +185,21 @@ class Launched final : public Bootstrap {
              "the launcher did not answer within HALYARD_STARTUP_TIMEOUT; it may be stopped, or of another version");
     }
     Welcome welcome;
-    Fd table;
-    if (!receive_packet(control_, writable_bytes_of(welcome), table))
+    if (!receive_packet(control_, writable_bytes_of(welcome), attachment))
       fail(HALYARD_LAUNCH_FAILED, "the launcher has gone, or belongs to another version of Halyard");
     welcome.reason.back() = 0;
     if (welcome.status == HALYARD_PEER_FAILED) throw Error(welcome.verdict);
     if (welcome.status == HALYARD_MISMATCH)
       fail_for_other_program(Error(welcome.status, welcome.reason.data()), program_);
     if (welcome.status != HALYARD_OK) throw Error(welcome.status, welcome.reason.data());
+    return welcome;
+  }
+
+  Welcome await_welcome(Time deadline) {
+    Fd table;
+    Welcome welcome = await_answer(deadline, table);
+    // That is for an earlier halyard_init, which has failed meanwhile.
+    if (welcome.kind == Welcome::Kind::kAdmission) welcome = await_answer(deadline, table);
     if (!table) fail(HALYARD_NO_RESOURCES, "no descriptor is free for the table of ranks; raise ulimit -n");
     table_ = Mapping(table, Mapping::Access::kRead);
     table = {};
@@ -210,6 +223,7 @@ class Launched final : public Bootstrap {
   ProgramMark mark_;
   Mapping table_;
   Mapping page_;
+  std::optional<Time> admission_due_;
   JobId job_ = 0;
   Rank rank_ = kNoRank;
   std::atomic<bool> has_heard_of_failure_ = false;

@@ -144,12 +144,17 @@ void RankProcess::note_start(pid_t member) {
 }
 
 void RankProcess::welcome(const Welcome& welcome, const Fd& table, const Fd& page) {
+  if (welcome.kind == Welcome::Kind::kAdmission) {
+    send_packet(control_, bytes_of(welcome));
+  } else {
+    send_packet(control_, bytes_of(welcome), &table);
+    send_packet(control_, bytes_of(welcome), &page);
+  }
+  if (welcome.kind == Welcome::Kind::kEarly) return;
   stage_ = Stage::kWelcomed;
   if (rejoin_ == Rejoin::kEntering) rejoin_ = Rejoin::kPromised;
   finalized_pid_ = 0;
   keeps_checkpoints_ = false;
-  send_packet(control_, bytes_of(welcome), &table);
-  send_packet(control_, bytes_of(welcome), &page);
 }
 
 void RankProcess::refuse(const Error& error) {

@@ -65,7 +65,9 @@ class RankProcess {
   void set_rejoin(Rejoin rejoin) { rejoin_ = rejoin; }
   // Its latest report of kEndpoint, and the answers to it. A refusal also answers an abort.
   const Report& application() const { return application_; }
+  // It goes on waiting after an early one.
   void welcome(const Welcome& welcome, const Fd& table, const Fd& page);
+  bool will_rejoin() const { return will_rejoin_; }
   void refuse(const Error& error);
 
   // One that cannot be caught goes to all that the rank has started, and any other to the child's group and the

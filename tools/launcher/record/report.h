@@ -50,7 +50,7 @@ struct WorldReport {
   enum class Phase : uint8_t {
     kStarting,
     kArrived,   // all have called halyard_init
-    kMet,       // they have been given the table of endpoints
+    kMet,       // they have been let through
     kFinished,  // all have exited with 0, and their output is written
   };
   enum class Readiness : uint8_t {

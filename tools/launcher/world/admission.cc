@@ -55,10 +55,14 @@ JobId Admission::job() const { return jobs_ <= 1 ? start_.job : mix(start_.job, 
 void Admission::update(bool may_admit) {
   if (!has_mpi_ && start_.can_restart && ranks_.use_mpi()) on_start_of_mpi();
   if (state_ == State::kAwaitingRanks && ranks_.count(is_waiting) == start_.ranks.size()) contribute();
-  if (state_ != State::kGathered || !may_admit) return;
-  state_ = State::kAwaitingRanks;
+  if (state_ == State::kGathered && !may_admit && std::exchange(may_connect_early_, false) && !find_mismatch()) {
+    state_ = State::kConnecting;
+    return welcome(Welcome::Kind::kEarly);
+  }
+  if (state_ < State::kGathered || !may_admit) return;
+  if (std::exchange(state_, State::kAwaitingRanks) == State::kConnecting) return welcome(Welcome::Kind::kAdmission);
   const std::optional<Error> mismatch = find_mismatch();
-  if (!mismatch) return welcome();
+  if (!mismatch) return welcome(Welcome::Kind::kWhole);
   for (auto& [rank, process] : ranks_.processes())
     if (is_waiting(process)) process.refuse(*mismatch);
 }
@@ -97,7 +101,7 @@ void Admission::contribute() {
     endpoint.launcher_id = launcher_id_of(host_.token);
     endpoint.incarnation = 0;
     own_.push_back({rank, process.application().failure_timeout_ms, endpoint, process.application().program,
-                    process.application().encrypts});
+                    process.application().encrypts != 0, process.will_rejoin()});
   }
   std::vector<Entry> entries = own_;
   for (Entry& entry : entries) entry.endpoint.addresses = as_advertised(host_.settings, entry.endpoint.addresses);
@@ -121,6 +125,8 @@ void Admission::on_gathered(mesh::Topic topic, const std::vector<Bytes>& parts) 
   std::ranges::sort(gathered_, {}, &Entry::rank);
   seconds_run_ = gather_.greatest(topic);
   state_ = State::kGathered;
+  // A process that rejoins takes its endpoint on to the next incarnation, if this one is closed before it is let in.
+  may_connect_early_ = !start_.world.stragglers.empty() && std::ranges::none_of(gathered_, &Entry::will_rejoin);
 }
 
 std::optional<Error> Admission::find_mismatch() const {
@@ -142,7 +148,7 @@ std::optional<Error> Admission::find_mismatch() const {
   return find_other_program(programs);
 }
 
-void Admission::welcome() {
+void Admission::make_table() {
   host_.relay.remove_job(job());
   ++jobs_;
   table_.clear();
@@ -151,7 +157,13 @@ void Admission::welcome() {
   for (const Entry& entry : own_) table_[entry.rank] = entry.endpoint;
   began_ = std::min(began_, now() - seconds_run_ * 1s);
   if (!has_mpi_) host_.relay.add_job(job(), table_);
-  const Fd table = sealed_table(table_);
+}
+
+void Admission::welcome(Welcome::Kind kind) {
+  const bool is_early = kind == Welcome::Kind::kEarly;
+  have_met_ |= !is_early;
+  Fd table;
+  if (kind != Welcome::Kind::kAdmission) make_table(), table = sealed_table(table_);
   const uint64_t folder = CommandIdentity::of("", {}).folder;
   Welcome welcome{.job = job(),
                   .lasting_job = start_.lasting_job,
@@ -165,7 +177,8 @@ void Admission::welcome() {
                   .restarts_in_a_row = start_.world.restarts_in_a_row,
                   .seconds_run = seconds_run_,
                   .hosts = static_cast<uint32_t>(start_.world.hosts().size()),
-                  .spans_a_cut = start_.spans_a_cut};
+                  .spans_a_cut = start_.spans_a_cut,
+                  .kind = kind};
   for (const Rank rank : start_.ranks) {
     welcome.rank = rank;
     RankProcess* process = ranks_.find(rank);
@@ -174,6 +187,7 @@ void Admission::welcome() {
       process->welcome(welcome, table, page_file_);
       continue;
     }
+    if (is_early) continue;
     if (waits) process->refuse(Error(HALYARD_LAUNCH_FAILED, "the job has begun with this rank's earlier halyard_init"));
     announce_exit(rank);
   }
@@ -181,7 +195,7 @@ void Admission::welcome() {
 
 void Admission::refuse_as_overdue(RankProcess& process) {
   if (process.stage() != RankProcess::Stage::kWaiting) return;
-  if (!is_waiting(process) || state_ == State::kGathered)
+  if (!is_waiting(process) || state_ >= State::kGathered)
     return process.refuse(Error(HALYARD_TIMED_OUT, "the job did not restart within HALYARD_STARTUP_TIMEOUT"));
   std::vector<uint32_t> late;
   for (const Rank rank : start_.ranks)
@@ -209,7 +223,7 @@ std::optional<Rank> Admission::awaited_in_vain() const {
   if (const std::optional<Rank> rank = gather_.absent(mesh::Topic::kPmix); rank && ranks_.pmix().fence_in_progress())
     return rank;
   const std::optional<Rank> rank = gather_.absent(mesh::Topic::kEndpoints);
-  return rank && state_ != State::kGathered && ranks_.count(is_waiting) > 0 ? rank : std::nullopt;
+  return rank && state_ < State::kGathered && ranks_.count(is_waiting) > 0 ? rank : std::nullopt;
 }
 
 void Admission::tell_ranks(std::span<const Verdict> verdicts) const {

@@ -15,7 +15,8 @@ class Admission {
   Admission(const Host& host, const Start& start, LocalRanks& ranks, Time& began, mesh::SharedBaseline baseline);
   ~Admission() { host_.relay.remove_job(job()); }
 
-  // Gives this host's endpoints once every rank waits, and welcomes them once it has the table and `may_admit`.
+  // Gives this host's endpoints once every rank waits, and lets them through once it has the table and `may_admit`.
+  // Until then they may use the table to connect.
   void update(bool may_admit);
   void refuse_as_overdue(RankProcess& process);
   void enter_barrier(Bytes puts) { gather_.contribute(mesh::Topic::kPmi, std::move(puts)); }
@@ -31,9 +32,10 @@ class Admission {
   void tell_ranks(std::span<const Verdict> verdicts) const;
 
   bool have_arrived() const { return !own_.empty(); }
-  bool have_met() const { return !table_.empty(); }
+  bool has_table() const { return !table_.empty(); }
+  bool have_met() const { return have_met_; }  // some have been let through
   uint32_t jobs_begun() const { return jobs_; }
-  // Of the latest job, once the ranks have met.
+  // Of the latest job, once there is a table.
   JobId job() const;
   const Endpoint& endpoint(Rank rank) const { return table_.at(rank); }
   // As MpiWatch takes them. Empty unless the ranks of a world that can restart have started MPI on several hosts.
@@ -49,14 +51,15 @@ class Admission {
     Bytes mpi_ports{};  // at the fence of an MPI_Init
     HALYARD_FIELDS(data, mpi_ports)
   };
-  enum class State : uint8_t { kAwaitingRanks, kGathering, kGathered };
+  enum class State : uint8_t { kAwaitingRanks, kGathering, kGathered, kConnecting };
   // What is gathered for each rank.
   struct Entry {
     Rank rank = kNoRank;
     uint32_t failure_timeout_ms = 0;
     Endpoint endpoint;
     ProgramMark program;
-    uint64_t encrypts = 0;
+    uint32_t encrypts = 0;
+    uint32_t will_rejoin = 0;
   };
 
   void contribute();
@@ -64,7 +67,8 @@ class Admission {
   void leave_fence(const std::vector<Bytes>& parts);
   void on_gathered(mesh::Topic topic, const std::vector<Bytes>& parts);
   std::optional<Error> find_mismatch() const;
-  void welcome();
+  void make_table();
+  void welcome(Welcome::Kind kind);
   void announce_exit(Rank rank, const std::optional<Verdict>& heard = {});
 
   const Host& host_;
@@ -72,6 +76,7 @@ class Admission {
   LocalRanks& ranks_;
   Time& began_;
   bool has_mpi_ = false;
+  bool have_met_ = false;
   std::vector<Bytes> addresses_;
   std::vector<Bytes> mpi_ports_;
   HostIndex number_;  // by which the ranks know this host; a task counts its own from 0, as a small job does
@@ -80,6 +85,7 @@ class Admission {
   Fd page_file_ = make_memory_file("halyard-flags", sizeof(LauncherPage) + cuts_.size() * sizeof(int64_t));
   Mapping page_{page_file_, Mapping::Access::kReadWrite};
   State state_ = State::kAwaitingRanks;
+  bool may_connect_early_ = false;
   std::vector<Entry> own_;  // with what only this host needs
   std::vector<Entry> gathered_;
   uint32_t seconds_run_ = 0;

@@ -102,7 +102,7 @@ void FaultFinder::on_report(RankProcess& process, const Report& report) {
 // Whether an exit is a failure is for that rank's launcher to say, since it has the exit status.
 void FaultFinder::on_verdict(RankProcess& witness, const Verdict& verdict) {
   const Rank rank = verdict.process.rank;
-  if (!start_.is_rank(rank) || !admission_.have_met()) return;
+  if (!start_.is_rank(rank) || !admission_.has_table()) return;
   const bool is_news = std::ranges::none_of(witnesses_, [&](const auto& each) { return each.second.heard == verdict; });
   if (rank != witness.rank())
     if (auto& heard = witnesses_[witness.rank()].heard; !heard || heard->process == verdict.process) heard = verdict;
