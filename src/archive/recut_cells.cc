@@ -32,8 +32,26 @@ int64_t take_field(const FieldShape& found, SavedPiece saved, const FieldShape& 
   return box.count();
 }
 
+// With one box on each side, a row is a dense array.
+int64_t take_rows(const Section& found, SavedPiece saved, const Section& wanted, ByteSpan state) {
+  const auto as_array = [](const Section& section) {
+    FieldShape array = section.shape;
+    array.first = section.boxes[0].low, array.extent = section.boxes[0].lengths(), array.origin = {};
+    return array;
+  };
+  const FieldShape from = as_array(found), to = as_array(wanted);
+  const CellBox box = from.array().overlap(found.shape.block()).overlap(to.array()).overlap(wanted.shape.block());
+  const size_t saved_row = row_bytes_of(found), row = row_bytes_of(wanted);
+  for (Piece rest = saved.piece; box.count() > 0 && !state.empty();
+       rest.offset += saved_row, state = state.subspan(row))
+    take_box(from, {saved.state, rest}, to, state, box);
+  return box.count();
+}
+
 // A cell that comes several times gets its values in the order in which they were saved.
 int64_t take_cells(const Section& found, SavedPiece saved, const Section& wanted, ByteSpan state) {
+  if (found.boxes.empty() || wanted.boxes.empty()) return 0;
+  if (found.boxes.size() == 1 && wanted.boxes.size() == 1) return take_rows(found, saved, wanted, state);
   std::multimap<Cells, size_t> offered;
   const size_t saved_row = for_each_cell(found, [&](const Cells& cell, bool is_in_block, size_t offset) {
     if (is_in_block) offered.emplace(cell, offset);

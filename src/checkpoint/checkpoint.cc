@@ -192,7 +192,7 @@ void Checkpoint::take_state(Storage::Loaded& loaded) {
   loaded.state = loaded.recut = ByteSpan();
   loaded.tail = Bytes();
   loaded.part = {};
-  loaded.buffer = Bytes();
+  loaded.buffer = {};
 }
 
 // Collective.

@@ -76,13 +76,12 @@ void FieldCodec::decode(std::span<const ByteSpan> runs, ByteView& coded, Functio
 }
 
 // The other entries come first, then the order of the coded ones, and then those.
-Bytes expand_state(const archive::Layout& layout, ByteView state, FunctionRef<void()> check) {
+void expand_state(const archive::Layout& layout, ByteView state, ByteSpan whole, FunctionRef<void()> check) {
   const auto take = [&](ByteSpan to) {
     if (state.size() < to.size()) fail(HALYARD_MISMATCH, "the checkpoint is shorter than the state");
     copy_bytes(state.first(to.size()), to);
     state = state.subspan(to.size());
   };
-  Bytes whole(layout.state_bytes());
   std::map<uint32_t, std::pair<FieldCodec, ByteSpan>> coded;
   ByteSpan rest = whole;
   for (uint32_t index = 0; const archive::Entry& entry : layout.entries()) {
@@ -100,7 +99,6 @@ Bytes expand_state(const archive::Layout& layout, ByteView state, FunctionRef<vo
     if (!field) fail(HALYARD_MISMATCH, "the checkpoint has other fields compressed");
     field.mapped().first.decode({&field.mapped().second, 1}, state, check);
   }
-  return whole;
 }
 
 }  // namespace halyard::checkpoint

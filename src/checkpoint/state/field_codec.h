@@ -28,7 +28,7 @@ class FieldCodec {
   size_t plane_bytes_ = 0;
 };
 
-// The whole of a state that KeptMemory has compressed, from its layout alone.
-Bytes expand_state(const archive::Layout& layout, ByteView state, FunctionRef<void()> check);
+// Writes out to `whole` a state that KeptMemory has compressed, from its layout alone.
+void expand_state(const archive::Layout& layout, ByteView state, ByteSpan whole, FunctionRef<void()> check);
 
 }  // namespace halyard::checkpoint

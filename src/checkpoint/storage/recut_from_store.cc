@@ -29,21 +29,22 @@ void Storage::recut_from_store(Loaded& loaded) {
   restored_file_ = {};
   loaded.part = {};
   loaded.notes.clear();
-  loaded.buffer.resize(layout_.state_bytes());
-  loaded.state = loaded.recut = loaded.buffer;
+  loaded.buffer = PrivatePages::huge(layout_.state_bytes());
+  loaded.state = loaded.recut = loaded.buffer.span().first(layout_.state_bytes());
   Loaded part;
-  Bytes expanded;
+  PrivatePages expanded;
   const auto read = [&](size_t member, archive::UsePart use) {
     const auto place = static_cast<Member>(member);
-    expanded = Bytes();
+    expanded = {};
     part = find_in_memory(true, session_.is_whole_job() ? place : members.rank_of(place));
     if (!part.state || !part.layout || part.count != loaded.count) return false;
     loaded.notes[member] = part.layout->notes();
     const size_t start = part.layout->preamble().size();
     archive::SavedState saved = part.part.from(start);
     if (part.part_bytes >= part.layout->part_bytes()) return use(*part.layout, saved), true;
-    expanded = expand_state(*part.layout, saved.at(0, part.part_bytes - start), [&] { session_.check(); });
-    return use(*part.layout, archive::SavedState(expanded)), true;
+    expanded = PrivatePages::huge(part.layout->state_bytes());
+    expand_state(*part.layout, saved.at(0, part.part_bytes - start), expanded.span(), [&] { session_.check(); });
+    return use(*part.layout, archive::SavedState(expanded.span())), true;
   };
   MessageCourier courier(session_);
   if (archive::recut(rounds, loaded.members, layout_, loaded.recut, read, loaded.gaps, &courier)) return;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/resumption.h"
+#include "base/private_pages.h"
 #include "checkpoint/session/store_call.h"
 #include "checkpoint/session/thresholds.h"
 #include "checkpoint/state/snapshots.h"
@@ -39,7 +40,7 @@ class Storage {
     bool is_sample = false;    // as in StoreAnswer
     ByteSpan recut;            // `state` again, if it has been cut anew and so has gaps
     archive::GapValues gaps;   // for those
-    Bytes buffer;              // may hold that
+    PrivatePages buffer;       // may hold that
   };
   // The same at every member.
   struct Saved {
