@@ -65,7 +65,8 @@ typedef struct halyard_grid_options {
   size_t cost_count;
 } halyard_grid_options;
 
-/* Cuts the grid into blocks. It needs no communication, and gives a rank the same block in every incarnation. */
+/* Cuts the grid into blocks. It needs no communication, and gives a rank the same block in every incarnation,
+ * unless the job is resized. */
 HALYARD_API halyard_status halyard_grid_create(halyard_group group, const halyard_grid_options* options,
                                                halyard_grid* grid);
 /* Collective over the group if the grid was committed. The object is gone whatever the status. */

@@ -90,7 +90,7 @@ HALYARD_API halyard_status halyard_size(int* ranks);
 HALYARD_API halyard_status halyard_incarnation(uint32_t* incarnation);
 
 /* The host that `rank` started on. Hosts are numbered from 0, and a spare has the number of the host that it replaced.
- * The answer never changes, so every incarnation that builds groups from it builds the same ones. */
+ * The answer changes only if the job is resized, so a restart that builds groups from it builds the same ones. */
 HALYARD_API halyard_status halyard_host_of(int rank, int* host);
 
 /* The host that `rank` runs on in this incarnation. It differs from halyard_host_of while a surviving host runs the

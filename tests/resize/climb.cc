@@ -88,7 +88,7 @@ class Field {
 
 void refuse_size() {
   const std::string& refusal = arguments["refuses"];
-  if (!refusal.starts_with(fmt::format("{}:", ranks))) return;
+  if (!refusal.starts_with(fmt::format("{}:", ranks)) || refusal.ends_with("description")) return;
   if (refusal.ends_with("abort")) halyard_abort(4);
   if (refusal.ends_with("crash")) _exit(4);
   halyard_finalize();
@@ -151,7 +151,9 @@ void run() {
   refuse_size();
   Field field(std::stoi(arguments["cells"]));
   uint64_t time = 0, step = 0;
-  const halyard_checkpoint_options options{.size = sizeof options, .interval_steps = std::stoull(arguments["every"])};
+  const std::string description = arguments["refuses"].ends_with("description") ? std::to_string(ranks) : "any size";
+  const halyard_checkpoint_options options{
+      .size = sizeof options, .description = description.c_str(), .interval_steps = std::stoull(arguments["every"])};
   halyard_checkpoint checkpoint = nullptr;
   must(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint));
   must(halyard_checkpoint_add(checkpoint, "time", &time, sizeof time));

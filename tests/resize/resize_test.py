@@ -115,7 +115,7 @@ class Obstacles(ResizeTest):
 
 class GoingBack(ResizeTest):
     def test_a_size_that_the_program_refuses_in_any_way_is_undone(self) -> None:
-        for how in "crash", "status", "abort", "zero":
+        for how in "crash", "status", "abort", "zero", "description":
             with self.subTest(how):
                 job = self.climb(f"refuses=5:{how}", "cells=24", ranks=3)
                 job.await_steps(3)

@@ -244,10 +244,25 @@ std::optional<Answer> Store::try_to_answer(Waiting& waiting) {
   return latest ? advance_restore(waiting, *latest) : answer_with_nothing(request);
 }
 
+// The new shape would begin the work again.
+bool Store::has_renamed_on_resizing(const Request& request) const {
+  const std::optional<record::Resizing::Trial>& trial = context_.record->resizing.trial;
+  return trial && !trial->has_started &&
+         std::ranges::any_of(context_.catalog().of(request.world).objects, [&](const auto& each) {
+           return each.second.state == State::kLive && each.second.saved &&
+                  each.second.saved->checkpoint.name == request.asked.name &&
+                  !uses_.contains({request.world, request.incarnation, each.first});
+         });
+}
+
 Answer Store::answer_with_nothing(const Request& request) {
   const record::WorldCatalog& stored = context_.catalog().of(request.world);
   if (const record::Forgotten* last = stored.find_forgotten(request.asked.object))
     return Answer{.answer = {.found = Found::kForgotten, .count = last->stamp.count, .step = last->step}};
+  if (has_renamed_on_resizing(request))
+    return Answer{.answer = refusal(HALYARD_MISMATCH,
+                                    "the checkpoint object has had another description before the job was resized; "
+                                    "leave the number of ranks and the blocks out of it")};
   // A task that waits has no entry, so the loss of all its files shows only now.
   if (context_.catalog().saved_tasks.contains(request.world) && stored.objects.empty() && stored.forgotten.empty())
     return report_loss(request, {},

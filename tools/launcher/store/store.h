@@ -87,6 +87,7 @@ class Store {
   uint64_t shards_to_come(const Request& request, StoreAnswer::Found found) const;
   Checkpoint checkpoint_for(const Request& request, const CheckpointId& id) const;
   std::optional<Answer> try_to_answer(Waiting& waiting);
+  bool has_renamed_on_resizing(const Request& request) const;
   Answer answer_with_nothing(const Request& request);
   Answer report_loss(const Request& request, const record::Saved& saved, std::string_view why, bool is_for_good);
   Answer hand_out(const Request& request, const record::Saved& saved, std::shared_ptr<Blob> part);

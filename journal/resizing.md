@@ -1,0 +1,67 @@
+# Other ranks, hosts and blocks for a running job
+
+## The problem
+
+The record fixed a job's ranks and hosts at its founding. New machines sat idle beside it. After a loss with no spare, one host ran two blocks, and in lock-step that halves the pace.
+A *later* job could already [resume on other ranks](fields.md), but only from files: compressed parts in memory were refused.
+
+## A resizing is a move
+
+Nothing changes while ranks run. The ranks save and stand still, as for a drain, and the entry that opens the next incarnation carries another *shape*: the ranks of each host index, and any cuts.
+After a loss the restart itself takes the new shape, so shrinking costs no second stop.
+
+The store needed almost nothing. A new shape is a new layout, and the old checkpoint is repaired onto it as any other is, until the new shape's first save replaces it.
+
+Three things had silently depended on the size. A lease grows with the hosts, so it now follows the most that the job has ever had, or a leader could outwait a straggler too briefly.
+A process that rejoins has its old size in its variables, so it is killed. And a host's notes on time levels have a digest of a rank's cells, which another block would contradict.
+
+## Knowing that the state can be recut
+
+| Option | |
+|---|---|
+| Try it, and go back at a refusal | A smaller group's checkpoint is not refused: it has another identity, and starts afresh. Nor are files of single ranks. |
+| A flag in each checkpoint's label | It is exact, but changes what is stored, and every repair must carry it. Not built. |
+| **The members vote at each save, and one tells its launcher** | The word leaves on the socket ahead of the part, so it is in every report that could commit the save. The planner's first rule notes it, and it stands for the rest of the job. |
+
+A shape changes only at an opening, when nothing can be committed any more. So there is no race with a save that brings an obstacle, such as a file that was opened late.
+A job that has never saved is asked to, and the move is called off if the answer is no.
+
+**A judgement:** a file that only rank 0 of several writes is taken to be the job's. Refusing it would rule out nearly every program, and a resumption on other ranks already allows it.
+
+## Going back
+
+A shape is on trial until it has saved new work. Programs refuse a size in every way: by an error, after `halyard_finalize`, by an abort, or by printing their usage and exiting with 0.
+All but the first would end the job, and with it a checkpoint that is only in memory. So before the new ranks have stepped, each counts as an ordinary failure. An error on a machine that has never worked is put down to the machine.
+
+**A wrong guess:** that every misfit shows as an error. A description with the number of ranks in it names another object, and the new shape began again at step 0, with a right answer and all the work lost.
+The store now refuses an object on trial whose namesake has a checkpoint. A *name* with the size in it is still not noticed.
+
+## Reading each part once
+
+The first version did as a resumption from files does: each member fetched, checked and decoded every part that touches its block. Ghost cells make that up to 27 parts, for one layer of cells from most of them.
+
+| Option | |
+|---|---|
+| Each member fetches the parts that it touches | The simplest, and still used for a shared directory. Commit 5b00a99f has it for the stores. |
+| Fetch ranges of a part | A coded field is one stream for each column of its planes, with no index, and a face across the fastest axis touches every block. Not built. |
+| **One member reads each part, and sends the others their cells** | Each byte is decoded once and travels at most once. A host that keeps its ranks has its parts already, and a new rank asks its store for none. |
+
+The cells go as control messages, uncompressed, though slabs of zeros are left out. A mailbox holds 64 MiB, and two members that each waited in a send could have filled each other's, so receivers grant messages.
+
+In a profile of that, the recut's thread spent over a third of its time on fresh pages, and a seventh in a map of the example's snapshot cells. Huge pages, and copying a lone box of cells by rows, remove both.
+
+## Measurements
+
+`bench/resize.py` makes them.
+
+## What is left
+
+- When the job shrinks, some members read two parts in turn, which doubles the recut's longest path.
+- The repair of the old checkpoint competes with the recut, though the next save makes it needless.
+- A field that every group holds alike comes from the first group only, whose members send it once for each new group.
+- Nothing was measured between real machines, where sending cells uncompressed costs more.
+
+## Tests
+
+`record_sim resizing` and the store's simulator change the shape with a kill, a pause, a cut or a loss at a random moment. `tests/resize` holds real ranks at each of five moments for the same faults,
+and its `campaign.py` strikes at random inside recuts of a larger grid.
