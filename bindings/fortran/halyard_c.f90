@@ -20,6 +20,7 @@ module halyard_c
     integer(c_int32_t) :: call_path(4) = 0
     integer(c_int64_t) :: will_rejoin = 0
     type(c_ptr) :: program = c_null_ptr
+    integer(c_int64_t) :: early_set_up = 0
   end type
 
   type, bind(c) :: wait_options

@@ -324,7 +324,8 @@ int main(int argc, char** argv) try {
   using seismic::must;
   setvbuf(stdout, nullptr, _IOLBF, 0);
   seismic::Process self;
-  must(halyard_init_resilient(nullptr));
+  const halyard_init_options options{.size = sizeof options, .early_set_up = 1};  // it writes only inside its loop
+  must(halyard_init_resilient(&options));
   must(halyard_rank(&self.rank));
   must(halyard_size(&self.ranks));
   must(halyard_incarnation(&self.incarnation));

@@ -48,6 +48,11 @@ typedef struct halyard_init_options {
    * HALYARD_MISMATCH if the ranks' programs differ, unless all have HALYARD_MIXED_PROGRAMS=on. Executables that are
    * made to work together can give the same name. The text must last as long as the process may rejoin. */
   const char* program;
+  /* If it is not 0, the program promises that until its first checkpoint loop or restore, it uses no file that the job
+   * writes, except through halyard_file_open. If every rank does, then after a lost host the set-up runs while that
+   * host's ranks may still be alive, and the restore waits for their end. That saves up to half a second. It is off by
+   * default because the library cannot check the promise. Turn it on if that holds. See journal/restart-timeline.md. */
+  uint64_t early_set_up;
 } halyard_init_options;
 
 /* Joins the job. Collective. `options` may be NULL. */

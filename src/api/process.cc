@@ -97,6 +97,7 @@ void join(const halyard_init_options& options, bool is_rejoining) {
   settings.leaves_sigterm = options.set_up_despite_failure != 0;
   settings.will_rejoin = options.will_rejoin != 0;
   settings.is_rejoining = is_rejoining;
+  settings.early_set_up = options.early_set_up != 0;
   if (options.program) settings.program = options.program;
   settings.keep_memory = options.keep_memory != 0;
   settings.compares_types = static_cast<int>(std::min<uint64_t>(options.compares_types, 3));
@@ -196,6 +197,7 @@ void Process::destroy_owned(const void* object) {
 }
 
 void Process::leave() {
+  completes_without_failure([&] { checkpoint::await_end_of_former_ranks(agent_); });
   std::exception_ptr error;
   for (const auto& each : std::exchange(owned_, {}))
     if (const std::exception_ptr own = capture_error([&] { each.second.close(false); }); !error) error = own;

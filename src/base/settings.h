@@ -99,11 +99,12 @@ struct Settings {
   std::vector<std::string> ignored_files;
   bool mixed_programs{};
   std::string rehearsal;
-  // Only the program can ask for these six.
+  // Only the program can ask for these seven.
   std::string program;
   bool leaves_sigterm{};
   bool will_rejoin{};
   bool is_rejoining{};
+  bool early_set_up{};
   bool keep_memory{};
   int compares_types{};
   std::vector<Misspelling> misspellings;

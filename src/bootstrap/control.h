@@ -65,8 +65,9 @@ struct Report {
   Eviction eviction;
   int32_t exit_status = 0;
   uint32_t failure_timeout_ms = 0;  // with kEndpoint, since every rank must have the same
-  uint64_t encrypts = 0;            // likewise
-  ProgramMark program;              // likewise
+  uint32_t encrypts = 0;            // likewise
+  uint32_t early_set_up = 0;        // with kEndpoint, as in halyard_init_options
+  ProgramMark program;              // with kEndpoint
   Milestone milestone{};
   uint64_t step = 0;  // with kMilestone, kStanding and kHeldUp; with kCheckpointing, the thread's id
 

@@ -91,6 +91,7 @@ class Launched final : public Bootstrap {
         failure_timeout_(settings.failure_timeout),
         is_rejoining_(settings.is_rejoining),
         encrypts_(settings.sealing == Sealing::kEncrypted),
+        early_set_up_(settings.early_set_up),
         program_(program_of(settings)),
         mark_(ProgramMark::of_this_process(settings)) {
     if (settings.secret.empty())
@@ -117,6 +118,7 @@ class Launched final : public Bootstrap {
             .endpoint = mine,
             .failure_timeout_ms = timeout_ms,
             .encrypts = encrypts_,
+            .early_set_up = early_set_up_,
             .program = mark_},
            pidfd);
     // Only the launcher knows when the next incarnation begins, and it counts the timeout from then.
@@ -219,6 +221,7 @@ class Launched final : public Bootstrap {
   Duration failure_timeout_;
   bool is_rejoining_;
   bool encrypts_;
+  bool early_set_up_;
   std::string program_;
   ProgramMark mark_;
   Mapping table_;

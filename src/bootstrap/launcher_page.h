@@ -20,6 +20,8 @@ struct LauncherPage {
   std::atomic<uint64_t> output_rounds_begun = 0;
   std::atomic<uint64_t> output_rounds_done = 0;
   std::atomic<uint32_t> ended_by_move = 0;  // the job has no restarts, and has ended instead; `move` stays as it is
+  // The ranks have been let in for an early set-up, and those of an earlier incarnation may still be running.
+  std::atomic<uint32_t> has_stragglers = 0;
 };
 
 // With this a process ends quietly because its incarnation has failed elsewhere. It is EX_TEMPFAIL.

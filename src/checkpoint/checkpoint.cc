@@ -70,6 +70,7 @@ KeptMemory& Checkpoint::memory_to_add_to() {
 uint64_t Checkpoint::restore(Use use) {
   session_.check();
   if (is_open()) in_session([&] { finish_save(); });
+  if (!options_.directory.empty()) await_end_of_former_ranks(session_.agent());
   const Start start = begin(use);
   memory_.end_choices();
   const OwnWork work(session_);
@@ -84,6 +85,7 @@ uint64_t Checkpoint::restore(Use use) {
   session_.check();
 
   Storage::Loaded loaded = std::exchange(loaded_, {});
+  await_end_of_former_ranks(session_.agent());  // they can change nothing that the hosts keep, but any file
   const bool is_lost = loaded.origin == HALYARD_ORIGIN_LOST;
   const bool starts = !loaded.state && use == Use::kInLoop && (!is_lost || options_.start_again_if_lost);
   Agreement agreement(group(), loaded.error);

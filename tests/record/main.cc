@@ -1,4 +1,4 @@
-// record_sim WEATHER FIRST-SEED SEEDS [HOSTS]. A run of one seed is traced.
+// record_sim [--early-set-up] WEATHER FIRST-SEED SEEDS [HOSTS]. A run of one seed is traced.
 // record_sim survey RANKS-PER-TASK MINUTES [SECONDS-BETWEEN-SAVES]. It fails if the record takes 1 Mbit/s to or from
 // some host.
 // record_sim traffic HOSTS. It fails if the record takes 10 Mbit in one second to or from a keeper.
@@ -11,6 +11,8 @@
 
 int main(int count, char** words) {
   using halyard::sim::Weather;
+  const bool sets_up_early = count > 1 && words[1] == std::string("--early-set-up");
+  if (sets_up_early) --count, ++words;
   const std::map<std::string, Weather> weathers{{"calm", Weather::kCalm},         {"full-link", Weather::kFullLink},
                                                 {"moves", Weather::kMoves},       {"shutdown", Weather::kShutdown},
                                                 {"cut", Weather::kCut},           {"storm", Weather::kStorm},
@@ -43,7 +45,8 @@ int main(int count, char** words) {
   for (uint64_t seed = first; seed < first + seeds; ++seed) {
     try {
       finished += resizes ? halyard::sim::run_resizing(seed, seeds == 1)
-                          : run_trial(weathers.at(words[1]), seed, count == 5 ? std::stoi(words[4]) : 0, seeds == 1);
+                          : run_trial(weathers.at(words[1]), seed, count == 5 ? std::stoi(words[4]) : 0, seeds == 1,
+                                      sets_up_early);
     } catch (const std::exception& broken) {
       fmt::print("seed {} breaks this: {}\n", seed, broken.what());
       std::fflush(stdout);

@@ -102,7 +102,8 @@ bool Pool::all_step() const {
   const World& world = record().worlds.at(0);
   return !world.closed && std::ranges::all_of(world.placement, [&](const Share& share) {
     Machine& host = *by_token_.at(share.host);
-    return host.runs(now_) && host.stage_in({0, world.incarnation}) == Stage::kStepping;
+    return host.runs(now_) && host.stage_in({0, world.incarnation}) == Stage::kStepping &&
+           !host.parts.at(0).processes.awaits_stragglers;
   });
 }
 

@@ -54,6 +54,7 @@ class Pool {
   bool has_lingerers = true;      // some ranks take all their grace
   bool judges_admissions = true;  // which takes time in proportion to the square of the hosts
   bool traces = false;
+  bool sets_up_early = false;                                     // as in halyard_init_options
   std::function<void(Machine&)> add_to_report = [](Machine&) {};  // before its duties are reviewed
   Duration work_after_finalize = 500ms;                           // at most
   bool observers_differ =

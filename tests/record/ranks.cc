@@ -30,6 +30,7 @@ Time Pool::tick_incarnation(Life life) {
   for (const bool beyond_cut : {false, true}) detect_failures(life, beyond_cut);
   // How far they have all come, as far as they can tell each other.
   Stage least = Stage::kFinalizing;
+  bool is_any_held = false;
   for (const Token token : hosts) {
     Machine& host = machine(token);
     const Part* part = host.part_in(life);
@@ -38,6 +39,7 @@ Time Pool::tick_incarnation(Life life) {
     const bool takes_part = host.runs(now_) && has_ranks_cut_off(host) == has_ranks_cut_off(machine(hosts[0])) &&
                             host.stage_in(life) != Stage::kEnding;
     least = std::min(least, takes_part ? host.stage_in(life) : Stage::kNone);
+    is_any_held |= part && part->processes.awaits_stragglers;
   }
   Time due = kNever;
   for (const Token token : hosts) {
@@ -45,7 +47,7 @@ Time Pool::tick_incarnation(Life life) {
     const Stage before = host.stage_in(life);
     if (!host.runs(now_) || !host.part_in(life)) continue;
     enforce_lease(host, life);
-    advance_stage(host, life, least);
+    advance_stage(host, life, is_any_held && host.stage_in(life) == Stage::kStepping ? Stage::kMet : least);
     due = std::min(due, host.part_in(life)->processes.next_stage_at);
     if (host.stage_in(life) != before) run_launcher(host);
   }
@@ -96,6 +98,8 @@ void Pool::advance_stage(Machine& host, Life life, Stage least) {
   Part& part = *host.part_in(life);
   Processes& processes = part.processes;
   if (now_ >= processes.evicted_at) fail(part, Cause::Kind::kConsequence, host.token);
+  const bool is_admitted = host.runs_launcher(now_) && part.duties.may_admit();
+  if (is_admitted && std::exchange(processes.awaits_stragglers, false)) judge_admission(life);
   switch (processes.stage) {
     case Stage::kNone:
       return;
@@ -103,8 +107,9 @@ void Pool::advance_stage(Machine& host, Life life, Stage least) {
       if (now_ >= processes.next_stage_at) processes.stage = Stage::kInInit;
       return;
     case Stage::kInInit:
-      if (least < Stage::kInInit || !host.runs_launcher(now_) || !part.duties.may_admit()) return;
-      judge_admission(life);
+      if (least < Stage::kInInit || !(is_admitted || (sets_up_early && host.runs_launcher(now_)))) return;
+      processes.awaits_stragglers = !is_admitted;
+      if (is_admitted) judge_admission(life);
       part.duties.note_phase(WorldReport::Phase::kMet);
       processes.stage = Stage::kMet;
       return;

@@ -9,10 +9,11 @@ namespace {
 
 class Trial {
  public:
-  Trial(Dice& dice, int hosts, bool traces, const Tasks& tasks, bool observers_differ)
+  Trial(Dice& dice, int hosts, bool traces, const Tasks& tasks, bool observers_differ, bool sets_up_early)
       : dice_(dice), pool_(dice, hosts, 1000, tasks) {
     pool_.observers_differ = observers_differ;
     pool_.traces = traces;
+    pool_.sets_up_early = sets_up_early;
     if (tasks.count > 0) pool_.task_length = dice.between(2s, 15s);
   }
 
@@ -381,7 +382,7 @@ struct Outcome {
   bool could_differ = false;
 };
 
-Outcome run_once(Weather weather, uint64_t seed, int hosts, bool traces, bool observers_differ) {
+Outcome run_once(Weather weather, uint64_t seed, int hosts, bool traces, bool observers_differ, bool sets_up_early) {
   Dice dice(seed);
   const bool has_tasks = weather == Weather::kApart || weather == Weather::kTaskStorm;
   if (hosts == 0) hosts = dice.chance(has_tasks ? 0.15 : 0.04) ? dice.between(10, 64) : dice.between(3, 9);
@@ -390,16 +391,16 @@ Outcome run_once(Weather weather, uint64_t seed, int hosts, bool traces, bool ob
     tasks.ranks = dice.between(1, std::min(12, 3 * (hosts / 2 + 1)));
     tasks.count = 1 + hosts * dice.between(3, 20) / tasks.ranks;
   }
-  Trial trial(dice, hosts, traces, tasks, observers_differ);
+  Trial trial(dice, hosts, traces, tasks, observers_differ, sets_up_early);
   return {trial.run(weather), trial.could_differ()};
 }
 
 }  // namespace
 
 // A single verdict makes the wait for lost hosts longest, and many make it shortest. So a seed is run in both ways.
-bool run_trial(Weather weather, uint64_t seed, int hosts, bool traces) {
-  const Outcome outcome = run_once(weather, seed, hosts, traces, false);
-  if (outcome.could_differ) run_once(weather, seed, hosts, traces, true);
+bool run_trial(Weather weather, uint64_t seed, int hosts, bool traces, bool sets_up_early) {
+  const Outcome outcome = run_once(weather, seed, hosts, traces, false, sets_up_early);
+  if (outcome.could_differ) run_once(weather, seed, hosts, traces, true, sets_up_early);
   return outcome.has_ended;
 }
 

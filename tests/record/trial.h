@@ -24,7 +24,7 @@ enum class Weather {
 
 // With `hosts` zero, the seed chooses. Throws if an invariant is broken. Returns false if the faults took a majority of
 // the keepers for good, so that only safety could be checked.
-bool run_trial(Weather weather, uint64_t seed, int hosts, bool traces);
+bool run_trial(Weather weather, uint64_t seed, int hosts, bool traces, bool sets_up_early = false);
 
 // The job is resized by hand and by its range, with a fault at some moment of each change. Throws likewise.
 bool run_resizing(uint64_t seed, bool traces);

@@ -41,7 +41,8 @@ def is_joined() -> bool:
     return _joined_pid == os.getpid()
 
 
-def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0, will_rejoin: bool = False) -> None:
+def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0, will_rejoin: bool = False,
+         early_set_up: bool = False) -> None:
     """Joins the job. Collective. A program that was not started by a launcher is a job of one rank.
 
     Args:
@@ -51,10 +52,12 @@ def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0, will
         heap_bytes: Overrides ``HALYARD_HEAP_SIZE``.
         will_rejoin: After a failure the process calls :func:`rejoin`, and its launcher waits for that in place of
             starting it again.
+        early_set_up: Promises that until its first checkpoint loop the program uses no file that the job writes. The
+            set-up then runs while a lost host's ranks are waited out.
     """
-    # `resilient` and `will_rejoin` are off by default: halyard/job.h says why, from journal/checkpoint-loop.md.
+    # These are off by default: halyard/job.h says why, and names the journal's pages.
     options = sized("halyard_init_options", heap_bytes=heap_bytes, set_up_despite_failure=resilient, keep_memory=True,
-                    compares_types=PYTHON, will_rejoin=will_rejoin)
+                    compares_types=PYTHON, will_rejoin=will_rejoin, early_set_up=early_set_up)
     from ._checkpoint import _command  # which imports this module
     options.program = program = ffi.new("char[]", os.fsencode(_command()[0]))
     _for_rejoining.append(program)

@@ -58,6 +58,7 @@ void OutputFiles::locked(FunctionRef<void()> work) {
 }
 
 void OutputFiles::open(Agent& agent, const std::string& path, int descriptor, FileHooks hooks) try {
+  await_end_of_former_ranks(agent);
   const std::lock_guard lock(mutex_);
   take_settings(agent);
   if (!can_go_back(path)) {
@@ -91,6 +92,7 @@ void OutputFiles::close(Agent* agent, int descriptor) try {
 }
 
 void OutputFiles::add(Agent& agent, const std::string& path, std::function<int()> flush) {
+  await_end_of_former_ranks(agent);
   const std::lock_guard lock(mutex_);
   take_settings(agent);
   const std::string name = name_of_output(path);

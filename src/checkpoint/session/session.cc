@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstring>
+#include <thread>
 
 #include "base/digest.h"
 #include "base/mpi_progress.h"
@@ -46,6 +47,16 @@ bool is_incarnation_over(const Agent& agent) {
   const auto is_failure = [](const Verdict& verdict) { return verdict.cause != HALYARD_CAUSE_LEFT; };
   return agent.bootstrap().launch().is_closed() || !agent.view().is_current(agent.self()) ||
          std::ranges::any_of(agent.view().verdicts(), is_failure);
+}
+
+void await_end_of_former_ranks(const Agent& agent) {
+  const LauncherPage* page = agent.bootstrap().launch().page;
+  for (; page && page->has_stragglers != 0; std::this_thread::sleep_for(kStragglersCheckPeriod)) {
+    give_mpi_a_turn();
+    if (!is_incarnation_over(agent)) continue;
+    agent.view().check([](Rank) { return true; });
+    fail(HALYARD_PEER_FAILED, "incarnation {} has ended during its set-up", world_incarnation.load());
+  }
 }
 
 Messenger::Messenger(Session& session, Topic topic)

@@ -55,6 +55,8 @@ class Session {
 
 // Whether any rank has failed, this one included, or the launchers have ended the incarnation for a move.
 bool is_incarnation_over(const Agent& agent);
+// Ends an early set-up, as halyard_init_options has it. Throws if the incarnation is over before that.
+void await_end_of_former_ranks(const Agent& agent);
 
 // Messages of one topic between two members stay in order, and topics are independent of each other.
 enum class Topic : uint64_t { kPoll, kSave, kRecut };

@@ -36,6 +36,8 @@ constexpr int kMaxHostsLost = 4;
 constexpr Duration kFailureCheckPeriod = 50ms;
 // The same for the program's own thread, whose exit the next incarnation is waiting for.
 constexpr Duration kPromptCheckPeriod = 10ms;
+// The same at the end of an early set-up, where the whole job waits.
+constexpr Duration kStragglersCheckPeriod = 4ms;
 // For a store's answer that is given at once, and that nothing depends on.
 constexpr Duration kStoreReceiptTimeout = 1s;
 // After this, a closing is reported though no rank is known to have failed, as none has in an abort.

@@ -62,7 +62,7 @@ struct World {
   Incarnation shown = 0;         // what halyard_incarnation gives: it counts only the starts whose ranks met
   std::vector<Share> placement;  // in the order of the ranks; empty while a task waits for room
   std::vector<Share> former;     // while it waits: the placement before
-  // No rank is let through halyard_init until this is empty.
+  // No rank is let through halyard_init, or through an early set-up, until this is empty.
   std::vector<Straggler> stragglers;
   // If it is not zero, the ranks are to save and stand still. It is the version that asked for that.
   Version move = 0;

@@ -38,7 +38,8 @@ struct StillGroup {
 // A launcher has one for each world that is placed on it, or of which it still has a process. Its duties are these.
 //
 // 1. It starts its ranks of an open incarnation once, when its own processes of earlier ones have gone.
-// 2. It lets them through halyard_init only while it has a lease, and the world has no stragglers.
+// 2. It lets them through halyard_init only while it has a lease, and the world has no stragglers. If all have asked
+//    for an early set-up, it is their first restore that waits for that.
 // 3. It ends them within kGraceBeforeRestart of seeing that their incarnation is not open.
 // 4. When its lease runs out in a job with restarts, it kills them at once and reports a kConsequence, unless they are
 //    `watched`. Then it does so as soon as they no longer are. It starts none without a lease.

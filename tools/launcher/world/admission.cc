@@ -55,6 +55,12 @@ JobId Admission::job() const { return jobs_ <= 1 ? start_.job : mix(start_.job, 
 void Admission::update(bool may_admit) {
   if (!has_mpi_ && start_.can_restart && ranks_.use_mpi()) on_start_of_mpi();
   if (state_ == State::kAwaitingRanks && ranks_.count(is_waiting) == start_.ranks.size()) contribute();
+  if (may_admit) page().has_stragglers = 0;
+  if (state_ == State::kGathered && !may_admit && std::exchange(may_set_up_early_, false) && !find_mismatch()) {
+    state_ = State::kAwaitingRanks;
+    page().has_stragglers = 1;
+    return welcome(Welcome::Kind::kWhole);
+  }
   if (state_ == State::kGathered && !may_admit && std::exchange(may_connect_early_, false) && !find_mismatch()) {
     state_ = State::kConnecting;
     return welcome(Welcome::Kind::kEarly);
@@ -101,7 +107,7 @@ void Admission::contribute() {
     endpoint.launcher_id = launcher_id_of(host_.token);
     endpoint.incarnation = 0;
     own_.push_back({rank, process.application().failure_timeout_ms, endpoint, process.application().program,
-                    process.application().encrypts != 0, process.will_rejoin()});
+                    process.application().encrypts, process.will_rejoin(), process.application().early_set_up != 0});
   }
   std::vector<Entry> entries = own_;
   for (Entry& entry : entries) entry.endpoint.addresses = as_advertised(host_.settings, entry.endpoint.addresses);
@@ -125,6 +131,7 @@ void Admission::on_gathered(mesh::Topic topic, const std::vector<Bytes>& parts) 
   std::ranges::sort(gathered_, {}, &Entry::rank);
   seconds_run_ = gather_.greatest(topic);
   state_ = State::kGathered;
+  may_set_up_early_ = !start_.world.stragglers.empty() && std::ranges::all_of(gathered_, &Entry::early_set_up);
   // A process that rejoins takes its endpoint on to the next incarnation, if this one is closed before it is let in.
   may_connect_early_ = !start_.world.stragglers.empty() && std::ranges::none_of(gathered_, &Entry::will_rejoin);
 }

@@ -16,7 +16,7 @@ class Admission {
   ~Admission() { host_.relay.remove_job(job()); }
 
   // Gives this host's endpoints once every rank waits, and lets them through once it has the table and `may_admit`.
-  // Until then they may use the table to connect.
+  // Until then they may use the table to connect, and to set up if all have asked for that.
   void update(bool may_admit);
   void refuse_as_overdue(RankProcess& process);
   void enter_barrier(Bytes puts) { gather_.contribute(mesh::Topic::kPmi, std::move(puts)); }
@@ -59,7 +59,8 @@ class Admission {
     Endpoint endpoint;
     ProgramMark program;
     uint32_t encrypts = 0;
-    uint32_t will_rejoin = 0;
+    uint16_t will_rejoin = 0;
+    uint16_t early_set_up = 0;
   };
 
   void contribute();
@@ -86,6 +87,7 @@ class Admission {
   Mapping page_{page_file_, Mapping::Access::kReadWrite};
   State state_ = State::kAwaitingRanks;
   bool may_connect_early_ = false;
+  bool may_set_up_early_ = false;
   std::vector<Entry> own_;  // with what only this host needs
   std::vector<Entry> gathered_;
   uint32_t seconds_run_ = 0;
