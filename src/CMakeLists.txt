@@ -23,6 +23,9 @@ halyard_precompile_headers(halyard_objects fmt/format.h)
 file(GLOB codec_sources codec/*.cc)
 set_source_files_properties(${codec_sources} PROPERTIES SKIP_PRECOMPILE_HEADERS ON COMPILE_OPTIONS
                             "-O2;-fno-fast-math;-ffp-contract=off;-fno-lto")
+if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
+  set_source_files_properties(base/bulk_digest_avx2.cc PROPERTIES SKIP_PRECOMPILE_HEADERS ON COMPILE_OPTIONS "-O2;-mavx2;-fno-lto")
+endif()
 target_include_directories(halyard_objects SYSTEM PRIVATE ${highway_INCLUDE_DIRS}) # only its headers are used
 
 # Each folder is compiled as one file, which takes half the time, since its sources share most of their headers and

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "archive/recut.h"
+#include "base/bulk_digest.h"
 #include "base/digest.h"
 #include "base/error.h"
 #include "base/nontemporal_copy.h"
@@ -181,17 +182,20 @@ void KeptMemory::copy_to(ByteSpan state, Generation& its_generation, FunctionRef
 
 // The store sends only what differs from the same place in the save before. So what is not compressed comes first, then
 // the order of the fields, and then those that have not been changing.
-std::optional<size_t> KeptMemory::compress_to(ByteSpan state, Generation& its_generation, FunctionRef<void()> check) {
+std::optional<size_t> KeptMemory::compress_to(ByteSpan state, Generation& its_generation, FunctionRef<void()> check,
+                                              FunctionRef<void(size_t)> before_strip) {
   ByteSpan room = state.subspan(bytes_of_entries(Entries::kUncompressed));
   const ByteView order = std::as_bytes(std::span(coded_));
   if (order.empty()) return std::nullopt;
+  const auto prepare = [&] { check(), before_strip(state.size() - room.size()); };
+  prepare();
   copy_bytes(order, room);
   room = room.subspan(order.size());
   for (const uint32_t index : coded_) {
     Kept& kept = kept_[index];
     const std::byte* start = room.data();
-    if (!kept.codec.value().encode(kept.spans, room, check)) return std::nullopt;
-    const uint64_t sum = digest({start, room.data()});
+    if (!kept.codec.value().encode(kept.spans, room, prepare)) return std::nullopt;
+    const uint64_t sum = bulk_digest({start, room.data()});
     kept.is_unchanged = std::exchange(kept.coded_digest, sum) == sum;
   }
   std::stable_partition(coded_.begin(), coded_.end(), [&](uint32_t index) { return kept_[index].is_unchanged; });
@@ -275,7 +279,7 @@ std::vector<uint64_t> KeptMemory::digests() {
   for (Kept& kept : kept_) {
     uint64_t sum = 0;
     for (const ByteSpan span : kept.spans) {
-      sum = mix(sum, digest(kept.pointer ? follow(kept.pointer, kept.measure, kept.entry) : span));
+      sum = mix(sum, bulk_digest(kept.pointer ? follow(kept.pointer, kept.measure, kept.entry) : span));
       for (const Kept& role : kept_)
         kept.has_had_role |=
             !kept.pointer && role.pointer && overlap(span, follow(role.pointer, role.measure, role.entry));

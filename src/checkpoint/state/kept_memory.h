@@ -51,7 +51,9 @@ class KeptMemory {
   void copy_to(ByteSpan state, Generation& its_generation, FunctionRef<void()> check);
   // As `copy_to`, but the fields that can be compressed are, and follow the rest. Returns how much of `state` that has
   // taken, which is less than all, or nothing if it would not be. A copy of one kind cannot be updated by the other.
-  std::optional<size_t> compress_to(ByteSpan state, Generation& its_generation, FunctionRef<void()> check);
+  // `before_strip` is told how much has been taken so far.
+  std::optional<size_t> compress_to(ByteSpan state, Generation& its_generation, FunctionRef<void()> check,
+                                    FunctionRef<void(size_t)> before_strip);
   // Takes either kind. Throws if two pointers lead to one array, which cannot hold what was saved for both.
   void copy_from(ByteView state, FunctionRef<void()> check);
   // The same for a state whose entries lie as in `saved`. Those of one name are taken in turn.

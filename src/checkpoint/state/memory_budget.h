@@ -11,6 +11,8 @@ class MemoryBudget {
   // It is made before any member has a snapshot of this object, so all those of a host see the same room.
   MemoryBudget(const Session& session, uint64_t snapshot_bytes);
 
+  // They may prove to be compressed.
+  void set_snapshot_bytes(uint64_t bytes) { snapshot_bytes_ = bytes; }
   // Whether the host has room for so many more of each of its members, if their states are alike, and for the
   // shards that its store is to take. If not, this warns.
   bool expects_room_for(int snapshots, uint64_t shard_bytes) const;

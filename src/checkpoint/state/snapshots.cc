@@ -1,60 +1,62 @@
 #include "checkpoint/state/snapshots.h"
 
 #include <sys/mman.h>
-#include <unistd.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
-#include "base/threads.h"
+#include "base/huge_pages.h"
 #include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
+namespace {
 
-Snapshot::Snapshot(const archive::Layout& layout, std::atomic<int>& unready, Fd used, const MemoryBudget* budget)
+// More than a strip can take when it is encoded.
+constexpr size_t kRoomForStrip = 2 * kLongestCodedStrip;
+
+// They are all at its start.
+size_t bytes_in_pages(const Fd& file) {
+  struct stat facts {};
+  return fstat(file.get(), &facts) == 0 ? facts.st_blocks * S_BLKSIZE : 0;
+}
+
+}  // namespace
+
+Snapshot::Snapshot(const archive::Layout& layout, size_t expected, const MemoryBudget& budget,
+                   std::atomic<int>& unready, Fd used)
     : layout_(layout),
-      file_(used ? std::move(used) : make_memory_file("halyard-checkpoint", layout.part_bytes())),
-      mapping_(std::make_shared<Mapping>(file_, Mapping::Access::kReadWrite)),
-      state_(mapping_->data() + layout.preamble().size(), layout.state_bytes()) {
+      is_used_(static_cast<bool>(used)),
+      file_(is_used_ ? std::move(used) : make_memory_file("halyard-checkpoint", layout.part_bytes())),
+      mapping_(std::make_shared<Mapping>(map_for_huge_pages(file_, Mapping::Access::kReadWrite, layout.part_bytes()))),
+      state_(mapping_->data() + layout.preamble().size(), layout.state_bytes()),
+      pages_({mapping_->data(), mapping_->size()},
+             is_used_ ? bytes_in_pages(file_) : std::min(expected, mapping_->size()), is_used_, budget, unready) {
   madvise(mapping_->data(), mapping_->size(), MADV_DONTDUMP);
-  if (mapping_->size() <= kPrefaultSliceBytes) {
-    pages_ = prefault(nullptr);
-    return;
-  }
-  prefaulter_ = start_thread("halyard-pages", [this, &unready, budget] { pages_ = prefault(budget), --unready; });
-  ++unready;
 }
 
 bool Snapshot::copy(KeptMemory& memory, bool may_compress, FunctionRef<void()> check) {
+  const auto make_room = [&](size_t bytes) { pages_.extend(layout_.preamble().size() + bytes, check); };
+  make_room(0);
   copy_preamble();
   const bool was_compressed = used_ < state_.size();
   if (may_compress != was_compressed) generation_ = 0;
-  const std::optional<size_t> used = may_compress ? memory.compress_to(state_, generation_, check) : std::nullopt;
+  const auto before_strip = [&](size_t taken) { make_room(taken + kRoomForStrip); };
+  const std::optional<size_t> used =
+      may_compress ? memory.compress_to(state_, generation_, check, before_strip) : std::nullopt;
   if (!used && may_compress) generation_ = 0;
+  make_room(used.value_or(state_.size()) + layout_.tail_bytes());
   if (!used) memory.copy_to(state_, generation_, check);
   used_ = used.value_or(state_.size());
   const ByteView tail = memory.functions().latest();
   copy_bytes(tail, {state_.data() + used_, layout_.tail_bytes()});
   tail_bytes_ = tail.size();
+  pages_.trim(layout_.preamble().size() + used_ + layout_.tail_bytes());
   return used.has_value();
 }
 
-// On a kernel before 5.14 the call fails, and the first copy makes the pages.
-Snapshot::Pages Snapshot::prefault(const MemoryBudget* budget) const try {
-  uint64_t allowed = 0;
-  for (size_t at = 0, bytes = 0; at < mapping_->size() && !is_unwanted_; at += bytes, allowed -= bytes) {
-    if (allowed == 0) allowed = round_up(budget ? budget->allowance() : kPrefaultSliceBytes, getpagesize());
-    if (allowed == 0) return Pages::kRefused;
-    bytes = std::min({kPrefaultSliceBytes, mapping_->size() - at, allowed});
-    madvise(mapping_->data() + at, bytes, MADV_POPULATE_WRITE);
-  }
-  return Pages::kMade;
-} catch (const std::bad_alloc&) {
-  return Pages::kRefused;
-}
-
-bool Snapshot::await_pages(FunctionRef<void()> check) const {
-  for (; pages_ == Pages::kComing; std::this_thread::sleep_for(kPagesCheckPeriod)) check();
-  return pages_ == Pages::kMade;
+void Snapshots::expect(size_t bytes) {
+  expected_ = bytes < layout_.preamble().size() + layout_.state_bytes() ? bytes : SIZE_MAX;
+  budget_.set_snapshot_bytes(std::min<size_t>(expected_, layout_.part_bytes()));
 }
 
 void Snapshots::prepare(bool expects_second, uint64_t shard_bytes) {
@@ -67,7 +69,7 @@ Snapshot& Snapshots::spare() {
   if (spare_ && !spare_->fits_layout()) spare_.reset();
   if (spare_) return *spare_;
   budget_.require(1 + expects_second_);
-  spare_ = std::make_unique<Snapshot>(layout_, unready_, Fd(), &budget_);
+  spare_ = std::make_unique<Snapshot>(layout_, expected_, budget_, unready_);
   return *spare_;
 }
 
@@ -81,8 +83,7 @@ Snapshot& Snapshots::whole_spare(FunctionRef<void()> check) {
 
 void Snapshots::make_second(Fd used) {
   expects_second_ = false;
-  const MemoryBudget* budget = used ? nullptr : &budget_;  // a used file has its pages
-  second_ = std::make_unique<Snapshot>(layout_, unready_, std::move(used), budget);
+  second_ = std::make_unique<Snapshot>(layout_, expected_, budget_, unready_, std::move(used));
 }
 
 void Snapshots::on_saved(bool needed) {

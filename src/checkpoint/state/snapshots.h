@@ -7,19 +7,18 @@
 
 #include "archive/part.h"
 #include "base/handles.h"
-#include "base/threads.h"
 #include "checkpoint/state/kept_memory.h"
-#include "checkpoint/state/memory_budget.h"
+#include "checkpoint/state/snapshot_pages.h"
 
 namespace halyard::checkpoint {
 
-// A part, in a memory file. Making a page costs several times as much as filling it, so a thread makes them all ahead.
+// A part, in a memory file.
 class Snapshot {
  public:
-  // That thread is counted in `unready` while it runs. A `used` file has a part of this layout, and is not changed yet.
-  Snapshot(const archive::Layout& layout, std::atomic<int>& unready, Fd used = {},
-           const MemoryBudget* budget = nullptr);
-  ~Snapshot() { is_unwanted_ = true; }
+  // Pages for `expected` bytes are made ahead, by a thread that is counted in `unready` while it runs. A `used` file
+  // has a part of this layout, and is not changed yet.
+  Snapshot(const archive::Layout& layout, size_t expected, const MemoryBudget& budget, std::atomic<int>& unready,
+           Fd used = {});
 
   const Fd& file() const { return file_; }
   // These two end with the latest copy.
@@ -34,25 +33,21 @@ class Snapshot {
   }
   void copy_preamble() { std::ranges::copy(layout_.preamble(), mapping_->data()); }
   // Returns false if the host has run short of memory for its pages.
-  bool await_pages(FunctionRef<void()> check) const;
-  // Returns whether it has compressed, which it does if it may and that gains.
+  bool await_pages(FunctionRef<void()> check) const { return pages_.await(check); }
+  // Returns whether it has compressed, which it does if it may and that gains. Throws if it needs more pages than
+  // were expected, and there is no room.
   bool copy(KeptMemory& memory, bool may_compress, FunctionRef<void()> check);
 
  private:
-  enum class Pages : uint8_t { kComing, kMade, kRefused };
-
-  Pages prefault(const MemoryBudget* budget) const;
-
   const archive::Layout& layout_;
+  bool is_used_;
   Fd file_;
   std::shared_ptr<const Mapping> mapping_;
   ByteSpan state_;
   size_t used_ = state_.size();
   size_t tail_bytes_ = 0;  // which follow those
   Generation generation_ = 0;
-  std::atomic<Pages> pages_ = Pages::kComing;
-  std::atomic<bool> is_unwanted_ = false;
-  Thread prefaulter_;  // last, so that it is joined first
+  SnapshotPages pages_;  // last, since its thread uses the mapping
 };
 
 class Snapshots {
@@ -60,12 +55,14 @@ class Snapshots {
   Snapshots(const archive::Layout& layout, const Session& session)
       : layout_(layout), budget_(session, layout.part_bytes()) {}
 
+  // The latest part, restored or copied, had so many bytes. The next is likely to be compressed as well as that.
+  void expect(size_t bytes);
   // Begins to make the spare. If the host seems to lack room for the first, and for a second if one is to come, this
   // only warns, and leaves it to a save to try. Its store will need `shard_bytes` too.
   void prepare(bool expects_second, uint64_t shard_bytes);
   // Makes it, if there is none. Throws if there is no room.
   Snapshot& spare();
-  // The same, with all its pages made.
+  // The same, with the pages that it is expected to need.
   Snapshot& whole_spare(FunctionRef<void()> check);
   // Makes the one that will be the spare after the first save. Until then, others may be reading a `used` file.
   void make_second(Fd used);
@@ -78,7 +75,8 @@ class Snapshots {
 
  private:
   const archive::Layout& layout_;
-  const MemoryBudget budget_;
+  MemoryBudget budget_;
+  size_t expected_ = SIZE_MAX;
   bool is_first_ = true;
   bool expects_second_ = false;
   std::atomic<int> unready_ = 0;

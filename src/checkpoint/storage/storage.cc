@@ -284,6 +284,7 @@ Storage::Loaded Storage::find_in_memory(bool waits_for_holders, Rank other_rank,
   if (const auto obstacle = loaded.needs_recut ? archive::obstacle_to_recut(saved, own) : std::nullopt)
     archive::refuse_checkpoint(*obstacle);
   loaded.part_bytes = answer.bytes;
+  if (compresses_ && !loaded.needs_recut) snapshots_.expect(answer.bytes);
   loaded.state = loaded.needs_recut ? ByteView() : part.first(answer.bytes).subspan(found->preamble().size());
   if (!loaded.needs_recut && answer.has_disk == 0 && cannot_shrink(call.part()) &&
       part.size() == layout_.part_bytes()) {
@@ -367,6 +368,7 @@ void Storage::take_snapshot(KeptMemory& memory, uint64_t turn, size_t notes_byte
   if (notes_bytes > layout_.notes().size()) layout_.set_notes(Bytes(2 * notes_bytes)), restored_file_ = {};
   const auto check = [&] { session_.check(); };
   compresses_ = snapshots_.whole_spare(check).copy(memory, compresses_, check);
+  snapshots_.expect(snapshots_.spare().part().size());
 }
 
 void Storage::set_notes(Bytes notes) {

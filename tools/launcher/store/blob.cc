@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "base/bulk_digest.h"
 #include "base/digest.h"
 
 namespace halyard::launcher::store {
@@ -13,7 +14,7 @@ std::atomic<uint64_t> operations_done;
 
 uint64_t digest_of_block(ByteView bytes, uint64_t block) {
   const ByteView rest = bytes.subspan(block * kBlockBytes);
-  return digest(rest.first(std::min(rest.size(), kBlockBytes)));
+  return bulk_digest(rest.first(std::min(rest.size(), kBlockBytes)));
 }
 
 uint64_t checksum_of(const std::vector<uint64_t>& digests) { return digest(std::as_bytes(std::span(digests))); }

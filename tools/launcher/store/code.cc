@@ -82,10 +82,16 @@ Bytes decode_stripes(std::vector<ShardBlocks> shards, size_t bytes) {
 
   Bytes decoded(bytes);
   for (size_t block = 0; block * kBlockBytes < bytes; ++block) {
+    const size_t start = block / data * kBlockBytes;
+    const ByteSpan to(&decoded[block * kBlockBytes], block_in(decoded, block).size());
+    const auto has_block = [&](const ShardBlocks& each) { return each.shard.index == block % data; };
+    if (const auto plain = std::ranges::find_if(shards, has_block); plain != shards.end()) {
+      copy_bytes(ByteView(plain->bytes).subspan(start, to.size()), to);
+      continue;
+    }
     CodeSources sources{};
-    for (size_t each = 0; each < data; ++each) sources[each] = raw(&shards[each].bytes[block / data * kBlockBytes]);
-    weighted_sum(&inverse[block % data * data], static_cast<int>(data), sources,
-                 {&decoded[block * kBlockBytes], block_in(decoded, block).size()});
+    for (size_t each = 0; each < data; ++each) sources[each] = raw(&shards[each].bytes[start]);
+    weighted_sum(&inverse[block % data * data], static_cast<int>(data), sources, to);
   }
   return decoded;
 }

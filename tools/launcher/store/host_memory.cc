@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include "base/huge_pages.h"
 #include "base/proc.h"
 
 namespace halyard::launcher::store {
@@ -13,20 +14,21 @@ namespace {
 constexpr uint64_t kMostUncheckedBytes = 8 * kMiB;
 constexpr uint64_t kMemoryLeftFree = 64 * kMiB;
 
-Fd make_part_file(uint64_t bytes) {
-  Fd file = make_memory_file("halyard-part", bytes);
+// Gives an empty memory file all its pages.
+Mapping map_new_part(const Fd& file, uint64_t bytes) {
+  Mapping room = map_for_huge_pages(file, Mapping::Access::kReadWrite, bytes);
+  if (bytes >= kLeastBytesOnHugePages) make_huge_pages({room.data(), room.size()});
   if (fallocate(file.get(), 0, 0, static_cast<off_t>(bytes)) != 0) fail_errno("get memory for a checkpoint");
-  return file;
+  return room;
 }
 
 class MemoryFile final : public Space {
  public:
-  MemoryFile(Fd file, Mapping::Access access, std::shared_ptr<void> right_to_descriptor)
-      : right_(std::move(right_to_descriptor)), mapping_(file, access) {
+  MemoryFile(Fd file, Mapping mapping, size_t bytes, std::shared_ptr<void> right_to_descriptor)
+      : right_(std::move(right_to_descriptor)), mapping_(std::move(mapping)), bytes_(std::max<size_t>(bytes, 1)) {
     if (right_) file_ = std::move(file);
   }
 
-  size_t size() const { return mapping_.size(); }
   bool on_disk() const override { return false; }
   ByteView read(uint64_t offset, size_t bytes, Bytes& /*buffer*/) const override {
     return {mapping_.data() + offset, bytes};
@@ -37,9 +39,9 @@ class MemoryFile final : public Space {
   }
   Fd share() const override {
     if (file_) return Fd::checked(fcntl(file_.get(), F_DUPFD_CLOEXEC, 0), "pass a checkpoint on");
-    Fd copy = make_part_file(size());
-    const Mapping room(copy, Mapping::Access::kReadWrite);
-    copy_bytes({mapping_.data(), size()}, {room.data(), size()});
+    Fd copy = make_memory_file("halyard-part", bytes_);
+    const Mapping room = map_new_part(copy, bytes_);
+    copy_bytes({mapping_.data(), bytes_}, {room.data(), bytes_});
     return copy;
   }
 
@@ -47,23 +49,8 @@ class MemoryFile final : public Space {
   std::shared_ptr<void> right_;
   Fd file_;
   Mapping mapping_;
+  size_t bytes_;  // of the part; the rest of the file may have no pages
 };
-
-using Chunk = std::shared_ptr<std::byte>;
-
-// A whole one is mapped by itself, on a huge page. Smaller ones come from the heap, which recycles its pages.
-Chunk make_chunk(size_t bytes) {
-  if (bytes < kChunkBytes)
-    return {static_cast<std::byte*>(operator new(bytes)), [](std::byte* start) { operator delete(start); }};
-  void* room = mmap(nullptr, 2 * kChunkBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (room == MAP_FAILED) fail_errno("get memory for a checkpoint");
-  const size_t before = kChunkBytes - reinterpret_cast<uintptr_t>(room) % kChunkBytes;
-  std::byte* const start = static_cast<std::byte*>(room) + before;
-  munmap(room, before);
-  if (before < kChunkBytes) munmap(start + kChunkBytes, kChunkBytes - before);
-  for (const int advice : {MADV_HUGEPAGE, MADV_POPULATE_WRITE}) madvise(start, kChunkBytes, advice);
-  return {start, [](std::byte* mapped) { munmap(mapped, kChunkBytes); }};
-}
 
 // No rank is given a shard, so it needs no descriptor. Its chunks are made as they are written, which is in order.
 class ChunkedMemory final : public Space {
@@ -84,8 +71,7 @@ class ChunkedMemory final : public Space {
     while (!bytes.empty()) {
       if (Chunk& chunk = chunks_[offset / kChunkBytes]; !chunk) {
         const size_t size = std::min(kChunkBytes, bytes_ - offset / kChunkBytes * kChunkBytes);
-        memory_.require(size);
-        chunk = make_chunk(size);
+        chunk = memory_.make_chunk(size);
       }
       const ByteSpan room = within_chunk(offset, bytes.size());
       copy_bytes(bytes.first(room.size()), room);
@@ -116,7 +102,9 @@ class ChunkedMemory final : public Space {
 void HostMemory::require(uint64_t bytes) {
   unchecked_bytes_ += bytes;
   if (unchecked_bytes_ < kMostUncheckedBytes) return;
-  if (const uint64_t free = free_memory(); free < bytes + kMemoryLeftFree) {
+  uint64_t free = free_memory();
+  if (free < bytes + kMemoryLeftFree && chunks_.drop_spares()) free = free_memory();
+  if (free < bytes + kMemoryLeftFree) {
     ++shortages_;
     fail(HALYARD_NO_RESOURCES,
          "it has no memory left: {} MiB are free, of which {} stay so for its ranks; give the job more memory, or "
@@ -126,11 +114,20 @@ void HostMemory::require(uint64_t bytes) {
   unchecked_bytes_ = 0;
 }
 
+// Smaller ones come from the heap, which recycles its pages too.
+Chunk HostMemory::make_chunk(size_t bytes) {
+  if (bytes < kChunkBytes || !chunks_.has_spare()) require(bytes);
+  if (bytes == kChunkBytes) return chunks_.take();
+  return {static_cast<std::byte*>(operator new(bytes)), [](std::byte* start) { operator delete(start); }};
+}
+
 std::unique_ptr<Space> HostMemory::allocate(const Label& label) {
   if (label.shard != kWhole) return std::make_unique<ChunkedMemory>(*this, label.bytes());
   const uint64_t bytes = std::max<uint64_t>(label.bytes(), 1);
   require(bytes);
-  return std::make_unique<MemoryFile>(make_part_file(bytes), Mapping::Access::kReadWrite, right_to_descriptor());
+  Fd file = make_memory_file("halyard-part", bytes);
+  Mapping room = map_new_part(file, bytes);
+  return std::make_unique<MemoryFile>(std::move(file), std::move(room), bytes, right_to_descriptor());
 }
 
 std::shared_ptr<void> HostMemory::right_to_descriptor() const {
@@ -139,9 +136,9 @@ std::shared_ptr<void> HostMemory::right_to_descriptor() const {
 
 std::unique_ptr<Space> HostMemory::map_part(Fd file, uint64_t bytes) const {
   if (!cannot_shrink(file)) fail(HALYARD_INVALID_ARGUMENT, "the store was given no sealed file with the part");
-  auto part = std::make_unique<MemoryFile>(std::move(file), Mapping::Access::kRead, right_to_descriptor());
-  if (part->size() < bytes) fail(HALYARD_INVALID_ARGUMENT, "the store was given a file that is shorter than the part");
-  return part;
+  Mapping part = map_for_huge_pages(file, Mapping::Access::kRead, bytes);
+  if (part.size() < bytes) fail(HALYARD_INVALID_ARGUMENT, "the store was given a file that is shorter than the part");
+  return std::make_unique<MemoryFile>(std::move(file), std::move(part), bytes, right_to_descriptor());
 }
 
 }  // namespace halyard::launcher::store

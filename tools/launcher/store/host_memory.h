@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "launcher/store/chunk_pool.h"
 #include "launcher/store/medium.h"
 
 namespace halyard::launcher::store {
@@ -13,6 +14,8 @@ class HostMemory final : public Memory {
   std::unique_ptr<Space> allocate(const Label& label) override;
   // Throws unless so much more can be taken, with some left for the ranks.
   void require(uint64_t bytes);
+  // Room for up to a chunk of a shard, which must not outlive this. It throws likewise.
+  Chunk make_chunk(size_t bytes);
 
   // Any thread may call these three.
   uint64_t count_shortages() const { return shortages_; }
@@ -25,6 +28,7 @@ class HostMemory final : public Memory {
   // Null if there is none to spare.
   std::shared_ptr<void> right_to_descriptor() const;
 
+  ChunkPool chunks_;
   uint64_t unchecked_bytes_ = 0;
   std::atomic<uint64_t> shortages_ = 0;
   std::atomic<size_t> most_descriptors_ = SIZE_MAX;
