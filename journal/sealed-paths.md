@@ -99,7 +99,7 @@ With 5% of all TCP and UDP packets between ranks hit on a bridge, 100,120 flips 
 
     tests/faults/run.py flipped-bits --flips 100000 --percent 5 --rate 0 --encrypt off
 
-With the launchers' packets hit as well, 100,034 and 100,100 flips did the same, in about 250 s each. That load saves no checkpoint, and one that does [can stall](bugs/flips-stall-a-save.md).
+With the launchers' packets hit as well, 100,034 and 100,100 flips did the same, in about 250 s each. That load saves no checkpoint, and one that does [used to stall](bugs/flips-stall-a-save.md).
 
 **A damaged third message.** The caller counts itself admitted once it has sent its proof, and the acceptor only closed. So no damage was counted, and each new call seemed to succeed.
 The acceptor now answers a wrong proof with zeros, which the caller finds to be a damaged record. Counting it at the acceptor would not do, since only the caller may be waiting, and the hello could be a replay.

@@ -14,7 +14,6 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 
 These can hang or end a job, or cost time:
 
-- [Heavy damage to the launchers' packets can stall a save, and cost a healthy host its ranks](flips-stall-a-save.md)
 - [A line that spans a save can be split](unfinished-line-at-a-save.md)
 - [A message that MPI has only queued can hang a job](waits-starve-mpi.md)
 - [A cut that only MPI's RDMA crosses is not noticed](cut-that-only-mpi-crosses.md)
@@ -102,6 +101,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 
 ## Fixed
 
+- [Heavy damage to the launchers' packets stalled a save, and cost a healthy host its ranks](flips-stall-a-save.md)
 - [A flipped bit gave a wrong result, and anyone on the path could read and write a rank's memory](traffic-can-be-changed.md)
 - [Waiting tasks whose only disk was lost started afresh in silence](waiting-tasks-start-afresh.md)
 - [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)

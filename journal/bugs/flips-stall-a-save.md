@@ -1,11 +1,13 @@
-# Heavy damage to the launchers' packets can stall a save, and cost a healthy host its ranks
+# Heavy damage to the launchers' packets stalled a save, and cost a healthy host its ranks
 
-**Open. Found by** `faults.flipped_bits_with_checksums`, once its flips hit the launchers' packets too.
+**Found by** `faults.flipped_bits_with_checksums`, once its flips hit the launchers' packets too.
 
-**How it shows.** A bit is flipped in 4% of all packets between three hosts that save checkpoints. In one run of 13, on crowded cores, the job stood at step 250 for about 50 s. Then "host 1 cannot exchange checkpoints with the other hosts" restarted it. No byte was wrong, and the checkpoint was restored.
+**How it showed.** A bit was flipped in 4% of all packets between three hosts that saved checkpoints. In one run of 13, on crowded cores, the job stood at step 250 for about 50 s. Then "host 1 cannot exchange checkpoints with the other hosts" restarted it. No byte was wrong, and the checkpoint was restored.
 
-**Probable cause,** from reading alone. A damaged record loses its whole message and all that follow it on that connection, and the store asks again only every 2 s. So a shard of many packets seldom passes. The ranks resend single fragments, and bear the same damage.
+**Cause.** A damaged record loses its whole message, and all that follow it on that connection. A piece had 256 KiB, which is 175 packets of 1,500 bytes, so one in 1,300 passed. The store always sent the same piece again, and in the end only every 2 s. A fetch's blocks were as long.
 
-**Not tried.** Sending again as soon as the receiver says that something came damaged, or going on from the last good record.
+**Fix.** The mesh tells the store of each damage, at both ends. That halves the blocks in a message to or from that host, down to one of 16 KiB, until 5 s pass with none. Meanwhile messages are not joined, four are in flight, and the store asks what was lost after 10 ms.
 
-**Test.** `known_bug.flips_stall_a_save`. `faults.flipped_bits_with_checksums` spares the launchers until this is fixed.
+Going on from the last good record was the other choice. It needs acknowledgements in the mesh, and a record of 96 KiB would itself pass only one time in 15.
+
+**Test.** `Store.SavesAndRestoresThoughOnePacketIn25IsDamaged` in the simulation, and `faults.flipped_bits_with_checksums`, which no longer spares the launchers.

@@ -38,7 +38,7 @@ checkpoint_script_tests(commands_test.py OtherCommands HiddenCommands UnderTools
 checkpoint_script_tests(durability_test.py FailedWrites FailedFlush SecondJobs StalledMount StalledReader BindMount TwoMounts BetweenIncarnations AbsentNames)
 checkpoint_script_tests(output_test.py BesideAStalledReader UnfinishedLines PowerCuts TextOfAnotherThread)
 checkpoint_script_tests(deadlines_test.py Hangs NoHangs)
-checkpoint_script_tests(memory_test.py Memory)
+checkpoint_script_tests(memory_test.py Memory CompressedSnapshots)
 checkpoint_script_tests(intervals_test.py DirectoryInterval)
 checkpoint_script_tests(turns_test.py Turns TurnsAtAMove)
 checkpoint_script_tests(levels_test.py DeclaredLevels UnseenLevels)

@@ -71,6 +71,63 @@ class Memory(Test):
                 self.assertIn("in place of host 2", job.launchers["spare"].err)
 
 
+# Two fields of 24 MiB, which are noise in as many of their planes as PLANES says for each step. Each rank prints how
+# many MiB its snapshots have after each save.
+FIELDS = """
+halyard.init(resilient=True)
+grid = halyard.Grid((2 * 96, 256, 256), blocks=(2, 1, 1))
+u, v = grid.zeros(ghost=1, dtype=np.float32), grid.zeros(ghost=1, dtype=np.float32)
+grid.add_field(u, ghost=1), grid.add_field(v, ghost=1)
+grid.commit()
+planes = [int(each) for each in os.environ["PLANES"].split()]
+def state_at(step):
+    noise = np.zeros_like(u)
+    noise[:planes[step]] = np.random.default_rng(step).random(noise[:planes[step]].shape)
+    return noise
+def snapshots():
+    links = [f"/proc/self/fd/{each}" for each in os.listdir("/proc/self/fd")]
+    return sum(os.stat(each).st_blocks for each in links if "halyard-checkpoint" in os.path.realpath(each)) >> 11
+checkpoint = halyard.Checkpoint({}, interval_steps=10**6)
+assert halyard._library.lib.halyard_checkpoint_add_grid(checkpoint._handle, grid._handle) == 0
+def work(first):
+    assert first == 0 or (u == state_at(first - 1)).all() and (v == -u).all()
+    for step in range(first, len(planes)):
+        u[...] = state_at(step)
+        v[...] = -u
+        if str(step) == os.environ.get("SHRINK"):
+            with open("meminfo", "r+") as file:
+                file.write("MemAvailable:    8192 kB")
+        checkpoint.save(step + 1)
+        say("has", step, snapshots())
+        halyard.world.barrier()
+        if str(step) == os.environ.get("KILL") and halyard.incarnation() == 0:
+            os._exit(9)
+checkpoint.run(work)
+halyard.finalize()
+"""
+
+
+class CompressedSnapshots(Test):
+    def job(self, **variables: str) -> Job:
+        self.write(FIELDS)
+        (self.folder / "meminfo").write_text("MemAvailable: 4096000 kB\n")
+        job = self.enterContext(Job(2, 2, cwd=self.folder, environment={"OMP_NUM_THREADS": "1", **variables}))
+        job.prefix = ["unshare", "--mount", "sh", "-c", 'mount --bind meminfo /proc/meminfo && exec "$@"', "sh"]
+        return job.launch_all("run", "--restarts", int("KILL" in variables), program=[PYTHON, "main.py"])
+
+    def test_they_grow_and_shrink_with_what_they_hold_through_a_restart(self) -> None:
+        status, lines, errors = self.outcome(self.job(PLANES="1 1 1 48 48 48 1 1", KILL="3"))
+        self.assertEqual(status, 0, errors)
+        mebibytes = {int(step): int(size) for _, step, size in map(str.split, lines)}
+        self.assertLess(max(mebibytes[2], mebibytes[7]), 20, lines)
+        self.assertTrue(30 < mebibytes[5] < 70, lines)
+
+    def test_one_that_outgrows_the_memory_is_refused(self) -> None:
+        status, lines, errors = self.outcome(self.job(PLANES="1 1 1 96", SHRINK="3"))
+        self.assertEqual((status, lines[-1].split()[1]), (1, "2"), errors)
+        self.assertRegex(errors, r"needs 4\d MiB more memory for a snapshot of its state.* but 8 MiB are free")
+
+
 if __name__ == "__main__":
     enter_private_namespaces()
     unittest.main()

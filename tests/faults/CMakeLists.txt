@@ -24,11 +24,7 @@ halyard_fault_test(one_host one-host --seconds 42)
 halyard_fault_test(stencil one-host --load stencil --seconds 16 --paths tcp --rate 100 --faults kill,kill-in-save,kill-in-restore,pause-in-save)
 halyard_fault_test(impaired one-host --ranks 4 --groups 1 --seconds 4 --faults none --rate 0 --impair ${impaired})
 halyard_fault_test(flipped_bits flipped-bits)
-halyard_fault_test(flipped_bits_with_checksums flipped-bits --encrypt off --load stencil --launchers 0)
-halyard_known_bug(flips_stall_a_save SOMETIMES SHOWS "False failure"
-                  COMMAND ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command>
-                          flipped-bits --encrypt off --load stencil
-                  TRIGGER --launchers 1 CONTROL --launchers 0)
+halyard_fault_test(flipped_bits_with_checksums flipped-bits --encrypt off --load stencil)
 halyard_cut_test(damaged_strips damaging-link)
 halyard_cut_test(damaged_handshakes damaging-link --what all --encrypt off)
 halyard_cut_test(damaged_proofs damaged-proofs)

@@ -36,9 +36,8 @@ MemoryBudget::MemoryBudget(const Session& session, uint64_t snapshot_bytes)
   free_at_first_ = free_memory();
 }
 
-std::string MemoryBudget::describe_need(int snapshots, uint64_t free, uint64_t shard_bytes) const {
+std::string MemoryBudget::describe_need(uint64_t own, int snapshots, uint64_t free, uint64_t shard_bytes) const {
   const auto mebibytes = [](uint64_t bytes) { return (bytes + kMiB - 1) / kMiB; };
-  const uint64_t own = snapshots * snapshot_bytes_;
   const std::string with_others = members_here_ > 1 ? fmt::format(", or about {} MiB with the other ranks of its host",
                                                                   mebibytes(own * members_here_))
                                                     : "";
@@ -60,16 +59,17 @@ bool MemoryBudget::expects_room_for(int snapshots, uint64_t shard_bytes) const {
   const Agent& agent = session_.agent();
   const auto is_here = [&](Rank rank) { return agent.host_of(rank) == agent.host_of(agent.self().rank); };
   if (own > addresses || *std::ranges::find_if(session_.group().members().ranks(), is_here) == agent.self().rank)
-    std::fprintf(
-        stderr, "halyard: warning: saves are likely to fail%s: %s\n", own > addresses ? " under ulimit -v" : "",
-        (own > addresses ? describe_need(snapshots, addresses) : describe_need(snapshots, free_at_first_, shard_bytes))
-            .c_str());
+    std::fprintf(stderr, "halyard: warning: saves are likely to fail%s: %s\n",
+                 own > addresses ? " under ulimit -v" : "",
+                 (own > addresses ? describe_need(own, snapshots, addresses)
+                                  : describe_need(own, snapshots, free_at_first_, shard_bytes))
+                     .c_str());
   return false;
 }
 
 void MemoryBudget::require(int snapshots) const {
   if (snapshot_bytes_ >= kLeastCheckedBytes && snapshots * snapshot_bytes_ > room_beyond_reserve(free_memory()))
-    refuse(snapshots);
+    refuse(snapshots * snapshot_bytes_, snapshots);
 }
 
 uint64_t MemoryBudget::allowance() const {
@@ -78,9 +78,9 @@ uint64_t MemoryBudget::allowance() const {
   return room == 0 ? 0 : std::max<uint64_t>(room / (2 * takers), 64 * kKiB);
 }
 
-void MemoryBudget::refuse(int snapshots) const {
+void MemoryBudget::refuse(uint64_t bytes, int snapshots) const {
   session_.agent().bootstrap().report({.kind = Report::Kind::kShortOfMemory}, {});
-  throw Error(HALYARD_NO_RESOURCES, describe_need(snapshots, free_memory()));
+  throw Error(HALYARD_NO_RESOURCES, describe_need(bytes, snapshots, free_memory()));
 }
 
 }  // namespace halyard::checkpoint

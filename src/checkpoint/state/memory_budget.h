@@ -11,6 +11,7 @@ class MemoryBudget {
   // It is made before any member has a snapshot of this object, so all those of a host see the same room.
   MemoryBudget(const Session& session, uint64_t snapshot_bytes);
 
+  uint64_t snapshot_bytes() const { return snapshot_bytes_; }
   // They may prove to be compressed.
   void set_snapshot_bytes(uint64_t bytes) { snapshot_bytes_ = bytes; }
   // Whether the host has room for so many more of each of its members, if their states are alike, and for the
@@ -21,10 +22,11 @@ class MemoryBudget {
   // How many bytes of pages may be made before asking again, while the other processes do the same, or else zero.
   // Any thread may ask.
   uint64_t allowance() const;
-  [[noreturn]] void refuse(int snapshots) const;
+  // For so many of them, which need so many `bytes` more in all.
+  [[noreturn]] void refuse(uint64_t bytes, int snapshots = 1) const;
 
  private:
-  std::string describe_need(int snapshots, uint64_t free, uint64_t shard_bytes = 0) const;
+  std::string describe_need(uint64_t own, int snapshots, uint64_t free, uint64_t shard_bytes = 0) const;
 
   const Session& session_;
   uint64_t snapshot_bytes_;

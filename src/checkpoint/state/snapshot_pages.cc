@@ -18,7 +18,7 @@ constexpr size_t kSlackOfPages = 32;
 
 }  // namespace
 
-SnapshotPages::SnapshotPages(ByteSpan file, size_t expected, bool has_them, const MemoryBudget& budget,
+SnapshotPages::SnapshotPages(ByteSpan file, size_t expected, bool has_them, const MemoryBudget* budget,
                              std::atomic<int>& unready)
     : file_(file), budget_(budget), gets_huge_pages_(file.size() >= kLeastBytesOnHugePages) {
   const size_t end = in_whole_pages(expected);
@@ -38,8 +38,8 @@ size_t SnapshotPages::in_whole_pages(size_t bytes) const {
 // On a kernel before 5.14 the calls fail, and the copy makes the pages.
 bool SnapshotPages::make_slice(size_t end, bool is_budgeted) {
   size_t bytes = std::min(gets_huge_pages_ ? kHugeSliceBytes : kPrefaultSliceBytes, end - made_);
-  if (is_budgeted) {
-    if (allowed_ < bytes) allowed_ = round_up(budget_.allowance(), getpagesize());
+  if (is_budgeted && budget_) {
+    if (allowed_ < bytes) allowed_ = round_up(budget_->allowance(), getpagesize());
     if (allowed_ == 0) return false;
     if (allowed_ < bytes) bytes = allowed_ < kHugePageBytes ? allowed_ : allowed_ / kHugePageBytes * kHugePageBytes;
     allowed_ -= bytes;
@@ -66,13 +66,13 @@ bool SnapshotPages::await(FunctionRef<void()> check) const {
 }
 
 void SnapshotPages::extend(size_t bytes, FunctionRef<void()> check) {
-  HALYARD_ASSERT(state_ == State::kMade);
+  await(check);
   for (const size_t end = in_whole_pages(bytes); made_ < end; check())
-    if (!make_slice(end, true)) budget_.refuse(1);
+    if (!make_slice(end, true)) budget_->refuse(file_.size() - made_);
 }
 
 void SnapshotPages::trim(size_t bytes) {
-  HALYARD_ASSERT(state_ == State::kMade);
+  HALYARD_ASSERT(state_ != State::kComing);
   allowed_ = 0;  // it will be stale by the next copy
   if (made_ <= in_whole_pages(bytes + bytes / kSlackOfPages + kHugePageBytes)) return;
   const size_t kept = in_whole_pages(bytes);

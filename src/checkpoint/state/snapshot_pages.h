@@ -15,14 +15,14 @@ class SnapshotPages {
  public:
   // `file` is from map_for_huge_pages. Its first `expected` bytes are made ahead, and are taken from the budget unless
   // the file `has_them`. The thread is counted in `unready` while it runs.
-  SnapshotPages(ByteSpan file, size_t expected, bool has_them, const MemoryBudget& budget, std::atomic<int>& unready);
+  SnapshotPages(ByteSpan file, size_t expected, bool has_them, const MemoryBudget* budget, std::atomic<int>& unready);
   ~SnapshotPages() { is_unwanted_ = true; }
 
   // Returns false if the host has run short of memory for them.
   bool await(FunctionRef<void()> check) const;
-  // These two are for after that. The first makes any that the file's first `bytes` lack, and throws if there is no
-  // room. The second frees those beyond, if they are many.
+  // Makes any that the file's first `bytes` lack. Throws if there is no room.
   void extend(size_t bytes, FunctionRef<void()> check);
+  // After that, frees those beyond `bytes`, if they are many.
   void trim(size_t bytes);
 
  private:
@@ -33,7 +33,7 @@ class SnapshotPages {
   State make_ahead(size_t end, bool is_budgeted);
 
   ByteSpan file_;
-  const MemoryBudget& budget_;
+  const MemoryBudget* budget_;  // or null
   // These three are the thread's until `state_` has left kComing.
   size_t made_ = 0;  // the file has all pages before this
   uint64_t allowed_ = 0;

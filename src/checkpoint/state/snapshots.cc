@@ -22,8 +22,8 @@ size_t bytes_in_pages(const Fd& file) {
 
 }  // namespace
 
-Snapshot::Snapshot(const archive::Layout& layout, size_t expected, const MemoryBudget& budget,
-                   std::atomic<int>& unready, Fd used)
+Snapshot::Snapshot(const archive::Layout& layout, std::atomic<int>& unready, Fd used, const MemoryBudget* budget,
+                   size_t expected)
     : layout_(layout),
       is_used_(static_cast<bool>(used)),
       file_(is_used_ ? std::move(used) : make_memory_file("halyard-checkpoint", layout.part_bytes())),
@@ -69,7 +69,7 @@ Snapshot& Snapshots::spare() {
   if (spare_ && !spare_->fits_layout()) spare_.reset();
   if (spare_) return *spare_;
   budget_.require(1 + expects_second_);
-  spare_ = std::make_unique<Snapshot>(layout_, expected_, budget_, unready_);
+  spare_ = std::make_unique<Snapshot>(layout_, unready_, Fd(), &budget_, expected_);
   return *spare_;
 }
 
@@ -78,12 +78,12 @@ Snapshot& Snapshots::whole_spare(FunctionRef<void()> check) {
   if (spare_ && !spare_->await_pages(check)) spare_.reset();
   if (spare().await_pages(check)) return *spare_;
   spare_.reset();
-  budget_.refuse(1);
+  budget_.refuse(budget_.snapshot_bytes());
 }
 
 void Snapshots::make_second(Fd used) {
   expects_second_ = false;
-  second_ = std::make_unique<Snapshot>(layout_, expected_, budget_, unready_, std::move(used));
+  second_ = std::make_unique<Snapshot>(layout_, unready_, std::move(used), &budget_, expected_);
 }
 
 void Snapshots::on_saved(bool needed) {

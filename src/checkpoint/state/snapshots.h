@@ -17,8 +17,8 @@ class Snapshot {
  public:
   // Pages for `expected` bytes are made ahead, by a thread that is counted in `unready` while it runs. A `used` file
   // has a part of this layout, and is not changed yet.
-  Snapshot(const archive::Layout& layout, size_t expected, const MemoryBudget& budget, std::atomic<int>& unready,
-           Fd used = {});
+  Snapshot(const archive::Layout& layout, std::atomic<int>& unready, Fd used = {}, const MemoryBudget* budget = nullptr,
+           size_t expected = SIZE_MAX);
 
   const Fd& file() const { return file_; }
   // These two end with the latest copy.

@@ -57,7 +57,7 @@ def _damage_link(network: Network, what: str) -> None:
 
 @scenario()
 def flipped_bits(setting, flips: int = 1000, percent: float = 4.0, encrypt: str = "on", load: str = "puts", rate: int = 200,
-                 hosts: int = 3, launchers: int = 1) -> dict:
+                 hosts: int = 3) -> dict:
     """Bits are flipped in that share of all packets, once the job runs. No byte may be wrong, and nobody may fail."""
     network = Network(hosts)
     job = CheckJob(setting, network, hosts, hosts + 1, {"rate": rate, "bytes": "256KiB", "groups": 1, "load": load},
@@ -65,8 +65,6 @@ def flipped_bits(setting, flips: int = 1000, percent: float = 4.0, encrypt: str 
     # A record's length and its check; a frame's address, signal word and operand; and any others.
     places = [*range(8), 8 + 34, 8 + 41, 8 + 48, *setting.rng.sample(range(8, 72), 13), *setting.rng.sample(range(72, 200), 8)]
     chance = f"numgen random mod 1000000 < {round(percent * 10000 / len(places))}"
-    if not launchers:
-        _damage(*(f"tcp {end} {port} accept" for port in job.launcher_ports() for end in ("sport", "dport")))
     _damage(*(f"{chance} {_flip(protocol, byte, setting.rng.randrange(8))}" for protocol in LONGEST_HEADERS for byte in places))
     until(lambda: _flips() >= flips or any(launcher.exited for launcher in job.launchers.values()),
           lambda: f"{flips} flips, and not {_flips()}:{job}", 60 + flips / 50, interval=0.2)

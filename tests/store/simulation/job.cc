@@ -122,9 +122,22 @@ void Job::send(Host& from, Token to, Channel channel, const Bytes& message) {
   }
 }
 
+bool Job::is_damaged(const Packet& packet) {
+  for (size_t at = 0; percent_damaged > 0 && at < packet.message.size(); at += 1500)
+    if (chance.percent(percent_damaged)) return true;
+  return false;
+}
+
 void Job::deliver(const Packet& packet) {
   Host& to = host(packet.to);
   if (!to.is_on() || to.is_cut_off != host(packet.from).is_cut_off) return;
+  if (packet.channel != Channel::kRecord && is_damaged(packet)) {
+    Host& from = host(packet.from);
+    to.store->note_damage(from.token, now_);
+    if (from.is_on()) from.store->note_damage(to.token, now_);
+    to.wake_at = from.wake_at = now_;
+    return;
+  }
   if (packet.channel == Channel::kRecord) to.bytes_received += packet.message.size();
   if (packet.channel == Channel::kRecord)
     to.node->handle(packet.from, packet.message, now_);

@@ -105,6 +105,7 @@ class Job {
   std::deque<Host> hosts;
   Chance chance;
   uint64_t percent_lost = 0;
+  uint64_t percent_damaged = 0;  // of the packets of 1,500 bytes in which the stores' messages go
   std::vector<std::string> warnings;
   size_t shard_traffic = 0;
 
@@ -120,6 +121,7 @@ class Job {
     Channel channel;
     Bytes message;
   };
+  bool is_damaged(const Packet& packet);
   void deliver(const Packet& packet);
 
   Shape shape_;

@@ -52,6 +52,24 @@ TEST(Store, ASaveTakesAFewRoundTrips) {
   EXPECT_LT(job.now() - before, 2ms);
 }
 
+// Only one in a thousand of the longest messages would pass.
+TEST(Store, SavesAndRestoresThoughOnePacketIn25IsDamaged) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    Job job(seed, {6, 6});
+    Group group = Group::of_all(6, 2 * kMiB + 77);
+    job.percent_damaged = 4;
+    Time before = job.now();
+    EXPECT_EQ(group.save(job).status, HALYARD_OK);
+    EXPECT_LT(job.now() - before, 2s);
+    job.run_for(10s);  // so the fetch begins with long messages
+    job.hosts[0].crash(), job.hosts[2].crash();
+    await_restart(job);
+    before = job.now();
+    EXPECT_EQ(group.restore(job).found, Found::kPart);
+    EXPECT_LT(job.now() - before, 10s);
+  }
+}
+
 TEST(Store, SendsOnlyWhatHasChangedAndKeepsOnlyTheLatest) {
   Job job(1, {6, 6});
   Group group = Group::of_all(6, 4 * kMiB);

@@ -14,13 +14,23 @@ TEST(Bundles, JoinWhatGoesTheSameWayInOrderAndStayShort) {
   const std::vector<Outgoing> bundles = bundle(context.outbox);
   EXPECT_EQ(bundles.size(), 5U);
   std::map<std::pair<Token, Channel>, uint64_t> counts;
-  for (const auto& [to, channel, message] : bundles) {
+  for (const auto& [to, channel, message, goes_alone] : bundles) {
     for (const Body& body : unbundle(message))
       EXPECT_EQ(channel == Channel::kShards ? std::get<Piece>(body).first : std::get<Acknowledgement>(body).blocks,
                 (counts[{to, channel}]++));
     EXPECT_THROW(unbundle(ByteView(message).first(message.size() - 1)), Error);
   }
   for (const auto& [way, count] : counts) EXPECT_EQ(count, 8U);
+}
+
+TEST(Bundles, JoinNothingForALinkThatHasJustDamagedSomething) {
+  Context context;
+  context.damage.note(1, context.now);
+  for (const Token to : {1, 1, 2, 2}) context.send(to, Piece{});
+  EXPECT_EQ(bundle(std::exchange(context.outbox, {})).size(), 3U);
+  context.now += 1min;
+  for (const Token to : {1, 1, 2, 2}) context.send(to, Piece{});
+  EXPECT_EQ(bundle(context.outbox).size(), 2U);
 }
 
 }  // namespace

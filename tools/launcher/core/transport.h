@@ -25,6 +25,8 @@ class Transport {
   virtual void subscribe(Channel channel, Handler handler) = 0;
   // `handler` is called now and then while a message on a bulk channel takes long to arrive, and gets on.
   virtual void watch_slow_arrivals(const std::function<void(Token from)>& /*handler*/) {}
+  // `handler` is called when a message to or from that peer has been lost to damage, and with it any that followed.
+  virtual void watch_damage(const std::function<void(Token peer)>& /*handler*/) {}
 
  protected:
   ~Transport() = default;

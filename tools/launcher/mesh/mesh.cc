@@ -114,6 +114,7 @@ class Mesh::State {
   std::vector<Token> relays;
   std::function<void(Token)> on_called;
   std::function<void(Token)> on_bad_link;
+  std::function<void(Token)> on_damage;
   uint64_t damaged_records = 0;
   Time heard_at = kLongAgo;
   Fd listener;
@@ -124,6 +125,7 @@ class Mesh::State {
  private:
   void note_damage(Token other) {
     if (peer(other).damage.note(now()) && on_bad_link) on_bad_link(other);
+    if (on_damage) on_damage(other);
   }
 
   void receive(Token from, Lane lane, Bytes frame) try {
@@ -208,6 +210,8 @@ void Mesh::subscribe(Channel channel, Handler handler) {
 void Mesh::watch_slow_arrivals(const std::function<void(Token from)>& handler) {
   state_->context.on_slow_arrival = handler;
 }
+
+void Mesh::watch_damage(const std::function<void(Token peer)>& handler) { state_->on_damage = handler; }
 
 void Mesh::learn(const Contact& contact) {
   if (contact.token != state_->context.self) state_->peer(contact.token).contact = contact;

@@ -20,6 +20,7 @@ class Mesh final : public Transport {
   void send(Token to, Channel channel, Bytes message) override;
   void subscribe(Channel channel, Handler handler) override;
   void watch_slow_arrivals(const std::function<void(Token from)>& handler) override;
+  void watch_damage(const std::function<void(Token peer)>& handler) override;
 
   // It costs one look-up if the contact is known.
   void learn(const Contact& contact);

@@ -8,7 +8,7 @@ std::vector<Outgoing> bundle(std::vector<Outgoing> messages) {
   std::map<std::pair<Token, Channel>, size_t> latest;
   for (Outgoing& each : messages) {
     const auto [found, is_first] = latest.try_emplace({each.to, each.channel});
-    if (is_first || bundles[found->second].message.size() + each.message.size() > kLongestBundle) {
+    if (is_first || each.goes_alone || bundles[found->second].message.size() + each.message.size() > kLongestBundle) {
       found->second = bundles.size();
       bundles.push_back(std::move(each));
     } else {
@@ -59,7 +59,7 @@ void Context::send(Token to, Body body) {
   encoding::put(message, body);
   outbox.push_back({to,
                     piece || blocks || std::holds_alternative<HandedFile>(body) ? Channel::kShards : Channel::kStore,
-                    std::move(message)});
+                    std::move(message), damage.is_damaging(to, now)});
 }
 
 void Context::warn(const std::string& sentence) {

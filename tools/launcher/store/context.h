@@ -5,6 +5,7 @@
 
 #include "launcher/core/transport.h"
 #include "launcher/record/record.h"
+#include "launcher/store/damaged_links.h"
 #include "launcher/store/messages.h"
 
 namespace halyard::launcher::store {
@@ -25,6 +26,7 @@ struct Outgoing {
   Token to = kNoToken;
   Channel channel{};
   Bytes message;
+  bool goes_alone = false;
 };
 
 // Joins short messages that go the same way, since on small machines a message costs as much as 50 KiB in it.
@@ -36,6 +38,7 @@ struct Context {
   Config config;
   std::shared_ptr<const record::Record> record = std::make_shared<record::Record>();
   Time now{};
+  DamagedLinks damage;
   std::vector<Outgoing> outbox;
   std::vector<Body> to_self;
   std::vector<std::string> warnings;

@@ -314,7 +314,7 @@ std::unique_ptr<Space> Directory::allocate(const Label& label) {
   auto file = std::make_unique<StoreFile>(
       own_folder(), fmt::format("{}.rank-{}.{}", stem_of(label.checkpoint), label.rank,
                                 label.shard == kWhole ? "part" : fmt::format("{}-{}.shard", data, index)));
-  file->create(label.bytes());
+  file->create(label.bytes(), label.shard == kWhole);  // any restart reads a whole part, but only a lost host's shards
   return file;
 }
 

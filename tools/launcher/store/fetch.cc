@@ -76,6 +76,9 @@ void Fetch::handle(Token from, Blocks& blocks) {
   if (!blocks.bytes) return forget_source(shard);
   const auto batch = batches_.find(blocks.first);
   if (shard.data != data_ || batch == batches_.end()) return;
+  // It may have been asked for when batches had another size.
+  const auto bytes_before = [&](uint64_t stripe) { return shard_bytes(label_.part_bytes, shard, stripe); };
+  if (blocks.bytes->size() != bytes_before(blocks.first + stripes_in_batch_) - bytes_before(blocks.first)) return;
   batch->second[shard] = {from, blocks.number, std::move(blocks.bytes)};
   progress_at_ = context_.now;
   search_at_ = context_.now + patience_;
@@ -99,7 +102,7 @@ void Fetch::decode_batches() {
     for (auto& [shard, asked] : batch)
       if (asked.bytes && std::ssize(shards) < data_) shards.push_back({shard, std::move(*asked.bytes)});
     const uint64_t first = stripe * data_;
-    const uint64_t end = std::min(first + stripes_in_batch() * data_, label_.blocks());
+    const uint64_t end = std::min(first + stripes_in_batch_ * data_, label_.blocks());
     const Bytes bytes = decode_stripes(std::move(shards), label_.bytes(end) - label_.bytes(first));
     if (!blob_) blob_ = holdings_.allocate(label_);
     const uint64_t had = blob_->blocks();
@@ -180,12 +183,17 @@ Time Fetch::poll() {
 
 bool Fetch::has_sources_for(int data) const { return count_sources(sources_, data) >= data; }
 
-uint64_t Fetch::stripes_in_batch() const {
-  return std::clamp<uint64_t>(context_.config.window / (2 * kBlockBytes * data_), 1, kMostBlocksInMessage);
+void Fetch::size_batches() {
+  uint64_t most = kMostBlocksInMessage;
+  for (const auto& [shard, source] : sources_)
+    if (shard.data == data_) most = std::min(most, context_.damage.most_blocks(source.host, context_.now));
+  const uint64_t stripes = std::clamp<uint64_t>(context_.config.window / (2 * kBlockBytes * data_), 1, most);
+  if (std::exchange(stripes_in_batch_, stripes) != stripes) batches_.clear();
 }
 
 void Fetch::ask_for_blocks() {
-  const uint64_t each = stripes_in_batch();
+  size_batches();
+  const uint64_t each = stripes_in_batch_;
   const uint64_t first = (blob_ ? blob_->blocks() : 0) / data_ / each * each;
   const uint64_t ahead = std::max<uint64_t>(context_.config.window / (kBlockBytes * data_), 1);
   const uint64_t stripes = stripes_of(label_.part_bytes, data_);

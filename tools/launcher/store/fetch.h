@@ -51,7 +51,7 @@ class Fetch {
   void forget_lost_questions();
   void note_progress_of_hosts();
   bool has_sources_for(int data) const;
-  uint64_t stripes_in_batch() const;
+  void size_batches();
   void ask_for_blocks();
   void decode_batches();
 
@@ -63,6 +63,7 @@ class Fetch {
   std::map<Shard, Source> sources_;
   std::map<Token, uint64_t> searched_;  // a question to each, whose answer shows that it has read a search
   int data_ = 1;                        // the code that is being read
+  uint64_t stripes_in_batch_ = 1;       // of each of these, but for the part's last
   std::map<uint64_t, Batch> batches_;   // by their first stripe
   std::shared_ptr<Blob> blob_;
   Token searched_up_to_ = kNoToken;  // among all the members

@@ -3,7 +3,13 @@
 namespace halyard::launcher::store {
 
 // The mesh drops what it cannot queue, so the pieces and the answers for one host must fit in its queue together.
-size_t Links::most_in_flight() const { return std::min<size_t>(2 * context_.config.window, 64 * kMiB); }
+// Damage loses all that follows it, so then only a few messages are worth sending.
+size_t Links::most_in_flight(Token host) const {
+  constexpr size_t kMessagesBesideDamage = 4;
+  const uint64_t blocks = context_.damage.most_blocks(host, context_.now);
+  return std::min<size_t>(2 * context_.config.window,
+                          blocks < kMostBlocksInMessage ? kMessagesBesideDamage * blocks * kBlockBytes : 64 * kMiB);
+}
 
 void Links::note_blocks(Token host) {
   note_progress(host);
@@ -13,9 +19,9 @@ void Links::note_blocks(Token host) {
   context_.send(host, Working{});
 }
 
-bool Links::has_room_for_piece(Token host) { return links_[host].piece_bytes < most_in_flight(); }
+bool Links::has_room_for_piece(Token host) { return links_[host].piece_bytes < most_in_flight(host); }
 
-bool Links::has_room_for_read(Token host) { return links_[host].read_bytes < most_in_flight(); }
+bool Links::has_room_for_read(Token host) { return links_[host].read_bytes < most_in_flight(host); }
 
 uint64_t Links::ask(Token host, ReadBlocks read) {
   Link& link = links_[host];
@@ -47,7 +53,9 @@ Time Links::poll() {
   Time next = kNever;
   for (auto& [host, link] : links_) {
     if (link.questions.empty()) continue;
+    link.probe_at = std::min(link.probe_at, context_.damage.ask_at(host, link.probed_at));
     if (context_.now >= link.probe_at) {
+      link.probed_at = context_.now;
       context_.send(host, ReadBlocks{.number = ++questions_});
       link.probe_at = context_.now + std::clamp(context_.now - link.waiting_since, kFirstRetry, kLongestRetry);
     }

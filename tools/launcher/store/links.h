@@ -45,9 +45,10 @@ class Links {
     size_t read_bytes = 0;                 // their sum
     Time waiting_since{};
     Time probe_at{};
+    Time probed_at = kLongAgo;
   };
 
-  size_t most_in_flight() const;
+  size_t most_in_flight(Token host) const;
 
   Context& context_;
   std::map<Token, Link> links_;

@@ -45,7 +45,11 @@ struct PeerMessage {
 struct SlowArrival {
   Token from;
 };
-using StoreInput = std::variant<std::shared_ptr<const record::Record>, Request, CallerIsBack, PeerMessage, SlowArrival>;
+struct DamagedLink {
+  Token peer;
+};
+using StoreInput =
+    std::variant<std::shared_ptr<const record::Record>, Request, CallerIsBack, PeerMessage, SlowArrival, DamagedLink>;
 
 // What the loop and the store's thread hand each other.
 struct Mailboxes {
@@ -123,6 +127,7 @@ class StoreThread {
   }
 
   void take(const SlowArrival& news) { store_.note_slow_arrival(news.from, turn_began_); }
+  void take(const DamagedLink& news) { store_.note_damage(news.peer, turn_began_); }
   void take(Request& request) {
     if (request.asked.kind != StoreRequest::Kind::kIsFinished) return store_.serve(std::move(request), turn_began_);
     answers_.push_back({.id = request.id, .answer = look_for_finish_mark(disk_, request.asked)});
@@ -211,6 +216,9 @@ class Service::Worker {
         excuse_delay(from);
       });
     transport.watch_slow_arrivals([this](Token from) { post(SlowArrival{from}); });
+    transport.watch_damage([this](Token peer) {
+      if (thread_.joinable()) post(DamagedLink{peer});
+    });
   }
   Worker(const Worker&) = delete;
 

@@ -16,7 +16,8 @@ Spread::Spread(Context& context, Links& links, std::shared_ptr<const Blob> part,
                           .blocks = stripes_of(label().part_bytes, holder.shard.data),
                           .may_send = may_send,
                           .progress_at = context.now,
-                          .ask_at = context.now + (may_send ? kFirstRetry : 0s)});
+                          .ask_at = context.now + (may_send ? kFirstRetry : 0s),
+                          .asked_at = context.now});
   }
 }
 
@@ -86,6 +87,7 @@ Time Spread::poll() {
   Time next = kNever;
   for (Transfer& transfer : transfers_) {
     if (transfer.acknowledged == transfer.blocks) continue;
+    transfer.ask_at = std::min(transfer.ask_at, context_.damage.ask_at(transfer.holder.host, transfer.asked_at));
     if (transfer.may_send && transfer.in_flight.empty()) {
       // It waits for its turn, and the transfers that are ahead of it have deadlines.
       transfer.progress_at = context_.now;
@@ -94,6 +96,7 @@ Time Spread::poll() {
       error_ = fmt::format("{} has not taken its share within HALYARD_STARTUP_TIMEOUT; check its network and disk",
                            context_.name_of(transfer.holder.host));
     } else if (context_.now >= transfer.ask_at) {
+      transfer.asked_at = context_.now;
       // Only the holder's word sends data again, so a slow link or disk gets no second copy.
       context_.send(transfer.holder.host, empty_piece(transfer));
       // A busy holder shows its progress only when it is asked.
@@ -133,7 +136,8 @@ bool Spread::is_unchanged(const Transfer& transfer, uint64_t stripe) const {
 }
 
 void Spread::send_piece(Transfer& transfer) {
-  const uint64_t most = std::clamp<uint64_t>(context_.config.window / (4 * kBlockBytes), 1, kMostBlocksInMessage);
+  const uint64_t most = std::clamp<uint64_t>(context_.config.window / (4 * kBlockBytes), 1,
+                                             context_.damage.most_blocks(transfer.holder.host, context_.now));
   Piece piece = empty_piece(transfer);
   uint64_t end = piece.first;
   const uint64_t chunk_end = std::min(transfer.blocks, round_up(end + 1, kChunkBlocks));

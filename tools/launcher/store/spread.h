@@ -44,6 +44,7 @@ class Spread {
     bool has_base = true;
     Time progress_at{};
     Time ask_at{};
+    Time asked_at{};  // or else, when the spread began
   };
 
   Duration silence_of(const Transfer& transfer) const;

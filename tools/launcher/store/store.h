@@ -44,6 +44,8 @@ class Store {
   void handle(Token from, Body body, Time now);
   // Part of a long message has come.
   void note_slow_arrival(Token from, Time now) { context_.now = now, mover_.note_slow_arrival(from); }
+  // As in Transport::watch_damage.
+  void note_damage(Token peer, Time now) { context_.now = now, context_.damage.note(peer, now); }
   // Returns when it should next be called.
   Time poll(Time now);
 

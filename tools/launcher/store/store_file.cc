@@ -81,7 +81,8 @@ void StoreFile::fail_to_write(const std::system_error& error) const {
 }
 
 // A part may be fetched while it is also being sent here, so the name is this object's own.
-void StoreFile::create(uint64_t bytes) try {
+void StoreFile::create(uint64_t bytes, bool stays_cached) try {
+  stays_cached_ = stays_cached;
   bytes_ = bytes;
   unfinished_name_ = fmt::format("{}.{:x}{}", name_, reinterpret_cast<uintptr_t>(this), kUnfinishedEnding);
   const Fd file = place_.folder.open(unfinished_name_, O_RDWR | O_CREAT | O_TRUNC);
@@ -102,11 +103,14 @@ void StoreFile::write(uint64_t offset, ByteView bytes) try {
     bytes = bytes.subspan(written);
     end += written;
   }
+  if (start / kMostUnwrittenBytes == end / kMostUnwrittenBytes) return;
   // An error that this call reports is not reported again by fsync.
-  if (start / kMostUnwrittenBytes != end / kMostUnwrittenBytes &&
-      sync_file_range(unfinished_.get(), 0, end, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) != 0 &&
+  if (sync_file_range(unfinished_.get(), 0, end, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) != 0 &&
       errno != ENOSYS)
     require_success(-1);
+  // The pages of what has reached the disk then serve for what follows.
+  if (!stays_cached_ && written_out_ > 0) posix_fadvise(unfinished_.get(), 0, written_out_, POSIX_FADV_DONTNEED);
+  written_out_ = end;
 } catch (const std::system_error& error) {
   fail_to_write(error);
 }

@@ -55,8 +55,9 @@ class StoreFile final : public Space {
   ~StoreFile() override;
 
   const std::string& name() const { return name_; }
-  // Begins the file, with room for so many bytes before its trailer.
-  void create(uint64_t bytes);
+  // Begins the file, with room for so many bytes before its trailer. Unless it `stays_cached`, a large one leaves
+  // the cache as it is written.
+  void create(uint64_t bytes, bool stays_cached = true);
   void finish(const Trailer& trailer);
 
   bool on_disk() const override { return true; }
@@ -78,6 +79,8 @@ class StoreFile final : public Space {
   std::string unfinished_name_;
   Fd unfinished_;
   uint64_t bytes_ = 0;
+  bool stays_cached_ = true;
+  off_t written_out_ = 0;  // the disk has been asked to write all before this
 };
 
 }  // namespace halyard::launcher::store
