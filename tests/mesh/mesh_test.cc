@@ -256,6 +256,17 @@ TEST_F(Cuts, AreBridgedByARelayBothWaysAndInBothLanes) {
   EXPECT_TRUE(passes(*a_, *b_, "shard_after_ms", Channel::kShards));
 }
 
+// The answer to the call loses its last option, the window's scale. A MiB would then take an hour.
+TEST_F(Cuts, AConnectionWhoseWindowWasDamagedAtItsStartIsReplaced) {
+  ASSERT_EQ(std::system("nft 'add table ip cut; add chain ip cut rules { type filter hook input priority 0; }; "
+                        "add rule ip cut rules tcp flags & (syn | ack) == syn | ack @th,296,8 set 35'"),
+            0);
+  ASSERT_TRUE(passes(*a_, *b_, nullptr, Channel::kShards));
+  heal();
+  a_->send(*b_, 1000, Channel::kShards, kMiB);
+  EXPECT_TRUE(passes(*a_, *b_, "replaced_after_ms", Channel::kShards));
+}
+
 // No message is repeated here.
 TEST_F(Cuts, LoseNeitherTheMessageThatFindsThemNorThoseThatFollow) {
   for (const Channel channel : {Channel::kRecord, Channel::kShards}) {

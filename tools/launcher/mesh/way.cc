@@ -129,6 +129,7 @@ void Way::adopt(Connection& connection) {
   refused_rounds_ = 0;
   if (current_) retire(*current_);
   current_ = &connection;
+  crawls_from_.reset();
   get_going();
   review_after(kStuckAfter);
 }
@@ -188,6 +189,7 @@ void Way::review() {
 bool Way::review_connection() {
   const TcpInfo info(current_->socket());
   if (goes_unanswered(info) && info.tcpi_backoff >= kTimeoutsWhenStuck) return false;
+  if (crawls(info)) return false;
   if (const Duration silence = now() - current_->heard_at(); !stuck_ && silence < kStuckAfter) {
     review_after(kStuckAfter - silence);
   } else {
@@ -198,6 +200,21 @@ bool Way::review_connection() {
   }
   well_at_ = now();
   return true;
+}
+
+// If the scale of the window was damaged in TCP's own handshake, the connection carries a few bytes each 200 ms for
+// ever. A window that is merely full takes one such morsel, and is then closed.
+bool Way::crawls(const TcpInfo& info) {
+  constexpr uint32_t kTinyWindow = 2 * kKiB;
+  constexpr uint64_t kMostInCrawl = 32;  // windows
+  const bool is_held_back = info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd > 0 &&
+                            info.tcpi_snd_wnd < std::min(info.tcpi_snd_mss, kTinyWindow);
+  if (!is_held_back) return crawls_from_.reset(), false;
+  if (!crawls_from_) crawls_from_ = info.tcpi_bytes_acked;
+  const uint64_t passed = info.tcpi_bytes_acked - *crawls_from_;
+  if (passed > kMostInCrawl * info.tcpi_snd_wnd)
+    return crawls_from_ = info.tcpi_bytes_acked, false;  // it opened meanwhile
+  return passed >= uint64_t{2} * info.tcpi_snd_wnd;
 }
 
 void Way::dial(size_t most_addresses) try {

@@ -8,6 +8,10 @@
 #include "launcher/mesh/callee.h"
 #include "launcher/mesh/connection.h"
 
+namespace halyard {
+struct TcpInfo;
+}
+
 namespace halyard::launcher::mesh {
 
 class Way {
@@ -68,6 +72,7 @@ class Way {
   void review_after(Duration delay);
   void review();
   bool review_connection();
+  bool crawls(const TcpInfo& info);
   void dial(size_t most_addresses);
   void redial();
   void drop_calls();
@@ -81,9 +86,10 @@ class Way {
   size_t queued_bytes_ = 0;
   SharedBytes last_fed_;  // if it is short, and the kernel may still have it
   Time used_at_{};
-  Time well_at_{};           // when it last worked, or had nothing to do
-  size_t most_arrived_ = 0;  // of a frame, since one of that length last came whole
-  Time arrival_told_at_{};   // or else, when that frame began to come
+  Time well_at_{};                       // when it last worked, or had nothing to do
+  size_t most_arrived_ = 0;              // of a frame, since one of that length last came whole
+  Time arrival_told_at_{};               // or else, when that frame began to come
+  std::optional<uint64_t> crawls_from_;  // the bytes that had been acknowledged when the window became tiny
   bool stuck_ = false;
   size_t unrefused_calls_ = 0;  // of the latest round
   int refused_rounds_ = 0;      // in a row
