@@ -85,6 +85,33 @@ TEST(Wave, AHostThatWasOnlyPausedKeepsItsRanksAndIsSoonNoLongerSuspected) {
   waves.expect_to_go_on();
 }
 
+TEST(Wave, ARestoreThatCouldGoBackWaitsForCutOffHostsAsLongAsItSays) {
+  for (const Duration cut : {5s, 15s}) {
+    Waves waves(1, 7, 3);
+    Job& job = waves.job;
+    for (const int host : {1, 3, 5}) job.hosts[host].is_cut_off = true;
+    ASSERT_TRUE(job.run_until([&] { return job.world().incarnation == 1; }));
+    job.run_for(300ms);
+    const uint64_t patience = Duration(10s).count();
+    std::vector<Ticket> tickets;
+    for (uint32_t member = 0; member < 7; ++member)
+      tickets.push_back(job.ask(1, static_cast<Rank>(member),
+                                {.kind = Group::Kind::kRestore,
+                                 .member = member,
+                                 .members = 7,
+                                 .object = 1,
+                                 .count = UINT64_MAX,
+                                 .patience = patience}));
+    job.run_for(cut);
+    for (Host& host : job.hosts) host.is_cut_off = false;
+    ASSERT_TRUE(job.run_until([&] { return std::ranges::all_of(tickets, [](auto& each) { return each && *each; }); }));
+    EXPECT_EQ(std::ranges::any_of(tickets, [](auto& each) { return (*each)->found == Found::kLost; }), cut > 10s);
+    job.fail_rank(0);
+    job.run_for(5s);
+    EXPECT_FALSE(job.record().ending);
+  }
+}
+
 TEST(Wave, AFullLinkIsGivenNoMoreToCarry) {
   Waves waves(1, 6, 1);
   const record::Serial first = waves.saved().layout;
