@@ -2,7 +2,7 @@
 // Measures the codec alone, on strips of VALUES values: those of `halyard bench halo --data wave`, or recordings, which
 // record_strips.c makes. SET is an instruction set, such as AVX2, or "best". The streams take turns, so one stream has
 // its history in the cache and several hundred do not. Every strip is checked. The first 32 are not counted.
-// With BITS the strips are rounded.
+// With BITS the strips are rounded. The times are medians.
 #include "codec/codec.h"
 
 #include <chrono>
@@ -58,7 +58,7 @@ int measure(const InstructionSet& set, size_t streams, const StreamShape& shape,
   }
 
   const PrivatePages strip(shape.strip_bytes), decoded(shape.strip_bytes), message(Encoder::output_space(shape));
-  std::chrono::duration<double, std::micro> encoding{}, decoding{};
+  std::vector<std::chrono::duration<double, std::micro>> encoding, decoding;
   double strips = 0, sent = 0;
   for (size_t step = 0; step < source.steps(); ++step) {
     for (size_t stream = 0; stream < streams; ++stream) {
@@ -72,12 +72,13 @@ int measure(const InstructionSet& set, size_t streams, const StreamShape& shape,
       if (!accepted || std::memcmp(strip.data(), decoded.data(), strip.size()) != 0)
         return std::fprintf(stderr, "stream %zu is wrong at step %zu\n", stream, step), 1;
       if (step < kUncountedSteps) continue;
-      encoding += encoded - began, decoding += ended - encoded;
+      encoding.emplace_back(encoded - began), decoding.emplace_back(ended - encoded);
       strips += 1, sent += length;
     }
   }
+  std::ranges::sort(encoding), std::ranges::sort(decoding);
   std::printf("%s: ratio %.3f, encode %.1f us, decode %.1f us\n", set.name, strips * shape.strip_bytes / sent,
-              encoding.count() / strips, decoding.count() / strips);
+              encoding[encoding.size() / 2].count(), decoding[decoding.size() / 2].count());
   return 0;
 }
 

@@ -5,9 +5,9 @@
 #pragma once
 
 #include <algorithm>
-#include <numeric>
 
 #include "codec/kernels.h"
+#include "codec/slots.h"
 
 namespace halyard::codec {
 
@@ -30,37 +30,30 @@ struct StreamShape {
 class History {
  public:
   // `memory` has `shape.history_bytes()` bytes, is aligned to a cache line, and outlives the object.
-  History(const StreamShape& shape, std::byte* memory) : shape_(shape), memory_(memory) { clear(); }
+  History(const StreamShape& shape, std::byte* memory) : shape_(shape), memory_(memory), slots_(shape.depth) {}
 
   const StreamShape& shape() const { return shape_; }
-  uint32_t position() const { return position_; }
-  // How many earlier strips the next one can be predicted from.
-  size_t size() const { return size_; }
-  size_t leader() const { return position_ % 2; }
+  uint32_t position() const { return slots_.position(); }
+  size_t size() const { return slots_.size(); }
+  size_t leader() const { return slots_.leader(); }
   // The leader's part of the strip that is `age` older than the newest.
-  const std::byte* past(size_t age) const { return part(slots_[age], leader()); }
+  const std::byte* past(size_t age) const { return part(slots_.past(age), leader()); }
 
-  void clear() {
-    position_ = 0, size_ = 0, depth_ = shape_.depth;
-    std::iota(slots_.begin(), slots_.end(), 0);
-  }
+  void clear() { slots_ = Slots(shape_.depth); }
 
   // Makes room for the next strip, which a kernel must then enter. From then on it keeps `next_depth` strips.
   Pass advance(const Weights& weights, size_t next_depth) {
-    const uint8_t slot = slots_[depth_ - 1];
+    const size_t slot = slots_.next();
     Pass pass{weights, leader(), {}, {part(slot, 0), part(slot, 1)}, nullptr, reinterpret_cast<Scale*>(memory_)};
-    if (size_ == 0) {  // the first strip is predicted from zeros
+    if (size() == 0) {  // the first strip is predicted from zeros
       std::fill_n(memory_, shape_.scales_bytes(), std::byte{0});
       std::fill_n(part(slot, 0), 2 * shape_.part_bytes(), std::byte{0});
     }
     for (size_t age = 0; age < kMaxDepth; ++age)
-      pass.past[age] = size_ == 0 ? part(slot, leader()) : past(std::min(age, size_ - 1));
+      pass.past[age] = size() == 0 ? part(slot, leader()) : past(std::min(age, size() - 1));
 
-    std::rotate(slots_.begin(), slots_.begin() + depth_ - 1, slots_.begin() + depth_);
-    pass.future = part(slots_[next_depth - 1], leader());
-    size_ = std::min({size_ + 1, depth_, next_depth});
-    depth_ = next_depth;
-    if (++position_ == 0) position_ = uint32_t{1} << 31;
+    slots_.advance(next_depth);
+    pass.future = part(slots_.next(), pass.leader);
     return pass;
   }
 
@@ -71,10 +64,7 @@ class History {
 
   StreamShape shape_;
   std::byte* memory_;
-  uint32_t position_ = 0;
-  size_t size_ = 0;
-  size_t depth_ = 0;
-  std::array<uint8_t, kMaxDepth> slots_{};  // by age; the last of the first `depth_` receives the next strip
+  Slots slots_;
 };
 
 }  // namespace halyard::codec

@@ -44,13 +44,17 @@ struct Quantum {
   int bits;
 };
 
-// The part of a history of rounded strips that one strip touches. Each has its tiles in the order of the pass.
+// As Pass, for rounded strips. The weights are in the quanta of this strip.
 struct RoundedPass {
   Quantum quantum;
-  size_t order;  // how many strips predict this one
-  std::array<float, kMaxRoundedDepth> weights;
-  std::array<const std::byte*, kMaxRoundedDepth> past;  // newest first
-  std::byte* present;                                   // which may be the oldest of those
+  size_t leader;
+  size_t order;  // how many of the leader's earlier strips are read
+  std::array<const std::byte*, kMaxRoundedDepth> past;
+  std::array<std::byte*, 2> present;
+  std::byte* future;
+  std::array<float, kMaxRoundedDepth> first_weights, second_weights;  // of those strips, in the two predictions
+  float own_weight;                                                   // of this strip, in the second
+  float follower_weight;                                              // of the follower's prediction
 };
 
 // See rounded_format.h.

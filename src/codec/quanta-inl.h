@@ -59,20 +59,15 @@ class Quanta {
     return hn::IfThenElse(hn::Eq(raw & exponent, exponent), raw, V::words((biased(raw) - bias()) * down_));
   }
 
-  // The values are finite.
-  HALYARD_KERNEL void read(const std::byte* values, PackedTile& tile) const {
-    HALYARD_UNROLLED for (size_t v = 0; v < PackedTile::kWords; ++v) {
-      const std::byte* const first = values + PackedTile::first_value(v) * sizeof(Real);
-      tile.words[v] = PackedTile::pack(integers(first), integers(first + 16 * sizeof(Real)));
-    }
+  // These two are for word `v` of the tile at `values`, which are finite.
+  HALYARD_KERNEL F::Words read(const std::byte* values, size_t v) const {
+    const std::byte* const first = values + PackedTile::first_value(v) * sizeof(Real);
+    return PackedTile::pack(integers(first), integers(first + 16 * sizeof(Real)));
   }
-  HALYARD_KERNEL void write(const PackedTile& tile, std::byte* values) const {
-    HALYARD_UNROLLED for (size_t v = 0; v < PackedTile::kWords; ++v) {
-      std::byte* const first = values + PackedTile::first_value(v) * sizeof(Real);
-      const auto word = hn::BitCast(F::kSigned, tile.words[v]);
-      write(hn::ShiftRight<16>(hn::ShiftLeft<16>(word)), first);
-      write(hn::ShiftRight<16>(word), first + 16 * sizeof(Real));
-    }
+  HALYARD_KERNEL void write(F::Words word, std::byte* values, size_t v) const {
+    std::byte* const first = values + PackedTile::first_value(v) * sizeof(Real);
+    write(hn::ShiftRight<16>(hn::ShiftLeft<16>(hn::BitCast(F::kSigned, word))), first);
+    write(hn::ShiftRight<16>(hn::BitCast(F::kSigned, word)), first + 16 * sizeof(Real));
   }
 
  private:

@@ -11,14 +11,15 @@ namespace {
 
 // An earlier strip counts in the quanta of the present one. One that is further off than this predicts nothing.
 constexpr int kMostDoublings = 12;
-static_assert(4 * (kLargestWeight + 1) * (1 << kMostDoublings) < kLargestRoundedWeight);
 
 // The weight of each earlier strip, in a prediction of the form that format.h describes.
-std::array<double, kMaxDepth> by_strip(const Weights& weights) {
+RoundedHistory::StripWeights by_strip(const Weights& weights) {
   const auto& w = weights.values;
   std::array<double, kMaxDepth> result{1 + w[0] + w[1], -w[1]};
   for (size_t k = 2; k < weights.count; ++k) result[k - 2] += w[k], result[k - 1] -= 2 * w[k], result[k] += w[k];
-  return result;
+  RoundedHistory::StripWeights rounded;
+  std::copy_n(result.begin(), rounded.size(), rounded.begin());
+  return rounded;
 }
 
 template <typename Real>
@@ -35,24 +36,36 @@ void round_strip(Element element, int bits, ByteView from, ByteSpan to, const Ke
   own.round(own.survey(from, bits).quantum, from, to);
 }
 
-RoundedHistory::RoundedHistory(const StreamShape& shape, std::byte* memory) {
-  for (size_t slot = 0; slot < most_depth(shape); ++slot) slots_[slot].tiles = memory + slot * slot_bytes(shape);
+float RoundedHistory::scale(size_t age, int exponent) const {
+  if (age >= slots_.size()) return 0;
+  const int doublings = exponents_[slots_.past(age)] - exponent;
+  if (std::abs(doublings) > kMostDoublings) return 0;
+  return static_cast<float>(1 << (doublings + kMostDoublings)) / (1 << kMostDoublings);
 }
 
-RoundedPass RoundedHistory::advance(Quantum quantum, size_t depth) {
-  RoundedPass pass{.quantum = quantum, .present = slots_[depth - 1].tiles};
-  std::ranges::transform(slots_, pass.past.begin(), &Slot::tiles);
-  std::rotate(slots_.begin(), slots_.begin() + depth - 1, slots_.begin() + depth);
-  slots_[0].exponent = quantum.exponent;
-  size_ = std::min(size_ + 1, depth);
-  if (++position_ == 0) position_ = uint32_t{1} << 31;
+RoundedPass RoundedHistory::advance(const RoundedHeader& header, const StripWeights& weights) {
+  const size_t slot = slots_.next();
+  RoundedPass pass{.quantum = {header.exponent, shape_.bits},
+                   .leader = slots_.leader(),
+                   .order = std::min<size_t>(header.weights, slots_.size()),
+                   .present = {part(slot, 0), part(slot, 1)},
+                   .own_weight = weights[0],
+                   .follower_weight = scale(0, header.exponent)};
+  for (size_t age = 0; age < pass.order; ++age) {
+    pass.past[age] = past(age);
+    pass.first_weights[age] = weights[age] * scale(age, header.exponent);
+    if (age + 1 < header.weights) pass.second_weights[age] = weights[age + 1] * scale(age, header.exponent);
+  }
+  exponents_[slot] = header.exponent;
+  slots_.advance(header.next_depth);
+  pass.future = part(slots_.next(), pass.leader);
   return pass;
 }
 
 size_t RoundedEncoder::output_space(const StreamShape& shape) {
   const size_t tiles = tiles_in(shape.values());
-  return sizeof(RoundedHeader) + sizeof(RoundedPass::weights) + width_bytes(tiles) + tiles * kMaxRoundedTileBytes +
-         kMaxLaneStateBytes;
+  return sizeof(RoundedHeader) + sizeof(RoundedHistory::StripWeights) + width_bytes(tiles) +
+         tiles * kMaxRoundedTileBytes + kMaxLaneStateBytes;
 }
 
 RoundedEncoder::RoundedEncoder(const StreamShape& shape, std::byte* history_memory, const Kernels& kernels)
@@ -61,32 +74,31 @@ RoundedEncoder::RoundedEncoder(const StreamShape& shape, std::byte* history_memo
       history_(shape, history_memory),
       tuner_(shape_) {}
 
-double RoundedEncoder::scale(size_t age, int exponent) const {
-  const int doublings = history_.exponent(age) - exponent;
-  if (std::abs(doublings) > kMostDoublings) return 0;
-  return static_cast<double>(1 << (doublings + kMostDoublings)) / (1 << kMostDoublings);
-}
-
-// A run lies within a line, so its integers are in the same halves of neighbouring words.
+// From the leader's tiles. A run lies within a line, so its integers are in the same halves of neighbouring words.
 template <typename Real>
 void RoundedEncoder::take_samples(ByteView strip, int exponent, size_t order, uint64_t number, Batch& batch) const {
-  const size_t values = shape_.values(), last_tile = tiles_in(values) - 1;
+  const size_t values = shape_.values(), tiles = tiles_in(values), leader = history_.slots().leader();
+  const size_t own_values = (tiles + 1 - leader) / 2 * kTileValues;
+  if (own_values == 0) return batch.fill({});
   std::array<size_t, kBatchValues / kRunValues> firsts, offsets;
   for (size_t each = 0; each < firsts.size(); ++each) {
-    const size_t first = sampled_place(number * firsts.size() + each, values) / kRunValues * kRunValues;
-    firsts[each] = first;
-    offsets[each] = (last_tile - first / kTileValues) * kPackedTileBytes + first / 32 % 2 * kLineBytes + first % 16 * 4;
+    const size_t own = sampled_place(number * firsts.size() + each, own_values / kRunValues) * kRunValues;
+    const size_t tile = own / kTileValues * 2 + leader;
+    firsts[each] = tile * kTileValues + own % kTileValues;
+    offsets[each] = (tiles - 1 - tile) / 2 * kPackedTileBytes + own / 32 % 2 * kLineBytes + own % 16 * 4;
     for (size_t age = 0; age < order; ++age) __builtin_prefetch(history_.past(age) + offsets[each]);
   }
 
   const double up = std::ldexp(1, -exponent);
   for (size_t each = 0; each < firsts.size(); ++each) {
     std::array<Real, kRunValues> run{};
-    std::memcpy(&run, &strip[firsts[each] * sizeof(Real)], std::min(kRunValues, values - firsts[each]) * sizeof(Real));
+    if (firsts[each] < values)
+      std::memcpy(&run, &strip[firsts[each] * sizeof(Real)],
+                  std::min(kRunValues, values - firsts[each]) * sizeof(Real));
     std::ranges::transform(run, &batch[0][each * kRunValues], [&](Real value) { return value * up; });
   }
   for (size_t age = 0; age < order; ++age) {
-    const double factor = scale(age, exponent);
+    const double factor = history_.scale(age, exponent);
     for (size_t each = 0; each < firsts.size(); ++each) {
       std::array<uint32_t, kRunValues> words;
       std::memcpy(&words, history_.past(age) + offsets[each], sizeof words);
@@ -101,24 +113,20 @@ size_t RoundedEncoder::encode(ByteView strip, ByteSpan output) {
   const RoundedKernels::Survey survey = kernels_.survey(strip, shape_.bits);
   if (!survey.is_finite) return restart(), 0;
   const int exponent = survey.quantum.exponent;
-  RoundedHeader header{.position = history_.position(), .exponent = static_cast<int16_t>(exponent)};
+  RoundedHeader header{.position = history_.slots().position(), .exponent = static_cast<int16_t>(exponent)};
   if (header.position == 0) weights_ = {}, tuner_ = Tuner(shape_);
 
   const auto take = [&](size_t order, uint64_t number, Batch& batch) {
     if (shape_.element == Element::kFloat32) return take_samples<float>(strip, exponent, order, number, batch);
     take_samples<double>(strip, exponent, order, number, batch);
   };
-  weights_ = tuner_.study(history_.size(), header.position, take).value_or(weights_);
-  header.weights = std::min(weights_.count, history_.size());
-  header.depth = tuner_.depth();
-  std::array<float, kMaxRoundedDepth> weights{};
-  const auto unscaled = by_strip(weights_);
-  for (size_t age = 0; age < header.weights; ++age)
-    weights[age] = static_cast<float>(unscaled[age] * scale(age, exponent));
+  weights_ = tuner_.study(history_.slots().size(), header.position, take).value_or(weights_);
+  header.weights = weights_.count;
+  header.next_depth = tuner_.depth();
+  const RoundedHistory::StripWeights weights = by_strip(weights_);
   std::memcpy(&output[sizeof header], &weights, sizeof weights);
 
-  RoundedPass pass = history_.advance(survey.quantum, header.depth);
-  pass.order = header.weights, pass.weights = weights;
+  const RoundedPass pass = history_.advance(header, weights);
   const auto [checksum, end] = kernels_.encode(pass, strip, &output[sizeof header + header.weights * sizeof(float)]);
   header.checksum = checksum;
   header.bytes = end - output.data();
@@ -133,7 +141,7 @@ std::optional<size_t> RoundedDecoder::decode(ByteView input, ByteSpan strip) {
   RoundedHeader header{};
   if (input.size() >= sizeof header) std::memcpy(&header, input.data(), sizeof header);
   if (header.position == 0) history_.clear();
-  if (header.bytes >= sizeof header && header.bytes <= input.size() && header.position == history_.position() &&
+  if (header.bytes >= sizeof header && header.bytes <= input.size() && header.position == history_.slots().position() &&
       decode_rest(header, input.subspan(sizeof header, header.bytes - sizeof header), strip))
     return header.bytes;
   history_.clear();
@@ -142,18 +150,18 @@ std::optional<size_t> RoundedDecoder::decode(ByteView input, ByteSpan strip) {
 
 bool RoundedDecoder::decode_rest(const RoundedHeader& header, ByteView rest, ByteSpan strip) {
   const size_t weights_bytes = header.weights * sizeof(float);
-  if (header.weights > history_.size() || rest.size() < weights_bytes) return false;
-  if (header.depth < kMinDepth || header.depth > RoundedHistory::most_depth(shape_)) return false;
-  const Quantum quantum{header.exponent, shape_.bits};
-  if (!(shape_.element == Element::kFloat32 ? is_possible<float> : is_possible<double>)(quantum)) return false;
+  const size_t most_depth = RoundedHistory::most_depth(shape_);
+  if (header.weights > most_depth || rest.size() < weights_bytes) return false;
+  if (header.next_depth < kMinDepth || header.next_depth > most_depth) return false;
+  const auto fits = shape_.element == Element::kFloat32 ? is_possible<float> : is_possible<double>;
+  if (!fits({header.exponent, shape_.bits})) return false;
 
-  RoundedPass pass = history_.advance(quantum, header.depth);
-  pass.order = header.weights;
-  std::memcpy(&pass.weights, rest.data(), weights_bytes);
+  RoundedHistory::StripWeights weights{};
+  std::memcpy(&weights, rest.data(), weights_bytes);
   // The comparison is false for a NaN too.
-  const auto is_bounded = [](float weight) { return std::abs(weight) < kLargestRoundedWeight; };
-  return std::ranges::all_of(pass.weights, is_bounded) &&
-         kernels_.decode(pass, rest.subspan(weights_bytes), strip) == header.checksum;
+  const auto is_bounded = [](float weight) { return std::abs(weight) <= kLargestRoundedWeight; };
+  return std::ranges::all_of(weights, is_bounded) &&
+         kernels_.decode(history_.advance(header, weights), rest.subspan(weights_bytes), strip) == header.checksum;
 }
 
 }  // namespace halyard::codec

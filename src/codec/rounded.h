@@ -11,33 +11,35 @@ void round_strip(Element element, int bits, ByteView from, ByteSpan to, const Ke
 // The integers of the last few strips, as each end of an edge keeps them.
 class RoundedHistory {
  public:
-  static size_t bytes_for(const StreamShape& shape) { return most_depth(shape) * slot_bytes(shape); }
+  using StripWeights = std::array<float, kMaxRoundedDepth>;  // by age
+
+  static size_t bytes_for(const StreamShape& shape) { return most_depth(shape) * 2 * part_bytes(shape); }
   static size_t most_depth(const StreamShape& shape) { return std::min(shape.depth, kMaxRoundedDepth); }
 
   // `memory` has that many bytes, is aligned to a cache line, and outlives the object.
-  RoundedHistory(const StreamShape& shape, std::byte* memory);
+  RoundedHistory(const StreamShape& shape, std::byte* memory)
+      : shape_(shape), memory_(memory), slots_(most_depth(shape)) {}
 
-  uint32_t position() const { return position_; }
-  size_t size() const { return size_; }
-  // These two are of the strip that is `age` older than the newest.
-  const std::byte* past(size_t age) const { return slots_[age].tiles; }
-  int exponent(size_t age) const { return slots_[age].exponent; }
+  const Slots& slots() const { return slots_; }
+  // These two are of the strip that is `age` older than the newest: the leader's part, and its quantum over another.
+  const std::byte* past(size_t age) const { return part(slots_.past(age), slots_.leader()); }
+  float scale(size_t age, int exponent) const;
 
-  void clear() { position_ = 0, size_ = 0; }
-  // Makes room for the next strip, which a kernel must then enter. The pass lacks only its weights.
-  RoundedPass advance(Quantum quantum, size_t depth);
+  void clear() { slots_ = Slots(most_depth(shape_)); }
+  // Makes room for the message's strip, which a kernel must then enter.
+  RoundedPass advance(const RoundedHeader& header, const StripWeights& weights);
 
  private:
-  // Strips are often a power of two long, and the gap keeps the slots from competing for the same sets of the cache.
-  static size_t slot_bytes(const StreamShape& shape) { return (tiles_in(shape.values()) | 3) * kPackedTileBytes; }
+  // As in StreamShape.
+  static size_t part_bytes(const StreamShape& shape) {
+    return ((tiles_in(shape.values()) + 1) / 2 | 1) * kPackedTileBytes;
+  }
+  std::byte* part(size_t slot, size_t team) const { return memory_ + (2 * slot + team) * part_bytes(shape_); }
 
-  struct Slot {
-    std::byte* tiles;
-    int exponent;
-  };
-  std::array<Slot, kMaxRoundedDepth> slots_{};  // by age
-  uint32_t position_ = 0;
-  size_t size_ = 0;
+  StreamShape shape_;
+  std::byte* memory_;
+  Slots slots_;
+  std::array<int, kMaxRoundedDepth> exponents_{};  // by slot
 };
 
 // These two are used as Encoder and Decoder are. The decoder gives what round_strip would have.
@@ -50,12 +52,11 @@ class RoundedEncoder {
   // It returns 0, and restarts, if the strip has a NaN or an infinity, or is shorter than its message would be.
   size_t encode(ByteView strip, ByteSpan output);
   void restart() { history_.clear(); }
-  bool is_warm() const { return history_.position() >= shape_.depth; }
+  bool is_warm() const { return history_.slots().position() >= shape_.depth; }
 
  private:
   template <typename Real>
   void take_samples(ByteView strip, int exponent, size_t order, uint64_t number, Batch& batch) const;
-  double scale(size_t age, int exponent) const;
 
   const RoundedKernels& kernels_;
   StreamShape shape_;

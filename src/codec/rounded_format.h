@@ -5,6 +5,7 @@
 // the smallest normal number. So the result depends on the strip alone, and each multiple fits in 16 bits.
 //
 // Those integers travel without loss. Each is predicted by a weighted sum of those at its place in the last few strips.
+// As in history.h, half of the tiles are predicted a strip early. Such a prediction is kept as an integer too.
 //
 //   RoundedHeader | weights | a width for each tile | words | the lanes' last state
 //
@@ -29,18 +30,18 @@ constexpr unsigned kRawTile = 14, kZeroTile = 15;
 constexpr unsigned kWidestInFours = 4;
 
 // Weights are floats, and smaller than this. So no sum overflows.
-constexpr float kLargestRoundedWeight = 0x1p24F;
+constexpr float kLargestRoundedWeight = 4 * (kLargestWeight + 1);
 
 constexpr size_t tiles_in(size_t values) { return (values + kTileValues - 1) / kTileValues; }
 constexpr size_t width_bytes(size_t tiles) { return (tiles + 1) / 2; }
 
 struct RoundedHeader {
-  uint64_t bytes;     // of the whole message
-  uint64_t checksum;  // of the integers and the exponent
-  uint32_t position;  // as in MessageHeader
-  int16_t exponent;   // of the quantum
-  uint8_t weights;    // how many follow, the newest strip's first
-  uint8_t depth;      // how many strips the history keeps, this one included
+  uint64_t bytes;      // of the whole message
+  uint64_t checksum;   // of the integers and the exponent
+  uint32_t position;   // as in MessageHeader
+  int16_t exponent;    // of the quantum
+  uint8_t weights;     // how many follow, the newest strip's first
+  uint8_t next_depth;  // as in MessageHeader
 };
 
 }  // namespace halyard::codec

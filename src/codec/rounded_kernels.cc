@@ -22,11 +22,11 @@ int largest_exponent(ByteView strip) {
   using V = Vectors<Real>;
   const hn::ScalableTag<int16_t> shorts;
   const auto mask = all<Real, Format<Real>::kExponent>();
-  const auto of = [&](const std::byte* values) HWY_ATTR {
+  const auto of = [&](const std::byte* values) HALYARD_LAMBDA {
     const auto exponent = V::load(values) & mask;
     return hn::BitCast(shorts, kOnlyFinite ? hn::IfThenZeroElse(hn::Eq(exponent, mask), exponent) : exponent);
   };
-  const auto of_four = [&](const std::byte* values) HWY_ATTR {
+  const auto of_four = [&](const std::byte* values) HALYARD_LAMBDA {
     return hn::Max(hn::Max(of(values), of(values + V::kSize)),
                    hn::Max(of(values + 2 * V::kSize), of(values + 3 * V::kSize)));
   };
@@ -61,46 +61,37 @@ void round(Quantum quantum, ByteView from, ByteSpan to) {
   copy_bytes(ByteView(padded).first(from.size() - whole), to.subspan(whole));
 }
 
-// The history's side of a pass. A step is one tile, counted in the order of the pass.
+// The history's side of a pass. A step is one tile, counted in the order of the pass, and `index` is its place in the
+// strip.
 class RoundedSweep {
  public:
-  HALYARD_KERNEL explicit RoundedSweep(const RoundedPass& pass)
-      : order_(pass.order), past_(pass.past), present_(pass.present) {
-    std::ranges::transform(pass.weights, weights_.begin(), [](float weight) { return weight * 0x1p-16F; });
+  HALYARD_KERNEL explicit RoundedSweep(const RoundedPass& pass) : pass_(pass) {
+    // The integers are read as multiples of 2^16.
+    for (float& weight : pass_.first_weights) weight *= 0x1p-16F;
+    for (float& weight : pass_.second_weights) weight *= 0x1p-16F;
+    pass_.own_weight *= 0x1p-16F, pass_.follower_weight *= 0x1p-16F;
     HALYARD_UNROLLED for (F::Words& sum : sums_) sum = hn::Set(F::kWords, pass.quantum.exponent);
-    for (size_t age = 0; age < order_; ++age)
-      for (size_t at = 0; at < kBytesAhead; at += kCacheLine) __builtin_prefetch(past_[age] + at);
-  }
-
-  HALYARD_KERNEL void predict(size_t step, PackedTile& predicted) const {
-    F::Reals lows[PackedTile::kWords], highs[PackedTile::kWords];
-    HALYARD_UNROLLED for (size_t v = 0; v < PackedTile::kWords; ++v) lows[v] = highs[v] = hn::Zero(F::kReals);
-    for (size_t age = 0; age < order_; ++age) {
-      const std::byte* const tile = past_[age] + step * kPackedTileBytes;
-      const F::Reals weight = hn::Set(F::kReals, weights_[age]);
-      __builtin_prefetch(tile + kBytesAhead);
-      __builtin_prefetch(tile + kBytesAhead + kCacheLine);
-      HALYARD_UNROLLED for (size_t v = 0; v < PackedTile::kWords; ++v) {
-        const F::Words word = F::load(tile + v * F::kSize);
-        lows[v] = F::fused(PackedTile::low(word), weight, lows[v]);
-        highs[v] = F::fused(PackedTile::high(word), weight, highs[v]);
-      }
-    }
-    const F::Reals bias = F::reals(all<float, std::bit_cast<uint32_t>(kIntegerBias<float>)>());
-    HALYARD_UNROLLED for (size_t v = 0; v < PackedTile::kWords; ++v) {
-      predicted.words[v] = PackedTile::pack(F::words(lows[v] + bias), F::words(highs[v] + bias));
+    for (size_t at = 0; at < kBytesAhead; at += kCacheLine) {
+      for (size_t age = 0; age < pass.order; ++age) __builtin_prefetch(pass.past[age] + at);
+      __builtin_prefetch(pass.present[1 - pass.leader] + at);
     }
   }
 
-  // The two ends go through the strip in opposite orders, so the checksum is a sum. Each term is a bijection of one
-  // word, which differs from place to place.
-  HALYARD_KERNEL void remember(size_t step, size_t index, const PackedTile& tile) {
-    HALYARD_UNROLLED for (size_t v = 0; v < PackedTile::kWords; ++v) {
-      F::store(tile.words[v], present_ + step * kPackedTileBytes + v * F::kSize);
-      const F::Words key = hn::Set(F::kWords, static_cast<uint32_t>((2 * index + v / F::kInLine + 1) * 0x9e3779b9));
-      const F::Words keyed = tile.words[v] ^ key;
-      const F::Words stirred = (keyed ^ hn::ShiftRight<16>(keyed)) * all<float, 0x7feb352d>();
-      sums_[v % F::kInLine] = sums_[v % F::kInLine] + (stirred ^ hn::ShiftRight<15>(stirred));
+  // `code(v, predicted)` returns word `v` of the tile, which then enters the history.
+  template <typename Code>
+  HALYARD_KERNEL void take(size_t step, size_t index, const Code& code) {
+    const size_t at = step / 2 * kPackedTileBytes;
+    HALYARD_UNROLLED for (size_t v = 0; v < PackedTile::kWords; v += kTogether) {
+      const auto enter = [&](size_t each, F::Words predicted) HALYARD_LAMBDA {
+        const F::Words word = code(v + each, predicted);
+        F::store(word, pass_.present[index % 2] + at + (v + each) * F::kSize);
+        add_to_checksum(index, v + each, word);
+        return word;
+      };
+      if (index % 2 == pass_.leader)
+        lead(at + v * F::kSize, enter);
+      else
+        follow(at + v * F::kSize, enter);
     }
   }
 
@@ -113,12 +104,72 @@ class RoundedSweep {
   }
 
  private:
-  static constexpr size_t kBytesAhead = 6 * kPackedTileBytes;
+  static constexpr size_t kBytesAhead = 4 * kPackedTileBytes;
+  // The sums for so many words fit in the registers.
+  static constexpr size_t kTogether = 2;
 
-  const size_t order_;
-  const std::array<const std::byte*, kMaxRoundedDepth> past_;
-  std::byte* const present_;
-  std::array<float, kMaxRoundedDepth> weights_;
+  struct Sum {
+    HALYARD_KERNEL Sum() : low(hn::Zero(F::kReals)), high(low) {}
+    HALYARD_KERNEL void add(F::Words word, float weight) {
+      low = F::fused(PackedTile::low(word), hn::Set(F::kReals, weight), low);
+      high = F::fused(PackedTile::high(word), hn::Set(F::kReals, weight), high);
+    }
+    HALYARD_KERNEL F::Words rounded() const {
+      const F::Reals bias = F::reals(all<float, std::bit_cast<uint32_t>(kIntegerBias<float>)>());
+      return PackedTile::pack(F::words(low + bias), F::words(high + bias));
+    }
+
+    F::Reals low, high;
+  };
+
+  static HWY_INLINE void prefetch(const std::byte* words) {
+    HALYARD_UNROLLED for (size_t at = 0; at < kTogether * F::kSize; at += kCacheLine) {
+      __builtin_prefetch(words + kBytesAhead + at);
+    }
+  }
+
+  template <typename Enter>
+  HALYARD_KERNEL void lead(size_t at, const Enter& enter) const {
+    Sum firsts[kTogether], seconds[kTogether];
+    for (size_t age = 0; age < pass_.order; ++age) {
+      prefetch(pass_.past[age] + at);
+      HALYARD_UNROLLED for (size_t v = 0; v < kTogether; ++v) {
+        const F::Words word = F::load(pass_.past[age] + at + v * F::kSize);
+        firsts[v].add(word, pass_.first_weights[age]);
+        seconds[v].add(word, pass_.second_weights[age]);
+      }
+    }
+    HALYARD_UNROLLED for (size_t v = 0; v < kTogether; ++v) {
+      seconds[v].add(enter(v, firsts[v].rounded()), pass_.own_weight);
+      F::store(seconds[v].rounded(), pass_.future + at + v * F::kSize);
+    }
+  }
+
+  template <typename Enter>
+  HALYARD_KERNEL void follow(size_t at, const Enter& enter) const {
+    const std::byte* const words = pass_.present[1 - pass_.leader] + at;
+    prefetch(words);
+    HALYARD_UNROLLED for (size_t v = 0; v < kTogether; ++v) {
+      F::Words predicted = F::load(words + v * F::kSize);
+      if (HWY_UNLIKELY(pass_.follower_weight != 0x1p-16F)) {
+        Sum scaled;
+        scaled.add(predicted, pass_.follower_weight);
+        predicted = scaled.rounded();
+      }
+      enter(v, predicted);
+    }
+  }
+
+  // The two ends go through the strip in opposite orders, so the checksum is a sum. Each term is a bijection of one
+  // word, which differs from place to place.
+  HALYARD_KERNEL void add_to_checksum(size_t index, size_t v, F::Words word) {
+    const F::Words keyed =
+        word ^ hn::Set(F::kWords, static_cast<uint32_t>((2 * index + v / F::kInLine + 1) * 0x9e3779b9));
+    const F::Words stirred = (keyed ^ hn::ShiftRight<16>(keyed)) * all<float, 0x7feb352d>();
+    sums_[v % F::kInLine] = sums_[v % F::kInLine] + (stirred ^ hn::ShiftRight<15>(stirred));
+  }
+
+  RoundedPass pass_;
   F::Words sums_[F::kInLine];
 };
 
@@ -144,20 +195,24 @@ ElementKernels::Encoded encode(const RoundedPass& pass, ByteView strip, std::byt
   const Quanta<Real> quanta(pass.quantum);
   RoundedSweep sweep(pass);
   RoundedWriter writer(body + width_bytes(tiles));
+  // The codes are written in batches, so that the branches on their widths need not wait for those.
+  constexpr size_t kBatchTiles = 4;
   unsigned widths = 0;
-  for (size_t step = 0; step < tiles; ++step) {
-    const size_t index = tiles - 1 - step;
-    PackedTile values, residuals;
-    sweep.predict(step, residuals);
-    quanta.read(step == 0 ? padded.data() : &strip[index * kBytes], values);
-    sweep.remember(step, index, values);
-    HALYARD_UNROLLED for (size_t v = 0; v < PackedTile::kWords; ++v) {
-      residuals.words[v] = to_residual(values.words[v], residuals.words[v]);
+  for (size_t first = 0; first < tiles; first += kBatchTiles) {
+    const size_t count = std::min(kBatchTiles, tiles - first);
+    PackedTile residuals[kBatchTiles];
+    for (size_t each = 0; each < count; ++each) {
+      const size_t index = tiles - 1 - first - each;
+      const std::byte* const values = index + 1 == tiles ? padded.data() : &strip[index * kBytes];
+      sweep.take(first + each, index, [&](size_t v, F::Words predicted) HALYARD_LAMBDA {
+        const F::Words word = quanta.read(values, v);
+        residuals[each].words[v] = to_residual(word, predicted);
+        return word;
+      });
+      widths = widths << 4 | RoundedWriter::width_for(residuals[each]);
+      body[index / 2] = static_cast<std::byte>(widths);
     }
-    const unsigned width = RoundedWriter::width_for(residuals);
-    widths = widths << 4 | width;
-    body[index / 2] = static_cast<std::byte>(widths);
-    writer.write(residuals, width);
+    for (size_t each = 0; each < count; ++each) writer.write(residuals[each], widths >> 4 * (count - 1 - each) & 15);
   }
   return {sweep.checksum(), writer.finish()};
 }
@@ -174,14 +229,14 @@ std::optional<uint64_t> decode(const RoundedPass& pass, ByteView body, ByteSpan 
   RoundedReader reader(body.subspan(width_bytes(tiles)), spare);
   for (size_t index = 0; index < tiles; ++index) {
     if (index % 2 == 0 && !reader.begin_round()) return std::nullopt;
-    PackedTile values, residuals;
+    PackedTile residuals;
     reader.read(residuals, std::to_integer<unsigned>(body[index / 2]) >> index % 2 * 4 & 15);
-    sweep.predict(index, values);
-    HALYARD_UNROLLED for (size_t v = 0; v < PackedTile::kWords; ++v) {
-      values.words[v] = from_residual(residuals.words[v], values.words[v]);
-    }
-    sweep.remember(index, index, values);
-    quanta.write(values, index + 1 == tiles ? padded.data() : &strip[index * kBytes]);
+    std::byte* const values = index + 1 == tiles ? padded.data() : &strip[index * kBytes];
+    sweep.take(index, index, [&](size_t v, F::Words predicted) HALYARD_LAMBDA {
+      const F::Words word = from_residual(residuals.words[v], predicted);
+      quanta.write(word, values, v);
+      return word;
+    });
   }
   const ByteSpan last = strip.subspan((tiles - 1) * kBytes);
   copy_bytes(ByteView(padded).first(last.size()), last);

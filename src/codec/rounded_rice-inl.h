@@ -33,8 +33,8 @@ class RoundedWriter {
     }
     const uint32_t sum = hn::GetLane(hn::SumOfLanes(V::kWords, sums));
     // The logarithm of the mean, with a bias that suits a normal distribution.
-    const unsigned width = std::bit_width((sum + sum / 8 + 24) / (2 * kTileValues));
-    return sum == 0 ? kZeroTile : std::min(width, kRawTile);
+    const unsigned width = std::bit_width((sum + sum / 8 + 24) / kTileValues | 1) - 1;
+    return std::min(width, kRawTile) + (sum == 0) * kZeroTile;
   }
 
   HALYARD_KERNEL void write(const PackedTile& residuals, unsigned width) {

@@ -18,13 +18,16 @@
 // just take minutes to compile.
 #undef HALYARD_UNROLLED
 #undef HALYARD_KERNEL
+#undef HALYARD_LAMBDA
 #if HWY_TARGET == HWY_EMU128 || HWY_IS_ASAN || HWY_IS_TSAN || defined(__SANITIZE_ADDRESS__) || \
     defined(__SANITIZE_THREAD__)
 #define HALYARD_UNROLLED
 #define HALYARD_KERNEL inline
+#define HALYARD_LAMBDA HWY_ATTR
 #else
 #define HALYARD_UNROLLED _Pragma("GCC unroll 16")
 #define HALYARD_KERNEL HWY_INLINE
+#define HALYARD_LAMBDA HWY_ATTR __attribute__((always_inline))
 #endif
 
 HWY_BEFORE_NAMESPACE();
