@@ -50,9 +50,11 @@ void CompressionPolicy::on_step(Duration period, Duration exchanging) {
   const Window window = in_trial() && place >= usual_window().end ? trial_window() : usual_window();
   if (place == window.first) measured_ = {};
   measured_.add(cost);
-  // Where the processors are the limit, a few steps show it. The first member to report ends the trial for all.
-  const bool is_lost = window.compress && !gossip_.plan.compress && place + 1 == window.first + kShortTrialSteps &&
-                       measured_.mean() > kDecisiveGain * gossip_.cost[0];
+  // A few steps show a clear loss. The first member to report ends the trial for all. The first trial is never
+  // cut short, since its steps may still be slow from the job's start.
+  const bool usual = gossip_.plan.compress != 0;
+  const bool is_lost = window.compress != usual && epoch() != 0 && place + 1 == window.first + kShortTrialSteps &&
+                       measured_.mean() > kDecisiveGain * gossip_.cost[usual];
   if (place + 1 == window.end || is_lost)
     gossip_.cost[window.compress] = std::max(gossip_.cost[window.compress], measured_.mean());
 
@@ -66,7 +68,7 @@ CompressionPolicy::Plan CompressionPolicy::after_trial() const {
   const bool winner = compressed * kLeastGain < raw;
   const bool decisive = std::max(raw, compressed) > kDecisiveGain * std::min(raw, compressed);
   const auto next = [&](uint32_t gap, bool compress, bool challenged) {
-    return Plan{epoch() + gap, epoch(), 0, compress, challenged};
+    return Plan{epoch() + gap, epoch(), 0, gossip_.cost[!compress], compress, challenged};
   };
   if (winner == plan.compress) {
     const uint32_t gap = kTrialGapGrowth * std::max<uint32_t>(epoch() - plan.last_trial, decisive ? 2 : 1);
@@ -80,7 +82,9 @@ CompressionPolicy::Plan CompressionPolicy::after_quiet_epoch() const {
   Plan plan = gossip_.plan;
   const float cost = gossip_.cost[plan.compress != 0];
   if (plan.usual_cost == 0) plan.usual_cost = cost;
-  if (std::max(cost, plan.usual_cost) > kChangeThatForcesATrial * std::min(cost, plan.usual_cost))
+  // What slows this choice hardly speeds up the other, which therefore cannot win until this one is the slower.
+  const bool has_risen = cost > std::max(kChangeThatForcesATrial * plan.usual_cost, plan.other_cost);
+  if (has_risen || kChangeThatForcesATrial * cost < plan.usual_cost)
     plan.next_trial = std::min(plan.next_trial, std::max(epoch() + 1, plan.last_trial + kShortestForcedGapEpochs));
   return plan;
 }

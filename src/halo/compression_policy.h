@@ -22,6 +22,7 @@ class CompressionPolicy {
     uint32_t next_trial = 0;  // an epoch
     uint32_t last_trial = 0;
     float usual_cost = 0;  // seconds, in the first epoch after the last trial; 0 until then
+    float other_cost = 0;  // of the other choice, in that trial
     uint16_t compress = 1;
     uint16_t challenged = 0;  // whether the other choice won the last trial narrowly
 

@@ -14,7 +14,7 @@ struct StripHeader {
   uint64_t compressed_bytes = 0;  // after the header; 0 if the sections follow as they are
   CompressionPolicy::Gossip policy;
   uint8_t restart_histories = 0;     // 1 if the sender could not expand the last strip that it received
-  std::array<uint8_t, 23> unused{};  // so that the sections start on a cache line
+  std::array<uint8_t, 19> unused{};  // so that the sections start on a cache line
 };
 static_assert(sizeof(StripHeader) == kCacheLine);
 

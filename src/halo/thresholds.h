@@ -50,13 +50,13 @@ constexpr uint64_t kTrialSteps = 20;
 constexpr float kLeastGain = 1.03F;
 // A win by this factor is beyond the noise of one trial. A smaller one changes the choice only if it is repeated.
 constexpr float kDecisiveGain = 1.25F;
-// A trial of compression ends after this many steps if it is losing by that factor.
+// A trial ends after this many steps if it is losing by that factor.
 constexpr uint64_t kShortTrialSteps = 6;
 // Each trial that confirms the choice multiplies the epochs until the next, up to the limit.
 constexpr uint32_t kTrialGapGrowth = 8;
 constexpr uint32_t kLongestTrialGapEpochs = 512;
 // If the cost of a step changes by this factor, the next trial is brought forward, but to no sooner than this many
-// epochs after the last.
+// epochs after the last. A rise must also pass what the other choice then cost.
 constexpr float kChangeThatForcesATrial = 1.4F;
 constexpr uint32_t kShortestForcedGapEpochs = 8;
 

@@ -61,6 +61,20 @@ TEST(CompressionPolicy, CutsShortATrialThatCompressionIsClearlyLosing) {
   EXPECT_EQ(ring.split_steps, 0);
 }
 
+TEST(CompressionPolicy, CutsShortATrialThatRawStripsAreClearlyLosing) {
+  Ring ring(16);
+  ring.run(128, {9, 4});
+  EXPECT_DOUBLE_EQ(ring.run(2048, {9, 4}), 1 - 8.0 / 2048);
+  EXPECT_EQ(ring.split_steps, 0);
+}
+
+TEST(CompressionPolicy, ASlowdownThatLeavesTheChoiceAheadForcesNoTrial) {
+  Ring ring(16);
+  ring.run(2560, {10, 4});
+  EXPECT_EQ(ring.run(4096, {17, 7}), 1);
+  EXPECT_LT(ring.run(1024, {17, 30}), 0.5);
+}
+
 TEST(CompressionPolicy, NoiseSeldomCutsShortATrialThatCompressionWouldWin) {
   double total = 0;
   for (unsigned seed = 0; seed < 40; ++seed) {
