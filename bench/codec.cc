@@ -15,6 +15,7 @@
 #include "base/private_pages.h"
 #include "bench/wavefield.h"
 #include "codec/rounded.h"
+#include "halo/thresholds.h"
 
 using namespace halyard;
 using namespace halyard::codec;
@@ -89,7 +90,8 @@ int main(int argc, char** argv) {
     return std::fputs("usage: codec-bench SET STREAMS float|double[:BITS] VALUES wave|FILE...\n", stderr), 2;
   const Element element = std::string_view(argv[3]).starts_with("double") ? Element::kFloat64 : Element::kFloat32;
   const char* const colon = std::strchr(argv[3], ':');
-  const StreamShape shape{element, std::stoul(argv[4]) * size_of(element), kMaxDepth, colon ? std::stoi(colon + 1) : 0};
+  const StreamShape shape{element, std::stoul(argv[4]) * size_of(element), kMaxDepth, colon ? std::stoi(colon + 1) : 0,
+                          thresholds::kFirstHistoryStrips};
   const auto run = colon ? measure<RoundedEncoder, RoundedDecoder> : measure<Encoder, Decoder>;
   const Source source({argv + 5, argv + argc}, shape.strip_bytes);
   for (const InstructionSet& set : instruction_sets())

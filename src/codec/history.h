@@ -17,6 +17,7 @@ struct StreamShape {
   size_t strip_bytes = 0;               // a whole number of values, and at least one
   size_t depth = kMaxDepth;             // how many strips the history has room for, from kMinDepth to kMaxDepth
   int bits = 0;                         // that the strips are rounded to; 0 if they are exact
+  size_t first_depth = kMaxDepth;       // the most that the encoder starts with, which it alone needs to know
 
   size_t values() const { return strip_bytes / size_of(element); }
   size_t rounds() const { return rounds_in(strip_bytes); }

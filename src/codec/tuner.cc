@@ -61,7 +61,7 @@ Tuner::Tuner(const StreamShape& shape)
       fit_(shape.element == Element::kFloat32 ? std::numeric_limits<float>::epsilon()
                                               : std::numeric_limits<double>::epsilon(),
            shape.bits != 0 ? kRoundedLastPlace : 0),
-      depth_(shape.depth),
+      depth_(std::min(shape.depth, shape.first_depth)),
       last_bytes_(shape.strip_bytes) {}
 
 std::optional<Weights> Tuner::study(const History& history, ByteView strip) {
@@ -97,7 +97,10 @@ void Tuner::review_depth() {
     bytes_at_cut_ = last_bytes_, reviews_since_cut_ = 0;
   } else if (++reviews_since_cut_ >= kReviewsBetweenTrials ||
              last_bytes_ > bytes_at_cut_ + bytes_at_cut_ / kGrowthDivisor) {
-    depth_ = std::min(std::max(depth_ + 2, kLeastTrialDepth), shape_.depth);
+    const size_t deeper = std::min(std::max(depth_ + 2, kLeastTrialDepth), shape_.depth);
+    // The weights of the shorter history take many fits to give way to better ones.
+    if (deeper != depth_) changed_at_ = calm_strips_;
+    depth_ = deeper;
   }
   strips_reviewed_ = 0, bits_by_oldest_ = 0;
 }

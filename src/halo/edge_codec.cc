@@ -13,7 +13,7 @@ static_assert(1 + codec::kMaxExpansion <= EdgeBuffers::kSpareBytesPerSection);
 
 std::optional<codec::StreamShape> shape_of(const Section& section, size_t bytes, size_t depth, size_t least_bytes) {
   if (section.element == Element::kOpaque || bytes == 0 || bytes < least_bytes) return std::nullopt;
-  return codec::StreamShape{section.element, bytes, depth, section.bits};
+  return codec::StreamShape{section.element, bytes, depth, section.bits, thresholds::kFirstHistoryStrips};
 }
 
 size_t history_bytes_of(const codec::StreamShape& shape) {

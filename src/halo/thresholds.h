@@ -28,6 +28,8 @@ constexpr int kRoundsOfCutting = 25;
 constexpr size_t kSmallestCompressedBytes = 2048;
 // From this size on, a compressed strip's original is kept with non-temporal stores. See journal/fewer-passes.md.
 constexpr size_t kLeastStreamedOriginalBytes = 32'768;
+// A history starts with so many strips, which is about where most settle. More would make each trial dearer.
+constexpr size_t kFirstHistoryStrips = 8;
 // A section counts as noise if compression leaves more than this share of its bytes.
 constexpr double kNoiseShare = 0.9;
 // A section that has shrunk may fail to for this many strips in a row. A jump in the data takes up to twelve strips to
