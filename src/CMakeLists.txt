@@ -41,10 +41,10 @@ if(HALYARD_WITH_LIBURING AND uring_FOUND)
   target_link_libraries(halyard_objects PUBLIC PkgConfig::uring)
   set_source_files_properties(path/send_batch.cc PROPERTIES COMPILE_DEFINITIONS HALYARD_HAS_LIBURING)
 endif()
-target_include_directories(halyard_objects SYSTEM PRIVATE ${OPENSSL_INCLUDE_DIR}) # seal/aes_gcm.h says why neither is linked
-if(HALYARD_WITH_IPSEC_MB AND IPSEC_MB_INCLUDE_DIR)
-  target_include_directories(halyard_objects SYSTEM PRIVATE ${IPSEC_MB_INCLUDE_DIR})
-  set_source_files_properties(seal/ipsec_mb.cc PROPERTIES COMPILE_DEFINITIONS HALYARD_HAS_IPSEC_MB)
+target_include_directories(halyard_objects SYSTEM PRIVATE ${OPENSSL_INCLUDE_DIR}) # seal/cipher.h says why neither is linked
+if(HALYARD_WITH_GCRYPT AND GCRYPT_INCLUDE_DIR)
+  target_include_directories(halyard_objects SYSTEM PRIVATE ${GCRYPT_INCLUDE_DIR})
+  set_source_files_properties(seal/gcrypt.cc PROPERTIES COMPILE_DEFINITIONS HALYARD_HAS_GCRYPT)
 endif()
 if(HALYARD_WITH_PMIX AND pmix_FOUND) # only its header is needed, since the library is loaded on demand
   target_include_directories(halyard_objects SYSTEM PRIVATE ${pmix_INCLUDE_DIRS})

@@ -29,7 +29,8 @@ class Halyard(CMakePackage):
     depends_on("hwloc@2:")
     depends_on("libmicrohttpd@0.9.71:")
     depends_on("libsodium")
-    depends_on("openssl@1.1.1:")  # from 3.1 on it is as fast as ipsec-mb
+    depends_on("openssl@1.1.1:")
+    depends_on("libgcrypt@1.10:")
     depends_on("isa-l")
     depends_on("highway@1:")
     depends_on("liburing@2.2:", when="+uring")
@@ -48,7 +49,6 @@ class Halyard(CMakePackage):
         # needs segyio, which Spack lacks.
         return [self.define("HALYARD_TESTS", False), self.define("HALYARD_EXAMPLES", False),
                 self.define("HALYARD_PYTHON_DIR", "lib/python3/site-packages"),
-                self.define("HALYARD_WITH_IPSEC_MB", False),
                 self.define_from_variant("HALYARD_WITH_PMIX", "pmix"),
                 self.define_from_variant("HALYARD_WITH_LIBURING", "uring")]
 

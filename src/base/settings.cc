@@ -117,8 +117,8 @@ constexpr SettingInfo kTable[] = {
     // nothing. Turn it on in tests and benchmarks, with HALYARD_PATHS=tcp. See journal/sealed-paths.md.
     {"HALYARD_SEAL_LOCAL", "off", "seal the sockets within a host too, as HALYARD_ENCRYPT says; for benchmarks",
      [](Settings& s, Text text) { s.seal_local = parse_switch(text); }},
-    {"HALYARD_IPSEC_MB", "on", "encrypt with Intel's ipsec-mb where it is installed, and not with OpenSSL",
-     [](Settings& s, Text text) { s.ipsec_mb = parse_switch(text); }},
+    {"HALYARD_GCRYPT", "on", "encrypt with libgcrypt where it is installed, and not with OpenSSL",
+     [](Settings& s, Text text) { s.gcrypt = parse_switch(text); }},
     {"HALYARD_MOVE_SLOW_HOSTS", "on", "move the ranks of a machine that holds the job back, when a spare is free",
      [](Settings& s, Text text) { s.move_slow_hosts = parse_switch(text); }},
     {"HALYARD_RELAY", "on",

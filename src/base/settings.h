@@ -64,7 +64,7 @@ struct Settings {
   bool io_uring{};
   Sealing sealing{};  // between hosts, so never kNone
   bool seal_local{};
-  bool ipsec_mb{};
+  bool gcrypt{};
   bool move_slow_hosts{};
   std::vector<std::string> interfaces;
   std::string advertise;

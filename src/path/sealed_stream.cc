@@ -22,18 +22,14 @@ ByteSpan SealedStream::seal(ByteView head, ByteView body) {
   const size_t count = round_up(left, kMaxRecordContent) / kMaxRecordContent;
   auto [block, all] = take_buffer(left + count * kRecordOverhead);
   records_ = std::move(block);
-  if (head.empty() && body.empty()) {
-    sealer_.seal({batch_}, all);  // the cipher is quickest with one part
-  } else {
-    // The batch and the head always fit in the first record.
-    ByteSpan room = all;
-    for (ByteView batch = batch_; left != 0; batch = head = {}) {
-      const size_t content = std::min(left, kMaxRecordContent);
-      const ByteView piece = body.first(content - batch.size() - head.size());
-      room = room.subspan(sealer_.seal({batch, head, piece}, room).size());
-      body = body.subspan(piece.size());
-      left -= content;
-    }
+  // The batch and the head always fit in the first record.
+  ByteSpan room = all;
+  for (ByteView batch = batch_; left != 0; batch = head = {}) {
+    const size_t content = std::min(left, kMaxRecordContent);
+    const ByteView piece = body.first(content - batch.size() - head.size());
+    room = room.subspan(sealer_.seal({batch, head, piece}, room).size());
+    body = body.subspan(piece.size());
+    left -= content;
   }
   batch_.clear();
   return all;

@@ -3,7 +3,7 @@
 #include <openssl/evp.h>
 
 #include "base/error.h"
-#include "seal/aes_gcm.h"
+#include "seal/cipher.h"
 
 namespace halyard {
 namespace {
@@ -20,7 +20,7 @@ namespace {
 
 struct OpenSsl final : CipherLibrary {
   std::string name() const override { return OpenSSL_version(OPENSSL_VERSION); }
-  std::unique_ptr<AesGcm> make_cipher() const override;
+  std::unique_ptr<Cipher> make_cipher(Cipher::Use use) const override;
 
 #define HALYARD_MEMBER(function) decltype(&::function) function = nullptr;  // NOLINT(bugprone-macro-parentheses)
   HALYARD_OPENSSL_CALLS(HALYARD_MEMBER)
@@ -28,58 +28,62 @@ struct OpenSsl final : CipherLibrary {
   const EVP_CIPHER* algorithm = nullptr;
 };
 
-class OpenSslCipher final : public AesGcm {
+class OpenSslCipher final : public Cipher {
  public:
-  explicit OpenSslCipher(const OpenSsl& library)
+  // OpenSSL chooses its code for one direction when it is given the key.
+  OpenSslCipher(const OpenSsl& library, Use use)
       : library_(library), context_(library.EVP_CIPHER_CTX_new(), library.EVP_CIPHER_CTX_free) {
-    if (!context_ || library.EVP_CipherInit_ex(context_.get(), library.algorithm, nullptr, nullptr, nullptr, 1) != 1)
-      throw std::bad_alloc();
+    require(context_ && library.EVP_CipherInit_ex(context_.get(), library.algorithm, nullptr, nullptr, nullptr,
+                                                  use == Use::kEncrypt));
   }
 
   void set_key(const Key& key) override {
     require(library_.EVP_CipherInit_ex(context_.get(), nullptr, nullptr, raw(key.data()), nullptr, -1));
   }
 
-  void encrypt(const Iv& iv, std::span<const ByteView> parts, std::byte* to) override {
-    require(library_.EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, raw(iv.data()), 1));
-    for (const ByteView part : parts) to = transform(part, to);
-    require(finish(to));
-    require(library_.EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, to));
+  void encrypt(const Iv& iv, ByteSpan sealed) override {
+    const size_t size = sealed.size() - kTagBytes;
+    require(finish(transform(iv, sealed.first(size), sealed.data())));
+    require(library_.EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, &sealed[size]));
   }
 
   bool decrypt(const Iv& iv, ByteView sealed, std::byte* to) override {
     const size_t size = sealed.size() - kTagBytes;
-    require(library_.EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, raw(iv.data()), 0));
-    to = transform(sealed.first(size), to);
+    to = transform(iv, sealed.first(size), to);
     require(library_.EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kTagBytes, raw(&sealed[size])));
-    return finish(to) == 1;
+    return finish(to);
   }
 
  private:
   static unsigned char* raw(const std::byte* bytes) {
     return reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes));
   }
-  // A context that has been made needs no more memory, so only a wrong call can fail.
-  static void require(int result) { HALYARD_ASSERT(result == 1); }
+  // A key has a small table, which grows with the longest message. Nothing else can make a right call fail.
+  static void require(bool succeeded) {
+    if (!succeeded) throw std::bad_alloc();
+  }
 
-  std::byte* transform(ByteView from, std::byte* to) {
+  // Returns the end of what it has written. A last, partial block is left to `finish`.
+  std::byte* transform(const Iv& iv, ByteView from, std::byte* to) {
     int count = 0;
-    if (from.empty()) return to;
+    require(library_.EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, raw(iv.data()), -1));
     require(
         library_.EVP_CipherUpdate(context_.get(), raw(to), &count, raw(from.data()), static_cast<int>(from.size())));
     return to + count;
   }
 
-  int finish(std::byte* end) {
+  bool finish(std::byte* end) {
     int count = 0;
-    return library_.EVP_CipherFinal_ex(context_.get(), raw(end), &count);
+    return library_.EVP_CipherFinal_ex(context_.get(), raw(end), &count) == 1;
   }
 
   const OpenSsl& library_;
   std::unique_ptr<EVP_CIPHER_CTX, decltype(&::EVP_CIPHER_CTX_free)> context_;
 };
 
-std::unique_ptr<AesGcm> OpenSsl::make_cipher() const { return std::make_unique<OpenSslCipher>(*this); }
+std::unique_ptr<Cipher> OpenSsl::make_cipher(Cipher::Use use) const {
+  return std::make_unique<OpenSslCipher>(*this, use);
+}
 
 // OpenSSL 3 frees its default context in an exit handler, while our threads may still be sealing. So the algorithm
 // comes from a context of our own, which is never freed.
@@ -87,9 +91,12 @@ const EVP_CIPHER* find_algorithm(void* handle) {
   const auto new_context = reinterpret_cast<void* (*)()>(dlsym(handle, "OSSL_LIB_CTX_new"));
   const auto fetch =
       reinterpret_cast<EVP_CIPHER* (*)(void*, const char*, const char*)>(dlsym(handle, "EVP_CIPHER_fetch"));
-  if (!fetch) return reinterpret_cast<decltype(&EVP_aes_128_gcm)>(dlsym(handle, "EVP_aes_128_gcm"))();
+  if (!fetch) {
+    const auto get = reinterpret_cast<const EVP_CIPHER* (*)()>(dlsym(handle, "EVP_aes_128_ocb"));
+    return get ? get() : nullptr;
+  }
   static void* const context = new_context();
-  return context ? fetch(context, "AES-128-GCM", nullptr) : nullptr;
+  return context ? fetch(context, "AES-128-OCB", nullptr) : nullptr;
 }
 
 bool load_openssl(OpenSsl& library) {

@@ -17,10 +17,11 @@ static_assert(sizeof(RecordHead) == kRecordHeadBytes);
 
 }  // namespace
 
-KeySchedule::KeySchedule(const Setup& setup) : bytes_per_key_(setup.bytes_per_key), secret_(setup.secret) {
+KeySchedule::KeySchedule(const Setup& setup, Cipher::Use use)
+    : bytes_per_key_(setup.bytes_per_key), secret_(setup.secret) {
   HALYARD_ASSERT(setup.sealing == Sealing::kEncrypted || setup.sealing == Sealing::kChecksum);
   if (setup.sealing == Sealing::kEncrypted)
-    cipher_ = (setup.library ? *setup.library : CipherLibrary::fastest()).make_cipher();
+    cipher_ = (setup.library ? *setup.library : CipherLibrary::fastest()).make_cipher(use);
   derive_keys();
 }
 
@@ -33,7 +34,7 @@ void KeySchedule::derive_keys() {
                                reinterpret_cast<const unsigned char*>(secret_.data()));
     return result;
   };
-  AesGcm::Key key;
+  Cipher::Key key;
   std::memcpy(key.data(), derive(1).data(), key.size());
   std::memcpy(iv_.data(), derive(2).data(), iv_.size());
   std::memcpy(&salt_, derive(3).data(), sizeof salt_);
@@ -42,11 +43,11 @@ void KeySchedule::derive_keys() {
   wear_ = 0;
 }
 
-AesGcm::Iv KeySchedule::nonce() const {
+Cipher::Iv KeySchedule::nonce() const {
   uint64_t word = 0;
   std::memcpy(&word, iv_.data(), sizeof word);
   word ^= number_;
-  AesGcm::Iv nonce = iv_;
+  Cipher::Iv nonce = iv_;
   std::memcpy(nonce.data(), &word, sizeof word);
   return nonce;
 }
@@ -74,17 +75,16 @@ ByteSpan Sealer::seal(std::initializer_list<ByteView> parts, ByteSpan room) {
   const RecordHead head{static_cast<uint32_t>(length), keys_.check_of_length(length)};
   copy_bytes(bytes_of(head), room);
   const ByteSpan content = room.subspan(kRecordHeadBytes, length);
-  if (AesGcm* const cipher = keys_.cipher()) {
-    cipher->encrypt(keys_.nonce(), {parts.begin(), parts.size()}, content.data());
-  } else {
-    ByteSpan rest = content;
-    for (const ByteView part : parts) {
-      if (part.data() != rest.data()) copy_bytes(part, rest);
-      rest = rest.subspan(part.size());
-    }
-    copy_bytes(bytes_of(keys_.checksum(content)),
-               room.subspan(kRecordHeadBytes + length));  // of the copy, which is still
+  // The tag is made of this copy, which is still.
+  ByteSpan rest = content;
+  for (const ByteView part : parts) {
+    if (part.data() != rest.data()) copy_bytes(part, rest);
+    rest = rest.subspan(part.size());
   }
+  if (Cipher* const cipher = keys_.cipher())
+    cipher->encrypt(keys_.nonce(), room.subspan(kRecordHeadBytes, length + Cipher::kTagBytes));
+  else
+    copy_bytes(bytes_of(keys_.checksum(content)), room.subspan(kRecordHeadBytes + length));
   keys_.advance(length);
   return room.first(length + kRecordOverhead);
 }
@@ -101,11 +101,11 @@ std::optional<size_t> Opener::size_of_next(ByteView start) const {
 bool Opener::open(ByteView record, std::byte* to) {
   HALYARD_ASSERT(record.size() > kRecordOverhead);
   const ByteView sealed = record.subspan(kRecordHeadBytes);
-  const ByteView content = sealed.first(sealed.size() - AesGcm::kTagBytes);
-  if (AesGcm* const cipher = keys_.cipher()) {
+  const ByteView content = sealed.first(sealed.size() - Cipher::kTagBytes);
+  if (Cipher* const cipher = keys_.cipher()) {
     if (!cipher->decrypt(keys_.nonce(), sealed, to)) return false;
   } else {
-    if (std::memcmp(keys_.checksum(content).data(), &sealed[content.size()], AesGcm::kTagBytes) != 0) return false;
+    if (std::memcmp(keys_.checksum(content).data(), &sealed[content.size()], Cipher::kTagBytes) != 0) return false;
     if (to != content.data()) copy_bytes(content, {to, content.size()});
   }
   keys_.advance(content.size());

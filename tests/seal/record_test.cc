@@ -4,7 +4,9 @@
 
 #include <random>
 #include <set>
+#include <thread>
 
+#include "base/sanitizer.h"
 #include "path/handshake.h"
 #include "seal/record_reader.h"
 
@@ -44,15 +46,15 @@ class Records : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override {
     if (GetParam() == "checksum") setup_.sealing = Sealing::kChecksum;
-    setup_.library = GetParam() == "ipsec_mb" ? CipherLibrary::ipsec_mb() : CipherLibrary::openssl();
-    if (!setup_.library && GetParam() == "ipsec_mb") GTEST_SKIP() << "this machine has no ipsec-mb";
+    setup_.library = GetParam() == "gcrypt" ? CipherLibrary::gcrypt() : CipherLibrary::openssl();
+    if (!setup_.library && GetParam() == "gcrypt") GTEST_SKIP() << "this machine has no libgcrypt";
     ASSERT_TRUE(setup_.library);
   }
 
   KeySchedule::Setup setup_{.secret = {std::byte{7}}, .sealing = Sealing::kEncrypted};
   std::mt19937_64 random_{1};
 };
-INSTANTIATE_TEST_SUITE_P(, Records, testing::Values("ipsec_mb", "openssl", "checksum"),
+INSTANTIATE_TEST_SUITE_P(, Records, testing::Values("gcrypt", "openssl", "checksum"),
                          [](const auto& info) { return info.param; });
 
 TEST_P(Records, OpenHoweverTheStreamIsSplitAndAcrossChangesOfKey) {
@@ -125,30 +127,48 @@ TEST_P(Records, AreTheSameFromPartsInPlaceAndFromTheOtherLibrary) {
 }
 
 TEST(KeySchedule, RepeatsNoNonceAndReplacesAWornKey) {
-  KeySchedule keys({.secret = {}, .sealing = Sealing::kEncrypted, .bytes_per_key = 100 * (kKeyWearPerRecord + 16)});
-  std::set<AesGcm::Iv> nonces;
+  KeySchedule keys({.secret = {}, .sealing = Sealing::kEncrypted, .bytes_per_key = 100 * (kKeyWearPerRecord + 16)},
+                   Cipher::Use::kEncrypt);
+  std::set<Cipher::Iv> nonces;
   std::set<std::array<std::byte, 32>> under_one_nonce;
   for (int count = 0; count < 1000; ++count, keys.advance(16)) {
     nonces.insert(keys.nonce());
     std::array<std::byte, 32> result{};
-    keys.cipher()->encrypt({}, std::array{ByteView(result).first(16)}, result.data());
+    keys.cipher()->encrypt({}, result);
     under_one_nonce.insert(result);
   }
   EXPECT_EQ(nonces.size(), 1000);
   EXPECT_EQ(under_one_nonce.size(), 10);
 }
 
-// Test case 2 of McGrew and Viega's specification, whose key, IV and block are all zeros.
-TEST(AesGcm, GivesThePublishedAnswer) {
+// The seventh sample of RFC 7253, whose key and block both count up from zero.
+TEST(Cipher, GivesThePublishedAnswer) {
   for (const CipherLibrary* library : {CipherLibrary::openssl(), &CipherLibrary::fastest()}) {
-    const auto cipher = library->make_cipher();
-    cipher->set_key({});
+    Cipher::Key key{};
+    Cipher::Iv iv{};
     std::array<std::byte, 32> result{};
-    cipher->encrypt({}, std::array{ByteView(result).first(16)}, result.data());
+    for (size_t index = 0; index < key.size(); ++index) result[index] = key[index] = static_cast<std::byte>(index);
+    for (size_t index = 0; index < iv.size(); ++index) iv[index] = static_cast<std::byte>(0xbb - 0x11 * index);
+    iv.back() = std::byte{6};
+    const auto cipher = library->make_cipher(Cipher::Use::kEncrypt);
+    cipher->set_key(key);
+    cipher->encrypt(iv, result);
     std::string digits;
     for (const std::byte byte : result) digits += fmt::format("{:02x}", std::to_integer<int>(byte));
-    EXPECT_EQ(digits, "0388dace60b6a392f328c2b971b2fe78ab6e47d42cec13bdf53a67b21257bddf") << library->name();
+    EXPECT_EQ(digits, "5ce88ec2e0692706a915c00aeb8b2396f40e1c743f52436bdf06d8fa1eca343d") << library->name();
   }
+}
+
+// As the source of a get's reply may. A cipher that read it twice would make records that look damaged.
+TEST_P(Records, OpenThoughTheirSourceIsChanging) {
+  Sealer sealer(setup_);
+  Reading reading{Opener(setup_)};
+  Bytes source(64 * kKiB);
+  const std::jthread writer([&](const std::stop_token& stop) {
+    const sanitizer::Unwatched unwatched;
+    for (volatile std::byte* const byte = &source[100]; !stop.stop_requested();) *byte = ~*byte;
+  });
+  for (int count = 0; count < 300; ++count) ASSERT_TRUE(reading.take(sealed(sealer, source)));
 }
 
 // As when a program's exit handlers run while the library's threads go on.

@@ -11,7 +11,7 @@
 #include "path/interfaces.h"
 #include "path/send_batch.h"
 #include "path/tcp_tuning.h"
-#include "seal/aes_gcm.h"
+#include "seal/cipher.h"
 
 namespace halyard {
 namespace {
@@ -45,7 +45,7 @@ void print_kernel_support() {
 
 void print_cipher() {
   try {
-    fmt::print("\nEncryption between hosts: AES-128-GCM, by {}\n", CipherLibrary::fastest().name());
+    fmt::print("\nEncryption between hosts: AES-128-OCB, by {}\n", CipherLibrary::fastest().name());
   } catch (const Error& error) {
     fmt::print("\nEncryption between hosts: {}\n", error.what());
   }

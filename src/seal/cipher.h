@@ -1,7 +1,7 @@
-// AES-128-GCM, from Intel's ipsec-mb or from OpenSSL. Both give the same bytes, so each host uses its fastest.
+// AES-128-OCB (RFC 7253), from libgcrypt or from OpenSSL. Both give the same bytes, so each host uses its fastest.
 //
 // Neither is linked. One is loaded when it is first needed, and is called only through that handle, so a program's own
-// OpenSSL is neither displaced nor called by mistake, and a job on one host loads nothing. See journal/sealed-paths.md.
+// OpenSSL is neither displaced nor called by mistake, and a job on one host loads nothing. See journal/which-cipher.md.
 #pragma once
 
 #include <array>
@@ -12,17 +12,18 @@
 
 namespace halyard {
 
-class AesGcm {
+class Cipher {
  public:
+  enum class Use { kEncrypt, kDecrypt };
   using Key = std::array<std::byte, 16>;
   using Iv = std::array<std::byte, 12>;
   static constexpr size_t kTagBytes = 16;
 
-  virtual ~AesGcm() = default;
+  virtual ~Cipher() = default;
 
   virtual void set_key(const Key& key) = 0;
-  // Writes the parts, encrypted, and then the tag. A part is read once, and may already lie just where it is to go.
-  virtual void encrypt(const Iv& iv, std::span<const ByteView> parts, std::byte* to) = 0;
+  // Encrypts in place, and writes the tag over the end of `sealed`. A byte may be read twice, so none may be changing.
+  virtual void encrypt(const Iv& iv, ByteSpan sealed) = 0;
   // `sealed` ends with the tag, and `to` may be its start. If this returns false, what it wrote must not be used.
   virtual bool decrypt(const Iv& iv, ByteView sealed, std::byte* to) = 0;
 };
@@ -30,13 +31,13 @@ class AesGcm {
 class CipherLibrary {
  public:
   // Each is null if this machine lacks it. Neither is ever unloaded, since threads seal until the process is gone.
-  static const CipherLibrary* ipsec_mb();
+  static const CipherLibrary* gcrypt();
   static const CipherLibrary* openssl();
-  // The first of those that is there, and that HALYARD_IPSEC_MB allows. Throws if there is none.
+  // The first of those that is there, and that HALYARD_GCRYPT allows. Throws if there is none.
   static const CipherLibrary& fastest();
 
   virtual std::string name() const = 0;  // with its version
-  virtual std::unique_ptr<AesGcm> make_cipher() const = 0;
+  virtual std::unique_ptr<Cipher> make_cipher(Cipher::Use use) const = 0;
 
  protected:
   ~CipherLibrary() = default;
