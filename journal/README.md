@@ -37,6 +37,7 @@ describe the old one, which commit d20d084 has.
 
 | Moving data | |
 |---|---|
+| [which-cipher](which-cipher.md) | Which cipher is quick on processors without AVX-512? |
 | [sealed-paths](sealed-paths.md) | How is every byte between hosts encrypted and checked, and what does that cost? |
 | [receiver-applied-signal](receiver-applied-signal.md) | What keeps a signal behind its data? |
 | [strip-codec](strip-codec.md) | How are strips compressed, with the same bits on every processor? |

@@ -1,5 +1,7 @@
 # How is every byte between ranks encrypted and checked?
 
+*The cipher is [now AES-OCB](which-cipher.md), and ipsec-mb has gone. The costs below are those of AES-GCM.*
+
 One bit that was flipped between two hosts, with TCP's checksum still right, [gave a wrong result with status 0](bugs/traffic-can-be-changed.md). The same gap let anyone on the path write a rank's memory.
 The budget for closing it was 5% of a compressed step's processor time, 20% of a raw one, and 1 µs of an 8-byte put.
 
