@@ -21,7 +21,7 @@ KeySchedule::KeySchedule(const Setup& setup, Cipher::Use use)
     : bytes_per_key_(setup.bytes_per_key), secret_(setup.secret) {
   HALYARD_ASSERT(setup.sealing == Sealing::kEncrypted || setup.sealing == Sealing::kChecksum);
   if (setup.sealing == Sealing::kEncrypted)
-    cipher_ = (setup.library ? *setup.library : CipherLibrary::fastest()).make_cipher(use);
+    cipher_ = (setup.cipher_library ? *setup.cipher_library : CipherLibrary::fastest()).make_cipher(use);
   derive_keys();
 }
 

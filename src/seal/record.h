@@ -29,8 +29,8 @@ class KeySchedule {
  public:
   struct Setup {
     StreamSecret secret;
-    Sealing sealing;                         // not kNone
-    const CipherLibrary* library = nullptr;  // by default the fastest
+    Sealing sealing;                                // not kNone
+    const CipherLibrary* cipher_library = nullptr;  // by default the fastest
     uint64_t bytes_per_key = kBytesPerKey;
   };
   KeySchedule(const Setup& setup, Cipher::Use use);

@@ -43,7 +43,7 @@ void meddle(Script& script) {
   const uint8_t mode = script.take();
   const KeySchedule::Setup setup{.secret = {std::byte{mode}},
                                  .sealing = mode & 1 ? Sealing::kEncrypted : Sealing::kChecksum,
-                                 .library = mode & 2 ? CipherLibrary::openssl() : nullptr,
+                                 .cipher_library = mode & 2 ? CipherLibrary::openssl() : nullptr,
                                  .bytes_per_key = mode & 4 ? 600 : kBytesPerKey};
   const Sent sent = seal_some(script, setup);
   BlockPool pool;

@@ -46,9 +46,9 @@ class Records : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override {
     if (GetParam() == "checksum") setup_.sealing = Sealing::kChecksum;
-    setup_.library = GetParam() == "gcrypt" ? CipherLibrary::gcrypt() : CipherLibrary::openssl();
-    if (!setup_.library && GetParam() == "gcrypt") GTEST_SKIP() << "this machine has no libgcrypt";
-    ASSERT_TRUE(setup_.library);
+    setup_.cipher_library = GetParam() == "gcrypt" ? CipherLibrary::gcrypt() : CipherLibrary::openssl();
+    if (!setup_.cipher_library && GetParam() == "gcrypt") GTEST_SKIP() << "this machine has no libgcrypt";
+    ASSERT_TRUE(setup_.cipher_library);
   }
 
   KeySchedule::Setup setup_{.secret = {std::byte{7}}, .sealing = Sealing::kEncrypted};
@@ -113,7 +113,7 @@ TEST_P(Records, OneThatIsReplayedMovedCutOrOfAnotherStreamIsRefused) {
 TEST_P(Records, AreTheSameFromPartsInPlaceAndFromTheOtherLibrary) {
   setup_.bytes_per_key = 100 * kKiB;
   KeySchedule::Setup reference = setup_;
-  reference.library = CipherLibrary::openssl();
+  reference.cipher_library = CipherLibrary::openssl();
   Sealer sealer(setup_), whole(reference);
   for (int count = 0; count < 3000; ++count) {
     const Bytes content = random_bytes(random_, 1 + random_() % (count % 100 ? 2000 : kMaxRecordContent));
@@ -175,7 +175,7 @@ TEST_P(Records, OpenThoughTheirSourceIsChanging) {
 TEST(OpenSslDeathTest, StillSealsAfterTheProgramHasCleanedItUp) {
   const auto seal_after_cleaning_up = [] {
     const KeySchedule::Setup setup{
-        .secret = {}, .sealing = Sealing::kEncrypted, .library = CipherLibrary::openssl(), .bytes_per_key = 1};
+        .secret = {}, .sealing = Sealing::kEncrypted, .cipher_library = CipherLibrary::openssl(), .bytes_per_key = 1};
     Sealer sealer(setup);
     for (const char* file : {"libcrypto.so.4", "libcrypto.so.3", "libcrypto.so.1.1"})
       if (void* const handle = dlopen(file, RTLD_NOW | RTLD_NOLOAD))
