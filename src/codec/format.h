@@ -51,14 +51,13 @@ enum class Method : uint8_t { kStored = 1, kSingles, kPairs };
 
 struct MessageHeader {
   uint64_t bytes;     // of the whole message
-  uint64_t checksum;  // the sum of the CRC-64 of each piece of the decoded strip, times 1, 3, 5 and so on
+  uint64_t checksum;  // of the decoded strip and its padding: see checksum-inl.h
   uint32_t position;  // strips since the history was last emptied, counted up to a limit and then cyclically
   Method method;
   uint8_t weights;     // how many follow, for this strip and later ones; 0 if they stay as they are
   uint8_t next_depth;  // how many strips the history is to keep after this one
   uint8_t has_flags;   // 0 if none is set
 };
-constexpr size_t kChecksumPieceBytes = 16 * kRoundBytes;
 
 // The history holds each value times kUp, which is exact and keeps slow denormals out of the sums. It holds no value as
 // large as kHuge.
