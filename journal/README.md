@@ -42,6 +42,8 @@ describe the old one, which commit d20d084 has.
 | [receiver-applied-signal](receiver-applied-signal.md) | What keeps a signal behind its data? |
 | [strip-codec](strip-codec.md) | How are strips compressed, with the same bits on every processor? |
 | [rice-codec](rice-codec.md) | How does the codec send a quarter fewer bytes, and what limits its speed? |
+| [cheaper-exact-strips](cheaper-exact-strips.md) | What is left to gain on exact strips: the checksum, the trials, and a prediction from the program's stencil? |
+| [rounded-strips](rounded-strips.md) | How are strips rounded with the same bits on every route, and what does that gain? |
 | [when-to-compress](when-to-compress.md) | How does a job find out whether compression makes it faster? |
 | [one-sequence](one-sequence.md) | How is a fragment applied once, and a fence kept, over several paths? |
 | [same-host-writes](same-host-writes.md) | On one host: a direct store, a ring or a socket? |
