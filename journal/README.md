@@ -194,6 +194,7 @@ describe the old one, which commit d20d084 has.
 | [full-size](full-size.md) | What only a run of release 0.2 on 1,000 machines can show |
 | [compression-and-spares-at-size](compression-and-spares-at-size.md) | Do compression, spares and checkpoints hold on 125 machines? |
 | [taking-turns](taking-turns.md) | How can a gain of a few percent be seen on machines whose speed drifts twofold? |
+| [second-run-at-size](second-run-at-size.md) | What do the sealed step and the shorter restarts make on hundreds of machines? |
 | [benchmark-strips](benchmark-strips.md) | What the halo benchmark sends, and how it stops |
 
 ## Code that is not in the product
