@@ -139,7 +139,7 @@ void Network::poll(std::span<const epoll_event> events) {
   setup_.poller.dispatch_until(events, must_stop);  // epoll reports the others again
   const Time present = events.empty() ? poll_began_ : now();
   if (connection_manager_.due() <= present) connection_manager_.on_timer(present);
-  if (review_at_ <= present) review(present);
+  if (review_at_ <= present + (events.empty() ? 0s : thresholds::kEarlyReview)) review(present);
   if (review_at_ == kNever && connection_manager_.has_callers()) review_at_ = present + kReviewPeriod;
 
   const bool timers = due_ <= present;
@@ -162,7 +162,9 @@ void Network::poll(std::span<const epoll_event> events) {
   if (holds_batch()) burst_.on_poll(poll_began_, now());
   holds_batch_.store(false, std::memory_order_relaxed);
   if (const std::optional<Error> error = std::exchange(shortage_, std::nullopt)) throw Error(*error);
-  if (!timers) return;
+  // Most timers are cancelled or put off before they are due, and a thread should not be woken for those.
+  if (!timers && present < due_found_at_ + thresholds::kDueRefreshPeriod) return;
+  due_found_at_ = present;
   due_ = kNever;
   for_each_active([&](Connection& each) { due_ = std::min(due_, each.due()); });
 }

@@ -145,7 +145,8 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   std::vector<Path*> dirty_;  // the paths of `batched_`, during `submit`
   std::set<Rank> attaching_;
   std::set<HostIndex> warned_of_damage_;
-  Time due_ = kNever;  // no active connection is due sooner
+  Time due_ = kNever;    // no active connection is due sooner
+  Time due_found_at_{};  // when that was last exact
   Time review_at_ = kNever;
   Time overloaded_until_{};
   Time shortage_since_ = kNever;  // of descriptors

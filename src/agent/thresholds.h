@@ -103,6 +103,10 @@ constexpr Duration kLongestAttachRetry = 100ms;
 
 // How often active connections are examined and reported to the failure detector: a twentieth of its usual timeout.
 constexpr Duration kReviewPeriod = 100ms;
+// A thread that traffic has woken makes a review this much early, which covers a slow step and so saves a wake-up.
+constexpr Duration kEarlyReview = 15ms;
+// Such a thread looks this often for the next timer of all active connections. Those of an exchange are longer.
+constexpr Duration kDueRefreshPeriod = 4ms;
 // How often the failure detector is reminded of a peer that this process is talking to.
 constexpr Duration kMonitoringRenewal = 1s;
 // A call that waits for a path is taken to have ended if it has not asked again for this long: five of its retries.

@@ -69,6 +69,7 @@ void Link::on_path_down(PathId path) {
 void Link::service(Time now) {
   note_ack_progress(now);
   const auto probe = [&](PathId path) { send_probe(path, now); };
+  recovery_.cancel_idle_timers();
   if (recovery_.due() <= now) recovery_.on_timer(now, probe);
   if (window_.due() != 0) transmit_due(now);
   send_queue_.refill([&](Fragment& fragment) { transmit(fragment, now); });

@@ -87,6 +87,16 @@ void LossRecovery::on_timer(Time now, SendProbe send_probe) {
   }
 }
 
+void LossRecovery::cancel_idle_timers() {
+  due_ = kNever;
+  for (const PathId path : selector_.up()) {
+    PathState& state = paths_[path];
+    if (window_.sent_on(path) == 0 && state.timeouts == 0 && !selector_.is_suspect(path))
+      state.check_at = state.recheck_at = kNever;
+    due_ = std::min(due_, state.check_at);
+  }
+}
+
 Duration LossRecovery::probe_timeout(const PathState& state) const {
   return timeouts().probe(state.ack_requested || quiet_pending());
 }

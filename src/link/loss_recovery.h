@@ -47,6 +47,8 @@ class LossRecovery {
 
   Time due() const { return due_; }
   void on_timer(Time now, SendProbe send_probe);
+  // Of healthy paths that carry nothing. Such a timer would wake the process only to find that out.
+  void cancel_idle_timers();
 
  private:
   struct PathState {

@@ -35,6 +35,15 @@ TEST_F(SecondPath, IsNotUsedWhilePacketsAreBeingLost) {
   EXPECT_FALSE(carries_something(second));
 }
 
+TEST_F(SecondPath, InTurnWithTheFirstLetsNoTimerOfAnExchangeFallDue) {
+  for (int step = 0; step < 100; ++step) {
+    for (const int side : {0, 1})
+      world.side(side).issue(kFirstContextStream, 0, (step + side) % 2 ? kOnBest : kOnSecond);
+    world.run_for(5ms);
+    for (const int side : {0, 1}) ASSERT_GT(world.side(side).link().due(), world.now + 10ms) << step;
+  }
+}
+
 TEST_F(SecondPath, IsLeftWhenItIsDead) {
   world.pipe(second, 0).stalled_until = kNever;
   const Record& strip = send(kOnSecond);
