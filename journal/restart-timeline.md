@@ -43,3 +43,7 @@ An early set-up does let them in, and says so, so the planner then allows the lo
 
 **Why an early set-up must be asked for.** A set-up may empty a file that an old rank still writes. The library sees that only for declared files, so opening one waits too.
 Ranks that rejoin get no early table unless they ask, since they take their endpoints on to the next incarnation.
+
+## A second question
+
+Do those changes shorten a restart on such machines, do eight hosts at once cost more than one, and is the answer right? We ask 100 machines again, with eight ranks on each and twelve spares, and run the old code and the new in turn.
