@@ -21,7 +21,7 @@ halyard_python_tests(launch one_host_test.py Running Ending CloseSignals Restart
 halyard_python_tests(launch meeting_test.py Meeting FirstMoment OnlyRendezvous Relayed)
 halyard_python_tests(launch many_hosts_test.py Failing Replacing)
 halyard_python_tests(launch restarts_test.py BrieflyStopped Rejoining Notices LongNotice)
-halyard_python_tests(launch overlap_test.py Overlap)
+halyard_python_tests(launch overlap_test.py Overlap Guard)
 halyard_python_tests(launch kept_ports_test.py KeptPorts)
 halyard_python_tests(launch endings_test.py Statuses Patience StartUp Input ChangedInput MappedInput Waits
                      DrainAsTheJobFinalizes BatchScript)

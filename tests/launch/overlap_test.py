@@ -5,7 +5,7 @@ import time
 import unittest
 
 from endings_test import RESTARTS, EndingsTest
-from launching import PROGRAMS, Started
+from launching import MEMBER, PROGRAMS, Started, until
 
 # A killed rank ends the incarnation before anyone has missed the lost host, whose ranks are then given 5 s.
 WAITED_OUT = 4.9
@@ -54,6 +54,21 @@ class Overlap(EndingsTest):
             launchers.pop().crash()
             self.assertGreater(self.seconds_until(launchers[0], "is stepping"), WAITED_OUT)
             self.finish(launchers)
+
+
+class Guard(EndingsTest):
+    def test_it_ends_a_rank_that_has_not_joined_as_the_lease_of_its_stopped_launcher_runs_out(self) -> None:
+        """No rank is watched, so the next incarnation waits for that lease and for nothing else."""
+        result = self.folder / "result"
+        script = (f"[ $HALYARD_RANK = 0 ] && mkdir {self.stop_file} && while :; do printf 0 >>{result}; sleep 0.01; done; "
+                  f"{MEMBER} && printf 1 >>{result}")
+        launchers = self.hosts(3, 3, "sh", "-c", script, options=RESTARTS)
+        until(result.exists, "rank 0 to write")
+        time.sleep(1)
+        launchers[0].process.send_signal(signal.SIGSTOP)
+        self.expect(launchers[1:], 0)
+        time.sleep(0.5)
+        self.assertRegex(result.read_text(), r"\A0+1+\Z", "two incarnations have written side by side")
 
 
 if __name__ == "__main__":

@@ -21,6 +21,7 @@ struct Processes {
   Time next_stage_at = kNever;
   Time evicted_at = kNever;  // the others have found them silent, and they will know by then
   Time finalized_at = kLongAgo;
+  Time failed_at = kLongAgo;       // when they reported a failure
   bool awaits_stragglers = false;  // at the end of an early set-up
   bool were_watched = false;       // when their launcher last ran
 };

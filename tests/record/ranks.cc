@@ -7,6 +7,8 @@ namespace halyard::sim {
 
 using Stage = Processes::Stage;
 
+constexpr Duration kGuardsLateness = kGuardsHeadStart + kGuardsLook;  // the most that it ever is
+
 void Pool::tick_ranks() {
   std::vector<Life> due;
   for (const auto& [life, time] : living_)
@@ -60,10 +62,10 @@ void Pool::enforce_lease(Machine& host, Life life) {
   if (!part || !host.runs(now_) || host.runs_launcher(now_) || host.node->record()->ending) return;
   Processes& processes = part->processes;
   const Time lease_end = host.node->lease_end() - host.clock_offset;
-  Time spared_until = processes.stage == Stage::kStepping && processes.were_watched ? kNever : kLongAgo;
+  Time spared_until = processes.stage == Stage::kStepping && processes.were_watched ? kNever : processes.failed_at;
   if (processes.stage == Stage::kFinalizing) spared_until = processes.finalized_at + kUnleasedAfterFinalize;
   const Time latest = task_length == 0s ? kNever : lease_end + kWatchedBeyondLease;
-  if (processes.stage == Stage::kNone || now_ < std::clamp(spared_until, lease_end, latest)) return;
+  if (processes.stage == Stage::kNone || now_ - kGuardsLateness < std::clamp(spared_until, lease_end, latest)) return;
   processes.stage = Stage::kNone;
   part->duties.note_failure({.kind = Cause::Kind::kConsequence, .host = host.token, .text = "killed by the guard"});
 }
@@ -191,6 +193,7 @@ void Pool::fail(Part& part, Cause::Kind kind, Token culprit) {
   part.duties.note_failure(
       {.kind = kind, .host = culprit, .text = "rank 12345 has been silent (pid 123456 on host 3086)"});
   processes = {Stage::kEnding, processes.incarnation, dice_.chance(0.5) ? now_ : kNever};
+  processes.failed_at = now_;
 }
 
 }  // namespace halyard::sim

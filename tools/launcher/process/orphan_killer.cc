@@ -7,7 +7,7 @@
 
 #include <cerrno>
 #include <csignal>
-#include <set>
+#include <map>
 
 #include "base/assert.h"
 #include "base/threads.h"
@@ -29,12 +29,12 @@ class OrphanKiller::Guard {
     const rlimit unmarked{RLIM_INFINITY, RLIM_INFINITY};
     setrlimit(kMarkedLimit, &unmarked);  // or to its family, if it runs inside a rank
     block_signals();
+    ask_for_prompt_wakeups();
     dup2(lifeline, STDIN_FILENO);
     closefrom(STDOUT_FILENO);
 
     const Fd launcher(STDIN_FILENO);
-    for (Time due = now(); take_gift(launcher); await_socket(launcher.get(), POLLIN, due))
-      if (now() >= due) due = enforce_kill_deadlines();
+    while (take_gift(launcher)) await_socket(launcher.get(), POLLIN, enforce_kill_deadlines());
     tree_.forget();
     for (size_t slot = 0; slot < slots_.size(); ++slot) end(slot);
     _exit(0);
@@ -53,35 +53,33 @@ class OrphanKiller::Guard {
     Fd descriptor;
     errno = 0;
     if (!receive_packet(launcher, writable_bytes_of(gift), descriptor)) return errno == EAGAIN || errno == EINTR;
+    if (gift.kind == Gift::kEarlierDeadline) return true;
     Held& held = held_[gift.slot];
     (gift.kind == Gift::kMember ? held.member : held.reports) = std::move(descriptor);
     return true;
   }
 
-  // It takes two looks, so that a launcher which can run acts first. Returns the time for the next.
+  // Returns the time for the next look.
   Time enforce_kill_deadlines() {
-    Time next = now() + kGuardsLongestSleep;
-    const std::set<size_t> seen_before = std::exchange(overdue_, {});
+    const Time late = now() - kGuardsHeadStart;
+    Time next = late + kGuardsLongestSleep;
     tree_.forget();
     for (size_t slot = 0; slot < slots_.size(); ++slot) {
       const Time earliest = slots_[slot].unwatched;
       if (earliest == Time{}) break;  // no later slot has been used either
-      next = std::min(next, std::max(earliest, now() + kGuardsSecondLook));
-      if (!is_overdue(slot)) continue;
-      if (!seen_before.contains(slot)) {
-        overdue_.insert(slot);
-        continue;
-      }
+      next = std::min(next, earliest > late ? earliest : late + kGuardsLook);
+      if (!is_overdue(slot, late)) continue;
+      slots_[slot].is_killed = true;
       end(slot);
       slots_[slot].unwatched = kNever;
     }
-    return next;
+    return next + kGuardsHeadStart;
   }
 
-  bool is_overdue(size_t slot) {
+  bool is_overdue(size_t slot, Time late) {
     Held& held = held_[slot];
-    if (now() < slots_[slot].unwatched.load()) return held.finalized_at = kNever, false;
-    if (now() >= slots_[slot].watched.load()) return true;
+    if (late < slots_[slot].unwatched.load()) return held.finalized_at = kNever, false;
+    if (late >= slots_[slot].watched.load()) return true;
     const int from_the_first = 0;
     if (setsockopt(held.reports.get(), SOL_SOCKET, SO_PEEK_OFF, &from_the_first, sizeof from_the_first) != 0)
       return false;
@@ -92,7 +90,7 @@ class OrphanKiller::Guard {
       // The keepers' wait counts from then, and not from this look. An older library gives no time.
       held.finalized_at = std::min({held.finalized_at, now(), report.step == 0 ? kNever : Time(Duration(report.step))});
     }
-    return now() - kUnleasedAfterFinalize >= held.finalized_at;
+    return late - kUnleasedAfterFinalize >= held.finalized_at;
   }
 
   void end(size_t slot) {
@@ -103,7 +101,6 @@ class OrphanKiller::Guard {
 
   std::span<Slot> slots_;
   std::map<size_t, Held> held_;
-  std::set<size_t> overdue_;
   ProcessTree tree_;
 };
 
@@ -125,6 +122,7 @@ OrphanKiller::~OrphanKiller() {
 
 void OrphanKiller::set(size_t slot, const Family& family) {
   set_kill_deadline(slot, {});
+  slots()[slot].is_killed = false;
   slots()[slot].mark = family.mark;
   slots()[slot].group = family.group;
 }
@@ -132,7 +130,9 @@ void OrphanKiller::set(size_t slot, const Family& family) {
 void OrphanKiller::set_kill_deadline(size_t slot, const KillDeadline& kill_deadline) {
   HALYARD_ASSERT(slot < slots().size() && kill_deadline.unwatched <= kill_deadline.watched);
   slots()[slot].watched = kill_deadline.watched;
-  slots()[slot].unwatched = kill_deadline.unwatched;
+  // A socket that is full wakes the guard just as well.
+  if (slots()[slot].unwatched.exchange(kill_deadline.unwatched) > kill_deadline.unwatched)
+    send_packet(lifeline_, bytes_of(Gift{slot, Gift::kEarlierDeadline}));
 }
 
 void OrphanKiller::send(const Gift& gift, const Fd& descriptor) const {

@@ -25,6 +25,7 @@ class OrphanKiller {
   // An empty family frees the slot.
   void set(size_t slot, const Family& family);
   void set_kill_deadline(size_t slot, const KillDeadline& kill_deadline);
+  bool has_killed(size_t slot) const { return slots()[slot].is_killed; }
   // The process that joins the job from inside a wrapper, which may have put it in another group.
   void set_member(size_t slot, const Fd& pidfd) const { send({slot, Gift::kMember}, pidfd); }
   // The launcher's end of the socket on which the rank reports.
@@ -36,9 +37,10 @@ class OrphanKiller {
     std::atomic<rlim_t> mark;
     std::atomic<Time> watched;
     std::atomic<Time> unwatched;
+    std::atomic<bool> is_killed;  // for its deadline
   };
   struct Gift {
-    enum Kind : size_t { kMember, kReports };
+    enum Kind : size_t { kMember, kReports, kEarlierDeadline };
 
     size_t slot = 0;
     Kind kind = kMember;

@@ -67,7 +67,6 @@ class RankProcess {
   const Report& application() const { return application_; }
   // It goes on waiting after an early one.
   void welcome(const Welcome& welcome, const Fd& table, const Fd& page);
-  bool will_rejoin() const { return will_rejoin_; }
   void refuse(const Error& error);
 
   // One that cannot be caught goes to all that the rank has started, and any other to the child's group and the
@@ -110,6 +109,10 @@ class RankProcess {
   bool is_resilient() const { return is_resilient_; }
   bool keeps_checkpoints() const { return keeps_checkpoints_; }
   const std::set<uint64_t>& loop_threads() const { return loop_threads_; }
+  bool will_rejoin() const { return will_rejoin_; }
+  // For want of a lease, unless it had ended by then.
+  void note_killed_by_guard() { was_killed_by_guard_ = true; }
+  bool was_killed_by_guard() const { return was_killed_by_guard_; }
   uint64_t stands_for() const { return stands_for_; }  // a move
   uint64_t held_up_by() const { return held_up_by_; }
   // The latest job that it was welcomed to has ended well.
@@ -184,6 +187,7 @@ class RankProcess {
   bool reached_init_ = false;
   bool has_started_alone_ = false;
   bool is_resilient_ = false;
+  bool was_killed_by_guard_ = false;
   bool will_rejoin_ = false;
   bool keeps_checkpoints_ = false;
   std::optional<int> member_exit_status_;

@@ -65,9 +65,11 @@ constexpr Duration kDeadlineCheck = 250ms;
 constexpr Duration kUnleasedAfterFinalize = 3s;
 // Ranks that wait for the store hear of a cut this long before they are killed for it.
 constexpr Duration kWarningOfCut = 300ms;
-// The guard looks at the lease more often than the shortest lasts, and leaves the launcher so long to act on its end.
+// The guard leaves the launcher so long to act on the end of a lease, and from then on looks so often at the ranks that
+// may outlive it. The two are within what the keepers allow for, which is record::kClockMargin.
+constexpr Duration kGuardsHeadStart = 5ms;
+constexpr Duration kGuardsLook = 10ms;
 constexpr Duration kGuardsLongestSleep = 2s;
-constexpr Duration kGuardsSecondLook = 250ms;
 // A launcher that has left keeps its connections for so many versions of the record.
 constexpr uint64_t kVersionsBeforeForgetting = 8;
 // How long a launcher goes on once half of the keepers have exited. Its list of them may be out of date.

@@ -231,6 +231,10 @@ bool FaultFinder::on_exit(RankProcess& process, int wait_status, PmiServer::Use 
     find({Cause::Kind::kMove, rank, host_.token, kNoToken, notice_->exit_status, notice_->text});
   } else if (is_at_fault(rank) || rank == mpi_aborter_) {
     return false;
+  } else if (process.was_killed_by_guard() && WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL) {
+    find({.kind = Cause::Kind::kConsequence,
+          .host = host_.token,
+          .text = name_of_host(start_.index) + " lost touch with the job"});
   } else if (account && start_.can_restart && refused_.contains(rank) && (!was_killed || process.killed()) &&
              account->exit_status != kRestartExitStatus) {
     find(blame(

@@ -17,6 +17,8 @@ using Rejoin = RankProcess::Rejoin;
 using record::Duties;
 using record::WorldReport;
 
+static_assert(kGuardsHeadStart + kGuardsLook < record::kClockMargin);
+
 // A world whose first incarnations have all lost large packets here ends. By the third, one bad host has been set
 // aside.
 constexpr uint32_t kMostMtuMismatches = 3;
