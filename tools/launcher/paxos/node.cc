@@ -302,6 +302,7 @@ Time Node::see_everyone_off(Time now) {
   if (!known.ending) return kNever;
   if (ended_at_ == kNever) {
     ended_at_ = now;
+    call_.acted_on = known.version;  // this is the last call, and its courier may have yet to hear of the ending
     next_call_ = kLongAgo;
     call_leader(now);
   }
