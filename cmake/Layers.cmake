@@ -3,7 +3,7 @@ set(HALYARD_LAYERS base wire link membership codec memory seal path archive boot
 # The same for the folders of tools/. They may also include the layers below `agent`. Their ranks use only halyard.h.
 set(HALYARD_TOOLS common inspect launcher bench check files rehearsal cli)
 # The same for the folders of tools/launcher/. The files beside those folders may include from them all.
-set(HALYARD_LAUNCHER_LAYERS core process mesh relay record planner paxos store host watch world drain metrics slow_hosts)
+set(HALYARD_LAUNCHER_LAYERS core process mesh relay record planner paxos store host watch world drain metrics balance)
 # The same for the folders of src/checkpoint/.
 set(HALYARD_CHECKPOINT_LAYERS session files state storage)
 

@@ -86,7 +86,8 @@ halyard_status halyard_grid_create(halyard_group handle, const halyard_grid_opti
   return guarded([&] {
     Group& group = process().group(handle);
     halyard_grid& result = required(grid, "grid");
-    const halyard_grid_options options = checkpoint::with_cuts(group, whole_options(required(given, "options")));
+    const halyard_grid_options wishes = whole_options(required(given, "options"));
+    const halyard_grid_options options = checkpoint::with_cuts(group, wishes);
     checked_choice(options.order, HALYARD_ORDER_FORTRAN, "an order of arrays");
     checked_choice(options.placement, HALYARD_PLACE_FIRST_FASTEST, "a placement");
     NewHandle reserved;
@@ -96,6 +97,7 @@ halyard_status halyard_grid_create(halyard_group handle, const halyard_grid_opti
     Process::Grids& grids = process().grids();
     const std::lock_guard lock(grids.mutex);
     grids.living.push_back(made);
+    checkpoint::show_to_launcher(*made, wishes);
     result = reserved.give_to<halyard_grid>(*made, &group);
   });
 }

@@ -37,6 +37,11 @@ namespace halyard {
   X(waited_ns, "time spent in waits, apart from the very short ones")                             \
   X(step, "the step that a checkpoint object was last given")                                     \
   X(steps, "times that a checkpoint object was given another step than that")                     \
+  X(stepped_ns, "the monotonic clock at the latest of those")                                     \
+  X(slowest_step_ns, "the longest step that has ended in the same period of 5 s as that one")     \
+  X(slowest_earlier_step_ns, "the same for the period before")                                    \
+  X(saving_ns, "time spent in the calls that save checkpoints, or wait for them")                 \
+  X(saving_waited_ns, "the part of saving_ns that is in waited_ns too")                           \
   X(saved_step, "the step of the latest checkpoint that this process has seen saved")             \
   X(saved_ns, "the monotonic clock when it saw that")                                             \
   X(open_loops, "checkpoint objects that have been restored, and have not yet ended")             \

@@ -295,8 +295,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
     files_.on_call(step, is_step);
     storage_->odometer().pass(step);
     memory_.end_choices();
-    Counters& counters = session_.agent().counters();
-    if (counters.step.get() != step || counters.steps.get() == 0) counters.step.set(step), counters.steps.add();
+    step_clock_.note_call(session_.agent().counters(), step, now());
     if (++calls_ == 2) session_.agent().bootstrap().report_milestone(Milestone::kStepping, step);
     const std::optional<Pacer::Order> order = pacer_->count_call();
     const uint64_t move = std::max(order ? order->move : 0, seat_->count_call(step, is_step));
@@ -537,6 +536,7 @@ void Checkpoint::in_session(FunctionRef<void()> body) {
     fail(HALYARD_INVALID_ARGUMENT,
          "make this call inside halyard_checkpoint_loop, or after halyard_checkpoint_restore");
   }
+  const SavingTime saving(session_.agent().counters());
   const std::optional<Error> error = error_of([&] { session_.check(), body(); });
   if (!error) return;
   has_reported_break_ = true;

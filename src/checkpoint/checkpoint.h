@@ -11,6 +11,7 @@
 #include "checkpoint/state/kept_memory.h"
 #include "checkpoint/state/level_watch.h"
 #include "checkpoint/storage/storage.h"
+#include "status/step_clock.h"
 
 namespace halyard::checkpoint {
 
@@ -116,6 +117,7 @@ class Checkpoint {
 
   std::atomic<uint64_t> present_step_ = 0;
   uint64_t calls_ = 0;
+  StepClock step_clock_;
   std::optional<uint64_t> restored_step_;     // until the first step after it
   std::optional<uint64_t> step_in_hand_ = 0;  // the latest saved or restored, unless the steps have gone back since
   std::optional<Error> save_error_;           // every member has it, and reports it at the same call

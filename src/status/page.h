@@ -56,7 +56,7 @@ struct StatusPage {
 
   // Tools and launchers must agree on this with the library. Raise the revision with any change of layout or meaning.
   static constexpr uint64_t layout() {
-    constexpr uint64_t kRevision = 4;
+    constexpr uint64_t kRevision = 5;
     return kRevision << 48 | kCounterTable.size() << 32 | sizeof(StatusPage);
   }
 
@@ -80,6 +80,7 @@ struct StatusPage {
   std::array<WaitSlot, kWaits> waits;
   std::array<Cell<OverdueAck>, kOverdueAcks> overdue_acks;
   std::array<Cell<VerdictRecord>, kVerdicts> verdicts;  // the latest
+  Cell<GridRecord> grid;
 };
 static_assert(sizeof(StatusPage) <= 60 * kKiB);
 

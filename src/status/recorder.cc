@@ -44,6 +44,15 @@ void Recorder::note_joined(Incarnation incarnation) {
   page_.joined = true;
 }
 
+void Recorder::note_grid(GridRecord grid) {
+  if (const GridRecord first = page_.grid.load(); first.dimensions > 0) {
+    const bool is_rigid = first.is_rigid || grid.is_rigid || first.cells != grid.cells;
+    grid = first;
+    grid.is_rigid = is_rigid;
+  }
+  page_.grid.store(grid);
+}
+
 void Recorder::note_host(const Endpoint& endpoint) {
   if (endpoint.host >= page_.facts.hosts) return;
   Cell<HostRecord>& host = page_.hosts()[endpoint.host];

@@ -78,6 +78,7 @@ class Recorder {
   // One thread at a time may call these.
   void note_joined(Incarnation incarnation);
   void note_host(const Endpoint& endpoint);
+  void note_grid(GridRecord grid);
   void note_verdict(const Verdict& verdict, bool caused_eviction);
   void note_overdue_acks(std::span<const OverdueAck> overdue_acks);
 

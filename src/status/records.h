@@ -110,6 +110,23 @@ struct VerdictRecord {
   uint32_t caused_eviction = 0;  // whether this verdict is why this process was evicted
 };
 
+// The process's block of its grid, by which the launchers balance the job.
+struct GridRecord {
+  bool takes_cuts() const { return dimensions > 0 && is_rigid == 0; }
+
+  std::array<int64_t, 3> cells{};  // of the whole grid
+  std::array<int64_t, 3> first{};  // of the block
+  // These are the program's options.
+  int64_t min_block_cells = 0;
+  std::array<int32_t, 3> blocks{};
+  std::array<int32_t, 3> periodic{};
+  uint32_t dimensions = 0;  // 0 if the process has made no grid
+  uint32_t order = 0;
+  uint32_t placement = 0;
+  // It has chosen its blocks itself, or has grids that differ, whose blocks it may need to stay in line.
+  uint32_t is_rigid = 0;
+};
+
 // One host of the job, and where its launcher shows its ranks to the other hosts.
 struct HostRecord {
   IpAddress address;

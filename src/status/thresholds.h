@@ -14,5 +14,7 @@ inline constexpr Duration kShowFailedTestEvery = 5ms;
 inline constexpr Duration kLongestRetryGap = 250ms;
 // In a Flood, a thread records one transfer in this many, which makes that a small part of their cost.
 constexpr uint64_t kTransfersPerSample = 512;
+// The slowest recent step is that of this period and the one before.
+constexpr Duration kPeriodOfSlowestStep = 5s;
 
 }  // namespace halyard::thresholds

@@ -1,11 +1,11 @@
 // What launchers and their stores say to each other, through the parsers.
 #include "fuzz/script.h"
+#include "launcher/balance/service.h"
 #include "launcher/host/input_copies.h"
 #include "launcher/hostfile/protocol.h"
 #include "launcher/mesh/message.h"
 #include "launcher/paxos/messages.h"
 #include "launcher/process/pmix_protocol.h"
-#include "launcher/slow_hosts/service.h"
 #include "launcher/store/messages.h"
 #include "launcher/world/delta_code.h"
 
@@ -49,7 +49,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   parse<hostfile::InputFile>(input);
   parse<hostfile::Order>(input);
   parse<InputCopies::Message>(input);
-  parse<slow_hosts::Service::Message>(input);
+  parse<balance::Service::Message>(input);
   parse<mesh::Membership>(input);  // a job's note
   parse_endpoints(input, record_bytes);
   return 0;

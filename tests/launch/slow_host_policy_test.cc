@@ -3,9 +3,9 @@
 
 #include <random>
 
-#include "launcher/slow_hosts/policy.h"
+#include "launcher/balance/policy.h"
 
-namespace halyard::launcher::slow_hosts {
+namespace halyard::launcher::balance {
 namespace {
 
 constexpr HostLoad kHealthy{.busy = 0.8F, .cpu = 1.8F, .delay = 1.6F, .speed = 1, .cores = 2, .threads = 4};
@@ -260,4 +260,4 @@ TEST(SlowHostsAmongRestlessMachines, OnlyOneThatIsRuinedMoves) {
 }
 
 }  // namespace
-}  // namespace halyard::launcher::slow_hosts
+}  // namespace halyard::launcher::balance

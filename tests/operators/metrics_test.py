@@ -17,17 +17,24 @@ PAGE = Path(__file__).resolve().parents[2] / "docs/metrics.md"
 
 
 class Numbers(Case):
+    def assert_stalled_for(self, seconds: float, metrics: dict[str, float]) -> None:
+        """Takes out the metrics that it checks."""
+        self.assertGreater(metrics.pop("slowest_step_seconds"), seconds)
+        self.assertAlmostEqual(sum(metrics.pop(f"{name}_ratio") for name in ("computing", "waiting", "saving")), 1)
+
     def test_follow_a_job_through_a_stall_and_a_restart(self) -> None:
         (self.folder / "hold").touch()
         job = self.start(HALYARD, "run", "-n", 2, "--restarts", 1, *self.serve, "--", WALKER)
         standing = dict(step=20, steps_per_second=0, checkpoint_step=10, restarts_total=0, ranks=2, hosts=1, spares=0)
         found = self.await_metrics(job, **standing)
         self.assertGreater(age := found.pop("checkpoint_age_seconds"), 4)  # the rate's window has passed since the save
+        self.assert_stalled_for(4, found)
         self.assertEqual(found, standing)
 
         shown = self.top(job)
         self.assertEqual(list(shown), re.findall(r"(?m)^\| `halyard_(\w+)`", PAGE.read_text()))
         self.assertGreaterEqual(shown.pop("checkpoint_age_seconds"), age)
+        self.assert_stalled_for(4, shown)
         self.assertEqual({name: value for name, value in shown.items() if value is not None}, standing)
 
         send_signal(job.pids_of(0), signal.SIGKILL)
@@ -35,6 +42,7 @@ class Numbers(Case):
         (self.folder / "hold").unlink()
         until(lambda: self.scrape()["step"] > 40, job.__str__)
         self.assertTrue(0 < self.await_metrics(job, restarts_total=1)["steps_per_second"] <= 101)  # a step sleeps 10 ms
+        until(lambda: self.scrape().get("step_seconds", 0) >= 0.01, job.__str__)
         self.finish(job, 2)
 
     def test_cover_a_checkpoint_in_the_programs_own_directory(self) -> None:

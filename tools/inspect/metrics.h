@@ -14,6 +14,11 @@ namespace halyard::inspect {
 #define HALYARD_METRICS(X)                                                                      \
   X(step, "The step that the program last gave its checkpoint object.")                         \
   X(steps_per_second, "Steps a second over the last 5 s, with those that are repeated.")        \
+  X(step_seconds, "The mean time of a step over the last 5 s.")                                 \
+  X(slowest_step_seconds, "The slowest step of the last 5 to 10 s, with the one under way.")    \
+  X(computing_ratio, "The share of the last 5 s that this host's first rank spent computing.")  \
+  X(waiting_ratio, "The share that it spent waiting for other ranks.")                          \
+  X(saving_ratio, "The share that it spent saving checkpoints.")                                \
   X(checkpoint_step, "The step of the latest checkpoint that is saved.")                        \
   X(checkpoint_age_seconds, "The time since the launcher learnt of that checkpoint.")           \
   X(restarts_total, "Restarts after a failure, of the job or of any task. Moves do not count.") \
@@ -27,7 +32,7 @@ namespace halyard::inspect {
 
 // One that is not known, or does not apply to the job, is NaN.
 struct Metrics {
-  static constexpr const char* kFileName = "halyard-metrics-1";  // the number rises with any change of the table
+  static constexpr const char* kFileName = "halyard-metrics-2";  // the number rises with any change of the table
 
 #define HALYARD_FIELD(name, help) double name = std::numeric_limits<double>::quiet_NaN();
   HALYARD_METRICS(HALYARD_FIELD)

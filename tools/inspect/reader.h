@@ -22,6 +22,7 @@ class Reader {
   std::vector<HostRecord> hosts() const;
 
   const Counters& counters() const { return page().counters; }
+  GridRecord grid() const { return page().grid.load(); }  // unchecked
   Snapshot read(Detail detail) const;
 
  private:

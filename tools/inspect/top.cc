@@ -18,6 +18,14 @@ std::optional<double> ratio_of(double before, double after) {
   return after > 0 ? std::optional(before / after) : std::nullopt;
 }
 
+Json times_in_json(const StepTimes& times) {
+  return {{"seconds", times.mean},
+          {"slowest_seconds", times.slowest},
+          {"computing", times.computing},
+          {"waiting", times.waiting},
+          {"saving", times.saving}};
+}
+
 uint64_t open_paths(const Snapshot& rank) {
   return rank.count(&Counters::paths_opened) -
          std::min(rank.count(&Counters::paths_closed), rank.count(&Counters::paths_opened));
@@ -55,7 +63,8 @@ Top::Rates Top::rates_between(const Snapshot& before, const Snapshot& after) {
           .resends = rate(&Counters::retransmits),
           .compressible_bytes = rate(&Counters::compressible_bytes),
           .compressed_bytes = rate(&Counters::compressed_bytes),
-          .codec = rate(&Counters::codec_ns) / 1e9};
+          .codec = rate(&Counters::codec_ns) / 1e9,
+          .times = StepTimes::between(before, after)};
 }
 
 void Top::sort(Order order) {
@@ -78,6 +87,14 @@ std::vector<std::string> Top::summary() const {
   lines.push_back(fmt::format("in all: {} writes/s, {}B/s, {} resends/s", quantity_text(total_.writes),
                               quantity_text(total_.bytes_out), quantity_text(total_.resends)));
   if (const std::optional<std::string> line = compression()) lines.push_back(*line);
+  if (const StepTimes times = times_of_job(); times.slowest) {
+    const auto text = [](double seconds) {
+      return duration_text(std::chrono::duration_cast<Duration>(std::chrono::duration<double>(std::min(seconds, 1e9))));
+    };
+    lines.push_back(fmt::format("a step: {}, slowest {}; computing {}, waiting {}, saving {}",
+                                times.mean ? text(*times.mean) : "none has ended", text(*times.slowest),
+                                percent(times.computing), percent(times.waiting), percent(times.saving)));
+  }
   lines.push_back(spread_of_waiting());
   for (const Finding& finding :
        std::span(diagnosis_.findings).first(std::min(kMostHeadlines, diagnosis_.findings.size())))
@@ -109,6 +126,22 @@ std::optional<std::string> Top::compression() const {
       total_.compressible_bytes / total_.compressed_bytes,
       quantity_text(std::max(total_.compressible_bytes - total_.compressed_bytes, 0.0)),
       100 * sum / std::max<size_t>(ranks, 1), count_text(ranks, "rank"), 100 * most);
+}
+
+// The shares are the means of the running ranks', and the times are the longest.
+StepTimes Top::times_of_job() const {
+  StepTimes job;
+  double ranks = 0;
+  for (const Row& row : rows_) {
+    if (!row.running() || !row.rates) continue;
+    const StepTimes& times = row.rates->times;
+    ++ranks;
+    for (const auto share : {&StepTimes::computing, &StepTimes::waiting, &StepTimes::saving})
+      job.*share += (times.*share - job.*share) / ranks;
+    job.mean = std::max(job.mean, times.mean);
+    job.slowest = std::max(job.slowest, times.slowest);
+  }
+  return job;
 }
 
 std::string Top::spread_of_waiting() const {
@@ -164,7 +197,8 @@ Json Top::row_in_json(const Row& row) const {
                  {"bytes_in_per_s", rates->bytes_in},
                  {"resends_per_s", rates->resends},
                  {"compression_ratio", ratio_of(rates->compressible_bytes, rates->compressed_bytes)},
-                 {"compression_cpu", rates->codec}});
+                 {"compression_cpu", rates->codec},
+                 {"step", times_in_json(rates->times)}});
   Json counters = Json::object();
   for (size_t index = 0; index < kCounterTable.size(); ++index)
     counters.set(kCounterTable[index].name, rank.counters[index]);
@@ -178,6 +212,7 @@ Json Top::in_json() const {
   for (const Row& row : rows_) ranks.push_back(row_in_json(row));
   Json json = job_in_json(survey_);
   json.set("compression_ratio", ratio_of(total_.compressible_bytes, total_.compressed_bytes));
+  json.set("step", times_in_json(times_of_job()));
   json.set("ranks", std::move(ranks));
   return json;
 }

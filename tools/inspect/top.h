@@ -5,6 +5,7 @@
 
 #include "common/json.h"
 #include "inspect/diagnosis.h"
+#include "inspect/step_times.h"
 
 namespace halyard::inspect {
 
@@ -37,6 +38,7 @@ class Top {
     double compressible_bytes = 0;  // in the strips that went through the codec
     double compressed_bytes = 0;    // what was sent for them
     double codec = 0;               // seconds of encoding and decoding, and so a share of a core
+    StepTimes times;
   };
   struct Row {
     Rank rank;
@@ -52,6 +54,7 @@ class Top {
   Json row_in_json(const Row& row) const;
   std::optional<std::string> compression() const;
   std::string spread_of_waiting() const;
+  StepTimes times_of_job() const;
 
   const Survey& survey_;
   Diagnosis diagnosis_;

@@ -19,7 +19,7 @@ set(watch_needs halyard_launcher_host)
 set(world_needs halyard_launcher_watch halyard_launcher_planner)
 set(drain_needs halyard_launcher_host)
 set(metrics_needs halyard_launcher_world PkgConfig::microhttpd)
-set(slow_hosts_needs halyard_launcher_metrics)
+set(balance_needs halyard_launcher_metrics)
 
 foreach(layer ${HALYARD_LAUNCHER_LAYERS})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${layer}/*.cc)

@@ -45,6 +45,8 @@ void check_size_of_job(const JobOptions& options) {
   if (options.hosts < 1 || options.hosts > static_cast<HostIndex>(options.ranks))
     fail(HALYARD_INVALID_ARGUMENT, "--hosts must be from 1 to {}, since -n counts the ranks of the whole job",
          options.ranks);
+  if (options.balance && options.restarts == 0)
+    fail(HALYARD_INVALID_ARGUMENT, "--balance needs --restarts, since the ranks start again with their new blocks");
   if (options.most_hosts != 0 && options.restarts == 0)
     fail(HALYARD_INVALID_ARGUMENT,
          "--min-hosts and --max-hosts need --restarts, since the ranks start again to resize");

@@ -194,7 +194,7 @@ void Launcher::note_version(const Record& record) {
   meter_.follow(record);
   if (latecomer_) latecomer_->follow(record);
   station_.set_index(self ? self->index : kNoHost, record.shape);
-  ledger_ ? ledger_->follow(record) : slow_hosts_.follow(record);
+  ledger_ ? ledger_->follow(record) : balance_.follow(record);
   for (const auto& [id, world] : record.worlds)
     if (world.uses(token_)) worlds_.try_emplace(id, host_, id);
 }
@@ -249,7 +249,7 @@ record::HostReport Launcher::follow_record() {
   shutdown_.add_to(report);
   report.doubt = doubt_;
   report.has_input = input_copies_.has_copy();
-  report.is_slow = slow_hosts_.is_slow();
+  balance_.add_to(report);
   drains_.update(*record, report);
   report.flaw = output_.loss();  // after the worlds, which finish only once their output is written
   if (record->restarts > 0 && input_.is_bound_here() && record->worlds.at(0).runs_on(0, token_))

@@ -10,6 +10,7 @@
 // After each pass of the loop every part is shown the present record, and this host's report is made afresh.
 #pragma once
 
+#include "launcher/balance/service.h"
 #include "launcher/drain/drain_mailbox.h"
 #include "launcher/host/input_copies.h"
 #include "launcher/host/latecomer.h"
@@ -22,7 +23,6 @@
 #include "launcher/paxos/nodes.h"
 #include "launcher/process/signals.h"
 #include "launcher/shutdown.h"
-#include "launcher/slow_hosts/service.h"
 #include "launcher/station.h"
 
 namespace halyard::launcher {
@@ -77,7 +77,7 @@ class Launcher final : mesh::Rendezvous::Listener {
   InputCopies input_copies_{host_, mesh_};
   DrainMailbox drains_{host_};
   metrics::Meter meter_{worlds_};
-  slow_hosts::Service slow_hosts_{host_, mesh_, worlds_, meter_.progress()};
+  balance::Service balance_{host_, mesh_, worlds_, meter_.progress()};
   Timer metrics_due_{loop_};
   Narrator narrator_{host_};
   std::unique_ptr<TaskLedger> ledger_;  // with tasks

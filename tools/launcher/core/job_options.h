@@ -31,6 +31,7 @@ struct JobOptions {
   unsigned most_guests = std::numeric_limits<unsigned>::max();  // other hosts' ranks that this one may run
   Duration notice = 30s;  // how long the machine lives after SIGTERM; no large cloud gives less
   int drained_status = 0;
+  bool balance = false;  // the launchers may give the ranks other blocks, and the hosts other numbers of ranks
   bool bind = false;
   bool tag_output = false;          // start each line with its rank
   std::string event_log;            // a file to append to; none if empty

@@ -54,7 +54,7 @@ void Narrator::follow_self(const Record& record) {
 }
 
 void Narrator::tell_of_obstacle(const Record& record) {
-  const bool wants_resizing = record.resizing.range.most != 0;
+  const bool wants_resizing = record.resizing.range.most != 0 || host_.options.balance;
   if (wants_resizing && !record.recut.obstacle.empty() && !std::exchange(has_told_obstacle_, true) &&
       record.worlds.at(0).runs_on(0, host_.token))
     host_.output.say(

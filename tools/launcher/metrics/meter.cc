@@ -1,5 +1,6 @@
 #include "launcher/metrics/meter.h"
 
+#include "inspect/step_times.h"
 #include "launcher/host/task_ledger.h"
 #include "status/search.h"
 
@@ -51,6 +52,7 @@ inspect::Metrics Meter::read(const Record& record) {
   } else if (record.worlds.contains(0) && worlds_.contains(0) && !worlds_.at(0).is_over()) {
     find_page(job_id_of(record, 0));
     read_progress(metrics);
+    read_step_times(metrics);
   } else {
     counts_ = {{now()}};
     step_.reset();
@@ -72,6 +74,7 @@ void Meter::find_page(JobId job) {
     if (!page || page->facts().job != job) return false;
     page_ = std::move(page);
     steps_on_page_ = 0;
+    snapshots_.clear();
     return true;
   });
 }
@@ -96,6 +99,19 @@ void Meter::read_progress(inspect::Metrics& metrics) {
     metrics.steps_per_second = static_cast<double>(count.steps - first.steps) / in_seconds(count.when - first.when);
   }
   counts_.push_back(count);
+}
+
+void Meter::read_step_times(inspect::Metrics& metrics) {
+  if (!page_ || page_->facts().job != progress_.job) return;
+  snapshots_.push_back(page_->read(inspect::Detail::kBrief));
+  while (snapshots_.size() > 2 && snapshots_.back().age(snapshots_[1].taken_at) >= kRateWindow) snapshots_.pop_front();
+  const auto times = inspect::StepTimes::between(snapshots_.front(), snapshots_.back());
+  if (snapshots_.size() < 2 || !times.slowest) return;
+  if (times.mean) metrics.step_seconds = *times.mean;
+  metrics.slowest_step_seconds = *times.slowest;
+  metrics.computing_ratio = times.computing;
+  metrics.waiting_ratio = times.waiting;
+  metrics.saving_ratio = times.saving;
 }
 
 }  // namespace halyard::launcher::metrics

@@ -42,6 +42,7 @@ class Meter {
   void follow_catalog(const record::WorldCatalog& stored);
   void find_page(JobId job);
   void read_progress(inspect::Metrics& metrics);
+  void read_step_times(inspect::Metrics& metrics);
   inspect::Metrics& posted() { return *reinterpret_cast<inspect::Metrics*>(mapping_.data()); }
 
   Worlds& worlds_;
@@ -55,6 +56,7 @@ class Meter {
 
   std::optional<inspect::Reader> page_;
   uint64_t steps_on_page_ = 0;
+  std::deque<inspect::Snapshot> snapshots_;  // of that page
   StepCount progress_;
   Time opened_at_;
   std::optional<uint64_t> step_;       // it outlasts the page, so that a restart leaves no gap

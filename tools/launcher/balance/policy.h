@@ -1,8 +1,10 @@
-// Decides whether some hosts should be moved to spares, and afterwards whether that helped. It has no I/O and no clock.
+// Decides whether some hosts should be moved to spares, or the ranks be given other blocks, and afterwards whether that
+// helped. It has no I/O and no clock.
 //
 // In a lock-step job the others wait for a host that has more work just as they wait for one with a slow machine. So a
 // host is moved only if it holds the job back and its machine also delivers less than the others' do, or if the job has
-// slowed down since its traffic began to go through a relay. See journal/slow-hosts.md.
+// slowed down since its traffic began to go through a relay. See journal/slow-hosts.md. Other blocks help with both,
+// but may change a sum's last bits, so they are the second choice.
 #pragma once
 
 #include <bitset>
@@ -12,14 +14,11 @@
 #include <set>
 
 #include "base/ids.h"
-#include "launcher/slow_hosts/host_load.h"
-#include "launcher/slow_hosts/thresholds.h"
+#include "launcher/balance/host_load.h"
+#include "launcher/balance/imbalance.h"
+#include "launcher/balance/thresholds.h"
 
-namespace halyard::launcher::slow_hosts {
-
-// How fast the machine runs the ranks' work, in the unit of HostLoad::speed. It does not depend on how much work that
-// is.
-double delivered_speed(const HostLoad& load, uint32_t typical_cores);
+namespace halyard::launcher::balance {
 
 // Of a sample of the hosts, which must not be empty.
 TypicalLoad typical_load(const std::map<HostIndex, HostLoad>& loads);
@@ -36,13 +35,16 @@ struct Window {
   std::set<Cut> cuts;
   size_t spares = 0;
   Duration start_up{};  // what this incarnation took to make its first step
+  Duration span = kWindow;
+  std::map<HostIndex, HostWork> work;  // empty unless the job may be given other blocks
 };
 
 struct Move {
-  std::vector<HostIndex> hosts;
-  double gain = 0;  // the steps that it should add, as a share of those made now
+  std::vector<HostIndex> hosts;  // that yield to spares
+  double gain = 0;               // the steps that it should add, as a share of those made now
   std::string reason;
-  HALYARD_FIELDS(hosts, gain, reason)
+  std::optional<record::Shape> shape;  // in place of hosts
+  HALYARD_FIELDS(hosts, gain, reason, shape)
 };
 
 class Policy {
@@ -54,7 +56,12 @@ class Policy {
   void expect(const Move& move) { expected_ = move; }
   // The index has passed to another machine.
   void note_new_machine(HostIndex host);
-  double least_gain() const { return least_gain_; }
+  // The job's first shape, and each later one, whoever has asked for it.
+  void note_shape(const record::Shape& shape);
+  // The shape of the expected move will not come, or has failed to start.
+  void note_refusal();
+  // What a move like the latest must now be expected to gain, if that one was in vain.
+  std::optional<double> raised_bar() const { return raised_bar_; }
 
  private:
   struct History {
@@ -64,9 +71,13 @@ class Policy {
   struct Trial {
     double pace_before = 0;
     double expected_gain = 0;
+    std::optional<record::Shape> former;  // if the move was to another shape
   };
 
   double pace() const;
+  std::optional<Move> move_to_spares(const Window& window);
+  std::optional<Move> move_to_other_blocks(const Window& window);
+  std::optional<double> judge_shape(Trial trial, double gain);
   std::optional<Move> move_of_slow_machines(const Window& window) const;
   std::optional<Move> move_of_cut_hosts(const Window& window) const;
 
@@ -76,6 +87,12 @@ class Policy {
   double least_gain_ = kLeastGain;
   std::optional<Move> expected_;
   std::optional<Trial> trial_;
+  std::optional<double> raised_bar_;
+
+  record::Shape shape_;
+  Rank usual_ranks_ = 1;  // of a host, in the latest shape that was not chosen here
+  Imbalance imbalance_;
+  std::optional<Move> way_back_;
 };
 
-}  // namespace halyard::launcher::slow_hosts
+}  // namespace halyard::launcher::balance

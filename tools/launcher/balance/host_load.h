@@ -4,8 +4,9 @@
 #include <cstdint>
 
 #include "launcher/core/encoding.h"
+#include "status/records.h"
 
-namespace halyard::launcher::slow_hosts {
+namespace halyard::launcher::balance {
 
 // What one host's ranks asked of their machine in one window, and what they got.
 struct HostLoad {
@@ -29,6 +30,33 @@ struct HostLoad {
   }
 };
 
+// How fast the machine runs the ranks' work, in the unit of HostLoad::speed. It does not depend on how much work that
+// is.
+double delivered_speed(const HostLoad& load, uint32_t typical_cores);
+// Not if the ranks mostly sleep, or wait for files.
+bool is_limited_by_machine(const HostLoad& load);
+
+struct RankLoad {
+  float busy = 0;  // the share of the time that it spent neither in the library's waits nor saving
+  float cpu = 0;   // these two are as in HostLoad, for the threads that compute
+  float delay = 0;
+  std::array<int64_t, 3> first{};  // the first cell of its block
+  HALYARD_FIELDS(busy, cpu, delay, first)
+};
+
+struct HostWork {
+  HostLoad load;
+  JobId job = 0;
+  GridRecord grid;  // of one of the ranks; it is rigid if any one's is
+  std::vector<RankLoad> ranks;
+  HALYARD_FIELDS(load, job, grid, ranks)
+
+  bool is_plausible() const {
+    const auto is_finite = [](const RankLoad& rank) { return std::isfinite(rank.busy + rank.cpu + rank.delay); };
+    return load.is_plausible() && std::ranges::all_of(ranks, is_finite);
+  }
+};
+
 // The medians of the hosts' loads.
 struct TypicalLoad {
   float busy = 0;
@@ -37,4 +65,4 @@ struct TypicalLoad {
   HALYARD_FIELDS(busy, speed, cores)
 };
 
-}  // namespace halyard::launcher::slow_hosts
+}  // namespace halyard::launcher::balance

@@ -1,4 +1,4 @@
-#include "launcher/slow_hosts/policy.h"
+#include "launcher/balance/policy.h"
 
 #include <fmt/format.h>
 
@@ -7,7 +7,7 @@
 #include <numeric>
 #include <vector>
 
-namespace halyard::launcher::slow_hosts {
+namespace halyard::launcher::balance {
 namespace {
 
 // The median. Of two middle values it takes the first in `order`, so that of two hosts the healthy one is typical.
@@ -22,24 +22,7 @@ double median(const std::map<HostIndex, HostLoad>& loads, Order order,
   return *middle;
 }
 
-bool is_limited_by_machine(const HostLoad& load) {
-  const double wanted_by_each = (load.cpu + load.delay + load.steal) / static_cast<float>(std::max(load.threads, 1U));
-  return wanted_by_each >= kLeastProcessorShare * load.busy || 1 - load.stopped <= kSlowShare;
-}
-
 }  // namespace
-
-// Waiting for a core counts against the machine only as far as the job's own threads and helpers do not explain it:
-// when other programs had the cores, or when it is more than those threads would cause on a typical machine. The second
-// covers a CPU quota, and a machine with too few cores.
-double delivered_speed(const HostLoad& load, uint32_t typical_cores) {
-  if (load.cpu <= 0) return load.speed;
-  const double cores = std::max<uint32_t>(typical_cores, 1);
-  const double own_delay = (load.cpu + load.helpers) * std::max(load.threads / cores - 1, 0.0) + load.helpers;
-  const double denied = std::max<double>(std::min(load.delay, load.foreign), load.delay - own_delay) + load.steal;
-  const double wanted = std::min(load.cpu + denied, std::max<double>(cores, load.cpu));
-  return load.speed * (1 - load.stopped) * load.cpu / wanted;
-}
 
 TypicalLoad typical_load(const std::map<HostIndex, HostLoad>& loads) {
   const auto cores = static_cast<uint32_t>(median(loads, std::greater(), &HostLoad::cores));
@@ -99,8 +82,24 @@ std::optional<Move> Policy::move_of_cut_hosts(const Window& window) const {
   return move.gain >= least_gain_ && move.hosts.size() <= window.spares ? std::optional(move) : std::nullopt;
 }
 
-// Nobody knows how long a slowdown will last, or the job. The best guess is as long again as it has lasted.
+std::optional<Move> Policy::move_to_other_blocks(const Window& window) {
+  const std::optional<Workload> workload = Workload::of(window.work, shape_, usual_ranks_);
+  if (!workload) return std::nullopt;
+  if (way_back_) return way_back_;
+  std::optional<Imbalance::Cure> cure = imbalance_.review(*workload, window.span, kSaveForMove + window.start_up);
+  if (!cure || trial_ || paces_.empty()) return std::nullopt;
+  return Move{.gain = cure->gain, .reason = std::move(cure->reason), .shape = std::move(cure->shape)};
+}
+
 std::optional<Move> Policy::review(const Window& window) {
+  std::optional<Move> move = move_to_spares(window);
+  std::optional<Move> other = move_to_other_blocks(window);
+  const bool spares_will_do = std::ranges::any_of(hosts_, [](const auto& each) { return each.second.wanted[0]; });
+  return spares_will_do ? move : other;
+}
+
+// Nobody knows how long a slowdown will last, or the job. The best guess is as long again as it has lasted.
+std::optional<Move> Policy::move_to_spares(const Window& window) {
   if (window.cuts.empty() && !paces_.empty()) unrelayed_pace_ = pace();
   for (auto& [host, history] : hosts_) history.wanted <<= 1;
   std::erase_if(hosts_, [](const auto& each) { return each.second.wanted.none(); });
@@ -111,7 +110,7 @@ std::optional<Move> Policy::review(const Window& window) {
   for (const HostIndex host : move->hosts) {
     History& history = hosts_[host];
     history.wanted.set(0);
-    history.lost += std::chrono::duration_cast<Duration>(kWindow * move->gain / (1 + move->gain));
+    history.lost += std::chrono::duration_cast<Duration>(window.span * move->gain / (1 + move->gain));
     is_due &= history.wanted.count() >= kSlowWindows && history.lost >= kPayback * (kSaveForMove + window.start_up);
   }
   return is_due ? move : std::nullopt;
@@ -120,22 +119,68 @@ std::optional<Move> Policy::review(const Window& window) {
 // The planner may have no spare left for a move, so it counts only once an index has changed hands.
 void Policy::note_new_machine(HostIndex host) {
   hosts_.erase(host);
+  imbalance_.note_new_machine();
   if (!expected_ || std::ranges::count(expected_->hosts, host) == 0) return;
   trial_ = {pace(), expected_->gain};
   expected_.reset();
   paces_.clear();
 }
 
-std::optional<double> Policy::note_pace(double steps_per_second) {
-  paces_.push_back(steps_per_second);
-  if (paces_.size() > kRecentWindows) paces_.pop_front();
-  if (!trial_ || paces_.size() < kRecentWindows) return std::nullopt;
-  const auto [before, expected] = *trial_;
+void Policy::note_shape(const record::Shape& shape) {
+  const bool is_expected = expected_ && expected_->shape == shape;
+  const bool is_cure = is_expected && !way_back_;
+  const bool has_failed = trial_ && trial_->former == shape && paces_.empty();
+  if (!is_expected && !has_failed) {
+    imbalance_ = {};
+    usual_ranks_ = 1;
+    for (HostIndex host = 0; host < shape.hosts(); ++host) usual_ranks_ = std::max(usual_ranks_, shape.count_of(host));
+  }
+  imbalance_.note_new_shape(is_cure);
+  if (has_failed) imbalance_.note_vain_cure(trial_->expected_gain);
+  trial_ = is_cure ? std::optional(Trial{pace(), expected_->gain, shape_}) : std::nullopt;
+  shape_ = shape;
+  expected_.reset();
+  way_back_.reset();
+  hosts_.clear();
+  paces_.clear();
+}
+
+void Policy::note_refusal() {
+  if (!expected_ || !expected_->shape) return;
+  imbalance_.note_vain_cure(expected_->gain);
+  expected_.reset();
+  way_back_.reset();
+}
+
+// A clear result is taken early, so that the cuts can be refined, or the loss be ended.
+std::optional<double> Policy::judge_shape(Trial trial, double gain) {
+  const bool has_helped = gain >= std::min(kShareOfGainThatHelps * trial.expected_gain, kGainThatHelps);
+  const size_t windows = has_helped ? kWindowsOfRefining : gain <= -kClearLoss ? kWindowsOfInborn : kRecentWindows;
+  if (paces_.size() < windows) return std::nullopt;
   trial_.reset();
-  const double gain = before > 0 ? pace() / before - 1 : 0;
-  const bool has_helped = gain >= kShareOfGainThatHelps * std::min(expected, kGainAfterVainMove);
-  least_gain_ = has_helped ? kLeastGain : std::max(2 * expected, kGainAfterVainMove);
+  raised_bar_.reset();
+  if (has_helped) return gain;
+  imbalance_.note_vain_cure(trial.expected_gain);
+  raised_bar_ = imbalance_.least_gain();
+  if (gain <= -kLossThatCounts)
+    way_back_ = {.gain = 1 / std::max(1 + gain, kLeastShare) - 1,
+                 .reason = "its earlier blocks were better",
+                 .shape = std::move(trial.former)};
   return gain;
 }
 
-}  // namespace halyard::launcher::slow_hosts
+std::optional<double> Policy::note_pace(double steps_per_second) {
+  paces_.push_back(steps_per_second);
+  if (paces_.size() > kRecentWindows) paces_.pop_front();
+  if (!trial_) return std::nullopt;
+  const double gain = trial_->pace_before > 0 ? pace() / trial_->pace_before - 1 : 0, expected = trial_->expected_gain;
+  if (trial_->former) return judge_shape(*trial_, gain);
+  if (paces_.size() < kRecentWindows) return std::nullopt;
+  trial_.reset();
+  const bool has_helped = gain >= kShareOfGainThatHelps * std::min(expected, kGainAfterVainMove);
+  least_gain_ = has_helped ? kLeastGain : std::max(2 * expected, kGainAfterVainMove);
+  raised_bar_ = has_helped ? std::nullopt : std::optional(least_gain_);
+  return gain;
+}
+
+}  // namespace halyard::launcher::balance

@@ -10,9 +10,9 @@
 #include <vector>
 
 #include "inspect/reader.h"
-#include "launcher/slow_hosts/host_load.h"
+#include "launcher/balance/host_load.h"
 
-namespace halyard::launcher::slow_hosts {
+namespace halyard::launcher::balance {
 
 class LoadMeter {
  public:
@@ -23,18 +23,19 @@ class LoadMeter {
   // To be called at random moments, about once in each kSamplePeriod.
   void sample();
   // Ends the window and begins the next. Returns nothing if some rank could not be measured.
-  std::optional<HostLoad> take();
+  std::optional<HostWork> take();
 
  private:
   struct ThreadTotals {
     Duration cpu{};
     Duration delay{};
     bool in_library = false;
+    size_t rank = 0;  // among this host's
   };
   // Counters that only rise, at one moment.
   struct Totals {
     Time when;
-    std::vector<Duration> waited;  // by rank
+    std::vector<inspect::Snapshot> ranks;
     std::map<pid_t, ThreadTotals> threads;
     Duration helpers{};
     Duration cores_used{};  // by any process, on the cores that the ranks may use
@@ -47,6 +48,7 @@ class LoadMeter {
   };
 
   Totals read_totals() const;
+  void describe_blocks(HostWork& work) const;
   void read_cores(Totals& totals) const;
 
   std::vector<pid_t> ranks_;
@@ -56,4 +58,4 @@ class LoadMeter {
   Samples samples_;
 };
 
-}  // namespace halyard::launcher::slow_hosts
+}  // namespace halyard::launcher::balance

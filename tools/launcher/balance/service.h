@@ -2,48 +2,56 @@
 // keeper that runs ranks, asks the other keepers for their loads once in each window, and tells the hosts that the
 // policy names. They then report that they are slow, and the planner moves them. In a large job the other hosts are
 // told what is typical, and report only if they are slower. With no spare, no load is measured.
+//
+// Under --balance every host reports in each window, and the coordinator asks the planner for any new shape.
 #pragma once
 
 #include <random>
 
+#include "launcher/balance/load_meter.h"
+#include "launcher/balance/policy.h"
 #include "launcher/metrics/meter.h"
-#include "launcher/slow_hosts/load_meter.h"
-#include "launcher/slow_hosts/policy.h"
 #include "launcher/world/world_part.h"
 
-namespace halyard::launcher::slow_hosts {
+namespace halyard::launcher::balance {
 
 class Service {
  public:
   Service(const Host& host, Transport& transport, Worlds& worlds, const metrics::StepCount& progress);
 
   void follow(const Record& record);
-  bool is_slow() const { return now() < slow_until_; }
+  void add_to(record::HostReport& report) const;
 
   struct WantLoad {
     HALYARD_FIELDS()
   };
   // A TypicalLoad asks a host to watch its own. The cuts are those that a host relays.
-  using Message = std::variant<WantLoad, HostLoad, TypicalLoad, std::vector<Cut>, Move>;
+  using Message = std::variant<WantLoad, HostWork, TypicalLoad, std::vector<Cut>, Move>;
 
  private:
   void send(Token to, const Message& message) { transport_.send(to, Channel::kLoad, encoding::encode(message)); }
   void receive(Token from, const Message& message);
   HostIndex index_of(Token host) const;
-  bool is_sampled(HostIndex host) const { return std::ranges::count(sampled_, host) > 0; }
+  bool is_keeper(HostIndex host) const { return std::ranges::count(keepers_, host) > 0; }
+  bool is_sampled(HostIndex host) const { return balances_ || is_keeper(host); }
+  size_t count_sampled() const { return balances_ ? holders_.size() : keepers_.size(); }
+  bool is_slow() const { return now() < slow_until_; }
 
   // On every host.
   // Begins the next window, and returns the load in the last if all of it was measured.
-  std::optional<HostLoad> end_window();
+  std::optional<HostWork> end_window();
   void watch(Token coordinator, const TypicalLoad& typical, int windows_left);
   std::vector<pid_t> movable_ranks();
   void sample();
   void begin_window();
+  bool must_draw_out_window() const;
   void note_pace();
+  void follow_shape(const Record& record);
 
   // On the coordinator.
-  bool coordinates() const { return !sampled_.empty() && holders_[sampled_.front()] == host_.token; }
+  bool coordinates() const { return !keepers_.empty() && holders_[keepers_.front()] == host_.token; }
   void review();
+  void announce(const Move& move);
   void renew_watch(const TypicalLoad& typical, size_t slow_reports);
 
   const Host& host_;
@@ -53,9 +61,11 @@ class Service {
 
   // From the record.
   std::vector<Token> holders_;
-  std::vector<HostIndex> sampled_;  // those of the keepers, in the record's order
+  std::vector<HostIndex> keepers_;  // in the record's order
   record::World world_;
   size_t free_spares_ = 0;
+  bool balances_ = false;
+  std::optional<uint32_t> resizings_;
 
   std::optional<LoadMeter> meter_;
   Time asked_at_{};
@@ -66,7 +76,11 @@ class Service {
 
   Policy policy_;
   metrics::StepCount window_began_;
-  std::map<HostIndex, HostLoad> loads_;
+  Time asked_all_at_;
+  Duration span_{};  // of the window that is to be reviewed
+  std::map<HostIndex, HostWork> reports_;
+  std::optional<record::ResizeRequest> request_;
+  bool has_warned_of_grid_ = false;
   std::map<Cut, Time> cuts_;          // with when each was last reported
   std::vector<HostIndex> announced_;  // the hosts of the move that is under way
   float announced_speed_ = 0;         // that the watching hosts compare themselves with
@@ -76,4 +90,4 @@ class Service {
   Timer review_timer_{host_.loop};
 };
 
-}  // namespace halyard::launcher::slow_hosts
+}  // namespace halyard::launcher::balance

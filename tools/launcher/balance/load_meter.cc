@@ -1,4 +1,4 @@
-#include "launcher/slow_hosts/load_meter.h"
+#include "launcher/balance/load_meter.h"
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -9,10 +9,11 @@
 
 #include "base/proc.h"
 #include "base/threads.h"
-#include "launcher/slow_hosts/thresholds.h"
+#include "inspect/step_times.h"
+#include "launcher/balance/thresholds.h"
 #include "launcher/watch/rank_page.h"
 
-namespace halyard::launcher::slow_hosts {
+namespace halyard::launcher::balance {
 namespace {
 
 // Each step needs the result of the last, so the time depends on the clock rate. It hardly depends on what the ranks do
@@ -48,13 +49,14 @@ void LoadMeter::sample() {
 
 LoadMeter::Totals LoadMeter::read_totals() const {
   Totals totals{.when = now()};
-  for (const inspect::Reader& page : pages_) totals.waited.push_back(page.read(inspect::Detail::kBrief).waited());
-  for (const pid_t rank : ranks_) {
+  for (const inspect::Reader& page : pages_) totals.ranks.push_back(page.read(inspect::Detail::kBrief));
+  for (size_t index = 0; const pid_t rank : ranks_) {
     for (const pid_t thread : threads_of(rank)) {
       if (const std::optional<ThreadTimes> times = times_of(thread))
         totals.threads[thread] = {times->ran, times->waited,
-                                  read_proc_file(thread, "comm").starts_with("halyard-") && thread != rank};
+                                  read_proc_file(thread, "comm").starts_with("halyard-") && thread != rank, index};
     }
+    ++index;
   }
   for (const pid_t rank : ranks_) totals.helpers += cpu_of_descendants(rank);
   read_cores(totals);
@@ -77,7 +79,17 @@ void LoadMeter::read_cores(Totals& totals) const {
   }
 }
 
-std::optional<HostLoad> LoadMeter::take() {
+void LoadMeter::describe_blocks(HostWork& work) const {
+  work.job = pages_.front().facts().job;
+  work.grid = pages_.front().grid();
+  for (size_t rank = 0; rank < pages_.size(); ++rank) {
+    const GridRecord grid = pages_[rank].grid();
+    work.grid.is_rigid |= !grid.takes_cuts() || grid.cells != work.grid.cells;
+    work.ranks[rank].first = grid.first;
+  }
+}
+
+std::optional<HostWork> LoadMeter::take() {
   const Totals start = std::exchange(start_, read_totals());
   const Totals& end = start_;
   const Samples samples = std::exchange(samples_, {});
@@ -91,8 +103,11 @@ std::optional<HostLoad> LoadMeter::take() {
       .stopped = static_cast<float>(samples.stopped) / static_cast<float>(samples.count),
       .speed = static_cast<float>(samples.count) * kSpeedSampleSteps / static_cast<float>(samples.calculating.count()),
       .cores = static_cast<uint32_t>(CPU_COUNT(&cores_))};
-  for (size_t rank = 0; rank < pages_.size(); ++rank)
-    load.busy = std::max(load.busy, 1 - share(end.waited[rank] - start.waited[rank]));
+  std::vector<RankLoad> ranks(pages_.size());
+  for (size_t rank = 0; rank < pages_.size(); ++rank) {
+    load.busy = std::max(load.busy, 1 - share(end.ranks[rank].waited() - start.ranks[rank].waited()));
+    ranks[rank].busy = static_cast<float>(inspect::StepTimes::between(start.ranks[rank], end.ranks[rank]).computing);
+  }
   // A rank that is stopped inside a wait counts that time as waiting, though its neighbours are waiting for it.
   load.busy = std::max(load.busy, load.stopped);
   for (const auto& [thread, totals] : end.threads) {
@@ -100,13 +115,18 @@ std::optional<HostLoad> LoadMeter::take() {
     const float cpu = share(totals.cpu - before.cpu);
     const float delay = share(totals.delay - before.delay);
     load.cpu += cpu;
-    if (totals.in_library || cpu + delay < kComputeThreadShare) continue;
+    if (totals.in_library) continue;
+    ranks[totals.rank].cpu += cpu;
+    ranks[totals.rank].delay += delay;
+    if (cpu + delay < kComputeThreadShare) continue;
     load.delay += delay;
     ++load.threads;
   }
   load.helpers = share(end.helpers - start.helpers);
   load.foreign = std::max(share(end.cores_used - start.cores_used) - load.cpu - load.helpers, 0.0F);
-  return load;
+  HostWork work{.load = load, .ranks = std::move(ranks)};
+  describe_blocks(work);
+  return work;
 }
 
-}  // namespace halyard::launcher::slow_hosts
+}  // namespace halyard::launcher::balance

@@ -1,9 +1,9 @@
-#include "launcher/slow_hosts/service.h"
+#include "launcher/balance/service.h"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-namespace halyard::launcher::slow_hosts {
+namespace halyard::launcher::balance {
 
 Service::Service(const Host& host, Transport& transport, Worlds& worlds, const metrics::StepCount& progress)
     : host_(host),
@@ -12,7 +12,8 @@ Service::Service(const Host& host, Transport& transport, Worlds& worlds, const m
       progress_(progress),
       holders_(host.options.hosts),
       random_(host.token) {
-  if (!host.settings.move_slow_hosts || host.options.hosts == 1 || host.options.tasks > 0) return;
+  const bool moves_hosts = host.settings.move_slow_hosts && host.options.hosts > 1;
+  if ((!moves_hosts && !host.options.balance) || host.options.tasks > 0) return;
   transport.subscribe(Channel::kLoad,
                       [this](Token from, ByteView message) { receive(from, encoding::decode<Message>(message)); });
   window_timer_.set(kWindow, [this] { begin_window(); });
@@ -26,8 +27,8 @@ HostIndex Service::index_of(Token host) const {
 void Service::receive(Token from, const Message& message) {
   const HostIndex self = index_of(host_.token);
   if (self == kNoHost || index_of(from) == kNoHost) return;
-  if (const auto* theirs = std::get_if<HostLoad>(&message)) {
-    if (theirs->is_plausible()) loads_[index_of(from)] = *theirs;
+  if (const auto* theirs = std::get_if<HostWork>(&message)) {
+    if (theirs->is_plausible()) reports_[index_of(from)] = *theirs;
   } else if (const auto* typical = std::get_if<TypicalLoad>(&message)) {
     if (!is_sampled(self)) watch(from, *typical, kWindowsPerWatch);
   } else if (const auto* cuts = std::get_if<std::vector<Cut>>(&message)) {
@@ -38,7 +39,7 @@ void Service::receive(Token from, const Message& message) {
     if (std::ranges::count(move->hosts, self) == 0 || movable_ranks().empty()) return;
     if (!is_slow()) host_.output.say(fmt::format("draining host {}, since it holds the job back", self));
     slow_until_ = now() + 2 * kWindow;
-  } else if (const std::optional<HostLoad> own = end_window()) {
+  } else if (const std::optional<HostWork> own = end_window()) {
     send(from, *own);
   }
 }
@@ -55,7 +56,7 @@ std::vector<pid_t> Service::movable_ranks() {
   return pids;
 }
 
-std::optional<HostLoad> Service::end_window() {
+std::optional<HostWork> Service::end_window() {
   asked_at_ = now();
   std::vector<pid_t> pids = movable_ranks();
   if (meter_ && meter_->ranks() == pids) return meter_->take();
@@ -70,33 +71,43 @@ std::optional<HostLoad> Service::end_window() {
 void Service::watch(Token coordinator, const TypicalLoad& typical, int windows_left) {
   const Duration rest_of_window = windows_left == kWindowsPerWatch ? kWindow - kTimeForReports : kWindow;
   watch_timer_.set(rest_of_window, [=, this] {
-    const std::optional<HostLoad> load = end_window();
-    if (load && is_slow_machine(*load, typical)) send(coordinator, *load);
+    const std::optional<HostWork> work = end_window();
+    if (work && is_slow_machine(work->load, typical)) send(coordinator, *work);
     if (windows_left > 0) watch(coordinator, typical, windows_left - 1);
   });
 }
 
 // The gaps are random, so that the samples cannot fall into step with a periodic disturbance.
 void Service::sample() {
-  if (!meter_ || now() - asked_at_ > 2 * kWindow) return meter_.reset();
+  if (!meter_ || now() - asked_at_ > 2 * (balances_ ? kLongestWindow : kWindow)) return meter_.reset();
   meter_->sample();
   sample_timer_.set(kSamplePeriod / 2 + Duration(random_() % kSamplePeriod.count()), [this] { sample(); });
 }
 
+// The first window begins with the first step. One that held only a step or two would show who was at work just then.
+bool Service::must_draw_out_window() const {
+  if (!balances_ || progress_.steps == 0) return balances_;
+  return window_began_.job == progress_.job && progress_.steps < window_began_.steps + kLeastStepsInWindow &&
+         progress_.read_at < window_began_.read_at + kLongestWindow;
+}
+
 void Service::begin_window() {
-  window_timer_.set(kWindow, [this] { begin_window(); });
-  if (sampled_.empty()) return;
+  const bool is_drawn_out = must_draw_out_window();
+  window_timer_.set(is_drawn_out ? kSamplePeriod : kWindow, [this] { begin_window(); });
+  if (keepers_.empty() || is_drawn_out) return;
   note_pace();
   std::vector<Cut> cuts;
   for (const auto [one, other] : host_.relay.ranks_served_since(progress_.job, now() - kWindow)) {
     const auto [lower, higher] = std::minmax({world_.share_of(one).index, world_.share_of(other).index});
     if (lower != higher) cuts.push_back({lower, higher});
   }
-  if (!cuts.empty()) send(holders_[sampled_.front()], cuts);
+  if (!cuts.empty()) send(holders_[keepers_.front()], cuts);
   if (!coordinates()) return;
   review_timer_.set(kTimeForReports, [this] { review(); });
-  if (free_spares_ == 0) return;
-  for (const HostIndex host : sampled_) send(holders_[host], WantLoad{});
+  span_ = balances_ ? std::min(now() - std::exchange(asked_all_at_, now()), kLongestWindow) : kWindow;
+  if (free_spares_ == 0 && !balances_) return;
+  for (HostIndex host = 0; host < holders_.size(); ++host)
+    if (holders_[host] != kNoToken && is_sampled(host)) send(holders_[host], WantLoad{});
 }
 
 void Service::note_pace() {
@@ -104,12 +115,11 @@ void Service::note_pace() {
   if (began.steps == 0 || began.job != progress_.job || progress_.read_at <= began.read_at) return;
   const auto steps = static_cast<double>(progress_.steps - began.steps);
   const std::optional<double> gain = policy_.note_pace(steps / in_seconds(progress_.read_at - began.read_at));
-  if (gain && coordinates())
-    host_.output.say(fmt::format(
-        "the move changed the job's pace by {:+.0f}%{}", 100 * *gain,
-        policy_.least_gain() == kLeastGain
-            ? ""
-            : fmt::format(", so there will be no other unless it should add {:.0f}%", 100 * policy_.least_gain())));
+  if (!gain || !coordinates()) return;
+  const std::optional<double> bar = policy_.raised_bar();
+  host_.output.say(
+      fmt::format("the move changed the job's pace by {:+.0f}%{}", 100 * *gain,
+                  bar ? fmt::format(", so there will be no other unless it should add {:.0f}%", 100 * *bar) : ""));
 }
 
 // Called once in each window, with the number of reports from hosts that are not keepers.
@@ -127,16 +137,25 @@ void Service::renew_watch(const TypicalLoad& typical, size_t slow_reports) {
 }
 
 void Service::review() {
-  Window window{.loads = std::exchange(loads_, {}),
-                .has_every_host = sampled_.size() == holders_.size(),
+  Window window{.has_every_host = count_sampled() == holders_.size(),
                 .spares = free_spares_,
-                .start_up = progress_.start_up};
+                .start_up = progress_.start_up,
+                .span = span_};
+  for (auto& [host, report] : std::exchange(reports_, {})) {
+    window.loads[host] = report.load;
+    if (!balances_ || report.job != progress_.job) continue;
+    if (!report.grid.takes_cuts() && !std::exchange(has_warned_of_grid_, true))
+      host_.output.say(
+          "warning: the job is not balanced, since that needs grids of all ranks and of one size, whose blocks' "
+          "lengths and members are left to the library");
+    window.work[host] = std::move(report);
+  }
   std::erase_if(cuts_, [](const auto& each) { return each.second < now() - 2 * kWindow; });
   for (const auto& [cut, reported] : cuts_) window.cuts.insert(cut);
   std::map<HostIndex, HostLoad> sample = window.loads;
   std::erase_if(sample, [&](const auto& entry) { return !is_sampled(entry.first); });
   // With reports from only a few of the keepers, their median says little about a typical host.
-  if (2 * sample.size() > sampled_.size()) {
+  if (2 * sample.size() > count_sampled()) {
     const bool others_watched = now() < watch_renewed_ + (kWindowsPerWatch + 1) * kWindow + kWindow / 2;
     window.typical = typical_load(sample);
     renew_watch(window.typical, window.loads.size() - sample.size());
@@ -144,15 +163,45 @@ void Service::review() {
   } else {
     window.loads.clear();
   }
-  const std::optional<Move> move = policy_.review(window);
-  if (!move) return;
-  if (std::exchange(announced_, move->hosts) != move->hosts)
+  if (request_) return;
+  if (const std::optional<Move> move = policy_.review(window)) announce(*move);
+}
+
+void Service::announce(const Move& move) {
+  if (move.shape) {
+    policy_.expect(move);
+    request_ = {
+        .id = random_word() | 1,
+        .shape = *move.shape,
+        .why = fmt::format("balancing the job should add {:.0f}% to its pace, since {}", 100 * move.gain, move.reason),
+        .based_on = resizings_};
+  } else if (std::exchange(announced_, move.hosts) != move.hosts) {
     host_.output.say(fmt::format(
-        "host {} holds the job back: {}; moving {} should add {:.0f}% to the job's pace", move->hosts[0], move->reason,
-        move->hosts.size() == 1 ? "it" : fmt::format("hosts {}", fmt::join(move->hosts, ", ")), 100 * move->gain));
+        "host {} holds the job back: {}; moving {} should add {:.0f}% to the job's pace", move.hosts[0], move.reason,
+        move.hosts.size() == 1 ? "it" : fmt::format("hosts {}", fmt::join(move.hosts, ", ")), 100 * move.gain));
+  }
   for (HostIndex host = 0; host < holders_.size(); ++host)
-    if (holders_[host] != kNoToken && (is_sampled(host) || std::ranges::count(move->hosts, host) > 0))
-      send(holders_[host], *move);
+    if (holders_[host] != kNoToken && (is_keeper(host) || std::ranges::count(move.hosts, host) > 0) &&
+        !(move.shape && holders_[host] == host_.token))
+      send(holders_[host], move);
+}
+
+void Service::add_to(record::HostReport& report) const {
+  report.is_slow = is_slow();
+  if (request_) report.resizes.push_back(*request_);
+}
+
+void Service::follow_shape(const Record& record) {
+  balances_ = host_.options.balance && record.recut.obstacle.empty();
+  const record::Resizing::Answer* answer = request_ ? record.resizing.answer_to(request_->id) : nullptr;
+  if (answer) request_.reset();
+  if (answer && !answer->refusal.empty()) {
+    policy_.note_refusal();
+    if (balances_) host_.output.say("the job could not be balanced: " + answer->refusal);
+  }
+  if (std::exchange(resizings_, record.resizing.count) == record.resizing.count) return;
+  policy_.note_shape(record.shape);
+  if (balances_) window_timer_.set(kSamplePeriod, [this] { begin_window(); });
 }
 
 void Service::follow(const Record& record) {
@@ -160,12 +209,14 @@ void Service::follow(const Record& record) {
   before.resize(holders_.size());
   world_ = record.worlds.at(0);
   free_spares_ = std::ranges::count_if(record.members, [&](const auto& each) {
-    return record.restarts > 0 && each.second.index == kNoHost && each.second.stays() && !each.second.shunned;
+    return host_.settings.move_slow_hosts && record.restarts > 0 && each.second.index == kNoHost &&
+           each.second.stays() && !each.second.shunned;
   });
   if (index_of(host_.token) == kNoHost) slow_until_ = {};
-  sampled_.clear();
+  follow_shape(record);
+  keepers_.clear();
   for (const Token keeper : record.keepers)
-    if (const HostIndex host = index_of(keeper); host != kNoHost) sampled_.push_back(host);
+    if (const HostIndex host = index_of(keeper); host != kNoHost) keepers_.push_back(host);
   for (HostIndex host = 0; host < holders_.size(); ++host) {
     if (before[host] == holders_[host]) continue;
     policy_.note_new_machine(host);
@@ -173,4 +224,4 @@ void Service::follow(const Record& record) {
   }
 }
 
-}  // namespace halyard::launcher::slow_hosts
+}  // namespace halyard::launcher::balance

@@ -1,0 +1,108 @@
+// The thresholds for finding a slow host and for balancing. journal/slow-hosts.md and balancing.md explain the methods.
+#pragma once
+
+#include "base/time.h"
+
+namespace halyard::launcher::balance {
+
+// Measuring.
+
+// Each load report covers this long: hundreds of steps, and of the kernel's 10 ms accounting ticks.
+constexpr Duration kWindow = 3s;
+// For the reports to reach the coordinator, before it reviews those that have.
+constexpr Duration kTimeForReports = 500ms;
+// In a large job only the keepers report every window. The others are asked to watch their own load for so many
+// windows.
+constexpr int kWindowsPerWatch = 10;
+// Each time this many watching hosts report in one window, one watch is skipped, which bounds the hubs' work.
+constexpr size_t kReportsPerWatchSkipped = 32;
+// A watch is renewed early if the typical speed that it gave is no more than this share of the present one. Short of
+// that, a machine at 60% of the typical speed still reports.
+constexpr double kShareOfSpeedStillCurrent = 0.8;
+// The mean time between samples of the processor's speed, and of whether a rank is stopped.
+constexpr Duration kSamplePeriod = 100ms;
+// Dependent multiplications in one sample of the speed. They take about 0.1 ms, which is 0.1% of one core.
+constexpr int kSpeedSampleSteps = 50'000;
+// A thread that wanted a core for less than this share of a window is not counted as one that computes.
+constexpr double kComputeThreadShare = 0.05;
+// For balancing, a window is drawn out until it holds so many steps, or has lasted this long.
+constexpr uint64_t kLeastStepsInWindow = 8;
+constexpr Duration kLongestWindow = 1min;
+
+// Deciding.
+
+// A host holds the job back if its busiest rank is out of waits for this many times as long as a typical host's...
+constexpr double kBusyRatio = 1.25;
+// ...and the difference is this share of all the time.
+constexpr double kLeastBusyGap = 0.10;
+// Its machine is to blame if that delivers at most this share of a typical machine's speed.
+constexpr double kSlowShare = 0.75;
+// A speed or a pace counts as at least this share of the usual one, so that a standstill gives a finite gain.
+constexpr double kLeastShare = 0.01;
+// The machine's speed matters only if the ranks want a core for this share of their busy time, and do not mostly sleep
+// or wait for files, or else if they are stopped for enough of the time to make it slow.
+constexpr double kLeastProcessorShare = 0.5;
+// A move must be expected to add this share to the job's steps. Less could not be told from chance afterwards.
+constexpr double kLeastGain = 0.2;
+// All that must hold in this many of the latest so many windows, about 20 s, so that a passing disturbance moves
+// nothing. The job's pace is the mean of as many.
+constexpr int kSlowWindows = 6;
+constexpr int kRecentWindows = 7;
+// A move costs a start-up and about this much. It is made once the job has lost so many times that for want of it.
+constexpr Duration kSaveForMove = 1s;
+constexpr int kPayback = 3;
+// A move has helped if it brought this share of its expected gain. If not, the next must be expected to gain twice as
+// much, and at least to double the pace.
+constexpr double kShareOfGainThatHelps = 1.0 / 3;
+constexpr double kGainAfterVainMove = 1;
+
+// Choosing other blocks.
+
+// Packing, sending and unpacking one cell of a face takes about as long as computing so many.
+constexpr double kCellsThatAFaceCosts = 4;
+// So the work in all rises with about this power of the number of ranks, for blocks of 64 cells each way.
+constexpr double kPowerOfRanksInWork = 0.1;
+constexpr double kLeastWork = 1e-4;  // of a block, as a share of a step
+// Thinner blocks might not fill the ghost cells of a program that has given no min_block_cells.
+constexpr int64_t kThinnestBlock = 8;
+// From an earlier shape's cut to any other, as a share of the block that it lies in.
+constexpr double kLeastDistanceOfKnots = 0.05;
+// A host gets at most so many times the ranks that the user gave it.
+constexpr int kMostCrowding = 2;
+constexpr size_t kNumbersOfRanksToTry = 48;
+// Other numbers of ranks are harder to predict than other cuts, so they must promise this many times as much.
+constexpr double kGainForOtherRanks = 1.05;
+// Between searches, so that those take under a thousandth of the coordinator's time at any size.
+constexpr Duration kRestForEachRank = 20ms;
+
+// Moving to them.
+
+// The least gains: for cells that have been dear since the shape began, for any other imbalance, and for blocks that
+// correct those of an earlier move.
+constexpr double kLeastInbornGain = 0.05;
+constexpr double kLeastArisenGain = 0.1;
+constexpr double kLeastGainOfCorrecting = 0.025;
+constexpr size_t kMostRefinements = 4;
+// A window speaks for better blocks if they would have gained this share of the least gain in it. They are given up
+// after so many in a row that do not.
+constexpr double kShareOfGainThatConfirms = 0.75;
+constexpr int kWindowsThatAcquit = 3;
+// Cells that have been dear since the shape began are cut anew after so many windows...
+constexpr int kWindowsOfInborn = 3;
+constexpr int kWindowsOfRefining = 2;
+// ...if the gain is so many times the change of the hosts' times from one window to the next...
+constexpr double kGainOverChange = 3;
+// ...and pays within this time. A user who asks for balancing is taken to have a job that runs on for so long.
+constexpr Duration kLeastRestOfJob = 2min;
+// Any other imbalance must last so many times as long as any host's spell of slowness that has passed, within limits.
+constexpr int kTimesLongestSpell = 4;
+constexpr Duration kLeastPatience = 45s;
+constexpr Duration kLongestPatience = 5min;
+constexpr double kChangeThatEndsASpell = 0.2;
+// New blocks have helped with this gain, whatever was expected.
+constexpr double kGainThatHelps = 0.05;
+// The job goes back if they have lost this share of its pace over kRecentWindows, or the larger share over fewer.
+constexpr double kLossThatCounts = 0.02;
+constexpr double kClearLoss = 0.15;
+
+}  // namespace halyard::launcher::balance
