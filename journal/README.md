@@ -138,6 +138,7 @@ describe the old one, which commit d20d084 has.
 | [files](files.md) | Whose is a checkpoint file, who may remove it, and how is it found on another machine? |
 | [files-go-back](files-go-back.md) | How does a program's output go back with its checkpoint, and when is a file in doubt? |
 | [fields](fields.md) | How does a job resume on other ranks, and how is a whole field moved? |
+| [balancing](balancing.md) | Which blocks suit uneven cells and uneven machines, and when is it worth moving to them? |
 | [resizing](resizing.md) | How does a running job get other ranks, hosts and blocks, and what does that cost? |
 | [command-identity](command-identity.md) | When is saved work this command's own? |
 | [one-label-one-rule](one-label-one-rule.md) | Which checkpoint does a job take, and which may it remove, wherever they lie? |

@@ -123,7 +123,7 @@ CostMap::CostMap(const halyard_grid_options& options) {
     std::vector<int64_t>& edges = edges_[axis] = {0, axis < options.dimensions ? options.cells[axis] : 1};
     for (const auto& [box, cost] : boxes) edges.insert(edges.end(), {box.low[axis], box.high[axis]});
     std::ranges::sort(edges);
-    edges.erase(std::ranges::unique(edges).begin(), edges.end());
+    edges.erase(std::unique(edges.begin(), edges.end()), edges.end());
   }
   costs_.resize(stride_along(edges_, kAxes));
   for (size_t index = 0; index < costs_.size(); ++index) {
@@ -135,7 +135,9 @@ CostMap::CostMap(const halyard_grid_options& options) {
     }
     double each = 1;
     for (const auto& [box, cost] : boxes) {
-      const auto holds = [&](int axis) { return box.low[axis] <= part.low[axis] && part.low[axis] < box.high[axis]; };
+      const auto holds = [&, &at = box](int axis) {
+        return at.low[axis] <= part.low[axis] && part.low[axis] < at.high[axis];
+      };
       if (holds(0) && holds(1) && holds(2)) each = cost;
     }
     costs_[index] = each * static_cast<double>(part.count());

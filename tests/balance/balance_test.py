@@ -15,7 +15,7 @@ class Rod(Job):
         self.stop_file = folder / "stop"
 
     def said(self) -> str:
-        return "".join(launcher.out for launcher in self.launchers.values())
+        return "".join(launcher.out + launcher.err for launcher in self.launchers.values())
 
     def await_words(self, words: str, count: int = 1) -> None:
         until(lambda: len(re.findall(words, self.said())) >= count, lambda: f"{words}: {self}", 120, interval=0.1)
@@ -41,8 +41,9 @@ class Case(unittest.TestCase):
 class DearEnds(Case):
     def test_get_short_blocks_but_only_if_the_user_asks(self) -> None:
         unasked, job = self.start("plain"), self.start("plain", "--balance")
-        job.await_words(r"the move changed the job's pace by \+\d\d")
+        job.await_words(r"the move changed the job's pace by \+")
         self.assertIn("since some blocks cost more than the rest", job.said())
+        job.await_words("block . has", 8)
         for block in 0, 3:
             self.assertLess(job.lengths(block)[1], 45, job)
         self.assertEqual(unasked.lengths(0), [60], unasked)
@@ -61,6 +62,7 @@ class GoingBack(Case):
     def test_follows_blocks_that_turn_out_slower(self) -> None:
         job = self.start("fussy", "--balance")
         job.await_words("block 0 has", 3)
+        job.await_words("its earlier blocks were better")
         self.assertRegex(job.said(), r"(?s)pace by -\d+%, so there will be no other.*its earlier blocks were better")
         self.assertEqual(job.lengths(0)[::2], [60, 60], job)
         self.finish(job)

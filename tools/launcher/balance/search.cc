@@ -63,6 +63,7 @@ std::vector<Seat> seats_of(std::span<const Machine> machines) {
     }
   std::ranges::sort(order);
   std::vector<Seat> seats;
+  seats.reserve(order.size());
   for (const auto& [is_further, time, seated, host] : order)
     seats.push_back({std::max(time, seats.empty() ? 0 : seats.back().time), host});
   return seats;

@@ -5,6 +5,7 @@
 
 #include "halo/thresholds.h"
 #include "launcher/balance/thresholds.h"
+#include "launcher/core/contact.h"
 
 namespace halyard::launcher::balance {
 namespace {
@@ -25,7 +26,7 @@ std::optional<Cuts> cuts_of(const std::map<HostIndex, HostWork>& reports, const 
     for (const auto& [host, report] : reports)
       for (const RankLoad& rank : report.ranks) firsts.push_back(rank.first[axis]);
     std::ranges::sort(firsts);
-    firsts.erase(std::ranges::unique(firsts).begin(), firsts.end());
+    firsts.erase(std::unique(firsts.begin(), firsts.end()), firsts.end());
     if (firsts.empty() || firsts.front() != 0 || firsts.back() >= grid.cells[axis]) return std::nullopt;
     blocks *= static_cast<double>(firsts.size());
     firsts.push_back(grid.cells[axis]);
@@ -123,9 +124,9 @@ StepModel::StepModel(Workload workload, std::span<const Workload> earlier)
     : workload_(std::move(workload)), costs_(workload_.blocks.cuts, workload_.work) {
   for (int axis = 0; axis < kAxes; ++axis) {
     knots_[axis] = knots_of(workload_, axis);
-    for (const Workload& each : earlier | std::views::reverse)
-      if (each.grid.cells == workload_.grid.cells)
-        for (const Knot& knot : knots_of(each, axis)) refine(knots_[axis], knot);
+    for (auto each = earlier.rbegin(); each != earlier.rend(); ++each)
+      if (each->grid.cells == workload_.grid.cells)
+        for (const Knot& knot : knots_of(*each, axis)) refine(knots_[axis], knot);
     choose_slopes(knots_[axis]);
   }
 }
