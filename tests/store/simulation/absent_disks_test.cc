@@ -60,7 +60,11 @@ TEST_F(AbsentDisks, AWaitingTaskIsToldThatItsOnlyDiskIsLost) {
   EXPECT_THAT(reply.reason.data(), HasSubstr("task 8 had saved"));
 }
 
-TEST_F(AbsentDisks, AWaitingTaskResumesIfItsDiskStays) { EXPECT_EQ(lose_while_tasks_wait(1).found, Found::kPart); }
+TEST_F(AbsentDisks, AWaitingTaskResumesIfItsDiskStays) {
+  const Reply reply = lose_while_tasks_wait(1);
+  EXPECT_EQ(reply.found, Found::kPart);
+  EXPECT_EQ(reply.step, 20U);
+}
 
 TEST_F(AbsentDisks, HalfAreTooFewUnlessTheUserInsists) {
   for (const int half : {1, 2, 3}) {

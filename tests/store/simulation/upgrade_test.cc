@@ -68,7 +68,9 @@ TEST_F(Upgrade, WhatDrainsHaveHandedOnDoesNotPassForTheirJobsOwn) {
   start(on({0, 1, 2}), on({3, 4, 5}), "solver 2");
   drain_three_hosts();
   EXPECT_EQ(Group::of_all(6).restore(start(on({3, 4, 5}), {}, "solver 2")).status, HALYARD_MISMATCH);
-  EXPECT_EQ(group.restore(start(on({3, 4, 5}))).found, StoreAnswer::Found::kPart);
+  const Reply reply = group.restore(start(on({3, 4, 5})));
+  EXPECT_EQ(reply.found, StoreAnswer::Found::kPart);
+  EXPECT_EQ(reply.step, 30U);
 }
 
 TEST_F(Upgrade, ADescendantWinsThoughItsAncestorsDistanceWasGuessedTooHigh) {
