@@ -200,6 +200,7 @@ void Transfers::put_together(Context& context, std::span<const BorrowedPut> puts
       // TCP acknowledges two packets in a row with a packet of its own, and a peer that is a step ahead sends two. So
       // the two ends swap paths at every step, and each strip carries the acknowledgement of the last one on its path.
       operation.use_second_path = (step % 2 == 0) == (core_.self.rank < rank);
+      operation.header.flags |= Header::kInTurn;
       sender_.prepare(guard, context, rank, operation);
       Connection& connection = guard.network().connection(rank);
       guard.complete_or_resign([&] { guard.network().add_to_batch(connection, context.stream(), operation, present); });

@@ -16,8 +16,11 @@ Link::Link(Transport& transport, Target& target, LinkShared& shared, Sequence fi
 
 OperationId Link::issue(StreamId stream, Operation operation, Time now) {
   operation.halve = is_worth_halving(operation);
-  // TCP notices a lost packet soonest if the next one follows it on the same path.
-  operation.use_second_path &= !operation.halve && !shared_.loss.any();
+  // Halves often cross. And under heavy loss it is cheaper that TCP finds each loss, by the next packet on its path.
+  if (operation.halve || shared_.loss.heavy()) {
+    operation.use_second_path = false;
+    operation.header.flags &= ~Header::kInTurn;
+  }
   return send_queue_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
 }
 

@@ -96,6 +96,7 @@ void Link::measure_round_trip(const Header& header, Time now) {
 
 void Link::on_ack(PathId path, const Header& header, ByteView bitmap, Time now) {
   window_.acknowledge(header.ack, bitmap);
+  if (!bitmap.empty()) recovery_.on_gap(now);
   has_damage_notice_ |= (header.flags & Header::kSawDamage) != 0;
   if (!(header.flags & Header::kProbeAck)) return;
   if (header.operand > static_cast<uint64_t>(now.time_since_epoch().count())) throw MalformedFrame{"answers no probe"};

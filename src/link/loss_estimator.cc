@@ -43,7 +43,8 @@ void LossEstimator::update() {
   const double measured = lost_ / std::max(packets_, kMinLossSamplePackets);
   rate_ = std::min(std::max(measured, reported_rate_), kMaxLossRate);
   level_ = rate_ < kNegligibleLossRate ? 0 : 1 + std::ilogb(rate_ / kNegligibleLossRate);
-  heavy_ = any() && (heavy_ || rate_ >= kHeavyLossRate);
+  const bool is_proved = measured >= kHeavyLossRate && lost_ >= kLeastLossesForHeavy;
+  heavy_ = any() && (heavy_ || is_proved || reported_rate_ >= kHeavyLossRate);
 }
 
 }  // namespace halyard

@@ -30,7 +30,7 @@ class LossEstimator {
 
   double rate() const { return rate_; }
   bool any() const { return level_ != 0; }
-  // True from when the rate reaches kHeavyLossRate until it is negligible.
+  // True from when the rate has surely reached kHeavyLossRate until it is negligible.
   bool heavy() const { return heavy_; }
   Level level() const { return level_; }
 

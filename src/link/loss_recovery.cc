@@ -24,6 +24,8 @@ void LossRecovery::on_path_down(PathId path) {
 void LossRecovery::on_sent(const Fragment& fragment, Time now) {
   PathState& state = paths_[fragment.path];
   state.ack_requested = fragment.header.flags & Header::kAckNow;
+  state.in_turn = fragment.header.flags & Header::kInTurn;
+  if (state.in_turn && fragment.transmissions == 1) note_strip(now);
   state.last_sent = now;
   ++state.fragments_since_sample;
   if (!state.reliable)
@@ -34,6 +36,11 @@ void LossRecovery::on_sent(const Fragment& fragment, Time now) {
   HALYARD_ASSERT(state.check_at != kNever);  // a path that carries a fragment always has a timer
   if (fragment.transmissions == 1)
     hedge_budget_ = std::min(kWindowBytes, hedge_budget_ + fragment.header.length / kBytesPerHedgedByte + 1);
+}
+
+void LossRecovery::note_strip(Time now) {
+  const Duration since = now - std::exchange(last_strip_, now);
+  if (since != Duration::zero()) pace_ = (7 * pace_ + std::min(since, kMaxAckDelay)) / 8;
 }
 
 void LossRecovery::sample(PathId path, Time now) {
@@ -75,7 +82,25 @@ void LossRecovery::on_probe_ack(PathId path, Time probed_at, Time now) {
     if (paths_[other].timeouts < kTimeoutsToProbeAllPaths || paths_[other].first_timeout >= probed_at) continue;
     if (now - paths_[other].first_timeout < transport_.patience(now)) continue;
     selector_.suspect(other, now);
-    hedge(other, probed_at, now);
+    hedge(other, probed_at, now - paths_[other].first_timeout < kHedgeWithoutBudgetAfter);
+  }
+}
+
+// The suspect path is probed at once, which makes TCP mend it, and is used again when it has answered.
+void LossRecovery::on_gap(Time now) {
+  if (window_.empty()) return;
+  const Fragment& missing = window_[window_.begin()];
+  if (missing.state != Fragment::State::kSent || !(missing.header.flags & Header::kInTurn)) return;
+  const PathId path = missing.path;
+  if (!paths_[path].reliable || selector_.is_suspect(path) || now - missing.sent < transport_.patience(now)) return;
+  for (Sequence at = window_.begin() + 1; at != window_.end(); ++at) {
+    const Fragment& later = window_[at];
+    const bool has_arrived = later.state == Fragment::State::kArrived || later.state == Fragment::State::kApplied;
+    if (!has_arrived || later.path == path || later.sent <= missing.sent) continue;
+    if (delivery_on(path).delivered) return;
+    selector_.suspect(path, now);
+    hedge(path, later.sent, true);
+    return schedule(paths_[path], now);
   }
 }
 
@@ -98,7 +123,8 @@ void LossRecovery::cancel_idle_timers() {
 }
 
 Duration LossRecovery::probe_timeout(const PathState& state) const {
-  return timeouts().probe(state.ack_requested || quiet_pending());
+  const bool prompt = state.ack_requested || quiet_pending();
+  return state.in_turn && !prompt ? timeouts().probe_in_turn(pace_) : timeouts().probe(prompt);
 }
 
 // The kernel knows only of the hop to a relay. Beyond that, nothing but the peer's acknowledgements shows progress.
@@ -179,8 +205,7 @@ size_t LossRecovery::resend(PathId path, Time sent_before) {
   return before - window_.sent_on(path);
 }
 
-void LossRecovery::hedge(PathId path, Time sent_before, Time now) {
-  const bool within_budget = now - paths_[path].first_timeout < kHedgeWithoutBudgetAfter;
+void LossRecovery::hedge(PathId path, Time sent_before, bool within_budget) {
   for (Sequence at = window_.begin(); at != window_.end() && window_.sent_on(path) != 0; ++at) {
     Fragment& fragment = window_[at];
     if (!fragment.is_sent_on(path) || fragment.sent >= sent_before) continue;

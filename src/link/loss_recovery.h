@@ -7,6 +7,9 @@
 //    the fragment hedged: copied onto the other path, within a budget.
 // 4. If no path answers and this one cannot deliver, ask for a new path.
 //
+// The strips of an exchange take two paths in turn, so a lost one is overtaken by the next. That proves as much as
+// step 3, with no timer and no packet until then.
+//
 // timeouts.h says when each step is taken.
 #pragma once
 
@@ -34,6 +37,8 @@ class LossRecovery {
   void on_round_trip(Duration sample) { rtt_.add(std::min(sample, timeouts().longest_sample())); }
   // The probe that left on `path` at `probed_at` has been answered, and the window has taken in that answer.
   void on_probe_ack(PathId path, Time probed_at, Time now);
+  // The window has taken in an acknowledgement that shows a gap.
+  void on_gap(Time now);
   // A quiet has begun to wait for everything that has been sent so far.
   void on_quiet(Time now, SendProbe send_probe);
 
@@ -54,6 +59,7 @@ class LossRecovery {
   struct PathState {
     bool reliable = true;
     bool ack_requested = true;  // the last frame sent draws an acknowledgement at once
+    bool in_turn = false;       // the last fragment sent was a strip
     int timeouts = 0;           // in a row, with no answer and no progress
     Time check_at = kNever;
     Time sample_at{};
@@ -75,7 +81,8 @@ class LossRecovery {
   void on_timeout(PathId path, const PathStats& stats, Time now, SendProbe send_probe);
   Time oldest_sent(PathId path, Time not_before) const;
   size_t resend(PathId path, Time sent_before);
-  void hedge(PathId path, Time sent_before, Time now);
+  void hedge(PathId path, Time sent_before, bool within_budget);
+  void note_strip(Time now);
   void schedule(PathState& state, Time when);
 
   SendWindow& window_;
@@ -85,6 +92,8 @@ class LossRecovery {
   RttEstimator rtt_;
   double packets_per_fragment_ = 1;  // as of the latest sample
   bool reliable_ = true;             // of the newest path
+  Time last_strip_{};
+  Duration pace_ = kMaxAckDelay;  // the smoothed time from one step's strips to the next's
   Time due_ = kNever;
   Sequence quiet_end_;  // a quiet waits for the fragments before this
   size_t hedge_budget_ = kMaxPayload;

@@ -173,6 +173,7 @@ void Receiver::record(const Header& header) {
       apply(released.mapped().header(), released.mapped().buffered());
     }
   }
+  strip_is_ahead_ = window_.has_gap() && (strip_is_ahead_ || (header.flags & Header::kInTurn));
   HALYARD_SLOW_ASSERT(window_.has_gap() || held_behind_fence_.empty());
   HALYARD_SLOW_ASSERT(buffered_bytes_ == 0 || !reassembling_.empty() || !held_behind_fence_.empty());
 }

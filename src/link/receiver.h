@@ -45,9 +45,10 @@ class Receiver {
   bool owes_ack() const { return unacked_fragments_ != 0; }
   // A quarter of the window is acknowledged at once, so that the sender never has to wait for room.
   bool owes_ack_now() const {
-    return ack_now_ || unacked_fragments_ >= kWindowFragments / 4 || unacked_bytes_ >= kWindowBytes / 4;
+    return ack_now_ || strip_is_ahead_ || unacked_fragments_ >= kWindowFragments / 4 ||
+           unacked_bytes_ >= kWindowBytes / 4;
   }
-  void on_ack_sent() { unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = false; }
+  void on_ack_sent() { unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = strip_is_ahead_ = false; }
 
  private:
   bool is_wanted(const Header& header);
@@ -69,6 +70,7 @@ class Receiver {
   size_t unacked_fragments_ = 0;
   size_t unacked_bytes_ = 0;
   bool ack_now_ = false;
+  bool strip_is_ahead_ = false;  // it has left a gap, which the sender has not been told of
   ReceiveWindow window_;
 };
 

@@ -34,7 +34,11 @@ constexpr double kPacketsForPromptAck = 3;
 // For a shorter fragment a probe waits these minimum round trips more, in which a far peer's next strip mostly brings
 // the acknowledgement. Without them, three strips in ten drew a probe.
 constexpr int kSpareRoundTripsUnderLoss = 4;
-// It leaves sooner still as more of the fragments meet a loss, until this share of them does. By then the estimate
+// A strip to such a peer is probed only after this many usual steps, unless a step is longer than so many timeouts.
+// Probing by the round trip alone added a quarter to the packets at 0.1% loss. See journal/slowest-repair.md.
+constexpr int kStepsBeforeProbe = 3;
+constexpr int kTimeoutsForASlowStep = 2;
+// A probe leaves sooner still as more of the fragments meet a loss, until this share of them does. By then the estimate
 // itself is full of retransmission delays, and one probe is little beside a fragment's many packets.
 constexpr double kCommonLossShare = 0.2;
 constexpr double kDeviationsUnderCommonLoss = 1;
@@ -70,6 +74,8 @@ constexpr double kNegligibleLossRate = 1.0 / 8192;
 // From here until the rate is negligible again, loss is heavy, and sockets are tuned for it. Below it the usual
 // settings are faster.
 constexpr double kHeavyLossRate = 0.004;
+// It also takes this many recent losses. By the rate alone, a run of bad luck at 0.1% would do within minutes.
+constexpr double kLeastLossesForHeavy = 6;
 // The estimate saturates here, which bounds the time to forget and how many hops a report travels.
 constexpr double kMaxLossRate = 1.0 / 64;
 

@@ -28,6 +28,15 @@ class Timeouts {
     return std::min(late, std::max(kNearProbeTimeout, rtt_.smoothed() / kNearProbesPerRoundTrip));
   }
 
+  // The same for a strip, in an exchange with a step every `pace`. If the next step is soon, it brings the
+  // acknowledgement or shows the loss, and the probes of every slow step would cost more than they saved.
+  Duration probe_in_turn(Duration pace) const {
+    const Duration usual = probe(false);
+    const bool can_tell_sooner = !reliable_ || packets_per_fragment_ >= kPacketsForPromptAck;
+    if (can_tell_sooner || rtt_.minimum() <= kNearRoundTrip || pace > kTimeoutsForASlowStep * usual) return usual;
+    return std::clamp(kStepsBeforeProbe * pace, usual, std::max(usual, kMaxAckDelay));
+  }
+
   // From one unanswered probe to the next, after `timeouts` in a row. It doubles once the other paths are being probed.
   Duration backoff(int timeouts) const {
     const int doublings = std::clamp(timeouts - kTimeoutsToProbeAllPaths, 0, 12);

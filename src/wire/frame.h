@@ -40,6 +40,7 @@ struct Header {
   static constexpr uint8_t kProbeAck = 4;     // kAck: `operand` is that of the probe that it answers
   static constexpr uint8_t kUseThisPath = 8;  // in any frame: its sender suspects another of this link's paths
   static constexpr uint8_t kSawDamage = 16;   // kAck: its sender has closed a path because of a damaged record
+  static constexpr uint8_t kInTurn = 32;      // kWrite: a strip, which should overtake nothing, so report a gap at once
   static constexpr uint8_t kLastOp = 6;
   static constexpr uint16_t kUnknownAckDelay = UINT16_MAX;
 

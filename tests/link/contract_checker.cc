@@ -92,7 +92,7 @@ Operation ContractChecker::prepare(Record& record) {
   switch (record.kind) {
     case Intent::Kind::kPut:
       operation.header = {.kind = FrameKind::kWrite,
-                          .flags = record.fetch ? Header::kFetch : uint8_t{0},
+                          .flags = record.fetch ? Header::kFetch : (record.in_turn ? Header::kInTurn : uint8_t{0}),
                           .op = static_cast<uint8_t>(record.id % (Header::kLastOp + 1)),
                           .width = record.width,
                           .address = record.fetch ? 0 : record.address,

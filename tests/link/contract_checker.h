@@ -32,6 +32,7 @@ struct Intent {
   bool blocking = false;
   bool ordered = false;  // behind the one before it, as the signal of a strided put is
   bool use_second_path = false;
+  bool in_turn = false;
 };
 
 // An operation, and how far it has got.

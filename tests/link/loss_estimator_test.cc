@@ -2,6 +2,7 @@
 #include "link/loss_estimator.h"
 
 #include <cfenv>
+#include <random>
 
 #include <gtest/gtest.h>
 
@@ -40,6 +41,14 @@ TEST_F(LossEstimate, ForgetsWhileNothingIsSent) {
   run_for(5s, 100);
   loss.advance(now + 10s);
   EXPECT_FALSE(loss.any());
+}
+
+TEST_F(LossEstimate, TenMinutesOfLightLossAreNeverTakenForHeavyLoss) {
+  std::mt19937 random(1);
+  for (const Time end = now + 10min; now < end; now += 2ms) {
+    loss.add(1, random() % 1000 == 0, now);
+    ASSERT_FALSE(loss.heavy());
+  }
 }
 
 TEST_F(LossEstimate, OneEarlyLossIsNotHeavyLoss) {

@@ -78,6 +78,8 @@ void Program::call(Thread& thread) {
   } else {
     intent.bytes = draw_size(kLargestPut);
     intent.width = dice_.chance(0.6) ? 8 : 0;
+    intent.in_turn = world_.puts_are_strips;
+    intent.use_second_path = intent.in_turn && dice_.chance(0.5);
   }
   transfer(thread, intent);
 }

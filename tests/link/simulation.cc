@@ -16,6 +16,7 @@ class Simulation {
         tcp_(variation.tcp),
         relays_(variation.relays) {
     world_.quiets_fail = variation.quiets_fail;
+    world_.puts_are_strips = variation.strips;
     for (const int side : {0, 1}) world_.side(side).link().set_packet_bytes(variation.packet_bytes);
     world_.longest_read = dice_.one_of<size_t>({7, 100, 3000, 70'000, SIZE_MAX});
     world_.direct_chance = dice_.one_of({0.0, 0.5, 1.0});

@@ -18,6 +18,7 @@ struct Variation {
   bool quiets_fail = false;
   size_t packet_bytes = 0;
   bool tcp = false;     // every path is a modelled TCP connection, whose packets can be lost
+  bool strips = false;  // puts take the two best paths as strips do
   bool relays = false;  // most paths lead through relays, which die, stall and deliver late with no sign to either end
 };
 

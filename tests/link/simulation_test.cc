@@ -47,6 +47,11 @@ TEST(Simulation, KeepsThemWhenPutsAreHalved) { run_seeds({.quiets_fail = true, .
 
 TEST(Simulation, KeepsThemOverTcpThatLosesPackets) { run_seeds({.quiets_fail = true, .tcp = true}); }
 
+TEST(Simulation, KeepsThemWhenStripsOvertakeEachOther) {
+  run_seeds({.quiets_fail = true, .strips = true});
+  run_seeds({.tcp = true, .strips = true});
+}
+
 TEST(Simulation, KeepsThemThroughRelaysThatDieStallAndDeliverLate) { run_seeds({.quiets_fail = true, .relays = true}); }
 
 TEST(Simulation, ReplaysFromItsSeed) {

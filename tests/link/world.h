@@ -67,6 +67,7 @@ class World {
   Time now{1h};
   size_t longest_read = SIZE_MAX;
   double direct_chance = 0;
+  bool puts_are_strips = false;
   bool quiets_fail = false;  // some quiets fail, as if a third process had died
 
   Process& side(int index) { return sides_[index]; }
