@@ -92,6 +92,7 @@ class Halo(unittest.TestCase):
                                  ("--compute 3", "--compute"), ("--steps -1", "--steps"), ("--rate nan", "--rate"),
                                  ("--seconds nan", "--seconds"), ("--seconds 0", "--seconds"), ("--spin", "need --floor"),
                                  ("--floor --restarts 1", "excludes"), ("--variant on --rate 5", "excludes"),
+                                 ("--variant 'a: --loss 5'", "share of packets"),
                                  ("--variant flor", "expected"), ("--variant on on", "another has that name"),
                                  ("--variant HALYARD_PATHS=x", "--variant"), ("--variant 'a: --build /none'", "there is no")):
             with start("halo", "-n 4 " + arguments) as job:

@@ -1,10 +1,14 @@
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <poll.h>
 
 #include <random>
 #include <set>
 #include <vector>
 
+#include "base/handles.h"
 #include "bench/histogram.h"
+#include "bench/packet_loss.h"
 #include "bench/ratio.h"
 #include "bench/strip.h"
 
@@ -34,6 +38,23 @@ TEST(Ratio, TheIntervalHoldsTheTruthNineteenTimesInTwenty) {
     }
     EXPECT_NEAR(held / 2000.0, 0.95, 0.025);
   }
+}
+
+TEST(PacketLoss, KeepsAPacketFromTcpUntilItEnds) {
+  const Fd listener(socket(AF_INET, SOCK_STREAM, 0)), caller(socket(AF_INET, SOCK_STREAM, 0));
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  auto* const name = reinterpret_cast<sockaddr*>(&address);
+  socklen_t size = sizeof address;
+  ASSERT_EQ(bind(listener.get(), name, size) | listen(listener.get(), 1) | getsockname(listener.get(), name, &size), 0);
+  ASSERT_EQ(connect(caller.get(), name, size), 0);
+  const Fd called(accept(listener.get(), nullptr, nullptr));
+  pollfd arrival{called.get(), POLLIN, 0};
+  {
+    const PacketLoss loss(1);
+    ASSERT_EQ(send(caller.get(), "x", 1, 0), 1);
+    EXPECT_EQ(poll(&arrival, 1, 50), 0);
+  }
+  EXPECT_EQ(poll(&arrival, 1, 60'000), 1);
 }
 
 TEST(Strip, EveryByteIsCheckedAtEveryLengthAndAlignment) {

@@ -39,6 +39,7 @@ struct HaloOptions {
   bool shuffle = false;
   bool uneven = false;
   bool quiet = false;
+  double loss = 0;  // the share of TCP's packets that are dropped in a variant's turns
   uint64_t seed = 1;
   FloorOptions floor;
 

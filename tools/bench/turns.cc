@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "bench/exchange.h"
+#include "bench/packet_loss.h"
 #include "bench/worker.h"
 
 namespace halyard::bench {
@@ -20,6 +21,7 @@ class OwnTurns final : public Turns {
   // The slowest rank's pace takes a diameter's steps to reach all the others. After as many again, no rank can still
   // be timing its own, so one that stops leaves its core to nobody who would gain by that.
   Duration take() override {
+    const PacketLoss loss(options_.loss);
     make_untimed(std::max(options_.warmup, exchange_.diameter()));
     const Compression compression_before = Compression::read();
     const Duration cpu_before = cpu_time(CLOCK_PROCESS_CPUTIME_ID);

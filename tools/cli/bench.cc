@@ -180,9 +180,13 @@ Variant parse_variant(const std::string& text, const HaloOptions& base, const Co
   CLI::App parser;
   parser.set_help_flag();
   parser.option_defaults()->take_last();
+  constexpr double kMostLoss = 0.1;
   add_exchange_options(parser, variant.options);
   parser.add_option("--build", variant.build);
+  parser.add_option("--loss", variant.options.loss);
   parser.parse(arguments);
+  if (!(variant.options.loss >= 0 && variant.options.loss <= kMostLoss))
+    fail(HALYARD_INVALID_ARGUMENT, "--loss is the share of packets to drop, from 0 to {}", kMostLoss);
   if (parser.count("--stamp") && !parser.count("--data")) variant.options.wave = false;
   prepare_exchange(variant.options, common);
   Settings::parse(std::vector<std::string_view>(variant.environment.begin(), variant.environment.end()));
@@ -237,7 +241,7 @@ void add_halo(CLI::App& bench, Invocation invocation) {
   command
       ->add_option("--variant", options->variant_texts,
                    fmt::format("Take turns between variants. The words are options from --bytes on, SETTING=VALUE, "
-                               "--build PREFIX, and {}",
+                               "--build PREFIX, --loss SHARE, and {}",
                                fmt::join(known, ", ")))
       ->type_name("'[NAME: ]WORDS'")
       ->default_str("");
