@@ -55,6 +55,9 @@ describe the old one, which commit d20d084 has.
 | [counting-packets](counting-packets.md) | Between machines, where does the gap to bare sockets go? |
 | [cpu-limited-machines](cpu-limited-machines.md) | What does a profile of one-core machines show, and how long should a far path wait before it probes? |
 | [cost-of-a-step](cost-of-a-step.md) | What does one step cost on a machine with one core, and which packets and wake-ups were needless? |
+| [slowest-repair](slowest-repair.md) | What does light loss cost a job in lock-step, and how is a lost strip found with no more packets? |
+| [slowest-steps](slowest-steps.md) | How much of the slowest steps is due to heartbeats, launchers and page faults? |
+| [host-batches](host-batches.md) | Should a host send one batch to each neighbouring host? |
 | [step-at-size](step-at-size.md) | What limits a step on 27 and on 216 real machines, and under loss? |
 | [halved-strips](halved-strips.md) | Why does a strip go as two halves, on two paths? |
 | [batched-sends](batched-sends.md) | Why do a step's strips leave in one system call? |

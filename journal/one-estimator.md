@@ -1,6 +1,6 @@
 # One estimate of round trip and loss
 
-[Later work](packets-in-a-step.md) traced the misses below, lengthened the timeout for short fragments, and stopped counting a dead path as loss. [The latest results](lossy-networks.md) replace those here.
+[Later work](packets-in-a-step.md) traced the misses below, lengthened the timeout for short fragments, and stopped counting a dead path as loss. [The latest results](lossy-networks.md) replace those here. Under light loss, strips now [wait for the next step](slowest-repair.md) before a probe.
 
 ## The problem
 
