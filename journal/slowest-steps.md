@@ -23,7 +23,7 @@ Three more copies of the heartbeats cost about 9%, so we put the heartbeats at 3
 | The leading launcher | 3.3% | under 3 |
 | The kernel's own scan of memory | 0.7% to 1.2% | 4.5 to 8 |
 
-A rank took no page fault in 100 steps. Compression was forced on, so this says nothing of `auto`'s trials. Those are of 20 steps, and settle at one in 65,536 steps, or one in 1,024 while the pace keeps changing.
+A rank took at most about one page fault in 100 steps. Compression was forced on, so this says nothing of `auto`'s trials. Those are of 20 steps, and settle at one in 65,536 steps, or one in 1,024 while the pace keeps changing.
 
 **The leading launcher is the one part that grows.** It works as much as a rank, though in small pieces, so it slows the job only if its host is the slowest already. On one busy machine it took 6% of a core with 64 idle hosts and 10% with 216, in 300 to 350 wake-ups a second.
 At 216 about a third of that was the planner, which looks at every host each 25 ms for the sake of its deadlines. A planner that said when it was next due would save that, and was not built.
