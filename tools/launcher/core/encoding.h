@@ -91,7 +91,8 @@ void take(ByteView& in, Field& field) {
     std::visit([&](auto& body) { take(in, body); }, field);
   } else if constexpr (requires { field.has_value(); }) {
     field.reset();
-    if (taken<bool>(in)) take(in, field.emplace());
+    // Given a value, since clang finds no default constructor for a nested type that has initializers.
+    if (taken<bool>(in)) take(in, field.emplace(typename Field::value_type()));
   } else if constexpr (std::is_same_v<Field, bool>) {
     field = taken<uint8_t>(in) != 0;
   } else if constexpr (IsPlain<Field>) {
