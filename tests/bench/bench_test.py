@@ -70,6 +70,12 @@ class Halo(unittest.TestCase):
             self.assertTrue(3 < result["compression_ratio"] < 4 and result["codec_us_per_step"] > 0, result)
         self.assertAlmostEqual(run("halo", "-n 4 --steps 20", **compressing)["compression_ratio"], 1, 2)
 
+    def test_a_rounded_wavefield_is_checked_and_named_and_ends_in_time(self):
+        result = run("halo", "-n 4 --steps 100 --data wave --bits 15", HALYARD_PATHS="tcp", HALYARD_COMPRESS="on")
+        self.assertEqual(result["bits"], 15)
+        self.assertGreater(result["compression_ratio"], 8)
+        self.assertGreater(run("halo", "-n 4 --seconds 0.1 --data wave --bits 2 --bytes 300 --uneven")["steps"], 0)
+
     def test_the_floor_checks_every_byte_on_memory_sockets_and_both(self):
         for arguments, more in (("-n 1", {}), ("-n 6 --uneven --shuffle", {}), ("-n 8 --data wave", dict(hosts=2)),
                                 ("-n 2 --bytes 8MiB --warmup 1", dict(HALYARD_PATHS="tcp"))):
@@ -190,6 +196,10 @@ class Spoiled(unittest.TestCase):
         for at in 0, 33333, 65527, 65528, 65535:
             with start("halo", "-n 3 --steps 50", LD_PRELOAD=self.SPOILER, SPOIL_AT=str(at)) as job:
                 self.assertEqual(result_of(job, status=1)["wrong"], 1 if at < 65528 else 8)
+
+    def test_a_rounded_value_beyond_the_bound_fails_the_run(self):
+        with start("halo", "-n 3 --steps 50 --data wave --bits 15", LD_PRELOAD=self.SPOILER, SPOIL_AT="33335") as job:
+            self.assertEqual(result_of(job, status=1)["wrong"], 4)
 
     def test_a_wrong_bit_in_a_side_job_fails_the_run(self):
         with start("halo", f"-n 3 --steps 50 --variant off 'bad: LD_PRELOAD={self.SPOILER} SPOIL_AT=7'") as job:
