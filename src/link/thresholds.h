@@ -53,6 +53,8 @@ constexpr int kNearProbesPerRoundTrip = 4;
 // A path's counts of packets are read once in this many probe timeouts, which leaves time for the peer to report a
 // retransmission as a duplicate before it is counted as a loss.
 constexpr int kTimeoutsBetweenLossSamples = 4;
+// While nothing is being lost they are read no more often than this, or every second strip would cost a system call.
+constexpr Duration kCleanSamplePeriod = 100ms;
 
 // The loss estimate, in lost packets over sent packets.
 

@@ -55,7 +55,9 @@ class Timeouts {
   Duration longest_sample() const { return std::max(rtt_.upper_bound(), probe(false)); }
 
   // Between two readings of a path's counts of packets.
-  Duration loss_sample() const { return kTimeoutsBetweenLossSamples * rtt_.upper_bound(); }
+  Duration loss_sample() const {
+    return std::max(kTimeoutsBetweenLossSamples * rtt_.upper_bound(), loss_.any() ? 0s : kCleanSamplePeriod);
+  }
 
  private:
   const RttEstimator& rtt_;
