@@ -202,6 +202,17 @@ TEST(Balancing, DearLayersAreCutAsIfTheyWereDeclaredWithinHalfAMinute) {
     }
 }
 
+TEST(Balancing, NoisyMachinesDoNotHideDearLayers) {
+  for (const bool is_unseen : {false, true})
+    for (uint32_t seed = 0; seed < 2 * kSeeds; ++seed) {
+      SimulatedJob job({.cells = {240, 60, 60}, .layer_cost = 4, .noise = {10s, 5s, 0.5, is_unseen}}, seed);
+      job.run(1min);
+      EXPECT_FALSE(job.moves.empty()) << "seed " << seed;
+      job.run(4min);
+      EXPECT_GE(job.steps, 1.15 * job.unbalanced_steps) << "seed " << seed;
+    }
+}
+
 TEST(Balancing, AHostAtHalfSpeedGetsLessWorkWhateverItsRanksAndCores) {
   for (const auto& [ranks, cores] : {std::pair{1, 1U}, {2, 2U}, {4, 2U}, {8, 8U}})
     for (uint32_t seed = 0; seed < kSeeds; ++seed) {

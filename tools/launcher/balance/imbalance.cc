@@ -18,11 +18,8 @@ double contrast_of_slabs(const Workload& workload) {
   std::array<std::vector<double>, kAxes> cheapest;
   for (int axis = 0; axis < kAxes; ++axis) cheapest[axis].resize(cuts[axis].size() - 1, INFINITY);
   for (size_t block = 0; block < workload.work.size(); ++block) {
-    const size_t row = block / cheapest[0].size();
-    const std::array place{block % cheapest[0].size(), row % cheapest[1].size(), row / cheapest[1].size()};
-    double cost = workload.work[block];
-    for (int axis = 0; axis < kAxes; ++axis)
-      cost /= static_cast<double>(cuts[axis][place[axis] + 1] - cuts[axis][place[axis]]);
+    const std::array place = workload.place_of(block);
+    const double cost = workload.cost_of_cell(block);
     for (int axis = 0; axis < kAxes; ++axis) cheapest[axis][place[axis]] = std::min(cheapest[axis][place[axis]], cost);
   }
   double contrast = 0;
@@ -69,8 +66,7 @@ Blocks Imbalance::better_blocks(const Workload& workload, Kind kind) const {
 }
 
 double Imbalance::gain_of(const Blocks& blocks, const Workload& workload, Kind kind) const {
-  const double gain = StepModel(workload, earlier_).gain(blocks);
-  return kind == Kind::kInborn ? std::min(gain, StepModel(workload.on_equal_machines(), earlier_).gain(blocks)) : gain;
+  return StepModel(kind == Kind::kInborn ? workload.on_equal_machines() : workload, earlier_).gain(blocks);
 }
 
 std::optional<Imbalance::Suspicion> Imbalance::suspect(const Workload& workload) const {
@@ -82,12 +78,27 @@ std::optional<Imbalance::Suspicion> Imbalance::suspect(const Workload& workload)
   return std::nullopt;
 }
 
+// It gives way in the end to a search that allows for the machines.
+bool Imbalance::may_be_inborn(const Suspicion& suspicion) const {
+  const double gain = gain_of(suspicion.better, suspicion.mean, Kind::kInborn);
+  const bool has_missed = std::cmp_less(suspicion.confirmed.count() + suspicion.windows / kWindowsOfInborn / 2,
+                                        std::min(suspicion.windows, kRecentWindows));
+  return !has_missed && suspicion.age <= kLeastRestOfJob &&
+         (!earlier_.empty() || 2 * contrast_of_slabs(suspicion.mean) >= gain);
+}
+
 // Nobody knows how long an imbalance that has arisen will last. The best guess is as long again as it has lasted,
 // unless the machines have shown that their spells pass after such a time.
 bool Imbalance::is_due(const Suspicion& suspicion, Duration restart) const {
-  if (suspicion.kind == Kind::kInborn)
-    return suspicion.windows >= (earlier_.empty() ? kWindowsOfInborn : kWindowsOfRefining) &&
-           in_seconds(suspicion.lost) / in_seconds(suspicion.age) * std::max(kLeastRestOfJob, suspicion.age) >= restart;
+  if (suspicion.kind == Kind::kInborn) {
+    const double share_lost = in_seconds(suspicion.lost) / in_seconds(suspicion.age);
+    const double windows = suspicion.windows, noise = suspicion.noise();
+    const bool is_sure = earlier_.empty()
+                             ? windows >= kWindowsOfInborn &&
+                                   share_lost * std::sqrt(windows / kWindowsOfInborn) >= kLossOverChange * noise
+                             : windows >= kWindowsOfRefining;
+    return is_sure && share_lost * std::max(kLeastRestOfJob, suspicion.age) >= restart;
+  }
   if (suspicion.kind == Kind::kGone) return suspicion.windows >= kSlowWindows && suspicion.lost >= restart;
   return suspicion.confirmed.count() >= kSlowWindows && suspicion.lost >= kPayback * restart &&
          suspicion.age >=
@@ -96,7 +107,9 @@ bool Imbalance::is_due(const Suspicion& suspicion, Duration restart) const {
 
 std::optional<Imbalance::Cure> Imbalance::cure(const Suspicion& suspicion) const {
   const Workload& mean = suspicion.mean;
-  const Blocks best = better_blocks(mean, suspicion.kind);
+  const bool is_noisy = suspicion.kind == Kind::kInborn && suspicion.noise() >= kLeastInbornGain;
+  const double noise = is_noisy ? kChangesThatAreNoise * suspicion.noise() : 0;
+  const Blocks best = better_blocks(mean.without_noise(noise), suspicion.kind);
   const double gain = gain_of(best, mean, Kind::kArisen);
   if (gain < least_gain_for(suspicion.kind)) return std::nullopt;
   const bool is_in_cells = 2 * gain_of(best, mean, Kind::kInborn) > gain;
@@ -109,6 +122,7 @@ std::optional<Imbalance::Cure> Imbalance::cure(const Suspicion& suspicion) const
 std::optional<Imbalance::Cure> Imbalance::review(const Workload& workload, Duration span, Duration restart) {
   ++windows_of_shape_;
   rest_ -= span;
+  least_gain_ *= std::exp2(-in_seconds(span) / in_seconds(kHalfLifeOfRaisedBar) / std::max(vain_cures_, 1));
   restlessness_.note(workload, span);
   if (suspicion_ && suspicion_->mean.blocks != workload.blocks) suspicion_.reset();
   if (!suspicion_ && rest_ <= 0s) {
@@ -122,14 +136,13 @@ std::optional<Imbalance::Cure> Imbalance::review(const Workload& workload, Durat
   Suspicion& suspicion = *suspicion_;
   const double gain = gain_of(suspicion.better, workload, suspicion.kind);
   const bool confirms = gain >= kShareOfGainThatConfirms * least_gain_for(suspicion.kind);
-  const bool may_be_noise =
-      kGainOverChange * restlessness_.latest_change() > gain || 2 * contrast_of_slabs(workload) < gain;
-  if (suspicion.kind == Kind::kInborn && (!confirms || (earlier_.empty() && may_be_noise)))
-    suspicion.kind = Kind::kArisen;
+  const double real_gain = gain_of(suspicion.better, workload, Kind::kArisen);
   suspicion.mean.add(workload, ++suspicion.windows);
   (suspicion.confirmed <<= 1)[0] = confirms;
   suspicion.age += span;
-  suspicion.lost += std::chrono::duration_cast<Duration>(span * gain / (1 + gain));
+  suspicion.lost += std::chrono::duration_cast<Duration>(span * real_gain / (1 + real_gain));
+  suspicion.changes += restlessness_.latest_change();
+  if (suspicion.kind == Kind::kInborn && !may_be_inborn(suspicion)) return suspicion_.reset(), std::nullopt;
 
   const bool has_passed = (suspicion.confirmed << (kRecentWindows - kWindowsThatAcquit)).none();
   if (!has_passed && !(confirms && is_due(suspicion, restart))) return std::nullopt;
@@ -154,6 +167,7 @@ void Imbalance::note_new_shape(bool is_cure) {
 
 void Imbalance::note_vain_cure(double expected) {
   least_gain_ = std::max(least_gain_, 2 * expected);
+  ++vain_cures_;
   if (has_returned_ || (suspicion_ && suspicion_->kind == Kind::kGone)) first_.reset();
   earlier_.clear();
   suspicion_.reset();

@@ -50,24 +50,28 @@ class Imbalance {
 
  private:
   enum class Kind {
-    kInborn,  // it lies in the cells, and has been steady since the shape began, so it is taken to stay
+    kInborn,  // it lies in the cells, and has been there since the shape began, so it is taken to stay
     kArisen,
     kGone,  // what the present blocks were chosen for
   };
   struct Suspicion {
+    double noise() const { return changes / std::max(windows - 1, 1); }
+
     Kind kind{};
     Blocks better;
     Workload mean;
     int windows = 0;
     std::bitset<kRecentWindows> confirmed;  // the latest window is bit 0
     Duration age{};
-    Duration lost{};  // for want of the better blocks
+    Duration lost{};     // for want of the better blocks
+    double changes = 0;  // the sum of the windows' Restlessness::latest_change
   };
 
   std::optional<Suspicion> suspect(const Workload& workload) const;
   Blocks better_blocks(const Workload& workload, Kind kind) const;
   double gain_of(const Blocks& blocks, const Workload& workload, Kind kind) const;
   double least_gain_for(Kind kind) const;
+  bool may_be_inborn(const Suspicion& suspicion) const;
   bool is_due(const Suspicion& suspicion, Duration restart) const;
   std::optional<Cure> cure(const Suspicion& suspicion) const;
 
@@ -79,6 +83,7 @@ class Imbalance {
   int windows_of_shape_ = 0;
   Duration rest_{};        // until the next search
   double least_gain_ = 0;  // after a cure that was in vain
+  int vain_cures_ = 0;
 };
 
 }  // namespace halyard::launcher::balance

@@ -62,6 +62,11 @@ constexpr double kGainAfterVainMove = 1;
 constexpr double kCellsThatAFaceCosts = 4;
 // So the work in all rises with about this power of the number of ranks, for blocks of 64 cells each way.
 constexpr double kPowerOfRanksInWork = 0.1;
+// Ranks that use less of a core than this may do so only in their waits, so their work need not feel a crowded machine.
+constexpr double kLeastCpuThatShowsSpeed = 0.1;
+// On noisy machines, cells whose cost is this near to the median, in changes of the hosts' times between windows, are
+// taken to have it.
+constexpr double kChangesThatAreNoise = 2.5;
 constexpr double kLeastWork = 1e-4;  // of a block, as a share of a step
 // Thinner blocks might not fill the ghost cells of a program that has given no min_block_cells.
 constexpr int64_t kThinnestBlock = 8;
@@ -90,15 +95,17 @@ constexpr int kWindowsThatAcquit = 3;
 // Cells that have been dear since the shape began are cut anew after so many windows...
 constexpr int kWindowsOfInborn = 3;
 constexpr int kWindowsOfRefining = 2;
-// ...if the gain is so many times the change of the hosts' times from one window to the next...
-constexpr double kGainOverChange = 3;
-// ...and pays within this time. A user who asks for balancing is taken to have a job that runs on for so long.
+// ...or once the mean loss stands out so many times from the change of the hosts' times between windows...
+constexpr double kLossOverChange = 2.5;
+// ...if that pays within this time. A user who asks for balancing is taken to have a job that runs on for so long.
 constexpr Duration kLeastRestOfJob = 2min;
 // Any other imbalance must last so many times as long as any host's spell of slowness that has passed, within limits.
 constexpr int kTimesLongestSpell = 4;
 constexpr Duration kLeastPatience = 45s;
 constexpr Duration kLongestPatience = 5min;
 constexpr double kChangeThatEndsASpell = 0.2;
+// Noise can make a good move seem vain. So the bar that it raises sinks again, more slowly after each.
+constexpr Duration kHalfLifeOfRaisedBar = 15min;
 // New blocks have helped with this gain, whatever was expected.
 constexpr double kGainThatHelps = 0.05;
 // The job goes back if they have lost this share of its pace over kRecentWindows, or the larger share over fewer.

@@ -46,7 +46,8 @@ Rank threads_of_each(const HostWork& report) { return std::max<Rank>(report.load
 // Cores that the user has left idle stay so. Ranks with threads of their own are never crowded, since those may spin.
 Machine machine_of(const HostWork& report, double typical_speed, Rank usual_ranks) {
   const HostLoad& load = report.load;
-  if (!is_limited_by_machine(load)) return {1, std::max<Rank>(usual_ranks, report.ranks.size()), usual_ranks};
+  if (!is_limited_by_machine(load) || (load.cpu < kLeastCpuThatShowsSpeed && load.stopped == 0))
+    return {1, std::max<Rank>(usual_ranks, report.ranks.size()), usual_ranks};
   const Rank threads = threads_of_each(report);
   return {std::max(delivered_speed(load, load.cores) / typical_speed, kLeastShare),
           std::clamp<Rank>(load.cores / threads, 1, usual_ranks),
@@ -111,6 +112,32 @@ Workload Workload::on_equal_machines() const {
   Workload equal = *this;
   for (Machine& machine : equal.machines) machine.speed = 1;
   return equal;
+}
+
+std::array<size_t, kAxes> Workload::place_of(size_t block) const {
+  const size_t across = blocks.cuts[0].size() - 1, rows = blocks.cuts[1].size() - 1;
+  return {block % across, block / across % rows, block / across / rows};
+}
+
+double Workload::cost_of_cell(size_t block) const {
+  double cost = work[block];
+  for (int axis = 0; const size_t place : place_of(block)) {
+    const std::vector<int64_t>& cuts = blocks.cuts[axis++];
+    cost /= static_cast<double>(cuts[place + 1] - cuts[place]);
+  }
+  return cost;
+}
+
+Workload Workload::without_noise(double share) const {
+  std::vector<double> costs(work.size());
+  for (size_t block = 0; block < work.size(); ++block) costs[block] = cost_of_cell(block);
+  const auto middle = costs.begin() + (std::ssize(costs) - 1) / 2;
+  std::ranges::nth_element(costs, middle);
+  Workload calm = *this;
+  for (size_t block = 0; block < work.size(); ++block)
+    if (const double ratio = cost_of_cell(block) / *middle; std::max(ratio, 1 / ratio) <= 1 + share)
+      calm.work[block] /= ratio;
+  return calm;
 }
 
 double work_with_faces(const Cuts& cuts) {

@@ -34,6 +34,10 @@ struct Workload {
   // Becomes the mean of `windows` windows, of which `latest` is the last.
   void add(const Workload& latest, int windows);
   Workload on_equal_machines() const;
+  // Blocks whose cells cost within that share of the median are given the median.
+  Workload without_noise(double share) const;
+  std::array<size_t, kAxes> place_of(size_t block) const;
+  double cost_of_cell(size_t block) const;
 
   GridRecord grid;
   Blocks blocks;
