@@ -26,6 +26,7 @@ BUGS = {
     "watched ranks are not waited out": ("world_plan.cc", ">= each.after_closing", ">= 0s"),
     "ranks that have finalized are not waited out": ("world_plan.cc", "kGraceBeforeRestart + situation_.periods.lease + kRollCall",
                                                      "situation_.periods.lease - kRollCall"),
+    "the survivors' going is noticed at once": ("world_plan.cc", ">= situation_.periods.desertion", ">= situation_.periods.silence"),
     "ranks that have finalized need no lease": ("duties.cc", "facts.has_just_finalized", "report_.phase == WorldReport::Phase::kMet"),
     "a task yields to nobody": ("task_plan.cc", "each.yields_to.reset();", "each.yields_to = 0;"),
     "the ending does not wait for the lost": ("node.cc", "return ended_at_ != kNever && lost", "return false && lost"),

@@ -141,7 +141,7 @@ class Trial {
           is_cut ? void(host.is_beyond_cut = true) : pool_.switch_off(host);
         });
     while (!has_verdict && world().closed_in == 0) pool_.run_for(10ms);  // a lost leader puts that off
-    pool_.run_for(has_verdict ? 3400ms + 500ms : 5300ms);  // with no word of them, the whole wait for stragglers
+    pool_.run_for(has_verdict ? 3400ms + 500ms : 4200ms);  // with no word of them, the wait counts from the survivors
     demand(pool_.all_step() && world().incarnation == 1, "several lost hosts cost little more than one");
     heal();
     demand(finish(), "a majority is left");

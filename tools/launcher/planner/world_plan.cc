@@ -30,8 +30,16 @@ WorldPlan::WorldPlan(const Situation& situation, WorldId id, WorldTimes& times)
 
   const Time now = situation.survey.now;
   if (times.incarnation != world_.incarnation)
-    times = {.incarnation = world_.incarnation, .opened = now, .closed_in = times.closed_in, .closed = times.closed};
-  if (std::exchange(times.closed_in, world_.closed_in) != world_.closed_in) times.closed = now;
+    times = {.incarnation = world_.incarnation,
+             .opened = now,
+             .closed_in = times.closed_in,
+             .closed = times.closed,
+             .clear_hosts = times.clear_hosts,
+             .cleared = times.cleared};
+  if (std::exchange(times.closed_in, world_.closed_in) != world_.closed_in) times.closed = now, times.clear_hosts = 0;
+  const size_t clear = std::ranges::count_if(
+      world_.stragglers, [&](const Straggler& each) { return has_cleared(situation, each.host, id); });
+  if (std::exchange(times.clear_hosts, clear) != clear) times.cleared = now;
   if (any(&WorldReport::watched)) times.watched = std::min(times.watched, now);
 }
 
@@ -131,14 +139,18 @@ std::optional<Cause> WorldPlan::lack_of_ports() const {
   return std::nullopt;
 }
 
+// The ranks of a lost host notice when the others have gone. Straggler::after_closing allows those all their grace, so
+// a wait that counts from when they are known to have gone is usually the shorter.
 bool WorldPlan::have_stragglers_gone() const {
-  return std::ranges::all_of(world_.stragglers, [&](const Straggler& each) {
+  bool have_noticed = true;
+  for (const Straggler& each : world_.stragglers) {
+    if (has_cleared(situation_, each.host, id_)) continue;
     const Duration beyond_lease = each.may_be_watched ? kWatchedBeyondLease : 0s;
-    return has_cleared(situation_, each.host, id_) ||
-           (situation_.since(situation_.leased_at(each.host)) - beyond_lease >
-                situation_.periods.lease + kClockMargin &&
-            situation_.since(times_.closed) >= each.after_closing);
-  });
+    if (situation_.since(situation_.leased_at(each.host)) - beyond_lease <= situation_.periods.lease + kClockMargin)
+      return false;
+    have_noticed &= situation_.since(times_.closed) >= each.after_closing;
+  }
+  return have_noticed || (times_.clear_hosts > 0 && situation_.since(times_.cleared) >= situation_.periods.desertion);
 }
 
 std::optional<Cause> WorldPlan::reason_to_leave() const {

@@ -22,6 +22,8 @@ struct WorldTimes {
   std::optional<WorldId> yields_to{};  // an earlier task that needs its slots; TaskPlan says so
   Version closed_in = 0;
   Time closed = kNever;
+  size_t clear_hosts = 0;  // the stragglers that have since said that they have no old process
+  Time cleared = kNever;   // the latest of them
 };
 
 // It lives for one plan.

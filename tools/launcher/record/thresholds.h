@@ -101,6 +101,8 @@ struct Periods {
   Duration all_have_called = report * 3 / 2 + 5 * held_back;  // a new leader
   Duration unwatched_silence = silence + 400ms;  // it is lost, and those who wait for it still hear so within 3 s
   Duration lease = silence - held_back + 1s;
+  // Watched ranks have ended so long after others of their world. The second term is the proof of their own lease.
+  Duration desertion = std::max(lease + kRollCall, silence * 155 / 100);
   Duration spare_silence = silence + 3s;
   Duration unproven_start = silence + 8s;  // for ranks that have met to connect, if one of their hosts is new
   Duration long_silence = silence + 18s;   // it is lost though no rank complains, as when only its launcher has stopped
