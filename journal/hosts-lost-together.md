@@ -17,7 +17,7 @@ But the first verdict ends the incarnation. The others were due within one heart
 
 Those figures are calculated. We built the last. We also built the first, for hosts of which no rank has word, and took it out again, since it was unsafe.
 A rank that finalizes behind a stopped launcher notices nobody's going, and lives for 3 s more. `launch.StoppedLauncher` showed it writing for 0.3 s beside the next incarnation, in 7 of 7 runs, and in 0 of 6 without that shortcut.
-Such hosts now cost the whole 5 s. The fault later proved to be [the guard's](#the-shortcut-was-not-the-bug).
+The fault later proved to be [the guard's](#the-shortcut-was-not-the-bug), and the shortcut is now back.
 
 Before an observer passes on a verdict, it tells its launcher of each host that meets every condition for one but the last 0.4 s, and of when that verdict is due. The planner waits until 1 s after that, just as if it had come.
 If such a host is heard again meanwhile, it is by ranks that know of the failure. It then hears of that too, and its ranks no longer outlive the lease. No lease is shorter than before.
@@ -44,10 +44,13 @@ and counted the rank's 3 s from that look. So the rank lived until 6 s after its
 
 A real job did so in 6 runs of 6, for about 0.3 s, and in 0 of 20 once the report had its time. That is the third test of `launch.StoppedLauncher`.
 
-With that guard the shortcut meets its old limit of 4.2 s in 60 seeds of 60. It is in `trials/count-from-the-survivors.patch`, and stays out for now: the real guard takes two looks, and so can be 0.5 s late, which is all of the slack in its 3.5 s.
-The model's guard is never late, and is a copy of the rule, so change the two together.
+The shortcut still stayed out, since the real guard took two looks, 0.25 s apart, and the model's was never late. **That lateness was a bug by itself.** Where no rank is watched, the keepers wait for the lease and 20 ms.
+A rank that had not joined, behind a stopped launcher, wrote for up to 0.25 s beside the next incarnation, in 6 runs of 6 of `launch.Guard`. By reading, the guard could also sleep 2 s past the deadline of a rank that had just started.
 
-Without the shortcut the wait is 5 s by construction, so 4.2 s could not stand. But 5.7 s was looser than it need be. The trial's limit is now 5.3 s, and 5 s fails in 11 seeds of 40.
+The second look had been there to let a launcher that can run act first, since it blames a lost lease, and would have blamed a rank that it found killed. Now the guard marks those that it kills, so either may win.
+It acts 5 ms after the lease, looks every 10 ms from then on, and is woken when a deadline moves closer. That test then passed 20 of 20, ten at a time on four cores. The model's guard is 15 ms late, by the same constants.
+
+So the shortcut is in, with 0.5 s of slack. The trial's limit is 4.2 s again, where it was 5.3. It passed 460 seeds, and 7,100 of `stopped`, `cut`, `storm` and `task-storm` broke no invariant.
 
 ## Measured
 
