@@ -54,6 +54,7 @@ describe the old one, which commit d20d084 has.
 | [late-fragments](late-fragments.md) | When is a late fragment sent again? |
 | [counting-packets](counting-packets.md) | Between machines, where does the gap to bare sockets go? |
 | [cpu-limited-machines](cpu-limited-machines.md) | What does a profile of one-core machines show, and how long should a far path wait before it probes? |
+| [calls-and-wake-ups](calls-and-wake-ups.md) | Which of a step's system calls and wake-ups are worth removing, and why was the floor too slow? |
 | [cost-of-a-step](cost-of-a-step.md) | What does one step cost on a machine with one core, and which packets and wake-ups were needless? |
 | [slowest-repair](slowest-repair.md) | What does light loss cost a job in lock-step, and how is a lost strip found with no more packets? |
 | [slowest-steps](slowest-steps.md) | How much of the slowest steps is due to heartbeats, launchers and page faults? |

@@ -62,7 +62,7 @@ These are of edc8a093, on quiet virtual machines with 32 EPYC cores, with turns 
 | 216 ranks, a wavefield: compression on over off | 0.44 ± 0.01 | 0.60 ± 0.02 |
 | The grid object over the best of 14 ways of its peers, in four rounds | 1.18 (1.12 to 1.32) | 0.55 (0.54 to 0.57) |
 
-**The lead over the floor depends on the floor's congestion control, and on idle cores.** On crowded cores BBR makes the floor 1.24 times as fast as CUBIC or Reno, with a fifth less processor time, and we do not know why. The library uses Reno there.
+**The lead over the floor depends on the floor's congestion control, and on idle cores.** On crowded cores BBR makes the floor 1.24 times as fast as CUBIC or Reno, with a fifth less processor time, since [the others were paced by mistake](calls-and-wake-ups.md#the-floor-was-too-slow). The library uses Reno there.
 With a core for each rank the three are level, and the library leads a floor that sleeps, for the same processor time. With ranks bound to cores, it made 1.54 ± 0.10 of that floor, and 1.22 ± 0.08 of one that spins.
 
 Sealing nearly halved the raw rate there. On a busy Zen 5, the grid object kept 0.86 of it in a single run. [The cost depends on the processor](sealed-paths.md#what-it-costs).
