@@ -31,7 +31,11 @@ static TypeCode type_of(const CFI_cdesc_t* array) {
 
 int read_layout(const CFI_cdesc_t* array, const size_t* bytes, Layout* layout) {
   const TypeCode type = bytes ? BYTES : type_of(array);
-  *layout = (Layout){.base = array->base_addr, .type = type, .bytes = array->elem_len, .block_bytes = array->elem_len};
+  // Field by field, since clearing the counts and strides would take as long as a small put.
+  layout->base = array->base_addr;
+  layout->type = type;
+  layout->bytes = layout->block_bytes = array->elem_len;
+  layout->dimensions = 0;
   if (bytes && *bytes == REFUSED_COUNT) return BAD_ARRAY;
   if (array->type == CFI_type_other)
     return refuse(BAD_ARRAY, "the type of a polymorphic variable is not known; pass it from inside SELECT TYPE");

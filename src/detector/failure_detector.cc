@@ -320,6 +320,14 @@ void FailureDetector::carry_on() noexcept {
 }
 
 bool FailureDetector::await_lease() const {
+  if (has_ticks_) {
+    const LastLook look{may_act_until_.load(), read_ticks()};
+    if (holds_lease(thresholds::kLeaseToSpare) && may_act_until_.load() == look.may_act_until) {
+      last_look = look;
+      return true;
+    }
+  }
+  if (holds_lease()) return true;
   while (lease_in_question()) std::this_thread::sleep_for(thresholds::kLeasePollPeriod);
   return !told_of_exclusion_.load();
 }

@@ -14,6 +14,7 @@
 #include "base/lock_hold.h"
 #include "base/settings.h"
 #include "base/threads.h"
+#include "base/ticks.h"
 #include "bootstrap/bootstrap.h"
 #include "detector/backlog.h"
 #include "detector/thresholds.h"
@@ -64,7 +65,7 @@ class FailureDetector {
   // The process may be out of the job, so meanwhile it must apply no frame. It costs no system call.
   bool lease_in_question() const { return !holds_lease() && !told_of_exclusion_.load(); }
   // Waits until the lease is not in question. Returns false if the listener has been told of this process's exclusion.
-  bool confirm_lease() const { return holds_lease() || await_lease(); }
+  bool confirm_lease() const { return has_just_held_lease() || await_lease(); }
 
   // For the listener, while one of its calls has to wait: keeps the protocol going, and tells it nothing meanwhile.
   // It acts on the detector whose thread calls it, since the owner may already be destroying that.
@@ -99,15 +100,29 @@ class FailureDetector {
  private:
   struct Inbox;
   class Running;
-  bool holds_lease() const {
+  // A thread's latest look at the clocks, if it found at least kLeaseToSpare left.
+  struct LastLook {
+    Time may_act_until;
+    uint64_t ticks;
+  };
+  [[gnu::tls_model("initial-exec")]] static inline constinit thread_local LastLook last_look{kNever, 0};
+
+  // Any pause that the clocks would show has moved the ticks too, and a sleep has moved them or set them back.
+  bool has_just_held_lease() const {
+    const Time until = may_act_until_.load();
+    return until == kNever ||
+           (until == last_look.may_act_until && read_ticks() - last_look.ticks < thresholds::kTicksBetweenLooks);
+  }
+  bool holds_lease(Duration to_spare = {}) const {
     const Duration known_lead = calendar_lead_.load();  // first, since it is stored last
     const Time until = may_act_until_.load();
     if (until == kNever) return true;
     // After a virtual machine's pause, the coarse clock is behind by all of it until the next scheduler tick.
-    return now() < until && !thresholds::is_clock_jump(calendar_lead(coarse_now()) - known_lead);
+    return now() + to_spare < until && !thresholds::is_clock_jump(calendar_lead(coarse_now()) - known_lead);
   }
-  bool await_lease() const;
+  [[gnu::noinline]] bool await_lease() const;
 
+  const bool has_ticks_ = clock_follows_ticks();
   std::atomic<Time> may_act_until_{kNever};
   std::atomic<Duration> calendar_lead_{calendar_lead(coarse_now())};  // when `may_act_until_` was worked out
   std::atomic<bool> told_of_exclusion_{false};

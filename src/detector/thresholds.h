@@ -18,6 +18,10 @@ constexpr Duration kBlockedLockRetry = 2ms;
 constexpr Duration kLongestWorkUnderLock = 200ms;
 // How often a thread looks whether a lease that ran out has been renewed. The detector's next turn decides that.
 constexpr Duration kLeasePollPeriod = 1ms;
+// A thread that has found this much of the lease left does not read the clocks again for this many of the processor's
+// ticks. They take about 25 us, and under 1 ms on any processor.
+constexpr Duration kLeaseToSpare = 1ms;
+constexpr uint64_t kTicksBetweenLooks = 1 << 16;
 // A change in the calendar's lead that may be a sleep of the machine. Two coarse readings can differ by a scheduler
 // tick.
 constexpr bool is_clock_jump(Duration change) { return change > 50ms || change < -50ms; }

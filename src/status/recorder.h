@@ -5,6 +5,7 @@
 #include "base/handles.h"
 #include "bootstrap/bootstrap.h"
 #include "status/page.h"
+#include "status/sole_writer.h"
 #include "status/thresholds.h"
 
 namespace halyard {
@@ -53,16 +54,18 @@ class Recorder {
     note({.time = now, .amount = step, .activity = Activity::kHaloStart});
   }
   void note(const Event& event) {
+    const auto note_alone = [&] {
+      const uint64_t index = page_.events_recorded.load(std::memory_order_relaxed);
+      page_.events_recorded.store(index + 1, std::memory_order_relaxed);
+      EventSlot& slot = page_.events[index % StatusPage::kEvents];
+      slot.stamp.store(EventSlot::kBeingWritten, std::memory_order_relaxed);
+      fill(slot, index, event);
+    };
+    if (sole_writer_.run(note_alone)) [[likely]]
+      return;
     const auto [index, slot] = claim_slot();
     flood.interleaved += std::exchange(flood.next_index, index + 1) != index;
-    if (!slot) return;
-    Cell<Event>& place = slot->event;
-    place.set(&Event::time, event.time);
-    place.set(&Event::address, event.address);
-    place.set(&Event::amount, event.amount);
-    place.set(&Event::peer, event.peer);
-    place.set(&Event::activity, event.activity);
-    slot->stamp.store(index + 1, std::memory_order_release);  // pairs with a tool's load
+    if (slot) fill(*slot, index, event);
   }
   // Code that has read the clock for its own purposes reports the time here. Events use it, and read no clock.
   void note_time(Time now) { page_.counters.clock_ns.set(now.time_since_epoch().count()); }
@@ -100,6 +103,16 @@ class Recorder {
     return true;
   }
 
+  static void fill(EventSlot& slot, uint64_t index, const Event& event) {
+    std::atomic_thread_fence(std::memory_order_release);  // pairs with a tool's fence, before its second look
+    slot.event.set(&Event::time, event.time);
+    slot.event.set(&Event::address, event.address);
+    slot.event.set(&Event::amount, event.amount);
+    slot.event.set(&Event::peer, event.peer);
+    slot.event.set(&Event::activity, event.activity);
+    slot.stamp.store(index + 1, std::memory_order_release);  // pairs with a tool's load
+  }
+
   // A slot that a preempted thread is still writing is passed over. Null if this thread has been preempted itself, for
   // so long that its event is already older than the whole ring.
   std::pair<uint64_t, EventSlot*> claim_slot() {
@@ -109,7 +122,6 @@ class Recorder {
       uint64_t stamp = slot.stamp.load(std::memory_order_relaxed);
       while (stamp <= index && !slot.stamp.compare_exchange_weak(stamp, EventSlot::kBeingWritten)) {
       }
-      std::atomic_thread_fence(std::memory_order_release);  // pairs with a tool's fence, before its second look
       if (stamp != EventSlot::kBeingWritten) return {index, stamp <= index ? &slot : nullptr};
     }
     return {};
@@ -131,6 +143,7 @@ class Recorder {
   Fd file_;
   Mapping mapping_;
   StatusPage& page_;
+  SoleWriter sole_writer_;
   size_t verdicts_ = 0;
   std::atomic<uint64_t> halo_objects_{0};
   // For WaitRecorder: a bit for each slot that may be between tries, and when a failed test may next be shown.

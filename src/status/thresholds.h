@@ -16,5 +16,7 @@ inline constexpr Duration kLongestRetryGap = 250ms;
 constexpr uint64_t kTransfersPerSample = 512;
 // The slowest recent step is that of this period and the one before.
 constexpr Duration kPeriodOfSlowestStep = 5s;
+// No processor holds a store back for a tenth as long. If one did, a trace might lose an event.
+inline constexpr Duration kStoresAreSeenWithin = 100us;
 
 }  // namespace halyard::thresholds

@@ -38,5 +38,18 @@ TEST(CoarseClock, ThatHasYetToShowAPauseKeepsNoLeaseAlive) {
   ticks_have_stopped = false;
 }
 
+// A thread that has just seen the lease hold does not read the clocks again at once.
+TEST(CoarseClock, ALeaseThatHeldAtTheLastLookIsNotConfirmedOnceItHasRunOut) {
+  DetectorJob job(2, 2);
+  job.start_all();
+  job[0].told.fencing_takes = 4s;
+  job[1].detector.reset();
+  const FailureDetector& detector = *job[0].detector;
+  while (detector.confirm_lease() && job[0].told.record().verdicts.empty()) {
+    ASSERT_FALSE(detector.lease_in_question() && detector.confirm_lease() && detector.lease_in_question());
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
 }  // namespace
 }  // namespace halyard
