@@ -41,6 +41,7 @@ class Agent {
   const MembershipView& view() const { return view_; }
   Completion& completion() { return completion_; }
   Routes& routes() { return routes_; }
+  const Routes& routes() const { return routes_; }
   Transfers& transfers() { return transfers_; }
   Waits& waits() { return waits_; }
   Messages& messages() { return messages_; }

@@ -51,8 +51,10 @@ class Routes {
   // The local peer that holds both addresses, or null if the operation must go as frames. `signal` may be null. It
   // takes no lock in the usual case.
   LocalPeer* route(Context& context, Rank rank, Address target, const Address* signal = nullptr);
+  // The same for an address in the arena, but null unless the peer can be written to at once. It never throws.
+  LocalPeer* ready_peer(Rank rank) const { return ready_peer(routes_[rank]); }
   // Whether puts to the rank's segment are direct stores.
-  bool is_direct(Rank rank) { return rank == core_.self.rank || routes_[rank].direct; }
+  bool is_direct(Rank rank) const { return rank == core_.self.rank || routes_[rank].direct; }
   // If a local buffer for frames lies in a local peer's segment, notes that in its writer guard and returns that peer.
   [[gnu::noinline]] LocalPeer* note_buffer(const void* buffer);
   // Call this before sending frames to `rank`. It throws if the rank has failed.
@@ -76,6 +78,14 @@ class Routes {
     std::atomic<bool> framed{false};      // frames to it may be in flight, which a direct store must not overtake
   };
 
+  // Stale flags do no harm. The writer guard stops a store to a rank that is just being blocked, and frames that
+  // another thread is just sending are not ordered with this operation.
+  static LocalPeer* ready_peer(const Route& route) {
+    const bool is_ready = route.direct.load(std::memory_order_relaxed) &&
+                          !route.blocked.load(std::memory_order_relaxed) &&
+                          !route.framed.load(std::memory_order_relaxed);
+    return is_ready ? route.mapped.load(std::memory_order_acquire) : nullptr;  // pairs with the store in `map`
+  }
   void fall_back_to_frames(Rank rank, const std::string& cause);
   LocalPeer* mapped_with(Rank rank, Address address);
   bool allows_direct(const Endpoint& endpoint) const;
@@ -103,13 +113,11 @@ class Routes {
 inline LocalPeer* Routes::route(Context& context, Rank rank, Address target, const Address* signal) {
   const auto is_in = [&](const auto& memory) { return memory.holds(target) && (!signal || memory.holds(*signal)); };
   const Route& route = routes_[rank];
-  LocalPeer* peer = route.mapped.load(std::memory_order_acquire);  // pairs with the store in `map`
-  const bool direct = route.direct.load(std::memory_order_relaxed) && is_in(core_.segment);
-  // Stale flags do no harm. The writer guard stops a store to a rank that is just being blocked, and frames that
-  // another thread is just sending are not ordered with this operation.
-  if (!direct || !peer || route.blocked.load(std::memory_order_relaxed) || route.framed.load(std::memory_order_relaxed))
-      [[unlikely]]
+  LocalPeer* peer = ready_peer(route);
+  if (!peer || !is_in(core_.segment)) [[unlikely]] {
+    const bool direct = route.direct.load(std::memory_order_relaxed) && is_in(core_.segment);
     peer = direct || rank == core_.self.rank ? route_slowly(context, rank) : nullptr;
+  }
   return peer && is_in(*peer) ? peer : nullptr;  // this process may share its variables though the peer does not
 }
 

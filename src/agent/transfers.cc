@@ -162,6 +162,62 @@ void Transfers::put(Context& context, Rank rank, Address target, ByteView source
   });
 }
 
+struct Transfers::DirectPost {
+  LocalPeer* peer;
+  std::byte* word;
+  uint64_t value;
+  WriterGuard::Entry entry;
+  bool must_wake;
+};
+
+void Transfers::post(Context& context, std::span<const Post> posts, ByteView message) {
+  HALYARD_ASSERT(posts.size() <= kMostPosts);
+  std::array<DirectPost, kMostPosts> direct;
+  size_t count = 0;
+  std::exception_ptr failure;
+  for (const auto& [rank, word, value] : posts) {
+    context.touch(rank);
+    if (LocalPeer* peer = message.size() < thresholds::kLeastTimedCopyBytes ? routes_.ready_peer(rank) : nullptr) {
+      direct[count++] = {peer, locate_in(*peer, word, sizeof value + message.size()), value, {}, false};
+      continue;
+    }
+    try {
+      const Signal signal{word, value, HALYARD_SIGNAL_SET};
+      put(context, rank, word + sizeof value, message, &signal, Buffer::kCopied);
+    } catch (const Error& error) {
+      if (error.status() != HALYARD_PEER_FAILED) throw;
+      failure = std::current_exception();
+    }
+  }
+  if (count != 0) post_directly(std::span(direct).first(count), message);
+  if (failure) std::rethrow_exception(failure);
+}
+
+// As `write_directly`, but inside all the guards at once. No locked instruction then comes between the stores, so their
+// cache lines are fetched together.
+void Transfers::post_directly(std::span<DirectPost> posts, ByteView message) {
+  sanitizer::release_to_other_processes();
+  for (DirectPost& post : posts) post.entry = post.peer->writer_guard().enter();
+  for (const DirectPost& post : posts) {
+    if (!post.peer->writer_guard().is_open()) continue;
+    store_whole_words(post.word + sizeof post.value, message);
+    store_whole_words(post.word, bytes_of(post.value));
+  }
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  for (DirectPost& post : posts) {
+    post.must_wake = post.peer->writer_guard().is_open() && post.peer->has_sleeper_to_wake();
+    post.peer->writer_guard().leave(post.entry);
+  }
+  sanitizer::acquire_from_other_processes();
+  for (const DirectPost& post : posts) {
+    if (post.must_wake) post.peer->wake(progress_.doorbell(), false);
+    core_.recorder.count_direct_write(message.size());
+  }
+  for (const DirectPost& post : posts)
+    if (!post.peer->writer_guard().is_open()) await_verdict(post.peer->identity());
+  progress_.confirm_membership();
+}
+
 Operation Transfers::framed_put(Address target, ByteView source, const Signal* signal, Buffer buffer) {
   return {.header = write_header(target, signal),
           .source = source,

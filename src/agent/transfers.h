@@ -37,6 +37,13 @@ struct BorrowedPut {
   uint64_t step = 0;  // of an exchange, in which the peer too sends at every step
 };
 
+// A word in a peer's arena that is to be set, after a message has been written just behind it.
+struct Post {
+  Rank rank;
+  Address word;
+  uint64_t value;
+};
+
 // `target` is always an address at `rank`, which may be this process's own. The caller has checked every argument.
 class Transfers {
  public:
@@ -54,6 +61,9 @@ class Transfers {
   // Sends puts that `may_go_together` with one system call. It does not wait for a full window.
   void put_together(Context& context, std::span<const BorrowedPut> puts);
   bool may_go_together(const BorrowedPut& put) const;
+  // Writes one message to several ranks. If one of them has failed, it throws after it has written to the others.
+  void post(Context& context, std::span<const Post> posts, ByteView message);
+  static constexpr size_t kMostPosts = 16;
   void put_strided(Context& context, Rank rank, Address target, const std::byte* source, const halyard_strides& strides,
                    const Signal* signal);
 
@@ -69,6 +79,8 @@ class Transfers {
   void inside_guard(LocalPeer& peer, const Access& access);
   template <typename Access>
   void write_directly(LocalPeer& peer, size_t bytes, bool updates_word, const Access& access);
+  struct DirectPost;
+  void post_directly(std::span<DirectPost> posts, ByteView message);
   void prepare_buffer(const void* buffer);
   [[noreturn, gnu::noinline]] void await_verdict(Identity peer);
 

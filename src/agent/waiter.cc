@@ -63,8 +63,7 @@ class Waiter::Wait {
     for (;; last_clock_ = now()) {
       wait_recorder_.tick(last_clock_);
       check_for_failure();  // before a poll, which can take long on an overloaded core
-      if (!leading() && (wake_on_.kind == WakeCondition::Kind::kAgent || waiter_.frames_are_flowing(last_clock_)))
-        leader_.emplace(waiter_.loop_);
+      if (!leading() && should_lead()) leader_.emplace(waiter_.loop_);
       // A sleep looks for events itself, but a wait that is at its deadline will not sleep.
       const bool busy = leading() && poll(last_clock_ < sleep_at_ || last_clock_ >= deadline);
       if (over()) return true;
@@ -102,6 +101,10 @@ class Waiter::Wait {
     }
   }
 
+  bool should_lead() const {
+    if (wake_on_.is_stored_directly && last_clock_ < std::min(yield_at_, began_ + thresholds::kSpin)) return false;
+    return wake_on_.kind == WakeCondition::Kind::kAgent || waiter_.frames_are_flowing(last_clock_);
+  }
   bool leading() const { return leader_ && *leader_; }
   bool follows_closely() const { return began_ - spin_state.left_at < thresholds::kLongAbsence; }
   Duration waited() const { return last_clock_ - began_ + (follows_closely() ? earlier_ : 0s); }

@@ -57,6 +57,28 @@ Waits::Met Waits::wait_any(std::span<const halyard_condition> conditions, AbortC
   return *met;
 }
 
+// Each look reads every word, so that their cache lines are fetched together. The thread sleeps for the last that is
+// missing. If that changes in its last look before a sleep, it sleeps for one that holds, and any write wakes it.
+void Waits::wait_all(std::span<const halyard_condition> conditions, bool are_stored_directly, AbortCheck abort_check,
+                     const WaitReason& reason, Time deadline) {
+  working_set_.end_round();
+  WakeCondition wake{WakeCondition::Kind::kWord};
+  const auto done = [&] {
+    const halyard_condition* missing = nullptr;
+    for (const halyard_condition& each : conditions)
+      missing = satisfies(load_word(each.word, each.type), each) ? missing : &each;
+    if (missing && missing->word != wake.condition.word)
+      wake = {WakeCondition::Kind::kWord, core_.regions.address_of(missing->word, width_of(missing->type)), *missing,
+              are_stored_directly};
+    return !missing;
+  };
+  WaitRecorder wait_recorder(core_.recorder, core_.regions, reason);  // a tool would think that one word is enough
+  if (!progress_.waiter().wait(wake, done, abort_check, wait_recorder, deadline))
+    fail(HALYARD_TIMED_OUT, "the wait timed out");
+  sanitizer::acquire_from_other_processes();
+  note_success();
+}
+
 std::optional<Waits::Met> Waits::test_any(std::span<const halyard_condition> conditions, AbortCheck abort_check,
                                           const WaitReason& reason) {
   WaitRecorder wait_recorder(core_.recorder, core_.regions, reason, conditions);

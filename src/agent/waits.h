@@ -25,6 +25,9 @@ class Waits {
   // Returns the first of the conditions that holds. Throws HALYARD_TIMED_OUT at the deadline.
   Met wait_any(std::span<const halyard_condition> conditions, AbortCheck abort_check, const WaitReason& reason,
                Time deadline = kNever);
+  // The same, until all of them hold. Their words are signals, and a condition that holds must stay so.
+  void wait_all(std::span<const halyard_condition> conditions, bool are_stored_directly, AbortCheck abort_check,
+                const WaitReason& reason, Time deadline);
   std::optional<Met> test_any(std::span<const halyard_condition> conditions, AbortCheck abort_check,
                               const WaitReason& reason);
   // Waits for `done`, which is tried with no lock held after each message and each change to the membership view.

@@ -18,6 +18,12 @@ void EagerMessage::set_check(const ArgumentCheck& check) {
   if (!check.all_match()) copy_bytes(bytes_of(check.differing), long_);
 }
 
+ByteSpan EagerMessage::contents(size_t room, size_t bytes) {
+  const ByteSpan last =
+      ArgumentCheck{first_}.all_match() ? payload(room).first(bytes) : std::span(long_).first(sizeof first_);
+  return {writable_bytes_of(first_).data(), std::to_address(last.end())};
+}
+
 void Channel::send_address(ControlExchange& control, const Arena& arena) {
   notices_.offer(control);
   control.send_value(partner_, arena.address_of(memory_));
@@ -29,13 +35,6 @@ void Channel::receive_address(ControlExchange& control) {
   const Pipe::End end{partner_, remote_ + sizeof(EagerMessage)};
   if (kind_ == kOfTree)
     pipe_.emplace(agent_, context_, memory_ + sizeof(EagerMessage), thresholds::kTreeSlotBytes, end, end);
-}
-
-void Channel::post(const EagerMessage& message, ByteView payload) {
-  if (!ArgumentCheck{message.first_}.all_match()) payload = std::span(message.long_).first(sizeof message.first_);
-  const Signal arrival{remote_ + rounds_ % kind_ * sizeof message, 1};
-  agent_.transfers().put(context_, partner_, arrival.word + sizeof message.arrivals_,
-                         {bytes_of(message.first_).data(), std::to_address(payload.end())}, &arrival, Buffer::kCopied);
 }
 
 void Channel::find_departure(bool finalize_counts) {

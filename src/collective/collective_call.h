@@ -43,6 +43,8 @@ struct CollectiveCall {
   Kind kind = kSync;
   std::array<uint64_t, 3> arguments{};
   uint64_t type = 0;  // of the array, as in api/binding_calls.h
+
+  bool operator==(const CollectiveCall&) const = default;
 };
 
 // The result of comparing some members' calls: the call that all made, or the first two that differ.
@@ -52,6 +54,7 @@ struct ArgumentCheck {
     kCallsDiffer = 1,
     kFoldsItsOwnWay = 2,  // the same operands might give other bits here
     kSumMayOverflow = 4,
+    kHasLongPayload = 8,  // too long for a flat round
   };
   struct Entry {
     Rank rank = kNoRank;

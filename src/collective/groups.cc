@@ -132,10 +132,11 @@ Group& Groups::make(const std::shared_ptr<const Members>& members, uint64_t tag,
   const std::exception_ptr fault =
       capture_error([&] { group = std::make_shared<Group>(*this, arena_, members, is_world); });
   try {
-    std::array<uint64_t, 2> proposal{fault ? agent_.self().rank + 1U : 0, control.propose_nonce()};
+    std::array<uint64_t, 3> proposal{fault ? agent_.self().rank + 1U : 0, control.propose_nonce(),
+                                     !members->allows_flat_rounds()};
     creation_barrier.enter(control, proposal);
     throw_if_any_failed(fault, static_cast<Rank>(proposal[0]) - 1, "halyard_group_create");
-    group->channels().open(control);
+    group->channels().open(control, proposal[2] == 0);
     control.sync();
     group->attach_state(std::make_shared<GroupState>(agent_, members, proposal[1], parent));
   } catch (...) {

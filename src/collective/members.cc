@@ -32,7 +32,9 @@ Members::Members(const Agent& agent, std::vector<Rank> ranks)
       self_(position_of(agent.self().rank, ranks_)),
       digest_(halyard::digest(std::as_bytes(std::span(ranks_)))),
       tree_(hosts(agent), ranks_, self_),
-      butterfly_(plan_butterfly(hosts(agent), static_cast<Member>(tree_.own().begin))) {
+      butterfly_(plan_butterfly(hosts(agent), static_cast<Member>(tree_.own().begin))),
+      allows_flat_rounds_(size() > 1 && tree_.is_flat() &&
+                          std::ranges::all_of(ranks_, [&](Rank rank) { return agent.routes().is_direct(rank); })) {
   for (ButterflyStep& step : butterfly_) step.partner = tree_.order()[step.partner];
 }
 
@@ -56,8 +58,11 @@ std::vector<Rank> Members::children() const {
 std::vector<Rank> Members::partners() const {
   std::vector<Rank> ranks = children();
   if (const std::optional<Rank> above = parent()) ranks.push_back(*above);
-  for (const ButterflyStep& step : butterfly_)
-    if (std::ranges::count(ranks, rank_of(step.partner)) == 0) ranks.push_back(rank_of(step.partner));
+  const auto add = [&](Member member) {
+    if (member != self_ && std::ranges::count(ranks, rank_of(member)) == 0) ranks.push_back(rank_of(member));
+  };
+  for (const ButterflyStep& step : butterfly_) add(step.partner);
+  if (allows_flat_rounds_) std::ranges::for_each(tree_.order(), add);
   return ranks;
 }
 

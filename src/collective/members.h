@@ -32,9 +32,11 @@ class Members {
 
   const Tree& tree() const { return tree_; }
   std::span<const ButterflyStep> butterfly() const { return butterfly_; }
+  // Whether the tree is flat, and this process stores straight into all the others' memory.
+  bool allows_flat_rounds() const { return allows_flat_rounds_; }
   std::optional<Rank> parent() const;
   std::vector<Rank> children() const;
-  std::vector<Rank> partners() const;  // in the tree and in the butterfly
+  std::vector<Rank> partners() const;  // in any kind of round
 
   // Throws unless `member` is a position in the group. `role` names the argument in the message.
   void require(Member member, const char* role) const;
@@ -46,6 +48,7 @@ class Members {
   uint64_t digest_;
   Tree tree_;
   std::vector<ButterflyStep> butterfly_;
+  bool allows_flat_rounds_;
 };
 
 }  // namespace halyard

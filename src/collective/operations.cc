@@ -150,11 +150,14 @@ bool allreduce_eagerly(Group& group, const CollectiveCall& call, const Reduction
                        ByteSpan result, size_t slots, AbortCheck abort_check) {
   const Tree& tree = group.members().tree();
   const size_t each = mine.size();
-  const auto bytes = [&](Tree::Branch branch) { return count_partial_results(tree, reduction, branch) * each; };
+  const auto bytes = [&](Tree::Branch branch) {
+    return slots == 1 ? each : count_partial_results(tree, reduction, branch) * each;
+  };
   const auto fold = [&](size_t first, ByteSpan into, Tree::Branch branch, ByteView from) {
+    if (slots == 1) return reduction.fold(into, from);
     const auto slot = [&](size_t index) { return into.subspan(index * each, each); };
     const auto next = [&] { return std::exchange(from, from.subspan(each)).first(each); };
-    if (each != 0) fold_branch(tree, reduction, first, branch, slot, next);
+    fold_branch(tree, reduction, first, branch, slot, next);
   };
   const auto [folded, notes] =
       group.channels().agree(call, {mine, bytes, fold, reduction.notes, slots * each}, abort_check);

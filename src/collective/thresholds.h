@@ -10,9 +10,11 @@ namespace halyard::thresholds {
 // and gives a tree of 1,000 hosts five levels.
 constexpr size_t kTreeFanOut = 8;
 
-// A group's first rounds run on its tree even if it has a butterfly. Only the top can leave one with a message in
+// A group's first rounds run on its tree even if it has quicker ways. Only the top can leave one with a message in
 // flight, so no other member's death can then fail a set-up call that it has finished.
-constexpr uint64_t kRoundsBeforeButterfly = 256;
+constexpr uint64_t kFirstRoundsOnTree = 256;
+// The most data in a flat round, in which each member copies and folds everyone's.
+constexpr size_t kFlatPayloadBytes = kKiB;
 
 // The most data in one eager message. Longer data needs a round of its own for the argument check, which at this
 // length adds little to the whole.

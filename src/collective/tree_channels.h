@@ -1,6 +1,6 @@
 // A member's channels, and the round of eager messages with which every collective call starts: up the tree and
-// down again, or through the butterfly. The rounds are their own flow control, since no member can finish one before
-// all have entered it.
+// down again, through the butterfly, or flat, from each member to every other. The rounds are their own flow control,
+// since no member can finish one before all have entered it.
 #pragma once
 
 #include <atomic>
@@ -25,8 +25,8 @@ class TreeChannels {
   // Sets the topic of the progress counter by which `halyard why` finds a late member.
   void name(uint64_t topic) { topic_ = topic; }
 
-  // Exchanges addresses with the partners.
-  void open(ControlExchange& control);
+  // Exchanges addresses with the partners. A group `has_flat_rounds` if every member allows them.
+  void open(ControlExchange& control, bool has_flat_rounds);
   // How many rounds this member has entered.
   uint64_t rounds() const { return rounds_; }
   // This member may be a call behind the others. It enters no more rounds but halyard_finalize's. Any thread may call
@@ -67,14 +67,17 @@ class TreeChannels {
     Tree::Branch branch;
     EagerMessage* message;
   };
+  enum class Way { kTree, kButterfly, kFlat };
   struct Round;
 
-  Outcome run_round(const CollectiveCall& call, const Payload& payload, bool is_butterfly, AbortCheck abort_check);
+  Outcome run_round(const CollectiveCall& call, const Payload& payload, Way way, AbortCheck abort_check);
   void hear_children(const Round& round, Tally& own, AbortCheck abort_check);
   void ask_parent(const Round& round, Tally& own, AbortCheck abort_check);
   void run_butterfly(const Round& round, Tally& own, AbortCheck abort_check);
-  // Returns false if the partner has departed without a message. Its inbox then says so.
-  bool await(Channel& channel, const CollectiveCall& call, const WaitReason& reason, AbortCheck abort_check,
+  void run_flat(const Round& round, Tally& own, AbortCheck abort_check);
+  void post(std::span<Channel> channels, ByteView message);
+  // Returns false if a partner has departed without a message. Its inbox then says so.
+  bool await(std::span<Channel> channels, const CollectiveCall& call, const WaitReason& reason, AbortCheck abort_check,
              Time deadline = kNever);
 
   // The progress counter's value once this member has made that many of the round's posts. The last is to its children.
@@ -86,14 +89,16 @@ class TreeChannels {
   const Members& members_;
   const bool is_world_;
   const LongCallCheck long_call_check_;
-  Arena::Block block_;     // the channels' memory
-  Arena::Block outgoing_;  // this member's EagerMessage; only the pages that it fills take memory
+  Arena::Block block_;     // the channels' memory; only the pages that are filled take any
+  Arena::Block outgoing_;  // this member's EagerMessage, and those in which a flat round merges
   Context& context_;
   std::vector<Channel> channels_;
-  // These three are parts of that.
+  // These are parts of that.
   std::span<Channel> children_;
   Channel* parent_ = nullptr;
-  std::span<Channel> butterfly_;
+  std::span<Channel> everyone_;  // all the others, in the tree's order, if the group has flat rounds
+  std::vector<Channel*> butterfly_;
+  std::vector<Rank> other_ranks_;  // of `everyone_`
   const std::vector<Rank> child_ranks_;
   std::vector<Pipe*> child_pipes_;
   uint64_t topic_ = 0;

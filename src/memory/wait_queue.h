@@ -27,6 +27,7 @@ struct WakeCondition {
   Kind kind = Kind::kAgent;
   Address address;
   halyard_condition condition{};
+  bool is_stored_directly = false;  // as far as the waiting thread knows, so that it need not poll the network at first
 };
 
 class WaitQueue {

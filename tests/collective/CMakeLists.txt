@@ -10,7 +10,7 @@ set(harm HALYARD_IMPAIR=drop=0.01,dup=0.01,jitter=300us,reset=0.001)
 set(impaired_shm ${shm} ${harm})
 set(impaired_tcp ${tcp} ${harm})
 
-# From ten members on, the tree has a third level. With two, four or eight, there is a butterfly too.
+# From ten members on, the tree has a third level. Fewer have flat rounds on shared memory, and two, four or eight a butterfly.
 foreach(run shm:1 shm:2 shm:5 shm:8 shm:19 tcp:3 tcp:11 impaired_shm:4 impaired_tcp:11)
   string(REPLACE ":" ";" run ${run})
   list(POP_FRONT run path ranks)

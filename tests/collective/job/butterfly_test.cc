@@ -1,18 +1,19 @@
-// A group of two, four or eight changes to its butterfly once it has made many calls.
+// A small group on one host changes to flat rounds or to its butterfly once it has made many calls.
 #include <cfenv>
 #include <cmath>
+#include <thread>
 
 #include "collective/helpers.h"
 
 namespace halyard::test {
 namespace {
 
-constexpr int kManyCalls = 260;  // more than kRoundsBeforeButterfly
+constexpr int kManyCalls = 260;  // more than kFirstRoundsOnTree
 
 class Butterfly : public testing::Test {
  protected:
   void SetUp() override {
-    if (job_size() != 2 && job_size() != 4 && job_size() != 8) GTEST_SKIP();
+    if (job_size() < 2 || job_size() > 9) GTEST_SKIP();
   }
   static void make_many_calls(halyard_group group) {
     for (int call = 0; call < kManyCalls; ++call) ASSERT_OK(halyard_sync(group));
@@ -20,29 +21,33 @@ class Butterfly : public testing::Test {
 };
 
 // The second and third sums would differ between members that each folded their own.
-std::vector<double> three_sums(halyard_group group) {
-  constexpr size_t kEach = 40;
+std::vector<double> three_sums(halyard_group group, size_t each) {
   const halyard_combine add = [](void* into, const void* from, size_t count, void*) {
     for (size_t at = 0; at < count; ++at)
       static_cast<double*>(into)[at] += static_cast<const double*>(from)[at] + my_rank() * 1e-9;
   };
-  std::vector<double> sums(3 * kEach);
+  std::vector<double> sums(3 * each);
   for (size_t at = 0; at < sums.size(); ++at) sums[at] = std::exp((my_rank() * 31 + at * at) % 23 * 0.7) / 3;
-  EXPECT_OK(halyard_allreduce(group, &sums[0], &sums[0], kEach, HALYARD_DOUBLE, HALYARD_SUM));
-  EXPECT_OK(halyard_allreduce_with(group, &sums[kEach], &sums[kEach], kEach, sizeof(double), add, nullptr));
+  EXPECT_OK(halyard_allreduce(group, &sums[0], &sums[0], each, HALYARD_DOUBLE, HALYARD_SUM));
+  EXPECT_OK(halyard_allreduce_with(group, &sums[each], &sums[each], each, sizeof(double), add, nullptr));
   std::fesetround(my_rank() == job_size() / 2 ? FE_UPWARD : FE_TONEAREST);
-  EXPECT_OK(halyard_allreduce(group, &sums[2 * kEach], &sums[2 * kEach], kEach, HALYARD_DOUBLE, HALYARD_SUM));
+  EXPECT_OK(halyard_allreduce(group, &sums[2 * each], &sums[2 * each], each, HALYARD_DOUBLE, HALYARD_SUM));
   std::fesetround(FE_TONEAREST);
   return sums;
 }
 
 TEST_F(Butterfly, GivesTheSameResultsAsTheTreeBitForBit) {
   const halyard_group group = make_group(ranks_from(0, job_size()));
-  const std::vector<double> on_the_tree = three_sums(group);
+  const auto sums = [&] {
+    std::vector<std::vector<double>> all;
+    for (const size_t count : {1, 2, 40, 128, 129, 1000}) all.push_back(three_sums(group, count));
+    return all;
+  };
+  const auto on_the_tree = sums();
   make_many_calls(group);
-  EXPECT_EQ(three_sums(group), on_the_tree);
+  EXPECT_EQ(sums(), on_the_tree);
 
-  for (const size_t bytes : {1, 8, 9, 65'536 / job_size()}) {
+  for (const size_t bytes : {1, 8, 9, 1024, 1025, 65'536 / job_size()}) {
     std::vector<uint8_t> all(bytes * job_size());
     fill(&all[my_rank() * bytes], bytes, my_rank());
     ASSERT_OK(halyard_allgather(group, &all[my_rank() * bytes], all.data(), bytes));
@@ -71,6 +76,32 @@ TEST_F(Butterfly, FailsAtEveryMemberIfOneMakesAnotherCallOrHasLeft) {
     EXPECT_OK(halyard_group_destroy(group));
   }
   ASSERT_OK(halyard_sync(HALYARD_WORLD));
+}
+
+TEST_F(Butterfly, MeetsAMemberWhoseDataIsTooLongForAFlatRound) {
+  const halyard_group group = make_group(ranks_from(0, job_size()));
+  make_many_calls(group);
+  std::vector<double> terms(my_rank() == 1 ? 1000 : 1, 1.0);
+  EXPECT_STATUS(halyard_allreduce(group, terms.data(), terms.data(), terms.size(), HALYARD_DOUBLE, HALYARD_SUM),
+                HALYARD_MISMATCH);
+  EXPECT_THAT(last_message(), testing::HasSubstr("rank 1 called halyard_allreduce of 1000 elements"));
+  EXPECT_THAT(terms, testing::Each(1.0));
+  EXPECT_OK(halyard_group_destroy(group));
+  ASSERT_OK(halyard_sync(HALYARD_WORLD));
+}
+
+// They come in every order, and some after the others have gone to sleep.
+TEST_F(Butterfly, GivesEachCallItsOwnSumThoughMembersComeLate) {
+  const halyard_group group = make_group(ranks_from(0, job_size()));
+  make_many_calls(group);
+  for (int call = 0; call < 100; ++call) {
+    const int lateness = (call + 1) * (my_rank() + 3) % 11;
+    if (lateness > 6) std::this_thread::sleep_for(std::chrono::microseconds(lateness * 300));
+    std::vector<int32_t> sums(call % 3 == 0 ? 300 : 1, call + my_rank());
+    ASSERT_OK(halyard_allreduce(group, sums.data(), sums.data(), sums.size(), HALYARD_INT32, HALYARD_SUM));
+    EXPECT_THAT(sums, testing::Each(job_size() * (2 * call + job_size() - 1) / 2));
+  }
+  EXPECT_OK(halyard_group_destroy(group));
 }
 
 }  // namespace
