@@ -48,8 +48,12 @@ On one machine, 27 one-rank hosts with a round trip of 2 ms were bound by their 
 
 - **Strips go on taking two paths in turn.** One that overtakes another is reported at once. The sender then suspects the slow path, copies the strip onto the other, and probes, which makes TCP mend it.
   That is as quick as a next strip on the same path, and costs nothing until a loss. It needs no belief in loss either: the first loss after a clean spell used to cost 40 ms.
-- **A far peer's strip is probed only after three usual steps.** That still finds a loss which no strip follows. Near peers, strips of many packets and long steps keep their early probes, which are cheap or needed there.
+- **A far peer's strip is probed only after three usual steps.** That still finds a loss which no strip follows. Near peers and long steps keep their early probes, which are cheap or needed there.
+- **Strips of three packets or more are treated as before.** We first landed the design for them too. At MTUs of 1,500 and 9,000 it made 0.88 to 0.96 of the old rate, each ± 0.2, for 6% to 14% more processor time: a whole strip was copied for one lost packet.
 - **Heavy loss is treated as before,** since nothing beat that at 1%. But it now takes six recent losses. By the rate alone, a process at 0.1% had a run of bad luck within minutes, and stayed tuned for heavy loss for good.
+
+**The price:** paths whose delays differ by more than a step's work draw needless copies, up to the budget of one byte in 16. Behind starved delay queues on one machine they were 0.7% of the bytes.
+There, in turns with the old build, 27 hosts made 0.98 ± 0.03 of its rate with no loss, 1.05 ± 0.03 at 0.005%, 1.01 ± 0.05 at 0.1% and 0.98 ± 0.06 at 1%. At the two light rates the slowest step fell from over 50 ms to 12 and 20.
 
 A probe in place of the copy measured the same on one machine, but takes a round trip longer. A small packet behind each strip, or each strip sent twice, would double the packets, and were not built.
 

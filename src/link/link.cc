@@ -16,11 +16,11 @@ Link::Link(Transport& transport, Target& target, LinkShared& shared, Sequence fi
 
 OperationId Link::issue(StreamId stream, Operation operation, Time now) {
   operation.halve = is_worth_halving(operation);
-  // Halves often cross. And under heavy loss it is cheaper that TCP finds each loss, by the next packet on its path.
-  if (operation.halve || shared_.loss.heavy()) {
-    operation.use_second_path = false;
-    operation.header.flags &= ~Header::kInTurn;
-  }
+  // Halves often cross. And where loss is heavy, or a copy would be many packets, it is cheaper that TCP finds each
+  // loss, by the next packet on its path.
+  const bool leaves_it_to_tcp = operation.halve || shared_.loss.heavy() || recovery_.has_long_fragments();
+  if (leaves_it_to_tcp) operation.header.flags &= ~Header::kInTurn;
+  operation.use_second_path &= !operation.halve && !(leaves_it_to_tcp && shared_.loss.any());
   return send_queue_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
 }
 

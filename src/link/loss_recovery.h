@@ -46,6 +46,7 @@ class LossRecovery {
   bool quiet_pending() const { return window_.holds(quiet_end_ - 1); }
   // Whether some path cannot deliver and no other answers. Only a new connection can then beat TCP's own timer.
   bool needs_new_path() const { return needs_new_path_; }
+  bool has_long_fragments() const { return packets_per_fragment_ >= kPacketsForPromptAck; }
   const RttEstimator& rtt() const { return rtt_; }
   // How long after it is sent an ordinary fragment counts as late.
   Duration first_timeout() const { return timeouts().probe(false); }

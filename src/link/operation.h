@@ -32,7 +32,7 @@ struct Operation {
   bool at_once = false;          // it is copied even if it must be queued; for at most SourceCopies::kSlice bytes
   bool ordered = false;          // it is applied after the stream's earlier fragments, as if fenced
   bool exceeds_cache = false;    // this host sends more than its cache holds, so the source is best staged
-  bool use_second_path = false;  // it goes on the second best path, if that is healthy and loss is not heavy
+  bool use_second_path = false;  // it goes on the second best path, if that is healthy, unless loss forbids it
   Epoch epoch = 0;
 
   // The link sets these.

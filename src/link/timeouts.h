@@ -32,8 +32,7 @@ class Timeouts {
   // acknowledgement or shows the loss, and the probes of every slow step would cost more than they saved.
   Duration probe_in_turn(Duration pace) const {
     const Duration usual = probe(false);
-    const bool can_tell_sooner = !reliable_ || packets_per_fragment_ >= kPacketsForPromptAck;
-    if (can_tell_sooner || rtt_.minimum() <= kNearRoundTrip || pace > kTimeoutsForASlowStep * usual) return usual;
+    if (!reliable_ || rtt_.minimum() <= kNearRoundTrip || pace > kTimeoutsForASlowStep * usual) return usual;
     return std::clamp(kStepsBeforeProbe * pace, usual, std::max(usual, kMaxAckDelay));
   }
 

@@ -44,6 +44,18 @@ TEST_F(SecondPath, InTurnWithTheFirstLetsNoTimerOfAnExchangeFallDue) {
   }
 }
 
+TEST(SecondPathWithSmallPackets, IsNotUsedUnderLightLossEither) {
+  World world{1, 0};
+  for (const uint32_t order : {0, 1}) world.open({.tcp = {.mtu = 1500}}, order);
+  for (int step = 0; step < 5; ++step) {
+    world.side(0).issue(kFirstContextStream, 0, kOnBest);
+    world.run_for(200ms);
+  }
+  world.side(0).loss().add(1000, 1, world.now);
+  world.side(0).issue(kFirstContextStream, 0, kOnSecond);
+  EXPECT_EQ(world.pipe(1, 0).unread(), 0U);
+}
+
 TEST_F(SecondPath, IsLeftWhenItIsDead) {
   world.pipe(second, 0).stalled_until = kNever;
   const Record& strip = send(kOnSecond);
