@@ -71,6 +71,9 @@ and on quick ones three rounds take 0.05 s, so we did not build that.
 The run also showed all 31 keepers staying 5 s after a calm job's end. A host's last call could reach a courier that had yet to hear of the ending, and so did not count. The call now says itself that the ending is known.
 With 48 launchers on one machine, 2 jobs of 3 lingered before, and 0 of 6 after.
 
+**The leader planned 40 times a second,** and each plan looks at every host. Its ranks share its cores, and set the pace. While they are watched and nothing is under way, it now plans every 125 ms from 500 hosts on, and at once when a report changes.
+In the 33 simulated seconds of `record_sim traffic 1000`, with saves and two losses, planning took 1.6 s of a core where it had taken 4.1, by one profile of each. What that gains in steps was not measured.
+
 ## A save is its bytes
 
 These are the seconds from the median rank's snapshot, as medians over four to six saves of the first run.

@@ -92,7 +92,7 @@ In a large job the hosts call the leader through the keepers: see [a restart at 
 | After a host falls silent | |
 |---|---|
 | 2.3 s | [The ranks notice](membership-heartbeat-vector.md#the-protocol-in-version-02), and tell their launchers. The record closes the incarnation, and every host ends its ranks. |
-| 2.8 s | The hosts that have not answered are dropped. The record opens the next incarnation, and the hosts start its ranks. |
+| 2.8 s, or [2.4 s if a spare is free](restart-timeline.md) | The hosts that have not answered are dropped. The record opens the next incarnation, and the hosts start its ranks. |
 | 3.3 s | The silent host must have ended its own ranks by now, so the new ones return from `halyard_init`. |
 
 - **A host on which the job cannot run gives up its ranks.** That happens to a spare after two starts have failed there, which use no restart. It happens to one of two

@@ -269,7 +269,7 @@ void Node::summon_the_unheard(Time now) {
 // With one keeper a proposal is chosen at once, and so there can be several in a row.
 Time Node::plan(Time now) {
   while (leads(now) && !keeper_.has_proposal() && !log_.record().ending) {
-    const Duration gap = survey_changed_ ? (log_.record().hosts - 1) * kPlanGapPerHost : kPlanInterval;
+    const Duration gap = survey_changed_ ? (log_.record().hosts - 1) * kPlanGapPerHost : planner_.rest(log_.record());
     if (planned_on_ == log_.version() && now < planned_at_ + gap) return planned_at_ + gap;
     planned_at_ = survey_.now = now;
     planned_on_ = log_.version();

@@ -27,6 +27,14 @@ Entry Planner::plan(const Record& record, const Survey& survey, const Periods& p
   return entry;
 }
 
+// While the ranks watch each other and nothing is under way, no deadline is urgent.
+Duration Planner::rest(const Record& record) const {
+  if (record.has_tasks() || !times_.contains(0) || times_.at(0).watched == kNever) return kPlanInterval;
+  const World& world = record.worlds.at(0);
+  if (world.closed || world.move != 0 || !world.stragglers.empty()) return kPlanInterval;
+  return std::clamp<Duration>(record.hosts * kCalmPlanIntervalPerHost, kPlanInterval, kLongestPlanInterval);
+}
+
 // One rule acts at a time, so each sees a record in which those before it have nothing left to do.
 Entry Planner::next_step(const Situation& situation) {
   if (Entry entry = plan_recut_facts(situation); !entry.empty()) return entry;

@@ -13,6 +13,8 @@ class Planner {
  public:
   // The entry is empty if nothing is to change now.
   Entry plan(const Record& record, const Survey& survey, const Periods& periods);
+  // How long after the latest plan the next is due, if no report changes.
+  Duration rest(const Record& record) const;
 
  private:
   Entry next_step(const Situation& situation);

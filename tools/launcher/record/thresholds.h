@@ -36,6 +36,10 @@ constexpr Duration kBetweenWholeCopies = 1s;  // to one launcher
 constexpr size_t kEntriesKept = 256;          // a launcher that is further behind gets a whole copy
 constexpr size_t kAnswersKept = 256;          // departures, and refusals
 
+// The leader's ranks set a calm job's pace if it plans too often. See journal/restart-timeline.md.
+constexpr Duration kCalmPlanIntervalPerHost = 250us;
+constexpr Duration kLongestPlanInterval = 125ms;
+
 // A new job's reports list every checkpoint on the hosts' disks. These two add up to less than the longest message.
 constexpr size_t kFullBatchBytes = size_t{2} << 20;
 constexpr size_t kLongestReportOrEntry = size_t{12} << 20;
