@@ -191,10 +191,10 @@ class CutAtEachMoment(FaultsAtEachMoment):
 
 class Seismic(ResizeTest):
     def test_the_checksum_is_that_of_a_calm_run(self) -> None:
-        seismic = [program("halyard-seismic"), "--size", "64x48x56", "--steps", "4000", "--checkpoint-every", "50"]
+        seismic = [program("halyard-seismic"), "--size", "48x32x40", "--steps", "7000", "--checkpoint-every", "50"]
         calm = subprocess.check_output([program("halyard"), "run", "-n", "2", "--", *seismic], text=True).splitlines()[-1]
         job = self.climb(hosts=3, ranks=3, program=seismic, options=["--min-hosts", 2, "--max-hosts", 4], IMPAIR="delay=1ms")
-        job.launchers[0].wait_for("step 400 of")
+        job.launchers[0].wait_for("step 700 of")
         job.start_spare(3)
         job.launchers[0].wait_for("recovered")
         self.resize(job, "--shares", "1,2,1,2")

@@ -19,17 +19,23 @@ class ResizedJob {
     for (Host& host : job_.hosts) host.report.recut.has_saved = true;
   }
 
-  void change_shape() {
+  // Returns at some moment of the change.
+  record::Shape begin_change() {
     while (members().size() < 8) add_spare();
     std::vector<Rank> counts(3 + job_.chance.below(5));
     for (Rank& count : counts) count = static_cast<Rank>(1 + job_.chance.below(3));
-    const record::Shape former = job_.record().shape, shape = record::Shape::of(counts);
+    record::Shape shape = record::Shape::of(counts);
     const uint64_t request = split_mix(job_.chance.state) | 1;
     for (Host* host : members()) host->report.resizes = {{.id = request, .shape = shape}};
 
     // The store's own traffic takes milliseconds, from the opening on.
     run(5s, [&] { return job_.record().shape == shape; });
     run(job_.chance.up_to(job_.chance.percent(70) ? 4ms : 300ms));
+    return shape;
+  }
+
+  void change_shape() {
+    const record::Shape former = job_.record().shape, shape = begin_change();
     Host& victim = *members()[job_.chance.below(members().size())];
     const uint64_t fault = job_.chance.below(4);
     if (fault == 0) job_.fail_rank(static_cast<Rank>(job_.chance.below(job_.world().ranks)));
@@ -44,6 +50,24 @@ class ResizedJob {
     EXPECT_EQ(job_.record().shape, has_gone_back ? former : shape);
     EXPECT_EQ(static_cast<Rank>(job_.record().catalog.object(0, 1).saved.value().checkpoint.members),
               job_.record().ranks);
+  }
+
+  // Every machine loses its power, and comes back in a job of the least size.
+  void kill_and_resume() {
+    begin_change();
+    if (job_.chance.percent(50)) {
+      next_save_ = job_.now();
+      run(job_.chance.up_to(8ms));
+    }
+    Disks disks;
+    for (Host* host : members()) disks.push_back(host->disk);
+    job_.chance.shuffle(disks);
+    group_.note_end_of_job();
+    group_.resize(3);
+    Job later(job_.chance.state, {.hosts = 3, .ranks = 3, .disks = {disks.begin(), disks.begin() + 3}});
+    for (size_t spare = 3; spare < disks.size(); ++spare) later.add_spare(disks[spare]);
+    EXPECT_EQ(group_.restore(later).found, StoreAnswer::Found::kPart) << later.describe();
+    EXPECT_EQ(group_.save(later).status, HALYARD_OK);
   }
 
  private:
@@ -117,6 +141,14 @@ TEST(Resizing, EveryOldPartCanBeReadWhateverFailsAndTheNewShapeSaves) {
   for_each_seed([](uint64_t seed) {
     ResizedJob job(seed, seed % 2 == 0);
     for (int changes = 0; changes < 2 && !testing::Test::HasFailure(); ++changes) job.change_shape();
+  });
+}
+
+TEST(Resizing, ALaterJobResumesOneThatWasKilledInAChange) {
+  for_each_seed([](uint64_t seed) {
+    ResizedJob job(seed, true);
+    if (seed % 3 == 0) job.change_shape();
+    if (!testing::Test::HasFailure()) job.kill_and_resume();
   });
 }
 
