@@ -11,3 +11,5 @@ halyard_python_tests(resize resize_test.py ${classes})
 list(TRANSFORM classes PREPEND resize.)
 set_tests_properties(${classes} PROPERTIES SKIP_RETURN_CODE 77)  # without root
 set_tests_properties(resize.Seismic resize.FromPython PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
+# They wait for hundreds of steps or for many verdicts, and the others run the same code.
+set_tests_properties(resize.OnLocalDisks resize.Ranges resize.GoingBack resize.LossAtEachMoment resize.CutAtEachMoment PROPERTIES LABELS unsanitized)
