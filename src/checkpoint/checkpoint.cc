@@ -67,7 +67,7 @@ KeptMemory& Checkpoint::memory_to_add_to() {
 }
 
 // Every member has come before any reads or writes its memory, and none goes on until all have done that.
-uint64_t Checkpoint::restore(Use use) {
+uint64_t Checkpoint::restore(Use use) try {
   session_.check();
   if (is_open()) in_session([&] { finish_save(); });
   if (!options_.directory.empty()) await_end_of_former_ranks(session_.agent());
@@ -149,6 +149,10 @@ uint64_t Checkpoint::restore(Use use) {
   initial_state::note_left(stored_object());
   session_.agent().bootstrap().report_milestone(Milestone::kRestored, present_step_);
   return present_step_;
+} catch (const Error& error) {
+  if (error.status() == HALYARD_MISMATCH)
+    session_.agent().bootstrap().report({.kind = Report::Kind::kRestoreRefused}, {});
+  throw;
 }
 
 const archive::Layout& Checkpoint::layout_found(const Storage::Loaded& loaded) const {

@@ -88,7 +88,8 @@ class Field {
 
 void refuse_size() {
   const std::string& refusal = arguments["refuses"];
-  if (!refusal.starts_with(fmt::format("{}:", ranks)) || refusal.ends_with("description")) return;
+  if (!refusal.starts_with(fmt::format("{}:", ranks)) || refusal.ends_with("description") || refusal.ends_with("late"))
+    return;
   if (refusal.ends_with("abort")) halyard_abort(4);
   if (refusal.ends_with("crash")) _exit(4);
   halyard_finalize();
@@ -126,6 +127,19 @@ void add_obstacle(halyard_checkpoint checkpoint) {
     must(halyard_checkpoint_save(its, 0)), must(halyard_checkpoint_wait(its));
 }
 
+void run_earlier_loop() {
+  static uint64_t nothing = 0;
+  const halyard_checkpoint_options options{.size = sizeof options, .name = "earlier", .interval_steps = 1000};
+  halyard_checkpoint earlier = nullptr;
+  must(halyard_checkpoint_create(HALYARD_WORLD, &options, &earlier));
+  must(halyard_checkpoint_add(earlier, "nothing", &nothing, sizeof nothing));
+  must(halyard_checkpoint_mark_alike(earlier, "nothing"));
+  halyard_status status = HALYARD_OK;
+  for (uint64_t step = 0; halyard_checkpoint_loop(earlier, &status, &step);)
+    while (step < 5 && status == HALYARD_OK) status = halyard_checkpoint_step(earlier, step++);
+  must(status);
+}
+
 void make_steps(halyard_checkpoint checkpoint, Field& field, uint64_t& step, uint64_t& time) {
   fmt::print("{} restored {} of {} with {}x{}x{}\n", rank, step, ranks, field.block.cells[0], field.block.cells[1],
              field.block.cells[2]);
@@ -160,6 +174,11 @@ void run() {
   must(halyard_checkpoint_mark_alike(checkpoint, "time"));
   must(halyard_checkpoint_add_grid(checkpoint, field.grid));
   add_obstacle(checkpoint);
+  if (arguments["refuses"].ends_with("late")) {
+    must(halyard_checkpoint_add(checkpoint, "rank", &rank, sizeof rank));
+    must(halyard_checkpoint_mark_alike(checkpoint, "rank"));
+    run_earlier_loop();
+  }
   hold_at("restore");
   halyard_status status = HALYARD_OK;
   while (halyard_checkpoint_loop(checkpoint, &status, &step)) try {
@@ -167,6 +186,7 @@ void run() {
     } catch (const PeerFailed&) {
       status = HALYARD_PEER_FAILED;
     }
+  if (status == HALYARD_MISMATCH) halyard_finalize();
   must(status);
   fmt::print("{} done\n", rank);
   must(halyard_finalize());

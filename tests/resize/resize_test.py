@@ -124,6 +124,16 @@ class GoingBack(ResizeTest):
                 job.end(3)
                 self.assert_no_step_repeated(job)
 
+    def test_so_is_one_at_which_a_later_loop_is_refused_after_an_earlier_one_has_stepped(self) -> None:
+        job = self.climb("refuses=5:late", "cells=24", ranks=3)
+        job.await_steps(3)
+        job.resize("-n", 5)
+        job.launchers[0].wait_for("goes back to 3 ranks")
+        self.assertIn("did not hold 'rank' alike", job.everything_said())
+        job.await_steps(3)
+        job.end(3)
+        self.assert_no_step_repeated(job)
+
     def test_the_range_does_not_try_a_failed_size_again(self) -> None:
         job = self.climb("refuses=4:crash", "cells=24", options=["--max-hosts", 5], ranks=3, spares=[3])
         job.launchers[0].wait_for("goes back to 3 ranks")

@@ -145,7 +145,7 @@ Entry plan_trial(const Situation& situation) {
   const Record& record = situation.record;
   if (!record.resizing.trial) return {};
   const bool is_over = !trial_of(record);
-  if (!is_over && (record.resizing.trial->has_started ||
+  if (!is_over && (record.resizing.trial->has_started || count_hosts_at(situation, Progress::kRefused) > 0 ||
                    count_hosts_at(situation, Progress::kStepping) < only_world(record).hosts().size()))
     return {};
   Resizing next = record.resizing;
@@ -245,13 +245,17 @@ std::optional<Cause> reason_to_resize(const Situation& situation) {
 }
 
 Cause account_on_trial(const Situation& situation, Cause account) {
-  if (situation.record.has_tasks() || !is_starting_a_trial(situation.record)) return account;
+  if (situation.record.has_tasks() || !trial_of(situation.record)) return account;
+  // A loop that had finished may well step before a later one is refused.
+  const bool was_refused = count_hosts_at(situation, Progress::kRefused) > 0;
+  if (!was_refused && !is_starting_a_trial(situation.record)) return account;
   const World& world = only_world(situation.record);
-  const bool has_restored = count_hosts_at(situation, Progress::kRestored) > 0;
+  const bool has_restored = !was_refused && count_hosts_at(situation, Progress::kRestored) > 0;
   const auto has_finished = [&](Token host) { return situation.has_finished(host, 0); };
   if (account.kind == Cause::Kind::kNone && !has_restored && std::ranges::all_of(world.hosts(), has_finished))
     return {.kind = Cause::Kind::kExit, .text = "the ranks have exited without going on from the checkpoint"};
-  const bool has_begun = account.exit_status == 0 ? has_restored : count_hosts_at(situation, Progress::kStepping) > 0;
+  const bool has_begun =
+      has_restored && (account.exit_status == 0 || count_hosts_at(situation, Progress::kStepping) > 0);
   if (account.is_final() && account.kind != Cause::Kind::kInterrupt && !has_begun) account.kind = Cause::Kind::kExit;
   return account;
 }

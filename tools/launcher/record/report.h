@@ -61,8 +61,8 @@ struct WorldReport {
     kUnsaved,   // a move would lose work, and no save is to come: the ranks have no loop, or wait in halyard_finalize
     kStanding,  // every loop has saved for the move `move`, and stands still
   };
-  // The furthest that some rank has come in any checkpoint object.
-  enum class Progress : uint8_t { kNone, kRestored, kStepping };
+  // The furthest that some rank has come in any checkpoint object. The last says that a restore has been refused.
+  enum class Progress : uint8_t { kNone, kRestored, kStepping, kRefused };
 
   WorldId world = 0;
   Incarnation incarnation = 0;                  // the latest that was placed here; all but the next field are about it
