@@ -34,7 +34,8 @@ class Job:
         cores = [str(allowed[(len(self.launchers) * given.ranks + each) % len(allowed)]) for each in range(given.ranks)]
         command = ["taskset", "-c", ",".join(cores), f"{given.bin}/halyard", "run", f"-n{given.hosts * given.ranks}",
                    f"--hosts={given.hosts}", role, f"--rendezvous=127.0.0.1:{self.port}", "--restarts=9", *self.options, "--",
-                   f"{given.bin}/halyard-seismic", "--size", given.size, "--steps=20000", "--noise-sources=3000", "--log-every=1"]
+                   f"{given.bin}/halyard-seismic", "--size", given.size, "--steps=20000", "--noise-sources=3000", "--log-every=1",
+                   *given.solver.split()]
         self.launchers.append(subprocess.Popen(command, env=self.environment, text=True, stdin=subprocess.DEVNULL,
                                                stdout=subprocess.PIPE, stderr=subprocess.STDOUT))
         threading.Thread(target=self.read, args=[self.launchers[-1]], daemon=True).start()
@@ -112,6 +113,7 @@ def main() -> None:
     parser.add_argument("--warm-up", type=int, default=150, help="steps, in which the waves fill the model")
     parser.add_argument("--window", type=float, default=5, help="seconds over which a rate is taken")
     parser.add_argument("--settle", type=float, default=5, help="seconds from the change to the second window")
+    parser.add_argument("--solver", default="", help="further options for halyard-seismic")
     parser.add_argument("--no-range", action="store_true")
     parser.add_argument("--verbose", action="store_true")
     given = parser.parse_args()

@@ -20,6 +20,7 @@ namespace {
 std::filesystem::path folder;
 std::map<std::string, std::string> arguments{{"every", "50"}, {"cells", "72"}};
 int rank = -1, ranks = 0;
+FILE* file = nullptr;
 
 struct PeerFailed {};
 
@@ -98,7 +99,6 @@ void refuse_size() {
 
 void add_obstacle(halyard_checkpoint checkpoint) {
   static uint64_t own = 0;
-  static FILE* file = nullptr;
   const std::string& kind = arguments["rigid"];
   const std::string path = folder / fmt::format("output-{}", rank);
   if (kind == "unmarked" && rank == ranks - 1) must(halyard_checkpoint_add(checkpoint, "own", &own, sizeof own));
@@ -188,6 +188,7 @@ void run() {
     }
   if (status == HALYARD_MISMATCH) halyard_finalize();
   must(status);
+  if (file) fclose(file);
   fmt::print("{} done\n", rank);
   must(halyard_finalize());
 }
