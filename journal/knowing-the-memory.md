@@ -18,6 +18,8 @@ In `spare-replaces-a-healthy-host-not-the-full-one` every member's save failed, 
 - Pages are made by an allowance: what is free, divided by twice the processes that may be doing the same. Then the rank asks again. So there are few questions while there is room, and ranks that race each other, or the launcher, stop at the reserve of 16 MiB.
   A copy now waits for those pages, which it used to make itself, unchecked, after a restart.
 
+A compressed snapshot [has only the pages that it needs](large-saves.md). One that grows takes more by the same allowance, during its copy.
+
 States under 1 MiB are not checked, nor is swap counted as free. Before Linux 5.14 the pages are made by the copy, so only the first two checks apply. The estimate includes the shards of two checkpoints, uncompressed, as the store works them out from the ring. The launcher still refuses those one by one.
 
 A refused snapshot breaks the group, as one that could not be mapped always has. A refused shard does not.

@@ -40,7 +40,7 @@ On six hosts the state, two snapshots and two sets of shards make 5.5 times the 
 parts to restore one; it was not built. With a directory, shards go straight to files, and the rank gets its one snapshot back at the commit: 2.01 times.
 
 Of the processor time of a large save, 38% was the launchers' proof of each message, 19% the kernel clearing pages for new shards, 5% checksums and 1% parity.
-Keeping freed shards for the next save would gain the 19%, and hold the peak all the time in place of 4.25 times. It was not tried.
+Keeping freed shards for the next save would gain the 19%, and hold the peak all the time in place of 4.25 times. It [came later](large-saves.md).
 
 ## A save's processor time
 
