@@ -168,7 +168,13 @@ TEST_P(Records, OpenThoughTheirSourceIsChanging) {
     const sanitizer::Unwatched unwatched;
     for (volatile std::byte* const byte = &source[100]; !stop.stop_requested();) *byte = ~*byte;
   });
-  for (int count = 0; count < 300; ++count) ASSERT_TRUE(reading.take(sealed(sealer, source)));
+  // Until the writer has been seen to run beside this thread, which with one core it hardly does.
+  std::byte last{};
+  const Time end = now() + 2s;
+  for (int changes = 0; changes < 100 && now() < end; reading.content.clear()) {
+    ASSERT_TRUE(reading.take(sealed(sealer, source)));
+    changes += std::exchange(last, reading.content[100]) != reading.content[100];
+  }
 }
 
 // As when a program's exit handlers run while the library's threads go on.
