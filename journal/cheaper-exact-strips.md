@@ -23,7 +23,10 @@ At depth 6 one end of a strip moves 336 KiB. So 216 ranks move 870 MB of history
 The last was found through the one before. Started at eight strips, `coarse` stayed there, at a ratio of 2.57 in place of 3.05. It did try ten, but was judged before the fit had moved: the two oldest strips seemed to save 0.11 bits, and really save 1.9.
 So a history that had once been cut, as in the silence before a wave arrives, hardly ever grew again.
 
-The runs with 216 ranks were on a machine whose hypervisor took over a third of the time, hence their errors. The switches are in [trials/codec-switches.patch](trials/codec-switches.patch).
+**Together these changes made no step faster on one machine,** since it waits for memory. In three quiet runs with 216 ranks on 32 Zen 3 cores, new over old was 1.01, 1.02 and 1.00, each ±0.04 or less, with 0.5 to 2.6% less processor time.
+Compression on over off stayed at 0.45 unsealed, which **misses the aim.** Sealed it is 0.59 to 0.60, but only because raw strips are then slower.
+
+The runs in the table were on a machine whose hypervisor took over a third of the time, hence their errors. The switches are in [trials/codec-switches.patch](trials/codec-switches.patch).
 
 ## Do trials cause slow steps?
 

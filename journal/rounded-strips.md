@@ -62,6 +62,21 @@ The roofline is memory. At depth 6, one end of a 64 KiB strip moves 160 KiB, aga
 
 The switches are in [trials/codec-switches.patch](trials/codec-switches.patch).
 
+## In a job
+
+64 ranks over sealed TCP on 32 quiet Zen 3 cores, with `halyard bench halo --data wave --variant ...` and compression on. Each run took turns between the rows, and each ratio is within 0.05.
+
+| Steps a second, three runs | | µs of processor time for a step | Ratio of bytes |
+|---|---|---|--:|
+| **15 bits** | 374, 382, 369 | 956 to 990 | 12.1 |
+| 15 bits, with one prediction from each reading | 283, 288, 284 | 1,260 to 1,296 | 12.0 |
+| Exact | 233, 240, 231 | 1,505 to 1,588 | 3.5 |
+| Exact, with compression off | 363, 376, 369 | 978 to 983 | 1 |
+| Bare sockets | 605, 626, 615 | 518 to 528 | 1 |
+
+So rounded strips cost no more processor time than raw ones. Over loopback that is all they can gain; the aims are for real machines, which these runs do not measure.
+The two rounded rows differ by just what their traffic does, 384 KiB against 512. Keeping the original as integers would save 32 more, and was not built.
+
 ## What it does to traces
 
 [The manual](../docs/grid.md#rounded-strips) has the table. The whole gather's error stays near 2^-bits. The error in a faint part is whatever that is beside the faint part: 0.25% in one run, 1% in the prototype's, and 8% in a long one that had all but died away.
