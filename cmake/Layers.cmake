@@ -1,5 +1,5 @@
 # The library's layers, lowest first. A layer may include only from itself and from those before it.
-set(HALYARD_LAYERS base wire link membership codec memory seal path archive bootstrap status detector agent collective halo checkpoint api)
+set(HALYARD_LAYERS base wire link membership codec cuts memory seal path archive bootstrap status detector agent collective halo checkpoint api)
 # The same for the folders of tools/. They may also include the layers below `agent`. Their ranks use only halyard.h.
 set(HALYARD_TOOLS common inspect launcher bench check files rehearsal cli)
 # The same for the folders of tools/launcher/. The files beside those folders may include from them all.

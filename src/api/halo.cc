@@ -7,7 +7,7 @@
 #include "api/checks.h"
 #include "api/process.h"
 #include "checkpoint/checkpoint.h"
-#include "halo/placement.h"
+#include "cuts/placement.h"
 #include "halyard/halo.h"
 
 using namespace halyard;

@@ -5,7 +5,7 @@
 
 #include "archive/recut.h"
 #include "base/digest.h"
-#include "halo/placement.h"
+#include "cuts/placement.h"
 
 namespace halyard::checkpoint {
 namespace {

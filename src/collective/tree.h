@@ -11,8 +11,6 @@
 
 namespace halyard {
 
-using Member = int;  // a position in a group
-
 class Tree {
  public:
   static constexpr size_t kFanOut = thresholds::kTreeFanOut;

@@ -6,7 +6,7 @@
 
 #include "base/bytes.h"
 #include "codec/element.h"
-#include "halo/decomposition.h"
+#include "cuts/decomposition.h"
 
 namespace halyard {
 

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "halo/decomposition.h"
+#include "cuts/decomposition.h"
 #include "launcher/balance/policy.h"
 
 namespace halyard::launcher::balance {

@@ -1,4 +1,4 @@
-#include "halo/cost_map.h"
+#include "cuts/cost_map.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <random>
 
 #include "base/error.h"
-#include "halo/decomposition.h"
+#include "cuts/decomposition.h"
 
 namespace halyard {
 namespace {

@@ -1,4 +1,4 @@
-#include "halo/decomposition.h"
+#include "cuts/decomposition.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "halo/placement.h"
+#include "cuts/placement.h"
 
 #include <gtest/gtest.h>
 

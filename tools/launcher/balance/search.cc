@@ -5,7 +5,7 @@
 #include <numeric>
 #include <set>
 
-#include "halo/decomposition.h"
+#include "cuts/decomposition.h"
 #include "launcher/balance/thresholds.h"
 
 namespace halyard::launcher::balance {

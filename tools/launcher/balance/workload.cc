@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "halo/thresholds.h"
+#include "cuts/thresholds.h"
 #include "launcher/balance/thresholds.h"
 #include "launcher/core/contact.h"
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 
-#include "halo/cost_map.h"
+#include "cuts/cost_map.h"
 #include "launcher/balance/host_load.h"
 #include "launcher/record/shape.h"
 

@@ -1,10 +1,10 @@
-#include "halo/decomposition.h"
+#include "cuts/decomposition.h"
 
 #include <algorithm>
 #include <tuple>
 
 #include "base/error.h"
-#include "halo/thresholds.h"
+#include "cuts/thresholds.h"
 
 namespace halyard {
 namespace {

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/box_copy.h"
-#include "halo/cost_map.h"
-#include "halo/placement.h"
+#include "cuts/cost_map.h"
+#include "cuts/placement.h"
 #include "halyard/grid.h"
 
 namespace halyard {

@@ -1,10 +1,10 @@
-#include "halo/cost_map.h"
+#include "cuts/cost_map.h"
 
 #include <algorithm>
 #include <cmath>
 
 #include "base/error.h"
-#include "halo/thresholds.h"
+#include "cuts/thresholds.h"
 
 namespace halyard {
 namespace {

@@ -1,7 +1,7 @@
 // The grid is cut into parallel columns, a serpentine path visits them layer by layer, and each host takes the next
 // stretch of it. Four members on a host and columns of 2 x 2 give blocks of 2 x 2 x 1, and hosts of any other size get
 // something nearly as compact. The columns' direction and cross-section are found by trying the likely ones.
-#include "halo/placement.h"
+#include "cuts/placement.h"
 
 #include <algorithm>
 #include <climits>

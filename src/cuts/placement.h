@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "collective/tree.h"
+#include "base/ids.h"
 
 namespace halyard {
 
