@@ -15,7 +15,7 @@ Over the mended floor it is 1.11 ± 0.11 and 1.15 ± 0.06, and it comes from sta
 
 ## What gained
 
-Sixteen ranks on four hosts, with strips of 20 KiB and packets delayed by 5 ms. One run each, with its start-up:
+Sixteen ranks on four hosts, with strips of 20 KiB and packets delayed by 5 ms. One run each, with its start-up; the later build also had the new cipher, and no link-time optimisation.
 
 | For a rank and a step | Before | After |
 |---|--:|--:|
@@ -30,7 +30,18 @@ In a profile of real machines, wake-ups and switches were about 12% of a rank's 
 
 **TCP's counts are read at most ten times a second** while nothing is being lost. They were 7 or 8 of a host's 55 calls. The first losses after a clean spell are believed up to 0.2 s later.
 
-The largest gain was [another cipher](which-cipher.md).
+**A raw pointer no longer slows a halo's wait.** On 216 machines a rank's step took 1,190 µs, against 620 to 760 for the last release in a job beside it. The floor shares the benchmark's first job, and calls `halyard_pointer_to`.
+After that [every wait looked at its word each 0.5 ms](waiting.md#stores-that-wake-nobody), which is twenty wake-ups in a slow step. But no program can name a halo's counter. So that wait now makes timed sleeps only once a revoked peer may still run.
+
+| µs for a step of a wavefield, with packets delayed by 10 ms; one run each | The first job | The same exchange in a second job |
+|---|--:|--:|
+| With no floor | 446 | 454 |
+| With the floor | **575** | 475 |
+| With the floor, now | 454 | 472 |
+
+So where the library and the floor shared a job, earlier runs understate the library. Wake-ups are dearer on real machines, and we take this to be most of their gap, but have not run them again. The waits of collective calls still make timed sleeps.
+
+The largest gain for raw strips was [another cipher](which-cipher.md).
 
 ## What did not
 

@@ -40,12 +40,13 @@ inline std::optional<Waits::Met> Waits::first_met(std::span<const halyard_condit
 }
 
 Waits::Met Waits::wait_any(std::span<const halyard_condition> conditions, AbortCheck abort_check,
-                           const WaitReason& reason, Time deadline) {
+                           const WaitReason& reason, Time deadline, bool are_librarys) {
   working_set_.end_round();
   WakeCondition wake{WakeCondition::Kind::kAnyWrite};
   if (conditions.size() == 1)
     wake = {WakeCondition::Kind::kWord, core_.regions.address_of(conditions[0].word, width_of(conditions[0].type)),
             conditions[0]};
+  wake.is_librarys = are_librarys;
   std::optional<Met> met;
   const auto done = [&] { return (met = first_met(conditions)).has_value(); };
   WaitRecorder wait_recorder(core_.recorder, core_.regions, reason, conditions);

@@ -186,7 +186,7 @@ bool Halo::await_strips(bool block) {
 Waits::Met Halo::await_counter(const halyard_condition& condition, const WaitReason& reason) {
   const auto abort_check = group_.abort_check();
   const auto wait = [&](Time until) {
-    return group_.agent().waits().wait_any({&condition, 1}, abort_check, reason, until);
+    return group_.agent().waits().wait_any({&condition, 1}, abort_check, reason, until, /*are_librarys=*/true);
   };
   return wait_with_checks(wait, [&](Time began) { check_long_exchange(group_, steps(), began); });
 }

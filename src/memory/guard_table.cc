@@ -81,7 +81,7 @@ void GuardTable::revoke(Identity writer, bool ended) {
     if (may_store && !own_.cut_off(writer_guard, each.handle, file_) && !stop_for_good(each.pid, each.start_ticks))
       make_private();
     // It may yet mark a sleeper as woken, and die before it has woken it.
-    if (!ended) own_.wait_queue().expose();
+    if (!ended) own_.wait_queue().distrust_wake_ups();
   }
 }
 

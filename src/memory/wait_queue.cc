@@ -9,7 +9,7 @@
 namespace halyard {
 
 WaitQueue::Entry::Entry(WaitQueue& wait_queue, const WakeCondition& wake_on, SleepState state)
-    : wait_queue_(wait_queue) {
+    : wait_queue_(wait_queue), is_librarys_(wake_on.is_librarys) {
   for (uint64_t taken = wait_queue.occupied_.load(); slot_ < 0;) {
     const int free = std::countr_one(taken);
     if (free == kSlots) return;
@@ -32,7 +32,7 @@ WaitQueue::Entry::~Entry() {
 
 std::optional<Duration> WaitQueue::Entry::sleep_limit(Duration waited) const {
   if (slot_ < 0) return thresholds::kSleepWithNoSlot;
-  if (!wait_queue_.exposed_.load()) return std::nullopt;
+  if (!wait_queue_.distrusted_.load() && (is_librarys_ || !wait_queue_.exposed_.load())) return std::nullopt;
   return std::clamp(waited / thresholds::kTimedSleepDivisor, thresholds::kShortestTimedSleep,
                     thresholds::kLongestTimedSleep);
 }

@@ -28,6 +28,7 @@ struct WakeCondition {
   Address address;
   halyard_condition condition{};
   bool is_stored_directly = false;  // as far as the waiting thread knows, so that it need not poll the network at first
+  bool is_librarys = false;         // the program cannot name the word, so no raw pointer stores to it
 };
 
 class WaitQueue {
@@ -47,6 +48,7 @@ class WaitQueue {
 
    private:
     WaitQueue& wait_queue_;
+    bool is_librarys_;
     int slot_ = -1;
   };
 
@@ -59,9 +61,11 @@ class WaitQueue {
   // Returns true if the doorbell must be rung.
   [[nodiscard]] bool wake_all();
 
-  // From now on no sleeper relies on being woken: a peer has a raw pointer into this heap, through which stores wake
-  // nobody, or one that has been revoked may still run. Returns true the first time.
+  // From now on no sleeper on a word of the program's relies on being woken: a peer has a raw pointer into this heap,
+  // through which stores wake nobody. Returns true the first time.
   bool expose() { return !exposed_.exchange(true); }
+  // From now on no sleeper at all does, since a peer that has been revoked may still run.
+  void distrust_wake_ups() { distrusted_ = true; }
 
  private:
   static constexpr int kSlots = 64;
@@ -75,6 +79,7 @@ class WaitQueue {
 
   alignas(kCacheLine) std::atomic<uint64_t> occupied_;  // a bit for each slot
   std::atomic<bool> exposed_;
+  std::atomic<bool> distrusted_;
   std::array<Slot, kSlots> slots_;
 };
 

@@ -147,6 +147,15 @@ TEST_F(SharedSegment, OnceExposedMakesTimedSleepsThatGrowWithTheWait) {
   EXPECT_EQ(rest.sleep_limit(1h), 50ms);
 }
 
+TEST_F(SharedSegment, MakesTimedSleepsOnTheLibrarysWordsForARevokedWriterButNotForAPointer) {
+  const WaitQueue::Entry rest(own.wait_queue(), {.is_librarys = true}, SleepState::kOnFutex);
+  theirs.wait_queue().expose();
+  EXPECT_FALSE(rest.sleep_limit(0s));
+  guard_table.admit({1, 0}, getpid());
+  guard_table.revoke({1, 0}, false);
+  EXPECT_TRUE(rest.sleep_limit(0s));
+}
+
 // The writer could mark a later sleeper as woken, and die before it has woken it.
 TEST_F(SharedSegment, MakesTimedSleepsOnceARevokedWriterMayStillRun) {
   const WaitQueue::Entry rest(own.wait_queue(), {}, SleepState::kOnFutex);
