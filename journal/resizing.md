@@ -33,8 +33,10 @@ A job that has never saved is asked to, and the move is called off if the answer
 A shape is on trial until it has saved new work. Programs refuse a size in every way: by an error, after `halyard_finalize`, by an abort, or by printing their usage and exiting with 0.
 All but the first would end the job, and with it a checkpoint that is only in memory. So before the new ranks have stepped, each counts as an ordinary failure. An error on a machine that has never worked is put down to the machine.
 
-**A wrong guess:** that every misfit shows as an error. A description with the number of ranks in it names another object, and the new shape began again at step 0, with a right answer and all the work lost.
+**A wrong guess:** that every misfit shows as an error. A description with the number of ranks in it names another object, so the new shape would begin again at step 0, with a right answer and all the work lost.
 The store now refuses an object on trial whose namesake has a checkpoint. A *name* with the size in it is still not noticed.
+
+**Another:** that ranks which step have started. A finished loop repeats its last steps before a later one restores, so a refused restore now ends a trial whenever it comes.
 
 ## Reading each part once
 
@@ -52,7 +54,34 @@ In a profile of that, the recut's thread spent over a third of its time on fresh
 
 ## Measurements
 
-`bench/resize.py` makes them.
+Each host is a launcher on loopback with cores of its own, on a virtual machine with 32 AMD cores. There were three runs of each, and all are shown.
+
+**Standing still** is the longest time between two steps, with the save in it. `bench/resize.py BIN stand --ranks 2 --window 2 --warm-up 200` has 8 hosts of 2 ranks and a model of 300^3.
+The two builds ran in turn. The later has other work in it too, so compare each with its own drains. No step was repeated in any.
+
+| Seconds | Each member fetches its parts | Each part is read once |
+|---|---|---|
+| A drain, the mean of two | 0.53, 0.48, 0.49 | 0.51, 0.49, 0.34 |
+| 8 hosts to 7 | 1.29, 0.94, 0.94 | 0.74, 0.67, 0.51 |
+| 7 to 8 | 1.38, 1.14, 1.06 | 0.74, 0.69, 0.55 |
+| 8 to 16 | 1.30, 1.06, 1.02 | 0.72, 0.76, 0.48 |
+| 16 to 8 | 0.94, 0.81, 0.82 | 0.97, 0.78, 0.54 |
+| Times a drain | 1.7 to 2.6 | 1.4 to 1.9 |
+
+Huge pages and rows of cells are in the second column. By themselves they were timed only on a crowded machine, where noise hid them.
+
+**The rate afterwards,** over the rate before, with one rank on each host. The aims were 1.7 within 10 s of doubling the hosts, and 0.8 after losing one of eight.
+
+| `bench/resize.py BIN` | `grow` | `lose` | `lose --no-range`, with a guest |
+|---|---|---|---|
+| 8 hosts, 300^3 | 1.42, 1.63, 1.10 | 1.33, 1.18, 1.04 | 0.71, 0.47, 0.60, in the earlier build |
+| 8 hosts, `--size 100x100x100 --solver "--sponge-cost 30 --cut-by-cost"` | 1.60, 1.61, 1.27 | 1.13, 0.86, 0.92 | 0.89, 0.79, 0.91 |
+| 2 hosts, the same with a cost of 8, on four cores of a shared machine | 1.85, 1.68, 2.43 | | |
+
+A grown job was stepping 1.4 to 2.2 s after its spares were started, of which 1 s is the wait for further spares. After a loss it stood for 3.3 s, as it does with a guest.
+
+**From 8 hosts to 16 the aim was missed, and the ratios are rough.** The rate before the change varied by over half from run to run, and a job cannot really gain by losing a host.
+The large model never passed 34 steps a second on any number of hosts, so it was probably bound by the one machine's memory. No job was started afresh on 16 hosts, which would show whether the recut leaves anything behind.
 
 ## What is left
 
