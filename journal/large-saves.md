@@ -72,6 +72,9 @@ A compressed part therefore begins with the list of what is coded. A restart tha
 The second save is no faster, and in two runs slower. Its shards need fresh pages, as they always did, and we did not find why those cost more.
 A state that does not compress still needs 5.5 times its size.
 
+On a machine without AVX-512, and with the older cipher and codec in both builds, the gain was less clear. A second job shared it, and three of six runs passed their time limit. One run of the older build saved in 5.1 to 6.5 s, for 3.5 to 4.3 processor seconds a GB.
+Two of the newer saved in 3.2 to 5.3 s, for 2.4 to 3.7. The restore after a killed rank ended 2.4 s beyond the set-up before, and 1.9 to 2.0 s after, and the peak fell from 4.24 to 3.17.
+
 Small states are no slower. Forty saves of 24 ranks of 3 MiB on six hosts took 17.1, 18.4 and 19.1 processor seconds before, and 16.6, 15.8 and 15.4 after.
 
 ## What is left
