@@ -29,6 +29,7 @@ Now a path that carries nothing has no timer, a thread that is awake anyway find
 In a profile of real machines, wake-ups and switches were about 12% of a rank's time. The gain there has not been measured by itself.
 
 **TCP's counts are read at most ten times a second** while nothing is being lost. They were 7 or 8 of a host's 55 calls. The first losses after a clean spell are believed up to 0.2 s later.
+On nine such hosts, which shared four busy cores, a host then made 47 calls with strips of 20 KiB and 53 with a wavefield. It had made 53 with raw strips and 56, and the floor 44.
 
 **A raw pointer no longer slows a halo's wait.** On 216 machines a rank's step took 1,190 µs, against 620 to 760 for the last release in a job beside it. The floor shares the benchmark's first job, and calls `halyard_pointer_to`.
 After that [every wait looked at its word each 0.5 ms](waiting.md#stores-that-wake-nobody), which is twenty wake-ups in a slow step. But no program can name a halo's counter. So that wait now makes timed sleeps only once a revoked peer may still run.
@@ -39,7 +40,7 @@ After that [every wait looked at its word each 0.5 ms](waiting.md#stores-that-wa
 | With the floor | **575** | 475 |
 | With the floor, now | 454 | 472 |
 
-So where the library and the floor shared a job, earlier runs understate the library. Wake-ups are dearer on real machines, and we take this to be most of their gap, but have not run them again. The waits of collective calls still make timed sleeps.
+So where the library and the floor shared a job, earlier runs understate the library. Wake-ups are dearer on real machines: on 64, one exchange took 851 and 892 µs with no floor in its job, and 1,325 with one. The waits of collective calls still make timed sleeps.
 
 The largest gain for raw strips was [another cipher](which-cipher.md).
 
