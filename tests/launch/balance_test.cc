@@ -301,6 +301,17 @@ TEST(Balancing, ReportsThatDoNotFitTogetherGiveNoWorkload) {
   for (const int64_t cell : {-1, 0, 80}) EXPECT_FALSE(fits([&](HostWork& work) { work.ranks[0].first[0] = cell; }));
 }
 
+TEST(Balancing, RanksThatWorkBySleepingAreNotSlowedByACrowdedMachine) {
+  const auto report = [](float busy, float delay, int64_t first) {
+    return HostWork{
+        .load = {.busy = busy, .cpu = 0.02F, .delay = delay, .foreign = 1, .speed = 1, .cores = 1, .threads = 1},
+        .grid = {.cells = {80, 1, 1}, .dimensions = 1},
+        .ranks = {{busy, 0.02F, delay, {first}}}};
+  };
+  const auto workload = Workload::of({{0, report(1, 0, 0)}, {1, report(0.2F, 0.3F, 40)}}, record::Shape::even(2, 2), 1);
+  EXPECT_EQ(workload.value().machines[1].speed, 1);
+}
+
 void print_row(HostIndex hosts, const Noise& noise) {
   constexpr uint32_t kRuns = 40;
   size_t moves = 0, losers = 0;
