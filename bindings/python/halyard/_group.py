@@ -18,6 +18,7 @@ Reduction = Literal["sum", "wrapping_sum", "min", "max"]
 
 _NULL = ffi.NULL
 _DOES_NOT_FIT = -1
+_new, _DOUBLE = ffi._backend.newp, ffi.typeof("double*")
 _REDUCTIONS = {"sum": lib.HALYARD_SUM, "wrapping_sum": lib.HALYARD_SUM, "min": lib.HALYARD_MIN, "max": lib.HALYARD_MAX}
 _TYPES = {np.dtype(name): getattr(lib, f"HALYARD_{c_name}") for name, c_name in {
     "int32": "INT32", "uint32": "UINT32", "int64": "INT64", "uint64": "UINT64", "float32": "FLOAT", "float64": "DOUBLE",
@@ -107,6 +108,11 @@ class Group:
         A sum of integers that does not fit their dtype, which is int64 for Python's own, raises OverflowError.
         A ``"wrapping_sum"`` wraps around instead, as a checksum needs.
         """
+        if isinstance(mine, float) and out is None and type(op) is str and op in _REDUCTIONS:  # NumPy would double the time
+            word = _new(_DOUBLE, mine)
+            if status := lib.halyard_private_allreduce(self._handle, word, word, 1, lib.HALYARD_DOUBLE, _REDUCTIONS[op], _ONE_FLOAT, _NULL, 0):
+                _fail(status, np.asarray(mine))
+            return word[0]
         try:
             array, given = _value(mine)
             count, datatype, reduction, compared = _reduction(array.dtype, array.shape, op)
@@ -179,5 +185,6 @@ def _output(out: Array | None, shape: tuple[int, ...], dtype: np.dtype[Any]) -> 
     return out, pointer
 
 
+_ONE_FLOAT = _compared(np.dtype(float), (1,))
 world = Group.__new__(Group)
 world._handle = ffi.NULL
