@@ -79,6 +79,7 @@ describe the old one, which commit d20d084 has.
 | [waiting-modes](waiting-modes.md) | Which of the waiting, batching and copying modes earn their place? |
 | [resource-limits](resource-limits.md) | How does a job start under `ulimit`, a CPU quota or Valgrind? |
 | [binding](binding.md) | Why are ranks not pinned? |
+| [flat-round](flat-round.md) | How does a small group on one host make a barrier or a sum in one step? |
 | [small-puts](small-puts.md) | What does an 8-byte put on one host cost? |
 | [cold-caches](cold-caches.md) | What does a step cost once the cache has gone cold? |
 | [nontemporal-stores](nontemporal-stores.md) | When does a copy go round the cache? |
@@ -214,6 +215,7 @@ describe the old one, which commit d20d084 has.
 | [half-may-be-sick](trials/half-may-be-sick.patch) | [a sick holder](bugs/sick-holder-fails-every-save.md) | No: it is for later code |
 | [save-at-a-loops-end](trials/save-at-a-loops-end.patch) | [moves that cost work](bugs/moves-that-cost-work.md) | No: it is for later code |
 | [unseen-claims-stand](trials/unseen-claims-stand.patch) | [a second job](bugs/second-job-that-sees-no-lock.md) | No: it is for later code |
+| [short-put-apart](trials/short-put-apart.patch) | [small-puts](small-puts.md) | No: it is for later code |
 | [ring-that-copies](trials/ring-that-copies.patch) | [slow-calls](slow-calls.md) | Yes |
 | [solver-timing](trials/solver-timing.patch), [stencil-variants](trials/stencil-variants.patch) | [seismic-kernel](seismic-kernel.md) | Yes |
 | [three-axes](trials/three-axes.patch) | [save-cost](save-cost.md) | Yes |

@@ -42,3 +42,21 @@ On an idle machine it made **35.9 million a second** (20.9 to 45.4, 12 runs), an
 - The gate could do without its last locked instruction if the owner called `membarrier` on closing it. That was not built: every
   rank that leaves a job would then interrupt every core, once for each of its neighbours, and fencing would rest on a call that
   containers may forbid.
+
+## What later fixes took, and how much came back
+
+By 0.2 the rate was 0.74 to 1.04 of the best peer's. Two fixes had added to every put. On a busy Zen 5:
+
+| | What it added | ns |
+|---|---|--:|
+| [No call succeeds after the lease](bugs/direct-calls-after-the-lease.md), even [after a sleep](bugs/pause-that-stops-the-clock.md) | The precise clock, and two coarse ones | 31 + 2 × 7 |
+| Threads lose no event of the trace, and mix none | Two locked instructions | 2 × 7 |
+
+Both promises stand.
+
+- **The lease is judged by the processor's ticks between looks at the clocks.** A thread that found 1 ms of it left trusts that for 65,536 ticks, unless the detector changes the lease. A pause that moves the kernel's clock moves the
+  ticks, since this is done only where that clock is made from them. Elsewhere, as with `kvm-clock` or on Arm, every call reads the clocks as before. Reading the ticks takes 13 ns. It needs no fence, because a pause is an interrupt, and falls between two instructions.
+- **The first thread that records an event uses plain stores, until a second one does.** The second says so, sleeps once for 100 µs, and waits until the first is outside. `membarrier` would be exact, but takes milliseconds, and only the trace rests on this.
+
+By callgrind, a put with a signal through OpenSHMEM had 520 instructions, and has 464. Of its time, the two locked instructions that remain take 26%, and the ticks 13%. The rest is spread evenly over checks, the page and the route.
+A copy of the code for short puts within the heap, from which the compiler could drop the other cases, had 445, and was not kept (`trials/short-put-apart.patch`).
