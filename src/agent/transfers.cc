@@ -152,7 +152,10 @@ void Transfers::put(Context& context, Rank rank, Address target, ByteView source
   core_.recorder.note_put(rank, target, source.size(), word_of(signal));
   context.touch(rank);
   LocalPeer* peer = routes_.route(context, rank, target, word_of(signal));
-  if (!peer) return put_as_frames(context, rank, target, source, signal, buffer);
+  if (!peer) {
+    const Signal copy = signal ? *signal : Signal();  // so that a direct put's can stay in registers
+    return put_as_frames(context, rank, target, source, signal ? &copy : nullptr, buffer);
+  }
   std::byte* to = locate_for_writing(*peer, target, source.size());
   std::byte* word = signal ? locate_for_writing(*peer, signal->word, 8) : nullptr;
   write_directly(*peer, source.size(), signal, [&] {

@@ -126,7 +126,19 @@ void put_bytes(Agent& agent, halyard_context context, void* target, const void* 
   });
 }
 
-// Function calls are much of a small put's cost, so `flatten` inlines everything that is not marked noinline.
+[[gnu::noinline, gnu::flatten]] void in_general(const auto put) { put(); }
+
+// Function calls are much of a small put's cost, so `flatten` inlines everything that is not marked noinline. A short
+// put to another rank's heap gets a copy of the code to itself, from which the compiler drops all other cases.
+void put_quickly(const Agent& agent, const void* target, size_t bytes, const uint64_t* word, int rank,
+                 const auto& put) {
+  const Regions& regions = agent.regions();
+  if (bytes - 1 < thresholds::kLeastStringMoveBytes && regions.heap_holds(target, bytes) &&
+      regions.heap_holds(word, 8) && rank != agent.self().rank) [[likely]]
+    return put();
+  in_general(put);
+}
+
 [[gnu::flatten]] halyard_status put(halyard_context context, void* target, const void* source, size_t bytes, int rank,
                                     Buffer buffer) {
   return guarded([&] { put_bytes(process().agent(), context, target, source, bytes, rank, nullptr, buffer); });
@@ -137,9 +149,11 @@ void put_bytes(Agent& agent, halyard_context context, void* target, const void* 
                                            Buffer buffer) {
   return guarded([&] {
     Agent& agent = process().agent();
-    const Signal signal = checked_signal(agent, word, value, op);
-    if (overlaps(target, bytes, word)) fail_overlap(word);
-    put_bytes(agent, context, target, source, bytes, rank, &signal, buffer);
+    put_quickly(agent, target, bytes, word, rank, [=, &agent, &op] {
+      const Signal signal = checked_signal(agent, word, value, op);
+      if (overlaps(target, bytes, word)) fail_overlap(word);
+      put_bytes(agent, context, target, source, bytes, rank, &signal, buffer);
+    });
   });
 }
 

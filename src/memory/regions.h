@@ -40,8 +40,14 @@ class Regions {
     fail_outside(memory, bytes);
   }
 
+  bool heap_holds(const void* memory, size_t bytes) const {
+    return fits(regions_[Address::kHeap], offset_in_heap(memory), bytes);
+  }
+
   // The same for an address that a program gave, which must not be in the arena.
   Address symmetric_address_of(const void* memory, size_t bytes) const {
+    if (heap_holds(memory, bytes)) [[likely]]  // `offset` masks it, which tells the compiler the region
+      return {Address::kHeap, Address(offset_in_heap(memory) + misalignment(regions_[Address::kHeap])).offset()};
     const Address address = address_of(memory, bytes);
     if (address.region() == Address::kArena) fail_outside(memory, bytes);
     return address;
@@ -64,6 +70,9 @@ class Regions {
   }
 
  private:
+  uint64_t offset_in_heap(const void* memory) const {
+    return reinterpret_cast<uintptr_t>(memory) - reinterpret_cast<uintptr_t>(regions_[Address::kHeap].data());
+  }
   [[noreturn]] static void fail_outside(const void* memory, size_t bytes) {
     fail(HALYARD_INVALID_ARGUMENT,
          "the {} bytes at {} are not inside one symmetric region; use halyard_alloc or halyard_register", bytes,
