@@ -215,7 +215,6 @@ describe the old one, which commit d20d084 has.
 | [half-may-be-sick](trials/half-may-be-sick.patch) | [a sick holder](bugs/sick-holder-fails-every-save.md) | No: it is for later code |
 | [save-at-a-loops-end](trials/save-at-a-loops-end.patch) | [moves that cost work](bugs/moves-that-cost-work.md) | No: it is for later code |
 | [unseen-claims-stand](trials/unseen-claims-stand.patch) | [a second job](bugs/second-job-that-sees-no-lock.md) | No: it is for later code |
-| [short-put-apart](trials/short-put-apart.patch) | [small-puts](small-puts.md) | No: it is for later code |
 | [ring-that-copies](trials/ring-that-copies.patch) | [slow-calls](slow-calls.md) | Yes |
 | [solver-timing](trials/solver-timing.patch), [stencil-variants](trials/stencil-variants.patch) | [seismic-kernel](seismic-kernel.md) | Yes |
 | [three-axes](trials/three-axes.patch) | [save-cost](save-cost.md) | Yes |

@@ -29,6 +29,25 @@ We had guessed that 56 lines would lose to 8. They do not, as long as no locked 
 
 In a job on several hosts, only each host's top needs the host's sum, so a flat round there would add messages and save no step. The tree does use the two new calls: a parent answers its children with one fence, and waits for them all at once.
 
+## What it gains
+
+On an idle 32-core EPYC, by `bench/small_calls.c`, old and new in turn. Each is the median of five runs, or of three after the first row.
+
+| µs | A barrier: before | Now | A sum: before | Now |
+|---|--:|--:|--:|--:|
+| 8 ranks | 2.22 | 1.39 | 1.89 | 1.56 |
+| 6 ranks, which had no butterfly | 2.73 | 1.06 | 2.67 | 1.15 |
+| 16 ranks, on the tree | 4.60 | 2.88 | 4.88 | 3.50 |
+| 8 ranks on two cores | 44 (26 to 47) | 27 (22 to 31) | 48 | 23 |
+| 8 ranks over TCP | 46 | 45 | 42 | 44 |
+| 8 in Fortran, the best of five batches | 1.53 | 1.20 | 1.65 | 1.33 |
+| 8 in Python, where a float now bypasses NumPy | 7.2 | 6.3 | 12.4 | 7.6 |
+
+**The aim is missed.** With eight ranks a barrier takes 0.97 (0.83 to 1.11) of the time of Open MPI with UCX, and a sum 1.01 (0.86 to 1.15). The bare round took 0.76 and 0.69 µs in those runs.
+With four ranks on the Zen 5, the library's round was only 0.1 to 0.2 µs above the bare one, and with eight it is 0.6. We have not found why. Prefetching the seven lines for writing gained 3% at most, before the guards or inside them.
+The next thing to try is the line that everyone reads, which was compared only with four. Calls of over 1 KiB, and the making of a group with its seven partners, have not been timed.
+Python's time is the interpreter's, and that of [Ctrl-C](slow-calls.md#the-floors).
+
 ## A mistake
 
 `wait_all` first showed its words on the status page. `halyard why` takes a wait whose first word holds for one that is about to end, so it called a parent late that was waiting for its last child. `inspect.Why` found that.

@@ -59,4 +59,19 @@ Both promises stand.
 - **The first thread that records an event uses plain stores, until a second one does.** The second says so, sleeps once for 100 µs, and waits until the first is outside. `membarrier` would be exact, but takes milliseconds, and only the trace rests on this.
 
 By callgrind, a put with a signal through OpenSHMEM had 520 instructions, and has 464. Of its time, the two locked instructions that remain take 26%, and the ticks 13%. The rest is spread evenly over checks, the page and the route.
-A copy of the code for short puts within the heap, from which the compiler could drop the other cases, had 445, and was not kept (`trials/short-put-apart.patch`).
+So a put of up to 256 bytes with a signal, within the heap, has its own copy of the code, from which the compiler drops the other cases. That has 445. We nearly threw it away for saving only 4% of them, and then timed it.
+
+On an idle 32-core EPYC, by the windows of `bench/ping.c`, seven runs in turn:
+
+| | ns a put: the median, and the range |
+|---|--:|
+| Before | 86 (81 to 100) |
+| The ticks and the plain stores, which were not timed apart | 67 (55 to 70) |
+| **And the copy for short puts** | 55 (49 to 59) |
+| And backing off for 0.8 of the expected time, in place of half; for all of it | 56 (48 to 81); 56 (44 to 79) |
+| And for 0.8, until the counter is 3 short, in place of 8 | 57 (54 to 65) |
+
+By `bench/peers puts` the rate went from 13 million a second to 20 or 21. Open MPI with UCX makes 19 or 10, probably by which cores it gets. So the ratio was 1.16 (0.88 to 1.90) in one series, without the last change, and 2.10 (1.13 to 2.34) in another, with it.
+**Twice the peer's better rate is not met.** That is 26 ns, and on the Zen 5 the ticks and the two locked instructions take 27 by themselves.
+
+From Fortran a put took 124 ns, and takes 69 without the copy for short puts. Its array descriptions are no longer cleared first. From Python it takes 1.5 µs, as before.
