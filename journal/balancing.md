@@ -107,6 +107,8 @@ An even job on four hosts of one crowded machine, with busy loops in spells of 5
 
     bench/balancing.py build/bin --hosts 4 --ranks 2 --spells 5 measured -- --size 160x160x112 --steps 100000
 
+On the same four crowded cores, a host with busy loops got fewer ranks after 48 s. That promised 42% and gave 2%. Dear layers were recut after 33 s, which promised 13% and gave 7%. Each is one run, beside other work that took much of those cores.
+
 ### On real machines
 
 The question was whether their noise is of the kind that loses, and whether it hides a real imbalance. **It hides it.** These are single runs on eight shared machines of two cores, whose pace changed two- to threefold within a minute with nothing changed.
