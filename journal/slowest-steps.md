@@ -10,6 +10,8 @@ One step in a hundred takes over 90 ms at full size. We looked for our part in t
 | Each heartbeat sent four times | 49 | 0.91 ± 0.10 | 84 | 99 |
 | Bare sockets with 20 KiB, beside the same heartbeats | 65 | 1.19 ± 0.29 | 74 | 84 |
 
+The floor's pointers made every wait of this run's job wake each 0.5 ms, which added 450 µs to a rank's step. The two runs without the floor had a p99 of 59 and 74 ms.
+
 Bare sockets have the same p99, and so has the job with no heartbeats. In one run the median machine lost 9% of its time to other tenants, and the worst four 54% to 60%.
 Three more copies of the heartbeats cost about 9%, so we put the heartbeats at 3% or less. A machine sends 150 a second, and its tunnel about twice as many packets for them.
 
