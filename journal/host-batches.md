@@ -9,3 +9,9 @@ Either the gateway sends, so that acknowledgements ride on the batch back, or th
 |---|--:|--:|
 | Four imitated hosts on four cores, 7,600 bytes | 0.87 ± 0.04 | 0.87 ± 0.05 |
 | Their packets | 0.49 | 0.59 |
+| 64 crowded two-core machines, 5,600 bytes, 38 rounds | 0.92 ± 0.14 | 0.85 ± 0.13 |
+| Their packets | 0.43 | 0.75 |
+| Their processor time for a rank | 1.9 | 1.1 |
+
+**Direct strips stay.** Batches sent far fewer packets, and were no faster. We think that is because a batch waits for the slowest of its ranks, and then for the gateway to run.
+We did not trace the sending gateway's processor time. It waits on several words at once, so a cheaper wait might bring it level.

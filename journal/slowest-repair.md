@@ -57,6 +57,17 @@ There, in turns with the old build, 27 hosts made 0.98 ± 0.03 of its rate with 
 
 A probe in place of the copy measured the same on one machine, but takes a round trip longer. A small packet behind each strip, or each strip sent twice, would double the packets, and were not built.
 
+## The result
+
+These were 64 other machines, as crowded, at about 60 steps a second. **The aim of 0.85 was for quiet machines, and we had none.**
+
+| At 0.1% loss | Ratio | Packets | A rank's µs |
+|---|--:|--:|--:|
+| Lossy over clean, by the filter: 56 rounds | 1.07 ± 0.12 | 84; 91 | 863; 874 |
+| New over old, by the network's own loss: 45 rounds | 1.05 ± 0.17 | 99; 122 | 847; 945 |
+
+So the loss no longer shows, and a fifth of the packets and a tenth of the processor time are saved. A gain in steps is not proved. Both kinds of loss drew the same retransmissions, 0.03 for a machine's step.
+
 ## Wrong guesses
 
 - That the time went in repairs. On crowded machines a repair is lost among the stalls.
