@@ -109,6 +109,12 @@ An even job on four hosts of one crowded machine, with busy loops in spells of 5
 
 On the same four crowded cores, a host with busy loops got fewer ranks after 48 s. That promised 42% and gave 2%. Dear layers were recut after 33 s, which promised 13% and gave 7%. Each is one run, beside other work that took much of those cores.
 
+**On an idle machine of 32 cores, two single runs made no move, and we do not know why.** One had a slow host among eight, for 62 s. The other had layers that cost 4, for 36 s. We have not measured what other cuts
+would have gained there. So the gains above 20% are only the simulator's, but for the one below. Look into this first:
+
+    bench/balancing.py build/bin --cores 2 --ranks 4 --slow measured -- --size 336x336x144 --steps 9500
+    bench/balancing.py build/bin --cores 2 measured hand=14,16,18,20 -- --size 192x200x200 --blocks 8x1x1 --sponge-cost 4 --steps 3000
+
 ### On real machines
 
 The question was whether their noise is of the kind that loses, and whether it hides a real imbalance. **It hides it.** These are single runs on eight shared machines of two cores, whose pace changed two- to threefold within a minute with nothing changed.
