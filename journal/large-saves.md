@@ -52,8 +52,9 @@ That is all of the gain in memory. A field that starts from zeros pays for its g
 Any restart reads the whole part, so that stays. Direct writes were not built. The file system's own work is now about a fifth of the launchers' time, and they would need a queue, and a second path for file systems that refuse them.
 Direct writes of as many bytes took 3.7 and 6.0 s at a busier time, so we could not tell how near the disk's limit this is.
 
-**Python's fields were never compressed.** We found that only when a test of the trimming failed. Python adds plain arrays and marks them as fields, and only a grid's own fields had a codec. Marked arrays now have one, unless they are tracked or follow a pointer.
-A compressed part therefore begins with the list of what is coded. A restart that marks other arrays expands it first.
+**Python's fields were never compressed.** We found that only when a test of the trimming failed. Python adds plain arrays and marks them as fields, and only a grid's own fields had a codec. [A trial](trials/compress-marked-arrays.patch) gave marked arrays one, and began each compressed part with the list of what is coded.
+That was taken out again, since compressed parts of formats 3 and 4 no longer resumed: their list follows the plain entries, and an upgrade cannot rewrite a part of which each disk has only a shard.
+The list must stay where it is, so the layout must say which marked entries are coded. That is not built.
 
 ## Together
 

@@ -87,7 +87,8 @@ def state_at(step):
 def snapshots():
     links = [f"/proc/self/fd/{each}" for each in os.listdir("/proc/self/fd")]
     return sum(os.stat(each).st_blocks for each in links if "halyard-checkpoint" in os.path.realpath(each)) >> 11
-checkpoint = halyard.Checkpoint(dict(u=u, v=v), interval_steps=10**6)
+checkpoint = halyard.Checkpoint({}, interval_steps=10**6)
+assert halyard._library.lib.halyard_checkpoint_add_grid(checkpoint._handle, grid._handle) == 0
 def work(first):
     assert first == 0 or (u == state_at(first - 1)).all() and (v == -u).all()
     for step in range(first, len(planes)):

@@ -1,8 +1,5 @@
 #include "checkpoint/state/field_codec.h"
 
-#include <map>
-#include <set>
-
 #include "base/error.h"
 #include "checkpoint/session/thresholds.h"
 #include "codec/codec.h"
@@ -20,26 +17,17 @@ void for_each_piece(std::span<const ByteSpan> runs, size_t offset, ByteSpan stri
   }
 }
 
-void take_front(ByteView& state, ByteSpan to) {
-  if (state.size() < to.size()) fail(HALYARD_MISMATCH, "the checkpoint is shorter than the state");
-  copy_bytes(state.first(to.size()), to);
-  state = state.subspan(to.size());
-}
-
 }  // namespace
 
 // In a field of two dimensions, or a thin one, rows serve as planes.
 std::optional<FieldCodec> FieldCodec::of(const archive::Entry& entry) {
-  const std::vector<archive::Section> sections = entry.described();
-  if (sections.size() != 1 || sections[0].kind != archive::Section::Kind::kField || sections[0].bytes != entry.bytes ||
-      entry.bytes == 0 || entry.follows_pointer)
-    return std::nullopt;
-  const archive::FieldShape& shape = sections[0].shape;
+  if (!entry.field || entry.bytes == 0) return std::nullopt;
   FieldCodec field;
-  field.element_ = element_of(static_cast<halyard_field_type>(shape.type));
+  field.element_ = element_of(static_cast<halyard_field_type>(entry.field->type));
   field.bytes_ = entry.bytes;
   size_t planes = 1;
-  for (int each = 2; each >= 0 && planes < kFewestCodedPlanes; --each) planes *= shape.extent.at(shape.axes.at(each));
+  for (int each = 2; each >= 0 && planes < kFewestCodedPlanes; --each)
+    planes *= entry.field->extent.at(entry.field->axes.at(each));
   field.plane_bytes_ = entry.bytes / planes;
   const bool gains = planes >= kFewestCodedPlanes && field.plane_bytes_ >= kSmallestCodedPlane;
   return gains && field.element_ != Element::kOpaque ? std::optional(field) : std::nullopt;
@@ -87,34 +75,25 @@ void FieldCodec::decode(std::span<const ByteSpan> runs, ByteView& coded, Functio
   });
 }
 
-size_t put_coded_order(std::span<const uint32_t> order, ByteSpan state) {
-  const auto count = static_cast<uint32_t>(order.size());
-  copy_bytes(bytes_of(count), state);
-  copy_bytes(std::as_bytes(order), state.subspan(sizeof count));
-  return sizeof count + order.size_bytes();
-}
-
-std::vector<uint32_t> take_coded_order(ByteView& state) {
-  uint32_t count = 0;
-  take_front(state, writable_bytes_of(count));
-  std::vector<uint32_t> order(std::min<size_t>(count, state.size()));
-  take_front(state, std::as_writable_bytes(std::span(order)));
-  return order;
-}
-
+// The other entries come first, then the order of the coded ones, and then those.
 void expand_state(const archive::Layout& layout, ByteView state, ByteSpan whole, FunctionRef<void()> check) {
-  const std::vector<uint32_t> order = take_coded_order(state);
-  const std::set<uint32_t> listed(order.begin(), order.end());
+  const auto take = [&](ByteSpan to) {
+    if (state.size() < to.size()) fail(HALYARD_MISMATCH, "the checkpoint is shorter than the state");
+    copy_bytes(state.first(to.size()), to);
+    state = state.subspan(to.size());
+  };
   std::map<uint32_t, std::pair<FieldCodec, ByteSpan>> coded;
   ByteSpan rest = whole;
   for (uint32_t index = 0; const archive::Entry& entry : layout.entries()) {
     const ByteSpan place = std::exchange(rest, rest.subspan(entry.bytes)).first(entry.bytes);
-    if (const std::optional<FieldCodec> codec = listed.contains(index) ? FieldCodec::of(entry) : std::nullopt)
+    if (const std::optional<FieldCodec> codec = FieldCodec::of(entry))
       coded.try_emplace(index, *codec, place);
     else
-      take_front(state, place);
+      take(place);
     ++index;
   }
+  std::vector<uint32_t> order(coded.size());
+  take(std::as_writable_bytes(std::span(order)));
   for (const uint32_t index : order) {
     const auto field = coded.extract(index);
     if (!field) fail(HALYARD_MISMATCH, "the checkpoint has other fields compressed");

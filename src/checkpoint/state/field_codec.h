@@ -10,7 +10,7 @@ namespace halyard::checkpoint {
 
 class FieldCodec {
  public:
-  // Nothing unless the entry is a field, or is marked as one, with enough floats or doubles to gain.
+  // Nothing unless the entry is a field with enough floats or doubles to gain.
   static std::optional<FieldCodec> of(const archive::Entry& entry);
 
   // `runs` are the field's memory, in pieces of one size. These two take what they use off the front of their second
@@ -18,8 +18,6 @@ class FieldCodec {
   bool encode(std::span<const ByteSpan> runs, ByteSpan& room, FunctionRef<void()> check) const;
   // Throws unless `coded` begins with what `encode` has made of such a field.
   void decode(std::span<const ByteSpan> runs, ByteView& coded, FunctionRef<void()> check) const;
-
-  bool operator==(const FieldCodec&) const = default;
 
  private:
   // A *column* is the same stretch of each plane's bytes, and is one stream to the codec.
@@ -29,11 +27,6 @@ class FieldCodec {
   size_t bytes_ = 0;
   size_t plane_bytes_ = 0;
 };
-
-// A compressed state begins with the indices of the entries that are coded. The others follow, and then those, in that
-// order. The first of these two returns the bytes that it has written. The second throws if `state` is too short.
-size_t put_coded_order(std::span<const uint32_t> order, ByteSpan state);
-std::vector<uint32_t> take_coded_order(ByteView& state);
 
 // Writes out to `whole` a state that KeptMemory has compressed, from its layout alone.
 void expand_state(const archive::Layout& layout, ByteView state, ByteSpan whole, FunctionRef<void()> check);

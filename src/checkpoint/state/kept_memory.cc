@@ -10,7 +10,6 @@
 #include "base/digest.h"
 #include "base/error.h"
 #include "base/nontemporal_copy.h"
-#include "base/private_pages.h"
 #include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
@@ -57,16 +56,10 @@ void KeptMemory::add(std::string_view name, std::vector<ByteSpan> spans, std::op
                      bool is_of_other_group) {
   archive::Entry entry{.name = std::string(name), .field = field, .is_of_other_group = is_of_other_group};
   for (const ByteSpan span : spans) entry.bytes += span.size();
+  const std::optional<FieldCodec> codec = FieldCodec::of(entry);
   const auto place = std::ranges::find_if(kept_, &Kept::pointer);
-  choose_codec(*kept_.insert(place, {.entry = std::move(entry), .spans = std::move(spans)}));
-}
-
-// Copying only the changes of a tracked entry costs less than compressing it.
-void KeptMemory::choose_codec(Kept& kept) {
-  const auto index = static_cast<uint32_t>(&kept - kept_.data());
-  kept.codec = kept.tracked ? std::nullopt : FieldCodec::of(kept.entry);
-  std::erase(coded_, index);
-  if (kept.codec) coded_.push_back(index);
+  if (codec) coded_.push_back(place - kept_.begin());
+  kept_.insert(place, {.entry = std::move(entry), .spans = std::move(spans), .codec = codec});
 }
 
 void KeptMemory::add_pointer(std::string_view name, const void* pointer, size_t bytes, Measure measure) {
@@ -89,15 +82,13 @@ KeptMemory::Kept& KeptMemory::named(std::string_view name, const char* verb) {
 }
 
 void KeptMemory::mark(std::string_view name, archive::Section section) {
-  Kept& kept = named(name, "mark");
-  archive::Entry& entry = kept.entry;
+  archive::Entry& entry = named(name, "mark").entry;
   const uint64_t left = unmarked_bytes(entry);
   if (section.kind == archive::Section::Kind::kAlike) section.bytes = left;
   if (section.bytes > left)
     fail(HALYARD_INVALID_ARGUMENT, "the mark is for {} bytes, and '{}' has {} that are not marked yet", section.bytes,
          name, left);
   entry.marks.push_back(std::move(section));
-  choose_codec(kept);
 }
 
 void KeptMemory::require_whole_marks() const {
@@ -144,7 +135,6 @@ void KeptMemory::track(std::string_view name) {
   if (kept.pointer || kept.entry.field || kept.spans.size() != 1)
     fail(HALYARD_INVALID_ARGUMENT, "'{}' cannot be tracked; add it with halyard_checkpoint_add", name);
   kept.tracked.emplace(kept.entry.name, kept.spans[0], generation_);
-  choose_codec(kept);
 }
 
 void KeptMemory::note_change(ByteView range) {
@@ -190,16 +180,17 @@ void KeptMemory::copy_to(ByteSpan state, Generation& its_generation, FunctionRef
   copy_entries(Entries::kAll, state, its_generation, check);
 }
 
-// The store sends only what differs from the same place in the save before. So what is not compressed comes before
-// the fields, and the first of them are those that have not been changing.
+// The store sends only what differs from the same place in the save before. So what is not compressed comes first, then
+// the order of the fields, and then those that have not been changing.
 std::optional<size_t> KeptMemory::compress_to(ByteSpan state, Generation& its_generation, FunctionRef<void()> check,
                                               FunctionRef<void(size_t)> before_strip) {
-  if (coded_.empty()) return std::nullopt;
-  const size_t plain_bytes = bytes_of_entries(Entries::kUncompressed);
-  before_strip(coded_.size() * sizeof coded_[0]);
-  const ByteSpan plain = state.subspan(put_coded_order(coded_, state), plain_bytes);
-  ByteSpan room = state.subspan(plain.data() + plain.size() - state.data());
+  ByteSpan room = state.subspan(bytes_of_entries(Entries::kUncompressed));
+  const ByteView order = std::as_bytes(std::span(coded_));
+  if (order.empty()) return std::nullopt;
   const auto prepare = [&] { check(), before_strip(state.size() - room.size()); };
+  prepare();
+  copy_bytes(order, room);
+  room = room.subspan(order.size());
   for (const uint32_t index : coded_) {
     Kept& kept = kept_[index];
     const std::byte* start = room.data();
@@ -208,7 +199,7 @@ std::optional<size_t> KeptMemory::compress_to(ByteSpan state, Generation& its_ge
     kept.is_unchanged = std::exchange(kept.coded_digest, sum) == sum;
   }
   std::stable_partition(coded_.begin(), coded_.end(), [&](uint32_t index) { return kept_[index].is_unchanged; });
-  copy_entries(Entries::kUncompressed, plain, its_generation, check);
+  copy_entries(Entries::kUncompressed, state, its_generation, check);
   return state.size() - room.size();
 }
 
@@ -222,20 +213,21 @@ void KeptMemory::copy_entries(Entries which, ByteSpan state, Generation& its_gen
   its_generation = generation_++;
 }
 
-ByteView KeptMemory::decompress(ByteView state, FunctionRef<void()> check) {
-  const std::vector<uint32_t> order = take_coded_order(state);
+void KeptMemory::decompress(ByteView state, FunctionRef<void()> check) {
+  std::vector<uint32_t> order(coded_.size());
+  const ByteSpan listed = std::as_writable_bytes(std::span(order));
+  const size_t start = bytes_of_entries(Entries::kUncompressed);
+  if (state.size() <= start + listed.size()) fail(HALYARD_MISMATCH, "the checkpoint is shorter than the state");
+  copy_bytes(state.subspan(start, listed.size()), listed);
   if (!std::ranges::is_permutation(order, coded_)) fail(HALYARD_MISMATCH, "the checkpoint has other fields compressed");
-  const size_t plain_bytes = bytes_of_entries(Entries::kUncompressed);
-  if (state.size() <= plain_bytes) fail(HALYARD_MISMATCH, "the checkpoint is shorter than the state");
   coded_ = order;
-  ByteView rest = state.subspan(plain_bytes);
+  ByteView rest = state.subspan(start + listed.size());
   for (const uint32_t index : coded_) kept_[index].codec.value().decode(kept_[index].spans, rest, check);
-  return state.first(plain_bytes);
 }
 
 void KeptMemory::copy_from(ByteView state, FunctionRef<void()> check) {
   const Entries which = state.size() < bytes_of_entries(Entries::kAll) ? Entries::kUncompressed : Entries::kAll;
-  if (which == Entries::kUncompressed) state = decompress(state, check);
+  if (which == Entries::kUncompressed) decompress(state, check);
   for_each_slice(which, check,
                  [&](ByteSpan slice, size_t at, const Kept&) { std::memcpy(slice.data(), &state[at], slice.size()); });
   std::vector<std::pair<ByteView, size_t>> followed;
@@ -263,24 +255,12 @@ void KeptMemory::copy_from(ByteView state, const archive::Layout& saved, Functio
   HALYARD_ASSERT(unplaced.empty());
   move_entries(there);
   try {
-    PrivatePages expanded;
-    if (state.size() < bytes_of_entries(Entries::kAll) && !has_codecs_of(saved, state)) {
-      expanded = PrivatePages(saved.state_bytes());
-      expand_state(saved, state, expanded.span(), check);
-      state = expanded.span();
-    }
     copy_from(state, check);
   } catch (const std::exception&) {
     move_entries(back);
     throw;
   }
   move_entries(back);
-}
-
-// A restart may mark or track other entries.
-bool KeptMemory::has_codecs_of(const archive::Layout& saved, ByteView compressed) const {
-  const auto is_alike = [&](uint32_t index) { return kept_[index].codec == FieldCodec::of(saved.entries().at(index)); };
-  return std::ranges::is_permutation(take_coded_order(compressed), coded_) && std::ranges::all_of(coded_, is_alike);
 }
 
 void KeptMemory::move_entries(std::span<uint32_t> places) {

@@ -84,12 +84,9 @@ class KeptMemory {
   // Moves each entry to its place. That sorts `places`.
   void move_entries(std::span<uint32_t> places);
   Kept& named(std::string_view name, const char* verb);
-  void choose_codec(Kept& kept);
-  bool has_codecs_of(const archive::Layout& saved, ByteView compressed) const;
   size_t bytes_of_entries(Entries which) const;
   void copy_entries(Entries which, ByteSpan state, Generation& its_generation, FunctionRef<void()> check);
-  // Returns the part of `state` that has the other entries.
-  ByteView decompress(ByteView state, FunctionRef<void()> check);
+  void decompress(ByteView state, FunctionRef<void()> check);
   void for_each_span(Entries which, FunctionRef<void(ByteSpan span, const Kept& kept)> visit) const;
   void for_each_slice(Entries which, FunctionRef<void()> check,
                       FunctionRef<void(ByteSpan slice, size_t offset, const Kept& kept)> visit) const;
