@@ -13,7 +13,7 @@ At depth 6 one end of a strip moves 336 KiB. So 216 ranks move 870 MB of history
 
 | Each change by itself | |
 |---|---|
-| **A checksum in the pass, in place of the CRC** | The CRC takes 5.5 µs without AVX-512 and 1.4 with it. [The new one](../src/codec/checksum-inl.h) costs what the faster CRC does. Paths are sealed now, so it need only show that histories have parted. |
+| A checksum in the pass, in place of the CRC | The CRC takes 5.5 µs without AVX-512 and 1.4 with it. [The new one](trials/checksum-in-the-pass.patch) costs what the faster CRC does, and is in the figures below. It was taken out again: checkpoints store coded strips, so those of formats 3 and 4 no longer resumed. Only the wire may have it. |
 | No checksum at all (only a bound) | 1,669 µs a step against 1,700, with 216 ranks |
 | Keeping no original (unsafe: only a bound) | 1,650 µs. Without it a parted history would end the job, so it stays. |
 | At most four strips of history | 1,513 µs, and 0.60 ±0.13 of the raw rate, against 0.46 ±0.21. It would meet the aim by sending a fifth more bytes, which is the wrong trade wherever compression is chosen. Not kept. |

@@ -20,6 +20,7 @@
 //  - Each call sets the default rounding, with no flushing of denormals, and then restores the program's settings.
 //  - The history holds zero in place of a huge value, an infinity or a NaN, and weights are bounded. So no prediction
 //    overflows, and none is a NaN, whose bits would differ between processors.
+// Checkpoints store these strips too, so a change here needs a new format of those.
 #pragma once
 
 #include <cstddef>
@@ -51,13 +52,14 @@ enum class Method : uint8_t { kStored = 1, kSingles, kPairs };
 
 struct MessageHeader {
   uint64_t bytes;     // of the whole message
-  uint64_t checksum;  // of the decoded strip and its padding: see checksum-inl.h
+  uint64_t checksum;  // the sum of the CRC-64 of each piece of the decoded strip, times 1, 3, 5 and so on
   uint32_t position;  // strips since the history was last emptied, counted up to a limit and then cyclically
   Method method;
   uint8_t weights;     // how many follow, for this strip and later ones; 0 if they stay as they are
   uint8_t next_depth;  // how many strips the history is to keep after this one
   uint8_t has_flags;   // 0 if none is set
 };
+constexpr size_t kChecksumPieceBytes = 16 * kRoundBytes;
 
 // The history holds each value times kUp, which is exact and keeps slow denormals out of the sums. It holds no value as
 // large as kHuge.

@@ -2,6 +2,8 @@
 // file once for each instruction set.
 #include "codec/kernels.h"
 
+#include <isa-l/crc64.h>
+
 #include <algorithm>
 
 #include "codec/targets.h"
@@ -9,13 +11,20 @@
 #define HWY_TARGET_INCLUDE "codec/kernels.cc"
 #include <hwy/foreach_target.h>  // before highway.h
 
-#include "codec/checksum-inl.h"
 #include "codec/prediction-inl.h"
 #include "codec/rice-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace halyard::codec::HWY_NAMESPACE {
 namespace {
+
+// The checksum's term for the piece that holds `offset`.
+uint64_t checksum_term(ByteView strip, size_t offset) {
+  const size_t index = offset / kChecksumPieceBytes;
+  const ByteView rest = strip.subspan(index * kChecksumPieceBytes);
+  return (2 * index + 1) *
+         crc64_ecma_refl(0, reinterpret_cast<const uint8_t*>(rest.data()), std::min(rest.size(), kChecksumPieceBytes));
+}
 
 // The history's side of a pass. A step is one round, counted in the order of the pass.
 template <typename Real>
@@ -98,7 +107,7 @@ HALYARD_KERNEL std::optional<uint64_t> run(const Pass& pass, Coder& coder, std::
   const size_t rounds = rounds_in(strip.size());
   const Sweep<Real> sweep(pass, rounds);
   std::array<std::byte, kRoundBytes> padded{};
-  Checksum checksum(0);
+  uint64_t checksum = 0;
   for (size_t step = 0; step < rounds; ++step) {
     const size_t round = backwards ? rounds - 1 - step : step;
     const size_t offset = round * kRoundBytes, left = strip.size() - offset;
@@ -107,18 +116,14 @@ HALYARD_KERNEL std::optional<uint64_t> run(const Pass& pass, Coder& coder, std::
     if constexpr (std::is_const_v<Byte>) {
       if (HWY_UNLIKELY(is_padded)) std::memcpy(padded.data(), &strip[offset], left);
     }
-    Byte* const values = is_padded ? padded.data() : &strip[offset];
-    sweep.code_round(coder, step, round, backwards, values);
-    Checksum::Run lines(round);
-    HALYARD_UNROLLED for (size_t v = 0; v < kRoundBytes / Vectors<float>::kSize; ++v) {
-      lines.add(v, Vectors<float>::load(values + v * Vectors<float>::kSize));
-    }
-    checksum.add(lines);
+    sweep.code_round(coder, step, round, backwards, is_padded ? padded.data() : &strip[offset]);
     if constexpr (!std::is_const_v<Byte>) {
       if (HWY_UNLIKELY(is_padded)) std::memcpy(&strip[offset], padded.data(), left);
     }
+    const bool ends_piece = (backwards ? offset : offset + kRoundBytes) % kChecksumPieceBytes == 0;
+    if (HWY_UNLIKELY(ends_piece || step + 1 == rounds)) checksum += checksum_term(strip, offset);
   }
-  return checksum.value();
+  return checksum;
 }
 
 template <typename Real, size_t kJoined>

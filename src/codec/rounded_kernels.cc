@@ -8,7 +8,6 @@
 #define HWY_TARGET_INCLUDE "codec/rounded_kernels.cc"
 #include <hwy/foreach_target.h>  // before highway.h
 
-#include "codec/checksum-inl.h"
 #include "codec/rounded_rice-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -66,11 +65,12 @@ void round(Quantum quantum, ByteView from, ByteSpan to) {
 // strip.
 class RoundedSweep {
  public:
-  HALYARD_KERNEL explicit RoundedSweep(const RoundedPass& pass) : pass_(pass), checksum_(pass.quantum.exponent) {
+  HALYARD_KERNEL explicit RoundedSweep(const RoundedPass& pass) : pass_(pass) {
     // The integers are read as multiples of 2^16.
     for (float& weight : pass_.first_weights) weight *= 0x1p-16F;
     for (float& weight : pass_.second_weights) weight *= 0x1p-16F;
     pass_.own_weight *= 0x1p-16F, pass_.follower_weight *= 0x1p-16F;
+    HALYARD_UNROLLED for (F::Words& sum : sums_) sum = hn::Set(F::kWords, pass.quantum.exponent);
     for (size_t at = 0; at < kBytesAhead; at += kCacheLine) {
       for (size_t age = 0; age < pass.order; ++age) __builtin_prefetch(pass.past[age] + at);
       __builtin_prefetch(pass.present[1 - pass.leader] + at);
@@ -81,12 +81,11 @@ class RoundedSweep {
   template <typename Code>
   HALYARD_KERNEL void take(size_t step, size_t index, const Code& code) {
     const size_t at = step / 2 * kPackedTileBytes;
-    Checksum::Run lines(index);
     HALYARD_UNROLLED for (size_t v = 0; v < PackedTile::kWords; v += kTogether) {
       const auto enter = [&](size_t each, F::Words predicted) HALYARD_LAMBDA {
         const F::Words word = code(v + each, predicted);
         F::store(word, pass_.present[index % 2] + at + (v + each) * F::kSize);
-        lines.add(v + each, word);
+        add_to_checksum(index, v + each, word);
         return word;
       };
       if (index % 2 == pass_.leader)
@@ -94,10 +93,15 @@ class RoundedSweep {
       else
         follow(at + v * F::kSize, enter);
     }
-    checksum_.add(lines);
   }
 
-  HALYARD_KERNEL uint64_t checksum() const { return checksum_.value(); }
+  HALYARD_KERNEL uint64_t checksum() const {
+    std::array<uint32_t, kLineBytes / sizeof(uint32_t)> lanes;
+    HALYARD_UNROLLED for (size_t v = 0; v < F::kInLine; ++v) hn::StoreU(sums_[v], F::kWords, &lanes[v * F::kLanes]);
+    uint64_t result = 0;
+    for (const uint32_t lane : lanes) result = (result + lane) * 0x9e3779b97f4a7c15;
+    return result;
+  }
 
  private:
   static constexpr size_t kBytesAhead = 4 * kPackedTileBytes;
@@ -156,8 +160,17 @@ class RoundedSweep {
     }
   }
 
+  // The two ends go through the strip in opposite orders, so the checksum is a sum. Each term is a bijection of one
+  // word, which differs from place to place.
+  HALYARD_KERNEL void add_to_checksum(size_t index, size_t v, F::Words word) {
+    const F::Words keyed =
+        word ^ hn::Set(F::kWords, static_cast<uint32_t>((2 * index + v / F::kInLine + 1) * 0x9e3779b9));
+    const F::Words stirred = (keyed ^ hn::ShiftRight<16>(keyed)) * all<float, 0x7feb352d>();
+    sums_[v % F::kInLine] = sums_[v % F::kInLine] + (stirred ^ hn::ShiftRight<15>(stirred));
+  }
+
   RoundedPass pass_;
-  Checksum checksum_;
+  F::Words sums_[F::kInLine];
 };
 
 // Residuals wrap around at 16 bits, and are folded so that small ones of either sign are small.

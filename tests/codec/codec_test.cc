@@ -72,7 +72,7 @@ TEST_P(Codec, RegainsItsRatioSoonAfterAJumpInTheData) {
 }
 
 TEST_P(Codec, EveryInstructionSetGivesAndTakesTheSameBytes) {
-  const StreamShape shape{GetParam(), 16 * kRoundBytes + 600};
+  const StreamShape shape{GetParam(), kChecksumPieceBytes + 600};
   const std::vector<InstructionSet> sets = instruction_sets();
   for (const Kind kind : kKinds) {
     std::deque<End<Encoder>> encoders;
