@@ -106,6 +106,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [Waiting tasks whose only disk was lost started afresh in silence](waiting-tasks-start-afresh.md)
 - [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
 - [A job with half of the disks resumed from an old step](one-of-two-disks.md)
+- [A damaged choice gave way to the branch that the user had left](damaged-choice-gave-way.md)
 - [A lost checkpoint was awaited at every restart](lost-checkpoint-is-awaited.md)
 - [Stale local disks won over a further shared directory, and the reverse](stale-disks-beside-a-directory.md)
 - [A host that was dead at the launch stopped the start, with a spare free](../missing-hosts.md)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/rejection.h"
 #include "archive/sealed_block.h"
 #include "base/assert.h"
 
@@ -66,8 +67,14 @@ uint64_t History::highest_choice() const {
 
 const Held* History::best(const Wish& wish, const std::optional<Rival>& rival) const {
   const bool wants_copy = rival && !rival->is_whole && has_copy_of(rival->label);
-  const auto first = rival && !wants_copy ? std::optional(rival->label) : std::nullopt;
-  return Selection(held_, first, [](const Held& each) { return each.standing == kUsable; }).preferred(wish);
+  auto first = rival && !wants_copy ? std::optional(rival->label) : std::nullopt;
+  const Selection known(held_, first,
+                        [](const Held& each) { return each.standing == kUsable || each.standing == kDamaged; });
+  if (first && is_rejected(*first, known.labels, wish)) first.reset();
+  const auto is_wanted = [&](const Held& each) {
+    return each.standing == kUsable && !is_rejected(*each.label, known.labels, wish);
+  };
+  return Selection(held_, first, is_wanted).preferred(wish);
 }
 
 bool History::has_copy_of(const Label& label) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/rejection.h"
 #include "base/assert.h"
 #include "base/error.h"
 
@@ -20,7 +21,7 @@ class Resumer {
   std::optional<Resumption> run() && {
     if (!find()) return std::nullopt;
     if (result_.label)
-      warn_of_damage(*result_.label), warn_of_branches(*result_.label);
+      refuse_if_rejected(*result_.label), warn_of_damage(*result_.label), warn_of_branches(*result_.label);
     else
       explain_absence();
     begin_timeline();
@@ -31,6 +32,8 @@ class Resumer {
   void take_offer(const Offer& offer);
   bool find();
   bool read_directory(const std::optional<Rival>& rival);
+  std::vector<Label> committed() const;
+  void refuse_if_rejected(const Label& chosen) const;
   void explain_absence();
   void warn_of_damage(const Label& chosen);
   void warn_of_branches(const Label& chosen);
@@ -74,6 +77,26 @@ bool Resumer::find() {
   if (!read_directory(is_whole ? std::optional(Rival{*offer_.label}) : std::nullopt) && is_whole)
     result_.label = offer_.label;
   return true;
+}
+
+// The labels of this command's checkpoints in both places, whole or not.
+std::vector<Label> Resumer::committed() const {
+  std::vector<Label> labels;
+  for (const Held& each : history_.held())
+    if (each.label && (each.standing == Held::Standing::kUsable || each.standing == Held::Standing::kDamaged))
+      labels.push_back(*each.label);
+  for (const std::optional<Label>& each : {offer_.label, offer_.passed_over})
+    if (each) labels.push_back(*each);
+  return labels;
+}
+
+// Each place leaves out what it knows to be rejected, but the choice may be known only in the other.
+void Resumer::refuse_if_rejected(const Label& chosen) const {
+  if (is_rejected(chosen, committed(), wish_))
+    fail(HALYARD_MISMATCH,
+         "the branch of '{}' that --resume-step has chosen is missing or damaged, and step {} is of one that it has "
+         "left; put the files back, or choose again with --resume-step",
+         quest_.name, chosen.step);
 }
 
 // A chosen step that is missing gives no HALYARD_NO_CHECKPOINT, after which a program may well start afresh.
@@ -141,6 +164,10 @@ void Resumer::begin_timeline() {
   result_.timeline =
       label ? Timeline::after(*label, wish_.job, quest_.timeline) : Timeline::afresh(wish_.job, quest_.timeline);
   result_.timeline.follow_choice(wish_.least_choice, kStepOfAnotherObject);
+  // Work that takes the place of a damaged choice carries that choice on, or it would count as rejected.
+  for (const Label& each : committed())
+    if (!wish_.has_step && (label ? is_ancestor(*label, each) : result_.loss.has_value()))
+      result_.timeline.follow_choice(each.choice, each.chosen_step);
   if (!label) return;
   result_.continues_offer = offer_.label && (offer_.label->point == label->point || is_ancestor(*offer_.label, *label));
   const bool is_choice = wish_.has_step && label->job != wish_.job && label->step == wish_.step;

@@ -1,11 +1,20 @@
 """The user goes back to an older checkpoint with --resume-step, and every later restart and job stays on that branch."""
 import unittest
+from collections.abc import Iterable
+from pathlib import Path
 
 import later_jobs_test
 from cases import Case
 from faults_test import LONGEST
 from jobs import Test, halyard
 from local_disks_test import OnLocalDisks
+
+
+def damage(parts: Iterable[Path]) -> None:
+    for path in parts:
+        with open(path, "r+b") as file:
+            file.seek(5000)
+            file.write(b"damage")
 
 
 class Scenarios:
@@ -63,11 +72,23 @@ class Scenarios:
         self.assertIn("does not name 'group-0'", self.said)
         self.assertEqual(self.resumes_at("other:7,group-0:100", steps=105), 100)
 
+    def test_a_damaged_choice_gives_way_to_its_ancestor_whose_work_carries_it_on(self) -> None:
+        earlier = {path.name for path in self.folder.rglob("*.part")}
+        self.resumes_at(100, steps=105)
+        damage(path for path in self.folder.rglob("*.part") if path.name not in earlier)
+        self.assertEqual(self.resumes_at(steps=135), 100)
+        self.assertEqual(self.resumes_at(steps=135), 130)
+
+    def test_a_damaged_branch_does_not_give_way_to_the_one_that_was_left(self) -> None:
+        self.resumes_at(100, steps=135)
+        damage(self.folder.rglob("*step-1[0-3]0*.part"))
+        job = self.start_job(steps=300)
+        job.await_exit(LONGEST, success=False)
+        self.assertRegex(str(job.events("error")), "damaged")
+        self.assertEqual(self.resumes_at(200, steps=205), 200)
+
     def test_a_damaged_one_is_not_replaced_by_another(self) -> None:
-        for path in self.folder.rglob("*step-100*.part"):
-            with open(path, "r+b") as file:
-                file.seek(5000)
-                file.write(b"damage")
+        damage(self.folder.rglob("*step-100*.part"))
         job = self.start_job(100, start_again=1, steps=300)
         job.await_exit(LONGEST, success=False)
         self.assertRegex(str(job.events("error")), "asks for step 100 .* damaged")

@@ -146,6 +146,10 @@ class ChosenSteps(Test):
         self.remove("--step", 90, "--name", "steps.step-1", "--yes")
         self.assertEqual([path.parent.name for path in self.folder.rglob("*-step-90.manifest")], ["steps.step-0.checkpoints"])
 
+    def test_a_step_with_a_leading_zero_is_decimal(self) -> None:
+        self.work(STOP=25)
+        self.assertIn("would remove step 20 ", self.remove("--step", "020"))
+
     def test_the_users_own_files_stay(self) -> None:
         self.work(STOP=25)
         own = self.folder / "work/saved/steps.step-1.checkpoints/notes-on-step-20.txt"

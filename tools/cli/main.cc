@@ -23,6 +23,18 @@ std::string explain(const CLI::App* command, const CLI::Error& error) {
                      halyard::suggestion(words.front(), choices));
 }
 
+// CLI11 would read a number with a leading zero as octal.
+void read_integers_as_decimal(CLI::App& command) {
+  const auto drop_zeros = [](std::string text) {
+    while (text.size() > 1 && text[0] == '0' && text[1] >= '0' && text[1] <= '9') text.erase(0, 1);
+    return text;
+  };
+  for (CLI::Option* option : command.get_options())
+    if (const std::string type = option->get_type_name(); type.starts_with("INT") || type.starts_with("UINT"))
+      option->transform(drop_zeros);
+  for (CLI::App* each : command.get_subcommands(nullptr)) read_integers_as_decimal(*each);
+}
+
 // A thread that cannot start gives EAGAIN.
 std::string describe_failure(const std::exception& error) {
   const auto* of_system = dynamic_cast<const std::system_error*>(&error);
@@ -55,6 +67,7 @@ int main(int argc, char** argv) {
   halyard::add_inspect_commands(app, exit_status);
   halyard::add_info_command(app);
   halyard::add_help_commands(app);
+  read_integers_as_decimal(app);
   halyard::respell_np(app, {argv, argv + argc});
 
   try {

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "archive/rejection.h"
 #include "path/socket_address.h"
 
 namespace halyard::launcher::record {
@@ -175,8 +176,12 @@ std::vector<const Candidate*> by_the_rule(const std::vector<Candidate>& candidat
   std::vector<archive::Label> labels;
   labels.reserve(candidates.size());
   for (const Candidate& each : candidates) labels.push_back(each.checkpoint.label);
+  std::vector<archive::Label> committed;
+  for (const Candidate& each : candidates)
+    if (each.disks) committed.push_back(each.checkpoint.label);
   std::vector<const Candidate*> order;
-  for (const size_t each : choose(labels, wish)) order.push_back(&candidates[each]);
+  for (const size_t each : choose(labels, wish))
+    if (!is_rejected(labels[each], committed, wish)) order.push_back(&candidates[each]);
   return order;
 }
 
