@@ -135,6 +135,8 @@ void DeclaredInputs::note(const std::string& path) {
 
 DeclaredInputs::Vote DeclaredInputs::begin_to_read(const Session& session) {
   const Settings& settings = session.agent().settings();
+  // Another member may still be making a trusted input.
+  if (settings.trust_inputs && known_ < inputs_.size()) return {.needs_others = 1};
   const OwnWork work(session);
   if (!read_alone(std::span(inputs_).subspan(known_), settings).empty()) return {.needs_others = 1};
   return {.lists = check_what_was_read(settings)};

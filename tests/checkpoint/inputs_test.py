@@ -165,6 +165,24 @@ class InputsOfTheSetUp(InputTest):
         job = self.start_and(lambda: self.set("made", "1"), DECLARE="['data/made']", HALYARD_TRUST_INPUTS="on")
         self.assertEqual(self.lines(job)[-1], "result 12")
 
+    def test_a_trusted_one_is_read_only_once_every_member_has_come_to_the_loop(self) -> None:
+        self.write("""
+            import os, time
+            halyard.init(resilient=True)
+            open("data/made", "a").close()
+            checkpoint = halyard.Checkpoint(dict())
+            checkpoint.add_input("data/made")
+            halyard.world.barrier()
+            if halyard.rank() == 0:
+                os.remove("data/made")
+            halyard.world.barrier()
+            if halyard.rank() == 0:
+                time.sleep(0.5)
+                open("data/made", "w").close()
+            checkpoint.run(int)
+            say("done")""")
+        self.assertEqual(self.lines(self.start(ranks=2, HALYARD_TRUST_INPUTS="on")), ["done"])
+
     def test_a_wrapper_may_make_one_before_the_program(self) -> None:
         (self.folder / "begin").touch()
         job = self.start("-c", f"echo 2 >data/gain && exec {PYTHON} main.py", program="sh", ranks=1, options="--input data/gain")
