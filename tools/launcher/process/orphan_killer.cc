@@ -36,7 +36,8 @@ class OrphanKiller::Guard {
     const Fd launcher(STDIN_FILENO);
     while (take_gift(launcher)) await_socket(launcher.get(), POLLIN, enforce_kill_deadlines());
     tree_.forget();
-    for (size_t slot = 0; slot < slots_.size(); ++slot) end(slot);
+    for (size_t slot = 0; slot < slots_.size(); ++slot) kill_at_once(slot);
+    for (size_t slot = 0; slot < slots_.size(); ++slot) kill_family(slot);
     _exit(0);
   }
 
@@ -64,15 +65,18 @@ class OrphanKiller::Guard {
     const Time late = now() - kGuardsHeadStart;
     Time next = late + kGuardsLongestSleep;
     tree_.forget();
+    std::vector<size_t> overdue;
     for (size_t slot = 0; slot < slots_.size(); ++slot) {
       const Time earliest = slots_[slot].unwatched;
       if (earliest == Time{}) break;  // no later slot has been used either
       next = std::min(next, earliest > late ? earliest : late + kGuardsLook);
       if (!is_overdue(slot, late)) continue;
       slots_[slot].is_killed = true;
-      end(slot);
-      slots_[slot].unwatched = kNever;
+      kill_at_once(slot);
+      overdue.push_back(slot);
     }
+    // The search for their other processes is slow, so no rank waits for it.
+    for (const size_t slot : overdue) kill_family(slot), slots_[slot].unwatched = kNever;
     return next + kGuardsHeadStart;
   }
 
@@ -93,8 +97,12 @@ class OrphanKiller::Guard {
     return late - kUnleasedAfterFinalize >= held.finalized_at;
   }
 
-  void end(size_t slot) {
+  void kill_family(size_t slot) {
     if (const pid_t group = slots_[slot].group; group > 0) tree_.signal({group, slots_[slot].mark}, SIGKILL);
+  }
+
+  void kill_at_once(size_t slot) {
+    if (const pid_t group = slots_[slot].group; group > 0) kill(-group, SIGKILL);
     if (const auto held = held_.find(slot); held != held_.end() && held->second.member)
       syscall(SYS_pidfd_send_signal, held->second.member.get(), SIGKILL, nullptr, 0);
   }
