@@ -58,6 +58,7 @@ void Group::begin(Job& job, Kind kind, Duration spread) {
   request_.has_fallback = has_fallback;
   if (kind == Kind::kSave) request_.label = archive::PackedLabel::of(next_label(job));
   request_.wish = {.job = job.record().job, .has_step = chosen_step.has_value(), .step = chosen_step.value_or(0)};
+  if (kind == Kind::kSave) sizes_saved_.emplace(step, ranks_.size());
   has_agreed_ = false;
   outcomes_.clear();
   calls_.resize(ranks_.size());
@@ -75,6 +76,7 @@ bool Group::advance(Job& job) {
     if (!call.ticket || !*call.ticket || std::exchange(call.judged, true)) continue;
     if (Reply& reply = **call.ticket; reply.found == Found::kOfOtherRanks) {
       EXPECT_GE(rank, static_cast<Rank>(reply.members));
+      EXPECT_TRUE(sizes_saved_.contains({reply.step, reply.members})) << "no save of that step had so many members";
       reply.found = Found::kPart, reply.part = state_of(rank, reply.step);  // as a recut would give it
     }
     judge(job, rank, **call.ticket);

@@ -83,6 +83,7 @@ class Group {
   bool has_agreed_ = false;      // on the outcome of the present call
   std::set<uint64_t> outcomes_;  // of the present call, of which there must be only one
   std::set<std::pair<Incarnation, uint64_t>> failed_;
+  std::set<std::pair<uint64_t, size_t>> sizes_saved_;  // each save's step and members
 };
 
 }  // namespace halyard::launcher::store
