@@ -431,6 +431,9 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A program whose members could never meet at a save got only warnings](symmetric-state-never-saved.md)
 - [A job that restarted lost its directory to a second job, or to a removal](claim-between-incarnations.md)
 - [The first rule for commands took too much for the same, and too much for another](folders-and-copies-of-a-command.md)
+- [Only one of two equal grids was cut anew](one-of-two-grids-recut.md)
+- [A resized job was kept out of its own directory](resized-job-and-its-directory.md)
+- [A lone rank with a file cannot grow, and cuts for no grid pass](left-in-resizing.md) (open)
 - [An inner loop restored the state of another loop's](inner-loop-of-another-loop.md)
 - [Ranks restored each other's blocks, or refused their own](blocks-dealt-by-other-hosts.md)
 - [Padding was dropped by a resumption on other ranks](padding-dropped-by-a-recut.md)

@@ -122,7 +122,8 @@ class SharedDirectory::Protocol {
   void remove_unwanted_parts();
 
   const Options options_;
-  const uint64_t holder_ = mix(options_.job, digest(std::as_bytes(std::span(options_.owner.ranks))));
+  const uint64_t holder_ =
+      mix(options_.job, options_.is_whole_job ? 0 : digest(std::as_bytes(std::span(options_.owner.ranks))));
   Rounds rounds_;
   GatedFolder manifests_{object_folder(options_.directory, options_.name)};  // only member 0 enters it
   GatedFolder parts_{member_folder(object(), options_.member)};

@@ -49,7 +49,8 @@ class SharedDirectory {
     bool was_used = false;
     // But it is if member 0 had it on this mount, and the path still leads there: it has then been removed.
     uint64_t last_mount = 0;
-    bool may_resize = false;  // the name means the same work to a group of another size
+    bool may_resize = false;    // the name means the same work to a group of another size
+    bool is_whole_job = false;  // so it is the same group after the job has been resized
     CommandIdentity command{};
     bool is_same_work = false;  // as that of any command whose files it finds
     uint64_t outer = 0;         // as in Manifest

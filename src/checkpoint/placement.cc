@@ -18,11 +18,19 @@ std::vector<HostIndex> hosts_among(std::span<const HostIndex> homes, std::span<c
   return hosts;
 }
 
-bool suit(const GridCuts& axes, const halyard_grid_options& options) {
+bool are_meant_for(const GridCuts& axes, const halyard_grid_options& options) {
   if (std::ssize(axes) != options.dimensions || options.members) return false;
   for (int axis = 0; const std::vector<int64_t>& lengths : axes) {
-    if (options.block_cells[axis] || std::reduce(lengths.begin(), lengths.end()) != options.cells[axis] ||
-        (options.blocks[axis] != 0 && options.blocks[axis] != std::ssize(lengths)) ||
+    if (options.block_cells[axis] || std::reduce(lengths.begin(), lengths.end()) != options.cells[axis]) return false;
+    ++axis;
+  }
+  return true;
+}
+
+bool suit(const GridCuts& axes, const halyard_grid_options& options) {
+  if (!are_meant_for(axes, options)) return false;
+  for (int axis = 0; const std::vector<int64_t>& lengths : axes) {
+    if ((options.blocks[axis] != 0 && options.blocks[axis] != std::ssize(lengths)) ||
         (lengths.size() > 1 && std::ranges::min(lengths) < options.min_block_cells))
       return false;
     ++axis;
@@ -35,7 +43,15 @@ bool suit(const GridCuts& axes, const halyard_grid_options& options) {
 halyard_grid_options with_cuts(const Group& group, halyard_grid_options options) {
   const std::vector<GridCuts>& cuts = group.agent().bootstrap().launch().cuts;
   const auto found = std::ranges::find_if(cuts, [&](const GridCuts& axes) { return suit(axes, options); });
-  if (found == cuts.end() || group.members().size() != group.agent().size()) return options;
+  if (group.members().size() != group.agent().size()) return options;
+  if (found == cuts.end()) {
+    // Another grid of these cells may take them, and the program may count on the two having the same blocks.
+    if (std::ranges::any_of(cuts, [&](const GridCuts& axes) { return are_meant_for(axes, options); }))
+      fail(HALYARD_INVALID_ARGUMENT,
+           "the cuts that the job has been given for a grid of these cells go against this grid's blocks or "
+           "min_block_cells; give it other cuts, or give all such grids the same options");
+    return options;
+  }
   for (int axis = 0; const std::vector<int64_t>& lengths : *found) {
     options.blocks[axis] = static_cast<int>(lengths.size());
     options.block_cells[axis++] = lengths.data();

@@ -13,8 +13,8 @@
 
 namespace halyard::checkpoint {
 
-// Gives a grid of the whole job the cuts that the launchers have chosen for it, unless the program's own wishes rule
-// them out.
+// Gives a grid of the whole job the cuts that the launchers have chosen for it, unless it has its own lengths or
+// members. Throws if they go against its other options.
 halyard_grid_options with_cuts(const Group& group, halyard_grid_options options);
 // Tells them what they need to choose such cuts. `options` are the program's own. One thread at a time may call it.
 void show_to_launcher(const Grid& grid, const halyard_grid_options& options);

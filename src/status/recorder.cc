@@ -46,8 +46,10 @@ void Recorder::note_joined(Incarnation incarnation) {
 
 void Recorder::note_grid(GridRecord grid) {
   if (const GridRecord first = page_.grid.load(); first.dimensions > 0) {
-    const bool is_rigid = first.is_rigid || grid.is_rigid || first.cells != grid.cells;
+    const bool is_rigid = first.is_rigid || grid.is_rigid || first.cells != grid.cells || first.blocks != grid.blocks;
+    const int64_t min_block_cells = std::max(first.min_block_cells, grid.min_block_cells);
     grid = first;
+    grid.min_block_cells = min_block_cells;
     grid.is_rigid = is_rigid;
   }
   page_.grid.store(grid);

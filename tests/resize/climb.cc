@@ -4,6 +4,9 @@
 //   climb FOLDER [every=STEPS] [cells=N] [rigid=unmarked|functions|files|places|group|rounded] [refuses=RANKS:HOW]
 //   [rejoin=1]
 //
+// With directory=1 it saves in its folder too. With twin=CELLS it has a second grid, whose blocks are at least so
+// thick.
+//
 // While a file named hold-MOMENT is there, the ranks wait at that moment: init, restore, steps or step.
 #include <fmt/format.h>
 #include <halyard.h>
@@ -87,6 +90,19 @@ class Field {
   std::vector<float> values_;
 };
 
+void make_twin_of(const Field& field, int64_t cells, int64_t thinnest) {
+  halyard_grid_options options{
+      .size = sizeof options, .dimensions = 3, .cells = {cells, cells, cells}, .periodic = {1}};
+  options.min_block_cells = thinnest;
+  halyard_grid twin = nullptr;
+  halyard_block block{};
+  must(halyard_grid_create(HALYARD_WORLD, &options, &twin));
+  must(halyard_grid_block(twin, &block));
+  if (!std::ranges::equal(block.cells, field.block.cells))
+    fmt::print("{} WRONG: its grids are cut differently\n", rank);
+  must(halyard_grid_destroy(twin));
+}
+
 void refuse_size() {
   const std::string& refusal = arguments["refuses"];
   if (!refusal.starts_with(fmt::format("{}:", ranks)) || refusal.ends_with("description") || refusal.ends_with("late"))
@@ -164,10 +180,12 @@ void run() {
   first_size = ranks;
   refuse_size();
   Field field(std::stoi(arguments["cells"]));
+  if (arguments.contains("twin")) make_twin_of(field, std::stoi(arguments["cells"]), std::stoi(arguments["twin"]));
   uint64_t time = 0, step = 0;
   const std::string description = arguments["refuses"].ends_with("description") ? std::to_string(ranks) : "any size";
-  const halyard_checkpoint_options options{
+  halyard_checkpoint_options options{
       .size = sizeof options, .description = description.c_str(), .interval_steps = std::stoull(arguments["every"])};
+  if (arguments.contains("directory")) options.directory = folder.c_str();
   halyard_checkpoint checkpoint = nullptr;
   must(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint));
   must(halyard_checkpoint_add(checkpoint, "time", &time, sizeof time));

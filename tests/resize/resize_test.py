@@ -32,6 +32,28 @@ class ByHand(ResizeTest):
         job.end(3)
         self.assert_no_step_repeated(job)
 
+    def test_a_job_keeps_its_directory_at_another_size_and_keeps_another_job_out(self) -> None:
+        job = self.climb("directory=1", "cells=24", hosts=1, ranks=3)
+        job.await_steps(3)
+        for ranks in 2, 4:
+            self.resize(job, "-n", ranks)
+            job.await_steps(ranks, 110)
+        other = subprocess.run([program("halyard"), "run", "-n", "4", "--", *job.program], text=True, timeout=60,
+                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        self.assertIn("another job or group is using", other.stdout)
+        job.end(4)
+        self.assertNotIn("another job", job.everything_said())
+        self.assert_no_step_repeated(job)
+
+    def test_cuts_that_only_one_of_two_equal_grids_can_take_are_undone(self) -> None:
+        job = self.climb("twin=8", "cells=24", hosts=1, ranks=2)
+        job.await_steps(2)
+        self.assert_refused(job, ["--cuts", "4,20x24x24"], "gone back")
+        self.resize(job, "--cuts", "8,16x24x24")
+        job.await_steps(2)
+        job.end(2)
+        self.assertNotIn("WRONG", job.everything_said())
+
     def test_a_shape_that_cannot_be_is_refused_and_disturbs_nothing(self) -> None:
         job = self.climb()
         job.await_steps(6)

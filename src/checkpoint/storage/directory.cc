@@ -60,6 +60,7 @@ archive::SharedDirectory::Options options_for_files(const Session& session, cons
           .job_hosts = static_cast<int>(session.launch().hosts),
           .was_used = was_used,
           .may_resize = options.is_named || session.is_whole_job(),
+          .is_whole_job = session.is_whole_job(),
           .command = session.stored().command,
           .is_same_work = session.stored().is_same_work,
           .outer = session.stored().outer,
