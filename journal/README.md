@@ -188,7 +188,7 @@ describe the old one, which commit d20d084 has.
 | [breaking-the-launcher](breaking-the-launcher.md) | What did campaigns of real jobs find in the launcher and the store? |
 | [build-time](build-time.md) | Where did 16 CPU-minutes of compiling go? |
 | [quick-ci](quick-ci.md) | Why did CI take 43 minutes on 32 cores? |
-| [left-after-format-5](left-after-format-5.md) | What is open or untested after format 5, declared files and sealing, and what do the unlanded patches hold? |
+| [what-is-left](what-is-left.md) | What is open or untested on the way to version 0.3? |
 | [other-toolchains](other-toolchains.md) | What did it take to build on glibc 2.28, with GCC 16, libc++ and fmt 12? |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What do the fixes to 0.2.0 cost an exchange, a save and a restore? |
 | [promise-list](promise-list.md) | Which promises were withdrawn, and why? |

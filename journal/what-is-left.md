@@ -1,0 +1,50 @@
+# What is left for version 0.3
+
+All reviews and trial uses here were by models.
+
+## What the trial uses taught
+
+Two users had only the manual, for about ten minutes each. They found four wrong results with status 0, and a job that was locked out of its own directory.
+Every one needed two features together: rounding with a resizing or with other hosts, cuts with two grids, a resizing with a directory, and a chosen step with damage. Their 80 random runs with faults found nothing.
+
+Two changes for speed broke the compressed checkpoints of formats 3 and 4, each by itself, and only the whole of CI showed it. The codec's format is a stored one.
+
+## The step
+
+- Sealing raw strips costs 20 to 51%, and keeps 27 ranks on eight cores at 0.65 of the floor. [The cipher](which-cipher.md) has not run on Arm.
+- The grid object has not been timed beside the MPIs since the cipher changed.
+- [A cheaper checksum](cheaper-exact-strips.md) could serve on the wire alone.
+- The loss at 0.1% has not been timed on quiet machines. The leading launcher takes more of its core as the job grows.
+- Collective waits still wake every 0.5 ms once the program has a raw pointer to a peer's heap.
+
+## Failures
+
+- **A save costs 0.3 to 0.5 s at size,** which holds the useful time at 80 to 87%. [Each host sends 9 to 18 MB](restart-timeline.md), and 88% needs a cost under 0.07 s.
+- Nothing has run on 4,096 ranks, with fifty real hosts lost, or with 64 MiB on sixteen machines.
+- [Large saves](large-saves.md): the second save is no faster, new ranks wait 0.8 s for old ranks' memory, disks are not written directly, and Python's fields are not compressed.
+- [Rebuilding](waves.md) 1 GiB takes 2.3 to 3.1 times TCP's time. A write to the directory holds up saves to memory. Pools do not rebuild early.
+- The model of 10,000 hosts leaves out processor time and the table of endpoints.
+- `WorldPart` and `Shutdown` still read the clock, and `StoredObject` is no state machine.
+
+## Other shapes
+
+- **[Balancing](balancing.md) meets its aims only in the simulator.** With the real solver on an idle machine it made no move, for no known cause. No fault has been tried during one of its moves.
+- [Doubling](resizing.md) from 8 hosts to 16 gained 1.1 to 1.6 on one machine. Resizing has not run on real machines.
+- An object whose name has the job's size in it starts afresh after a resizing, with no word.
+
+## Checkpoints
+
+- The store simulator's `Life` seed 31004376 [keeps a partial save](who-owns-a-file.md) that it cannot prove unfinished. Only about 9,400 seeds have had the directory.
+- The `Places` simulation still expects [a damaged choice to give way](bugs/damaged-choice-gave-way.md), so its seeds 205 and 403 fail. Its judge needs replacing.
+- A save beside 4,000 [open files](files-go-back.md) pauses for over 0.1 s in Python's first save, and with Fortran's undeclared units beside threads.
+
+## Tests that are weaker, or cover less
+
+- The harness sets `HALYARD_INPUTS=/dev/null`, so the fault suites never meet the mark of a finished job. The audit's clients ignore their own logs.
+- `fortran.Output` has no asynchronous unit in its last case. Two ranks' lines may split at a save.
+- `SecondPath.IsNotUsedUnderHeavyLoss` has 1% of loss where its forerunner had 0.1%, since light loss now does use the second path.
+- `.ci/run --all` has not run, and `tests/measured-use.tsv` lacks the new tests. Devito's tests have not run.
+
+## Scripts of older bugs that now need a setting
+
+Those that resume a job which ended with 0 need `HALYARD_INPUTS=/dev/null`. Those whose program appends to a log need `HALYARD_IGNORE_FILES='*'`. `flipped-bit-in-a-signal` looks for plain text, and so needs `HALYARD_ENCRYPT=off`.
