@@ -437,6 +437,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [An inner loop restored the state of another loop's](inner-loop-of-another-loop.md)
 - [Ranks restored each other's blocks, or refused their own](blocks-dealt-by-other-hosts.md)
 - [Padding was dropped by a resumption on other ranks](padding-dropped-by-a-recut.md)
+- [Rounded results changed with a recut](rounding-after-a-recut.md)
 - [A process that rejoined before the first save computed on a later state](rejoin-before-the-first-save.md)
 - [After a rejoin, a finished loop was repeated on a later loop's state](finished-loop-after-a-rejoin.md)
 - [A restore copied a part from the disk unchecked](part-read-unchecked.md)

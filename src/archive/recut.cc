@@ -214,7 +214,7 @@ class Recutter {
     return rounds_.run<uint8_t>(take, count_damaged).empty();
   }
 
-  const CellBox& own_reach() const { return own_reach_; }
+  const std::vector<Piece>& pieces() const { return pieces_; }
 
  private:
   // Collective. The members read one part each, from `start` on. Returns their reaches, unless any is damaged.
@@ -347,7 +347,7 @@ bool recut(Rounds& rounds, size_t parts, const Layout& layout, ByteSpan state, R
            Courier* courier) {
   Recutter recutter(rounds, parts, layout, state, read, gaps);
   std::optional<Dealer> dealer;
-  if (courier) dealer.emplace(rounds, *courier, parts, recutter.own_reach());
+  if (courier) dealer.emplace(rounds, *courier, parts, recutter.pieces());
   return recutter.survey(dealer ? &*dealer : nullptr) && recutter.finish(!dealer);
 }
 

@@ -68,6 +68,12 @@ int64_t take_cells(const Section& found, SavedPiece saved, const Section& wanted
   return std::ssize(moves);
 }
 
+bool gives_same_block(const Section& found, const Section& wanted) {
+  return wanted.is_array() && found.kind != Section::Kind::kOtherGroupsField &&
+         found.shape.first == wanted.shape.first && found.shape.cells == wanted.shape.cells &&
+         found.shape.ghost == wanted.shape.ghost;
+}
+
 }  // namespace
 
 size_t for_each_cell(const Section& section, FunctionRef<void(const Cells&, bool is_in_block, size_t offset)> visit) {
@@ -101,6 +107,12 @@ int64_t take_section(const Section& found, SavedPiece saved, const Section& want
   if (found.kind == Section::Kind::kOtherGroupsField) return 0;
   return wanted.is_array() ? take_field(found.shape, saved, wanted.shape, state)
                            : take_cells(found, saved, wanted, state);
+}
+
+int64_t take_with_ghosts(const FieldShape& found, SavedPiece saved, const FieldShape& wanted, ByteSpan state) {
+  const CellBox box = found.block_and_ghosts().overlap(wanted.block_and_ghosts());
+  if (box.count() > 0) take_box(found, saved, wanted, state, box);
+  return box.count();
 }
 
 CellBox reach_of(const std::vector<Piece>& pieces, Reach which) {
@@ -144,8 +156,17 @@ void RecutTarget::take(size_t index, const Piece& found, SavedState& saved, size
   const SavedPiece from{saved, found};
   if (own.kind == Section::Kind::kAlike)
     from.for_each_window([&](size_t at, ByteView bytes) { copy_bytes(bytes, to.subspan(offset + at)); });
-  else
+  else if (gives_same_block(found.section.value(), own))
+    take_same_block(index, found, saved);
+  else if (!has_same_block_[index])
     taken_[index] += take_section(found.section.value(), from, own, to);
+}
+
+void RecutTarget::take_same_block(size_t index, const Piece& found, SavedState& saved) {
+  const Section& own = pieces_.at(index).section.value();
+  if (!std::exchange(has_same_block_[index], true)) taken_[index] = 0;
+  taken_[index] += take_with_ghosts(found.section.value().shape, {saved, found}, own.shape,
+                                    state_.subspan(pieces_[index].offset, own.bytes));
 }
 
 }  // namespace halyard::archive

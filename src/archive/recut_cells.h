@@ -25,6 +25,8 @@ size_t row_bytes_of(const Section& section);
 CellBox cells_given_by(const FieldShape& found);
 // Copies the cells that both sections have to `state`, which is laid out as `wanted`. Returns how many there were.
 int64_t take_section(const Section& found, SavedPiece saved, const Section& wanted, ByteSpan state);
+// Likewise for two arrays, with all the saved ghost cells.
+int64_t take_with_ghosts(const FieldShape& found, SavedPiece saved, const FieldShape& wanted, ByteSpan state);
 
 // A *reach* is a box around a member's blocks, in fractions of their grids, so that one serves for all its grids.
 enum class Reach : uint8_t { kGiven, kWanted };
@@ -40,16 +42,20 @@ std::vector<CellBox> boxes_in(ByteView bytes);
 class RecutTarget {
  public:
   RecutTarget(const std::vector<Piece>& pieces, ByteSpan state)
-      : pieces_(pieces), state_(state), taken_(pieces.size()) {}
+      : pieces_(pieces), state_(state), taken_(pieces.size()), has_same_block_(pieces.size()) {}
 
   // Takes what `found` has of the piece `index`. Bytes that are held alike go to that offset in it.
   void take(size_t index, const Piece& found, SavedState& saved, size_t offset = 0);
+  // `found` is some or all of a saved array with this member's very block. That alone gives the piece its cells, so
+  // that its ghost cells are as they were saved: rounded ones differ from their owners' values.
+  void take_same_block(size_t index, const Piece& found, SavedState& saved);
   int64_t cells_taken(size_t index) const { return taken_[index]; }
 
  private:
   const std::vector<Piece>& pieces_;
   ByteSpan state_;
   std::vector<int64_t> taken_;
+  std::vector<uint8_t> has_same_block_;
 };
 
 }  // namespace halyard::archive

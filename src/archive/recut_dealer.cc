@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "archive/sealed_block.h"
+#include "base/digest.h"
 
 namespace halyard::archive {
 namespace {
@@ -19,7 +20,8 @@ struct ExcerptHead {
   Section::Kind kind{};
   uint64_t bytes = 0;
   FieldShape shape;
-  uint64_t boxes = 0;
+  uint32_t boxes = 0;
+  uint32_t is_same_block = 0;
 };
 static_assert(std::has_unique_object_representations_v<ExcerptHead>);
 
@@ -39,13 +41,24 @@ Section cells_of_within(const Section& found, const CellBox& box) {
 
 }  // namespace
 
-Dealer::Dealer(Rounds& rounds, Courier& courier, size_t parts, const CellBox& own_reach)
+Dealer::Wish Dealer::Wish::of(const std::vector<Piece>& pieces) {
+  Wish wish{.reach = reach_of(pieces, Reach::kWanted)};
+  for (size_t index = 0; const Piece& piece : pieces) {
+    uint64_t& sum = wish.blocks[index++ % kDigests];
+    if (piece.section && piece.section->is_array()) sum = mix(sum, digest(bytes_of(piece.section->shape.block())));
+  }
+  return wish;
+}
+
+Dealer::Dealer(Rounds& rounds, Courier& courier, size_t parts, const std::vector<Piece>& own_pieces)
     : courier_(courier), self_(rounds.member()), parts_(parts) {
-  const auto list = [](const std::vector<CellBox>& all) {
+  const auto list = [](const std::vector<Wish>& all) {
     const ByteView bytes = std::as_bytes(std::span(all));
     return Bytes(bytes.begin(), bytes.end());
   };
-  reaches_ = boxes_in(rounds.run<CellBox>([&] { return own_reach; }, list));
+  const Bytes all = rounds.run<Wish>([&] { return Wish::of(own_pieces); }, list);
+  wishes_.resize(all.size() / sizeof(Wish));
+  copy_bytes(all, std::as_writable_bytes(std::span(wishes_)));
 }
 
 // A reader whose file fails still ends each of its streams, or the others would wait for it.
@@ -54,10 +67,11 @@ void Dealer::deal(OpenPart* part, std::span<const size_t> readers, RecutTarget& 
   peers_.clear();
   const std::vector<Piece> pieces = part ? pieces_in(*part->layout) : std::vector<Piece>();
   const CellBox given = reach_of(pieces, Reach::kGiven);
+  saved_wish_ = Wish::of(pieces);
   std::vector<size_t> takers;  // this member first, so that the readers do not all begin with the same one
-  for (size_t turn = 0; part && turn < reaches_.size(); ++turn)
-    if (const size_t member = (self_ + turn) % reaches_.size();
-        are_touching(given, reaches_[member]) || member % parts_ == part->number)
+  for (size_t turn = 0; part && turn < wishes_.size(); ++turn)
+    if (const size_t member = (self_ + turn) % wishes_.size();
+        are_touching(given, wishes_[member].reach) || member % parts_ == part->number)
       takers.push_back(member), peers_[member].takes = true;
   for (const size_t reader : readers) peers_[reader].gives = true;
   peers_.erase(self_);
@@ -86,14 +100,17 @@ void Dealer::deal(OpenPart* part, std::span<const size_t> readers, RecutTarget& 
 
 void Dealer::deal_piece(size_t member, size_t index, SavedPiece saved, bool gives_alike) {
   const std::optional<Section>& found = saved.piece.section;
+  const size_t turn = index % Wish::kDigests;
+  is_same_block_ = found && found->is_array() && saved_wish_.blocks[turn] == wishes_[member].blocks[turn];
   if (!found || found->kind == Section::Kind::kAlike) {
     for (size_t offset = 0; gives_alike && offset < saved.piece.bytes; offset += kExcerptBytes)
       send_excerpt(member, index, {Section::Kind::kAlike, std::min(kExcerptBytes, saved.piece.bytes - offset)}, offset,
                    [&](ByteSpan to) { copy_bytes(saved.at(offset, to.size()), to); });
     return;
   }
-  const CellBox wanted = cells_within(reaches_[member], found->shape.grid_cells);
+  const CellBox wanted = cells_within(wishes_[member].reach, found->shape.grid_cells);
   if (found->kind == Section::Kind::kOtherGroupsField) return;
+  if (is_same_block_) return deal_box(member, index, saved, found->shape.block_and_ghosts());
   if (found->is_array()) return deal_box(member, index, saved, cells_given_by(found->shape).overlap(wanted));
   if (const Section some = cells_of_within(*found, wanted); some.bytes > 0)
     send_excerpt(member, index, some, 0, [&](ByteSpan to) { take_section(*found, saved, some, to); });
@@ -117,12 +134,14 @@ void Dealer::deal_box(size_t member, size_t index, SavedPiece saved, const CellB
   dense.shape.first = box.low;
   dense.shape.cells = dense.shape.extent = box.lengths();
   dense.shape.origin = {}, dense.shape.ghost = {};
-  send_excerpt(member, index, dense, 0, [&](ByteSpan to) { take_section(found, saved, dense, to); });
+  send_excerpt(member, index, dense, 0, [&](ByteSpan to) { take_with_ghosts(found.shape, saved, dense.shape, to); });
 }
 
 void Dealer::send_excerpt(size_t member, size_t index, const Section& section, size_t offset,
                           FunctionRef<void(ByteSpan)> fill) {
-  const ExcerptHead head{index, offset, section.kind, section.bytes, section.shape, section.boxes.size()};
+  const ExcerptHead head{index,         offset,        section.kind,
+                         section.bytes, section.shape, static_cast<uint32_t>(section.boxes.size()),
+                         is_same_block_};
   const ByteView boxes = std::as_bytes(std::span(section.boxes));
   const size_t start = sizeof head + boxes.size();
   if (message_.size() <= start + section.bytes) message_.resize(start + section.bytes + 1);
@@ -173,7 +192,11 @@ void Dealer::take_excerpt(Bytes excerpt) {
                         boxes_in(ByteView(excerpt).first(start).subspan(sizeof head))};
   excerpt.resize(start + head.bytes);
   SavedState state(excerpt);
-  target_->take(head.piece, {"", start, head.bytes, section}, state, head.offset);
+  const Piece piece{"", start, head.bytes, section};
+  if (head.is_same_block)
+    target_->take_same_block(head.piece, piece, state);
+  else
+    target_->take(head.piece, piece, state, head.offset);
 }
 
 }  // namespace halyard::archive

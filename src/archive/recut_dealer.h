@@ -19,7 +19,7 @@ struct OpenPart {
 class Dealer {
  public:
   // Collective.
-  Dealer(Rounds& rounds, Courier& courier, size_t parts, const CellBox& own_reach);
+  Dealer(Rounds& rounds, Courier& courier, size_t parts, const std::vector<Piece>& own_pieces);
 
   // Collective. Deals `part` out, unless it is null, and takes what the members `readers` deal to this one.
   void deal(OpenPart* part, std::span<const size_t> readers, RecutTarget& target);
@@ -34,6 +34,14 @@ class Dealer {
     size_t used = 0;     // those that it has sent
     Bytes unfinished;    // an excerpt of which only some has come
   };
+  // What a member asks for.
+  struct Wish {
+    static constexpr size_t kDigests = 8;
+    static Wish of(const std::vector<Piece>& pieces);
+
+    CellBox reach;
+    std::array<uint64_t, kDigests> blocks{};  // the pieces take turns in these
+  };
 
   void deal_piece(size_t member, size_t index, SavedPiece saved, bool gives_alike);
   void deal_box(size_t member, size_t index, SavedPiece saved, const CellBox& box);
@@ -46,10 +54,12 @@ class Dealer {
   Courier& courier_;
   const size_t self_;
   const size_t parts_;
-  std::vector<CellBox> reaches_;  // of every member
+  std::vector<Wish> wishes_;  // of every member
 
   // These are for one deal.
   RecutTarget* target_ = nullptr;
+  Wish saved_wish_;             // that of the member which saved the part
+  bool is_same_block_ = false;  // the piece that is being sent is of the receiver's own block
   std::map<size_t, Peer> peers_;
   std::vector<size_t> awaited_;  // those that have more to say, the longest unheard first
   uint8_t half_window_ = 0;

@@ -22,6 +22,7 @@ struct LauncherPage {
   std::atomic<uint32_t> ended_by_move = 0;  // the job has no restarts, and has ended instead; `move` stays as it is
   // The ranks have been let in for an early set-up, and those of an earlier incarnation may still be running.
   std::atomic<uint32_t> has_stragglers = 0;
+  std::atomic<uint32_t> is_resized = 0;  // the job has other ranks or cuts than it was started with
 };
 
 // With this a process ends quietly because its incarnation has failed elsewhere. It is EX_TEMPFAIL.

@@ -8,6 +8,17 @@
 #include "halo/halo.h"
 
 namespace halyard {
+namespace {
+
+void refuse_rounding_after_resizing(std::span<const HaloEdge> edges) {
+  for (const HaloEdge& edge : edges)
+    if (std::ranges::any_of(edge.sections, [](const Section& section) { return section.bits != 0; }))
+      fail(HALYARD_INVALID_ARGUMENT,
+           "strips cannot be rounded in a job that has been resized, since the result depends on where the grid is "
+           "cut; make the rounded grid or halo before the job's first loop, so that the job keeps its shape");
+}
+
+}  // namespace
 
 // Members merge these by taking the maximum of each word, in the round that checks the call.
 struct Halo::Features {
@@ -66,6 +77,8 @@ Halo::Halo(Group& group, std::vector<HaloEdge> edges, Compare compare)
       compare_(std::move(compare)),
       topic_(mix(group.state().id(), group.attachments().made++)) {
   check_edges(descriptions_, group.members(), group.arena().capacity() / 2);
+  if (const LauncherPage* page = group.agent().bootstrap().launch().page; page && page->is_resized != 0)
+    refuse_rounding_after_resizing(descriptions_);
   size_t total = sizeof(Alternating<SignalCounter>);
   for (const HaloEdge& edge : descriptions_) total += EdgeBuffers::memory_needed(edge);
   block_ = group.arena().allocate(total);

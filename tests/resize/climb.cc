@@ -2,7 +2,7 @@
 // all at each step. It runs until the file `stop` is in its folder.
 //
 //   climb FOLDER [every=STEPS] [cells=N] [rigid=unmarked|functions|files|places|group|rounded] [refuses=RANKS:HOW]
-//   [rejoin=1]
+//   [rejoin=1] [rounds_late=1]
 //
 // With directory=1 it saves in its folder too. With twin=CELLS it has a second grid, whose blocks are at least so
 // thick.
@@ -113,18 +113,20 @@ void refuse_size() {
   _exit(refusal.ends_with("zero") ? 0 : 4);
 }
 
+void make_rounded_halo() {
+  const halyard_edge edge{rank, 0, 0, sizeof(float), sizeof(float)};
+  const halyard_strip_type type = HALYARD_STRIP_FLOAT;
+  const int bits = 15;
+  halyard_halo halo = nullptr;
+  must(halyard_halo_create_rounded(HALYARD_WORLD, &edge, &type, &bits, 1, &halo));
+}
+
 void add_obstacle(halyard_checkpoint checkpoint) {
   static uint64_t own = 0;
   const std::string& kind = arguments["rigid"];
   const std::string path = folder / fmt::format("output-{}", rank);
   if (kind == "unmarked" && rank == ranks - 1) must(halyard_checkpoint_add(checkpoint, "own", &own, sizeof own));
-  if (kind == "rounded") {
-    const halyard_edge edge{rank, 0, 0, sizeof(float), sizeof(float)};
-    const halyard_strip_type type = HALYARD_STRIP_FLOAT;
-    const int bits = 15;
-    halyard_halo halo = nullptr;
-    must(halyard_halo_create_rounded(HALYARD_WORLD, &edge, &type, &bits, 1, &halo));
-  }
+  if (kind == "rounded") make_rounded_halo();
   if (kind == "functions")
     must(halyard_checkpoint_add_functions(
         checkpoint, "own", [](void*, halyard_state_writer) { return 0; }, [](void*, const void*, size_t) { return 0; },
@@ -206,6 +208,7 @@ void run() {
     }
   if (status == HALYARD_MISMATCH) halyard_finalize();
   must(status);
+  if (arguments.contains("rounds_late")) make_rounded_halo();
   if (file) fclose(file);
   fmt::print("{} done\n", rank);
   must(halyard_finalize());

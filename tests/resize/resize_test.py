@@ -5,7 +5,7 @@ import signal
 import subprocess
 import unittest
 
-from harness import Network, enter_private_namespaces, program, test_program
+from harness import Network, enter_private_namespaces, program, test_program, until
 from resizing import Climb, ResizeTest
 
 
@@ -133,6 +133,21 @@ class Obstacles(ResizeTest):
                 job.await_steps(3)
                 job.end(3)
                 self.assertNotIn("restarting", job.everything_said())
+
+    def test_rounding_after_the_loop_is_refused_unless_the_job_has_its_first_shape(self) -> None:
+        for sizes in [4], [4, 3]:
+            with self.subTest(sizes):
+                job = self.climb("rounds_late=1", "cells=24", ranks=3)
+                job.await_steps(3)
+                for ranks in sizes:
+                    self.resize(job, "-n", ranks)
+                    job.await_steps(ranks)
+                if sizes[-1] == 3:
+                    job.end(3)
+                    continue
+                (job.folder / "stop").touch()
+                until(lambda: "cannot be rounded in a job that has been resized" in job.everything_said(), job.__str__, 60)
+                self.doCleanups()
 
 
 class GoingBack(ResizeTest):

@@ -148,5 +148,30 @@ TEST(Dealer, EachPartIsReadOnceAndEachMemberGetsLittleMoreThanItsOwnCells) {
   }
 }
 
+TEST(Dealer, BlocksThatAreOnlyDealtDifferentlyArriveAsTheyWereSaved) {
+  for (uint64_t trial = 1; trial <= 8; ++trial) {
+    uint64_t seed = trial;
+    const std::vector<SavedPart> parts = random_cut(seed, 1);
+    std::vector<Rank> ranks(parts.size());
+    std::iota(ranks.begin(), ranks.end(), 0);
+    Post post(parts.size());
+    const auto run = [&](size_t self) {
+      DealingMember member(post, self);
+      Rounds rounds(member, ranks, static_cast<int>(self));
+      const SavedPart& saved = parts[(self + 1) % parts.size()];
+      Bytes state(saved.state.size());
+      const auto read = [&](size_t part, UsePart use) {
+        return use(parts[part].layout, SavedState(parts[part].state)), true;
+      };
+      GapValues gaps;
+      EXPECT_TRUE(recut(rounds, parts.size(), saved.layout, state, read, gaps, &member));
+      EXPECT_TRUE(state == saved.state) << "member " << self << " of trial " << trial;
+    };
+    std::vector<std::jthread> threads;
+    threads.reserve(parts.size());
+    for (size_t self = 0; self < parts.size(); ++self) threads.emplace_back(run, self);
+  }
+}
+
 }  // namespace
 }  // namespace halyard::archive

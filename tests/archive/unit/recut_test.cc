@@ -46,6 +46,12 @@ TEST(Recut, AGhostCellGetsItsOwnersValueInsideTheGridAndTheSavedOneBeyondIt) {
   EXPECT_EQ(recut_text(parts, field_part(6, ".....", 1)), "5678.");
 }
 
+TEST(Recut, ABlockThatIsCutAsBeforeKeepsItsSavedGhostCells) {
+  const SavedPart low = field_part(0, "<012a"), middle = field_part(3, "b345c"), high = field_part(6, "d6789>");
+  EXPECT_EQ(recut_text({low, middle, high}, field_part(3, ".....")), "b345c");
+  EXPECT_EQ(recut_text({middle, high, low}, field_part(3, ".....")), "b345c");
+}
+
 TEST(Recut, PaddingThatMayBeStateIsRefused) {
   EXPECT_EQ(recut_text({field_part(0, "<0123456789>xx", 2)}, field_part(8, "....")), "789>");
   EXPECT_THAT(recut_text({field_part(0, "<0123456789>xy", 2)}, field_part(8, "....")),

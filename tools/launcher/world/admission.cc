@@ -39,6 +39,9 @@ Admission::Admission(const Host& host, const Start& start, LocalRanks& ranks, Ti
               std::move(baseline)) {
   copy_bytes(std::as_bytes(std::span(cuts_)),
              {page_.data() + sizeof(LauncherPage), page_.size() - sizeof(LauncherPage)});
+  Rank world_ranks = 0;
+  for (const record::Share& share : start.world.placement) world_ranks += share.ranks.count;
+  page().is_resized = start.resizings != 0 && (world_ranks != host.options.ranks || !start.shape.cuts.empty());
   std::map<Token, size_t> numbers;
   std::vector<PmiServer::Run> layout;
   layout.reserve(start.world.placement.size());
