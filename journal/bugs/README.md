@@ -271,6 +271,7 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [A pool's first hosts held the checkpoints of all that joined](first-hosts-hold-everything.md)
 - [A slow disk or a suspension used up a store's deadlines](busy-store-counts-as-lost.md)
 - [A restore flooded a slow link, and gave a whole checkpoint up](slow-link-loses-a-checkpoint.md)
+- [A host that relayed shards was called sick](relay-was-called-sick.md)
 - [A move just after a whole group had crashed left its only files behind](move-after-a-crash.md)
 - [A notice just after `halyard_finalize` failed the job](notice-after-finalize.md)
 - [An admission with no address crashed its readers](admission-with-no-address.md)

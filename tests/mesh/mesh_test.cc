@@ -256,6 +256,22 @@ TEST_F(Cuts, AreBridgedByARelayBothWaysAndInBothLanes) {
   EXPECT_TRUE(passes(*a_, *b_, "shard_after_ms", Channel::kShards));
 }
 
+// The stores at both ends of each leg have shards of their own, which wait behind what is relayed.
+TEST_F(Cuts, ShardsThatAreRelayedShowThatTheirWaysGetOn) {
+  Host& relay = *hosts_[2];
+  std::set<Token> told_relay, told_receiver;
+  relay.mesh.watch_slow_arrivals([&](Token from) { told_relay.insert(from); });
+  b_->mesh.watch_slow_arrivals([&](Token from) { told_receiver.insert(from); });
+  a_->mesh.set_relays({relay.contact.token});
+  cut();
+  ASSERT_TRUE(passes(*a_, *b_, nullptr, Channel::kShards));
+  EXPECT_THAT(told_relay, testing::IsEmpty());
+  a_->send(*b_, 1000, Channel::kShards, 20 * kKiB);
+  ASSERT_TRUE(until([&] { return std::ranges::count(b_->got, 1000) > 0; }));
+  EXPECT_THAT(told_relay, testing::ElementsAre(a_->contact.token));
+  EXPECT_THAT(told_receiver, testing::ElementsAre(relay.contact.token));
+}
+
 // The answer to the call loses its last option, the window's scale. A MiB would then take an hour.
 TEST_F(Cuts, AConnectionWhoseWindowWasDamagedAtItsStartIsReplaced) {
   ASSERT_EQ(std::system("nft 'add table ip cut; add chain ip cut rules { type filter hook input priority 0; }; "

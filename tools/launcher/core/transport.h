@@ -23,7 +23,8 @@ class Transport {
   // `to` may be this launcher, one whose contact is known, or one that has sent something here.
   virtual void send(Token to, Channel channel, Bytes message) = 0;
   virtual void subscribe(Channel channel, Handler handler) = 0;
-  // `handler` is called now and then while a message on a bulk channel takes long to arrive, and gets on.
+  // `handler` is called now and then while a message on a bulk channel takes long to arrive, and gets on. So it is
+  // while that sender's messages may be queued behind long ones that are being relayed.
   virtual void watch_slow_arrivals(const std::function<void(Token from)>& /*handler*/) {}
   // `handler` is called when a message to or from that peer has been lost to damage, and with it any that followed.
   virtual void watch_damage(const std::function<void(Token peer)>& /*handler*/) {}

@@ -132,6 +132,9 @@ class Mesh::State {
     if (const auto sender = peers.find(from); sender != peers.end()) sender->second.heard_at = now();
     if (from != context.self) heard_at = now();
     auto kind = take_last<uint8_t>(frame);
+    const bool is_of_others = kind == kToRelay || kind == kRelayed;
+    if (is_of_others && lane == Lane::kBulk && frame.size() > Way::kLongestCheapCopy && context.on_slow_arrival)
+      context.on_slow_arrival(from);
     if (kind == kToRelay) {
       if (const auto to = peers.find(take_last<Token>(frame)); to != peers.end())
         to->second.way(lane).send(followed_by(std::move(frame), from, kRelayed));
