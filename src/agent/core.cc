@@ -1,5 +1,7 @@
 #include "agent/core.h"
 
+#include "path/tcp_tuning.h"
+
 namespace halyard {
 
 Core::Core(Settings given, Fd file, const SharedData& shared_data, std::unique_ptr<Bootstrap> opened)
@@ -16,6 +18,11 @@ Core::Core(Settings given, Fd file, const SharedData& shared_data, std::unique_p
   regions.add(segment.region(Address::kHeap));
   regions.add(segment.region(Address::kArena));
   listeners.endpoint = job.locate(listeners.endpoint);
+  if (local_ranks() < job.endpoints.size() && !TcpSupport::get().reports_windows)
+    fail(
+        HALYARD_NO_RESOURCES,
+        "this kernel tells too little about TCP connections for a broken one to be found; a job on several hosts needs "
+        "Linux 5.4 or later, or an up-to-date RHEL 8");
 }
 
 size_t Core::local_ranks() const {

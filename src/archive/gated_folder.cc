@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/digest.h"
+#include "base/proc.h"
 
 namespace halyard::archive {
 
@@ -21,6 +22,7 @@ uint64_t nearest_mount(std::filesystem::path folder) {
   uint64_t mount = 0;  // stx_mnt_id, which older headers have no name for
   std::memcpy(&mount, reinterpret_cast<const char*>(&status) + offsetof(struct statx, stx_dev_minor) + sizeof(uint32_t),
               sizeof mount);
+  if ((status.stx_mask & STATX_MNT_ID) == 0) mount = mount_id_of(folder.c_str());  // before Linux 5.8
   return mix(status.stx_dev_major, status.stx_dev_minor, mount);
 }
 

@@ -56,8 +56,9 @@ InputListing::InputListing(const std::filesystem::path& path) : path_(path) {
 }
 
 void InputListing::note_change(const std::filesystem::path& path, const timespec& time) {
-  const std::chrono::system_clock::time_point at(std::chrono::seconds(time.tv_sec) +
-                                                 std::chrono::nanoseconds(time.tv_nsec));
+  using std::chrono::system_clock;
+  const system_clock::time_point at(std::chrono::ceil<system_clock::duration>(std::chrono::seconds(time.tv_sec) +
+                                                                              std::chrono::nanoseconds(time.tv_nsec)));
   if (at > changed_at_) changed_at_ = at, changed_last_ = path;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>  // fmt::join, which fmt 9 also has in the other
 
 #include <array>
 #include <atomic>

@@ -2,12 +2,15 @@
 // puts this before every source file. The kernel that runs the program may still refuse each call.
 #pragma once
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+
+#include <cstdlib>
 
 // Calls that came after Linux 5.0 have the same numbers on every processor.
 #ifndef SYS_pidfd_send_signal
@@ -43,6 +46,13 @@ inline pid_t gettid() noexcept { return static_cast<pid_t>(syscall(SYS_gettid));
 #if !__GLIBC_PREREQ(2, 34)
 inline void closefrom(int first) noexcept {
   if (syscall(SYS_close_range, first, ~0U, 0) == 0) return;
+  if (DIR* const folder = opendir("/proc/self/fd")) {  // a container's limit can be 2^30
+    while (const dirent* entry = readdir(folder))
+      if (const int open = entry->d_name[0] == '.' ? -1 : atoi(entry->d_name); open >= first && open != dirfd(folder))
+        close(open);
+    closedir(folder);
+    return;
+  }
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   for (rlim_t descriptor = first; descriptor < limit.rlim_cur; ++descriptor) close(static_cast<int>(descriptor));

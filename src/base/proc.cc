@@ -13,6 +13,7 @@
 #include <cstdlib>
 #include <memory>
 #include <sstream>
+#include <system_error>
 
 #include "base/handles.h"
 #include "base/text.h"
@@ -96,6 +97,13 @@ std::vector<int> numbers_in_folder(const char* path) {
   while (const dirent* entry = folder ? readdir(folder.get()) : nullptr)
     if (entry->d_name[0] >= '0' && entry->d_name[0] <= '9') numbers.push_back(std::atoi(entry->d_name));
   return numbers;
+}
+
+uint64_t mount_id_of(const char* path) {
+  const Fd file(open(path, O_PATH | O_CLOEXEC));
+  const auto id = file ? read_number(fmt::format("/proc/thread-self/fdinfo/{}", file.get()), "mnt_id:") : std::nullopt;
+  if (!id) throw std::system_error(errno, std::generic_category());
+  return *id;
 }
 
 std::string host_name() {

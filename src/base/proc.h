@@ -33,6 +33,9 @@ std::vector<int> numbers_in_folder(const char* path);
 
 std::string host_name();
 
+// The id of the mount that holds the path. Throws std::system_error if it cannot be had.
+uint64_t mount_id_of(const char* path);
+
 // Empty if the process has gone.
 std::vector<pid_t> threads_of(pid_t pid);
 // Those of its `threads` that are not the library's, nor the kernel's.

@@ -4,7 +4,6 @@
 #include <stdio_ext.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -13,6 +12,7 @@
 #include <cstdlib>
 
 #include "base/proc.h"
+#include "base/process_handle.h"
 #include "base/program_threads.h"
 #include "bootstrap/abort_notice.h"
 #include "bootstrap/control.h"
@@ -237,7 +237,7 @@ class Launched final : public Bootstrap {
 Fd pidfd_if_wrapped(const Fd& control) {
   if (is_under_valgrind()) return {};
   if (const pid_t launcher = peer_pid(control); launcher != 0 && launcher == getppid()) return {};
-  return Fd(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
+  return open_this_process();
 }
 
 // By PMI it would be held back, as if MPI had lost a peer, and the caller's exit would be heard of first.

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/proc.h"
+#include "base/process_handle.h"
 #include "memory/thresholds.h"
 
 namespace halyard {
@@ -22,16 +23,17 @@ uint64_t start_ticks_of(pid_t pid) { return kernel_status_of(pid).value_or(Kerne
 
 // Kills the process, and returns true once it can never run user code again.
 bool stop_for_good(pid_t pid, uint64_t start_ticks) {
-  const Fd process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  const Fd process = open_process(pid);
   if (!process) return errno == ESRCH;
-  pollfd exited{process.get(), POLLIN, 0};
   const uint64_t present_start_ticks = start_ticks_of(pid);
-  if (start_ticks == 0 || present_start_ticks == 0) return poll(&exited, 1, 0) == 1;
+  if (start_ticks == 0 || present_start_ticks == 0) return has_exited(process);
   if (present_start_ticks != start_ticks) return true;
-  if (syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0) != 0) return errno == ESRCH;
+  if (!signal_process(process, SIGKILL)) return errno == ESRCH;
   // A large process takes long to exit. But after a global memory barrier every core has entered the kernel, so each of
   // its threads will take the signal before it next returns to user code.
-  return poll(&exited, 1, thresholds::kTimeToDieMs) == 1 || syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL, 0, 0) == 0;
+  pollfd exited{signals_its_exit(process) ? process.get() : -1, POLLIN, 0};
+  poll(&exited, 1, thresholds::kTimeToDieMs);
+  return has_exited(process) || syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL, 0, 0) == 0;
 }
 
 }  // namespace

@@ -15,6 +15,15 @@ struct TcpInfo : tcp_info {
     getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, static_cast<tcp_info*>(this), &size);
   }
 
+  // Whether the kernel fills in every field that is used here. The last came with Linux 5.4. QEMU's emulation of one
+  // program passes on an int, and is let through.
+  static bool is_complete(const Fd& socket) {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    return getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+           (size > offsetof(tcp_info, tcpi_snd_wnd) || size == sizeof(int));
+  }
+
   // The kernel's header has no names for the states, and the C library's lacks the newer fields.
   bool established() const { return tcpi_state == 1; }
   bool connecting() const { return tcpi_state == 2; }

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "path/sockets.h"
+#include "path/tcp_info.h"
 #include "path/thresholds.h"
 
 namespace halyard {
@@ -44,6 +45,7 @@ TcpSupport try_options(const Fd& socket) {
   // The kernel refuses less than two of its ticks, which last from 1 to 10 ms.
   for (Duration rto = kShortRto; rto <= 4 * kShortRto && support.min_rto == Duration::zero(); rto *= 2)
     if (set_microseconds(socket, kTcpRtoMinUs, rto)) support.min_rto = rto;
+  support.reports_windows = TcpInfo::is_complete(socket);
   return support;
 }
 

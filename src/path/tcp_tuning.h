@@ -23,6 +23,8 @@ struct TcpSupport {
 
   // The shortest minimum retransmit timeout that the kernel accepts; zero if it has no such option (before Linux 6.15).
   Duration min_rto{};
+  // Whether TCP_INFO has the peer's window, without which a path that drops every packet looks like a slow reader.
+  bool reports_windows = false;
 };
 
 // For a socket that has yet to connect or listen. Accepted sockets inherit from their listener.

@@ -151,6 +151,14 @@ TEST(WriterGuard, AWriterThatIsPausedInsideAPutIsKilledWithoutUserfaultfd) {
       put_and_stop_inside, [](int) { refuse_system_call(SYS_userfaultfd); }, HALYARD_PEER_FAILED, SIGKILL);
 }
 
+TEST(WriterGuard, AWriterThatIsPausedInsideAPutIsKilledOnAKernelWithNoPidfd) {
+  const auto age_the_kernel = [](int) {
+    for (const uint32_t call : {SYS_userfaultfd, SYS_pidfd_open, SYS_pidfd_send_signal})
+      refuse_system_call(call, ENOSYS);
+  };
+  expect_nothing_to_land(put_and_stop_inside, age_the_kernel, HALYARD_PEER_FAILED, SIGKILL);
+}
+
 TEST(WriterGuard, AnOwnerThatCanNeitherCutOffNorKillAWriterStops) {
   expect_nothing_to_land(put_and_stop_inside, refuse_everything, HALYARD_NO_RESOURCES);
 }

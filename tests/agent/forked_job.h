@@ -70,7 +70,7 @@ class ForkedJob {
 long resident_mebibytes();  // of this process
 
 // From now on that system call fails with EPERM, as under a container's filter. It must precede halyard_init.
-void refuse_system_call(uint32_t number);
+void refuse_system_call(uint32_t number, uint32_t error = EPERM);
 
 // Runs `body` in a child process that has joined nothing.
 void in_a_fresh_process(const std::string& settings, const std::function<void()>& body);

@@ -39,6 +39,18 @@ halyard_python_tests(launch intruders_test.py Intruders)
 halyard_python_tests(launch strangers_test.py Strangers)
 set_tests_properties(launch.Strangers PROPERTIES SKIP_RETURN_CODE 77)
 
+# Tests of wrapped ranks again, on a kernel with no pidfd. Those that need the status of a reaped process are left out.
+add_executable(launch_old_kernel programs/old_kernel.c)
+add_test(NAME launch.OldKernel
+         COMMAND launch_old_kernel python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/wrappers_test.py -v Families
+                 BeforeInit.test_the_next_program_does_not_take_the_place_of_one_that_was_killed
+                 AfterFinalize.test_no_wrapper_hides_an_error)
+get_test_property(launch.Families ENVIRONMENT environment)
+set_tests_properties(launch.OldKernel PROPERTIES ENVIRONMENT "${environment}" LABELS unsanitized PROCESSORS 4 TIMEOUT 600)
+add_library(short_tcp_info MODULE programs/short_tcp_info.c)
+halyard_python_tests(launch old_tcp_test.py OldTcp)
+set_tests_properties(launch.OldTcp PROPERTIES LABELS unsanitized)
+
 # Neither MPI runs clean under the sanitizers.
 foreach(mpi ompi-c mpich)
   pkg_check_modules(${mpi} REQUIRED IMPORTED_TARGET ${mpi})

@@ -1,12 +1,12 @@
 #include "check/injector.h"
 
 #include <fmt/format.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 
+#include "base/process_handle.h"
 #include "base/settings.h"
 #include "base/time.h"
 #include "check/fault_scope.h"
@@ -18,8 +18,6 @@ namespace {
 constexpr double kBriefPhase = 0.0002;
 // Steps that are later than this many seconds are left out, or they would all come at once.
 constexpr double kMostLateness = 1;
-
-void send_signal(const Fd& process, int signal) { syscall(SYS_pidfd_send_signal, process.get(), signal, nullptr, 0); }
 
 // This process is the launcher. On several hosts it takes SIGTERM for a notice, and hands its ranks on.
 void leave_job() { kill(getpid(), SIGTERM); }
@@ -192,7 +190,7 @@ void Injector::carry_out(const Step& step) {
     return;
   }
 
-  Fd process(static_cast<int>(syscall(SYS_pidfd_open, child->second, 0)));
+  Fd process = open_process(child->second);
   if (!process) return;
   const UnixTime at = unix_now();
   Fault fault{.kind = step.action == Step::Action::kKill ? Fault::Kind::kKill : Fault::Kind::kPause,
@@ -200,7 +198,7 @@ void Injector::carry_out(const Step& step) {
               .at = at,
               .until = at + step.seconds,
               .process = Process{step.rank, page->incarnation, workload_.host}};
-  send_signal(process, fault.kind == Fault::Kind::kKill ? SIGKILL : SIGSTOP);
+  signal_process(process, fault.kind == Fault::Kind::kKill ? SIGKILL : SIGSTOP);
   lock.unlock();  // the launcher takes it at each exit, and must not wait for a disk
   if (fault.kind == Fault::Kind::kKill)
     record(fault);
@@ -217,7 +215,7 @@ void Injector::fill_disk(const Step& step) {
 void Injector::wake_first() {
   const auto first = paused_.extract(paused_.begin());
   Paused& paused = first.mapped();
-  send_signal(paused.process, SIGCONT);
+  signal_process(paused.process, SIGCONT);
   paused.fault.until = unix_now();
   record(paused.fault);
 }

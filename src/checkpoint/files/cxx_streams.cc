@@ -8,11 +8,15 @@
 
 #include "checkpoint/files/flush.h"
 
+#ifdef _LIBCPP_VERSION
+#include <iostream>
+#else
 // <iostream> would construct these as the library is loaded, which is before the C library has started.
 extern std::ostream standard_output __asm__("_ZSt4cout");
 extern std::ostream standard_log __asm__("_ZSt4clog");
 extern std::wostream wide_standard_output __asm__("_ZSt5wcout");
 extern std::wostream wide_standard_log __asm__("_ZSt5wclog");
+#endif
 
 namespace halyard::checkpoint {
 namespace {
@@ -25,6 +29,26 @@ struct PutArea : std::basic_streambuf<Letter> {
   }
 };
 
+#ifdef _LIBCPP_VERSION
+// LLVM's standard streams write through C's, so only a buffer that the program has put in their place holds output.
+template <typename Letter>
+bool flush_cxx_stream(std::basic_ostream<Letter>& stream) {
+  if (!stream.rdbuf() || std::strstr(typeid(*stream.rdbuf()).name(), "__stdoutbuf")) return true;
+  if (!is_only_thread())
+    return PutArea<Letter>::exists_in(stream.rdbuf()) && !PutArea<Letter>::letters_in(stream.rdbuf());
+  errno = EIO;
+  if (stream.rdbuf()->pubsync() != 0 && errno != EPIPE) note_failed_flush(errno);
+  return true;
+}
+
+}  // namespace
+
+// A program that was built with GCC has streams that this build cannot reach.
+bool flush_cxx_streams() {
+  flush_cxx_stream(std::clog), flush_cxx_stream(std::wclog);
+  return std::min({flush_cxx_stream(std::cout), flush_cxx_stream(std::wcout), !dlsym(RTLD_DEFAULT, "_ZSt4cout")});
+}
+#else
 struct StreamFlags : std::ios_base {
   // Unlike setf, it cannot undo what another thread is setting, such as std::hex. It publishes nothing.
   static void add_unitbuf(std::ios_base& stream) {
@@ -72,5 +96,6 @@ bool flush_cxx_streams() {
   flush_cxx_stream(standard_log), flush_cxx_stream(wide_standard_log);
   return std::min(flush_cxx_stream(standard_output), flush_cxx_stream(wide_standard_output));
 }
+#endif
 
 }  // namespace halyard::checkpoint

@@ -48,9 +48,14 @@ void StateFunctions::call(const Pair& pair, const char* verb, const std::functio
     if (const int result = function(); result != 0) outcome = fmt::format("has returned {}", result);
   } catch (const std::exception& error) {
     outcome = fmt::format("has thrown: {}", error.what());
+#ifdef __GLIBCXX__
   } catch (const abi::__forced_unwind&) {
     throw;  // the thread is being cancelled
+#endif
   } catch (...) {
+#ifndef __GLIBCXX__
+    if (!std::current_exception()) throw;  // the thread is being cancelled
+#endif
     outcome = "has thrown an exception";
   }
   are_running_ = false;

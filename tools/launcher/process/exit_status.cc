@@ -1,17 +1,15 @@
 #include "launcher/process/exit_status.h"
 
-#include <poll.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstdint>
-#include <fstream>
 #include <string>
 
 #include "base/proc.h"
+#include "base/process_handle.h"
 #include "base/text.h"
-#include "bootstrap/sources.h"
 
 namespace halyard::launcher {
 namespace {
@@ -51,17 +49,9 @@ std::optional<int> status_of_zombie(pid_t pid) {
 
 }  // namespace
 
-pid_t pid_of(const Fd& pidfd) {
-  std::ifstream facts("/proc/self/fdinfo/" + std::to_string(pidfd.get()));
-  for (std::string word; facts >> word && word != "Pid:";) continue;
-  pid_t pid = 0;
-  facts >> pid;
-  return pid;
-}
-
 std::optional<int> wait_status_of(const Fd& pidfd) {
   // The first thread can be a zombie while others run.
-  if (!await_socket(pidfd.get(), POLLIN, now())) return std::nullopt;
+  if (!has_exited(pidfd)) return std::nullopt;
   const std::optional<int> status = status_of_zombie(pid_of(pidfd));
   return status ? status : status_of_reaped(pidfd);
 }

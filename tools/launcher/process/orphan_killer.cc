@@ -2,7 +2,6 @@
 
 #include <poll.h>
 #include <sys/prctl.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <cerrno>
@@ -10,6 +9,7 @@
 #include <map>
 
 #include "base/assert.h"
+#include "base/process_handle.h"
 #include "base/threads.h"
 #include "bootstrap/control.h"
 #include "bootstrap/sources.h"
@@ -104,7 +104,7 @@ class OrphanKiller::Guard {
   void kill_at_once(size_t slot) {
     if (const pid_t group = slots_[slot].group; group > 0) kill(-group, SIGKILL);
     if (const auto held = held_.find(slot); held != held_.end() && held->second.member)
-      syscall(SYS_pidfd_send_signal, held->second.member.get(), SIGKILL, nullptr, 0);
+      signal_process(held->second.member, SIGKILL);
   }
 
   std::span<Slot> slots_;

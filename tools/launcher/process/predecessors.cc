@@ -1,11 +1,10 @@
 #include "launcher/process/predecessors.h"
 
-#include <poll.h>
 #include <sys/wait.h>
 
 #include <csignal>
 
-#include "bootstrap/sources.h"
+#include "base/process_handle.h"
 #include "launcher/process/exit_status.h"
 #include "launcher/process/thresholds.h"
 
@@ -30,7 +29,7 @@ bool Predecessors::was_any_killed_before(pid_t member) {
 // SIGPIPE only says that the script has read enough.
 void Predecessors::judge_the_ended() {
   std::erase_if(programs_, [&](const Program& each) {
-    if (!await_socket(each.pidfd.get(), POLLIN, now())) return false;
+    if (!has_exited(each.pidfd)) return false;
     const int status = wait_status_of(each.pidfd).value_or(SIGKILL);
     was_any_killed_ |= WIFSIGNALED(status) && WTERMSIG(status) != SIGPIPE;
     return true;

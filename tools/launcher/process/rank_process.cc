@@ -1,8 +1,6 @@
 #include "launcher/process/rank_process.h"
 
 #include <fcntl.h>
-#include <poll.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -11,6 +9,7 @@
 #include <map>
 
 #include "base/proc.h"
+#include "base/process_handle.h"
 #include "bootstrap/sources.h"
 #include "launcher/core/descriptors.h"
 #include "launcher/process/exit_status.h"
@@ -63,6 +62,8 @@ void RankProcess::read_reports() {
       reports_.reset();
       return;
     }
+    if (report.kind == Report::Kind::kEndpoint || report.kind == Report::Kind::kLoaded)
+      attachment = received_process(std::move(attachment), sender);
     if (report.kind == Report::Kind::kEndpoint) adopt(attachment);
     if (report.kind == Report::Kind::kLoaded && stage_ == Stage::kOutside)
       predecessors_.on_loaded(sender, kept_copy(attachment));
@@ -122,7 +123,7 @@ void RankProcess::note(const Report& report, pid_t sender) {
 
 void RankProcess::note_start(pid_t member) {
   if (wrapped_ && wrapped_->pid != member) {  // the wrapper has gone on to another program
-    if (member_has_finalized() && member_ && !await_socket(member_.get(), POLLIN, now())) {
+    if (member_has_finalized() && member_ && !has_exited(member_)) {
       member_exit_.reset();
       overtaken_.push_back({.pid = member_pid_, .exit_status = member_exit_status_, .pidfd = std::move(member_)});
       wrapped_.reset();
@@ -178,10 +179,10 @@ void RankProcess::conclude_wrapped_member() {
 // One that still runs when the rank is over is killed with it.
 void RankProcess::conclude_overtaken_members(bool is_rank_over) {
   std::erase_if(overtaken_, [&](const WrappedMember& each) {
-    const bool has_exited = await_socket(each.pidfd.get(), POLLIN, now());
-    if (has_exited) conclude({each.pid, each.exit_status, wait_status_of(each.pidfd)}, true);
-    if (!has_exited && is_rank_over) conclude({each.pid}, true);
-    return has_exited || is_rank_over;
+    const bool is_gone = has_exited(each.pidfd);
+    if (is_gone) conclude({each.pid, each.exit_status, wait_status_of(each.pidfd)}, true);
+    if (!is_gone && is_rank_over) conclude({each.pid}, true);
+    return is_gone || is_rank_over;
   });
 }
 
@@ -195,7 +196,17 @@ void RankProcess::adopt(const Fd& member) {
   watched_pid_ = member_pid_;
   member_exit_.reset();
   member_ = kept_copy(member);
-  if (member_) member_exit_.emplace(loop_, member_.get(), [this] { member_exited(); });
+  if (member_ && signals_its_exit(member_))
+    member_exit_.emplace(loop_, member_.get(), [this] { member_exited(); });
+  else if (member_)
+    member_poller_.set(kGroupCheck, [this] { poll_for_member_exit(); });
+}
+
+// Where the kernel has no pidfd.
+void RankProcess::poll_for_member_exit() {
+  if (!member_ || member_exit_) return;
+  if (has_exited(member_)) return member_exited();
+  member_poller_.set(kGroupCheck, [this] { poll_for_member_exit(); });
 }
 
 void RankProcess::member_exited() {
@@ -244,6 +255,7 @@ void RankProcess::limit_wait_for_wrapper() {
 void RankProcess::exited(int wait_status) {
   stop_.cancel();
   read_reports();
+  poll_for_member_exit();
   // A program that has not joined has its grace too, when the launcher's signal has ended only its wrapper.
   const bool is_member = reached_init_ && member_pid_ == pid_;
   if (was_asked_to_end_ && WIFSIGNALED(wait_status) && !is_member && !member_ && !killed() &&
@@ -273,7 +285,7 @@ void RankProcess::kill_leftovers(int wait_status) {
 void RankProcess::signal(int number) {
   if (number == SIGKILL || number == SIGSTOP || number == SIGCONT) {
     tree_.signal(family_, number);
-    if (member_) syscall(SYS_pidfd_send_signal, member_.get(), number, nullptr, 0);
+    if (member_) signal_process(member_, number);
     return;
   }
   const pid_t member = member_ ? pid_of(member_) : 0;

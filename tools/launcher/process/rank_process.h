@@ -139,6 +139,7 @@ class RankProcess {
   void conclude_overtaken_members(bool is_rank_over);
   void adopt(const Fd& member);
   void ask_kernel_about_member();
+  void poll_for_member_exit();
   void member_exited();
   void kill_leftovers(int wait_status);
   void poll_for_stop(Duration limit, bool was_stopped);
@@ -168,6 +169,7 @@ class RankProcess {
   Timer stop_poller_{loop_};
   Timer wrapper_deadline_{loop_};
   Timer group_poller_{loop_};
+  Timer member_poller_{loop_};
   Time deadline_ = kNever;
   Duration stop_excused_{};
   Time short_stop_until_ = kLongAgo;
