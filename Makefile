@@ -9,7 +9,7 @@ OTHER_BUILDS ?=
 SOURCES = $(shell git ls-files '*.c' '*.cc' '*.h')
 PYTHON_SOURCES = $(sort $(shell git ls-files '*.py'; git grep -lE '^.!/usr/bin/(env )?python3$$' -- ':!*.md'))
 
-.PHONY: all setup demo test-programs test test-quick install docs deb release format check-format lint tidy clean
+.PHONY: all setup demo test-programs test test-quick install docs deb archive release format check-format lint tidy clean
 
 all: setup
 	@cmake -S . -B $(BUILD) -G Ninja -DHALYARD_TESTS=OFF $(CMAKE_FLAGS) >/dev/null
@@ -52,6 +52,9 @@ docs: all
 deb: all
 	@scripts/install-packages deb
 	@packaging/deb/build $(BUILD) $(BUILD)/dist
+
+archive:
+	@JOBS=$(JOBS) scripts/toolchain oldest archive $(BUILD)/dist
 
 release:
 	@packaging/release $(BUILD)/dist
