@@ -17,6 +17,7 @@ constexpr size_t kPreambleUnit = 4 * kKiB;
 constexpr uint32_t kIsField = 1;
 constexpr uint32_t kFollowsPointer = 2;
 constexpr uint32_t kHasMarks = 4;
+constexpr uint32_t kIsCompressible = 8;
 constexpr std::string_view kCutEntry = "a grid that came after ";
 static_assert(Layout::kHeadBytes == sizeof(BlockHead));
 
@@ -136,7 +137,7 @@ void Layout::seal() {
     writer.put_text(entry.name);
     writer.put(entry.bytes);
     writer.put((entry.field ? kIsField : 0) | (entry.follows_pointer ? kFollowsPointer : 0) |
-               (entry.marks.empty() ? 0 : kHasMarks));
+               (entry.marks.empty() ? 0 : kHasMarks) | (entry.is_compressible ? kIsCompressible : 0));
     if (entry.field) writer.put(*entry.field);
     if (!entry.marks.empty()) put_marks(writer, entry.marks);
   }
@@ -166,6 +167,7 @@ std::optional<Layout> Layout::parse(ByteView part) {
     if (flags & kIsField) entry.field = reader->get<FieldShape>();
     if (flags & kHasMarks) entry.marks = get_marks(*reader);
     entry.follows_pointer = (flags & kFollowsPointer) != 0;
+    entry.is_compressible = (flags & kIsCompressible) != 0;
     if (reader->has_overrun() || __builtin_add_overflow(state_bytes, entry.bytes, &state_bytes)) return std::nullopt;
     entries.push_back(std::move(entry));
   }

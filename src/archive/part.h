@@ -80,6 +80,7 @@ struct Entry {
   bool follows_pointer = false;    // it holds a role, such as "the current level", and not one array
   std::vector<Section> marks{};    // what the program has said of its bytes, in turn
   bool is_of_other_group = false;  // its grid is not cut among the checkpoint's members; a part does not record this
+  bool is_compressible = false;    // as format 5 does it; without this only a grid's own field is, and by planes
 
   // The marks, or the field as one.
   std::vector<Section> described() const {

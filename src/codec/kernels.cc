@@ -174,11 +174,13 @@ uint64_t store(const Pass& pass, ByteView strip, bool as_decoder) {
 }  // namespace
 
 const RoundedKernels& rounded_kernels(Element element);  // in rounded_kernels.cc
+const VolumeKernels& volume_kernels(Element element);    // in volume_kernels.cc
 
 const Kernels* kernels() {
   static constexpr Kernels kKernels{{encode<float>, decode<float>, store<float>},
                                     {encode<double>, decode<double>, store<double>},
                                     rounded_kernels,
+                                    volume_kernels,
                                     HWY_TARGET == HWY_EMU128};
   return &kKernels;
 }

@@ -70,9 +70,12 @@ struct RoundedKernels {
   std::optional<uint64_t> (*decode)(const RoundedPass&, ByteView body, ByteSpan strip);
 };
 
+struct VolumeKernels;  // see brick.h
+
 struct Kernels {
   ElementKernels floats, doubles;
   const RoundedKernels& (*rounded)(Element);
+  const VolumeKernels& (*volume)(Element);
   bool is_emulated;  // and then too slow to gain on any network
 
   const ElementKernels& of(Element element) const { return element == Element::kFloat32 ? floats : doubles; }

@@ -232,6 +232,13 @@ class Stack {
   std::byte* copy_;
 };
 
+// By the exponent of the top bits as a float. It is exact below kEscapeBits, and otherwise more than that.
+template <typename Real, typename V = Vectors<Real>>
+HALYARD_KERNEL typename V::Words leading_zeros(typename V::Words window) {
+  const auto top = hn::BitCast(hn::ScalableTag<int32_t>(), hn::ShiftRight<V::kWordBits - kEscapeBits>(window));
+  return all<Real, 126 + kEscapeBits>() - hn::ShiftRight<23>(V::words(hn::ConvertTo(hn::ScalableTag<float>(), top)));
+}
+
 template <typename Real, size_t kJoined>
 class Reader {
   using V = Vectors<Real>;
@@ -262,12 +269,6 @@ class Reader {
   HALYARD_KERNEL bool is_finished() const { return stack_.is_empty(); }
 
  private:
-  // By the exponent of the top bits as a float. It is exact below kEscapeBits, and otherwise more than that.
-  static HALYARD_KERNEL Words leading_zeros(Words window) {
-    const auto top = hn::BitCast(hn::ScalableTag<int32_t>(), hn::ShiftRight<V::kWordBits - kEscapeBits>(window));
-    return all<Real, 126 + kEscapeBits>() - hn::ShiftRight<23>(V::words(hn::ConvertTo(hn::ScalableTag<float>(), top)));
-  }
-
   // Reads one code in every lane, for the `kJoined` lines from vector `first`.
   HALYARD_KERNEL void read(size_t first, std::byte* values, Tile<Real>& tile) {
     const Words one = all<Real, 1>();
@@ -275,10 +276,10 @@ class Reader {
     HALYARD_UNROLLED for (size_t left = V::kInLine; left > 0; --left) {
       const size_t part = left - 1;
       Words window = lanes_.peek(part), total = all<Real, 0>();
-      escapes[part] = V::above(leading_zeros(window), all<Real, kEscapeBits - 1>());
+      escapes[part] = V::above(leading_zeros<Real>(window), all<Real, kEscapeBits - 1>());
       HALYARD_UNROLLED for (size_t line = 0; line < kJoined; ++line) {
         const size_t v = first + line * V::kInLine + part;
-        const Words zeros = leading_zeros(window), length = zeros + (tile.widths[v] + one);
+        const Words zeros = leading_zeros<Real>(window), length = zeros + (tile.widths[v] + one);
         const Words residual =
             V::right(window, all<Real, V::kWordBits>() - length) ^ V::left(zeros ^ one, tile.widths[v]);
         tile.kept[v] = Values<Real>::from_residual(residual, tile.predicted[v]);

@@ -80,20 +80,19 @@ u, v = grid.zeros(ghost=1, dtype=np.float32), grid.zeros(ghost=1, dtype=np.float
 grid.add_field(u, ghost=1), grid.add_field(v, ghost=1)
 grid.commit()
 planes = [int(each) for each in os.environ["PLANES"].split()]
-def state_at(step):
+def state_at(step, field):
     noise = np.zeros_like(u)
-    noise[:planes[step]] = np.random.default_rng(step).random(noise[:planes[step]].shape)
+    noise[:planes[step]] = np.random.default_rng([step, field]).random(noise[:planes[step]].shape)
     return noise
 def snapshots():
     links = [f"/proc/self/fd/{each}" for each in os.listdir("/proc/self/fd")]
     return sum(os.stat(each).st_blocks for each in links if "halyard-checkpoint" in os.path.realpath(each)) >> 11
-checkpoint = halyard.Checkpoint({}, interval_steps=10**6)
-assert halyard._library.lib.halyard_checkpoint_add_grid(checkpoint._handle, grid._handle) == 0
+checkpoint = halyard.Checkpoint(dict(u=u, v=v), interval_steps=10**6)
 def work(first):
-    assert first == 0 or (u == state_at(first - 1)).all() and (v == -u).all()
+    assert first == 0 or (u == state_at(first - 1, 0)).all() and (v == -state_at(first - 1, 1)).all()
     for step in range(first, len(planes)):
-        u[...] = state_at(step)
-        v[...] = -u
+        u[...] = state_at(step, 0)
+        v[...] = -state_at(step, 1)
         if str(step) == os.environ.get("SHRINK"):
             with open("meminfo", "r+") as file:
                 file.write("MemAvailable:    8192 kB")

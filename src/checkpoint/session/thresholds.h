@@ -24,6 +24,9 @@ constexpr size_t kFirstRoomForNotes = 2 * kKiB;
 constexpr size_t kFewestCodedPlanes = 16;
 constexpr size_t kSmallestCodedPlane = 2 * kKiB;
 constexpr size_t kLongestCodedStrip = 32 * kKiB;
+// A field may be predicted from one of so many before it that have its shape. These four numbers are part of the
+// format.
+constexpr size_t kMostReferences = 4;
 
 // A snapshot is made anew when the tail outgrows it, with one part in so many to spare.
 constexpr size_t kSlackOfTail = 4;

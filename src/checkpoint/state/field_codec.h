@@ -1,31 +1,38 @@
-// Exact compression of a field for a checkpoint in memory. The halo's codec predicts a strip from the strips before it.
-// Here those are the same cells of the planes before. journal/save-cost.md has the ratios.
+// Exact compression of a field for a checkpoint in memory. One that is thick along three axes is coded as a volume.
+// For any other, the halo's codec predicts each plane from the planes before. journal/save-at-size.md has the ratios.
 #pragma once
 
 #include "archive/part.h"
 #include "base/function_ref.h"
 #include "codec/history.h"
+#include "codec/volume.h"
 
 namespace halyard::checkpoint {
 
 class FieldCodec {
  public:
-  // Nothing unless the entry is a field with enough floats or doubles to gain.
+  // The latest volumes of each shape that one copy has coded so far. They may be other time levels of the next.
+  using Earlier = std::vector<std::pair<codec::VolumeShape, std::vector<codec::ReferenceVolume>>>;
+
+  // Nothing unless the entry is a field with enough floats or doubles to gain. It goes by `is_compressible`.
   static std::optional<FieldCodec> of(const archive::Entry& entry);
 
-  // `runs` are the field's memory, in pieces of one size. These two take what they use off the front of their second
-  // argument, and run `check` between strips. This one returns false if `room` is too short.
-  bool encode(std::span<const ByteSpan> runs, ByteSpan& room, FunctionRef<void()> check) const;
+  // These two take what they use off the front of their second argument, and run `check` between strips. This one
+  // returns false if `room` is too short.
+  bool encode(codec::Runs runs, ByteSpan& room, Earlier& earlier, FunctionRef<void()> check) const;
   // Throws unless `coded` begins with what `encode` has made of such a field.
-  void decode(std::span<const ByteSpan> runs, ByteView& coded, FunctionRef<void()> check) const;
+  void decode(codec::Runs runs, ByteView& coded, Earlier& earlier, FunctionRef<void()> check) const;
 
  private:
+  bool encode_planes(codec::Runs runs, ByteSpan& room, FunctionRef<void()> check) const;
+  void decode_planes(codec::Runs runs, ByteView& coded, FunctionRef<void()> check) const;
   // A *column* is the same stretch of each plane's bytes, and is one stream to the codec.
   void for_each_column(FunctionRef<void(size_t from, const codec::StreamShape&, std::byte* history)> visit) const;
 
   Element element_ = Element::kOpaque;
   size_t bytes_ = 0;
   size_t plane_bytes_ = 0;
+  std::optional<codec::VolumeShape> volume_;
 };
 
 // Writes out to `whole` a state that KeptMemory has compressed, from its layout alone.

@@ -56,10 +56,22 @@ void KeptMemory::add(std::string_view name, std::vector<ByteSpan> spans, std::op
                      bool is_of_other_group) {
   archive::Entry entry{.name = std::string(name), .field = field, .is_of_other_group = is_of_other_group};
   for (const ByteSpan span : spans) entry.bytes += span.size();
-  const std::optional<FieldCodec> codec = FieldCodec::of(entry);
   const auto place = std::ranges::find_if(kept_, &Kept::pointer);
-  if (codec) coded_.push_back(place - kept_.begin());
-  kept_.insert(place, {.entry = std::move(entry), .spans = std::move(spans), .codec = codec});
+  choose_codec(*kept_.insert(place, {.entry = std::move(entry), .spans = std::move(spans)}));
+}
+
+// Copying only the changes of a tracked entry costs less than compressing it. A pointer's must be restored last.
+void KeptMemory::choose_codec(Kept& kept) {
+  kept.entry.is_compressible = !kept.tracked && !kept.pointer;
+  use_codec(kept, FieldCodec::of(kept.entry));
+  kept.entry.is_compressible = kept.codec.has_value();
+}
+
+void KeptMemory::use_codec(Kept& kept, const std::optional<FieldCodec>& codec) {
+  const auto index = static_cast<uint32_t>(&kept - kept_.data());
+  if (codec && !kept.codec) coded_.push_back(index);
+  if (!codec) std::erase(coded_, index);
+  kept.codec = codec;
 }
 
 void KeptMemory::add_pointer(std::string_view name, const void* pointer, size_t bytes, Measure measure) {
@@ -82,13 +94,15 @@ KeptMemory::Kept& KeptMemory::named(std::string_view name, const char* verb) {
 }
 
 void KeptMemory::mark(std::string_view name, archive::Section section) {
-  archive::Entry& entry = named(name, "mark").entry;
+  Kept& kept = named(name, "mark");
+  archive::Entry& entry = kept.entry;
   const uint64_t left = unmarked_bytes(entry);
   if (section.kind == archive::Section::Kind::kAlike) section.bytes = left;
   if (section.bytes > left)
     fail(HALYARD_INVALID_ARGUMENT, "the mark is for {} bytes, and '{}' has {} that are not marked yet", section.bytes,
          name, left);
   entry.marks.push_back(std::move(section));
+  choose_codec(kept);
 }
 
 void KeptMemory::require_whole_marks() const {
@@ -135,6 +149,7 @@ void KeptMemory::track(std::string_view name) {
   if (kept.pointer || kept.entry.field || kept.spans.size() != 1)
     fail(HALYARD_INVALID_ARGUMENT, "'{}' cannot be tracked; add it with halyard_checkpoint_add", name);
   kept.tracked.emplace(kept.entry.name, kept.spans[0], generation_);
+  choose_codec(kept);
 }
 
 void KeptMemory::note_change(ByteView range) {
@@ -191,10 +206,11 @@ std::optional<size_t> KeptMemory::compress_to(ByteSpan state, Generation& its_ge
   prepare();
   copy_bytes(order, room);
   room = room.subspan(order.size());
+  FieldCodec::Earlier earlier;
   for (const uint32_t index : coded_) {
     Kept& kept = kept_[index];
     const std::byte* start = room.data();
-    if (!kept.codec.value().encode(kept.spans, room, prepare)) return std::nullopt;
+    if (!kept.codec.value().encode(kept.spans, room, earlier, prepare)) return std::nullopt;
     const uint64_t sum = bulk_digest({start, room.data()});
     kept.is_unchanged = std::exchange(kept.coded_digest, sum) == sum;
   }
@@ -222,7 +238,13 @@ void KeptMemory::decompress(ByteView state, FunctionRef<void()> check) {
   if (!std::ranges::is_permutation(order, coded_)) fail(HALYARD_MISMATCH, "the checkpoint has other fields compressed");
   coded_ = order;
   ByteView rest = state.subspan(start + listed.size());
-  for (const uint32_t index : coded_) kept_[index].codec.value().decode(kept_[index].spans, rest, check);
+  FieldCodec::Earlier earlier;
+  for (const uint32_t index : coded_) {
+    const Kept& kept = kept_[index];
+    if (kept.pointer)
+      fail(HALYARD_MISMATCH, "'{}' was saved as an array, and is now added as a pointer", kept.entry.name);
+    kept.codec.value().decode(kept.spans, rest, earlier, check);
+  }
 }
 
 void KeptMemory::copy_from(ByteView state, FunctionRef<void()> check) {
@@ -251,16 +273,21 @@ void KeptMemory::copy_from(ByteView state, const archive::Layout& saved, Functio
     if (!unplaced.contains(entry.name)) continue;  // it only names a block
     back.push_back(unplaced.extract(unplaced.lower_bound(entry.name)).mapped());
     there[back.back()] = back.size() - 1;
+    use_codec(kept_[back.back()], FieldCodec::of(entry));
   }
   HALYARD_ASSERT(unplaced.empty());
   move_entries(there);
+  const auto undo = [&] {
+    move_entries(back);
+    for (Kept& kept : kept_) choose_codec(kept);
+  };
   try {
     copy_from(state, check);
   } catch (const std::exception&) {
-    move_entries(back);
+    undo();
     throw;
   }
-  move_entries(back);
+  undo();
 }
 
 void KeptMemory::move_entries(std::span<uint32_t> places) {

@@ -56,7 +56,7 @@ class KeptMemory {
                                     FunctionRef<void(size_t)> before_strip);
   // Takes either kind. Throws if two pointers lead to one array, which cannot hold what was saved for both.
   void copy_from(ByteView state, FunctionRef<void()> check);
-  // The same for a state whose entries lie as in `saved`. Those of one name are taken in turn.
+  // The same for a state whose entries lie, and are coded, as in `saved`. Those of one name are taken in turn.
   void copy_from(ByteView state, const archive::Layout& saved, FunctionRef<void()> check);
   // Gives a state that has been cut anew the `saved` values of its gaps, or else what the memory now has in them.
   void fill_gaps(ByteSpan state, const archive::Layout& layout, const archive::GapValues& saved) const;
@@ -81,6 +81,8 @@ class KeptMemory {
 
   enum class Entries : uint8_t { kAll, kUncompressed };
 
+  void choose_codec(Kept& kept);
+  void use_codec(Kept& kept, const std::optional<FieldCodec>& codec);
   // Moves each entry to its place. That sorts `places`.
   void move_entries(std::span<uint32_t> places);
   Kept& named(std::string_view name, const char* verb);

@@ -13,6 +13,7 @@ namespace {
 
 // More than a strip can take when it is encoded.
 constexpr size_t kRoomForStrip = 2 * kLongestCodedStrip;
+static_assert(kRoomForStrip >= codec::kMostBytesBetweenChecks);
 
 // They are all at its start.
 size_t bytes_in_pages(const Fd& file) {

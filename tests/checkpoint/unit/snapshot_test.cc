@@ -124,6 +124,44 @@ TEST(Snapshot, AFieldThatDoesNotChangeComesToKeepItsPlaceEvenAfterARestart) {
     EXPECT_GT(std::ranges::mismatch(third, save(phase)).in1 - third.begin(), std::ssize(third) / 3);
 }
 
+TEST(Snapshot, CompressesWhatIsMarkedAsAFieldUnlessItIsTrackedWhateverARestartSays) {
+  enum class Said { kNothing, kMarked, kMarkedOtherwise, kTracked };
+  State<float> state({40, 33, 35});
+  const ByteSpan bytes = std::as_writable_bytes(std::span(state.field));
+  const auto keep = [&](Said said) {
+    KeptMemory memory;
+    memory.add("rest", {state.rest});
+    memory.add("u", {bytes});
+    const Cells extent = said == Said::kMarkedOtherwise ? Cells{33, 40, 38} : Cells{40, 33, 38};
+    const archive::FieldShape shape{.type = HALYARD_FIELD_FLOAT, .axes = {2, 1, 0}, .extent = extent};
+    if (said != Said::kNothing) memory.mark("u", {archive::Section::Kind::kField, bytes.size(), shape});
+    if (said == Said::kTracked) memory.track("u");
+    return memory;
+  };
+  const std::array all{Said::kNothing, Said::kMarked, Said::kMarkedOtherwise, Said::kTracked};
+  for (const Said before : all) {
+    state.fill_with_wave(0);
+    const Bytes expected(bytes.begin(), bytes.end());
+    KeptMemory memory = keep(before);
+    const archive::Layout layout(memory.entries());
+    Snapshot snapshot(layout, state.unready);
+    EXPECT_EQ(snapshot.copy(memory, true, [] {}), before == Said::kMarked || before == Said::kMarkedOtherwise);
+    for (const Said after : all) {
+      state.fill_with_noise();
+      KeptMemory restarted = keep(after);
+      const archive::Layout its_layout(restarted.entries());
+      restarted.copy_from(snapshot.state(), archive::Layout::parse(snapshot.part()).value(), [] {});
+      EXPECT_TRUE(std::ranges::equal(bytes, expected));
+
+      Snapshot next(its_layout, state.unready);
+      if (!next.copy(restarted, true, [] {})) continue;
+      Bytes whole(its_layout.state_bytes());
+      expand_state(archive::Layout::parse(next.part()).value(), next.state(), whole, [] {});
+      EXPECT_TRUE(std::ranges::equal(ByteView(whole).last(bytes.size()), expected));
+    }
+  }
+}
+
 TEST(Snapshot, ACompressedCopyThatIsCutShortIsRefused) {
   State<float> state({40, 33, 35});
   state.fill_with_wave(0);

@@ -7,7 +7,11 @@
 #include <iterator>
 #include <string_view>
 
-#include "codec/streams.h"
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "base/bulk_digest.h"
+#include "codec/volumes.h"
 
 #ifdef __SSE__
 #include <xmmintrin.h>
@@ -65,7 +69,18 @@ bool replay(const StreamShape& shape, Kind kind, const Kernels& kernels, std::os
   return true;
 }
 
+bool replay_volume(Element element, Kind kind, const Kernels& kernels, std::ostream* file, ByteView& rest) {
+  Levels levels({element, {17, 19, 21}}, kind);
+  const auto expected = levels.arrays;
+  if (!file) return levels.decode(rest, kernels) && levels.arrays == expected;
+  const Bytes coded = levels.encode(kernels, [] {});
+  return file->write(reinterpret_cast<const char*>(coded.data()), coded.size()).good();
+}
+
 }  // namespace
+
+// The library's own needs a second file, which is built for AVX2.
+uint64_t halyard::bulk_digest(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 int main(int argc, char** argv) {
   const std::vector<InstructionSet> sets = instruction_sets();
@@ -87,6 +102,7 @@ int main(int argc, char** argv) {
     for (const Kind kind : kKinds) {
       StreamShape shape{element, 600 * size_of(element)};
       if (!replay<Encoder, Decoder>(shape, kind, kernels, encoding ? &file : nullptr, rest, totals)) return 1;
+      if (!replay_volume(element, kind, kernels, encoding ? &file : nullptr, rest)) return 1;
       shape.bits = kMostRoundedBits;
       Totals rounded;
       if (!replay<RoundedEncoder, RoundedDecoder>(shape, kind, kernels, encoding ? &file : nullptr, rest, rounded))
