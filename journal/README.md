@@ -138,6 +138,7 @@ describe the old one, which commit d20d084 has.
 | [checkpoint-redundancy](checkpoint-redundancy.md) | Copies or an erasure code? |
 | [large-saves](large-saves.md) | What does a save of a GiB cost, in time and in memory, and what is left to gain? |
 | [save-cost](save-cost.md) | What does a save cost on small machines, and which bytes need not travel? |
+| [save-at-size](save-at-size.md) | How few bytes can a wavefield take, and who should carry them when a few hosts set the pace? |
 | [checkpoint-pacing](checkpoint-pacing.md) | What does saving in the background hide, and how is the interval chosen? |
 | [useful-steps](useful-steps.md) | Where does the time go when a host is lost every minute? |
 | [checkpoint-directory](checkpoint-directory.md) | How do files survive a power loss, local disks and a process that wakes? |
