@@ -9,10 +9,6 @@ Every one needed two features together: rounding with a resizing or with other h
 
 Two changes for speed broke the compressed checkpoints of formats 3 and 4, each by itself, and only the whole of CI showed it. The codec's format is a stored one.
 
-## Wrong results
-
-- [A rounded job](bugs/rounding-after-a-recut.md) with many pieces of differently dealt grids can get unrounded ghost cells at a resumption. Fix this before any more speed work.
-
 ## The step
 
 - Sealing raw strips costs 20 to 51%, and keeps 27 ranks on eight cores at 0.65 of the floor. [The cipher](which-cipher.md) has not run on Arm.

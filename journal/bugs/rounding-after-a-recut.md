@@ -8,8 +8,9 @@
 
 **Fix.** A saved array of a member's very block is taken whole, with its ghost cells, in any job. A job whose ranks or cuts are no longer those of its start is refused rounded strips.
 
-**Left.** From memory or local disks, a reader knows a member's blocks by eight digests. With over eight pieces, of several grids that are each dealt differently, a block may still get its owners' values.
+**A second fix.** From memory or local disks, a reader at first knew a member's blocks by eight digests, in which the pieces took turns. With more pieces, of grids that were dealt differently, a block still got its owners' values.
+Now a member sends each of its readers a digest for every piece, before its first grant. A list for all members would have grown with their number times the pieces.
 
-**Test.** `Recut.ABlockThatIsCutAsBeforeKeepsItsSavedGhostCells`, `Dealer.BlocksThatAreOnlyDealtDifferentlyArriveAsTheyWereSaved` and `resize.Obstacles`.
+**Test.** `Recut.ABlockThatIsCutAsBeforeKeepsItsSavedGhostCells`, `Dealer.BlocksThatAreOnlyDealtDifferentlyArriveAsTheyWereSaved`, `Dealer.EachOfManyPiecesKeepsItsGhostCellsHoweverItIsDealt` and `resize.Obstacles`.
 
-**Cost.** 64 more bytes for each member in one round of a recut.
+**Cost.** One more message to each reader, of 8 bytes for each piece.

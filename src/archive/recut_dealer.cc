@@ -39,26 +39,20 @@ Section cells_of_within(const Section& found, const CellBox& box) {
   return some;
 }
 
-}  // namespace
-
-Dealer::Wish Dealer::Wish::of(const std::vector<Piece>& pieces) {
-  Wish wish{.reach = reach_of(pieces, Reach::kWanted)};
-  for (size_t index = 0; const Piece& piece : pieces) {
-    uint64_t& sum = wish.blocks[index++ % kDigests];
-    if (piece.section && piece.section->is_array()) sum = mix(sum, digest(bytes_of(piece.section->shape.block())));
-  }
-  return wish;
+uint64_t digest_of_block(const Piece& piece) {
+  return piece.section && piece.section->is_array() ? digest(bytes_of(piece.section->shape.block())) : 0;
 }
+
+}  // namespace
 
 Dealer::Dealer(Rounds& rounds, Courier& courier, size_t parts, const std::vector<Piece>& own_pieces)
     : courier_(courier), self_(rounds.member()), parts_(parts) {
-  const auto list = [](const std::vector<Wish>& all) {
+  const auto list = [](const std::vector<CellBox>& all) {
     const ByteView bytes = std::as_bytes(std::span(all));
     return Bytes(bytes.begin(), bytes.end());
   };
-  const Bytes all = rounds.run<Wish>([&] { return Wish::of(own_pieces); }, list);
-  wishes_.resize(all.size() / sizeof(Wish));
-  copy_bytes(all, std::as_writable_bytes(std::span(wishes_)));
+  reaches_ = boxes_in(rounds.run<CellBox>([&] { return reach_of(own_pieces, Reach::kWanted); }, list));
+  std::ranges::transform(own_pieces, std::back_inserter(own_blocks_), digest_of_block);
 }
 
 // A reader whose file fails still ends each of its streams, or the others would wait for it.
@@ -67,18 +61,17 @@ void Dealer::deal(OpenPart* part, std::span<const size_t> readers, RecutTarget& 
   peers_.clear();
   const std::vector<Piece> pieces = part ? pieces_in(*part->layout) : std::vector<Piece>();
   const CellBox given = reach_of(pieces, Reach::kGiven);
-  saved_wish_ = Wish::of(pieces);
   std::vector<size_t> takers;  // this member first, so that the readers do not all begin with the same one
-  for (size_t turn = 0; part && turn < wishes_.size(); ++turn)
-    if (const size_t member = (self_ + turn) % wishes_.size();
-        are_touching(given, wishes_[member].reach) || member % parts_ == part->number)
+  for (size_t turn = 0; part && turn < reaches_.size(); ++turn)
+    if (const size_t member = (self_ + turn) % reaches_.size();
+        are_touching(given, reaches_[member]) || member % parts_ == part->number)
       takers.push_back(member), peers_[member].takes = true;
   for (const size_t reader : readers) peers_[reader].gives = true;
   peers_.erase(self_);
   half_window_ = std::clamp<size_t>(kMessagesOnTheirWay / std::max<size_t>(readers.size(), 1), 2, kMostOfOneReader) / 2;
   for (const auto& [member, peer] : peers_) {
     awaited_.push_back(member);
-    if (peer.gives) say(member, Word::kGrant, 2 * half_window_);
+    if (peer.gives) ask(member);
   }
 
   std::optional<Error> error;
@@ -98,17 +91,35 @@ void Dealer::deal(OpenPart* part, std::span<const size_t> readers, RecutTarget& 
   if (error) throw Error(*error);
 }
 
+void Dealer::ask(size_t reader) {
+  for (ByteView rest = std::as_bytes(std::span(own_blocks_)); !rest.empty();) {
+    const ByteView some = rest.first(std::min(rest.size(), kExcerptBytes));
+    Bytes message(some.size() + 1, static_cast<std::byte>(Word::kBlocks));
+    copy_bytes(some, message);
+    courier_.send(reader, message);
+    rest = rest.subspan(some.size());
+  }
+  say(reader, Word::kGrant, 2 * half_window_);
+}
+
+bool Dealer::has_same_block(size_t member, size_t index, const Piece& found) {
+  const Peer& peer = peers_.at(member);
+  while (!peer.has_granted) hear();
+  const uint64_t block = digest_of_block(found);
+  return block != 0 && (index + 1) * sizeof block <= peer.blocks.size() &&
+         std::ranges::equal(bytes_of(block), ByteView(peer.blocks).subspan(index * sizeof block, sizeof block));
+}
+
 void Dealer::deal_piece(size_t member, size_t index, SavedPiece saved, bool gives_alike) {
   const std::optional<Section>& found = saved.piece.section;
-  const size_t turn = index % Wish::kDigests;
-  is_same_block_ = found && found->is_array() && saved_wish_.blocks[turn] == wishes_[member].blocks[turn];
+  is_same_block_ = has_same_block(member, index, saved.piece);
   if (!found || found->kind == Section::Kind::kAlike) {
     for (size_t offset = 0; gives_alike && offset < saved.piece.bytes; offset += kExcerptBytes)
       send_excerpt(member, index, {Section::Kind::kAlike, std::min(kExcerptBytes, saved.piece.bytes - offset)}, offset,
                    [&](ByteSpan to) { copy_bytes(saved.at(offset, to.size()), to); });
     return;
   }
-  const CellBox wanted = cells_within(wishes_[member].reach, found->shape.grid_cells);
+  const CellBox wanted = cells_within(reaches_[member], found->shape.grid_cells);
   if (found->kind == Section::Kind::kOtherGroupsField) return;
   if (is_same_block_) return deal_box(member, index, saved, found->shape.block_and_ghosts());
   if (found->is_array()) return deal_box(member, index, saved, cells_given_by(found->shape).overlap(wanted));
@@ -170,7 +181,8 @@ void Dealer::hear() {
   Peer& peer = peers_.at(member);
   const auto word = static_cast<Word>(message.back());
   message.pop_back();
-  if (word == Word::kGrant) peer.credit += static_cast<size_t>(message[0]);
+  if (word == Word::kBlocks) peer.blocks.insert(peer.blocks.end(), message.begin(), message.end());
+  if (word == Word::kGrant) peer.credit += static_cast<size_t>(message[0]), peer.has_granted = true;
   if (word == Word::kThanks) peer.takes = false;
   if (word == Word::kEnd) peer.gives = false, say(member, Word::kThanks);
   if (word == Word::kSome || word == Word::kRest) {

@@ -26,23 +26,19 @@ class Dealer {
 
  private:
   // The last byte of a message.
-  enum class Word : uint8_t { kGrant, kSome, kRest, kEnd, kThanks };
+  enum class Word : uint8_t { kBlocks, kGrant, kSome, kRest, kEnd, kThanks };
   struct Peer {
     bool gives = false;  // until its kEnd
     bool takes = false;  // until its kThanks
     size_t credit = 0;   // the messages that it will take
     size_t used = 0;     // those that it has sent
     Bytes unfinished;    // an excerpt of which only some has come
-  };
-  // What a member asks for.
-  struct Wish {
-    static constexpr size_t kDigests = 8;
-    static Wish of(const std::vector<Piece>& pieces);
-
-    CellBox reach;
-    std::array<uint64_t, kDigests> blocks{};  // the pieces take turns in these
+    Bytes blocks;        // as `own_blocks_`; they come before its first grant
+    bool has_granted = false;
   };
 
+  void ask(size_t reader);
+  bool has_same_block(size_t member, size_t index, const Piece& found);
   void deal_piece(size_t member, size_t index, SavedPiece saved, bool gives_alike);
   void deal_box(size_t member, size_t index, SavedPiece saved, const CellBox& box);
   void send_excerpt(size_t member, size_t index, const Section& section, size_t offset,
@@ -54,11 +50,11 @@ class Dealer {
   Courier& courier_;
   const size_t self_;
   const size_t parts_;
-  std::vector<Wish> wishes_;  // of every member
+  std::vector<CellBox> reaches_;      // of every member
+  std::vector<uint64_t> own_blocks_;  // a digest of each piece's block
 
   // These are for one deal.
   RecutTarget* target_ = nullptr;
-  Wish saved_wish_;             // that of the member which saved the part
   bool is_same_block_ = false;  // the piece that is being sent is of the receiver's own block
   std::map<size_t, Peer> peers_;
   std::vector<size_t> awaited_;  // those that have more to say, the longest unheard first

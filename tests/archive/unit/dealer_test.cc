@@ -173,5 +173,39 @@ TEST(Dealer, BlocksThatAreOnlyDealtDifferentlyArriveAsTheyWereSaved) {
   }
 }
 
+// The digests of the most pieces take two messages.
+TEST(Dealer, EachOfManyPiecesKeepsItsGhostCellsHoweverItIsDealt) {
+  constexpr size_t kMembers = 3;
+  for (const size_t pieces : {9, 20, 8200}) {
+    const auto part_of = [&](size_t member, bool is_dealt_anew) {
+      std::vector<Entry> entries;
+      Bytes state;
+      for (size_t index = 0; index < pieces; ++index) {
+        const auto block = static_cast<int64_t>((member + (is_dealt_anew ? index % 3 : 0)) % kMembers);
+        FieldShape shape{HALYARD_FIELD_INT32, 1, 3, {0, 1, 2}, {2 * kMembers, 1, 1}, {2 * block, 0, 0}, {2, 1, 1}};
+        shape.ghost[0] = {1, 1}, shape.origin[0] = 1, shape.extent = {4, 1, 1};
+        entries.push_back({.name = std::to_string(index), .bytes = 16, .marks = {{Section::Kind::kField, 16, shape}}});
+        for (size_t at = 0; at < 16; ++at) state.push_back(static_cast<std::byte>(mix(index, block, at)));
+      }
+      return SavedPart{Layout(entries), state};
+    };
+    const std::vector<Rank> ranks{0, 1, 2};
+    Post post(kMembers);
+    const auto run = [&](size_t self) {
+      DealingMember member(post, self);
+      Rounds rounds(member, ranks, static_cast<int>(self));
+      const SavedPart saved = part_of(self, false), wanted = part_of(self, true);
+      const auto read = [&](size_t, UsePart use) { return use(saved.layout, SavedState(saved.state)), true; };
+      Bytes state(wanted.state.size());
+      GapValues gaps;
+      EXPECT_TRUE(recut(rounds, kMembers, wanted.layout, state, read, gaps, &member));
+      EXPECT_TRUE(state == wanted.state) << "member " << self << ", with " << pieces << " pieces";
+    };
+    std::vector<std::jthread> threads;
+    threads.reserve(kMembers);
+    for (size_t self = 0; self < kMembers; ++self) threads.emplace_back(run, self);
+  }
+}
+
 }  // namespace
 }  // namespace halyard::archive
