@@ -9,10 +9,19 @@
 **Fix.** While a label of the latest choice can be read, a checkpoint with an earlier choice is taken only if it is that label's ancestor (`archive/rejection.h`). Otherwise the restore fails.
 Work that goes on from such an ancestor, or starts afresh after the loss, carries the choice on. Without that the next job would reject it in turn.
 
-**Tests.** `test_a_damaged_choice_...` and `test_a_damaged_branch_...` in `archive.chosen`, for each kind of place.
+**With no label left.** If every file of the choice was emptied or deleted, nothing showed that the other branch was rejected. So a choice now also leaves a *note* in each place: an empty file, whose name is a short label.
+It has no bytes to damage, is never removed with a checkpoint, and a drain hands it on. A store passes it to the ranks as the checkpoint that it has passed over, and they refuse by the rule that they had.
+Work that starts afresh beside a note carries its choice on. Only an object that was itself chosen has one, or every inner loop would leave a file.
 
-**Open.**
+| Option | Why not |
+|---|---|
+| Refuse beside any later checkpoint with no label | A job's first save after an ordinary resumption could then never fall back. And deleted files leave no sign. |
+| The choice in each file's name | It goes with the files. |
+| Mark the rejected checkpoints | Some are on disks that the choosing job does not have. |
 
-- If no label of the choice can be read, nothing shows that the other branch was rejected.
-- `halyard checkpoint list` and `remove` do not apply this rule. Until a job has saved again, `list` may say that a job takes the rejected branch.
-- The judge of `Places` in `store_simulation` still wants the best whole checkpoint, even a rejected one. Its usual seeds pass. Seeds 205 and 403 fail for that reason, and one between 301 and 400 at the new refusal.
+**The tools** ranked checkpoints without the rule. `list` said that a job takes the rejected branch, `export` read it, and `remove` could have taken the choice's only whole ancestor for an abandoned branch. They now call `is_rejected` too.
+A rejected branch is not removed as abandoned until the chosen one is whole.
+
+**Tests.** `test_a_damaged_...`, `test_nor_does_...` and `test_the_tools_...` in `archive.chosen`, for each kind of place.
+
+**What has no fix.** A place from which the note has been deleted too looks as it did before the choice.

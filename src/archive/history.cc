@@ -39,6 +39,8 @@ Bytes History::encode() const {
     writer.put(uint64_t{label.has_value()});
     if (label) put_label(writer, *label);
   }
+  writer.put(uint64_t{noted_choice_.has_value()});
+  if (noted_choice_) put_label(writer, *noted_choice_);
   return std::move(writer).seal({}, 1);
 }
 
@@ -47,8 +49,9 @@ History History::decode(ByteView bytes) {
   std::vector<Held> held(reader.get<uint64_t>());
   for (Held& each : held)
     each = {get_id(reader), reader.get<Held::Standing>(), reader.get<uint64_t>() ? get_label(reader) : std::nullopt};
+  std::optional<Label> noted_choice = reader.get<uint64_t>() ? get_label(reader) : std::nullopt;
   HALYARD_ASSERT(!reader.has_overrun());
-  return History(std::move(held));
+  return History(std::move(held), std::move(noted_choice));
 }
 
 bool History::has(const CheckpointId& id) const { return std::ranges::count(held_, id, &Held::id) > 0; }
@@ -60,7 +63,7 @@ uint64_t History::highest_count() const {
 }
 
 uint64_t History::highest_choice() const {
-  uint64_t choice = 0;
+  uint64_t choice = noted_choice_ ? noted_choice_->choice : 0;
   for (const Held& each : held_) choice = std::max(choice, each.label ? each.label->choice : 0);
   return choice;
 }
@@ -68,13 +71,17 @@ uint64_t History::highest_choice() const {
 const Held* History::best(const Wish& wish, const std::optional<Rival>& rival) const {
   const bool wants_copy = rival && !rival->is_whole && has_copy_of(rival->label);
   auto first = rival && !wants_copy ? std::optional(rival->label) : std::nullopt;
-  const Selection known(held_, first,
-                        [](const Held& each) { return each.standing == kUsable || each.standing == kDamaged; });
+  Selection known(held_, first, [](const Held& each) { return each.standing == kUsable || each.standing == kDamaged; });
+  if (noted_choice_) known.labels.push_back(*noted_choice_);
   if (first && is_rejected(*first, known.labels, wish)) first.reset();
   const auto is_wanted = [&](const Held& each) {
     return each.standing == kUsable && !is_rejected(*each.label, known.labels, wish);
   };
   return Selection(held_, first, is_wanted).preferred(wish);
+}
+
+const Held* History::best_if_nothing_were_rejected(const Wish& wish) const {
+  return Selection(held_, std::nullopt, [](const Held& each) { return each.standing == kUsable; }).preferred(wish);
 }
 
 bool History::has_copy_of(const Label& label) const {

@@ -29,17 +29,21 @@ struct Rival {
 class History {
  public:
   // The latest id comes first.
-  explicit History(std::vector<Held> held = {}) : held_(std::move(held)) {}
+  explicit History(std::vector<Held> held = {}, std::optional<Label> noted_choice = {})
+      : held_(std::move(held)), noted_choice_(std::move(noted_choice)) {}
   Bytes encode() const;
   static History decode(ByteView bytes);
 
   const std::vector<Held>& held() const { return held_; }
+  // The latest that the folder had when it was opened. See rejection.h.
+  const std::optional<Label>& noted_choice() const { return noted_choice_; }
   bool has(const CheckpointId& id) const;
   uint64_t highest_count() const;
   uint64_t highest_choice() const;
 
   // The usable one that the rule prefers, unless it prefers the rival.
   const Held* best(const Wish& wish, const std::optional<Rival>& rival = std::nullopt) const;
+  const Held* best_if_nothing_were_rejected(const Wish& wish) const;
   bool has_copy_of(const Label& label) const;
   // The best damaged one that would have been taken in place of `chosen`, or may have been.
   const Held* missed(const std::optional<Label>& chosen, const Wish& wish) const;
@@ -59,6 +63,7 @@ class History {
 
  private:
   std::vector<Held> held_;
+  std::optional<Label> noted_choice_;
 };
 
 }  // namespace halyard::archive

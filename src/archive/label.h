@@ -26,6 +26,9 @@ struct Point {
 // An ancestor that is further back passes for another branch. It still loses, but is no longer removed.
 constexpr size_t kMostTimelines = 32;
 
+// The chosen step of a label that has its choice from a loop before it, or around it.
+constexpr uint64_t kStepOfAnotherObject = UINT64_MAX;
+
 struct Label {
   uint64_t work = 0;  // names the start from the initial state that it descends from
   uint64_t job = 0;   // that saved it, or 0 if that is not known

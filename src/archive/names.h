@@ -1,6 +1,7 @@
 // Where an object's files are. journal/shared-directory.md explains each.
 //
 //   DIRECTORY/NAME.checkpoints/ID.manifest
+//   DIRECTORY/NAME.checkpoints/choice-...    see rejection.h
 //   DIRECTORY/NAME.checkpoints/members/MEMBER/ID.part
 //   DIRECTORY/NAME.checkpoints/members/0/ID.saved
 //

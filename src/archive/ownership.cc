@@ -4,6 +4,7 @@
 
 #include "archive/inventory.h"
 #include "archive/patience.h"
+#include "archive/rejection.h"
 #include "archive/same_work.h"
 
 namespace halyard::archive {
@@ -73,7 +74,7 @@ History Ownership::history_of(const std::vector<CheckpointId>& committed) const 
     if_possible([&] { label = read_mark(object(), id); });
     all.push_back({id, label && !was_read ? Held::Standing::kUsable : Held::Standing::kDamaged, label});
   }
-  return History(std::move(all));
+  return History(std::move(all), latest_choice_among(list_privately(object())));
 }
 
 }  // namespace halyard::archive

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <string>
 
 #include "archive/rule.h"
 
@@ -15,5 +16,12 @@ inline bool is_rejected(const Label& label, std::span<const Label> committed, co
   const auto continues = [&](const Label& each) { return each.choice == latest && is_ancestor(label, each); };
   return label.choice < latest && std::ranges::none_of(committed, continues);
 }
+
+// A choice outlasts its checkpoints in a *note*: an empty file, whose name is a short form of one of their labels.
+constexpr std::string_view kChoicePrefix = "choice-";
+// Nothing unless the user has chosen a step of this very object.
+std::optional<std::string> note_of_choice(const Label& label);
+// The result has no work, job or distance, and only the first of its ancestry.
+std::optional<Label> latest_choice_among(std::span<const std::string> names);
 
 }  // namespace halyard::archive

@@ -85,7 +85,7 @@ std::vector<Label> Resumer::committed() const {
   for (const Held& each : history_.held())
     if (each.label && (each.standing == Held::Standing::kUsable || each.standing == Held::Standing::kDamaged))
       labels.push_back(*each.label);
-  for (const std::optional<Label>& each : {offer_.label, offer_.passed_over})
+  for (const std::optional<Label>& each : {offer_.label, offer_.passed_over, history_.noted_choice()})
     if (each) labels.push_back(*each);
   return labels;
 }
@@ -108,6 +108,8 @@ void Resumer::explain_absence() {
         missed->id.step, quest_.directory);
   else if (offer_.kind == Offer::Kind::kLost)
     result_.loss = offer_.loss;
+  else if (const Held* rejected = history_.best_if_nothing_were_rejected(wish_))
+    refuse_if_rejected(rejected->label.value());
   if (wish_.has_step)
     fail(HALYARD_MISMATCH, "--resume-step asks for step {} of '{}', but {}", wish_.step, quest_.name,
          result_.loss.value_or("there is no such checkpoint; 'halyard checkpoint list' shows the names and steps, and "
@@ -152,7 +154,6 @@ void Resumer::warn_of_branches(const Label& chosen) {
 }
 
 void Resumer::begin_timeline() {
-  constexpr uint64_t kStepOfAnotherObject = UINT64_MAX;
   uint64_t highest_choice = std::max(history_.highest_choice(), wish_.least_choice);
   result_.highest_count = std::max(history_.highest_count(), offer_.count);
   for (const std::optional<Label>& each : {offer_.label, offer_.passed_over}) {
@@ -166,7 +167,7 @@ void Resumer::begin_timeline() {
   result_.timeline.follow_choice(wish_.least_choice, kStepOfAnotherObject);
   // Work that takes the place of a damaged choice carries that choice on, or it would count as rejected.
   for (const Label& each : committed())
-    if (!wish_.has_step && (label ? is_ancestor(*label, each) : result_.loss.has_value()))
+    if (!wish_.has_step && (!label || is_ancestor(*label, each)))
       result_.timeline.follow_choice(each.choice, each.chosen_step);
   if (!label) return;
   result_.continues_offer = offer_.label && (offer_.label->point == label->point || is_ancestor(*offer_.label, *label));

@@ -9,6 +9,7 @@
 #include "archive/ownership.h"
 #include "archive/patience.h"
 #include "archive/recut.h"
+#include "archive/rejection.h"
 #include "archive/same_work.h"
 #include "archive/sealed_block.h"
 #include "archive/sharing.h"
@@ -115,6 +116,7 @@ class SharedDirectory::Protocol {
   void make_room(const Label& next, bool spares_fallback);
   bool write(const Label& label, ByteView part, bool may_try_again);
   Bytes commit(const Manifest& manifest);
+  void note_choice(const Label& label) const;
   void withdraw_manifest(const CheckpointId& id) const;
   void withdraw_ancestors(const Label& latest, Fate fate, Bytes& gone) const;
   void note_withdrawn(ByteView gone);
@@ -394,6 +396,7 @@ bool SharedDirectory::Protocol::write(const Label& label, ByteView part, bool ma
 Bytes SharedDirectory::Protocol::commit(const Manifest& manifest) {
   manifests_.write(file_name(manifest.id, kManifestSuffix), manifest.encode());
   try {
+    note_choice(manifest.label);
     parts_.write(file_name(manifest.id, kMarkSuffix), encode_mark(manifest.label));
   } catch (const std::system_error&) {
     if_possible([&] { withdraw_manifest(manifest.id); });
@@ -404,6 +407,12 @@ Bytes SharedDirectory::Protocol::commit(const Manifest& manifest) {
   withdraw_ancestors(manifest.label, Fate::kSuperseded, gone);
   gone.emplace_back();
   return gone;
+}
+
+void SharedDirectory::Protocol::note_choice(const Label& label) const {
+  const std::optional<std::string> name = note_of_choice(label);
+  if (name && latest_choice_among(list_privately(object())).value_or(Label()).choice < label.choice)
+    manifests_.write(*name, {});
 }
 
 void SharedDirectory::Protocol::withdraw_manifest(const CheckpointId& id) const {

@@ -1,6 +1,6 @@
 """The user goes back to an older checkpoint with --resume-step, and every later restart and job stays on that branch."""
 import unittest
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import later_jobs_test
@@ -33,6 +33,9 @@ class Scenarios:
         self.said = job.launchers["a"].err
         (restored, _), = job.first_restores()
         return restored
+
+    def places(self) -> list[Path]:
+        return [self.folder / "a" / name for name, is_used in (("saved", self.has_disk), ("shared", self.has_directory)) if is_used]
 
     def setUp(self) -> None:
         super().setUp()
@@ -86,6 +89,45 @@ class Scenarios:
         job.await_exit(LONGEST, success=False)
         self.assertRegex(str(job.events("error")), "damaged")
         self.assertEqual(self.resumes_at(200, steps=205), 200)
+
+    def assert_stays_rejected(self, lose: Callable[[Path], object]) -> None:
+        self.resumes_at(100, steps=135)
+        for path in list(self.folder.rglob("*step-1[0-3]0*")):
+            lose(path)
+        for place in self.places():
+            self.assertRegex(halyard("checkpoint", "list", place).stdout, "step 200: .* --resume-step has left")
+            self.assertNotIn("step 200", halyard("checkpoint", "remove", "--yes", place).stdout)
+        job = self.start_job(steps=300)
+        job.await_exit(LONGEST, success=False)
+        self.assertRegex(str(job.events("error")), "damaged")
+        self.assertEqual(self.resumes_at(200, steps=215), 200)
+        self.assertEqual(self.resumes_at(steps=215), 210)
+
+    def test_nor_does_one_of_which_no_label_can_be_read(self) -> None:
+        self.assert_stays_rejected(lambda path: path.write_bytes(b""))
+
+    def test_nor_does_one_whose_files_have_all_gone(self) -> None:
+        self.assert_stays_rejected(Path.unlink)
+
+    def test_work_that_starts_once_every_checkpoint_has_gone_is_not_rejected(self) -> None:
+        self.resumes_at(100, steps=135)
+        for path in list(self.folder.rglob("*step-*")):
+            path.unlink()
+        self.start_job(steps=35).finish()
+        self.assertEqual(self.resumes_at(steps=35), 30)
+
+    def test_the_tools_know_what_a_job_takes_beside_a_damaged_choice(self) -> None:
+        earlier = {path.name for path in self.folder.rglob("*.part")}
+        self.resumes_at(100, steps=105)
+        for path in list(self.folder.rglob("*.part")):
+            if path.name not in earlier:
+                path.write_bytes(b"")
+        for place in self.places():
+            said = halyard("checkpoint", "list", place).stdout
+            self.assertRegex(said, "step 200: .* --resume-step has left")
+            self.assertRegex(said, "step 100: .* a job takes this one")
+            self.assertNotIn("removing", halyard("checkpoint", "remove", "--yes", place).stdout)
+        self.assertEqual(self.resumes_at(steps=105), 100)
 
     def test_a_damaged_one_is_not_replaced_by_another(self) -> None:
         damage(self.folder.rglob("*step-100*.part"))

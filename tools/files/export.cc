@@ -81,7 +81,8 @@ std::vector<SavedParts> saved_in(const std::filesystem::path& directory) {
         if (part && state) state->resize(part->layout().state_bytes());
         return part && (!state || part->read(*state)) ? std::optional(part->layout()) : std::nullopt;
       };
-      all.push_back({object.stem(), id.step, manifest ? manifest->parts.size() : 1, read});
+      all.push_back(
+          {object.stem(), id.step, manifest ? manifest->parts.size() : 1, read, standing.kind == Standing::kRejected});
     }
   }
   return all;
@@ -100,7 +101,9 @@ SavedParts choose_saved(const Export& order) {
   std::set<std::string> names, objects, others;
   for (const SavedParts& saved : saved_in(order.directory)) {
     names.insert(saved.name);
-    if ((order.step && saved.step != order.step) || (!order.name.empty() && saved.name != order.name)) continue;
+    if ((order.step ? saved.step != order.step : saved.is_rejected) ||
+        (!order.name.empty() && saved.name != order.name))
+      continue;
     if (!objects.insert(saved.name).second) continue;
     const std::map<std::string, SavedField> fields = fields_in(read_part(saved, 0, nullptr), saved.step);
     for (const auto& [name, field] : fields) others.insert("'" + name + "'");

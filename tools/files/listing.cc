@@ -8,6 +8,7 @@
 #include "archive/names.h"
 #include "archive/old_files.h"
 #include "archive/patience.h"
+#include "archive/rejection.h"
 #include "base/digest.h"
 #include "base/error.h"
 #include "base/private_files.h"
@@ -60,6 +61,11 @@ Found as_found(const std::filesystem::path& object, const CheckpointId& id, cons
   return found;
 }
 
+void add_noted_choice(const std::filesystem::path& object, std::vector<Found>& found) {
+  if (const std::optional<Label> choice = latest_choice_among(list_privately(object)))
+    found.push_back({.label = choice, .is_note = true});
+}
+
 void print_checkpoint(const CheckpointId& id, const Examination& found, const Standing& standing, Depth depth) {
   const char* const if_sound = depth == Depth::kEveryByte ? "whole" : "complete";
   fmt::print("  step {}: {}; {}; run {}, incarnation {}", id.step, found.faults.empty() ? if_sound : "NOT WHOLE",
@@ -93,6 +99,7 @@ void report_object(const std::filesystem::path& object, Depth depth, Tally& tall
       seen.push_back(each), found.push_back(as_found(object, id, each));
     }
   }
+  add_noted_choice(object, found);
   for (const Standing& standing : standings_of(found)) {
     print_checkpoint(found[standing.index].id, seen[standing.index], standing, depth);
     ++(found[standing.index].is_usable ? tally.sound : tally.unusable);
@@ -147,6 +154,7 @@ std::vector<Found> found_in_object(const std::filesystem::path& object, Depth de
     files.push_back(member_folder(object, 0) / file_name(id, kMarkSuffix));
     std::erase_if(files, [](const std::filesystem::path& file) { return !exists(symlink_status(file)); });
   }
+  add_noted_choice(object, all);
   return all;
 }
 

@@ -42,6 +42,7 @@ struct SavedParts {
   uint64_t step = 0;
   size_t members = 0;
   std::function<std::optional<archive::Layout>(size_t member, Bytes* state)> read;
+  bool is_rejected = false;  // as in Standing
 };
 // An object's best comes first.
 std::vector<SavedParts> saved_in_stores(const std::filesystem::path& directory);

@@ -22,6 +22,8 @@ struct Found {
   bool is_usable = false;                      // it was committed, and nothing that this place should have is amiss
   bool needs_other_disks = false;              // which may be gone
   std::vector<std::filesystem::path> files{};  // those that say that it was committed come last
+  bool was_committed = true;
+  bool is_note = false;  // of a choice, as in archive/rejection.h; it gets no standing
 };
 
 struct Standing {
@@ -30,6 +32,7 @@ struct Standing {
     kAncestor,   // of one that is taken
     kAbandoned,  // on another branch than one that is taken, and behind it
     kBehind,     // the same, but this place cannot show that no job needs it
+    kRejected,   // by the user, whose choice cannot be restored from here
     kUnusable,   // but it would be taken otherwise, or has no label
   };
 

@@ -8,6 +8,7 @@
 #include "archive/inventory.h"
 #include "archive/patience.h"
 #include "files/report.h"
+#include "launcher/store/choice_notes.h"
 #include "launcher/store/old_format.h"
 #include "launcher/store/task_ledger.h"
 
@@ -41,6 +42,7 @@ struct StoreFiles {
   std::map<store::CheckpointId, Share, std::greater<>> shares;
   std::vector<std::filesystem::path> unknown;  // their trailers cannot be read
   std::vector<std::string> faults;
+  store::NotedChoices choices;
 };
 
 void add_store_file(const std::filesystem::path& path, Depth depth, StoreFiles& found) try {
@@ -76,6 +78,17 @@ StoreFiles read_store_files(const std::vector<std::filesystem::path>& paths, Dep
   return found;
 }
 
+StoreFiles read_stores(const std::filesystem::path& directory, Depth depth) {
+  StoreFiles found = read_store_files(files_in_stores(directory), depth);
+  found.choices = store::choices_among(names_in(directory));
+  return found;
+}
+
+void add_noted_choice(const StoreFiles& files, const store::CheckpointId& id, std::vector<Found>& found) {
+  if (const auto choice = files.choices.find({id.world, id.object}); choice != files.choices.end())
+    found.push_back({.label = choice->second, .is_note = true});
+}
+
 // The names of a checkpoint's files are alike up to the first dot.
 Found as_found(const Share& share, std::span<const std::filesystem::path> unknown) {
   const auto stem_of = [](const std::filesystem::path& path) {
@@ -91,7 +104,8 @@ Found as_found(const Share& share, std::span<const std::filesystem::path> unknow
               .inputs = share.inputs,
               .members = own.members,
               .needs_other_disks = share.parts.size() < own.members,
-              .files = share.paths};
+              .files = share.paths,
+              .was_committed = share.receipt.has_value()};
   const std::string stem = stem_of(share.paths.empty() ? share.receipts.at(0) : share.paths[0]);
   std::ranges::copy_if(unknown, std::back_inserter(found.files),
                        [&](const auto& path) { return stem_of(path) == stem; });
@@ -109,6 +123,7 @@ std::vector<std::pair<const Share*, Standing>> by_standing(const StoreFiles& fil
   for (const auto& [object, shares] : objects) {
     std::vector<Found> found;
     for (const Share* share : shares) found.push_back(as_found(*share, files.unknown));
+    add_noted_choice(files, shares[0]->checkpoint.id, found);
     for (const Standing& standing : standings_of(found)) all.emplace_back(shares[standing.index], standing);
   }
   return all;
@@ -160,21 +175,26 @@ bool stores_wait_for_upgrade(const std::filesystem::path& directory) {
 }
 
 std::map<std::string, std::vector<Found>> found_in_stores(const std::filesystem::path& directory, Depth depth) {
-  const StoreFiles files = read_store_files(files_in_stores(directory), depth);
+  const StoreFiles files = read_stores(directory, depth);
   std::map<std::string, std::vector<Found>> objects;
-  for (const auto& [id, share] : files.shares) objects[name_in_stores(id)].push_back(as_found(share, files.unknown));
+  for (const auto& [id, share] : files.shares) {
+    std::vector<Found>& found = objects[name_in_stores(id)];
+    if (found.empty()) add_noted_choice(files, id, found);
+    found.push_back(as_found(share, files.unknown));
+  }
   return objects;
 }
 
 std::vector<SavedParts> saved_in_stores(const std::filesystem::path& directory) {
-  const StoreFiles found = read_store_files(files_in_stores(directory), Depth::kLabels);
+  const StoreFiles found = read_stores(directory, Depth::kLabels);
   std::vector<SavedParts> all;
   for (const auto& [share, standing] : by_standing(found)) {
     const auto read = [parts = share->parts](size_t member, Bytes* state) {
       return member < parts.size() ? read_stored_part(std::next(parts.begin(), member)->second, state) : std::nullopt;
     };
     const store::Checkpoint& own = share->checkpoint;
-    if (share->was_saved()) all.push_back({name_in_stores(own.id), own.step, own.members, read});
+    if (share->was_saved())
+      all.push_back({name_in_stores(own.id), own.step, own.members, read, standing.kind == Standing::kRejected});
   }
   return all;
 }
@@ -185,7 +205,7 @@ void report_stores(const std::filesystem::path& directory, Depth depth, Tally& t
     return fmt::print("the launchers' stores\n  files of an earlier format; run 'halyard checkpoint upgrade {}'\n",
                       directory.c_str());
   }
-  StoreFiles found = read_store_files(files_in_stores(directory), depth);
+  StoreFiles found = read_stores(directory, depth);
   for (const std::filesystem::path& path : store::damaged_ledgers_in(directory))
     found.faults.push_back(path.string() + " is damaged");
   if (found.shares.empty() && found.faults.empty()) return;

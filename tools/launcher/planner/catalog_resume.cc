@@ -12,6 +12,7 @@ using ObjectKey = std::pair<WorldId, ObjectId>;
 struct Evidence {
   std::map<uint64_t, Replicas> works;
   Replicas unreadable;
+  archive::Label noted_choice;  // the latest
   std::optional<Requester> requester;
 
   archive::Wish wish() const { return requester ? requester->wish : archive::Wish(); }
@@ -38,6 +39,10 @@ std::map<ObjectKey, Evidence> gather_evidence(const Record& record, const StoreR
       const Checkpoint& found = finding.checkpoint;
       if (!is_wanted(found.id)) continue;
       const ObjectKey key(found.id.world, found.id.object);
+      if (finding.flaw == Finding::Flaw::kOnlyNoted) {
+        if (archive::Label& known = objects[key].noted_choice; known.choice < found.label.choice) known = found.label;
+        continue;
+      }
       // A smaller group's ranks mean nothing in another size of job.
       if (finding.flaw != Finding::Flaw::kNone)
         objects[key].unreadable.push_back({report, &finding});
@@ -181,6 +186,16 @@ StoredObject choose_work(const Evidence& evidence, const Circumstances& job) {
   return object;
 }
 
+// If no receipt shows the user's choice any more, the ranks hear of its note, and refuse what it has rejected.
+void allow_for_noted_choice(const Evidence& evidence, StoredObject& object) {
+  uint64_t shown = object.saved ? object.saved->checkpoint.label.choice : 0;
+  for (const auto& [name, work] : evidence.works)
+    for (const Replica& each : work)
+      if (each.finding->receipt && !each.finding->is_intent())
+        shown = std::max(shown, each.finding->checkpoint.label.choice);
+  if (shown < evidence.noted_choice.choice) object.pass_over(evidence.noted_choice);
+}
+
 // Files that cannot be read are no proof that nothing later was saved.
 void allow_for_unreadable(const Replicas& unreadable, StoredObject& object) {
   if (unreadable.empty() || !object.choice.refusal.empty()) return;
@@ -280,6 +295,7 @@ StoredObject choose_object(const ObjectKey& key, const Evidence& evidence, const
   const Catalog& catalog = job.record.catalog;
   const StoredObject& earlier = catalog.object(key.first, key.second);
   StoredObject object = choose_work(evidence, job);
+  allow_for_noted_choice(evidence, object);
   allow_for_unreadable(evidence.unreadable, object);
   if (is_still_wanted(earlier, evidence, catalog))
     allow_for_earlier_choice(earlier, evidence.wish(), job.record.has_lost_host() && !job.has_waited, object);

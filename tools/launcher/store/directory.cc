@@ -12,6 +12,7 @@
 #include "archive/manifest.h"
 #include "archive/names.h"
 #include "archive/old_files.h"
+#include "archive/rejection.h"
 #include "base/digest.h"
 #include "base/text.h"
 #include "launcher/store/old_format.h"
@@ -67,7 +68,7 @@ std::optional<Trailer> verified(const Folder& folder, const fs::path& name) try 
 
 bool is_note(std::string_view name, bool with_done_tasks) {
   return name.find_first_of("/.") == std::string_view::npos &&
-         (name.starts_with("finished-") || name.starts_with("same-work-") ||
+         (name.starts_with("finished-") || name.starts_with("same-work-") || name.starts_with(archive::kChoicePrefix) ||
           (with_done_tasks && name.starts_with("done-tasks-")));
 }
 

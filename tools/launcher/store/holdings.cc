@@ -27,6 +27,7 @@ void Holdings::open_disk() try {
   const record::Member* self = context_.record->member(context_.config.self);
   Disk::Contents contents = disk_->open(context_.record->job, self ? self->index : kNoHost);
   least_run_ = contents.least_run;
+  receipts_.inherit_choices(*disk_);
   unreadable_ = std::move(contents.unreadable);
   tenants_ = std::move(contents.tenants);
   serial_at_opening_ = context_.catalog().last_serial;

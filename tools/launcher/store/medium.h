@@ -115,7 +115,7 @@ class Disk {
                                                const Space* replaced, Token writer) = 0;
 
   // The small files that say more of its checkpoints, by their names: that a job has finished, that two commands are
-  // the same work, and which tasks are done.
+  // the same work, what the user has chosen, and which tasks are done.
   virtual std::map<std::string, Bytes> notes(bool with_done_tasks) const = 0;
   // One that is there already stays.
   virtual void add_note(const std::string& name, ByteView bytes) = 0;

@@ -65,6 +65,7 @@ std::vector<record::Finding> Receipts::findings() const {
       finding.witnesses_as = *alike, witnesses.clear();
     found.push_back(std::move(finding));
   }
+  choices_.add_to(found);
   return found;
 }
 
@@ -143,6 +144,7 @@ void Receipts::write(Disk& disk, const record::Saved& saved, record::Serial layo
   receipt.run = run;
   receipt.kind = kind;
   if (receipt.role == Receipt::Role::kNone && (first == last || kind != Receipt::Kind::kCommit)) return;
+  if (kind == Receipt::Kind::kCommit) choices_.write(disk, saved.checkpoint);
   replace(disk, {.checkpoint = saved.checkpoint,
                  .receipt = std::move(receipt),
                  .writer = context_.config.self,

@@ -2,6 +2,7 @@
 // tell a checkpoint that it misses from one whose writing was cut short.
 #pragma once
 
+#include "launcher/store/choice_notes.h"
 #include "launcher/store/retention.h"
 
 namespace halyard::launcher::store {
@@ -29,6 +30,7 @@ class Receipts {
   explicit Receipts(Context& context) : context_(context) {}
 
   void inherit(const Checkpoint& checkpoint, const record::Receipt& receipt, Token writer, std::unique_ptr<Space> file);
+  void inherit_choices(const Disk& disk) { choices_.read(disk); }
   // Writes another host's, unless it is here already. Throws if the disk refuses.
   void adopt(Disk& disk, const Checkpoint& checkpoint, const record::Receipt& receipt, Token writer);
   // The inherited ones that the leader may still need.
@@ -55,6 +57,7 @@ class Receipts {
 
   Context& context_;
   All filed_;
+  ChoiceNotes choices_{context_};
   Time retry_at_ = kNever;
   std::string error_;
 };

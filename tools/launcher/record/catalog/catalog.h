@@ -90,8 +90,8 @@ constexpr const char* kDifferentSteps = "its members have saved different steps"
 
 // What a store has found on its disk of an earlier job's checkpoint.
 struct Finding {
-  // Of a file with a flaw only the id and the step are known, from its name.
-  enum class Flaw : uint8_t { kNone, kDamaged, kUnreadable };
+  // Of a file with a flaw only the id and the step are known, from its name. The note of a choice has a short label.
+  enum class Flaw : uint8_t { kNone, kDamaged, kUnreadable, kOnlyNoted };
 
   Checkpoint checkpoint;
   bool same_command = false;  // its launcher was given the same program and arguments as this one
