@@ -21,21 +21,6 @@ constexpr std::string_view kClaim = "claim";
 // The processes of one holder share a lock on a byte of its own, so that a paused one does not shut out its successor.
 off_t byte_of(const Ticket& claim) { return static_cast<off_t>(1 + (claim.holder >> 2)); }
 
-bool lock_byte(const Fd& file, off_t byte) {
-  struct flock range {
-    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1
-  };
-  return fcntl(file.get(), F_OFD_SETLK, &range) == 0;
-}
-
-// A length of 0 means all the rest.
-bool is_locked(const Fd& file, off_t start, off_t length) {
-  struct flock range {
-    .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = length
-  };
-  return fcntl(file.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
-}
-
 // Two mounts of one store on one machine may each keep their own locks, and then have different devices.
 uint64_t keeper_of_locks(const Fd& lock) {
   struct stat status {};

@@ -92,4 +92,18 @@ Bytes read_whole(const Fd& file) {
   return bytes;
 }
 
+bool lock_byte(const Fd& file, off_t byte) {
+  struct flock range {
+    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1
+  };
+  return fcntl(file.get(), F_OFD_SETLK, &range) == 0;
+}
+
+bool is_locked(const Fd& file, off_t start, off_t length) {
+  struct flock range {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = length
+  };
+  return fcntl(file.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
+}
+
 }  // namespace halyard::archive

@@ -28,4 +28,9 @@ Bytes read_whole(const Fd& file);
 // It rises whenever one of these functions, in any thread, has got on by a file or by some MiB.
 uint64_t progress_with_files();
 
+// The lock is shared, and lasts while that open file does. Returns whether it was had.
+bool lock_byte(const Fd& file, off_t byte);
+// By another open file. A length of 0 means all the rest.
+bool is_locked(const Fd& file, off_t start, off_t length);
+
 }  // namespace halyard::archive

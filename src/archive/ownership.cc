@@ -59,6 +59,25 @@ Held::Standing Ownership::standing_of(const Manifest& manifest, const CommandIde
   return Held::Standing::kForeign;
 }
 
+std::optional<std::string> Ownership::remark_on_other_names() const {
+  for (const std::string& name : names_in(requester_.directory)) {
+    const std::filesystem::path other = requester_.directory / name;
+    std::optional<Manifest> latest;
+    if (name.ends_with(kObjectSuffix) && name.find(".step-") == std::string::npos)
+      if_possible([&] {
+        const std::vector<CheckpointId> ids = ids_among(list_privately(other), kManifestSuffix);
+        if (!ids.empty()) latest = read_manifest(other, ids.front());
+      });
+    if (latest && latest->label.job != requester_.job && latest->owner.program == requester_.owner.program &&
+        latest->parts.size() != requester_.owner.ranks.size() && !difference(latest->command, requester_.command))
+      return fmt::format(
+          "'{}' starts afresh, though {} holds step {} of '{}', which this command has saved on {} ranks; to resume "
+          "on other ranks, leave their number out of the name",
+          requester_.name, requester_.directory.c_str(), latest->id.step, other.stem().c_str(), latest->parts.size());
+  }
+  return std::nullopt;
+}
+
 History Ownership::history_of(const std::vector<CheckpointId>& committed) const {
   std::vector<Held> all;
   std::optional<CommandIdentity> last_writer;

@@ -16,6 +16,8 @@ class Ownership {
   bool is_intruders(const Manifest& manifest) const {
     return manifest.label.job != requester_.job && manifest.id.run >= held_since_;
   }
+  // What to tell a job that finds nothing under its name, if its command has saved under another, on other ranks.
+  std::optional<std::string> remark_on_other_names() const;
   // Throws HALYARD_MISMATCH unless the requester may go on from it.
   void require_own(const Manifest& manifest) const;
   // `committed` is as in Inventory. A manifest that cannot be read is left to the restore that needs it.

@@ -134,6 +134,11 @@ void Resumer::warn_of_damage(const Label& chosen) {
 
 // A job says so once, and not at each restart.
 void Resumer::warn_of_branches(const Label& chosen) {
+  if (!history_.held().empty() && history_.held().front().standing == Held::Standing::kIntruders)
+    result_.warnings.push_back(
+        fmt::format("another job has saved step {} of '{}' in {} while this one was restarting; this one takes the "
+                    "directory back, and the two may have written the same output files",
+                    history_.held().front().id.step, quest_.name, quest_.directory));
   if (chosen.job == wish_.job) return;
   const auto name = [&](std::string_view place, const std::optional<Label>& other) {
     if (!other || holds_work_of(chosen, *other)) return false;

@@ -13,6 +13,7 @@
 #include "archive/same_work.h"
 #include "archive/sealed_block.h"
 #include "archive/sharing.h"
+#include "archive/twin_guard.h"
 #include "base/digest.h"
 
 namespace halyard::archive {
@@ -51,6 +52,7 @@ class SharedDirectory::Protocol {
 
   void open();
   void accept() const;
+  Ownership ownership() const { return {options_, held_since_}; }
   const History& history() const { return history_; }
   std::optional<Label> restore(ByteSpan state, const Wish& wish, const std::optional<Rival>& rival);
   bool has_recut() const { return has_recut_; }
@@ -61,6 +63,7 @@ class SharedDirectory::Protocol {
   void save(const Label& label, ByteView part);
   void release() {
     if (claim_) claim_->release();
+    twin_guard_.reset();
   }
 
  private:
@@ -93,7 +96,6 @@ class SharedDirectory::Protocol {
   const std::filesystem::path& object() const { return manifests_.path(); }
   Ticket writer() const { return {run_, options_.incarnation, holder_}; }
 
-  Ownership ownership() const { return {options_, held_since_}; }
   [[noreturn]] void yield_to_intruder() const {
     fail(HALYARD_NO_RESOURCES,
          "another job has saved checkpoints named '{}' in {} while this one was restarting, and this one has none of "
@@ -102,6 +104,7 @@ class SharedDirectory::Protocol {
          options_.name, options_.directory.c_str());
   }
 
+  void require_no_twin() const;
   void make_again_if_removed() const;
   void look_around() const;
   Start claim();
@@ -148,7 +151,8 @@ class SharedDirectory::Protocol {
   std::vector<CheckpointId> withdrawn_;   // their manifests have just gone
   CommandIdentity previous_command_;
 
-  std::optional<Claim> claim_;  // member 0's
+  std::optional<Claim> claim_;  // these two are member 0's
+  std::optional<TwinGuard> twin_guard_;
 };
 
 void SharedDirectory::Protocol::open() try {
@@ -170,12 +174,21 @@ void SharedDirectory::Protocol::open() try {
   if_possible([&] { options_.on_claimed(LastingClaim::of(object(), name), nearest_mount(object())); });
 } catch (const AgreedError&) {
   if (claim_) claim_->withdraw();
+  twin_guard_.reset();
   throw;
 }
 
 void SharedDirectory::Protocol::accept() const {
   if (leads() && options_.is_same_work && difference(previous_command_, options_.command))
     if_possible([&] { note_same_work(options_.directory, {previous_command_.key(), options_.command.key()}); });
+}
+
+void SharedDirectory::Protocol::require_no_twin() const {
+  if (twin_guard_ && twin_guard_->must_give_way())
+    fail(HALYARD_NO_RESOURCES,
+         "another job with this command and rendezvous is using {}, perhaps behind a cut; end one of them, and bring "
+         "its machines to the other with --spare",
+         options_.directory.c_str());
 }
 
 void SharedDirectory::Protocol::make_again_if_removed() const {
@@ -210,6 +223,8 @@ SharedDirectory::Protocol::Start SharedDirectory::Protocol::claim() {
          "another job or group is using the checkpoints named '{}' in {}; end it, or give each its own name",
          options_.name, options_.directory.c_str());
   }
+  twin_guard_.emplace(options_.directory, options_.launch, options_.job, held_since_ != UINT64_MAX);
+  require_no_twin();
   // A job that cannot go on does not fence one that can.
   if (held_since_ != UINT64_MAX && !options_.has_own_state)
     if (const std::vector<CheckpointId> ids = Inventory::of(object()).committed; !ids.empty())
@@ -394,6 +409,7 @@ bool SharedDirectory::Protocol::write(const Label& label, ByteView part, bool ma
 
 // Returns the ids of the checkpoints that have gone, and one byte more.
 Bytes SharedDirectory::Protocol::commit(const Manifest& manifest) {
+  require_no_twin();
   manifests_.write(file_name(manifest.id, kManifestSuffix), manifest.encode());
   try {
     note_choice(manifest.label);
@@ -482,6 +498,11 @@ const Layout& SharedDirectory::restored_layout() const { return protocol_->resto
 const NotesOfParts& SharedDirectory::restored_notes() const { return protocol_->restored_notes(); }
 Bytes SharedDirectory::take_restored_tail() const { return protocol_->take_restored_tail(); }
 void SharedDirectory::save(const Label& label, ByteView part) { protocol_->save(label, part); }
+std::optional<std::string> SharedDirectory::remark_on_other_names() const {
+  std::optional<std::string> remark;
+  if_possible([&] { remark = protocol_->ownership().remark_on_other_names(); });
+  return remark;
+}
 void SharedDirectory::accept() const { protocol_->accept(); }
 void SharedDirectory::release() { protocol_->release(); }
 

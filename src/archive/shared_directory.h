@@ -57,6 +57,7 @@ class SharedDirectory {
     bool is_in_described_loop = false;
     // The hosts have a checkpoint of this job, so it can take the directory back from one that has saved there since.
     bool has_own_state = false;
+    uint64_t launch = 0;  // as in TwinGuard
     // It is called for each claim that member 0 has made.
     std::function<void(const LastingClaim& claim, uint64_t mount)> on_claimed{};
   };
@@ -81,6 +82,8 @@ class SharedDirectory {
   const Layout& restored_layout() const;
   const NotesOfParts& restored_notes() const;
   Bytes take_restored_tail() const;
+  // As in Ownership. It is not collective, and does not throw.
+  std::optional<std::string> remark_on_other_names() const;
   // The members go on from this work, so what HALYARD_SAME_WORK has said of it is kept. It is not collective.
   void accept() const;
 

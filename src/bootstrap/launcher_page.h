@@ -23,6 +23,7 @@ struct LauncherPage {
   // The ranks have been let in for an early set-up, and those of an earlier incarnation may still be running.
   std::atomic<uint32_t> has_stragglers = 0;
   std::atomic<uint32_t> is_resized = 0;  // the job has other ranks or cuts than it was started with
+  std::atomic<uint64_t> launch = 0;      // a digest of the rendezvous and the command, or 0 if there is no rendezvous
 };
 
 // With this a process ends quietly because its incarnation has failed elsewhere. It is EX_TEMPFAIL.

@@ -83,6 +83,7 @@ class Workload {
     reach("setup", 1);
     const halyard_checkpoint_options options{.size = sizeof options,
                                              .directory = text("directory"),
+                                             .name = text("name"),
                                              .description = text("description"),
                                              .program = text("program"),
                                              .interval_steps = number("every"),

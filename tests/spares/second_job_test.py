@@ -22,7 +22,7 @@ class MovedJob(unittest.TestCase):
         subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", "none", NOTES], check=True)
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         job = self.job = self.enterContext(Cluster(network, folder, hosts=3, ranks=3, GRACE="0"))
-        job.program = [test_program("launch_member"), "steps", job.stop_file]
+        job.program = self.program()
         job.start_all(spares=[3, 4, 5])
         self.spares = [job.launchers[machine] for machine in (3, 4, 5)]
         for spare in self.spares:
@@ -32,6 +32,9 @@ class MovedJob(unittest.TestCase):
             self.remove_host(host)
             until(lambda: sum("is stepping" in spare.out for spare in self.spares) > host, lambda: f"a spare to step: {job}")
         self.addCleanup(network.heal)
+
+    def program(self) -> list[object]:
+        return [test_program("launch_member"), "steps", self.job.stop_file]
 
     def remove_host(self, host):
         self.assertEqual(self.job.drain(host).returncode, 0, self.job)
@@ -140,6 +143,22 @@ class Healing(MovedJob):
         network.heal()
         self.assertEqual([launcher.wait() for launcher in self.returned], [1] * 3, self.job)
         self.assertIn("an earlier job", self.returned[0].out)
+        self.finishes(self.spares)
+
+
+class TwinInADirectory(MovedJob):
+    """The second job is at another object than the first, as it would be in an earlier loop or task."""
+
+    def program(self) -> list[object]:
+        return ["sh", "-c", 'echo is stepping; exec "$0" "$@" name=${LOOP:-later}', test_program("checkpoint_workload"),
+                f"stop={self.job.stop_file}", f"directory={self.job.folder}/saved", "every=20", "step_us=2000"]
+
+    def test_saves_nothing(self) -> None:
+        until(lambda: all(" saved " in spare.out.rpartition(" restored ")[2] for spare in self.spares), self.job.__str__)
+        self.job.environment |= {"LOOP": "earlier"}
+        self.start_with_empty_disks_behind_a_cut()
+        until(lambda: any(" saved " in each.out or "rendezvous is using" in each.out for each in self.returned), self.job.__str__)
+        self.assertFalse(any(" saved " in each.out for each in self.returned), self.job)
         self.finishes(self.spares)
 
 

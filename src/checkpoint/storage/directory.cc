@@ -64,7 +64,8 @@ archive::SharedDirectory::Options options_for_files(const Session& session, cons
           .command = session.stored().command,
           .is_same_work = session.stored().is_same_work,
           .outer = session.stored().outer,
-          .is_in_described_loop = options.place.descriptions != 0};
+          .is_in_described_loop = options.place.descriptions != 0,
+          .launch = session.launch().page ? session.launch().page->launch.load() : 0};
 }
 
 constexpr auto kAppend = [](Bytes& own, ByteView more) { own.insert(own.end(), more.begin(), more.end()); };

@@ -121,6 +121,17 @@ void Storage::find(Loaded& loaded) {
   if (const auto found =
           archive::resume(quest, {offer_of(loaded), files ? &files->history() : nullptr, await_hosts, read}))
     go_on_from(*found, loaded);
+  if (files && files->history().held().empty() && loaded.origin == HALYARD_ORIGIN_START) warn_of_other_names();
+}
+
+// A job looks through the directory once for each of its outermost objects, and a survey does not.
+void Storage::warn_of_other_names() {
+  if (world_incarnation > 0 || !options_.place.text.empty() || !session_.is_whole_job() ||
+      session_.group().members().self() != 0)
+    return;
+  const auto remark = std::make_shared<std::optional<std::string>>();
+  use_directory([remark](Files& files, auto&) { *remark = files->remark_on_other_names(); });
+  if (*remark) session_.warn(**remark);
 }
 
 // To wait for as long as that, and then go back, costs at most twice what the better choice would have. A job whose

@@ -117,6 +117,7 @@ class Storage {
 
  private:
   void find(Loaded& loaded);
+  void warn_of_other_names();
   Loaded find_in_memory(bool waits_for_holders, Rank other_rank = -1, int bad_reads = 0);
   bool agree_on_memory(Loaded& loaded, bool waits_for_holders, bool asks_again = false);
   Duration cost_of_going_back(const Loaded& lost) const;

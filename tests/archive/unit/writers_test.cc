@@ -1,6 +1,7 @@
 // Earlier incarnations that wake late, and second submissions.
 #include <future>
 #include <latch>
+#include <list>
 
 #include "threaded_job.h"
 
@@ -165,6 +166,49 @@ TEST_F(Writers, AnotherJobIsRefusedWhereEachMachineSeesOnlyItsOwnLocks) {
   second.hook = [](const DiskCall& call) { return call.name == "test lock" ? ENOLCK : 0; };
   EXPECT_THAT(second.open(), kIsInUse);
   EXPECT_EQ(first.save(2), "");
+}
+
+class Twins : public DirectoryTest {
+ protected:
+  ThreadedJob& start(uint64_t job, const std::string& name, Incarnation incarnation = 0,
+                     uint64_t launch = ~uint64_t{7}) {
+    ThreadedJob& started = jobs_of_test_.emplace_back(directory_, job, incarnation);
+    started.options.name = name, started.options.launch = launch;
+    return started;
+  }
+  void TearDown() override { jobs_of_test_.clear(); }
+
+  const testing::Matcher<std::string> has_twin_ = Fails(HALYARD_NO_RESOURCES, "this command and rendezvous is using");
+  std::list<ThreadedJob> jobs_of_test_;
+};
+
+TEST_F(Twins, AreRefusedAtAnyObjectWhileTheFirstJobUsesOne) {
+  ThreadedJob& first = start(1, "task-7");
+  EXPECT_EQ(first.restore(), "");
+  for (const Incarnation incarnation : {0, 1}) EXPECT_THAT(start(2, "task-0", incarnation).open(), has_twin_);
+  EXPECT_EQ(first.save(1), "");
+  first.release();
+  EXPECT_EQ(start(2, "task-0", 2).open(), "");
+}
+
+TEST_F(Twins, AreNeitherTheJobsOwnOtherObjectsNorOtherLaunches) {
+  for (ThreadedJob* job : {&start(1, "one"), &start(1, "other"), &start(2, "third", 0, uint64_t{1} << 40)})
+    EXPECT_EQ(job->restore(), "");
+  for (ThreadedJob& job : jobs_of_test_) EXPECT_EQ(job.save(1), "");
+}
+
+TEST_F(Twins, ThatGetInBetweenTwoIncarnationsSaveNoMoreAndRemoveNothing) {
+  EXPECT_EQ(start(1, "later").restore(), "");
+  jobs_of_test_.clear();
+  ThreadedJob& twin = start(2, "earlier");
+  EXPECT_EQ(twin.restore(), "");
+  for (const uint64_t step : {1, 2}) EXPECT_EQ(twin.save(step), "");
+  const std::set<fs::path> before = files(".part");
+  ThreadedJob& first = start(1, "later", 1);
+  EXPECT_EQ(first.restore(), "");
+  EXPECT_THAT(twin.save(3), has_twin_);
+  EXPECT_EQ(files(".part"), before);
+  EXPECT_EQ(first.save(1), "");
 }
 
 }  // namespace

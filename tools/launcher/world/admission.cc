@@ -42,6 +42,8 @@ Admission::Admission(const Host& host, const Start& start, LocalRanks& ranks, Ti
   Rank world_ranks = 0;
   for (const record::Share& share : start.world.placement) world_ranks += share.ranks.count;
   page().is_resized = start.resizings != 0 && (world_ranks != host.options.ranks || !start.shape.cuts.empty());
+  if (const std::string& words = host.options.rendezvous; !words.empty())
+    page().launch = mix(digest(std::as_bytes(std::span(words))), digest(std::as_bytes(std::span(host.options.work))));
   std::map<Token, size_t> numbers;
   std::vector<PmiServer::Run> layout;
   layout.reserve(start.world.placement.size());
