@@ -34,7 +34,7 @@ A shape is on trial until it has saved new work. Programs refuse a size in every
 All but the first would end the job, and with it a checkpoint that is only in memory. So before the new ranks have stepped, each counts as an ordinary failure. An error on a machine that has never worked is put down to the machine.
 
 **A wrong guess:** that every misfit shows as an error. A description with the number of ranks in it names another object, so the new shape would begin again at step 0, with a right answer and all the work lost.
-The store now refuses an object on trial whose namesake has a checkpoint. A *name* with the size in it is still not noticed.
+The store now refuses an object on trial whose namesake has a checkpoint. A *name* with the size in it took [another rule](bugs/name-with-the-size.md).
 
 **Another:** that ranks which step have started. A finished loop repeats its last steps before a later one restores, so a refused restore now ends a trial whenever it comes.
 

@@ -28,6 +28,7 @@ These can hang or end a job, or cost time:
 - [A flag that is cleared and set again counts as polling in vain](reused-flag-counts-as-polling.md)
 - [Without restarts, a group that is made after a crash cannot save to the hosts](apart-without-restarts.md)
 - [Hosts that return behind a cut start a second job](two-jobs-behind-a-cut.md)
+- [A job and its twin could both save to one directory](twin-in-a-directory.md)
 - [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
 - [Cleaning up after an error hung a Python job that uses MPI](python-clean-up-beside-mpi.md)
 - [OpenSHMEM hung or crashed at its limits](shmem-limits.md)
@@ -434,7 +435,8 @@ What is left of these is a program's own mistake, a platform's fault, or the pri
 - [The first rule for commands took too much for the same, and too much for another](folders-and-copies-of-a-command.md)
 - [Only one of two equal grids was cut anew](one-of-two-grids-recut.md)
 - [A resized job was kept out of its own directory](resized-job-and-its-directory.md)
-- [A lone rank with a file cannot grow, and cuts for no grid pass](left-in-resizing.md) (open)
+- [A lone rank with a file could not grow, and cuts for no grid passed](left-in-resizing.md)
+- [An object whose name had the job's size started afresh in silence](name-with-the-size.md)
 - [An inner loop restored the state of another loop's](inner-loop-of-another-loop.md)
 - [Ranks restored each other's blocks, or refused their own](blocks-dealt-by-other-hosts.md)
 - [Padding was dropped by a resumption on other ranks](padding-dropped-by-a-recut.md)

@@ -57,6 +57,7 @@ struct Report {
     kRestoreRefused,    // a checkpoint does not fit, which ends a shape that is on trial
     kRecut,  // ahead of a save: a `step` of 1 says that no other shape can go on from it, and it carries a file with
              // why
+    kGridTakesCuts,  // it has made one that would, whose digest_of_grid_size is in `step`
   };
 
   Kind kind{};

@@ -5,10 +5,15 @@
 #include <span>
 #include <vector>
 
+#include "base/digest.h"
+
 namespace halyard {
 
 // For each axis of one grid, the lengths of its blocks. They are for any grid whose cells are their sums.
 using GridCuts = std::vector<std::vector<int64_t>>;
+
+// Names the grids of those cells.
+inline uint64_t digest_of_grid_size(std::span<const int64_t> cells) { return digest(std::as_bytes(cells)); }
 
 // Each grid is its number of axes, and then each axis is its number of blocks and their lengths.
 inline std::vector<int64_t> words_of_cuts(std::span<const GridCuts> grids) {

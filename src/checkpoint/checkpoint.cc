@@ -113,6 +113,10 @@ uint64_t Checkpoint::restore(Use use) try {
       files_.compare(agreement, loaded.notes, !loaded.recut.empty());
       agreement.maximum_of_each({});
     });
+  const bool has_grown_from_one = loaded.origin == HALYARD_ORIGIN_MEMORY && loaded.members == 1 &&
+                                  group().members().size() > 1 && loaded.state && !renews && loaded.label &&
+                                  loaded.label->job == session_.launch().job;
+  if (has_grown_from_one) recut_vote_.note_growth_from_one(loaded.notes), loaded.is_unwritten = true;
   levels_.on_restored(storage_->earlier_exchanges(), loaded.step,
                       loaded.state && loaded.layout ? loaded.layout->turn() : 0,
                       world_incarnation == 0 && loaded.origin == HALYARD_ORIGIN_DIRECTORY);
@@ -145,6 +149,7 @@ uint64_t Checkpoint::restore(Use use) try {
 
   if (is_lost) session_.warn(loaded.loss + "; starting again from the initial state");
   if (loaded.is_unwritten) in_session([&] { start_save(loaded.step, Reason::kAgain); });
+  if (has_grown_from_one) in_session([&] { finish_save(); });
   if (saves_start) in_session([&] { start_save(0, Reason::kInitialState), finish_save(); });
   initial_state::note_left(stored_object());
   session_.agent().bootstrap().report_milestone(Milestone::kRestored, present_step_);
@@ -403,6 +408,7 @@ void Checkpoint::complete_save(uint64_t position, uint64_t siblings, bool meets)
   outcome_.have_same_siblings = vote.siblings.holds();
   if (rehearsal_ && meets && is_symmetric_) rehearsal_->note({outcome_.step}, outcome_.has_missed_barrier);
   if (outcome_.reason == Reason::kLook) return;
+  recut_vote_.judge_growth(vote.recut, outcome_.reason != Reason::kAgain);
   recut_vote_.tell_launcher(vote.recut);
 
   // A commit needs every member's part, so each holds back only its own.

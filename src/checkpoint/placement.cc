@@ -63,16 +63,20 @@ void show_to_launcher(const Grid& grid, const halyard_grid_options& options) {
   const Group& group = grid.group();
   const Decomposition& cut = grid.decomposition();
   const bool has_lengths = std::ranges::any_of(options.block_cells, [](const int64_t* each) { return each; });
-  group.agent().recorder().note_grid(
-      {.cells = cut.cells(),
-       .first = cut.block_at(cut.place_of(group.members().self())).low,
-       .min_block_cells = options.min_block_cells,
-       .blocks = std::to_array(options.blocks),
-       .periodic = std::to_array(options.periodic),
-       .dimensions = static_cast<uint32_t>(options.dimensions),
-       .order = options.order,
-       .placement = options.placement,
-       .is_rigid = has_lengths || options.members || group.members().size() != group.agent().size()});
+  const bool is_rigid = has_lengths || options.members || group.members().size() != group.agent().size();
+  if (!is_rigid && group.members().self() == 0 && group.agent().bootstrap().launch().restarts)
+    group.agent().bootstrap().report({.kind = Report::Kind::kGridTakesCuts,
+                                      .step = digest_of_grid_size(std::span(options.cells).first(options.dimensions))},
+                                     {});
+  group.agent().recorder().note_grid({.cells = cut.cells(),
+                                      .first = cut.block_at(cut.place_of(group.members().self())).low,
+                                      .min_block_cells = options.min_block_cells,
+                                      .blocks = std::to_array(options.blocks),
+                                      .periodic = std::to_array(options.periodic),
+                                      .dimensions = static_cast<uint32_t>(options.dimensions),
+                                      .order = options.order,
+                                      .placement = options.placement,
+                                      .is_rigid = is_rigid});
 }
 
 bool Placement::Dealt::is_same_on(std::span<const HostIndex> homes) const {

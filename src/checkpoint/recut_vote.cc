@@ -7,28 +7,43 @@
 
 namespace halyard::checkpoint {
 
-// A file that only the first of several members writes is the job's own, such as a report, and stays with that member.
+// A file that only the first member writes is the job's own, such as a report, and stays with that member.
 RecutVote::Words RecutVote::cast(const archive::Layout& layout, const FileNotes& notes) {
   if (!session_.launch().restarts || has_told_of_obstacle_) return {};
   const Members& members = session_.group().members();
   if (!session_.is_whole_job()) obstacle_ = "a group that is not the whole job keeps a checkpoint";
   if (has_rounded_strips()) obstacle_ = "its strips are rounded, so its result depends on the cuts";
   if (obstacle_.empty() && !has_told_of_save_) obstacle_ = archive::obstacle_in(layout).value_or("");
-  const bool writes_for_all = members.self() == 0 && members.size() > 1;
   uint64_t names = 0;
+  bool has_opened = false;
   for (const auto& [name, note] : notes.files) {
     if (!note.has_digest())
       names = mix(names, digest(std::as_bytes(std::span(name))));
-    else if (obstacle_.empty() && !writes_for_all)
+    else if (members.self() != 0 && !std::exchange(has_opened, true) && obstacle_.empty())
       obstacle_ = fmt::format("the file '{}' belongs to rank {} alone", name, members.self());
   }
-  return {obstacle_.empty() ? 0 : ~static_cast<uint64_t>(members.self()), names != 0 && members.self() != 0,
-          Unanimous(names)};
+  return {obstacle_.empty() ? 0 : ~static_cast<uint64_t>(members.self()), names != 0 && members.self() != 0, has_opened,
+          follows_lone_writer_, Unanimous(names)};
+}
+
+void RecutVote::note_growth_from_one(const archive::NotesOfParts& notes) {
+  for (const auto& [member, bytes] : notes)
+    follows_lone_writer_ |= !FileNotes::decode(bytes).value_or(FileNotes()).files.empty();
+}
+
+void RecutVote::judge_growth(const Words& all, bool is_new_work) {
+  if (all.follows_lone_writer != 0 && all.have_own_files()) {
+    if (!has_saved_new_work_)
+      fail(HALYARD_MISMATCH,
+           "each rank writes its own files, so the job cannot grow from one rank; let only rank 0 open files");
+    session_.warn("each rank writes its own files, and those of the steps before the job grew are all rank 0's");
+  }
+  has_saved_new_work_ |= is_new_work;
 }
 
 void RecutVote::tell_launcher(const Words& all) {
   if (!session_.launch().restarts || has_told_of_obstacle_) return;
-  const bool have_own_files = all.have_others_files != 0 && !all.files.holds();
+  const bool have_own_files = all.have_own_files();
   has_told_of_obstacle_ = all.first_objector != 0 || have_own_files;
   if (std::exchange(has_told_of_save_, true) && !has_told_of_obstacle_) return;
   if (std::cmp_not_equal(session_.group().members().self(), all.first_objector != 0 ? ~all.first_objector : 0)) return;

@@ -2,7 +2,7 @@
 // all at each step. It runs until the file `stop` is in its folder.
 //
 //   climb FOLDER [every=STEPS] [cells=N] [rigid=unmarked|functions|files|places|group|rounded] [refuses=RANKS:HOW]
-//   [rejoin=1] [rounds_late=1]
+//   [rejoin=1] [rounds_late=1] [earlier=1]
 //
 // With directory=1 it saves in its folder too. With twin=CELLS it has a second grid, whose blocks are at least so
 // thick.
@@ -105,7 +105,8 @@ void make_twin_of(const Field& field, int64_t cells, int64_t thinnest) {
 
 void refuse_size() {
   const std::string& refusal = arguments["refuses"];
-  if (!refusal.starts_with(fmt::format("{}:", ranks)) || refusal.ends_with("description") || refusal.ends_with("late"))
+  if (!refusal.starts_with(fmt::format("{}:", ranks)) || refusal.ends_with("description") ||
+      refusal.ends_with("late") || refusal.ends_with("name"))
     return;
   if (refusal.ends_with("abort")) halyard_abort(4);
   if (refusal.ends_with("crash")) _exit(4);
@@ -187,6 +188,8 @@ void run() {
   const std::string description = arguments["refuses"].ends_with("description") ? std::to_string(ranks) : "any size";
   halyard_checkpoint_options options{
       .size = sizeof options, .description = description.c_str(), .interval_steps = std::stoull(arguments["every"])};
+  const std::string name = fmt::format("climb-{}", ranks);
+  if (arguments["refuses"].ends_with("name")) options.name = name.c_str();
   if (arguments.contains("directory")) options.directory = folder.c_str();
   halyard_checkpoint checkpoint = nullptr;
   must(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint));
@@ -199,6 +202,7 @@ void run() {
     must(halyard_checkpoint_mark_alike(checkpoint, "rank"));
     run_earlier_loop();
   }
+  if (arguments.contains("earlier")) run_earlier_loop();
   hold_at("restore");
   halyard_status status = HALYARD_OK;
   while (halyard_checkpoint_loop(checkpoint, &status, &step)) try {

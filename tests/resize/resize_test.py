@@ -54,6 +54,34 @@ class ByHand(ResizeTest):
         job.end(2)
         self.assertNotIn("WRONG", job.everything_said())
 
+    def test_cuts_for_no_grid_are_refused(self) -> None:
+        job = self.climb("cells=24", hosts=1, ranks=2)
+        job.await_steps(2)
+        for cuts in "4,8x24x24", "4,20x24":
+            self.assert_refused(job, ["--cuts", cuts], "do not add up to the cells of any grid")
+        job.end(2)
+        self.assertNotIn("restarting", job.everything_said())
+
+    def test_a_lone_rank_with_a_file_grows(self) -> None:
+        job = self.climb("cells=24", hosts=1, ranks=1)
+        job.await_steps(1)
+        for ranks in 3, 1, 2:
+            self.resize(job, "-n", ranks)
+            job.await_steps(ranks)
+        job.end(2)
+        self.assert_no_step_repeated(job)
+
+    def test_but_not_if_the_new_ranks_open_their_own(self) -> None:
+        for kind in "files", "places":
+            with self.subTest(kind):
+                job = self.climb(f"rigid={kind}", "cells=24", hosts=1, ranks=1)
+                job.await_steps(1)
+                self.assert_refused(job, ["-n", 2], "gone back")
+                job.await_steps(1)
+                job.end(1)
+                self.assertIn("cannot grow from one rank", job.everything_said())
+                self.assert_no_step_repeated(job)
+
     def test_a_shape_that_cannot_be_is_refused_and_disturbs_nothing(self) -> None:
         job = self.climb()
         job.await_steps(6)
@@ -170,6 +198,35 @@ class GoingBack(ResizeTest):
         job.await_steps(3)
         job.end(3)
         self.assert_no_step_repeated(job)
+
+    def test_and_one_at_which_the_object_has_another_name(self) -> None:
+        for more in [], ["earlier=1"], ["directory=1"]:
+            with self.subTest(more):
+                job = self.climb("refuses=5:name", "cells=24", *more, ranks=3)
+                job.await_steps(3)
+                for tries in 1, 2:
+                    job.resize("-n", 5)
+                    job.launchers[0].wait_for("goes back to 3 ranks", tries)
+                    job.await_steps(3)
+                job.end(3)
+                self.assertIn("has had another name", job.everything_said())
+                self.assert_no_step_repeated(job)
+
+    def test_but_an_earlier_loop_that_never_saved_is_no_new_object(self) -> None:
+        job = self.climb("earlier=1", "cells=24", ranks=3)
+        job.await_steps(3)
+        self.resize(job, "-n", 5)
+        job.await_steps(5)
+        job.end(5)
+        self.assertNotIn("afresh", job.everything_said())
+
+    def test_a_later_job_on_other_ranks_is_told_of_the_other_name(self) -> None:
+        job = self.climb("refuses=5:name", "directory=1", "cells=24", "every=5", hosts=1, ranks=2)
+        job.await_steps(2, 20)
+        job.end(2)
+        said = subprocess.run([program("halyard"), "run", "-n", "3", "--", *job.program], text=True, timeout=60,
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+        self.assertRegex(said, r"'climb-3' starts afresh, though .* holds step \d+ of 'climb-2'")
 
     def test_the_range_does_not_try_a_failed_size_again(self) -> None:
         job = self.climb("refuses=4:crash", "cells=24", options=["--max-hosts", 5], ranks=3, spares=[3])

@@ -126,6 +126,9 @@ std::string fault_of(const Shape& shape, const Situation& situation) {
   for (const GridCuts& axes : shape.cuts)
     if (!has_a_block_for_each_rank(axes, shape.ranks()))
       return fmt::format("the cuts must make one block for each of the {} ranks, on at most three axes", shape.ranks());
+  if (!std::ranges::all_of(shape.cuts, [&](const GridCuts& axes) { return record.recut.has_grid_for(axes); }))
+    return "the cuts do not add up to the cells of any grid that it has made, of all ranks and with no block_cells or "
+           "members";
   // One host needs no lease, and so could not be told from a host that has been cut off.
   if ((shape.hosts() == 1) != (record.hosts == 1))
     return record.hosts == 1 ? "a job on one host takes in no other" : "a job on several hosts needs at least two";
@@ -214,8 +217,10 @@ Entry plan_recut_facts(const Situation& situation) {
   for (const auto& [host, seen] : situation.survey.hosts) {
     facts.has_saved |= seen.report.recut.has_saved;
     if (facts.obstacle.empty()) facts.obstacle = seen.report.recut.obstacle;
+    for (const uint64_t cells : seen.report.recut.grids) facts.add_grid(cells);
   }
-  return facts.has_saved == known.has_saved && facts.obstacle.empty() ? Entry() : Entry{std::move(facts)};
+  const bool is_news = facts.has_saved != known.has_saved || !facts.obstacle.empty() || facts.grids != known.grids;
+  return is_news ? Entry{std::move(facts)} : Entry();
 }
 
 // One at a time, so that each is weighed against the shape that the one before has left.

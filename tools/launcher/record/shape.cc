@@ -41,4 +41,15 @@ void Resizing::answer(uint64_t request, std::string refusal) {
   answers.push_back({request, std::move(refusal)});
 }
 
+void RecutFacts::add_grid(uint64_t cells) {
+  if (grids.size() < kMostGrids && std::ranges::count(grids, cells) == 0) grids.push_back(cells);
+}
+
+bool RecutFacts::has_grid_for(const GridCuts& axes) const {
+  std::vector<int64_t> cells;
+  cells.reserve(axes.size());
+  for (const std::vector<int64_t>& lengths : axes) cells.push_back(std::reduce(lengths.begin(), lengths.end()));
+  return grids.size() == kMostGrids || std::ranges::count(grids, digest_of_grid_size(cells)) > 0;
+}
+
 }  // namespace halyard::launcher::record

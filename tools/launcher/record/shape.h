@@ -58,8 +58,14 @@ struct ResizeRequest {
 struct RecutFacts {
   bool has_saved = false;
   std::string obstacle;  // completes "the job cannot be resized, since ..."
-  HALYARD_FIELDS(has_saved, obstacle)
+  // The digest_of_grid_size of each grid that has been made and would take cuts. If there are more, any cuts may be
+  // meant.
+  static constexpr size_t kMostGrids = 64;
+  std::vector<uint64_t> grids{};
+  HALYARD_FIELDS(has_saved, obstacle, grids)
 
+  void add_grid(uint64_t cells);
+  bool has_grid_for(const GridCuts& axes) const;
   bool is_possible() const { return has_saved && obstacle.empty(); }
 };
 

@@ -92,6 +92,7 @@ void Store::set_record(std::shared_ptr<const record::Record> record, Time now) {
     return running == context_.record->worlds.end() || !(context_.catalog().object(world, object).saved ||
                                                          uses_.contains({world, running->second.incarnation, object}));
   });
+  asked_.drop_ended(*context_.record);
   mover_.review();
   holdings_.review();
   handover_.review();
@@ -190,6 +191,8 @@ Time Store::poll(Time now) {
       const record::Saved* latest = latest_for(each->request);
       answer->answer.passed_over = archive::PackedLabel::of(passed_over_in(context_, each->request, latest));
       answer->answer.shards_to_come = shards_to_come(each->request, answer->answer.found);
+      if (const Request& request = each->request; answer->answer.status == HALYARD_OK)
+        asked_.note(request.world, request.incarnation, request.asked.object);
     }
     if (answer && answer->part) {
       answer->answer.checksum = answer->part->label().checksum;
@@ -255,14 +258,31 @@ bool Store::has_renamed_on_resizing(const Request& request) const {
          });
 }
 
+// A shape that is on trial is given up for this. Otherwise there is no way back to that checkpoint.
+std::optional<Answer> Store::refuse_or_warn_of_unclaimed(const Request& request) {
+  const record::Record& record = *context_.record;
+  const Checkpoint* passed = asked_.passed_by(context_, request.world, request.incarnation, request.asked.object);
+  if (!passed && !has_renamed_on_resizing(request)) return std::nullopt;
+  if (record.resizing.trial && record.worlds.at(request.world).progressed_in < record.resizing.trial->since)
+    return Answer{.answer = refusal(HALYARD_MISMATCH,
+                                    "the checkpoint object has had another name or description before the job was "
+                                    "resized; leave the numbers of ranks and hosts, and the blocks, out of them")};
+  // The first member's host may be new to the job.
+  const StoreRequest& asked = request.asked;
+  if (passed && std::cmp_equal(asked.members, record.worlds.at(request.world).ranks) &&
+      (asked.member == 0 || asked.member + 1 == asked.members))
+    context_.warn(
+        fmt::format("a checkpoint object with a new name or description starts afresh, though step {} was saved under "
+                    "another; if it is the same work, give it the same ones at every start and size",
+                    passed->step));
+  return std::nullopt;
+}
+
 Answer Store::answer_with_nothing(const Request& request) {
   const record::WorldCatalog& stored = context_.catalog().of(request.world);
   if (const record::Forgotten* last = stored.find_forgotten(request.asked.object))
     return Answer{.answer = {.found = Found::kForgotten, .count = last->stamp.count, .step = last->step}};
-  if (has_renamed_on_resizing(request))
-    return Answer{.answer = refusal(HALYARD_MISMATCH,
-                                    "the checkpoint object has had another description before the job was resized; "
-                                    "leave the number of ranks and the blocks out of it")};
+  if (std::optional<Answer> refused = refuse_or_warn_of_unclaimed(request)) return std::move(*refused);
   // A task that waits has no entry, so the loss of all its files shows only now.
   if (context_.catalog().saved_tasks.contains(request.world) && stored.objects.empty() && stored.forgotten.empty())
     return report_loss(request, {},

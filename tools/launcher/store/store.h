@@ -5,6 +5,7 @@
 #include "bootstrap/store_protocol.h"
 #include "launcher/store/handover.h"
 #include "launcher/store/mover.h"
+#include "launcher/store/unclaimed.h"
 
 namespace halyard::launcher::store {
 
@@ -90,6 +91,7 @@ class Store {
   Checkpoint checkpoint_for(const Request& request, const CheckpointId& id) const;
   std::optional<Answer> try_to_answer(Waiting& waiting);
   bool has_renamed_on_resizing(const Request& request) const;
+  std::optional<Answer> refuse_or_warn_of_unclaimed(const Request& request);
   Answer answer_with_nothing(const Request& request);
   Answer report_loss(const Request& request, const record::Saved& saved, std::string_view why, bool is_for_good);
   Answer hand_out(const Request& request, const record::Saved& saved, std::shared_ptr<Blob> part);
@@ -110,6 +112,7 @@ class Store {
   bool has_restored_ = false;
   std::set<record::StoreReport::Loss> losses_;
   std::map<UseKey, Use> uses_;
+  AskedObjects asked_;
   std::map<std::pair<record::WorldId, record::ObjectId>, SavePace> paces_;
   std::map<std::pair<record::WorldId, record::ObjectId>, std::map<Rank, RankNotes>> notes_;
   std::vector<Answer> answers_;

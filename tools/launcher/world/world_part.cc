@@ -381,6 +381,8 @@ void WorldPart::on_report(RankProcess& process, const Report& report, Fd attachm
       return host_.output.events().record("joined {} {}", rank, run_->start.world.shown);
     case Report::Kind::kRestoreRefused:
       return duties_.note_progress(WorldReport::Progress::kRefused);
+    case Report::Kind::kGridTakesCuts:
+      return recut_.add_grid(report.step);
     case Report::Kind::kRecut:
       recut_.has_saved = true;
       if (recut_.obstacle.empty() && report.step != 0) recut_.obstacle = obstacle_in(attachment);
