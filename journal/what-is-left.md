@@ -30,12 +30,9 @@ Two changes for speed broke the compressed checkpoints of formats 3 and 4, each 
 
 - **[Balancing](balancing.md) meets its aims only in the simulator.** With the real solver on an idle machine it made no move, for no known cause. No fault has been tried during one of its moves.
 - [Doubling](resizing.md) from 8 hosts to 16 gained 1.1 to 1.6 on one machine. Resizing has not run on real machines.
-- An object whose name has the job's size in it starts afresh after a resizing, with no word.
 
 ## Checkpoints
 
-- The store simulator's `Life` seed 31004376 [keeps a partial save](who-owns-a-file.md) that it cannot prove unfinished. Only about 9,400 seeds have had the directory.
-- The `Places` simulation still expects [a damaged choice to give way](bugs/damaged-choice-gave-way.md), so its seeds 205 and 403 fail. Its judge needs replacing.
 - A save beside 4,000 [open files](files-go-back.md) pauses for over 0.1 s in Python's first save, and with Fortran's undeclared units beside threads.
 
 ## Tests that are weaker, or cover less

@@ -67,7 +67,7 @@ A missing receipt proves nothing. So an earlier job's save goes only if it is *s
 | The next job, if no more of the last holders are absent than was promised, and most keepers are here | The rest: a committed one would be whole |
 | The next job, where the work has no receipt at all | The same, by a count of disks that each file carries |
 
-Anything else stays, as another branch does. So a job that resumes from fewer disks than were promised can leave one partial save for good. So can a first save that reached few disks.
+Anything else stays, as another branch does. So a job that never gets as many disks as were promised can leave one partial save for good. So can a first save that reached few disks.
 
 | Option | Why not |
 |---|---|
@@ -82,8 +82,9 @@ it won the tie against the committed one, and that became an abandoned branch. A
 
 It then found three leaks in the proof, in 900 lives: a drain under way left half of the keepers on the last holders, though an earlier layout had most; receipts that were written before the job had a run did not name it; and a full disk had left a work with no receipt.
 
-Seed 31004376, one of 1,800 more, still fails that check. Its new job had two disks too few when it chose, which is beyond the promise, so the save that the last job was killed in stays in doubt. Removing it would be the old fault.
-Settling it once the missing disks come back was not built.
+Seed 31004376, one of 1,800 more, failed that check. Its new job had two disks too few when it chose, which is beyond the promise, so the save that the last job was killed in stayed in doubt. One of the two was only cut off.
+The record now keeps such a run *open*, with its last holders, and the stores go on reporting its saves. Once enough of those disks are in the job, and none of the saves is whole or has a receipt, it is settled.
+A report names the open runs that it answers for, or a stale one could count a disk and leave out its files. A quicker proof was not taken: one holder that lacks its share. That holder may be an old backup.
 
 **Seed 279 of `Cluster` with drains** was refused with every disk that was left. A disk counts as a holder by its launcher's token, and a drain handed on tokens only inside receipts. That disk had been stopped before its receipt. A drain now hands on the tenants too.
 

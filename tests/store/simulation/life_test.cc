@@ -269,6 +269,7 @@ void live_lives(bool has_disks) {
 
 TEST(Life, NoSavedStepIsLostFromMemory) { live_lives(false); }
 TEST(Life, NoSavedStepIsLostFromTheDisks) { live_lives(true); }
+TEST(Life, AnUnfinishedSaveGoesOnceALateDiskShowsThatItWas) { Life(31004376, true).live(); }
 
 }  // namespace
 }  // namespace halyard::launcher::store

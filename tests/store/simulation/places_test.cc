@@ -9,6 +9,7 @@
 
 #include "archive/inventory.h"
 #include "archive/names.h"
+#include "archive/rejection.h"
 #include "archive/resumption.h"
 #include "archive/shared_directory.h"
 #include "store/simulation/job.h"
@@ -22,6 +23,7 @@ using Id = TrueHistory::Id;
 using Kind = StoreRequest::Kind;
 
 constexpr Rank kRanks = 3;
+constexpr uint64_t kTicksOfAJob = 100;  // of the clock by which choices are numbered
 
 // One member writes for all.
 struct Alone : archive::Team {
@@ -89,7 +91,8 @@ struct Directory : TrueHistory::Contents {
 
 class Places {
  public:
-  explicit Places(uint64_t seed) : chance_{seed}, counts_down_(chance_.percent(30)) {
+  explicit Places(uint64_t seed, bool loses_files = false)
+      : chance_{seed}, counts_down_(chance_.percent(30)), loses_files_(loses_files) {
     std::string name = fs::exists("/dev/shm") ? "/dev/shm/places-XXXXXX" : testing::TempDir() + "/places-XXXXXX";
     EXPECT_TRUE(mkdtemp(name.data()));
     scratch_ = name;
@@ -109,6 +112,7 @@ class Places {
       look();
       own_.reset();
       if (chance_.percent(35)) damage();
+      if (loses_files_ && chance_.percent(40)) lose_branch();
       if (chance_.percent(15)) put_back(directories_[chance_.below(2)]);
     }
   }
@@ -137,7 +141,7 @@ class Places {
 
   void run_job() {
     const uint64_t interval = 1 + chance_.below(20);
-    restore();
+    if (!restore()) return;
     for (uint64_t left = chance_.below(6); left > 0 && !testing::Test::HasFailure(); --left) {
       const bool is_cut_short = chance_.percent(25);
       save(interval, is_cut_short);
@@ -146,7 +150,7 @@ class Places {
       const Incarnation before = job_->world().incarnation;
       job_->fail_rank(0);
       ASSERT_TRUE(job_->run_until([&] { return job_->runs(0) && job_->world().incarnation > before; }));
-      restore();
+      if (!restore()) return;
     }
   }
 
@@ -175,8 +179,8 @@ class Places {
     return offer;
   }
 
-  // As checkpoint/storage/storage.cc does, with start_again_if_lost.
-  void restore() {
+  // As checkpoint/storage/storage.cc does, with start_again_if_lost. Returns false if it is refused.
+  bool restore() {
     Id state = 0, read = 0;
     const size_t earlier_warnings = job_->warnings.size();
     const archive::Offer offer = ask_hosts(!directory_, state);
@@ -190,13 +194,19 @@ class Places {
                                                        .incarnation = job_->world().incarnation},
                      team_);
     const archive::Quest quest{
-        wish_, "name", directory_ ? "the directory" : "", false, split_mix(chance_.state), wish_.job * 100};
+        wish_, "name", directory_ ? "the directory" : "", false, split_mix(chance_.state), wish_.job * kTicksOfAJob};
     const auto await_hosts = [&] { return std::optional(ask_hosts(true, state)); };
     const auto read_directory = [&](const auto& rival) {
       return files_->restore(writable_bytes_of(read), wish_, rival);
     };
-    const archive::Resumption found =
-        archive::resume(quest, {offer, files_ ? &files_->history() : nullptr, await_hosts, read_directory}).value();
+    archive::Resumption found;
+    try {
+      found =
+          archive::resume(quest, {offer, files_ ? &files_->history() : nullptr, await_hosts, read_directory}).value();
+    } catch (const Error& error) {
+      story_ += fmt::format("  is refused: {}\n", error.what());
+      return judge_refusal(), false;
+    }
 
     using enum StoreRequest::Accepted;
     const archive::Label label = found.label.value_or(archive::Label());
@@ -213,17 +223,62 @@ class Places {
     if (own_) next_ = truth_[*own_];
     if (!own_) next_ = {.step = counts_down_ ? 1000U : 0U}, odometer_.pass(next_.step);
     if (wish_.has_step && next_.job != wish_.job) next_.chosen_by = wish_.job;
+    if (!wish_.has_step && next_.job != wish_.job) carry_choice_on();
     if (found.is_unwritten) save(0, false);
+    return true;
+  }
+
+  uint64_t latest_choice() const {
+    uint64_t latest = 0;
+    for (const TrueHistory::Contents* place : in_reach()) latest = std::max(latest, place->latest_choice);
+    return latest;
+  }
+
+  // Whether a choice whose save was confirmed in these places, or cut short there, has left it behind.
+  bool may_be_rejected(Id id) const {
+    std::set<Id> held;
+    for (const TrueHistory::Contents* place : in_reach()) held.insert(place->saved.begin(), place->saved.end());
+    const auto leaves_it = [&](uint64_t choice) { return truth_.is_left_by(choice, id, held); };
+    const auto has_such = [&](const auto* place) { return std::ranges::any_of(place->possible_choices, leaves_it); };
+    return !wish_.has_step && truth_[id].job != wish_.job && std::ranges::any_of(in_reach(), has_such);
+  }
+
+  // Only a choice that was cut short leaves room for doubt, and so a label is read only for that.
+  void carry_choice_on() {
+    const uint64_t sure = std::max(next_.chosen_by, latest_choice()), carried = timeline_.choice() / kTicksOfAJob;
+    const auto has_begun_it = [&](const auto* place) { return place->possible_choices.contains(carried); };
+    EXPECT_TRUE(carried == sure || (carried > sure && std::ranges::any_of(in_reach(), has_begun_it)))
+        << "it carries on the choice of job " << carried << ", and not that of job " << sure;
+    next_.chosen_by = carried;
+  }
+
+  // It needs a checkpoint that is rejected, and no better one that is not.
+  void judge_refusal() const {
+    std::optional<Id> rejected;
+    for (const TrueHistory::Contents* place : in_reach())
+      for (const Id id : place->complete)
+        if (!place->damaged.contains(id) && may_be_rejected(id) &&
+            (!rejected || truth_.is_better(id, *rejected, wish_.job)))
+          rejected = id;
+    ASSERT_TRUE(rejected) << "it was refused for nothing";
+    for (const TrueHistory::Contents* place : in_reach())
+      for (const Id id : place->saved)
+        EXPECT_TRUE(place->damaged.contains(id) || !truth_.is_better(id, *rejected, wish_.job))
+            << "it was refused, though it could have had step " << truth_[id].step;
   }
 
   void judge_choice(bool has_warned) const {
     const bool is_first = job_->world().incarnation == 0;
     const bool is_by_choice = wish_.has_step && !(own_ && truth_[*own_].job == wish_.job);
     ASSERT_TRUE(!is_by_choice || truth_[own_.value()].step == wish_.step);
+    EXPECT_FALSE(own_ && !wish_.has_step && truth_[*own_].job != wish_.job &&
+                 truth_.was_left_by(latest_choice(), *own_))
+        << "a branch that the user has left was taken";
     for (const TrueHistory::Contents* place : in_reach())
       for (const Id id : place->saved) {
         if (own_ && !truth_.is_better(id, *own_, wish_.job)) continue;
-        EXPECT_TRUE(place->damaged.contains(id) || is_by_choice) << "step " << truth_[id].step << " was passed over";
+        EXPECT_TRUE(place->damaged.contains(id) || is_by_choice || may_be_rejected(id))
+            << "step " << truth_[id].step << " was passed over";
         EXPECT_TRUE(has_warned || !is_first) << "step " << truth_[id].step << " was passed over in silence";
       }
   }
@@ -236,19 +291,52 @@ class Places {
     story_ += fmt::format("  saves step {}{}\n", next_.step, is_cut_short ? ", cut short" : "");
     odometer_.pass(next_.step);
     const archive::Label label = timeline_.label(++count_, next_.step, odometer_.distance());
-    if (files_ && (!is_cut_short || chance_.percent(50)))
-      files_->save(label, part_of(id)), directory_->saved.insert(id);
+    if (disks_) disks_->possible_choices.insert(next_.chosen_by);
+    if (files_ && (!is_cut_short || chance_.percent(50))) files_->save(label, part_of(id)), note_saved(*directory_, id);
     const std::optional<Reply> reply =
         ask_all({.kind = Kind::kSave, .count = count_, .step = next_.step, .label = archive::PackedLabel::of(label)},
                 part_of(id), is_cut_short ? chance_.up_to(3ms) : 120s);
     ASSERT_TRUE(reply ? reply->status == HALYARD_OK : is_cut_short);
-    if (reply && reply->on_disk) disks_->saved.insert(id);
+    if (reply && reply->on_disk) note_saved(*disks_, id);
     if (!is_cut_short) job_->run_for(100ms);
     look();
     if (is_cut_short) return;
     for (const TrueHistory::Contents* place : in_reach())
       EXPECT_LE(std::ranges::count_if(place->saved, [&](Id each) { return truth_.descends(id, each); }), 1)
           << "ancestors pile up";
+  }
+
+  void note_saved(TrueHistory::Contents& place, Id id) const {
+    place.saved.insert(id);
+    place.latest_choice = std::max(place.latest_choice, truth_[id].chosen_by);
+    place.possible_choices.insert(truth_[id].chosen_by);
+  }
+
+  // One place loses every file of the checkpoints that follow its latest choice.
+  void lose_branch() {
+    const auto take_from = [&](TrueHistory::Contents& place, Id id) {
+      if (place.latest_choice == 0 || truth_[id].chosen_by < place.latest_choice) return false;
+      story_ += fmt::format("step {} of job {} is lost\n", truth_[id].step, truth_[id].job);
+      return place.saved.erase(id), place.complete.erase(id), true;
+    };
+    if (DiskSet& set = disk_sets_[chance_.below(2)]; chance_.percent(50)) {
+      std::set<CheckpointId> lost;
+      for (const auto& [id, file] : set.whole_parts())
+        if (take_from(set, id)) lost.insert(file->label.checkpoint.id);
+      for (const auto& disk : set.disks)
+        disk->sync(), std::erase_if(disk->files,
+                                    [&](const auto& each) { return lost.contains(each.second->label.checkpoint.id); });
+    } else {
+      Directory& place = directories_[chance_.below(2)];
+      for (const auto& [state, id] : place.checkpoints())
+        if (take_from(place, state))
+          for (const fs::path& name : files_of(id)) fs::remove(place.object() / name);
+    }
+  }
+
+  static std::array<fs::path, 3> files_of(const archive::CheckpointId& id) {
+    return {archive::file_name(id, archive::kManifestSuffix), archive::part_path("", id, 0),
+            archive::member_folder("", 0) / archive::file_name(id, archive::kMarkSuffix)};
   }
 
   void look() {
@@ -281,18 +369,25 @@ class Places {
     }
   }
 
+  static void put_notes_back(const Directory& backup, Directory& into) {
+    for (const std::string& name : list_privately(backup.object()))
+      if (name.starts_with(archive::kChoicePrefix))
+        fs::copy_file(backup.object() / name, into.object() / name, fs::copy_options::skip_existing);
+    into.latest_choice = std::max(into.latest_choice, backup.latest_choice);
+    into.possible_choices.insert(backup.latest_choice);
+  }
+
   // The other directory serves as the backup.
   void put_back(Directory& into) {
     const Directory& backup = directories_[&into == directories_.data()];
     story_ += fmt::format("a backup is put into {}\n", into.path.c_str());
     fs::create_directories(archive::member_folder(into.object(), 0));
+    if (loses_files_) put_notes_back(backup, into);
     for (const auto& [state, id] : backup.checkpoints()) {
       if (into.complete.contains(state) || exists(archive::part_path(into.object(), id, 0))) continue;
-      for (const fs::path& name :
-           {fs::path(archive::file_name(id, archive::kManifestSuffix)), archive::part_path("", id, 0),
-            archive::member_folder("", 0) / archive::file_name(id, archive::kMarkSuffix)})
+      for (const fs::path& name : files_of(id))
         if (exists(backup.object() / name)) fs::copy_file(backup.object() / name, into.object() / name);
-      into.saved.insert(state);
+      note_saved(into, state);
       backup.damaged.contains(state) ? void(into.damaged.insert(state)) : void(into.damaged.erase(state));
     }
     look();
@@ -300,6 +395,7 @@ class Places {
 
   Chance chance_;
   const bool counts_down_;
+  const bool loses_files_;  // all those of a checkpoint, so that no label of it is left
   fs::path scratch_;
   TrueHistory truth_;
   std::string story_;
@@ -322,6 +418,10 @@ class Places {
 
 TEST(Places, TheBestCheckpointIsChosenAndNoneThatIsWantedIsRemoved) {
   for_each_seed([](uint64_t seed) { Places(seed).live(); });
+}
+
+TEST(Places, AChoiceOutlastsAllItsCheckpoints) {
+  for_each_seed([](uint64_t seed) { Places(seed, true).live(); });
 }
 
 }  // namespace

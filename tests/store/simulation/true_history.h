@@ -25,6 +25,9 @@ class TrueHistory {
     std::set<Id> complete;  // every part is there
     std::set<Id> saved;     // a save there was confirmed
     std::set<Id> damaged;
+    // The `chosen_by` of every save there: the latest of a confirmed one, and those of all that were begun.
+    uint64_t latest_choice = 0;
+    std::set<uint64_t> possible_choices;
   };
 
   Id add(const State& state) { return states_.push_back(state), states_.size() - 1; }
@@ -42,6 +45,17 @@ class TrueHistory {
       return std::tuple(state.job == job, state.chosen_by, state.steps_made);
     };
     return merit(states_[one]) > merit(states_[other]);
+  }
+
+  // Whether the choice of that job has left it behind, as far as those states show.
+  bool is_left_by(uint64_t choice, Id id, const std::set<Id>& among) const {
+    const auto continues = [&](Id each) { return states_[each].chosen_by >= choice && descends(each, id); };
+    return states_[id].chosen_by < choice && std::ranges::none_of(among, continues);
+  }
+  bool was_left_by(uint64_t choice, Id id) const {
+    std::set<Id> all;
+    for (Id each = 0; each < states_.size(); ++each) all.insert(each);
+    return is_left_by(choice, id, all);
   }
 
   // A saved checkpoint may go only for a whole descendant in the same place, and only if the job's own state descends

@@ -16,6 +16,7 @@ struct Attendance {
   const Receipt* latest = nullptr;
   uint32_t holders = 0;
   uint32_t voters = 0;
+  std::span<const Witness> witnesses;
   std::vector<Witness> absent;
 
   // What was promised is kept. Beyond that, the absent machines must be fewer than these.
@@ -65,7 +66,7 @@ const std::vector<Witness>& witnesses_of(const Replica& replica) {
 // By the latest receipt of that kind. One of a commit serves for one of a copy too.
 std::optional<Attendance> attendance_of(const Replicas& replicas, const std::set<Token>& tenants, Receipt::Kind kind) {
   Attendance disks;
-  std::span<const Witness> witnesses;
+  std::span<const Witness>& witnesses = disks.witnesses;
   for (const Replica& each : replicas) {
     if (each.finding->flaw != Finding::Flaw::kNone || each.finding->is_intent() != (kind == Receipt::Kind::kIntent))
       continue;
@@ -237,13 +238,20 @@ StoredObject resume_from(const std::vector<Candidate>& candidates, const Candida
   return object;
 }
 
-// Whether all that a job has committed beyond these receipts is whole here: it cannot have gone on without these disks,
-// and no more of its last holders are absent than it has promised to survive.
-bool sees_last_saves(uint64_t run, std::vector<Attendance> disks) {
+// All that a job has committed beyond these receipts is whole here, if it cannot have gone on without these disks, and
+// no more of its last holders are absent than it has promised to survive.
+void settle_last_saves(StoredObject& object, uint64_t run, std::vector<Attendance> disks) {
   std::erase_if(disks, [&](const Attendance& each) { return each.latest->run != run; });
   const auto layout_of = [](const Attendance& each) { return each.latest->layout; };
   const auto was_needed = [](const Attendance& each) { return each.is_full() || each.has_most_voters(); };
-  return std::ranges::any_of(disks, was_needed) && std::ranges::max_element(disks, {}, layout_of)->is_within_promise();
+  if (std::ranges::none_of(disks, was_needed)) return;
+  const Attendance& last = *std::ranges::max_element(disks, {}, layout_of);
+  if (last.is_within_promise()) return object.settled.add_run(run);
+  if (object.open_run && object.open_run->run > run) return;
+  OpenRun& open =
+      object.open_run.emplace(OpenRun{.run = run, .needed = last.latest->holders - last.latest->disks_lost});
+  std::ranges::transform(last.witnesses, std::back_inserter(open.holders), &Witness::host);
+  if (open.holders.size() < open.needed) object.open_run.reset();
 }
 
 // `committed` is the object's checkpoint, or an ancestor of it. The job takes over what that one's receipts have
@@ -252,7 +260,7 @@ void settle(StoredObject& object, const Candidate& committed, bool is_last) {
   for (const Attendance& disks : committed.by_each_kind) {
     const Receipt& receipt = *disks.latest;
     for (const Stamp& last : receipt.settled.last) object.settled.add(last);
-    if (is_last && sees_last_saves(receipt.run, committed.by_each_kind)) object.settled.add_run(receipt.run);
+    if (is_last) settle_last_saves(object, receipt.run, committed.by_each_kind);
   }
   for (const Attendance& disks : committed.by_each_kind)
     for (const Stamp& stamp : disks.latest->abandoned)
@@ -298,6 +306,25 @@ bool was_given_up(const Candidate& lacking, std::span<const Candidate* const> le
 }
 
 }  // namespace
+
+bool is_run_settled(WorldId world, ObjectId id, const StoredObject& object, const StoreReports& reports) {
+  const OpenRun& open = object.open_run.value();
+  std::set<Token> here;
+  std::map<Stamp, Replicas> saves;
+  for (const StoreOf& report : reports) {
+    if (std::ranges::count(report.store->open_runs, CheckpointId{world, id}) == 0) continue;
+    for (const Token tenant : report.store->tenants)
+      if (std::ranges::count(open.holders, tenant) > 0) here.insert(tenant);
+    for (const Finding& finding : report.store->findings) {
+      const Checkpoint& found = finding.checkpoint;
+      if (found.id.world != world || found.id.object != id || !object.is_in_doubt(found)) continue;
+      if (finding.receipt || finding.flaw != Finding::Flaw::kNone) return false;
+      saves[found.id.stamp].push_back({report, &finding});
+    }
+  }
+  return here.size() >= open.needed &&
+         std::ranges::all_of(saves, [](const auto& each) { return sources_of(each.second).empty(); });
+}
 
 // The best committed checkpoint says how many disks it takes to know that none is better.
 StoredObject choose_checkpoint(const Replicas& work, const Replicas& unreadable, const Terms& terms) {

@@ -27,4 +27,7 @@ struct Terms {
 // no label.
 StoredObject choose_checkpoint(const Replicas& work, const Replicas& unreadable, const Terms& terms);
 
+// Whether the disks that have come since the choice show that no save of the object's `open_run` was committed.
+bool is_run_settled(WorldId world, ObjectId id, const StoredObject& object, const StoreReports& reports);
+
 }  // namespace halyard::launcher::record

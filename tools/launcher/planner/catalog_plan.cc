@@ -120,6 +120,13 @@ void plan_what_ranks_have_chosen(const Record& record, const StoreReports& repor
       changes.push_back({id.world, CatalogChange::Retire{id}});
 }
 
+void plan_settling(const Record& record, const StoreReports& reports, CatalogChanges& changes) {
+  for (const auto& [world, stored] : record.catalog.worlds)
+    for (const auto& [id, object] : stored.objects)
+      if (object.open_run && object.is_accepted() && is_run_settled(world, id, object, reports))
+        changes.push_back({world, CatalogChange::Settle{id, object.open_run->run}});
+}
+
 void plan_forgetting(const Record& record, const StoreReports& reports, CatalogChanges& changes) {
   std::map<std::pair<WorldId, ObjectId>, uint32_t> sums;
   for (const auto& [member, store] : reports) {
@@ -170,6 +177,7 @@ std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& surv
   for (const auto& [id, sum] : sum_spread_parts(record, reports))
     if (laid_out.contains(id.world)) plan_commit(record, sum, changes);
   plan_forgetting(record, reports, changes);
+  plan_settling(record, reports, changes);
   return changes;
 }
 

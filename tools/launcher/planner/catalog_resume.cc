@@ -285,7 +285,7 @@ void make_small(StoredObject& object) {
   if (object.state == State::kFound) {
     if (!saved.is_missing()) saved.sources = {{saved.ranks[0].first, {}}};
     object.before.reset(), object.abandoned.clear(), object.choice.leftovers.clear();
-    object.settled = {};
+    object.settled = {}, object.open_run.reset();
   }
   drop_repeated_sources(saved);
   if (object.before) drop_repeated_sources(*object.before);

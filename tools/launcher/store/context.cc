@@ -40,7 +40,8 @@ bool Context::is_news(const Checkpoint& found) const {
   if (record->has_tasks() ? record->tasks.done.contains(world) : world != 0) return false;
   if (stamp.run == catalog().of(world).run) return false;
   if (catalog().may_resume(world, id)) return true;
-  return is_late_work(catalog().object(world, id), found.label);
+  const record::StoredObject& object = catalog().object(world, id);
+  return is_late_work(object, found.label) || object.is_in_doubt(found);
 }
 
 std::string Context::name_of(Token host) const {

@@ -142,6 +142,13 @@ struct CatalogEditor {
     if (StoredObject* object = object_whose_latest_is(change.id); object && object->is_accepted()) object->retire();
   }
 
+  void operator()(const CatalogChange::Settle& change) const {
+    if (const auto& open = catalog.object(world, change.object).open_run; !open || open->run != change.run) return;
+    StoredObject& object = catalog.worlds[world].objects[change.object];
+    object.settled.add_run(change.run);
+    object.open_run.reset();
+  }
+
   void operator()(const CatalogChange::BeginRun& change) const {
     if (WorldCatalog& stored = catalog.worlds[world]; stored.run == 0)
       stored.run = change.run, stored.refusal = change.refusal;

@@ -116,6 +116,8 @@ struct StoreReport {
   std::vector<WorldId> asked;      // those whose ranks wait for WorldCatalog::run
   std::vector<Finding> findings;
   std::vector<Token> tenants;  // the earlier launchers that have held checkpoints on its disk
+  // The objects with an `open_run`, of which `findings` has all that is in doubt.
+  std::vector<CheckpointId> open_runs;  // with no stamp
   std::vector<SpreadParts> spread;
   std::vector<WorldId> moving;         // those that have been asked to move, and whose parts are getting on from here
   std::vector<CheckpointId> accepted;  // earlier jobs', from which its ranks go on
@@ -157,9 +159,9 @@ struct StoreReport {
   std::vector<Token> unresponsive;  // holders that have long taken nothing from it
   bool is_stuck = false;            // there are such, or a part that it fetches has long stood still
   bool is_stalled = false;          // its own disk does not answer, and the rest of this report is old
-  HALYARD_FIELDS(searching, search_error, has_old_files, least_run, forces_resumption, asked, findings, tenants, spread,
-                 moving, accepted, given_up, renamed, wishes, same_work, destroyed, losses, handover, released,
-                 drain_error, unresponsive, is_stuck, is_stalled)
+  HALYARD_FIELDS(searching, search_error, has_old_files, least_run, forces_resumption, asked, findings, tenants,
+                 open_runs, spread, moving, accepted, given_up, renamed, wishes, same_work, destroyed, losses, handover,
+                 released, drain_error, unresponsive, is_stuck, is_stalled)
 };
 
 struct CatalogChange {
@@ -195,6 +197,12 @@ struct CatalogChange {
     CheckpointId id;
     HALYARD_FIELDS(id)
   };
+  // None of the saves that were in doubt was committed.
+  struct Settle {
+    ObjectId object = 0;
+    uint64_t run = 0;
+    HALYARD_FIELDS(object, run)
+  };
   struct BeginRun {
     uint64_t run = 0;
     std::string refusal;
@@ -227,7 +235,7 @@ struct CatalogChange {
 
   WorldId world = 0;
   std::variant<Surveyed, RaiseRun, Resume, Accept, GoBack, BeginRun, NewLayout, Commit, Fail, Forget, DropWorld, Retire,
-               NoteSavedTasks>
+               NoteSavedTasks, Settle>
       what;
   HALYARD_FIELDS(world, what)
 };

@@ -26,6 +26,11 @@ bool StoredObject::supersedes(const Checkpoint& other) const {
   return is_accepted() && latest && !has_on_disk(other.id.stamp) && is_ancestor(other.label, latest->checkpoint.label);
 }
 
+bool StoredObject::is_in_doubt(const Checkpoint& other) const {
+  return is_accepted() && open_run && open_run->run == other.id.stamp.run && !settled.contains(other.id.stamp) &&
+         other.id != saved->checkpoint.id && !is_ancestor(other.label, saved->checkpoint.label);
+}
+
 void StoredObject::pass_over(const archive::Label& other) {
   std::vector<archive::Label> known{other};
   if (choice.passed_over) known.push_back(*choice.passed_over);
@@ -57,6 +62,7 @@ void StoredObject::commit_save(const Saved& next) {
     std::ranges::move(std::exchange(on_disk, {}), std::back_inserter(abandoned));
     before.reset();
     settled = {};
+    open_run.reset();
   } else if (last && has_on_disk(last->checkpoint.id.stamp)) {
     before = std::move(last);
   }

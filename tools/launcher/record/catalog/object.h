@@ -62,6 +62,14 @@ struct Choice {
   }
 };
 
+// Too few of an earlier job's last holders were here at the choice, to show that its last saves were never committed.
+struct OpenRun {
+  uint64_t run = 0;
+  std::vector<Token> holders;
+  uint32_t needed = 0;  // any so many of their disks have all of a save that was
+  HALYARD_FIELDS(run, holders, needed)
+};
+
 struct StoredObject {
   // What the job may do with the files. Each state allows all that the one before does.
   //
@@ -90,9 +98,10 @@ struct StoredObject {
   std::vector<Stamp> on_disk;        // the latest whose files are whole, and then the one before
   std::vector<Stamp> abandoned;      // committed ones that the job has knowingly done without; their files stay
   SettledSaves settled;              // of earlier jobs
+  std::optional<OpenRun> open_run;   // it is settled if those disks come
   Stamp outer_at_save;               // the latest of the loop around it, when `saved` was committed
   Choice choice;
-  HALYARD_FIELDS(state, course, saved, before, failed, on_disk, abandoned, settled, outer_at_save, choice)
+  HALYARD_FIELDS(state, course, saved, before, failed, on_disk, abandoned, settled, open_run, outer_at_save, choice)
 
   // The events.
   void revise(const StoredObject& chosen);
@@ -115,6 +124,9 @@ struct StoredObject {
   const Saved* latest_on_disk() const;
   // Whether the rule lets that checkpoint's files go.
   bool supersedes(const Checkpoint& other) const;
+
+  // Whether it is a save of `open_run` that this job has not gone on from, and whose outcome is not known.
+  bool is_in_doubt(const Checkpoint& other) const;
 
   // Notes that one as `passed_over`, unless `saved` has its work, or a better one is known.
   void pass_over(const archive::Label& other);
