@@ -33,6 +33,7 @@ class Resumer {
   bool find();
   bool read_directory(const std::optional<Rival>& rival);
   std::vector<Label> committed() const;
+  std::string describe_rejection(const Label& left) const;
   void refuse_if_rejected(const Label& chosen) const;
   void explain_absence();
   void warn_of_damage(const Label& chosen);
@@ -90,13 +91,16 @@ std::vector<Label> Resumer::committed() const {
   return labels;
 }
 
+std::string Resumer::describe_rejection(const Label& left) const {
+  return fmt::format(
+      "the branch of '{}' that --resume-step has chosen is missing or damaged, and step {} is of one that it has left; "
+      "put the files back, or choose again with --resume-step",
+      quest_.name, left.step);
+}
+
 // Each place leaves out what it knows to be rejected, but the choice may be known only in the other.
 void Resumer::refuse_if_rejected(const Label& chosen) const {
-  if (is_rejected(chosen, committed(), wish_))
-    fail(HALYARD_MISMATCH,
-         "the branch of '{}' that --resume-step has chosen is missing or damaged, and step {} is of one that it has "
-         "left; put the files back, or choose again with --resume-step",
-         quest_.name, chosen.step);
+  if (is_rejected(chosen, committed(), wish_)) throw Error(HALYARD_MISMATCH, describe_rejection(chosen));
 }
 
 // A chosen step that is missing gives no HALYARD_NO_CHECKPOINT, after which a program may well start afresh.
@@ -109,7 +113,7 @@ void Resumer::explain_absence() {
   else if (offer_.kind == Offer::Kind::kLost)
     result_.loss = offer_.loss;
   else if (const Held* rejected = history_.best_if_nothing_were_rejected(wish_))
-    refuse_if_rejected(rejected->label.value());
+    result_.loss = describe_rejection(rejected->label.value());
   if (wish_.has_step)
     fail(HALYARD_MISMATCH, "--resume-step asks for step {} of '{}', but {}", wish_.step, quest_.name,
          result_.loss.value_or("there is no such checkpoint; 'halyard checkpoint list' shows the names and steps, and "

@@ -420,8 +420,13 @@ TEST(Places, TheBestCheckpointIsChosenAndNoneThatIsWantedIsRemoved) {
   for_each_seed([](uint64_t seed) { Places(seed).live(); });
 }
 
+TEST(Places, ADamagedChoiceDoesNotGiveWay) {
+  for (const uint64_t seed : {205, 403}) Places(seed).live();
+}
+
 TEST(Places, AChoiceOutlastsAllItsCheckpoints) {
   for_each_seed([](uint64_t seed) { Places(seed, true).live(); });
+  for (const uint64_t seed : {41001475, 41002176, 42005137}) Places(seed, true).live();  // which have failed
 }
 
 }  // namespace

@@ -193,7 +193,12 @@ void allow_for_noted_choice(const Evidence& evidence, StoredObject& object) {
     for (const Replica& each : work)
       if (each.finding->receipt && !each.finding->is_intent())
         shown = std::max(shown, each.finding->checkpoint.label.choice);
-  if (shown < evidence.noted_choice.choice) object.pass_over(evidence.noted_choice);
+  if (shown >= evidence.noted_choice.choice) return;
+  // A new choice needs only the number, and the user is still to hear of the branch that it leaves.
+  if (std::optional<archive::Label>& left = object.choice.passed_over; left && evidence.wish().has_step)
+    left->choice = evidence.noted_choice.choice;
+  else
+    object.pass_over(evidence.noted_choice);
 }
 
 // Files that cannot be read are no proof that nothing later was saved.

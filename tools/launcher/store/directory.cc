@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -70,6 +71,11 @@ bool is_note(std::string_view name, bool with_done_tasks) {
   return name.find_first_of("/.") == std::string_view::npos &&
          (name.starts_with("finished-") || name.starts_with("same-work-") || name.starts_with(archive::kChoicePrefix) ||
           (with_done_tasks && name.starts_with("done-tasks-")));
+}
+
+bool is_other_users(const fs::path& file) {
+  struct stat status {};
+  return lstat(file.c_str(), &status) == 0 && status.st_uid != geteuid();
 }
 
 bool is_locked(const fs::path& folder) {
@@ -321,8 +327,10 @@ std::unique_ptr<Space> Directory::allocate(const Label& label) {
 
 std::map<std::string, Bytes> Directory::notes(bool with_done_tasks) const try {
   std::map<std::string, Bytes> found;
-  for (const std::string& name : Folder::reach(path_).own_names())
-    if (const Fd file = is_note(name, with_done_tasks) ? archive::open_if_there(path_ / name) : Fd())
+  for (const std::string& name : names_in(path_))
+    if (const Fd file = is_note(name, with_done_tasks) && !is_other_users(path_ / name)
+                            ? archive::open_if_there(path_ / name)
+                            : Fd())
       found[name] = archive::read_whole(file);
   return found;
 } catch (const std::system_error& error) {
