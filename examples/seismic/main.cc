@@ -140,6 +140,7 @@ class Simulation {
       }
       ++step;
       if (survey_.log_every > 0 && step % survey_.log_every == 0 && team_.member == 0) log(step, restored);
+      if (survey_.checksum_every > 0 && step % survey_.checksum_every == 0) print_shares(step);
       if (const int tenths = 10L * step / survey_.steps; tenths > 10L * (step - 1) / survey_.steps)
         say(fmt::format("[{:.<20}] step {} of {}", std::string(2 * tenths, '#'), step, survey_.steps));
     }
@@ -188,6 +189,13 @@ class Simulation {
     const halyard_checkpoint_info info = checkpoint_info();
     say(fmt::format("at step {}, saved step {}", step, std::max(restored, info.saved_step)));
     if (std::exchange(saves_logged_, info.saves) != info.saves) report_cost(info);
+  }
+
+  // They add up to the checksum of a run of so many steps. No rank waits for another, so a timed run is not disturbed.
+  void print_shares(int step) {
+    for (Shot& shot : shots_)
+      print(stdout, fmt::format("share {:016x} of rank {} at step {}", shot.wave.checksum(step), self_.rank, step),
+            shot.index);
   }
 
   void report_cost(const halyard_checkpoint_info& info) const {

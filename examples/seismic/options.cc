@@ -88,6 +88,9 @@ void add_measuring_options(CLI::App& app, Options& survey) {
   app.add_option("--log-every", survey.log_every, "Print the step and the latest saved checkpoint this often")
       ->check(CLI::PositiveNumber)
       ->option_text("STEPS");
+  app.add_option("--checksum-every", survey.checksum_every, "Have each rank print its share of the checksum this often")
+      ->check(CLI::PositiveNumber)
+      ->option_text("STEPS");
   app.add_option("--exchange-every", survey.exchange_every, "With 2, exchange twice as many cells half as often")
       ->check(CLI::Range(1, 2))
       ->option_text("STEPS=1");

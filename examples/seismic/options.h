@@ -20,6 +20,7 @@ struct Crash {
 struct Options : Survey {
   int time_from = -1;         // the first step that is timed, if any is
   int log_every = 0;          // steps from one line of the log to the next; 0 for no log
+  int checksum_every = 0;     // steps from one print of this rank's share of the checksum to the next; 0 for none
   int checkpoint_every = 0;   // 0 lets the library choose
   int checkpoint_copies = 0;  // 0 for the library's erasure code
   bool no_checkpoints = false;

@@ -105,6 +105,13 @@ class WithFolder(unittest.TestCase):
 
 
 class Answers(WithFolder):
+    def test_the_ranks_shares_add_up_to_the_checksum_of_a_run_that_ends_there(self):
+        with start(3, *SMALL, "--checksum-every", 40) as job:
+            self.assertEqual(job.finish(), 0, job)
+            shares = re.findall(r"share (\w+) of rank \d at step 80$", "\n".join(job.lines), re.MULTILINE)
+        self.assertEqual(len(shares), 3)
+        self.assertEqual(f"{sum(int(share, 16) for share in shares) % 2**64:016x}", undisturbed(*SMALL[:2], "--steps", 80))
+
     def test_every_output_is_the_same_on_any_number_of_ranks(self):
         results = set()
         for ranks, paths in (1, "shm"), (2, "tcp"), (7, "shm"), (18, "shm"):
