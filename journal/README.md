@@ -203,6 +203,7 @@ describe the old one, which commit d20d084 has.
 | [compression-and-spares-at-size](compression-and-spares-at-size.md) | Do compression, spares and checkpoints hold on 125 machines? |
 | [taking-turns](taking-turns.md) | How can a gain of a few percent be seen on machines whose speed drifts twofold? |
 | [second-run-at-size](second-run-at-size.md) | What do the sealed step and the shorter restarts make on hundreds of machines? |
+| [where-the-time-goes](where-the-time-goes.md) | What do 490 machines do in a start, a step, a save and a restart, and why are the last ones last? |
 | [benchmark-strips](benchmark-strips.md) | What the halo benchmark sends, and how it stops |
 
 ## Code that is not in the product
