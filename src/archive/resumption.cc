@@ -120,7 +120,8 @@ void Resumer::explain_absence() {
                                "NAME:STEP chooses another object's"));
   if (wish_.least_choice != 0 && !result_.loss && !quest_.is_inner && (offer_.passed_over || !history_.held().empty()))
     result_.warnings.push_back(
-        fmt::format("'{0}' starts afresh, since --resume-step has taken a loop before it back; its files stay, and "
+        fmt::format("'{0}' starts afresh, since --resume-step has taken a loop before it back, or --redo its task; its "
+                    "files stay, and "
                     "--resume-step {0}:STEP resumes from them",
                     quest_.name));
 }

@@ -238,6 +238,11 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) {
        if (!text.empty()) s.task = parse_integer(text, 0, UINT32_MAX);
      }},
+    {"HALYARD_REDONE_AT", "",
+     "set by the launcher: for a task of --redo, the time before which its checkpoints do not count",
+     [](Settings& s, Text text) {
+       if (!text.empty()) s.redone_at = parse_integer(text, 0, INT64_MAX);
+     }},
     {"HALYARD_TASKS", "", "set by the launcher: in a job of tasks, how many there are", nullptr},
     {"HALYARD_SURVEYED", "", "set by the launcher: in a job of tasks, the digests of the inputs",
      [](Settings& s, Text text) { s.surveyed_inputs = parse_surveyed_inputs(text); }},

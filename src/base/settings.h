@@ -94,6 +94,7 @@ struct Settings {
   std::vector<std::string> inputs;
   std::vector<SurveyedInput> surveyed_inputs;  // as many, under --tasks
   std::vector<ResumeStep> resume_steps;
+  uint64_t redone_at = 0;
   bool trust_levels{};
   bool trust_inputs{};
   std::vector<std::string> ignored_files;

@@ -1,7 +1,7 @@
 add_executable(task_shot shot.c)
 target_link_libraries(task_shot PRIVATE halyard)
 
-halyard_python_tests(tasks tasks_test.py OneHost OtherCommands Placing Failing Shrinking DeathOfThePool LinkedScripts HandingOn)
+halyard_python_tests(tasks tasks_test.py OneHost Redoing TimeLimit OtherCommands Placing Failing Shrinking DeathOfThePool LinkedScripts HandingOn)
 set_tests_properties(tasks.LinkedScripts tasks.HandingOn PROPERTIES LABELS unsanitized)
 halyard_known_bug(survey_of_a_hidden_script SHOWS "0 : no task of the other script has run"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/tasks_test.py

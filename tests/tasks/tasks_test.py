@@ -29,6 +29,55 @@ class TaskTest(unittest.TestCase):
         return pool.start_all()
 
 
+class TimeLimit(TaskTest):
+    def test_a_task_that_overruns_it_is_given_up_with_no_restart(self) -> None:
+        run = self.run_script("-n 4 --tasks 2 --ranks-per-task 2 --restarts 2 --task-timeout 1s",
+                              'test $HALYARD_TASK.$HALYARD_RANK = 1.0 || exec sleep 1000')
+        self.assertEqual((run.returncode, run.stderr.splitlines()[-1]), (1, "halyard: 2 of 2 tasks failed: 0-1"), run)
+        self.assertIn("task 1 is given up: it has run for longer than its --task-timeout of 1 s", run.stderr)
+        self.assertNotIn("restarting", run.stderr)
+
+    def test_one_that_ends_in_time_does_not_wait_for_it(self) -> None:
+        self.assertEqual(self.run_script("-n 1 --tasks 2 --ranks-per-task 1 --task-timeout 1000s").returncode, 0)
+
+
+class Redoing(TaskTest):
+    def survey(self, options: str = "", status: int = 0) -> list[int]:
+        run = self.run_script(f"-n 2 --tasks 6 --ranks-per-task 1 --checkpoint-dir disk {options}",
+                              "echo; test ! -e bad-$HALYARD_TASK")
+        self.assertEqual(run.returncode, status, run)
+        return sorted(map(int, re.findall(r"\d+", run.stdout)))
+
+    def done(self) -> list[int]:
+        return list(map(int, subprocess.check_output([program("halyard"), "checkpoint", "done", self.folder / "disk"]).split()))
+
+    def test_only_the_chosen_ones_run_again_and_one_that_then_fails_is_no_longer_done(self) -> None:
+        self.assertEqual((self.survey(), self.done()), (list(range(6)), list(range(6))))
+        (self.folder / "bad-4").touch()
+        self.assertEqual((self.survey("--redo 0,3-4", 1), self.done()), ([0, 3, 4], [0, 1, 2, 3, 5]))
+        (self.folder / "bad-4").unlink()
+        self.assertEqual((self.survey(), self.survey(), self.done()), ([4], [], list(range(6))))
+
+    def test_a_list_that_names_no_task_is_refused(self) -> None:
+        for tasks in "6", "3-1", "x", "1-":
+            run = self.run_script(f"-n 1 --tasks 6 --ranks-per-task 1 --redo {tasks}", "echo ran")
+            self.assertEqual((run.returncode != 0, run.stdout), (True, ""))
+            self.assertIn("--redo", run.stderr)
+
+    def test_an_unfinished_one_leaves_its_checkpoint_while_another_resumes(self) -> None:
+        shape = Shape(1, 2, 2, 1)
+        first = self.pool(shape, held=[0, 1], disks="disk")
+        first.await_held([0, 1])
+        first.crash(0)
+        first.release()
+        (self.folder / "trail").write_text("")
+        run = subprocess.run([program("halyard"), "run", *"-n 2 --tasks 2 --ranks-per-task 1 --restarts 5 --redo 1".split(),
+                              "--checkpoint-dir", self.folder / "disk", "--", *map(str, first.program)],
+                             env=os.environ | {"TEST_MACHINE": "0"}, capture_output=True, text=True, timeout=HANG_SECONDS)
+        self.assertEqual(run.returncode, 0, run)
+        self.assertEqual({(mark.task, mark.step) for mark in first.marks("resumed")}, {(0, 30), (1, 0)})
+
+
 class OneHost(TaskTest):
     def test_each_task_runs_once_and_its_output_says_which(self) -> None:
         run = self.run_script("-n 5 --tasks 30 --ranks-per-task 2", "echo $HALYARD_TASK $HALYARD_RANK $PMI_SIZE $HALYARD_TASKS")

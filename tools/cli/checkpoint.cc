@@ -82,6 +82,9 @@ void add_checkpoint_command(CLI::App& app, int& exit_status) {
   });
   add_reader("verify", "Read every byte, and exit with 0 only if all the checkpoints are whole")
       ->callback([directory, &exit_status] { exit_status = files::verify(*directory) ? 0 : 1; });
+  add_reader("done", "Print the number of each task that is done, one to a line")->callback([directory] {
+    files::list_done_tasks(*directory);
+  });
   add_export_command(*parent);
   add_remove_command(*parent);
   add_upgrade_command(*parent, exit_status);

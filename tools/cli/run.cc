@@ -1,9 +1,12 @@
 // `halyard run`.
 #include <algorithm>
 #include <memory>
+#include <sstream>
+#include <thread>
 
 #include "base/digest.h"
 #include "base/settings.h"
+#include "base/text.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "launcher/host/job_inputs.h"
@@ -55,6 +58,43 @@ void add_range_options(CLI::App& run, JobOptions& options) {
   // top` shows ranks that wait far more than others.
   run.add_flag("--balance", options.balance, "Measure the ranks, and recut the grid when that will speed the job up")
       ->excludes("--tasks", "--mixed", "--rehearse");
+}
+
+// As in "3,7-9", with any spaces or lines between.
+std::vector<std::pair<uint32_t, uint32_t>> parse_tasks(std::string text) {
+  std::ranges::replace(text, ',', ' ');
+  std::istringstream words(text);
+  std::vector<std::pair<uint32_t, uint32_t>> ranges;
+  for (std::string word; words >> word;) {
+    const size_t dash = word.find('-');
+    const auto first = static_cast<uint32_t>(parse_integer(word.substr(0, dash), 0, INT32_MAX));
+    ranges.emplace_back(first,
+                        dash == std::string::npos ? first : parse_integer(word.substr(dash + 1), first, INT32_MAX));
+  }
+  return ranges;
+}
+
+void add_task_options(CLI::App& run, JobOptions& options) {
+  add_parsed(run, "--task-timeout", options.task_timeout, parse_duration,
+             "Give a task up once it has run for this long since its latest start")
+      ->type_name("TIME")
+      ->needs("--tasks");
+  add_parsed(
+      run, "--redo", options.redo, [](std::string_view text) { return parse_tasks(std::string(text)); },
+      "Run these tasks from their start, even if they are done, as in 3,7-9")
+      ->type_name("TASKS")
+      ->needs("--tasks");
+}
+
+// Choices are dated in whole seconds, and this one must be later than that of a job which has only just ended.
+void date_redo(JobOptions& options) {
+  if (options.redo.empty()) return;
+  for (const auto& [first, last] : options.redo)
+    if (last >= options.tasks)
+      fail(HALYARD_INVALID_ARGUMENT, "--redo names task {}, but the last is {}", last, options.tasks - 1);
+  const auto date = std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now());
+  std::this_thread::sleep_until(date);
+  options.redone_at = date.time_since_epoch().count();
 }
 
 // The arguments that each machine's launcher is to have as they were given.
@@ -123,6 +163,7 @@ void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_l
   tasks->needs(run->add_option("--ranks-per-task", options->ranks_per_task, "How many ranks each task has")
                    ->type_name("R")
                    ->needs(tasks));
+  add_task_options(*run, *options);
   // Lets a dashboard or an alert follow the job. Off because it opens a port that asks for no secret. Turn it on for a
   // long job that nobody watches. See journal/metrics.md.
   run->add_option("--metrics", options->metrics, "Serve /metrics there, for Prometheus")
@@ -153,6 +194,7 @@ void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_l
     for (const std::string_view word : *mixed ? words : std::span<char*>())
       options->command = mix(options->command, digest(std::as_bytes(std::span(word))));
     const std::vector<std::string> command(words.begin(), words.end());
+    date_redo(*options);
     if (*host_file) {
       request->hosts_given = run->count("--hosts") > 0;
       request->arguments = arguments_to_pass_on(*run, command);

@@ -13,6 +13,8 @@ namespace halyard::files {
 void list(const std::filesystem::path& directory);
 // Reads every byte. Returns whether there are checkpoints, and all are whole and in this version's format.
 bool verify(const std::filesystem::path& directory);
+// Prints the number of each task that a --checkpoint-dir records as done.
+void list_done_tasks(const std::filesystem::path& directory);
 
 // Writes a grid's field as a .npy file.
 struct Export {

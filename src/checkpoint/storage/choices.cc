@@ -6,6 +6,7 @@ namespace halyard::checkpoint {
 
 WishVote Choices::wish_for(const Options& options, const Settings& settings) {
   const std::lock_guard lock(mutex_);
+  latest_ = std::max(latest_, settings.redone_at);  // --redo is a choice of no checkpoint at all
   for (const auto& [name, step] : settings.resume_steps) {
     if (name.empty() && settings.task)
       fail(HALYARD_BAD_SETTING, "HALYARD_RESUME_STEP must name a task's object, as in {}:{}", options.full_name(),

@@ -3,10 +3,12 @@
 
 #include <sys/types.h>
 
+#include <algorithm>
 #include <functional>
 #include <limits>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "archive/inputs.h"
 #include "base/time.h"
@@ -28,6 +30,9 @@ struct JobOptions {
   unsigned restarts = 0;
   uint32_t tasks = 0;  // if there are any, `ranks` is the size of the pool
   Rank ranks_per_task = 0;
+  Duration task_timeout{};                          // from each start of a task; none if zero
+  std::vector<std::pair<uint32_t, uint32_t>> redo;  // tasks that are to start afresh: the first and last of each range
+  uint64_t redone_at = 0;                           // in Unix seconds; their checkpoints from before then do not count
   unsigned most_guests = std::numeric_limits<unsigned>::max();  // other hosts' ranks that this one may run
   Duration notice = 30s;  // how long the machine lives after SIGTERM; no large cloud gives less
   int drained_status = 0;
@@ -45,6 +50,9 @@ struct JobOptions {
   archive::Inputs surveyed_inputs{};  // with tasks, as this host has read them
 
   RankRange block_of(HostIndex host) const { return halyard::block_of(host, ranks, hosts); }
+  bool redoes(uint32_t task) const {
+    return std::ranges::any_of(redo, [&](const auto& range) { return range.first <= task && task <= range.second; });
+  }
   Rank world_ranks() const { return tasks > 0 ? ranks_per_task : ranks; }
   // It does not depend on the placement, so that the rank has the same block of a grid wherever it runs.
   HostIndex home_in_task(Rank rank) const { return rank / block_of(0).count; }

@@ -60,6 +60,7 @@ TaskLedger::TaskLedger(const Host& host, const std::vector<std::string>& command
   survey.links = linked_programs(command);
   survey.inputs = host.options.surveyed_inputs;
   survey.has_no_input = survey.inputs.empty() && !host.settings.inputs.empty();
+  for (const auto& [first, last] : host.options.redo) survey.redone.add(first, last + 1);
   ledger_.emplace(host.options.checkpoint_dir, host.token, survey);
 }
 

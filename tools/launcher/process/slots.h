@@ -38,7 +38,8 @@ class Slots {
 // What sets a task's processes apart from those of a whole job.
 struct LocalTask {
   uint32_t number = 0;
-  Slots::ByRank slots;
+  uint64_t redone_at = 0;  // as in JobOptions, if it is one of those
+  Slots::ByRank slots{};
 };
 
 }  // namespace halyard::launcher

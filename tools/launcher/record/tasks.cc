@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <utility>
+
 namespace halyard::launcher::record {
 
 void TaskSet::add(WorldId first, WorldId end) {
@@ -35,6 +37,14 @@ TaskSet TaskSet::within(WorldId first, WorldId end) const {
   TaskSet part;
   for (const auto& range : ends_) part.add(std::max(first, range.first), std::min(end, range.second));
   return part;
+}
+
+TaskSet TaskSet::without(const TaskSet& others) const {
+  TaskSet rest;
+  WorldId from = 0;
+  for (const auto& [first, end] : others.ends_) rest.add(within(std::exchange(from, end), first));
+  rest.add(within(from, kNoEnd));
+  return rest;
 }
 
 bool TaskSet::includes(const TaskSet& others) const {

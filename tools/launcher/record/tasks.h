@@ -22,7 +22,9 @@ class TaskSet {
   bool contains(WorldId task) const { return first_missing(task) != task; }
   WorldId first_missing(WorldId from) const;
   TaskSet within(WorldId first, WorldId end) const;
+  TaskSet without(const TaskSet& others) const;
   bool includes(const TaskSet& others) const;
+  const std::map<WorldId, WorldId>& ranges() const { return ends_; }
   // Such as "3, 7-9, 12".
   std::string text() const;
 

@@ -88,6 +88,23 @@ std::vector<std::filesystem::path> old_ledgers_in(const std::filesystem::path& d
   return ledgers_in(directory, [](const auto& page) { return page && page->format < LedgerPage::kFormat; });
 }
 
+// A launcher removes its file once it has written the next, so a look that misses one is repeated.
+record::TaskSet done_tasks_in(const std::filesystem::path& directory) {
+  for (;;) {
+    const auto names = names_in(directory);
+    record::TaskSet done;
+    bool has_missed = false;
+    for (const std::string& name : names) {
+      if (!is_ledger(name)) continue;
+      const Fd file = archive::open_if_there(directory / name);
+      has_missed |= !file;
+      if (const std::optional<LedgerPage> page = file ? parse_page(archive::read_whole(file)) : std::nullopt)
+        done.add(page->done);
+    }
+    if (!has_missed || names == names_in(directory)) return done;
+  }
+}
+
 struct TaskLedger::State {
   std::filesystem::path directory;
   Token self = kNoToken;
@@ -119,7 +136,7 @@ struct TaskLedger::State {
   }
 
   void take_up(const std::string& name, const LedgerPage& earlier) {
-    page.done.add(earlier.done);
+    page.done.add(earlier.done.without(survey.redone));
     has_unchecked_tasks |= earlier.done != record::TaskSet() && earlier.inputs.empty() && !survey.has_no_input;
     covered.push_back(name);
   }

@@ -17,6 +17,8 @@ namespace halyard::launcher::store {
 // std::system_error.
 std::vector<std::filesystem::path> damaged_ledgers_in(const std::filesystem::path& directory);
 std::vector<std::filesystem::path> old_ledgers_in(const std::filesystem::path& directory);
+// What the whole ones say.
+record::TaskSet done_tasks_in(const std::filesystem::path& directory);
 
 class TaskLedger {
  public:
@@ -29,6 +31,7 @@ class TaskLedger {
     std::string links{};        // by which its arguments name programs
     archive::Inputs inputs{};
     bool has_no_input = false;  // and has said so
+    record::TaskSet redone{};   // what the files say of these is dropped
   };
 
   // Reads what earlier launchers have written. Throws if any of it is for another survey.

@@ -299,6 +299,12 @@ void FaultFinder::on_output_lost() {
   find({.kind = Cause::Kind::kFatal, .host = host_.token, .text = host_.output.loss()});
 }
 
+void FaultFinder::on_task_timeout() {
+  find({.kind = Cause::Kind::kFatal,
+        .text = fmt::format("it has run for longer than its --task-timeout of {:g} s",
+                            in_seconds(host_.options.task_timeout))});
+}
+
 void FaultFinder::on_abort(Rank rank, int exit_status) {
   const int visible = visible_status(exit_status);
   was_aborted_ = true;

@@ -26,6 +26,7 @@ class FaultFinder {
   void on_pmix_lost(Rank rank, std::string_view reason);
   void on_input_unavailable();
   void on_output_lost();
+  void on_task_timeout();
   void on_abort(Rank rank, int exit_status);
   void on_mpi_abort(Rank rank, int exit_status);
   void on_mpi_cut(Token other_host);

@@ -68,7 +68,10 @@ WorldPart::WorldPart(const Host& host, record::WorldId id)
       id_(id),
       duties_(host.token, id),
       ranks_(host.loop, host.processes, host.settings, *this,
-             host.options.tasks > 0 ? std::optional(LocalTask{id}) : std::nullopt) {}
+             host.options.tasks > 0
+                 ? std::optional(
+                       LocalTask{.number = id, .redone_at = host.options.redoes(id) ? host.options.redone_at : 0})
+                 : std::nullopt) {}
 
 WorldPart::Run::Run(WorldPart& part, Start its_start)
     : start(std::move(its_start)),
@@ -78,6 +81,7 @@ WorldPart::Run::Run(WorldPart& part, Start its_start)
       step_watch(part.host_, part.ranks_, admission.page()),
       shortages(part.host_.store.count_shortages()),
       rejoining(part.host_.loop),
+      time_limit(part.host_.loop),
       start_of_output(part.host_.output.bytes_queued()) {}
 
 void WorldPart::update(const Record& record, const Circumstances& circumstances) {
@@ -212,6 +216,11 @@ void WorldPart::start(const Record& record) {
                    std::ranges::any_of(record.cuts, [&](const record::Cut& cut) { return cut.divides(world); }),
                    record.shape, record.resizing.count});
   is_reshaped_ = false;
+  if (const Duration limit = host_.options.task_timeout; limit != 0s)
+    run_->time_limit.set(limit, [this] {
+      if (is_running() && run_->ended_well < run_->start.ranks.size()) run_->fault_finder.on_task_timeout();
+      run_->aborted_at = std::min(run_->aborted_at, now());  // so its ranks get no grace, wherever it was found
+    });
   host_.processes.spawner.set_size(world.ranks);
   if (run_->start.keeps_ports) host_.processes.spawner.reserve_ports(run_->start.ranks, host_.settings.ports);
   ranks_.seat(run_->start.ranks);

@@ -72,6 +72,7 @@ class WorldPart final : LocalRanks::Listener {
     StepWatch step_watch;
     const uint64_t shortages;  // of the store's memory, before it began
     Timer rejoining;           // a process that rejoins has no deadline of its own
+    Timer time_limit;          // of a task
     bool times_rejoining = false;
     size_t ended_well = 0;
     uint64_t start_of_output;
