@@ -34,6 +34,7 @@ describe the old one, which commit d20d084 has.
 | [declared-inputs](declared-inputs.md) | How does a job know that its input is still the same, or that it had finished? |
 | [declared-state](declared-state.md) | How are time levels declared, and where does state go whose size changes? |
 | [tasks](tasks.md) | How do thousands of shots share one pool, and what does that cost? |
+| [cheap-shots](cheap-shots.md) | What does it cost to protect a shot, and an optimizer that cannot be saved? |
 
 | Moving data | |
 |---|---|
@@ -175,6 +176,7 @@ describe the old one, which commit d20d084 has.
 | [devito](devito.md) | How does a Devito operator get checkpoints and halos, and what do they cost? |
 | [other-launchers](other-launchers.md) | How does a job start under MPI or Slurm? |
 | [status-page](status-page.md) | How do the tools see into a stopped process? |
+| [catching-a-stall](catching-a-stall.md) | How is a rare slow step caught, and whose fault was it? |
 | [debugging](debugging.md) | How does a rank keep its output, its core dump, and its place through Ctrl-Z? |
 | [host-files](host-files.md) | How does one command start a job through ssh, and learn its status? |
 | [metrics](metrics.md) | Who serves the job's numbers, and how is the launcher kept safe from its clients? |

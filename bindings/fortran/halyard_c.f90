@@ -64,6 +64,13 @@ module halyard_c
       import
       integer(c_int32_t), intent(out) :: incarnation
     end function
+    integer(c_int) function c_span_begin(name) bind(c, name='halyard_span_begin')
+      import
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+    integer(c_int) function c_span_end() bind(c, name='halyard_span_end')
+      import
+    end function
     integer(c_int) function c_host_of(rank, host) bind(c, name='halyard_host_of')
       import
       integer(c_int), value :: rank

@@ -13,6 +13,7 @@ module halyard_checkpoints
   public :: halyard_checkpoint_wait, halyard_checkpoint_get_info, halyard_checkpoint_info
   public :: halyard_checkpoint_add_input, halyard_checkpoint_track, halyard_checkpoint_changed
   public :: halyard_checkpoint_mark_field, halyard_checkpoint_mark_cells, halyard_checkpoint_mark_alike
+  public :: halyard_checkpoint_mark_empty
   public :: halyard_checkpoint_mark_field_alike
 
   integer, parameter, public :: HALYARD_REDUNDANCY_DEFAULT = 0, HALYARD_REDUNDANCY_COPIES = 1, &
@@ -147,6 +148,18 @@ contains
     character(*), intent(in) :: name
     integer, intent(out), optional :: stat
     call report(c_checkpoint_mark_alike(checkpoint%handle, trim(name)//c_null_char), stat)
+  end subroutine
+
+  ! With no name, all that has been added so far is empty at the start.
+  subroutine halyard_checkpoint_mark_empty(checkpoint, name, stat)
+    type(halyard_checkpoint), intent(in) :: checkpoint
+    character(*), intent(in), optional :: name
+    integer, intent(out), optional :: stat
+    if (present(name)) then
+      call report(c_checkpoint_mark_empty(checkpoint%handle, trim(name)//c_null_char), stat)
+    else
+      call report(c_checkpoint_mark_empty(checkpoint%handle), stat)
+    end if
   end subroutine
 
   ! `section` is the part of a tracked array that has been written, such as snapshots(:, :, k). The compiler passes a copy

@@ -76,6 +76,12 @@ module halyard_checkpoints_c
       character(kind=c_char), intent(in) :: name(*)
     end function
 
+    integer(c_int) function c_checkpoint_mark_empty(checkpoint, name) bind(c, name='halyard_checkpoint_mark_empty')
+      import
+      type(c_ptr), value :: checkpoint
+      character(kind=c_char), intent(in), optional :: name(*)
+    end function
+
     integer(c_int) function c_checkpoint_loop(checkpoint, status, step) bind(c, name='halyard_checkpoint_loop')
       import
       type(c_ptr), value :: checkpoint

@@ -7,6 +7,7 @@ module halyard_job
 
   public :: halyard_init, halyard_finalize, halyard_abort, halyard_rank, halyard_size, halyard_incarnation
   public :: halyard_init_resilient, halyard_rejoin, halyard_host_of, halyard_current_host_of, halyard_is_out
+  public :: halyard_span_begin, halyard_span_end
 
 contains
 
@@ -94,5 +95,16 @@ contains
     flag = 0
     call report(c_is_out(flag), stat)
     out = flag /= 0
+  end subroutine
+
+  subroutine halyard_span_begin(name, stat)
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: stat
+    call report(c_span_begin(trim(name)//c_null_char), stat)
+  end subroutine
+
+  subroutine halyard_span_end(stat)
+    integer, intent(out), optional :: stat
+    call report(c_span_end(), stat)
   end subroutine
 end module

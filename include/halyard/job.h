@@ -113,6 +113,11 @@ HALYARD_API halyard_status halyard_connect(const int* ranks, size_t count);
 /* Reads one of this process's counters, such as "retransmits". `halyard info` lists them. */
 HALYARD_API halyard_status halyard_counter(const char* name, uint64_t* value);
 
+/* Name a span of the calling thread's time, for `halyard trace`, which keeps the first 35 bytes of the name. Spans
+ * nest, up to 16 deep, and the second call ends the innermost. */
+HALYARD_API halyard_status halyard_span_begin(const char* name);
+HALYARD_API halyard_status halyard_span_end(void);
+
 HALYARD_END
 
 #endif

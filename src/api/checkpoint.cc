@@ -252,6 +252,13 @@ halyard_status halyard_checkpoint_mark_alike(halyard_checkpoint checkpoint, cons
   });
 }
 
+halyard_status halyard_checkpoint_mark_empty(halyard_checkpoint checkpoint, const char* name) {
+  return guarded([&] {
+    KeptMemory& kept = object(checkpoint).checkpoint.memory_to_add_to();
+    kept.mark_empty(name ? std::optional<std::string_view>(name) : std::nullopt);
+  });
+}
+
 halyard_status halyard_checkpoint_track(halyard_checkpoint checkpoint, const char* name) {
   return guarded([&] { object(checkpoint).checkpoint.memory_to_add_to().track(&required(name, "name")); });
 }

@@ -42,6 +42,10 @@ std::string describe_skip(uint64_t step) {
       step);
 }
 
+Duration guess_cost(uint64_t bytes) {
+  return kGuessedCostOfSave + kGuessedCostPerMiB * static_cast<int64_t>(bytes / kKiB) / 1024;
+}
+
 Error error_of_flush(uint64_t step, int error) {
   return Error(HALYARD_NO_RESOURCES,
                fmt::format("step {} is not saved, since one of a member's own files cannot be flushed ({}), and a "
@@ -97,6 +101,8 @@ uint64_t Checkpoint::restore(Use use) try {
     uint64_t has_left_initial_state = 0;
   } words{!found.homes().empty() && found.homes() != storage_->layout().homes(), found.has_unmarked_bytes(),
           Resumption::Vote::of(loaded)};
+  if (!loaded.error && (starts || (start == Start::kBeforeARejoin && loaded.origin == HALYARD_ORIGIN_START)))
+    agreement.attempt([&] { memory_.clear_empty_entries(); });
   if (start != Start::kFromTheTop)
     agreement.attempt([&] { words.has_left_initial_state = has_left_initial_state(starts, is_lost); });
   agreement.maximum(words);
@@ -106,6 +112,7 @@ uint64_t Checkpoint::restore(Use use) try {
   const bool renews =
       !words.has_left_initial_state && start == Start::kBeforeARejoin && loaded.origin == HALYARD_ORIGIN_START;
   const bool saves_start = renews || (starts && start != Start::kFromTheTop);
+  may_never_save_ &= !saves_start;
   Resumption resumption(session_, options_, storage_->layout().provenance(), are_inputs_declared_);
   if (loaded.state && !renews)
     refusing_for_good(session_.agent(), [&] {
@@ -125,7 +132,7 @@ uint64_t Checkpoint::restore(Use use) try {
       take_state(loaded), files_.restore(loaded.step);
     else if (renews || starts || use == Use::kByHand)
       files_.start();
-    storage_->prepare_spare();
+    if (!may_never_save_) storage_->prepare_spare();
     if (saves_start || loaded.is_unwritten) files_.begin_save(), copy_time_ = copy_state();
   });
   agreement.maximum_of_each({});
@@ -206,11 +213,21 @@ void Checkpoint::take_state(Storage::Loaded& loaded) {
   loaded.buffer = {};
 }
 
+// A restart repeats the whole step of the loop around this one. Of any other earlier work it may skip some, and a
+// declared file's length is state too.
+bool Checkpoint::is_start_made_again() const {
+  if (session_.agent().settings().will_rejoin || options_.interval_steps != 0) return false;
+  return options_.place.names != 0 || (memory_.starts_empty() && !OutputFiles::of_process().is_any_open());
+}
+
 // Collective.
 Checkpoint::Start Checkpoint::begin(Use use) {
   Agent& agent = session_.agent();
   const uint64_t members = group().members().digest();
   agent.bootstrap().report({.kind = Report::Kind::kCheckpointing, .step = static_cast<uint64_t>(gettid())}, {});
+  const bool follows_a_loop = use == Use::kInLoop && registry_.identities.begin_loop();
+  may_never_save_ =
+      use == Use::kInLoop && options_.interval_steps == 0 && (follows_a_loop || !options_.place.text.empty());
   struct {
     Unanimous options;
     IdentityVote identity;
@@ -218,8 +235,7 @@ Checkpoint::Start Checkpoint::begin(Use use) {
     WishVote wish{};
     DeclaredInputs::Vote inputs{};
   } words{Unanimous(mix(options_.digest(), use)), IdentityVote(session_, options_),
-          use == Use::kInLoop && registry_.identities.begin_loop(),
-          use == Use::kInLoop && agent.settings().will_rejoin};
+          follows_a_loop && !is_start_made_again(), use == Use::kInLoop && agent.settings().will_rejoin};
   const uint64_t own_options = words.options.greatest;
   words.declares_inputs = options_.inputs->are_declared();
 
@@ -274,7 +290,8 @@ void Checkpoint::open(Use use) {
   };
   if (const std::optional<Error> error = error_of([&] {
         seat_ = std::make_unique<Moves::Seat>(registry_.moves, session_, is_task_saving_, use == Use::kInLoop);
-        const auto [cost, save] = storage_->earlier_pace();
+        auto [cost, save] = storage_->earlier_pace();
+        if (cost == 0 && may_never_save_) cost = save = guess_cost(storage_->layout().state_bytes()).count();
         pacer_ = std::make_unique<Pacer>(session_, hazard, Timings{cost, save}, wishes);
       })) {
     session_.fail(*error);
@@ -304,7 +321,7 @@ void Checkpoint::make_call(uint64_t step, bool is_step, bool is_due) {
     files_.on_call(step, is_step);
     storage_->odometer().pass(step);
     memory_.end_choices();
-    step_clock_.note_call(session_.agent().counters(), step, now());
+    if (is_new_step || calls_ == 0) step_clock_.note_step(session_.agent().recorder(), step, calls_ == 0);
     if (++calls_ == 2) session_.agent().bootstrap().report_milestone(Milestone::kStepping, step);
     const std::optional<Pacer::Order> order = pacer_->count_call();
     const uint64_t move = std::max(order ? order->move : 0, seat_->count_call(step, is_step));
@@ -349,6 +366,7 @@ Duration Checkpoint::copy_state() {
 
 // The members meet for a move whatever they keep, since none may stand still while another needs it to go on.
 void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move, bool is_periodic) {
+  const ScopedSpan span(session_.agent().recorder(), Span::Kind::kSave, step);
   finish_save();
   outcome_ = {.step = step,
               .distance = storage_->odometer().distance(),
@@ -369,6 +387,7 @@ void Checkpoint::start_save(uint64_t step, Reason reason, uint64_t move, bool is
   const uint64_t siblings = reason == Reason::kMove ? seat_->digest_of_siblings(move) : 0;
   is_task_saving_ = true;
   task_ = std::make_unique<BackgroundTask>(messenger_, "halyard-save", [=, this] {
+    const ScopedSpan whole(session_.agent().recorder(), Span::Kind::kSaveInBackground, step);
     complete_save(position, siblings, meets);
     is_task_saving_ = false;
   });
@@ -458,6 +477,7 @@ void Checkpoint::finish_save() {
 }
 
 void Checkpoint::wait() {
+  const ScopedSpan span(session_.agent().recorder(), Span::Kind::kSave, present_step_);
   in_session([&] { finish_save(); });
   if (!save_error_) save_error_ = outcome_.saved.error;  // it is no more saved for having been reported
   report_failed_save();
@@ -516,6 +536,7 @@ void Checkpoint::abandon() {
 void Checkpoint::stop() {
   info();
   if (pacer_) pacer_->leave();
+  if (seat_) session_.agent().recorder().note_end_of_steps();
   seat_.reset();
   files_.leave();
 }

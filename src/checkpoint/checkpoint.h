@@ -71,7 +71,7 @@ class Checkpoint {
   // for a state that was restored from memory, and had not reached its disk.
   enum class Reason : uint8_t { kUsual, kInitialState, kMove, kLook, kAgain };
   // A loop saves its initial state unless a restart would make it again: not if some member has begun another loop
-  // before, or will rejoin.
+  // before, or will rejoin, with the exceptions of `is_start_made_again`.
   enum class Start : uint8_t { kFromTheTop, kAfterALoop, kBeforeARejoin };
   struct Outcome {
     uint64_t step = 0;
@@ -86,6 +86,7 @@ class Checkpoint {
   };
 
   bool is_open() const { return seat_ && pacer_; }
+  bool is_start_made_again() const;
   Start begin(Use use);
   const archive::Layout& layout_found(const Storage::Loaded& loaded) const;
   void follow_placement(Agreement& agreement, const archive::Layout& found);
@@ -126,6 +127,9 @@ class Checkpoint {
   bool is_saving_ = false;                    // until the program's thread has seen the outcome
   std::atomic<bool> is_task_saving_ = false;
   bool are_inputs_declared_ = false;  // by some member
+  // It is one of many loops, such as shots, which may each be too short to be worth a save. So it makes no snapshot
+  // ahead, and does not save early to learn the cost.
+  bool may_never_save_ = false;
   bool has_reported_break_ = false;
   bool is_from_format_3_ = false;   // by its latest restore
   bool is_error_of_flush_ = false;  // `save_error_`

@@ -44,6 +44,19 @@ struct EventSlot {
   Cell<Event> event;
 };
 
+// The latest spans of about one length. A long one is thus displaced only by others as long, so a stall can be read
+// well after the ring of events has forgotten it.
+struct SpanRing {
+  static constexpr size_t kSpans = 32;
+  struct Slot {
+    std::atomic<uint64_t> stamp;  // 0 while it is empty or being written, or else one more than its span's index
+    Cell<Span> span;
+  };
+
+  std::atomic<uint64_t> recorded;
+  std::array<Slot, kSpans> slots;
+};
+
 struct StatusPage {
   static constexpr const char* kFileName = "halyard-status";
   static constexpr size_t kEvents = 1024;
@@ -53,10 +66,11 @@ struct StatusPage {
   static constexpr size_t kWaits = 16;
   static constexpr size_t kOverdueAcks = 16;
   static constexpr size_t kVerdicts = 8;
+  static constexpr size_t kSpanRings = 8;
 
   // Tools and launchers must agree on this with the library. Raise the revision with any change of layout or meaning.
   static constexpr uint64_t layout() {
-    constexpr uint64_t kRevision = 5;
+    constexpr uint64_t kRevision = 6;
     return kRevision << 48 | kCounterTable.size() << 32 | sizeof(StatusPage);
   }
 
@@ -81,7 +95,9 @@ struct StatusPage {
   std::array<Cell<OverdueAck>, kOverdueAcks> overdue_acks;
   std::array<Cell<VerdictRecord>, kVerdicts> verdicts;  // the latest
   Cell<GridRecord> grid;
+  Cell<Span> step_under_way;  // its `waited` is the counter's value when it began
+  std::array<SpanRing, kSpanRings> spans;
 };
-static_assert(sizeof(StatusPage) <= 60 * kKiB);
+static_assert(sizeof(StatusPage) <= 80 * kKiB);
 
 }  // namespace halyard

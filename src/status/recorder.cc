@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace halyard {
 namespace {
@@ -42,6 +43,29 @@ Recorder::Recorder(const Job& job, const Fd& segment_file, const void* segment)
 void Recorder::note_joined(Incarnation incarnation) {
   page_.incarnation = incarnation;
   page_.joined = true;
+}
+
+Span Recorder::begin_span(Span::Kind kind, std::string_view name) const {
+  Span span{.began = now(), .waited = waited(), .step = page_.step_under_way.get(&Span::step), .kind = kind};
+  name.copy(span.name.data(), span.name.size() - 1);
+  return span;
+}
+
+void Recorder::end_span(Span span) {
+  span.length = now() - span.began;
+  span.waited = waited() - span.waited;
+  note_span(span);
+}
+
+void Recorder::note_span(const Span& span) {
+  const size_t bits = std::bit_width(static_cast<uint64_t>(span.length / thresholds::kShortestSpans));
+  SpanRing& ring = page_.spans[std::min((bits + 1) / 2, StatusPage::kSpanRings - 1)];
+  const uint64_t index = ring.recorded.fetch_add(1, std::memory_order_relaxed);
+  SpanRing::Slot& slot = ring.slots[index % SpanRing::kSpans];
+  slot.stamp.store(0, std::memory_order_relaxed);
+  std::atomic_thread_fence(std::memory_order_release);  // pairs with a tool's fence, before its second look
+  slot.span.store(span);
+  slot.stamp.store(index + 1, std::memory_order_release);  // pairs with a tool's first load
 }
 
 void Recorder::note_grid(GridRecord grid) {

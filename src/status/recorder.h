@@ -52,7 +52,24 @@ class Recorder {
   void note_halo_start(Time now, uint64_t step) {
     note_time(now);
     note({.time = now, .amount = step, .activity = Activity::kHaloStart});
+    if (page_.counters.steps.get() == 0) note_step(now, step, Span::Kind::kStep, thresholds::kLongEvent);
   }
+  // Ends the step under way, which has proved to be of that `kind`, and begins another. Until a checkpoint object has
+  // been given a step, each halo exchange begins one.
+  void note_step(Time now, uint64_t step, Span::Kind kind, Duration shortest_kept = 0s) {
+    Cell<Span>& under_way = page_.step_under_way;
+    if (const Time began = under_way.get(&Span::began); began != Time() && now - began >= shortest_kept)
+      note_span({began, now - began, waited() - under_way.get(&Span::waited), under_way.get(&Span::step), kind});
+    under_way.set(&Span::waited, waited());
+    under_way.set(&Span::step, step);
+    under_way.set(&Span::kind, kind);
+    under_way.set(&Span::began, now);
+  }
+  void note_end_of_steps() { page_.step_under_way.set(&Span::kind, Span::Kind::kBetweenLoops); }
+  // Give what `begin_span` has returned to `end_span`.
+  Span begin_span(Span::Kind kind, std::string_view name = {}) const;
+  void end_span(Span span);
+  void note_span(const Span& span);
   void note(const Event& event) {
     const auto note_alone = [&] {
       const uint64_t index = page_.events_recorded.load(std::memory_order_relaxed);
@@ -90,6 +107,8 @@ class Recorder {
   using RecentWriteSet = std::array<Cell<RecentWrite>, StatusPage::kRecentWriteWays>;
 
   Time latest_time() const { return Time(Duration(page_.counters.clock_ns.get())); }
+
+  Duration waited() const { return Duration(page_.counters.waited_ns.get()); }
 
   // Notes a transfer, or returns false.
   bool sample(const Event& event) {
@@ -149,6 +168,21 @@ class Recorder {
   // For WaitRecorder: a bit for each slot that may be between tries, and when a failed test may next be shown.
   std::atomic<uint32_t> between_tries_{0};
   std::atomic<Time> next_poll_{};
+};
+
+// Notes its life as a span.
+class ScopedSpan {
+ public:
+  ScopedSpan(Recorder& recorder, Span::Kind kind, uint64_t step)
+      : recorder_(recorder), span_(recorder.begin_span(kind)) {
+    span_.step = step;
+  }
+  ScopedSpan(const ScopedSpan&) = delete;
+  ~ScopedSpan() { recorder_.end_span(span_); }
+
+ private:
+  Recorder& recorder_;
+  Span span_;
 };
 
 }  // namespace halyard

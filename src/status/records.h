@@ -56,6 +56,30 @@ struct Event {
   Activity activity{};
 };
 
+// A stretch of one thread's time.
+struct Span {
+  enum class Kind : uint32_t {
+    kStep,
+    kBetweenLoops,  // from one loop's step to another's
+    kWait,
+    kSave,
+    kSaveInBackground,
+    kNamed,
+  };
+
+  Time end() const { return began + length; }
+  bool is_step() const { return kind <= Kind::kBetweenLoops; }
+
+  Time began;  // zero for an unused entry
+  Duration length{};
+  Duration waited{};  // within it, by any thread
+  uint64_t step = 0;
+  Kind kind{};
+  Activity activity{};  // of a wait
+  Rank peer = kNoRank;
+  std::array<char, 36> name{};  // it ends in a zero
+};
+
 // How often a process has written to one word of one peer. It shows whom a wait for that word probably depends on.
 struct RecentWrite {
   static constexpr uint32_t kPartial =

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/counters.h"
+#include "status/recorder.h"
 #include "status/thresholds.h"
 
 namespace halyard {
@@ -25,6 +26,14 @@ class StepClock {
     counters.step.set(step);
     counters.steps.add();
     steps_seen_ = counters.steps.get();
+  }
+  // That, and the same for `halyard trace`.
+  void note_step(Recorder& recorder, uint64_t step, bool is_first) {
+    if (is_first) steps_seen_ = UINT64_MAX;
+    const Time time = now();
+    const bool follows_own = steps_seen_ == recorder.counters().steps.get();
+    recorder.note_step(time, step, follows_own ? Span::Kind::kStep : Span::Kind::kBetweenLoops);
+    note_call(recorder.counters(), step, time);
   }
 
  private:

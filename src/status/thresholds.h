@@ -16,6 +16,10 @@ inline constexpr Duration kLongestRetryGap = 250ms;
 constexpr uint64_t kTransfersPerSample = 512;
 // The slowest recent step is that of this period and the one before.
 constexpr Duration kPeriodOfSlowestStep = 5s;
+// The first ring has the spans that are shorter than this, and each further one those up to four times as long.
+constexpr Duration kShortestSpans = 64us;
+// A wait, or the time between two halo exchanges, is kept as a span too if it is this long.
+constexpr Duration kLongEvent = 1ms;
 // No processor holds a store back for a tenth as long. If one did, a trace might lose an event.
 inline constexpr Duration kStoresAreSeenWithin = 100us;
 

@@ -63,6 +63,9 @@ void WaitRecorder::end() {
   const Address word = conditions_.empty() ? Address() : regions_.find(conditions_[0].word, 1).value_or(Address());
   const Rank peer = reason_.ranks.size() == 1 ? first_rank() : kNoRank;
   recorder_.note({since, word, static_cast<uint64_t>((until - since).count()), peer, reason_.activity});
+  if (until - since < thresholds::kLongEvent) return;
+  const uint64_t step = recorder_.page_.step_under_way.get(&Span::step);
+  recorder_.note_span({since, until - since, until - since, step, Span::Kind::kWait, reason_.activity, peer});
 }
 
 Rank WaitRecorder::first_rank() const { return reason_.ranks.empty() ? kNoRank : reason_.ranks.front(); }

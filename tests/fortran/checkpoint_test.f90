@@ -34,6 +34,12 @@ program checkpoint_test
   call halyard_checkpoint_track(checkpoint, 'history')
   call halyard_checkpoint_changed(checkpoint, total, stat)
   if (stat /= HALYARD_INVALID_ARGUMENT) print *, 'WRONG: a change to memory that is not tracked was accepted'
+  total = 77
+  call halyard_checkpoint_mark_empty(checkpoint, 'total')
+  call halyard_span_begin('set-up')
+  call halyard_span_end()
+  call halyard_span_end(stat)
+  if (stat /= HALYARD_INVALID_ARGUMENT) print *, 'WRONG: a span was ended twice'
   do while (halyard_checkpoint_loop(checkpoint, stat, done))
     do while (done < steps .and. stat == HALYARD_OK)
       call halyard_checkpoint_step(checkpoint, done, stat)

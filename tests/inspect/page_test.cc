@@ -40,6 +40,16 @@ class Page : public testing::Test {
   const Time start_ = now() + 1h;  // so that nothing goes stale by the real clock
 };
 
+TEST_F(Page, ALongStepOutlastsAnyNumberOfShortOnes) {
+  Time time = start_;
+  for (uint64_t step = 0; step < 10'000; ++step) {
+    recorder_.note_halo_start(time, step);
+    time += step == 7 ? 20ms : 3ms;
+  }
+  const Span oldest = read().spans.at(0);
+  EXPECT_EQ(std::pair(oldest.step, oldest.length), std::pair(uint64_t{7}, Duration(20ms)));
+}
+
 TEST_F(Page, AShortWaitIsNeverShownAndALongOneHasTheWordsPresentValue) {
   {
     WaitRecorder wait_recorder(recorder_, regions_, plain_, {&condition_, 1});

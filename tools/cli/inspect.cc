@@ -57,7 +57,12 @@ void halyard::add_inspect_commands(CLI::App& app, int& exit_status) {
 
   CLI::App* trace = app.add_subcommand("trace", "Write a running job's recent operations as a trace for Perfetto");
   trace->add_option("FILE", options->file, "Where to write it")->required();
-  trace->footer("Examples:\n  halyard trace now.json\n  HALYARD_TRACE=failure.json halyard run -n 8 -- ./wave");
+  add_parsed(*trace, "--slower-than", options->slower_than, parse_duration,
+             "First wait for a step that takes longer than this, and say where the stall began")
+      ->type_name("TIME");
+  trace->footer(
+      "Examples:\n  halyard trace now.json\n  halyard trace --slower-than 200ms stall.json\n  "
+      "HALYARD_TRACE=failure.json halyard run -n 8 -- ./wave");
   trace->callback([=] { run_trace(*options); });
 
   for (CLI::App* command : {top, why, trace}) add_choice(*command, options->choice);

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "inspect/metrics.h"
+#include "inspect/stall.h"
 #include "inspect/task_board.h"
 #include "inspect/terminal.h"
 #include "inspect/trace.h"
@@ -117,6 +118,45 @@ bool show_top(Sampler& sampler, Order order) {
   return false;
 }
 
+ptrdiff_t count_ranks(const Survey& survey) {
+  return std::ranges::count_if(survey.ranks, [](const auto& rank) { return rank.has_value(); });
+}
+
+// Says which step was slow and why, and returns the survey for its timeline.
+Survey await_stall(Surveyor& surveyor, Duration limit) {
+  const Time began = now();
+  std::set<Rank> stopped;
+  std::optional<std::pair<Survey, SlowStep>> under_way;  // in case the job ends, or restarts, before the step does
+  const auto explain = [&](Survey& survey, const SlowStep& slow) {
+    fmt::print("{}\n{}\n", account(slow), account(find_origin(survey, slow, stopped), survey));
+    return std::move(survey);
+  };
+  fmt::print(stderr, "halyard: waiting for a step that is slower than {}\n", duration_text(limit));
+  for (Time asked = began, seen = began;;
+       std::this_thread::sleep_for(std::max(kLookForStalls, kRestAfterLook * (now() - asked)))) {
+    asked = now();
+    Survey survey = surveyor.take(Detail::kSpans);
+    bool is_any_stopped = false;
+    for (const std::optional<Snapshot>& rank : survey.ranks)
+      if (rank && rank->halted() && rank->condition != Condition::kOut)
+        stopped.insert(rank->facts.rank), is_any_stopped = true;
+    const std::optional<SlowStep> slow = find_slow_step(survey, limit, now() - began);
+    if (slow && (slow->has_ended || slow->span.length > limit + kForEndOfStall)) {
+      Survey whole = surveyor.take(Detail::kEvents);
+      // By now more ranks have ended that step, unless they have ended altogether.
+      const std::optional<SlowStep> again = find_slow_step(whole, limit, now() - began);
+      return again && count_ranks(whole) >= count_ranks(survey) ? explain(whole, *again) : explain(survey, *slow);
+    }
+    if (under_way && count_ranks(survey) < count_ranks(under_way->first))
+      return explain(under_way->first, under_way->second);
+    if (count_ranks(survey) > 0) seen = asked;
+    if (!slow && !is_any_stopped) stopped.clear();
+    under_way = slow ? std::optional(std::pair(std::move(survey), *slow)) : std::nullopt;
+    if (!surveyor.follow_restart() && seen != asked && (!surveyor.may_restart() || now() - seen > kLongestRestart))
+      fail(HALYARD_NOT_STARTED, "the job has ended, and no step was slower than {}", duration_text(limit));
+  }
+}
+
 }  // namespace
 
 bool is_live(const Options& options) { return !options.json && !options.count && Terminal::available(); }
@@ -152,7 +192,9 @@ int run_why(const Options& options) {
 }
 
 void run_trace(const Options& options) {
-  Survey survey = Surveyor(options.choice).take(Detail::kEvents);
+  Surveyor surveyor(options.choice);
+  Survey survey =
+      options.slower_than == 0s ? surveyor.take(Detail::kEvents) : await_stall(surveyor, options.slower_than);
   std::vector<Snapshot> snapshots;
   for (std::optional<Snapshot>& rank : survey.ranks)
     if (rank) snapshots.push_back(std::move(*rank));

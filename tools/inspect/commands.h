@@ -20,6 +20,7 @@ struct Options {
   bool all = false;
   // trace
   std::string file;
+  Duration slower_than{};  // if not zero, it waits for such a step
 };
 
 // Whether `halyard top` takes over the terminal.

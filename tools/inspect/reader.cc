@@ -36,6 +36,28 @@ std::optional<WaitRecord> read_slot(const WaitSlot& slot) {
   return std::nullopt;
 }
 
+std::vector<Span> read_spans(const StatusPage& page) {
+  std::vector<Span> spans;
+  for (const SpanRing& ring : page.spans) {
+    for (const SpanRing::Slot& slot : ring.slots) {
+      const uint64_t stamp = slot.stamp.load(std::memory_order_acquire);  // pairs with Recorder::note_span
+      const Span span = slot.span.load();
+      std::atomic_thread_fence(std::memory_order_acquire);
+      if (stamp != 0 && slot.stamp.load() == stamp) spans.push_back(span);
+    }
+  }
+  std::ranges::sort(spans, {}, &Span::began);
+  return spans;
+}
+
+// The snapshot has its counters and waits.
+Span so_far(Span step, const Snapshot& snapshot) {
+  if (step.began <= Time() || step.waited < 0s || step.began > snapshot.taken_at) return {};
+  step.length = snapshot.age(step.began);
+  step.waited = std::max(snapshot.waited(), step.waited) - step.waited;
+  return step;
+}
+
 Condition condition_of(const Snapshot& snapshot, const std::optional<KernelStatus>& process, bool joined) {
   if (!process) return Condition::kExited;
   if (process->state == 'T') return Condition::kStopped;
@@ -97,6 +119,7 @@ Snapshot Reader::read(Detail detail) const {
   const auto owed = [](const OverdueAck& overdue_ack) { return overdue_ack.since != Time(); };
   copy_used(page().verdicts, timed, snapshot.verdicts);
   copy_used(page().overdue_acks, owed, snapshot.overdue_acks);
+  const Span step = page().step_under_way.load();  // first, so that it is among the spans if it ends meanwhile
   read_summary(snapshot);
   make_sound(snapshot);
   read_waits(snapshot);
@@ -106,6 +129,9 @@ Snapshot Reader::read(Detail detail) const {
     for (const auto& set : page().recent_writes)
       copy_used(set, std::mem_fn(&RecentWrite::count), snapshot.recent_writes);
   if (detail == Detail::kEvents) snapshot.events = read_events(kEventsInTrace / facts().ranks);
+  if (detail >= Detail::kSpans) snapshot.spans = read_spans(page());
+  make_sound(snapshot);
+  snapshot.step_under_way = so_far(step, snapshot);
   make_sound(snapshot);
   return snapshot;
 }

@@ -17,6 +17,7 @@ void for_each_list(AnySnapshot& snapshot, const Visit& visit) {
   visit(snapshot.verdicts);
   visit(snapshot.recent_writes);
   visit(snapshot.events);
+  visit(snapshot.spans);
 }
 
 // A C enumeration may not even be loaded while it is out of range.
@@ -28,6 +29,7 @@ bool is_cause(const halyard_cause& cause) {
 
 bool is_in_job(Rank rank, Rank ranks) { return rank >= 0 && rank < ranks; }
 bool is_event(const Event& event) { return event.activity <= Activity::kHaloStart; }
+bool is_span(const Span& span) { return span.kind <= Span::Kind::kNamed && is_wait(span.activity); }
 bool is_verdict(const VerdictRecord& heard) { return is_cause(heard.verdict.cause); }
 
 bool is_sound(const Snapshot& snapshot, Rank ranks) {
@@ -57,6 +59,14 @@ void make_printable(std::span<char> text) {
       text, [](char each) { return each != 0 && (each < ' ' || each > '~'); }, '?');
 }
 
+void bound(Span& span) {
+  bound(span.began);
+  span.length = std::clamp(span.length, Duration(), kLatestTime);
+  span.waited = std::clamp(span.waited, Duration(), span.length);
+  span.name.back() = 0;
+  make_printable(span.name);
+}
+
 }  // namespace
 
 bool is_sound(const WaitRecord& wait, Rank ranks) {
@@ -72,8 +82,12 @@ void make_sound(Snapshot& snapshot) {
   std::erase_if(snapshot.verdicts, std::not_fn(is_verdict));
   std::erase_if(snapshot.events, std::not_fn(is_event));
   if (!is_event(snapshot.last_event)) snapshot.last_event = {};
+  std::erase_if(snapshot.spans, std::not_fn(is_span));
+  if (!snapshot.step_under_way.is_step()) snapshot.step_under_way = {};
 
   bound(snapshot.taken_at);
+  bound(snapshot.step_under_way);
+  for (Span& span : snapshot.spans) bound(span);
   snapshot.to_unix_time = std::clamp(snapshot.to_unix_time, -kLatestTime, kLatestDate);
   snapshot.cpu = std::clamp(snapshot.cpu, Duration(), kLatestTime);
   bound(snapshot.facts.started);

@@ -8,8 +8,8 @@
 
 namespace halyard::inspect {
 
-// How much to copy. Each of the last two adds one large list to kBrief.
-enum class Detail : uint16_t { kBrief, kRecentWrites, kEvents };
+// How much to copy. Each of the others adds one large list to kBrief, and kEvents adds the spans too.
+enum class Detail : uint16_t { kBrief, kRecentWrites, kSpans, kEvents };
 
 enum class Condition : uint32_t {
   kRunning,
@@ -32,6 +32,7 @@ struct Summary {
   Duration to_unix_time{};  // what to add to any of its times
   Duration cpu{};
   Event last_event;
+  Span step_under_way;  // so far
   std::array<uint64_t, kCounterTable.size()> counters{};
   std::array<char, 32> program{};  // both end in a zero
   std::array<char, 64> machine{};
@@ -48,6 +49,7 @@ struct Snapshot : Summary {
   std::vector<VerdictRecord> verdicts;
   std::vector<RecentWrite> recent_writes;
   std::vector<Event> events;  // the oldest first
+  std::vector<Span> spans;    // likewise
 
   uint64_t count(Counter Counters::*field) const;
   Time last_ran() const { return Time(Duration(count(&Counters::clock_ns))); }

@@ -24,6 +24,16 @@ constexpr size_t kEventsInTrace = 1 << 20;
 // A page that claims more ranks or hosts is taken for a forgery, since the tools keep a row for each.
 constexpr int32_t kMostRanksShown = 1 << 18;
 
+// `halyard trace --slower-than` looks so often, and rests for at least so many times as long as a look has taken.
+constexpr Duration kLookForStalls = 50ms;
+constexpr int kRestAfterLook = 4;
+// A slow step that is under way is awaited for this much longer, since its spans show only once they have ended.
+constexpr Duration kForEndOfStall = 5s;
+// One part in so many of a slow step explains it.
+constexpr int kShareOfAStall = 3;
+// Ranks whose busy times differ by less than one part in so many cannot be told apart.
+constexpr int kSpreadOfBusyRanks = 8;
+
 // How many tools a launcher serves at once. Beyond that it drops the oldest that has not proved the secret.
 constexpr size_t kMostClients = 16;
 // A launcher drops a tool's connection after this many seconds without progress.

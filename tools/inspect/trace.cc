@@ -3,13 +3,13 @@
 #include <cstdio>
 #include <memory>
 
+#include "common/json.h"
 #include "inspect/wording.h"
 
 namespace halyard::inspect {
 namespace {
 
-// A rank is a process, with one track for its operations and as many for waits as it had threads waiting at once.
-// Nothing written here needs escaping.
+// A rank is a process, with one track for its operations, and as many for each kind of span as it had at once.
 class TraceWriter {
  public:
   TraceWriter(std::FILE* file, Duration origin) : file_(file), origin_(origin) {}
@@ -20,7 +20,11 @@ class TraceWriter {
   static constexpr size_t kOperationsTrack = 0;
 
   void write(const Event& event);
-  void write_wait(Activity activity, Time from, Time to, std::string_view arguments);
+  void write(const Span& span);
+  void write_wait(Activity activity, Time from, Time to, std::string_view arguments) {
+    write_span("waits", name_of(activity), from, to, arguments);
+  }
+  void write_span(std::string_view track, std::string_view name, Time from, Time to, std::string_view arguments);
   void write_instant(std::string_view name, Time time, std::string_view arguments);
   void write_label(std::string_view kind, size_t track, std::string_view arguments);
   void write_entry(std::string_view name, size_t track, std::string_view fields, std::string_view arguments);
@@ -33,7 +37,7 @@ class TraceWriter {
   const char* separator_ = "";
   const Snapshot* rank_ = nullptr;
   Time last_instant_;
-  std::vector<Time> track_ends_;
+  std::vector<std::pair<std::string_view, Time>> track_ends_;
 };
 
 void TraceWriter::write(const Snapshot& rank) {
@@ -45,7 +49,9 @@ void TraceWriter::write(const Snapshot& rank) {
       fmt::format(R"~("name":"rank {} (host {}, {})")~", rank.facts.rank, rank.facts.host, name_of(rank.condition)));
   write_label("process_sort_index", kOperationsTrack, fmt::format(R"("sort_index":{})", rank.facts.rank));
   write_label("thread_name", kOperationsTrack, R"("name":"operations")");
+  for (const Span& span : rank.spans) write(span);
   for (const Event& event : rank.events) write(event);
+  if (rank.step_under_way.began != Time()) write(rank.step_under_way);
 
   const Time end = rank.halted() ? rank.last_ran() : rank.taken_at;
   for (const SeenWait& wait : rank.waits)
@@ -71,14 +77,33 @@ void TraceWriter::write(const Event& event) {
                                   event.amount));
 }
 
-void TraceWriter::write_wait(Activity activity, Time from, Time to, std::string_view arguments) {
-  const size_t lane = std::ranges::find_if(track_ends_, [&](Time end) { return end <= from; }) - track_ends_.begin();
+void TraceWriter::write(const Span& span) {
+  using enum Span::Kind;
+  const std::string step = fmt::format(R"("step":{})", span.step);
+  const std::string arguments = fmt::format(R"({},"waited_us":{:.3f})", step, in_seconds(span.waited) * 1e6);
+  const auto is_same = [&](const Event& event) { return is_wait(event.activity) && event.time == span.began; };
+  if (span.is_step())
+    write_span("steps", span.kind == kStep ? "step" : "between loops", span.began, span.end(), arguments);
+  if (span.kind == kSave) write_span("saves", "save", span.began, span.end(), arguments);
+  if (span.kind == kSaveInBackground) write_span("saves", "save in the background", span.began, span.end(), step);
+  if (span.kind == kWait && std::ranges::none_of(rank_->events, is_same))
+    write_wait(span.activity, span.began, span.end(),
+               span.peer == kNoRank ? "" : fmt::format(R"("rank":{})", span.peer));
+  if (span.kind != kNamed) return;
+  const std::string quoted = Json(std::string(span.name.data())).dump();
+  write_span("spans", std::string_view(quoted).substr(1, quoted.size() - 2), span.began, span.end(), arguments);
+}
+
+void TraceWriter::write_span(std::string_view track, std::string_view name, Time from, Time to,
+                             std::string_view arguments) {
+  const auto has_room = [&](const auto& each) { return each.first == track && each.second <= from; };
+  const size_t lane = std::ranges::find_if(track_ends_, has_room) - track_ends_.begin();
   if (lane == track_ends_.size()) {
     track_ends_.emplace_back();
-    write_label("thread_name", lane + 1, R"("name":"waits")");
+    write_label("thread_name", lane + 1, fmt::format(R"("name":"{}")", track));
   }
-  track_ends_[lane] = to;
-  write_entry(name_of(activity), lane + 1,
+  track_ends_[lane] = {track, to};
+  write_entry(name, lane + 1,
               fmt::format(R"("ph":"X","ts":{:.3f},"dur":{:.3f})", microseconds(from), in_seconds(to - from) * 1e6),
               arguments);
 }

@@ -117,6 +117,11 @@ void OutputFiles::ignore(const std::string& pattern) {
   doubts_.ignore(pattern);
 }
 
+bool OutputFiles::is_any_open() {
+  const std::lock_guard lock(mutex_);
+  return declared_.is_any_open();
+}
+
 bool OutputFiles::is_open(const std::string& name) {
   const std::lock_guard lock(mutex_);
   return declared_.is_open(name);

@@ -32,6 +32,7 @@ class OutputFiles {
     DeclaredFiles::Matches matches;
   };
   bool is_open(const std::string& name);
+  bool is_any_open();
   // It changes no file. Throws HALYARD_MISMATCH if one is not as noted.
   void compare(Agent& agent, Found& found, FunctionRef<void()> check);
   // These two return a number that `before_steps` compares. `loop` stands for the checkpoint object.

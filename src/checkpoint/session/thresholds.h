@@ -91,6 +91,10 @@ constexpr int kMostRoundsOfMove = 3;
 // A rank that has been in halyard_finalize for this long is waiting for others that still have work.
 constexpr Duration kLongFinalize = 1s;
 
+// What a loop that may never save takes its first save to cost, pages included. It is high, since that only lengthens
+// the interval by its square root. See journal/cheap-shots.md.
+constexpr Duration kGuessedCostOfSave = 2ms;
+constexpr Duration kGuessedCostPerMiB = 10ms;
 // The chosen interval until a checkpoint's cost has been measured.
 constexpr Duration kFirstInterval = 500ms;
 // Each incarnation in a row that has saved nothing divides the next one's first interval by this.

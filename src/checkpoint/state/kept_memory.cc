@@ -105,6 +105,20 @@ void KeptMemory::mark(std::string_view name, archive::Section section) {
   choose_codec(kept);
 }
 
+void KeptMemory::mark_empty(std::optional<std::string_view> name) {
+  if (name) named(*name, "mark").starts_empty = true;
+  for (Kept& kept : kept_) kept.starts_empty |= !name && !kept.entry.name.starts_with(archive::kFunctionsFact);
+}
+
+void KeptMemory::clear_empty_entries() {
+  if (std::ranges::none_of(kept_, &Kept::starts_empty)) return;
+  for_each_span(Entries::kAll, [](ByteSpan span, const Kept& kept) {
+    if (kept.starts_empty) std::ranges::fill(span, std::byte{0});
+  });
+}
+
+bool KeptMemory::starts_empty() const { return !kept_.empty() && std::ranges::all_of(kept_, &Kept::starts_empty); }
+
 void KeptMemory::require_whole_marks() const {
   for (const Kept& kept : kept_)
     if (const uint64_t left = unmarked_bytes(kept.entry); left > 0 && !kept.entry.marks.empty())

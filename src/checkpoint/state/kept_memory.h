@@ -32,6 +32,11 @@ class KeptMemory {
   }
   // From now on that entry is copied only where a change has been noted.
   void track(std::string_view name);
+  // That entry, or else every one so far, holds zeros when the loop starts afresh.
+  void mark_empty(std::optional<std::string_view> name);
+  void clear_empty_entries();
+  // Whether those make up the whole state.
+  bool starts_empty() const;
   // Says what the entry's next bytes are. A section that is held alike takes all the rest.
   void mark(std::string_view name, archive::Section section);
   // Throws if an entry's marks end before it does.
@@ -74,6 +79,7 @@ class KeptMemory {
     Measure measure = nullptr;
     std::optional<TrackedMemory> tracked{};
     bool has_had_role = false;
+    bool starts_empty = false;
     std::optional<FieldCodec> codec{};
     uint64_t coded_digest = 0;  // of its latest compressed copy
     bool is_unchanged = false;  // in that copy
