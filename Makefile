@@ -9,7 +9,7 @@ OTHER_BUILDS ?=
 SOURCES = $(shell git ls-files '*.c' '*.cc' '*.h')
 PYTHON_SOURCES = $(sort $(shell git ls-files '*.py'; git grep -lE '^.!/usr/bin/(env )?python3$$' -- ':!*.md'))
 
-.PHONY: all setup demo test-programs test test-quick install docs deb archive release format check-format lint tidy clean
+.PHONY: all setup demo inversion test-programs test test-quick install docs deb archive release format check-format lint tidy clean
 
 all: setup
 	@cmake -S . -B $(BUILD) -G Ninja -DHALYARD_TESTS=OFF $(CMAKE_FLAGS) >/dev/null
@@ -22,9 +22,18 @@ demo: setup
 	@cmake -S . -B $(BUILD) -G Ninja -DHALYARD_TESTS=OFF $(CMAKE_FLAGS) >/dev/null
 	@cmake --build $(BUILD) -j $(JOBS) --target halyard_command halyard-seismic
 	@echo; echo "A seismic shot on 4 hosts and a spare, all on this machine. Host 0 will be lost on the way."
-	@scripts/lose-a-host $(BUILD)/bin --overwrite --image $(BUILD)/shot.png --traces $(BUILD)/shot.sgy
+	@scripts/lose-a-host $(BUILD)/bin '[######..' $(BUILD)/bin/halyard-seismic --checkpoint-every 100 \
+	  --overwrite --image $(BUILD)/shot.png --traces $(BUILD)/shot.sgy
 	@echo
 	@$(BUILD)/bin/halyard bench halo -n 8 --seconds 3
+
+inversion: setup
+	@scripts/install-packages inversion
+	@cmake -S . -B $(BUILD) -G Ninja -DHALYARD_TESTS=OFF $(CMAKE_FLAGS) >/dev/null
+	@cmake --build $(BUILD) -j $(JOBS) --target halyard_command halyard_python
+	@echo; echo "An inversion on 4 hosts and a spare, all on this machine. Host 0 will be lost on the way."
+	@PYTHONPATH=$(BUILD)/python scripts/lose-a-host $(BUILD)/bin 'evaluation  10' \
+	  /usr/bin/python3 -B examples/python/inversion.py --picture $(BUILD)/inversion.png
 
 test-programs:
 	@scripts/install-packages build test

@@ -25,6 +25,8 @@ from ._levels import Levels
 from ._library import ffi as _ffi, lib as _lib
 from ._memory import free, register, signals, zeros
 from ._saved import SavedField
+from ._shots import Shots
+from ._span import span
 from ._transfer import Context, default_context as _default
 from ._wait import test, wait, wait_all, wait_any
 
@@ -34,8 +36,8 @@ put, signal, get, atomic, fence, quiet = (
     _default.put, _default.signal, _default.get, _default.atomic, _default.fence, _default.quiet)
 
 __all__ = [
-    "init", "rejoin", "finalize", "abort", "rank", "size", "incarnation", "host_of", "is_out", "connect", "counter",
-    "Grid", "Field", "Block", "Levels", "Checkpoint", "CheckpointInfo", "SavedField", "Group", "world", "Halo", "Edge",
+    "init", "rejoin", "finalize", "abort", "rank", "size", "incarnation", "host_of", "is_out", "connect", "counter", "span",
+    "Grid", "Field", "Block", "Levels", "Checkpoint", "CheckpointInfo", "SavedField", "Shots", "Group", "world", "Halo", "Edge",
     "open_file", "add_file", "remove_file", "ignore_files",
     "zeros", "signals", "free", "register", "put", "signal", "get", "atomic", "fence", "quiet", "Context",
     "wait", "wait_any", "wait_all", "test",

@@ -4,6 +4,7 @@ from __future__ import annotations
 import dataclasses
 import functools
 import hashlib
+import itertools
 import marshal
 import math
 import os
@@ -27,6 +28,9 @@ from ._state import Entries, State
 
 Result = TypeVar("Result")
 
+# A step's checks and its care for Ctrl-C take five times as long as the call, so `_steps` has them twice in so many.
+_CHECKED_STEPS = 64
+_serials = itertools.count()
 _REDUNDANCIES = {"default": lib.HALYARD_REDUNDANCY_DEFAULT, "copies": lib.HALYARD_REDUNDANCY_COPIES,
                  "erasure_code": lib.HALYARD_REDUNDANCY_ERASURE_CODE}
 
@@ -75,6 +79,9 @@ class Checkpoint:
                  redundancy: Literal["default", "copies", "erasure_code"] = "default",
                  start_again_if_lost: bool = False, directory_interval_steps: int = 0) -> None:
         # The last two are off by default: halyard/checkpoint.h says why, and when to turn them on.
+        if _job.is_between_shots:
+            raise ValueError("in the work of a Shots object, only a shot may make a Checkpoint; give this loop to its sum")
+        self._serial = next(_serials)
         self._state = State(vars(state) if isinstance(state, SimpleNamespace) else state, group)
         texts = {"directory": directory and os.fspath(directory), "name": name, "description": description,
                  "program": _program()}
@@ -110,6 +117,14 @@ class Checkpoint:
         self._mark(name, lib.halyard_checkpoint_mark_alike)
         for mask_name, _ in self._masks_of(name):
             check(lib.halyard_checkpoint_mark_alike(self._handle, c_string(mask_name)))
+
+    def mark_empty(self, *names: str) -> None:
+        """Says that these entries, or else all, are empty at the start: :meth:`run` fills them with zeros unless it resumes."""
+        for name in names:
+            for part_name in [*self._state.part_names(name), *(mask_name for mask_name, _ in self._masks_of(name))]:
+                check(lib.halyard_checkpoint_mark_empty(self._handle, c_string(part_name)))
+        if not names:
+            check(lib.halyard_checkpoint_mark_empty(self._handle, ffi.NULL))
 
     def mark_field(self, name: str, field: Field) -> None:
         """Says that this entry is laid out as the field. The arrays that were given to :meth:`Grid.add_field` need no mark."""
@@ -256,6 +271,31 @@ class Checkpoint:
         values = {field.name: getattr(info, field.name) for field in dataclasses.fields(CheckpointInfo)}
         origin = ffi.string(ffi.cast("halyard_origin", info.origin)).removeprefix("HALYARD_ORIGIN_").lower()
         return CheckpointInfo(**values | {"origin": origin, "in_directory": bool(info.in_directory)})
+
+    def _steps(self, count: int) -> Iterator[int]:
+        """:meth:`run` and :meth:`step` for a ``for`` loop inside another object's work. :meth:`_end_steps` must follow."""
+        status, first = ffi.new("halyard_status*"), ffi.new("uint64_t*")
+        self._prepare_restore()
+        if not self._loop(status, first):
+            check(status[0])
+        self._state.finish_restore()
+        handle, bare_step, period = self._handle, private.halyard_checkpoint_step, 1 if self._state.has_masks else _CHECKED_STEPS
+        try:
+            for made, step in enumerate(range(first[0], count)):
+                if made % period < 2:
+                    self.step(step)
+                elif failure := bare_step(handle, step):
+                    check(failure)
+                yield step
+        finally:
+            lib.halyard_checkpoint_leave_body(handle)
+
+    def _end_steps(self) -> None:
+        status = ffi.new("halyard_status*")
+        if self._is_in_work:
+            self._state.prepare()
+            self._loop(status, ffi.new("uint64_t*"))
+        check(status[0])
 
     def _loop(self, status: Any, first: Any) -> bool:
         _job.flush_streams()  # the library may end the process, even if it learns of a failure only in this call

@@ -24,6 +24,7 @@ class State:
         # NumPy replaces an array's mask as it pleases, so the library is given a copy.
         self._masks = [(name, array, _ma.getmaskarray(array).copy("C"))
                        for name, array in self._arrays if isinstance(array, np.ma.MaskedArray)]
+        self.has_masks = bool(self._masks)
         self._first_bindings: dict[Field, int | None] = {}  # with None, a field has nothing to do with this state
         self._mistake: str | None = None
 

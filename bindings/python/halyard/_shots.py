@@ -1,0 +1,221 @@
+"""Sums over shots, inside an optimizer whose own state cannot be saved.
+
+A restart runs the optimizer again from its beginning, and answers its sums from a record until it has caught up. A step
+of the checkpoint is a *round*, in which each group does one shot. Each sum's record is kept by one rank, in turn.
+"""
+from __future__ import annotations
+
+import hashlib
+import operator
+import os
+import pickle
+import time
+from collections import deque
+from types import SimpleNamespace
+from typing import Any, Callable, Iterator, TypeVar
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from . import _job
+from ._checkpoint import Checkpoint
+from ._errors import Mismatch
+from ._group import Group, world
+from ._library import private
+from ._span import span
+from ._state import Entries
+
+Result = TypeVar("Result")
+
+_TAG = 0x73686f7473
+# A checkpoint object would save nothing in a shorter shot, and takes some milliseconds to make. See journal/cheap-shots.md.
+_SHORT_SECONDS = 1.0
+
+
+class Shots:
+    """Deals ``count`` shots to groups of ``ranks_per_shot`` ranks, and sums their results so that a restart loses none. Collective.
+
+    The other ``options``, such as ``directory``, are those of its :class:`Checkpoint`.
+    """
+
+    def __init__(self, count: int, ranks_per_shot: int = 1, **options: Any) -> None:
+        if count < 1 or ranks_per_shot < 1 or world.size % ranks_per_shot:
+            raise ValueError(f"there must be a shot, and ranks_per_shot must divide the job's {world.size} ranks")
+        self._count, self._width, self._groups = count, ranks_per_shot, world.size // ranks_per_shot
+        self._rounds = -(-count // self._groups)
+        first = world.member - world.member % ranks_per_shot
+        self.group = Group(range(first, first + ranks_per_shot), _TAG, within=world)  #: this rank's, for a shot's grid
+        self.mine = range(first // ranks_per_shot, count, self._groups)  #: the shots that this rank's group does
+        self.is_replayed = False  #: whether the latest sum came from the record, so that it has been reported before
+        self._records: dict[int, bytes] = {}  # of the finished sums that this rank keeps
+        self._digests: list[bytes] = []  # of the arguments of each sum that has begun
+        self._total: Any = None  # of the rounds so far
+        self._sums, self._first_step, self._is_running = 0, 0, False
+        self._finished: list[Checkpoint] = []  # of the latest round, and worth keeping until its results are saved
+        self._keeps_any = False  # some rank has those
+        self._were_short: deque[bool] = deque(maxlen=self._rounds)  # the latest rounds, alike at every rank
+        self._loops: list[Checkpoint] | None = None  # that `steps` has made for the shot under way
+        options.setdefault("name", "shots")
+        self.checkpoint = Checkpoint({}, **options)  #: for :meth:`Checkpoint.add_input` and its ``info``
+        self.checkpoint.add_functions("sums", self._save, self._restore)
+
+    def run(self, work: Callable[[], Result]) -> Result | None:
+        """Calls ``work()`` at every rank, and returns its result. It should run the optimizer, and write the results.
+
+        After a failure it is called from its beginning, and must ask for the same sums again.
+        """
+        def from_the_beginning(first_step: int) -> Result:
+            self._first_step, self._is_running, _job.is_between_shots = first_step, True, True
+            try:
+                result = work()
+            finally:
+                self._is_running = _job.is_between_shots = False
+            if first_step and self._sums * self._rounds <= first_step:
+                raise Mismatch(f"the work has ended after {self._sums} sums, but the checkpoint is of one that made more; start afresh")
+            return result
+
+        return self.checkpoint.run(from_the_beginning)
+
+    def sum(self, shot: Callable[..., Any], *arguments: ArrayLike) -> Any:
+        """Returns, at every rank, the sum of ``shot(number, *arguments)`` over all the shots, in their order. Collective.
+
+        Every member of a group calls ``shot``, and the first member's result counts: a number, an array, a tuple of those,
+        or None for nothing. The ``arguments`` are arrays or numbers, and must have the same bits at every rank. A
+        :class:`Checkpoint` that ``shot`` makes for :attr:`group` is closed for it.
+        """
+        if not _job.is_between_shots or not self._is_running:
+            raise ValueError("call sum in the work that was given to run, and not inside a shot")
+        index, self._sums = self._sums, self._sums + 1
+        self._compare(index, _digest_of(arguments))
+        keeper, steps = index % world.size, range(index * self._rounds, self._sums * self._rounds)
+        self.is_replayed = steps.stop <= self._first_step
+        if self.is_replayed:
+            return _share(self._records.get(index), keeper)
+        self._total = _share(pickle.dumps(self._total), keeper) if steps.start < self._first_step else None
+        for step in range(max(steps.start, self._first_step), steps.stop):
+            self._begin_round(step)
+            turn = step - steps.start
+            began = time.monotonic()
+            result = self._do(shot, self.mine[turn], arguments) if turn < len(self.mine) else None
+            self._add_round(result, time.monotonic() - began)
+        if world.member == keeper:
+            self._records[index] = pickle.dumps(self._total)
+        return self._total
+
+    def steps(self, count: int, state: Entries | SimpleNamespace, **options: Any) -> Iterator[int]:
+        """For a shot's time loop, as in ``for step in shots.steps(1000, {"u": u})``. Collective over :attr:`group`.
+
+        After a failure it restores the ``state``, and begins at a later step, if the shot was long enough to be worth a
+        save. The ``state`` and the ``options`` are as for a :class:`Checkpoint`. A shot may have several such loops in turn.
+        """
+        if self._loops is None:
+            raise ValueError("only a shot may call steps; give this loop to sum")
+        self._end_loop()
+        if self._were_short and all(self._were_short) and not options and not os.environ.get("HALYARD_REHEARSAL"):
+            return _timed_steps(count)
+        options.setdefault("name", f"loop-{len(self._loops)}-of-group-{self.mine.start}")
+        self._loops.append(Checkpoint(state, group=self.group, **options))
+        return self._protected_steps(self._loops[-1], count)
+
+    def _protected_steps(self, checkpoint: Checkpoint, count: int) -> Iterator[int]:
+        yield from checkpoint._steps(count)
+        checkpoint._end_steps()
+
+    def _end_loop(self) -> None:
+        """For one that the program has left early."""
+        if self._loops:
+            self._loops[-1]._end_steps()
+
+    def _compare(self, index: int, digest: bytes) -> None:
+        if len(np.unique(world.allgather(np.frombuffer(digest, np.uint64)))) > 1:
+            raise Mismatch(f"the ranks differ in the arguments of sum {index}; each must run the same optimizer to the same bits, "
+                           "so fix its seeds, and use one build of NumPy with one thread")
+        if index == len(self._digests):
+            self._digests.append(digest)
+        if self._digests[index] != digest:
+            raise Mismatch(f"sum {index} has other arguments than when the checkpoint was saved; the optimizer must repeat "
+                           "itself to the bit, so fix its seeds and keep its options, or start afresh")
+
+    def _begin_round(self, step: int) -> None:
+        self.checkpoint.step(step)
+        if self._keeps_any:
+            self.checkpoint.wait()
+        while self._finished:
+            self._finished.pop().close()
+
+    def _do(self, shot: Callable[..., Any], number: int, arguments: tuple[ArrayLike, ...]) -> Any:
+        earlier, _job.is_between_shots, self._loops = set(_job.open_checkpoints), False, []
+        with span(f"shot {number}"):
+            result = shot(number, *arguments)
+        self._end_loop()
+        _job.is_between_shots, self._loops = True, None
+        for made in sorted(_job.open_checkpoints - earlier, key=operator.attrgetter("_serial")):
+            info = made.info
+            if info.saves or info.origin != "start":
+                self._finished.append(made)
+            else:
+                made.close()
+        return result
+
+    def _add_round(self, result: Any, seconds: float) -> None:
+        own = pickle.dumps(_checked(result)) if self.group.member == 0 and result is not None else b""
+        with span("sum of the shots"):
+            sizes, kept, is_long = world.allgather([len(own), len(self._finished), int(seconds >= _SHORT_SECONDS)]).T
+            self._keeps_any = bool(kept.any())
+            self._were_short.append(not self._keeps_any and not is_long.any())
+            for leader in np.flatnonzero(sizes).tolist():
+                self._total = _plus(self._total, _share(own, leader, int(sizes[leader])))
+
+    def _save(self) -> bytes:
+        keeps_total = (len(self._digests) - 1) % world.size == world.member  # a restore may save before any sum
+        return pickle.dumps((self._count, self._width, self._records, self._digests, self._total if keeps_total else None))
+
+    def _restore(self, data: bytes) -> None:
+        count, width, self._records, self._digests, self._total = pickle.loads(data)
+        if (count, width) != (self._count, self._width):
+            raise Mismatch(f"the checkpoint is of {count} shots with {width} ranks each; give those, or start afresh")
+
+
+def _timed_steps(count: int) -> Iterator[int]:
+    time_step = private.halyard_private_time_step
+    for step in range(count):
+        time_step(step)
+        yield step
+    time_step(-1)
+
+
+def _digest_of(arguments: tuple[ArrayLike, ...]) -> bytes:
+    digest = hashlib.sha256()
+    for array in (np.asarray(each, order="C") for each in arguments):
+        if array.dtype.hasobject:
+            raise TypeError("the arguments of a sum must be arrays or numbers")
+        digest.update(f"{array.dtype}{array.shape}".encode())
+        digest.update(array.reshape(-1).view(np.uint8).data)
+    return digest.digest()[:8]
+
+
+def _checked(result: Any) -> Any:
+    if isinstance(result, tuple):
+        return tuple(map(_checked, result))
+    if not isinstance(result, (int, float, complex, np.number, np.ndarray)):
+        raise TypeError(f"a shot must return a number, an array or a tuple of those, not {type(result).__name__}")
+    return result
+
+
+def _plus(total: Any, more: Any) -> Any:
+    if total is None:
+        return more
+    if isinstance(total, tuple) and isinstance(more, tuple) and len(total) == len(more):
+        return tuple(map(_plus, total, more))
+    if isinstance(total, tuple) or isinstance(more, tuple) or np.shape(total) != np.shape(more):
+        raise ValueError("every shot must return results of the same shapes")
+    return total + more
+
+
+def _share(pickled: bytes | None, root: int, size: int | None = None) -> Any:
+    """The value of which the rank `root` has the bytes."""
+    own = pickled or b""
+    if size is None:
+        size = int(world.broadcast(np.array([len(own)]), root)[0])
+    buffer = np.frombuffer(bytearray(own), np.uint8) if world.member == root else np.empty(size, np.uint8)
+    return pickle.loads(world.broadcast(buffer, root).data)

@@ -1,0 +1,189 @@
+"""halyard.Shots, loops that are too short to save, and the inversion example."""
+import os
+import re
+import subprocess
+import unittest
+from typing import Any
+
+from programs_test import BUILD, PACKAGE, PYTHON, ROOT, WithFolder, script
+
+HALYARD = BUILD / "bin/halyard"
+
+# The terms differ so much in size that any other order gives other bits.
+DESCENT = """
+halyard.init(resilient=True)
+shots = halyard.Shots(7, int(os.environ["WIDTH"]), interval_steps=1, directory=os.environ.get("SAVED"))
+log = halyard.open_file("log") if halyard.rank() == 0 else None
+deaths = eval(os.environ.get("DEATHS", "[]"))
+
+def shot(number, x):
+    state = {"y": np.zeros(3, np.float32)}
+    first = None
+    for step in shots.steps(9, state, interval_steps=2):
+        if first is None and halyard.rank() == 0:
+            print("shot", len(values), number, first := step, flush=True)
+        if (halyard.incarnation(), len(values), number, step) in deaths:
+            shots._loops[0].wait(), shots.checkpoint.wait(), shots.group.sync()
+            os.kill(os.getpid(), 9)
+        state["y"] += np.sin(x + step + number) * 10.0 ** (number % 3 * 2)
+        if step == 6:
+            break
+    for step in shots.steps(2, state):
+        state["y"] *= 1.1
+    return float(state["y"].sum()), state["y"]
+
+def descend():
+    x = np.full(3, float(os.environ.get("START", 1)))
+    for _ in range(4):
+        value, slope = shots.sum(shot, x)
+        values.append(value)
+        x = np.cos(x + slope)
+        slope[...] = 0
+        if log:
+            print(value.hex(), x.tobytes().hex(), file=log)
+
+values = []
+shots.run(descend)
+if log:
+    log.close()
+"""
+
+
+class Running(WithFolder):
+    def job(self, ranks: int, text: str, *options: Any, succeeds: bool = True, **environment: str) -> subprocess.CompletedProcess[str]:
+        run = subprocess.run(list(map(str, [HALYARD, "run", "-n", ranks, *options, "--", *script(text)])), cwd=self.folder,
+                             env=os.environ | PACKAGE | environment, text=True, capture_output=True, timeout=300)
+        self.assertEqual(run.returncode == 0, succeeds, run.stdout + run.stderr)
+        return run
+
+    def log(self) -> str:
+        return (self.folder / "log").read_text()
+
+
+class Sums(Running):
+    def test_any_groups_and_any_restarts_give_the_same_bits_and_repeat_no_saved_work(self) -> None:
+        self.job(1, DESCENT, WIDTH="1")
+        right = self.log()
+        self.assertEqual(len(right.splitlines()), 4)
+        self.job(3, DESCENT, WIDTH="1")
+        self.assertEqual(self.log(), right)
+        run = self.job(4, DESCENT, "--restarts", 2, WIDTH="2", DEATHS="[(0, 1, 4, 3), (1, 3, 0, 3)]")
+        self.assertEqual(self.log(), right)
+        expected = [(index, number, 0) for index in range(4) for number in (0, 2, 4, 6)] + [(1, 4, 2), (3, 0, 2)]
+        self.assertCountEqual([tuple(map(int, line.split()[1:])) for line in run.stdout.splitlines()], expected)
+
+    def test_a_new_job_goes_on_from_a_directory_unless_it_asks_for_other_sums(self) -> None:
+        self.job(2, DESCENT, WIDTH="1")
+        right = self.log()
+        self.job(2, DESCENT, WIDTH="1", SAVED="saved", DEATHS="[(0, 2, 4, 1)]", succeeds=False)
+        self.assertIn("sum 0 has other arguments", self.job(2, DESCENT, WIDTH="1", SAVED="saved", START="2", succeeds=False).stderr)
+        self.assertIn("of 7 shots with 1 ranks each", self.job(2, DESCENT, WIDTH="2", SAVED="saved", succeeds=False).stderr)
+        self.assertEqual(self.job(2, DESCENT, WIDTH="1", SAVED="saved").stdout.splitlines()[0], "shot 2 4 0")
+        self.assertEqual(self.log(), right)
+
+
+class RefusedSums(Running):
+    def test_each_mistake_is_named(self) -> None:
+        for work, words in {"shots.sum(lambda number, x: x, halyard.rank())": "the ranks differ in the arguments",
+                            "shots.sum(lambda number: np.zeros(number + 1))": "results of the same shapes",
+                            "shots.sum(lambda number: [1.0])": "not list",
+                            "shots.sum(lambda number: shots.sum(abs))": "not inside a shot",
+                            "shots.steps(3, {})": "only a shot may call steps",
+                            "halyard.Checkpoint({})": "only a shot may make a Checkpoint"}.items():
+            with self.subTest(work):
+                run = self.job(2, f"halyard.init(); shots = halyard.Shots(2); shots.run(lambda: {work})", succeeds=False)
+                self.assertIn(words, run.stderr)
+
+
+SNAPSHOTS = """
+def count_snapshots(state, empty=None, **options):
+    checkpoint = halyard.Checkpoint(state, **options)
+    if empty is not None:
+        checkpoint.mark_empty(*empty)
+    before = snapshots()
+    checkpoint.run(lambda first: print(snapshots() > before, *(int(array.any()) for array in state.values())))
+    checkpoint.close()
+
+def snapshots():
+    return open("/proc/self/maps").read().count("halyard-checkpoint")
+
+def fresh():
+    return {"u": np.ones(1000), "v": np.ones(1000)}
+
+halyard.init(resilient=True)
+"""
+
+
+class ShortShots(Running):
+    def test_shots_have_checkpoint_objects_only_until_they_have_proved_short(self) -> None:
+        run = self.job(1, """
+            halyard.init(resilient=True)
+            clock = [0]
+            time.monotonic = lambda: clock[0]
+            def shot(number, seconds):
+                clock[0] += seconds * (number == 1)
+                steps = [(step, len(halyard._job.open_checkpoints)) for step in shots.steps(2, {"u": np.zeros(3)})]
+                print(steps[1][1] - 1, end="")
+            shots = halyard.Shots(3)
+            shots.run(lambda: [shots.sum(shot, seconds) for seconds in (0, 5, 0, 0)])
+            """)
+        self.assertEqual(run.stdout.strip(), "100" "001" "110" "000")
+
+    def test_an_inner_loop_makes_no_snapshot_unless_it_has_an_interval(self) -> None:
+        run = self.job(1, SNAPSHOTS + "halyard.Checkpoint({}).run(lambda first: [count_snapshots(fresh(), name=f'{steps}', "
+                       "interval_steps=steps) for steps in (0, 100)])", "--restarts", 1)
+        self.assertEqual(run.stdout.splitlines(), ["False 1 1", "True 1 1"])
+
+    def test_nor_does_a_task_or_a_later_loop_that_starts_all_empty(self) -> None:
+        run = self.job(1, SNAPSHOTS + "for empty in None, [], ['u', 'v'], ['v']: count_snapshots(fresh(), empty, name=f'{empty}')",
+                       "--restarts", 1, "--tasks", 1, "--ranks-per-task", 1)
+        self.assertEqual(run.stdout.replace("[task 0] ", "").splitlines(), ["False 1 1", "False 0 0", "False 0 0", "True 1 0"])
+
+    def test_but_such_a_loop_saves_the_length_of_a_declared_file(self) -> None:
+        run = self.job(1, SNAPSHOTS + "with halyard.open_file('log'): [count_snapshots(fresh(), [], name=name) for name in 'ab']",
+                       "--restarts", 1)
+        self.assertEqual(run.stdout.splitlines()[-1], "True 0 0")
+
+    def test_an_empty_entry_that_is_restored_keeps_its_values(self) -> None:
+        for rejoins in False, True:
+            run = self.job(2, f"""
+                halyard.init(resilient=True, will_rejoin={rejoins})
+                state = {{"sum": np.full(1, 77)}}
+                def work(first):
+                    for step in range(first, 30):
+                        checkpoint.step(step), checkpoint.wait(), halyard.world.sync()
+                        if (halyard.rank(), halyard.incarnation(), step) in ((1, 0, 5), (1, 1, 25)):
+                            os.kill(os.getpid(), 9)
+                        state["sum"] += step
+                while True:
+                    try:
+                        checkpoint = halyard.Checkpoint(state, interval_steps=10)
+                        checkpoint.mark_empty("sum")
+                        checkpoint.run(work)
+                        break
+                    except halyard.PeerFailed:
+                        halyard.rejoin()
+                print(state["sum"][0])
+                """, "--restarts", 2)
+            self.assertEqual(run.stdout.split(), ["435"] * 2)
+
+
+class InversionExample(WithFolder):
+    def test_it_lowers_the_misfit_and_gives_the_same_bits_through_a_lost_host(self) -> None:
+        if subprocess.run([PYTHON, "-c", "import scipy"], capture_output=True).returncode:
+            self.skipTest(f"{PYTHON} has no SciPy")
+        example = ROOT / "examples/python/inversion.py"
+        self.assertLessEqual(len(re.findall(r"(?m)# \+$", example.read_text())), 10)
+        command = PYTHON, example, "--shots", 4, "--iterations", 6
+        calm = self.output_of(HALYARD, "run", "-n", 2, "--", *command, **PACKAGE)
+        self.assertLess(float(re.findall(r"misfit +([\d.]+)%", calm)[-1]), 30)
+        picture = (self.folder / "inversion.png").read_bytes()
+        (self.folder / "inversion.png").unlink()
+        hit = self.output_of(ROOT / "scripts/lose-a-host", BUILD / "bin", "evaluation   2", *command, **PACKAGE)
+        self.assertIn("Killing host 0", hit)
+        self.assertIn(calm.splitlines()[-1], hit.splitlines())
+        self.assertEqual((self.folder / "inversion.png").read_bytes(), picture)
+
+
+if __name__ == "__main__":
+    unittest.main()
