@@ -54,7 +54,7 @@ The library reads an input when the loop begins, and the program has read it ear
 
 The time is the inode's `ctime`, which no edit can keep, and those of folders and links count too. It is looked at after our own reading, so the input is listed twice.
 A `chmod` changes it as well, so this refusal, unlike that of a changed digest, allows a restart, whose set-up reads the file anew.
-A server whose clock is behind hides an edit for that long after the start. A folder above the input that is renamed shows nothing, nor does an edit before Python's `import halyard`.
+A server whose clock is behind hides an edit for that long after the start. A folder above the input that is renamed shows nothing. So the file is [also compared with what was opened](files-that-no-save-sees.md#inputs). An edit before Python's `import halyard` is not seen.
 
 ## Finished jobs
 

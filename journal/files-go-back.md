@@ -43,7 +43,7 @@ The plan was to judge at the restore: shorter, or longer and in append mode. Tha
 And it blames a program that cuts its own file back just after the restore. So a file is watched until the steps have gone on: at the first call, after one step, and at the next save.
 A restart from before the first save has no note at all, so there a file with `O_APPEND` is in doubt if it is not empty, and is older than the going back.
 The first version asked whether it was older than the process, and only after a restart. That missed a rank that rejoins, and a new job that resumes. A log that no repeated step has written can be blamed too: nothing says how long it was.
-A Fortran unit has no such flag. One that is appended to, and one that the set-up has rewound and given its heading, both stand at the end of an old file, and the second is right. So that is left to Limits.
+A Fortran unit has no such flag. One that is appended to, and one that the set-up has rewound and given its heading, both stand at the end of an old file, and the second is right. That was left to Limits, until [its `ftruncate` was watched](files-that-no-save-sees.md).
 
 **A pipe from `popen`** is in doubt if a C stream has written it before the save, since no flush reaches the child's file. Counting every pipe would blame the libraries that talk to a helper, as Python's pools of processes do,
 with the very calls of a program that feeds a compressor through `subprocess`. Reading the descendants' descriptors in `/proc` would give the file's name, but it is a search of the kind that has just been deleted. Neither was built.
@@ -57,7 +57,7 @@ A save syncs through the program's own descriptor. Opening the file again would 
 
 **Deleted:** the search of the heap, the wait for threads to rest, and the guess at which threads are MPI's. A buffer with no lock is flushed only in a program of one thread. Otherwise its file is named.
 
-**Not seen:** a file that a step opens and closes, or that any other child process writes; one that a restart empties and fills to its old length again; and a buffer of the program's own above a stream that the library has flushed.
+**Not seen** by a save: a file that a step opens and closes, or that a child writes, and one that a restart fills anew. [The library now watches for those](files-that-no-save-sees.md).
 
 ## The pause
 

@@ -38,7 +38,7 @@ Two changes for speed broke the compressed checkpoints of formats 3 and 4, each 
 ## Tests that are weaker, or cover less
 
 - The harness sets `HALYARD_INPUTS=/dev/null`, so the fault suites never meet the mark of a finished job. The audit's clients ignore their own logs.
-- `fortran.Output` has no asynchronous unit in its last case. Two ranks' lines may split at a save.
+- Two ranks' lines may split at a save.
 - `SecondPath.IsNotUsedUnderHeavyLoss` has 1% of loss where its forerunner had 0.1%, since light loss now does use the second path.
 - `.ci/run --all` has not run, and `tests/measured-use.tsv` lacks the new tests. Devito's tests have not run.
 

@@ -84,7 +84,17 @@ if(HALYARD_LTO)
   endif()
 endif()
 
+# It is loaded into any program that a rank starts, so it has no sanitizer, and needs only the C library.
+add_library(halyard_watch MODULE preload/open_watch.cc)
+target_include_directories(halyard_watch PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_compile_options(halyard_watch PRIVATE -fno-sanitize=all -fno-exceptions)
+target_link_options(halyard_watch PRIVATE -fno-sanitize=all -Wl,--as-needed)
+target_link_libraries(halyard_watch PRIVATE ${CMAKE_DL_LIBS})
+set_target_properties(halyard_watch PROPERTIES OUTPUT_NAME halyard-watch)
+add_dependencies(halyard halyard_watch)
+
 install(TARGETS halyard EXPORT halyard)
+install(TARGETS halyard_watch LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE)
 
 add_subdirectory(shmem)

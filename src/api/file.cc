@@ -8,12 +8,19 @@
 #include "api/binding_calls.h"
 #include "api/boundary.h"
 #include "api/process.h"
+#include "checkpoint/files/open_watch.h"
 #include "checkpoint/files/output_files.h"
 
 using namespace halyard;
 using checkpoint::OutputFiles;
 
 namespace {
+
+[[gnu::constructor]] void watch_from_the_start() {
+  const int before = errno;
+  checkpoint::watch_opens();
+  errno = before;
+}
 
 std::string checked_path(const char* path) {
   if (required(path, "path") == 0) fail(HALYARD_INVALID_ARGUMENT, "the path must not be empty");

@@ -11,6 +11,7 @@
 #include "base/mpi_progress.h"
 #include "base/start_up.h"
 #include "checkpoint/files/exit.h"
+#include "checkpoint/files/output_files.h"
 #include "collective/finalize_barrier.h"
 #include "collective/grace_period.h"
 
@@ -229,6 +230,7 @@ halyard_status halyard_init(const halyard_init_options* given) {
     options_to_rejoin_with = options.will_rejoin != 0 ? std::optional(options) : std::nullopt;
     look_for_mpi();
     join(options, false);
+    checkpoint::OutputFiles::of_process().begin_watch(process().agent());
   });
 }
 

@@ -18,6 +18,7 @@ constexpr Magic kInputsMagic{'H', 'A', 'L', 'Y', 'I', 'N', 'P', '1'};
 constexpr uint64_t kInputBlockBytes = 1 * kMiB;
 // Some file systems keep times in steps of two seconds.
 constexpr int64_t kSecondsToSettle = 3;
+constexpr int kMostLinksInARow = 8;
 
 uint64_t number_of_name(std::string_view name) { return digest(std::as_bytes(std::span(name))) | 1; }
 uint64_t blocks_in(uint64_t bytes) { return (bytes + kInputBlockBytes - 1) / kInputBlockBytes; }
@@ -52,7 +53,7 @@ InputListing::InputListing(const std::filesystem::path& path) : path_(path) {
   std::vector<std::pair<uint64_t, uint64_t>> around;
   list("", around);
   for (std::filesystem::path way = path.parent_path(); way.has_relative_path(); way = way.parent_path())
-    note_if_link(way);
+    note_links(way);
 }
 
 void InputListing::note_change(const std::filesystem::path& path, const timespec& time) {
@@ -62,9 +63,15 @@ void InputListing::note_change(const std::filesystem::path& path, const timespec
   if (at > changed_at_) changed_at_ = at, changed_last_ = path;
 }
 
-// A new link may lead to an old file.
-void InputListing::note_if_link(const std::filesystem::path& path) {
-  if (struct stat facts{}; lstat(path.c_str(), &facts) == 0 && S_ISLNK(facts.st_mode)) note_change(path, facts.st_ctim);
+// A new link may lead to an old file, and an old one through a new link.
+void InputListing::note_links(const std::filesystem::path& path, int depth) {
+  std::error_code error;
+  const std::filesystem::path target = read_symlink(path, error);
+  struct stat facts {};
+  if (error || depth == kMostLinksInARow || lstat(path.c_str(), &facts) != 0) return;
+  note_change(path, facts.st_ctim);
+  for (std::filesystem::path way = target; way.has_relative_path(); way = way.parent_path())
+    note_links(path.parent_path() / way, depth + 1);
 }
 
 // Links are followed, but not back into a folder `around`. What is neither a file nor a folder holds no data.
@@ -82,7 +89,7 @@ void InputListing::list(const std::string& name, std::vector<std::pair<uint64_t,
     stamp_ = mix(stamp_, outline_, facts.st_dev);
   }
   if (S_ISREG(facts.st_mode) || S_ISDIR(facts.st_mode)) note_change(path, facts.st_ctim);
-  note_if_link(path);
+  note_links(path);
   const std::pair<uint64_t, uint64_t> folder(facts.st_dev, facts.st_ino);
   if (!S_ISDIR(facts.st_mode) || std::ranges::count(around, folder) != 0) return;
   std::vector<std::string> names;
@@ -103,6 +110,12 @@ Duration InputListing::time_to_settle() const {
 
 std::optional<std::filesystem::path> InputListing::changed_after(std::chrono::system_clock::time_point time) const {
   return changed_at_ > time ? std::optional(changed_last_) : std::nullopt;
+}
+
+std::vector<std::filesystem::path> InputListing::files() const {
+  std::vector<std::filesystem::path> paths;
+  for (const File& file : files_) paths.push_back(path_of(file.name));
+  return paths;
 }
 
 InputSum InputListing::read_share(size_t share, size_t shares, FunctionRef<void()> check) const {

@@ -47,6 +47,8 @@ class InputListing {
   // The file, folder or link that was changed last, if that was later. The file system's clock says when.
   std::optional<std::filesystem::path> changed_after(std::chrono::system_clock::time_point time) const;
 
+  std::vector<std::filesystem::path> files() const;
+
   // `check` runs between blocks, and may throw.
   InputSum read_share(size_t share, size_t shares, FunctionRef<void()> check) const;
   // The one file by which the two differ, if that can be told.
@@ -60,7 +62,7 @@ class InputListing {
 
   void list(const std::string& name, std::vector<std::pair<uint64_t, uint64_t>>& around);
   void note_change(const std::filesystem::path& path, const timespec& time);
-  void note_if_link(const std::filesystem::path& path);
+  void note_links(const std::filesystem::path& path, int depth = 0);
   std::filesystem::path path_of(const std::string& name) const { return name.empty() ? path_ : path_ / name; }
 
   std::filesystem::path path_;

@@ -16,6 +16,7 @@ class IgnoredFiles {
  public:
   void add(const std::string& pattern);
   // `name` is as from name_of_file.
+  void add_name(const std::string& name) { names_.insert(name); }
   bool contains(const std::string& name) const;
 
  private:

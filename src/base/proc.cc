@@ -81,13 +81,19 @@ std::optional<KernelStatus> kernel_status_of(pid_t pid) {
                       tick * (number(kReapedUserTicks) + number(kReapedSystemTicks))};
 }
 
-Duration cpu_of_descendants(pid_t pid) {
-  Duration sum = kernel_status_of(pid).value_or(KernelStatus{}).reaped_cpu;
+std::vector<pid_t> children_of(pid_t pid) {
+  std::vector<pid_t> all;
   for (const pid_t thread : threads_of(pid)) {
     std::istringstream children(read_proc_file(pid, fmt::format("task/{}/children", thread).c_str()));
-    for (pid_t child = 0; children >> child;)
-      sum += kernel_status_of(child).value_or(KernelStatus{}).cpu + cpu_of_descendants(child);
+    for (pid_t child = 0; children >> child;) all.push_back(child);
   }
+  return all;
+}
+
+Duration cpu_of_descendants(pid_t pid) {
+  Duration sum = kernel_status_of(pid).value_or(KernelStatus{}).reaped_cpu;
+  for (const pid_t child : children_of(pid))
+    sum += kernel_status_of(child).value_or(KernelStatus{}).cpu + cpu_of_descendants(child);
   return sum;
 }
 

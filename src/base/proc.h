@@ -56,6 +56,7 @@ struct ThreadTimes {
 // Nothing if the thread has gone, or the kernel keeps no such statistics.
 std::optional<ThreadTimes> times_of(pid_t thread);
 
+std::vector<pid_t> children_of(pid_t pid);
 // The processor time of all that the process has started, whether they still run or have been waited for.
 Duration cpu_of_descendants(pid_t pid);
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "archive/sharing.h"
+#include "checkpoint/files/open_watch.h"
 #include "checkpoint/session/agreement.h"
 #include "checkpoint/session/own_work.h"
 #include "checkpoint/session/thresholds.h"
@@ -16,9 +17,25 @@ using archive::InputSum;
 
 const auto library_loaded_at = std::chrono::system_clock::now();
 
+// It needs no clock, and shows a folder above the file that has been swapped, but only of what this process has opened.
+std::optional<std::filesystem::path> changed_since_opening(const InputListing& listing) {
+  for (const std::filesystem::path& path : listing.files()) {
+    OpeningAndPath present;
+    const Fd file(open(path.c_str(), O_PATH | O_CLOEXEC));
+    if (!present.look_at(file.get(), Opening::How::kRead)) continue;
+    const auto facts = [](const Opening& each) { return std::tuple(each.inode, each.length, each.changed_at); };
+    const std::optional<FirstOpening> first = first_opening_of({present.path, present.opening.path_bytes});
+    if (first && facts(*first) != facts(present.opening)) return path;
+  }
+  return std::nullopt;
+}
+
 // The set-up may have read the input at any time, and a digest must be of what it found. So this follows our reading.
 void require_unchanged_since_the_start(const Input& input) {
-  if (const auto changed = InputListing(input.path).changed_after(library_loaded_at))
+  const InputListing listing(input.path);
+  std::optional<std::filesystem::path> changed = listing.changed_after(library_loaded_at);
+  if (!changed) changed = changed_since_opening(listing);
+  if (changed)
     fail(HALYARD_MISMATCH,
          "the input {} was changed after the program had started, which may have read it before; run the job again. "
          "If the job itself makes that input before it reads it, or the file server's clock is ahead, set "

@@ -17,6 +17,7 @@ RecutVote::Words RecutVote::cast(const archive::Layout& layout, const FileNotes&
   uint64_t names = 0;
   bool has_opened = false;
   for (const auto& [name, note] : notes.files) {
+    if (note.is_of_steps()) continue;
     if (!note.has_digest())
       names = mix(names, digest(std::as_bytes(std::span(name))));
     else if (members.self() != 0 && !std::exchange(has_opened, true) && obstacle_.empty())

@@ -156,6 +156,19 @@ class InputsOfTheSetUp(InputTest):
         job = self.start_and(lambda: (link.unlink(), link.symlink_to("other")), options="--input current/gain")
         self.assert_fails(job, f"current {TOUCHED}")
 
+    def test_so_is_a_folder_above_it_that_is_swapped_for_an_old_one(self) -> None:
+        shutil.copytree(self.folder / "data", self.folder / "other")
+        (self.folder / "other/gain").write_text("2")
+        job = self.start_and(lambda: ((self.folder / "data").rename(self.folder / "former"), (self.folder / "other").rename(self.folder / "data")),
+                             DECLARE="['data/gain']")
+        self.assert_fails(job, f"data/gain {TOUCHED}")
+
+    def test_so_is_a_link_behind_a_link(self) -> None:
+        shutil.copytree(self.folder / "data", self.folder / "other")
+        link = self.folder / "current"
+        link.symlink_to("data"), (self.folder / "gain").symlink_to("current/gain")
+        self.assert_fails(self.start_and(lambda: (link.unlink(), link.symlink_to("other")), options="--input gain"), f"current {TOUCHED}")
+
     def test_a_restart_computes_from_the_new_one_alone(self) -> None:
         (self.folder / "go").touch()
         job = self.start_and(lambda: self.set("gain", "2"), options="--input data/gain --restarts 1", HOLD=7)

@@ -14,7 +14,7 @@ function(files_tests file)
 endfunction()
 files_tests(compiled_test.py FromCxx)
 files_tests(declared_test.py OneLoop SeveralLoops OtherJobs OtherRanks Added Disks)
-files_tests(undeclared_test.py InDoubt NotInDoubt PowerCut AtTheExit)
+files_tests(undeclared_test.py InDoubt NotInDoubt OpenedBySteps PowerCut AtTheExit)
 
 if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
   add_executable(files_units units.f90)

@@ -83,12 +83,16 @@ class FromFortran(Compiled):
         self.assertEqual([name for name, one, other in zip(self.NAMES, calm, self.contents()) if one != other], [])
 
     def test_each_is_named_if_it_is_not_declared(self) -> None:
-        for way in "rewind", "append":
-            with self.subTest(way):
-                status, errors = self.run_program("files_units", way, 57)
+        for way, death in ("rewind", 57), ("append", 57), ("append", 5), ("closed", 57), ("closed", 5):
+            with self.subTest(way, death=death):
+                status, errors = self.run_program("files_units", way, death)
                 self.assertEqual((status, [name for name in self.NAMES if f"at rank 0, the file '{name}'" not in errors]), (IN_DOUBT, []), errors)
                 for name in self.NAMES:
                     (self.folder / name).unlink()
+
+    def test_none_is_named_if_each_step_writes_it_anew(self) -> None:
+        status, errors = self.run_program("files_units", "anew", 5, 18, 57)
+        self.assertEqual((status, "the file" in errors), (0, False), errors)
 
 
 if __name__ == "__main__":

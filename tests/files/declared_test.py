@@ -52,6 +52,36 @@ class OneLoop(FilesTest):
         self.program(steps + "halyard.finalize(); os._exit(0)")
         self.assert_right(self.job("11"), numbers(12))
 
+    def test_its_writer_reads_back_only_what_it_has_written(self) -> None:
+        self.program("""
+            def read(name):
+                WRITES and say(repr(open(name).read()))
+            with declared("settings") as file:
+                print("of incarnation", halyard.incarnation(), file=file)
+            read("settings")
+            file = declared()
+            loop(saving(), lambda step: (print(step, file=file, flush=True), step == 6 and read("report"), reach(step)))""")
+        (self.folder / "settings").write_text("an earlier job's\n")
+        self.assertEqual([line for line in self.lines(self.job("9")) if not line.startswith("from")],
+                         list(map(repr, ["of incarnation 0\n", numbers(7), "of incarnation 1\n", numbers(7)])))
+        self.assertEqual((self.text(), self.text("settings")), (numbers(12), "of incarnation 0\n"))
+
+    def test_any_other_reader_of_an_earlier_runs_bytes_puts_it_in_doubt(self) -> None:
+        for reader in "WRITES or open('settings').read()", "WRITES and os.system('cat settings >/dev/null')":
+            with self.subTest(reader):
+                self.program(f"""
+                    with declared("settings") as file:
+                        print("new", file=file)
+                    halyard.world.barrier(), ({reader}), halyard.world.barrier()
+                    loop(saving(), reach)""")
+                (self.folder / "settings").write_text("old\n")
+                self.assert_in_doubt(self.job(), "the file 'settings' was read while it still had an earlier run's bytes")
+                self.assert_right(self.job("8"), "new\n", "settings")
+
+    def test_so_does_a_reader_that_follows_it(self) -> None:
+        self.program(ONE_LOOP.replace("loop(", "reader = WRITES and open('report')\nloop("))
+        self.assert_in_doubt(self.job("8"), "the file 'report' was read while")
+
     def test_saves_by_hand(self) -> None:
         self.program("""
             file, checkpoint = declared(), saving(interval=0)

@@ -2,6 +2,7 @@
 import os
 import subprocess
 import sys
+import textwrap
 import unittest
 
 from faults.disk import Disk
@@ -36,6 +37,9 @@ class InDoubt(Undeclared):
                 ("has the output of the repeated steps twice", "open(name, 'r+'); file.seek(0, 2)", "print(time.time(), file=file)"),
                 ("has the output of the repeated steps twice", "open(name, 'r+')", "file.seek(0, 2), print(step, file=file)"),
                 ("has had output of the saved steps overwritten", "open(name, 'r+')"),
+                ("was written anew", "early", "file.seek(step), file.write('x')", "early = open(name, 'w'); early.write('.' * 12); early.flush()"),
+                ("was written anew", "open(name, 'w'); file.write('.' * 12)", "file.seek(step), file.write('x')"),
+                ("was written anew", "open(name, 'r+'); file.write('.' * 12)", "file.seek(step), file.write('x')"),
                 ("may lack output", "os.open(name, os.O_WRONLY)", "os.pwrite(file, b'x', step)"),
                 ("may lack output", "__import__('gzip').open(name, 'at')")]:
             with self.subTest(parts):
@@ -120,6 +124,84 @@ class NotInDoubt(Undeclared):
         self.writing("open(name, 'w'); WRITES and fcntl.lockf(file, fcntl.LOCK_EX)",
                      "print(step, file=file); assert not WRITES or f' {os.getpid()} ' in open('/proc/locks').read()", "import fcntl")
         self.lines(self.job())
+
+
+class OpenedBySteps(Undeclared):
+    """No save finds these files open."""
+
+    def stepping(self, each_step: str, set_up: str = "pass") -> None:
+        self.writing("None", f"if WRITES: {each_step}", textwrap.indent(textwrap.dedent(f"""
+            import pathlib, subprocess
+            def put(text, mode, at=None):
+                with open(name, mode) as file:
+                    at is None or file.seek(at)
+                    file.write(text)
+            if WRITES: {set_up}"""), " " * 12))
+
+    def test_one_that_is_appended_to_is_named(self) -> None:
+        for each_step in ["put(f'{time.time()}\\n', 'a')", "put(f'{step}\\n', 'r+', os.path.getsize(name))", "os.system(f'echo {step} >>report')",
+                          "subprocess.run(['tee', '-a', name], input=b'%d\\n' % step, stdout=subprocess.DEVNULL, env=dict(PATH=os.defpath))"]:
+            for death, words in ("3", "may have output from before the restart twice"), ("8", "has the output of the repeated steps twice"):
+                with self.subTest(each_step, death=death):
+                    self.stepping(each_step)
+                    self.assert_in_doubt(self.job(death), f"the file 'report' {words}")
+
+    def test_so_it_is_after_a_rejoin_and_in_a_new_job(self) -> None:
+        self.stepping("put(f'{step}\\n', 'a')")
+        self.assert_in_doubt(self.job("8", REJOIN=1), "the file 'report' has the output of the repeated steps twice")
+        self.assert_fails(self.job("8", options="", DIRECTORY="saved"), "killed")
+        self.assert_in_doubt(self.job(DIRECTORY="saved"), "the file 'report' has the output of the repeated steps twice")
+
+    def test_one_that_the_restart_empties_is_named(self) -> None:
+        for words, *parts in [("is shorter", "step == 2 and put('x', 'a')", "put('heading', 'w')"),
+                              ("is shorter", "put('x', 'a' if globals().setdefault('begun', step) < step else 'w')"),
+                              ("was written anew", "put('x', 'r+', step)", "put('.' * 12, 'w')"),
+                              ("was written anew", "put('x', 'r+', step)", "put('.' * 12, 'r+')")]:
+            with self.subTest(parts):
+                self.stepping(*parts)
+                self.assert_in_doubt(self.job("8"), f"the file 'report' {words}")
+
+    def test_so_is_a_snapshot_that_it_removes(self) -> None:
+        snapshot = "pathlib.Path('new').write_text('x'), os.rename('new', f'snapshot-{step}')"
+        for set_up in "[each.unlink() for each in pathlib.Path().glob('snapshot-*')]", "os.system('rm -f snapshot-*')":
+            with self.subTest(set_up):
+                self.stepping(snapshot, set_up)
+                self.assert_in_doubt(self.job("8 11"), "the file 'snapshot-0' was written by a saved step, and the restart has emptied or removed it")
+        self.stepping(snapshot + ", pathlib.Path(f'snapshot-{step - 2}').unlink(missing_ok=True)")
+        self.lines(self.job("8 11"))
+
+    def test_one_that_a_child_keeps_open_is_named(self) -> None:
+        self.stepping("child.stdin.write(b'x')", "child = subprocess.Popen('gzip >report', shell=True, stdin=subprocess.PIPE)\n"
+                      "            while WRITES and not os.path.exists('report'): time.sleep(0.01)")
+        (self.folder / "report").unlink()
+        self.assert_in_doubt(self.job("8"), "the file 'report' (may lack output|is shorter)")
+
+    def test_so_is_one_that_a_worker_from_the_set_up_appends_to(self) -> None:
+        self.stepping("pool.apply(put, (f'{step}\\n', 'a'))", "pool = __import__('multiprocessing').get_context('fork').Pool(1)")
+        self.assert_in_doubt(self.job("8"), "the file 'report' has the output of the repeated steps twice")
+
+    def test_a_line_that_follows_the_steps_is_named_only_if_it_is_there_twice(self) -> None:
+        self.program("""
+            checkpoint = saving()
+            loop(checkpoint, reach)
+            if WRITES:
+                with open("report", "a") as file:
+                    print("the result", file=file)
+            reach("end")""")
+        for deaths in "", "8":
+            self.lines(self.job(deaths))
+        self.assertEqual(self.text(), "the result\n" * 2)
+        self.assert_in_doubt(self.job("end"), "the file 'report' may have output from before the restart twice")
+
+    def test_those_that_are_right_are_not(self) -> None:
+        for expected, *parts in [("x" * 12, "put('x', 'r+', step)"), ("." * 11, "put('.' * step, 'w')"), ("11\n", "os.system(f'echo {step} >report')"),
+                                 ("head 11", "put('head ', 'w'), put(str(step), 'a')", "put('none yet', 'w')"),
+                                 ("x" * 12, "step or put('.' * 12, 'w'), put('x', 'r+', step)"),
+                                 ("x" * 12, "os.truncate(name, step), put('x', 'a')"),
+                                 ("settings", "open(name, 'r+').read()", "put('settings', 'w')")]:
+            with self.subTest(parts):
+                self.stepping(*parts)
+                self.assert_right(self.job("3 8 11"), expected)
 
 
 class PowerCut(FilesTest):

@@ -1,5 +1,6 @@
 ! Rank 0 writes a heading in the set-up, and a record at each of 100 steps, to a unit of each kind. The first argument says how
 ! they are opened. In each incarnation a rank dies at the step that the next argument gives: at an odd one, rank 1.
+! `closed` appends, and has them open only while it writes. `anew` writes each from its start at every step.
 ! With HOLD_AT, rank 0 waits at that step of the first incarnation, to be killed.
 program units
   use halyard
@@ -25,11 +26,8 @@ program units
     call halyard_file_open(newunit=stream, file='stream', access='stream', form='formatted')
     call halyard_file_open(newunit=records, file='records', form='unformatted')
     call halyard_file_open(newunit=bytes, file='bytes', access='stream')
-  else if (rank == 0) then
-    open (text, file='text', position=way)
-    open (newunit=stream, file='stream', access='stream', form='formatted', position=way)
-    open (newunit=records, file='records', form='unformatted', position=way)
-    open (newunit=bytes, file='bytes', access='stream', position=way)
+  else if (rank == 0 .and. .not. is_brief()) then
+    call open_all(way)
   end if
   if (rank == 0 .and. (way == 'declared' .or. incarnation == 0)) call write_all(-1, 1 + 50 * incarnation)
 
@@ -51,18 +49,36 @@ program units
     end do
   end do
   if (stat /= HALYARD_OK) error stop halyard_message(stat)
-  if (rank == 0) close (stream)
-  if (rank == 0) close (records)
+  if (rank == 0 .and. .not. is_brief()) close (stream)
+  if (rank == 0 .and. .not. is_brief()) close (records)
   if (rank == 0 .and. way == 'declared') call halyard_file_close(bytes)
   call halyard_finalize()
 
 contains
 
+  logical function is_brief()
+    is_brief = way == 'closed' .or. way == 'anew'
+  end function
+
+  subroutine open_all(position)
+    character(*), intent(in) :: position
+    open (text, file='text', position=position)
+    open (newunit=stream, file='stream', access='stream', form='formatted', position=position)
+    open (newunit=records, file='records', form='unformatted', position=position)
+    open (newunit=bytes, file='bytes', access='stream', position=position)
+  end subroutine
+
   subroutine write_all(number, length)
     integer, intent(in) :: number, length
+    if (is_brief()) call open_all(merge('append', 'rewind', way == 'closed'))
     write (text, *) number, repeat('.', length)
     write (stream, '(i0, a)') number, repeat('.', length)
     write (records) (number + each, each=1, length)
     write (bytes) (number + each, each=1, length)
+    if (.not. is_brief()) return
+    close (text)
+    close (stream)
+    close (records)
+    close (bytes)
   end subroutine
 end program

@@ -10,11 +10,11 @@ from pathlib import Path
 from harness import expect, program, test_program
 
 
-def letters_beside_a_writer(way: str, in_doubt: tuple[str, ...] | None = None) -> list[int]:
+def letters_beside_a_writer(way: str, in_doubt: tuple[str, ...] | None = None, runtime: str = "") -> list[int]:
     """A second run must name the files that are `in_doubt`, and no other of these."""
     names = "log", "asynchronous", "line", "twice"
     with tempfile.TemporaryDirectory() as folder:
-        command = [test_program("fortran_writer_thread"), way]
+        command = [test_program(f"fortran_writer_thread{runtime}"), way]
         subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, check=True, timeout=240)
         letters = [Path(folder, name).read_bytes().count(b"x") for name in names]
         if in_doubt is not None:
@@ -61,13 +61,18 @@ class Output(unittest.TestCase):
 
     def test_every_kind_of_unit_beside_that_thread_if_it_is_declared(self) -> None:
         self.assertEqual(letters_beside_a_writer("declared", ()), [1000] * 4)
+        self.assertEqual(letters_beside_a_writer("declared", (), "_static"), [1000] * 4)
 
     def test_a_file_that_the_thread_closes_during_a_save_gets_no_other_name(self) -> None:
         with ThreadPoolExecutor(4) as pool:
             self.assertEqual(list(pool.map(letters_beside_a_writer, ["declared"] * 200, [()] * 200)), [[1000] * 4] * 200)
 
-    def test_otherwise_those_that_need_their_number_are_named(self) -> None:
-        self.assertEqual(letters_beside_a_writer("once", ("asynchronous", "line", "twice"))[0], 1000)
+    def test_every_kind_of_unit_beside_that_thread_with_no_declaration(self) -> None:
+        self.assertEqual(letters_beside_a_writer("once", ()), [1000] * 4)
+        self.assertEqual(letters_beside_a_writer("often"), [1000] * 4)
+
+    def test_with_a_static_runtime_those_that_need_their_number_are_named(self) -> None:
+        self.assertEqual(letters_beside_a_writer("once", ("asynchronous", "line", "twice"), "_static")[0], 1000)
 
     def test_no_save_crashes_on_a_unit_that_has_just_been_closed(self) -> None:
         subprocess.run([test_program("fortran_closing_thread")], cwd=self.enterContext(tempfile.TemporaryDirectory()), check=True, timeout=240)

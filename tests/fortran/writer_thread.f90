@@ -1,5 +1,5 @@
 ! Saves while another thread opens, writes and closes files, whose names it writes to a string. The argument is `often`, for a
-! save at every step, `once`, or `ends`, for one when no other thread is left. With `declared` it is as `once`, and adds the
+! save at every step, `once`, or `ends`, for one after that thread has ended. With `declared` it is as `once`, and adds the
 ! files whose units cannot be flushed without their numbers. A second run only resumes.
 program writer_thread
   use, intrinsic :: iso_c_binding
@@ -48,8 +48,7 @@ program writer_thread
   open (newunit=line, file='line', access='stream', form='formatted')
   open (newunit=twice(1), file='twice')
   open (newunit=twice(2), file='twice')
-  ! An asynchronous unit has a thread.
-  open (newunit=late, file='asynchronous', form='unformatted', asynchronous=merge('no ', 'yes', way == 'ends'))
+  open (newunit=late, file='asynchronous', form='unformatted', asynchronous='yes')
   if (way == 'declared') then
     call halyard_file_add('line')
     call halyard_file_add('asynchronous')
@@ -69,8 +68,7 @@ program writer_thread
     inquire (file='twice', number=stat)
     if (step == 1000) write (sum(twice) - stat, '(a)') repeat('x', step)
     ! Beside that thread, gfortran itself can crash on a format.
-    if (step == 1000 .and. way /= 'ends') write (late, asynchronous='yes') letters
-    if (step == 1000 .and. way == 'ends') write (late) letters
+    if (step == 1000) write (late, asynchronous='yes') letters
     if (step == 1000 .and. way == 'ends') then
       is_done = .true.
       if (join_thread(thread, c_null_ptr) /= 0) error stop

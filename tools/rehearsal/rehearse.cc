@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "bootstrap/launcher_page.h"
 #include "rehearsal/comparison.h"
 #include "rehearsal/file_results.h"
 #include "rehearsal/results.h"
@@ -65,6 +66,9 @@ class Rehearsal {
     try_restarts(restarts("after each loop", plan_.after_loops, archive::Stop::kKillAtOnce));
     if (!reference_.has_restarted)
       for (auto& [disturbance, run] : restarted_runs_) check_results(disturbance, std::move(run));
+    if (!run_with_a_doubt_.empty())  // the comparisons say more, if they find it too
+      throw Failure{fmt::format("{}, the job names a file that it may have spoilt", run_with_a_doubt_),
+                    kFileInDoubtStatus};
     files_.report();
     if (plan_.loops <= kMostLoopsStopped) return "restarts change nothing";
     return fmt::format("restarts in the first {0} and the last {0} of the {1} loops change nothing",
@@ -191,6 +195,7 @@ class Rehearsal {
 
   Run run_and_compare(const Disturbance& disturbance) {
     Run run = stage_.run(disturbance);
+    if (run.has_file_in_doubt && run_with_a_doubt_.empty()) run_with_a_doubt_ = disturbance.name;
     if (const std::optional<Difference> difference = first_difference(reference_.folder, run.folder))
       throw Failure{explain(*difference, disturbance)};
     for (const auto& [object, moment] : disturbance.stops)
@@ -223,6 +228,7 @@ class Rehearsal {
   const std::set<Line> first_lines_{reference_.lines.begin(), reference_.lines.end()};
   std::set<Line> free_forms_;  // of lines that show a time, or say that there has been a restart
   std::set<Line> forms_after_restarts_;
+  std::string run_with_a_doubt_;
   bool repeats_results_ = false;  // the restarts come after the results have been printed once
 };
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "bootstrap/launcher_page.h"
 #include "common/temporary_folder.h"
 #include "launcher/launch.h"
 
@@ -78,7 +79,8 @@ Run Stage::run(const Disturbance& disturbance) {
   run.took = now() - began;
   run.has_restarted = started > options.ranks;
   if (status == 128 + SIGINT || status == 128 + SIGTERM) throw Failure{"interrupted", status};
-  if (status != 0)
+  run.has_file_in_doubt = status == kFileInDoubtStatus && disturbance.kills();
+  if (status != 0 && !run.has_file_in_doubt)
     throw Failure{fmt::format("the program fails when it is run {}{}", disturbance.name,
                               input_.is_cut_short() ? "; if it reads its standard input, give it a file" : ""),
                   status};

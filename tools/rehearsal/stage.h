@@ -29,6 +29,7 @@ struct Run {
   std::set<size_t> results{};  // which of them a restart printed from a loop's last step on
   Written written{};
   bool has_restarted = false;
+  bool has_file_in_doubt = false;
   Duration took{};
 };
 

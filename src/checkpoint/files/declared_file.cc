@@ -10,6 +10,7 @@
 #include "archive/durable_files.h"
 #include "base/error.h"
 #include "checkpoint/files/descriptor_facts.h"
+#include "checkpoint/files/open_calls.h"
 #include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
@@ -38,6 +39,14 @@ Fd open_for_one_writer(const std::string& name, uint64_t writers_key) {
          "halyard_file_add",
          name);
   return file;
+}
+
+struct flock lock_of_stale_byte(const Fd& file, int command, short type) {
+  struct flock lock {
+    .l_type = type, .l_whence = SEEK_SET, .l_start = kByteOfStaleFile, .l_len = 1
+  };
+  fcntl(file.get(), command, &lock);
+  return lock;
 }
 
 void write_all_at(const Fd& file, uint64_t offset, ByteView bytes) {
@@ -160,11 +169,13 @@ void DeclaredFile::go_back(uint64_t length) {
   stage_ = std::move(stage);
   committed_ = length;
   on_disk_->forget_digests_beyond(length);
+  is_as_on_disk_ = false;
+  mark_for_readers();
   if (descriptor_ >= 0 && hooks_.seek) hooks_.seek(length);
 }
 
 void DeclaredFile::commit() {
-  if (!stage_) return;
+  if (!stage_) return mark_for_readers();
   const uint64_t end = position();
   may_have_overwritten_ |= on_disk_->size() > committed_;
   on_disk_->forget_digests_beyond(committed_);
@@ -177,6 +188,52 @@ void DeclaredFile::commit() {
   lead_to(on_disk_->file(), end);
   stage_ = {};
   may_have_tail_ = has_tail();
+  mark_for_readers();
+}
+
+void DeclaredFile::mark_for_readers() {
+  if (const bool is_due = is_stale(); std::exchange(is_marked_, is_due) != is_due)
+    lock_of_stale_byte(on_disk_->file(), F_OFD_SETLK, is_due ? F_RDLCK : F_UNLCK);
+}
+
+Bytes DeclaredFile::written_bytes() const {
+  Bytes bytes(position());
+  const size_t on_disk = stage_ ? std::min<size_t>(committed_, bytes.size()) : bytes.size();
+  if (!archive::read_at(on_disk_->file(), 0, ByteSpan(bytes).first(on_disk)) ||
+      !archive::read_at(target(), on_disk, ByteSpan(bytes).subspan(on_disk)))
+    throw std::system_error(EIO, std::generic_category());
+  return bytes;
+}
+
+void DeclaredFile::compare_for_readers() {
+  is_as_on_disk_ = on_disk_->size() == position();
+  Bytes staged, old;
+  for (uint64_t at = committed_; stage_ && is_as_on_disk_ && at < position(); at += old.size()) {
+    old.resize(std::min(kFileBlockBytes, position() - at)), staged.resize(old.size());
+    is_as_on_disk_ =
+        archive::read_at(stage_, at, staged) && archive::read_at(on_disk_->file(), at, old) && staged == old;
+  }
+  mark_for_readers();
+}
+
+bool DeclaredFile::serve(int reader) {
+  if (!is_stale()) return mark_for_readers(), true;
+  if (position() > kLongestCopyForAReader) return false;
+  Fd copy(or_throw(memfd_create("halyard-copy", MFD_CLOEXEC)));
+  write_all_at(copy, 0, written_bytes());
+  const Fd opened(or_throw(open(fmt::format("/proc/thread-self/fd/{}", copy.get()).c_str(), O_RDONLY | O_CLOEXEC)));
+  lock_of_stale_byte(opened, F_OFD_SETLK, F_RDLCK);
+  or_throw(dup3(opened.get(), reader, (fcntl(reader, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0));
+  has_reader_behind();
+  copies_.push_back(std::move(copy));
+  return true;
+}
+
+bool DeclaredFile::has_reader_behind() {
+  std::erase_if(copies_,
+                [](const Fd& copy) { return lock_of_stale_byte(copy, F_OFD_GETLK, F_WRLCK).l_type == F_UNLCK; });
+  return std::ranges::any_of(copies_,
+                             [&](const Fd& copy) { return std::cmp_not_equal(facts_of(copy).st_size, position()); });
 }
 
 // A rank of an earlier incarnation may wake, and write the same bytes further on.
@@ -198,6 +255,7 @@ CutTail DeclaredFile::drop_tail() {
   if (!archive::read_at(on_disk_->file(), tail.offset, tail.bytes)) tail.bytes.clear();
   or_throw(ftruncate(on_disk_->file().get(), static_cast<off_t>(tail.offset)));
   on_disk_->forget_digests_beyond(tail.offset);
+  mark_for_readers();
   return tail;
 }
 

@@ -100,12 +100,23 @@ class DeclaredFile {
   uint64_t committed() const { return committed_; }
   CutTail drop_tail();
 
+  // Tells any reader whether the file on disk is other than what has been written: see kByteOfStaleFile.
+  void mark_for_readers();
+  // For one that is finished, whose stage may be just what the file has.
+  void compare_for_readers();
+  // Leads this process's `reader` to a copy of what has been written, if need be. False if that is too large.
+  bool serve(int reader);
+  // Whether one still has a copy, which lacks what has been written since.
+  bool has_reader_behind();
+
   // Each loop's note says how long the file was when that loop began.
   void set_begin(uint64_t loop, uint64_t length) { begins_[loop] = length; }
   std::optional<uint64_t> begin_of(uint64_t loop) const;
 
  private:
   const Fd& target() const { return stage_ ? stage_ : on_disk_->file(); }
+  bool is_stale() const { return !is_as_on_disk_ && (stage_ || (may_have_tail_ && has_tail())); }
+  Bytes written_bytes() const;
   void lead_to(const Fd& next, uint64_t offset);
 
   const std::string name_;
@@ -116,6 +127,8 @@ class DeclaredFile {
   Fd stage_;
   uint64_t committed_ = 0;  // the file has the program's bytes at least so far, and the stage those that follow
   bool may_have_tail_ = false;
+  bool is_marked_ = false, is_as_on_disk_ = false;
+  std::vector<Fd> copies_;             // each reader has a lock on its own
   bool may_have_overwritten_ = false;  // bytes that some checkpoint has noted
   std::map<uint64_t, uint64_t> begins_;
 };

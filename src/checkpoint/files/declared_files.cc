@@ -50,9 +50,22 @@ void DeclaredFiles::close(int descriptor, bool has_failed) {
   DeclaredFile& file = *open->second.file;
   file.let_go();
   if (has_failed || open->second.is_refused) return void(open_.erase(open));
-  if (!is_fresh_ && !open->second.has_seen_steps && (file.has_tail() || (file.is_staged() && !has_begun_))) return;
+  if (!is_fresh_ && !open->second.has_seen_steps && (file.has_tail() || (file.is_staged() && !has_begun_)))
+    return file.compare_for_readers();
   complete(open->first, file);
   open_.erase(open);
+}
+
+// Fortran may have closed it without a word.
+void DeclaredFiles::serve_reader(const std::string& name, int reader) {
+  const auto open = open_.find(name);
+  if (open == open_.end() && closed_.contains(name)) return;
+  if (open != open_.end() && !open->second.file->is_held_by_program() && open->second.has_seen_steps &&
+      !open->second.is_refused) {
+    complete(name, *open->second.file);
+    return void(open_.erase(open));
+  }
+  if (open == open_.end() || !open->second.file->serve(reader)) doubts_.add(name, FileDoubt::kReadTooSoon);
 }
 
 Match DeclaredFiles::compare(const std::string& name, Open& open, const FileNote& note, FunctionRef<void()> check) {
@@ -161,6 +174,7 @@ void DeclaredFiles::commit_ripe_stages() {
 
 void DeclaredFiles::commit(const std::string& name, DeclaredFile& file) {
   if (const std::optional<FileDoubt> doubt = file.check_length()) doubts_.add(name, *doubt);
+  if (file.has_reader_behind()) doubts_.add(name, FileDoubt::kReadTooSoon);
   file.commit();
 }
 
@@ -224,7 +238,7 @@ void DeclaredFiles::save(uint64_t loop, FileSave& save) {
 void DeclaredFiles::finish_loop() {
   note_steps();
   complete_closed_files();
-  for (auto& [name, open] : open_) note_failed_flush(open.file->flush());
+  for (auto& [name, open] : open_) note_failed_flush(open.file->flush()), open.file->mark_for_readers();
   commit_ripe_stages();
 }
 

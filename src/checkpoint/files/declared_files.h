@@ -23,6 +23,8 @@ class DeclaredFiles {
   const DeclaredFile& open(const std::string& name, int descriptor, FileHooks hooks, uint64_t writers_key);
   // The program has flushed it, and is about to close it. After a failure nothing more reaches the file.
   void close(int descriptor, bool has_failed);
+  // This process has opened a file that is marked as stale, by itself or by another.
+  void serve_reader(const std::string& name, int reader);
 
   // The two halves of a restore. The first changes no file, and throws HALYARD_MISMATCH.
   using Matches = std::map<std::string, DeclaredFile::Match>;

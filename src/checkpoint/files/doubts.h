@@ -13,6 +13,7 @@ namespace halyard::checkpoint {
 class Doubts {
  public:
   void ignore(const std::string& pattern) { ignored_.add(pattern); }
+  void ignore_name(const std::string& name) { ignored_.add_name(name); }
   bool is_ignored(const std::string& name) const { return ignored_.contains(name); }
   // Whether the user has been or will be told not to rely on it, so that nothing is gained by a refusal.
   bool is_excused(const std::string& name) const { return all_.contains(name) || is_ignored(name); }

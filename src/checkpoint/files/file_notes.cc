@@ -52,6 +52,15 @@ std::string_view what_and_cure(FileDoubt doubt) {
       return "could not be written to its end; make room on its disk";
     case kAppendedUnnoted:
       return "may have output from before the restart twice, since it is appended to; open it with halyard_file_open";
+    case kFilledAnew:
+      return "was written anew at the restart, and so lacks output of the saved steps; create it only at step 0, and "
+             "declare it with halyard_file_add";
+    case kReadTooSoon:
+      return "was read while it still had an earlier run's bytes, so what came of that may be wrong; have its writer "
+             "close it first, and use a plain open for a file that no step writes";
+    case kCleared:
+      return "was written by a saved step, and the restart has emptied or removed it, as it may have others; clear old "
+             "output only at step 0";
     case kOfFormerRank:
       return "is of a rank that this job does not have, and ends with output of steps that were repeated";
   }
@@ -79,7 +88,7 @@ Bytes FileNotes::encode() const {
     writer.put(uint64_t{by_name.size()});
     for (const auto& [name, value] : by_name) writer.put_text(name), writer.put(value);
   };
-  put_all(files), put_all(doubts);
+  put_all(files), put_all(doubts), writer.put(saved_at);
   return std::move(writer).seal(kNotesMagic, 1);
 }
 
@@ -94,7 +103,9 @@ std::optional<FileNotes> FileNotes::decode(ByteView bytes) {
     }
   };
   get_all(notes.files), get_all(notes.doubts);
-  return reader->has_overrun() ? std::nullopt : std::optional(std::move(notes));
+  if (reader->has_overrun()) return std::nullopt;
+  notes.saved_at = reader->get<int64_t>();  // early notes have none
+  return notes;
 }
 
 // A plain stat on NFS may give a size from before another host wrote.
@@ -106,6 +117,7 @@ struct stat facts_of_file(const std::string& name) {
   facts.st_dev = makedev(fresh.stx_dev_major, fresh.stx_dev_minor);
   facts.st_ino = fresh.stx_ino;
   facts.st_ctim = {fresh.stx_ctime.tv_sec, fresh.stx_ctime.tv_nsec};
+  facts.st_mtim = {fresh.stx_mtime.tv_sec, fresh.stx_mtime.tv_nsec};
   facts.st_size = static_cast<off_t>(fresh.stx_size);
   return facts;
 }

@@ -25,10 +25,14 @@ struct FileNote {
     kClosed,     // likewise, and it is complete
     kFlushed,    // the program has opened it, and held nothing back
     kUnflushed,  // it may have
+    kOfSteps,    // steps open and close it
+    kWhole,      // a step has written it whole
+    kLost,       // and then a set-up has emptied or removed it
   };
 
   Kind kind{};
-  uint16_t appends = 0;    // it can be written only at its end
+  uint8_t appends = 0;     // it can be written only at its end
+  uint8_t is_changed = 0;  // since the first call of the loop that saves
   uint16_t is_at_end = 0;  // where its descriptor stood
   FileMark end{};
   FileMark begin{};      // when the loop that saves began
@@ -36,6 +40,7 @@ struct FileNote {
   uint64_t inode = 0;
 
   bool has_digest() const { return kind <= Kind::kClosed; }
+  bool is_of_steps() const { return kind >= Kind::kOfSteps; }
   // Whether `found` is some other file, since the noted one is on another machine's disk.
   bool is_elsewhere(const struct stat& found) const;
 };
@@ -54,6 +59,9 @@ enum class FileDoubt : uint32_t {
   kUnwritten,
   kOfFormerRank,
   kAppendedUnnoted,
+  kFilledAnew,
+  kReadTooSoon,
+  kCleared,
 };
 // The file's name, what has happened, and the cure.
 std::string describe_doubt(const std::string& name, FileDoubt doubt);
@@ -64,6 +72,7 @@ struct FileNotes {
   bool is_of_step_call = false;  // so all that was written before that call is in the files
   std::map<std::string, FileNote> files;
   FileDoubts doubts;
+  int64_t saved_at = 0;  // in nanoseconds, by the clock that dates files
 
   // Its size does not depend on the digests.
   Bytes encode() const;

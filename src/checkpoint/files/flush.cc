@@ -265,6 +265,22 @@ std::vector<Output> flush_output() {
   return outputs;
 }
 
+bool has_open_output_file() {
+  return std::ranges::any_of(list_outputs(), [](const Output& each) {
+    return each.is_file() && each.facts.st_nlink > 0 && !is_inherited(each.facts);
+  });
+}
+
+bool is_pipe_of_a_c_stream(const struct stat& facts) {
+  bool is_found = false;
+  if (S_ISFIFO(facts.st_mode))
+    for_each_stream([&](FILE* stream) {
+      const int descriptor = StreamLook(stream).descriptor;
+      is_found |= descriptor > STDERR_FILENO && file_behind(descriptor) == std::pair(facts.st_dev, facts.st_ino);
+    });
+  return is_found;
+}
+
 void note_failed_flush(int error) {
   if (error != 0) untold_flush_error = error;
 }

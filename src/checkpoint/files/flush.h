@@ -42,6 +42,9 @@ void flush_c_streams();
 // The C streams, C++'s standard ones, Fortran's units and the flushers' files.
 std::vector<Output> flush_output();
 
+// Whether any of those would be a file. It flushes nothing.
+bool has_open_output_file();
+
 // C drops what it could not write, so an errno is kept until the program has been told.
 void note_failed_flush(int error);
 int failed_flush();
@@ -49,6 +52,8 @@ void forget_failed_flush();
 
 // Whether the process had this file or pipe open from its start.
 bool is_inherited(const struct stat& facts);
+// As from popen.
+bool is_pipe_of_a_c_stream(const struct stat& facts);
 // Whether the program has no other thread, so that a buffer with no lock may be flushed.
 bool is_only_thread();
 

@@ -13,6 +13,7 @@
 #include <string_view>
 
 #include "base/function_ref.h"
+#include "checkpoint/files/watched_units.h"
 
 namespace halyard::checkpoint {
 
@@ -173,6 +174,7 @@ bool has_gfortran_runtime() { return gfortran_runtime(0) != nullptr; }
 struct GfortranRuntimes::Runtime {
   std::unique_ptr<void, int (*)(void*)> library;
   UnitCalls calls;
+  void* open_unit;
 };
 
 GfortranRuntimes::GfortranRuntimes() {
@@ -183,7 +185,7 @@ GfortranRuntimes::GfortranRuntimes() {
     const UnitCalls calls{reinterpret_cast<void (*)(UnitInquiry*)>(dlsym(library, "_gfortran_st_inquire")),
                           reinterpret_cast<void (*)(UnitInquiry*)>(dlsym(library, "_gfortran_st_flush")),
                           reinterpret_cast<int32_t (*)(int32_t*)>(dlsym(library, "_gfortran_fnum_i4"))};
-    runtime.calls = calls;
+    runtime.calls = calls, runtime.open_unit = dlsym(library, "_gfortran_st_open");
     if (calls.inquire && calls.flush && calls.descriptor_of) runtimes_.push_back(std::move(runtime));
   }
 }
@@ -202,6 +204,22 @@ std::map<int, Flushed> GfortranRuntimes::flush_by_numbers(std::span<const Output
       return true;
     });
   return flushed;
+}
+
+// Code that has been loaded since the last look may have closed it unseen.
+int GfortranRuntimes::flush_watched(int descriptor) const {
+  int result = 0;
+  with_watched_unit(descriptor, [&](int32_t unit) {
+    for (const Runtime& runtime : runtimes_) {
+      if (reinterpret_cast<void*>(real_open_unit) != runtime.open_unit) continue;
+      const UnitFacts facts = inquire_of_unit(runtime.calls, {.unit = unit});
+      if (!facts.has_file() || runtime.calls.descriptor_of(&unit) != descriptor) return;
+      errno = 0;
+      flush_by_number(runtime.calls, unit);
+      result = error_of_unit_flush() != 0 ? -errno : static_cast<int>(facts.flushed());
+    }
+  });
+  return result;
 }
 
 int GfortranRuntimes::flush(int descriptor, bool is_open_twice, bool is_only_thread) const {

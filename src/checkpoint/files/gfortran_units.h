@@ -21,6 +21,8 @@ class GfortranRuntimes {
 
   // As a UnitFlusher. It waits for the unit's lock. A file that is open twice takes a search.
   int flush(int descriptor, bool is_open_twice, bool is_only_thread) const;
+  // The same for one of watched_units.h. It gives 0 for any other.
+  int flush_watched(int descriptor) const;
   // Tries all the numbers that are safe, and returns what it has flushed, by descriptor. The runtime goes through all
   // its units to find one by its file, so with thousands this is far quicker.
   std::map<int, Flushed> flush_by_numbers(std::span<const Output> wanted, bool is_only_thread) const;

@@ -1,10 +1,15 @@
 #include "checkpoint/files/loaded_code.h"
 
+#include <dlfcn.h>
 #include <link.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdint>
+#include <cstring>
 #include <mutex>
 #include <span>
 #include <string_view>
@@ -31,24 +36,30 @@ const Item* items_at(const dl_phdr_info& object, uintptr_t address) {
   return reinterpret_cast<const Item*>(address < object.dlpi_addr ? object.dlpi_addr + address : address);
 }
 
-uintptr_t dynamic_value(const dl_phdr_info& object, int tag) {
+void for_each_dynamic_value(const dl_phdr_info& object, int tag, FunctionRef<void(uintptr_t)> visit) {
   for (const Elf64_Phdr& segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
     if (segment.p_type != PT_DYNAMIC) continue;
     for (const auto* entry = items_at<Elf64_Dyn>(object, object.dlpi_addr + segment.p_vaddr); entry->d_tag != DT_NULL;
          ++entry)
-      if (entry->d_tag == tag) return entry->d_un.d_val;
+      if (entry->d_tag == tag) visit(entry->d_un.d_val);
   }
-  return 0;
 }
 
-void for_each_import(const dl_phdr_info& object, FunctionRef<void(std::string_view)> visit) {
+uintptr_t dynamic_value(const dl_phdr_info& object, int tag) {
+  uintptr_t found = 0;
+  for_each_dynamic_value(object, tag, [&](uintptr_t value) { found = value; });
+  return found;
+}
+
+void for_each_import(const dl_phdr_info& object,
+                     FunctionRef<void(const char*, const Elf64_Sym&, const Elf64_Rela&)> visit) {
   const auto* const symbols = items_at<Elf64_Sym>(object, dynamic_value(object, DT_SYMTAB));
   const auto* const names = items_at<char>(object, dynamic_value(object, DT_STRTAB));
   for (const auto& [table, size] : {std::pair(DT_JMPREL, DT_PLTRELSZ), std::pair(DT_RELA, DT_RELASZ)})
     for (const Elf64_Rela& relocation : std::span(items_at<Elf64_Rela>(object, dynamic_value(object, table)),
                                                   dynamic_value(object, size) / sizeof(Elf64_Rela)))
       if (const size_t index = ELF64_R_SYM(relocation.r_info); index != 0 && symbols[index].st_shndx == SHN_UNDEF)
-        visit(names + symbols[index].st_name);
+        visit(names + symbols[index].st_name, symbols[index], relocation);
 }
 
 // Halyard and fmt hold a stream's lock, and keep no file open. A program that has a static copy of the C++ library
@@ -58,7 +69,7 @@ void look_at_object(const dl_phdr_info& object, LoadedCode& code) {
   if (file.starts_with("libhalyard.") || file.starts_with("libfmt.") || file.starts_with("libstdc++.")) return;
   code.has_cxx_files_over_streams |= file.starts_with("libc++.");
   int calls_of_static_copy = 0;
-  for_each_import(object, [&](std::string_view function) {
+  for_each_import(object, [&](std::string_view function, const auto&, const auto&) {
     code.bypasses_stream_locks |= writes_with_no_lock(function);
     calls_of_static_copy += function == "fopen64" || function == "writev";
     if (!function.starts_with("_Z")) return;
@@ -68,7 +79,77 @@ void look_at_object(const dl_phdr_info& object, LoadedCode& code) {
   code.has_cxx_files |= file.empty() && calls_of_static_copy >= 2;
 }
 
+bool has_in_segment(const dl_phdr_info& object, uintptr_t address, uint32_t type, uint32_t flags = 0) {
+  return std::ranges::any_of(std::span(object.dlpi_phdr, object.dlpi_phnum), [&](const Elf64_Phdr& segment) {
+    return segment.p_type == type && (segment.p_flags & flags) == flags &&
+           address - (object.dlpi_addr + segment.p_vaddr) < segment.p_memsz;
+  });
+}
+
+// The loader has closed those pages whose last byte is in the segment for that.
+void set_slot(const dl_phdr_info& object, uintptr_t address, void* value) {
+  const uintptr_t page_bytes = getauxval(AT_PAGESZ), first = address / page_bytes * page_bytes;
+  // NOLINTBEGIN(performance-no-int-to-ptr)
+  void** const slot = reinterpret_cast<void**>(address);
+  void* const page = reinterpret_cast<void*>(first);
+  // NOLINTEND(performance-no-int-to-ptr)
+  if (!has_in_segment(object, address, PT_LOAD, PF_W) || *slot == value) return;
+  const bool is_closed = has_in_segment(object, first + page_bytes - 1, PT_GNU_RELRO);
+  if (is_closed && mprotect(page, page_bytes, PROT_READ | PROT_WRITE) != 0) return;
+  __atomic_store_n(slot, value, __ATOMIC_RELEASE);
+  if (is_closed) mprotect(page, page_bytes, PROT_READ);
+}
+
+bool needs_library(const dl_phdr_info& object, std::string_view library) {
+  const auto* const names = items_at<char>(object, dynamic_value(object, DT_STRTAB));
+  bool is_needed = false;
+  for_each_dynamic_value(object, DT_NEEDED, [&](uintptr_t name) { is_needed |= names + name == library; });
+  return is_needed;
+}
+
+constinit std::atomic<uint64_t> loads_diverted = 0;
+
+// A symbol with a value stands for the function in the whole process, so its slot is the way to the real one.
+void divert_in(const dl_phdr_info& object, std::span<const Diversion> diversions) {
+  if (has_in_segment(object, reinterpret_cast<uintptr_t>(&loads_diverted), PT_LOAD)) return;
+  for_each_import(object, [&](const char* name, const Elf64_Sym& symbol, const Elf64_Rela& relocation) {
+#ifdef __aarch64__
+    constexpr std::array kSlots{R_AARCH64_JUMP_SLOT, R_AARCH64_GLOB_DAT};
+#else
+    constexpr std::array kSlots{R_X86_64_JUMP_SLOT, R_X86_64_GLOB_DAT};
+#endif
+    if (symbol.st_value != 0 || std::ranges::count(kSlots, static_cast<int>(ELF64_R_TYPE(relocation.r_info))) == 0)
+      return;
+    for (const Diversion& each : diversions)
+      if (*name == *each.name && std::strcmp(name, each.name) == 0 && *each.real &&
+          (!each.library || needs_library(object, each.library)))
+        set_slot(object, object.dlpi_addr + relocation.r_offset, each.replacement);
+  });
+}
+
 }  // namespace
+
+// The loader lists an object before it has relocated it. dladdr waits until that is over, and a later load shows in
+// the count, which leaves the work to the next call.
+void divert_imports(std::span<const Diversion> diversions) {
+  struct Search {
+    std::span<const Diversion> diversions;
+    uint64_t loads = 0;
+  } search{diversions};
+  const auto count = [](dl_phdr_info* object, size_t, void* argument) {
+    return static_cast<Search*>(argument)->loads = object->dlpi_adds, 1;
+  };
+  dl_iterate_phdr(count, &search);
+  if (search.loads == loads_diverted) return;
+  Dl_info ignored{};
+  dladdr(&loads_diverted, &ignored);
+  const auto divert = [](dl_phdr_info* object, size_t, void* argument) {
+    const Search& search = *static_cast<Search*>(argument);
+    if (object->dlpi_adds != search.loads) return 1;
+    return divert_in(*object, search.diversions), 0;
+  };
+  if (dl_iterate_phdr(divert, &search) == 0) loads_diverted = search.loads;
+}
 
 // The loader's lock is held throughout a search, which is made again only when it has loaded more.
 LoadedCode look_at_loaded_code() {

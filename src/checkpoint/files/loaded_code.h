@@ -1,6 +1,8 @@
 // What the loader can tell of the code in this process, by the functions that it imports.
 #pragma once
 
+#include <span>
+
 namespace halyard::checkpoint {
 
 struct LoadedCode {
@@ -12,5 +14,14 @@ struct LoadedCode {
   bool has_cxx_files_over_streams = false;
 };
 LoadedCode look_at_loaded_code();
+
+struct Diversion {
+  const char* name;
+  void* replacement;
+  void** real;                    // where the replacement finds the function
+  const char* library = nullptr;  // if only code that names it calls the same function
+};
+// Has all loaded code but this library call the replacements. It does nothing unless more has been loaded since.
+void divert_imports(std::span<const Diversion> diversions);
 
 }  // namespace halyard::checkpoint

@@ -1,6 +1,7 @@
 #include "checkpoint/files/loop_files.h"
 
 #include "checkpoint/session/own_work.h"
+#include "checkpoint/session/thresholds.h"
 #include "collective/operations.h"
 
 namespace halyard::checkpoint {
@@ -38,7 +39,7 @@ void LoopFiles::compare(Agreement& agreement, const archive::NotesOfParts& saved
   for (const auto& [member, bytes] : saved) {
     std::optional<FileNotes> notes = FileNotes::decode(bytes);
     if (!notes) continue;
-    if (!found_.notes) found_.notes = FileNotes{.is_of_step_call = notes->is_of_step_call};
+    if (!found_.notes) found_.notes = FileNotes{.is_of_step_call = notes->is_of_step_call, .saved_at = notes->saved_at};
     merge_notes(notes->files, found_.notes->files);
     found_.notes->doubts.merge(notes->doubts);
   }
@@ -90,10 +91,11 @@ void LoopFiles::on_call(uint64_t step, bool is_step) {
     files_.after_first_step(session_.agent());
     phase_ = Phase::kGoneOn;
   } else if (phase_ == Phase::kBeforeAnyCall) {
-    files_.before_steps(restore_, is_step && is_step_call_);
+    files_.before_steps(session_.identity(), restore_, is_step && is_step_call_);
     phase_ = Phase::kAtFirstStep;
   }
   is_step_call_ = is_step;
+  if (++calls_ % kCallsBetweenLogs == 0) files_.read_log();
   files_.at_each_call(phase_ == Phase::kGoneOn);
 }
 

@@ -39,7 +39,7 @@ class LoopFiles {
   FileSave save_;
   Phase phase_ = Phase::kGoneOn;
   uint64_t first_step_ = 0;
-  uint64_t restore_ = 0;
+  uint64_t restore_ = 0, calls_ = 0;
   bool is_step_call_ = false;  // the latest call, or before any the one that has saved
 };
 

@@ -7,6 +7,8 @@
 #include <cstdlib>
 
 #include "base/digest.h"
+#include "checkpoint/files/children.h"
+#include "checkpoint/files/open_watch.h"
 #include "checkpoint/session/session.h"
 #include "checkpoint/session/thresholds.h"
 #include "halyard/file.h"
@@ -29,6 +31,10 @@ std::string name_of_output(const std::string& path) {
 bool can_go_back(const std::string& path) {
   struct stat facts {};
   return stat(path.c_str(), &facts) != 0 || (S_ISREG(facts.st_mode) && name_of_output(path) != kNameOfStandardOutput);
+}
+
+uint64_t digest_of_facts(const SeenFile& file) {
+  return mix(file.facts.st_ino, file.facts.st_size, nanoseconds_of(file.facts.st_mtim), file.offset);
 }
 
 [[noreturn]] void fail_to(const char* verb, const std::string& what, int error) {
@@ -68,6 +74,7 @@ void OutputFiles::open(Agent& agent, const std::string& path, int descriptor, Fi
     return;
   }
   require_loops_in_one_thread(true);
+  begin_open_log();
   const std::string name = name_of_file(path);
   const uint64_t key = mix(agent.bootstrap().launch().job, world_incarnation.load());
   refusing_for_good(agent, [&] {
@@ -133,7 +140,7 @@ void OutputFiles::take_settings(const Agent& agent) {
 
 // A loop's restore takes back every file, even one that another thread's loop is writing.
 void OutputFiles::require_loops_in_one_thread(bool opens) const {
-  const auto is_apart = [&](const auto& loop) { return loop.second != loops_.begin()->second; };
+  const auto is_apart = [&](const auto& loop) { return loop.second.thread != loops_.begin()->second.thread; };
   if ((opens || declared_.is_any_open()) && std::ranges::any_of(loops_, is_apart))
     fail(HALYARD_INVALID_ARGUMENT,
          "files from halyard_file_open cannot go back with loops that run in several threads at once; have each step "
@@ -170,15 +177,69 @@ void OutputFiles::compare(Agent& agent, Found& found, FunctionRef<void()> check)
     if (added_.contains(name) && !found.notes->doubts.contains(name)) require_length(name, note);
 }
 
+bool OutputFiles::is_undeclared(const std::string& name) const {
+  return !declared_.is_open(name) && !added_.contains(name) && !doubts_.is_ignored(name);
+}
+
+void OutputFiles::take_log() {
+  watch_opens_of_new_code();
+  take_openings([&](const Opening& opening, const std::string& path) {
+    const std::string name = name_of_resolved_file(path);
+    if (opening.how == Opening::How::kReadTooSoon) return doubts_.add(name, FileDoubt::kReadTooSoon);
+    struct stat facts {};
+    facts.st_dev = opening.device, facts.st_ino = opening.inode;
+    if (opening.has_no_old_bytes() && emptied_.size() < kMostFirstOpenings) emptied_.insert(name);
+    if (restores_ != 0 && is_undeclared(name) && !is_no_output(path) && !is_inherited(facts))
+      step_files_.on_opening(name, opening, !loops_.empty(), {watch_.restored_at(), restored_save_at_}, doubts_.all());
+  });
+}
+
+void OutputFiles::begin_watch(const Agent& agent) {
+  const std::lock_guard lock(mutex_);
+  if (!agent.settings().early_set_up) set_up_began_at_ = file_time();
+  if (agent.bootstrap().launch().restarts) error_of([] { begin_open_log(); });  // the first loop tries again
+  watch_opens_of_new_code();
+  joiner_ = getpid();
+  on_stale_read([](const std::string& path, int descriptor) { return of_process().serve_reader(path, descriptor); });
+}
+
+// The thread that has the mutex may be waiting for this one.
+bool OutputFiles::serve_reader(const std::string& path, int descriptor) {
+  if (joiner_ != getpid()) return false;
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  return lock && !error_of([&] { declared_.serve_reader(name_of_resolved_file(path), descriptor); });
+}
+
+void OutputFiles::read_log() {
+  locked([&] { take_log(), emptied_.clear(); });
+}
+
+// What a set-up has written to is spoilt only if the saved steps have written it too. HDF5 writes to a file as it opens
+// it, and what is only added to is judged by its length.
+bool OutputFiles::is_written_anew(const std::string& name, const FileNote& note) const {
+  if (note.is_changed == 0 || note.end.length == 0 || note.is_elsewhere(facts_of_file(name))) return false;
+  return is_emptied_by_set_up(name) || (incarnation_ == first_incarnation_ && !has_stepped_ && note.appends == 0 &&
+                                        !added_.contains(name) && is_written_by_first_set_up(name, set_up_began_at_));
+}
+
+bool OutputFiles::is_emptied_by_set_up(const std::string& name) const {
+  const std::optional<FirstOpening> first = first_opening_of(path_of_file(name));
+  return (incarnation_ == first_incarnation_ && first && first->was_emptied) || emptied_.contains(name);
+}
+
 void OutputFiles::enter_loop(uint64_t loop, bool restores) {
+  end_set_up(), take_log();
+  if (restores_ == 0) first_incarnation_ = incarnation_ = world_incarnation;
+  if (std::exchange(incarnation_, world_incarnation) != incarnation_) step_files_ = {}, restored_save_at_ = 0;
   watch_.enter_loop(restores);
-  loops_[loop] = std::this_thread::get_id();
+  loops_[loop] = {std::this_thread::get_id()};
   require_loops_in_one_thread(false);
   has_failed_ = is_finalized_ = false;
 }
 
 void OutputFiles::leave_loop(uint64_t loop) {
   const std::lock_guard lock(mutex_);
+  if (loops_.contains(loop)) error_of([&] { take_log(); });
   loops_.erase(loop);
 }
 
@@ -189,13 +250,28 @@ uint64_t OutputFiles::restore(uint64_t loop, const Found& found) {
   is_any_staged_ = declared_.is_any_staged();
   has_gone_on_ = false;
   restored_.clear();
+  restored_save_at_ = found.notes ? found.notes->saved_at : 0;
   for (const auto& [name, note] : found.own) {
     if (note.has_digest() || declared_.is_open(name) || doubts_.is_ignored(name)) continue;
-    if (!found.notes || !found.notes->doubts.contains(name)) restored_[name] = note;
-    watch_.begin(name, note, doubts_.all());
+    if (note.is_changed != 0) loops_.at(loop).changed.insert(name);
+    if (note.kind > FileNote::Kind::kOfSteps) {
+      step_files_.begin_whole(name, note,
+                              incarnation_ == first_incarnation_ && note.is_changed != 0 && is_emptied_by_set_up(name));
+      continue;
+    }
+    if (note.kind == FileNote::Kind::kOfSteps) {
+      step_files_.begin(name, note), watch_.end(name);
+    } else {
+      if (!found.notes || !found.notes->doubts.contains(name)) restored_[name] = note;
+      watch_.begin(name, note, doubts_.all()), step_files_.leave_out(name);
+    }
+    if (is_written_anew(name, note))
+      doubts_.add(name, std::cmp_less(facts_of_file(name).st_size, note.end.length) ? FileDoubt::kShorter
+                                                                                    : FileDoubt::kFilledAnew);
   }
   for (const auto& [name, note] : found.own)
     if (note.kind == FileNote::Kind::kUnflushed) doubts_.add(name, FileDoubt::kUnflushed);
+  emptied_.clear();
   return ++restores_;
 }
 
@@ -207,16 +283,26 @@ uint64_t OutputFiles::start_loop(Agent& agent, uint64_t loop) {
   return ++restores_;
 }
 
-void OutputFiles::before_steps(uint64_t restore, bool is_noted_call) {
+void OutputFiles::before_steps(uint64_t loop, uint64_t restore, bool is_noted_call) {
   locked([&] {
     if (is_noted_call && restore == restores_) declared_.reach_noted_call();
-    look(FileWatch::Moment::kBeforeSteps);
+    std::vector<SeenFile> files = look(FileWatch::Moment::kBeforeSteps);
+    if (files.empty() && has_open_output_file()) files = flush_undeclared();
+    Loop& own = loops_[loop];
+    for (const SeenFile& file : files) own.files[file.name] = digest_of_facts(file);
+    own.openings = step_files_.openings(), own.began_at = file_time();
+    for (const std::string& name : std::exchange(emptied_, {}))
+      if (const auto note = restored_.find(name);
+          note != restored_.end() && note->second.is_changed != 0 && note->second.end.length > 0)
+        doubts_.add(name, FileDoubt::kFilledAnew);
   });
 }
 
 void OutputFiles::after_first_step(Agent& agent) {
   locked([&] {
+    has_stepped_ = true;
     if (!std::exchange(has_gone_on_, true)) look(FileWatch::Moment::kAfterAStep);
+    take_log(), emptied_.clear();
     restored_.clear();
     declared_.note_steps();
     announce(&agent);
@@ -230,11 +316,21 @@ void OutputFiles::commit_ripe_stages(bool is_new_step) {
   });
 }
 
-std::vector<SeenFile> OutputFiles::flush_undeclared() {
+std::vector<SeenFile> OutputFiles::flush_undeclared(const Loop* loop) {
   const auto added = added_;  // from which a flush may remove its own
   for (const auto& [name, flush] : added)
     if (flush && added_.contains(name)) note_failed_flush(flush());
-  std::vector<SeenFile> files = see_files(flush_output());
+  const std::vector<Output> outputs = flush_output();
+  for (const Output& output : outputs)
+    if (output.flushed == Flushed::kDoesNotMatter)
+      doubts_.ignore_name(name_of_file(fmt::format("/proc/thread-self/fd/{}", output.descriptor)));
+  std::vector<SeenFile> files = see_files(outputs);
+  for (SeenFile& childs : loop ? see_files_of_children(outputs, loop->began_at) : std::vector<SeenFile>()) {
+    if (const auto own = std::ranges::find(files, childs.name, &SeenFile::name); own != files.end())
+      own->note.kind = childs.note.kind;
+    else if (is_undeclared(childs.name))
+      files.push_back(std::move(childs));
+  }
   std::erase_if(files, [&](const SeenFile& file) { return doubts_.is_ignored(file.name); });
   std::set<std::string> closed;
   for (const auto& each : added_) closed.insert(each.first);
@@ -246,14 +342,32 @@ std::vector<SeenFile> OutputFiles::flush_undeclared() {
   }
   for (const std::string& name : closed)
     if (std::optional<SeenFile> file = see_closed_file(name)) files.push_back(std::move(*file));
+  for (SeenFile& file : loop ? std::span(files) : std::span<SeenFile>()) {
+    const auto first = loop->files.find(file.name);
+    file.note.is_changed =
+        first == loop->files.end() || first->second != digest_of_facts(file) || loop->changed.contains(file.name);
+  }
+  take_log(), step_files_.look(doubts_.all());
   return files;
 }
 
-void OutputFiles::look(FileWatch::Moment moment) {
-  if (watch_.is_empty() && !watch_.has_gone_back()) return;
-  const std::vector<SeenFile> files = flush_undeclared();
+void OutputFiles::add_step_files(const Loop& loop, std::vector<SeenFile>& files) {
+  std::vector<SeenFile> closed = step_files_.see(loop.openings);
+  if (closed.empty()) return;
+  std::set<std::string> open;
+  for (const SeenFile& file : files) open.insert(file.name);
+  for (SeenFile& file : closed) {
+    file.note.is_changed |= loop.changed.contains(file.name);
+    if (!open.contains(file.name) && is_undeclared(file.name)) files.push_back(std::move(file));
+  }
+}
+
+std::vector<SeenFile> OutputFiles::look(FileWatch::Moment moment) {
+  if (watch_.is_empty() && !watch_.has_gone_back()) return take_log(), std::vector<SeenFile>();
+  std::vector<SeenFile> files = flush_undeclared();
   watch_.look_for_unnoted(files, doubts_.all());
   if (!has_gone_on_ || moment != FileWatch::Moment::kBeforeSteps) watch_.look(files, moment, doubts_.all());
+  return files;
 }
 
 std::string OutputFiles::warning_about(std::span<const SeenFile> files) {
@@ -276,13 +390,14 @@ std::string OutputFiles::warning_about(std::span<const SeenFile> files) {
 }
 
 FileSave OutputFiles::begin_save(Agent& agent, uint64_t loop, bool is_step_call) {
-  FileSave save{.notes = {.is_of_step_call = is_step_call}};
+  FileSave save{.notes = {.is_of_step_call = is_step_call, .saved_at = file_time()}};
   locked([&] {
-    save.others = flush_undeclared();
-    for (const SeenFile& file : save.others)
-      if (!file.is_only_synced) save.notes.files[file.name] = file.note;
+    save.others = flush_undeclared(&loops_[loop]);
     if (has_gone_on_) watch_.look_for_unnoted(save.others, doubts_.all());
     if (has_gone_on_) watch_.look(save.others, FileWatch::Moment::kLast, doubts_.all());
+    add_step_files(loops_[loop], save.others), emptied_.clear();
+    for (const SeenFile& file : save.others)
+      if (!file.is_only_synced) save.notes.files[file.name] = file.note;
     watch_.put_notes_back(save.notes.files);
     declared_.save(loop, save);
     if (has_gone_on_) announce(&agent);
@@ -296,9 +411,9 @@ FileSave OutputFiles::begin_save(Agent& agent, uint64_t loop, bool is_step_call)
 
 void OutputFiles::finish_loop(Agent& agent) {
   locked([&] {
-    has_gone_on_ = true;
+    has_gone_on_ = has_stepped_ = true;
     restored_.clear();
-    look(FileWatch::Moment::kLast);
+    look(FileWatch::Moment::kLast), emptied_.clear();
     declared_.finish_loop();
     announce(&agent);
   });
@@ -309,6 +424,8 @@ void OutputFiles::finalize(Agent& agent) {
   if (is_incarnation_over(agent)) return note_failure();
   doubts_.repeat();
   if (has_gone_on_ && !watch_.is_empty()) watch_.look(flush_undeclared(), FileWatch::Moment::kLast, doubts_.all());
+  take_log();
+  if (has_gone_on_) step_files_.finish(doubts_.all());
   has_gone_on_ = is_finalized_ = true;
   const std::optional<Error> error = error_of([&] { declared_.finalize(); });
   announce(&agent);

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "checkpoint/files/declared_files.h"
+#include "checkpoint/files/step_files.h"
 
 namespace halyard::checkpoint {
 
@@ -24,6 +25,9 @@ class OutputFiles {
   void add(Agent& agent, const std::string& path, std::function<int()> flush);
   void remove(const std::string& path);
   void ignore(const std::string& pattern);
+  // From now on a reader of a declared file gets what has been written to it, or the file is in doubt.
+  // In a job with restarts new children are watched from now on too, and otherwise from the first loop.
+  void begin_watch(const Agent& agent);
 
   // What one restore has found.
   struct Found {
@@ -39,11 +43,13 @@ class OutputFiles {
   uint64_t restore(uint64_t loop, const Found& found);
   uint64_t start_loop(Agent& agent, uint64_t loop);
   // At a loop's first call, if that is for the step which it has restored.
-  void before_steps(uint64_t restore, bool is_noted_call);
+  void before_steps(uint64_t loop, uint64_t restore, bool is_noted_call);
   void after_first_step(Agent& agent);
   void at_each_call(bool is_new_step) {
     if (is_any_staged_.load(std::memory_order_relaxed)) commit_ripe_stages(is_new_step);  // the mutex orders the rest
   }
+  // Now and then, so that the log of opened files stays short.
+  void read_log();
   FileSave begin_save(Agent& agent, uint64_t loop, bool is_step_call);
   void finish_loop(Agent& agent);
   void leave_loop(uint64_t loop);
@@ -54,6 +60,16 @@ class OutputFiles {
  private:
   OutputFiles() = default;
 
+  // One that is running.
+  struct Loop {
+    std::thread::id thread;
+    // At its first call: a digest of each open file's facts, StepFiles::openings, and the time.
+    std::map<std::string, uint64_t> files{};
+    uint64_t openings = 0;
+    int64_t began_at = 0;
+    std::set<std::string> changed{};  // by the steps that it has restored
+  };
+
   // Runs `work` under the mutex. A disk's error fails the next save.
   void locked(FunctionRef<void()> work);
   void enter_loop(uint64_t loop, bool restores);
@@ -62,8 +78,15 @@ class OutputFiles {
   void note_own_disk(Agent& agent, const std::string& name);
   void require_length(const std::string& name, const FileNote& note) const;
   void commit_ripe_stages(bool is_new_step);
-  std::vector<SeenFile> flush_undeclared();
-  void look(FileWatch::Moment moment);
+  bool serve_reader(const std::string& path, int descriptor);
+  void take_log();
+  bool is_undeclared(const std::string& name) const;
+  bool is_emptied_by_set_up(const std::string& name) const;
+  bool is_written_anew(const std::string& name, const FileNote& note) const;
+  // With a loop, it adds the files of children, and says in each note whether that loop has changed the file.
+  std::vector<SeenFile> flush_undeclared(const Loop* loop = nullptr);
+  void add_step_files(const Loop& loop, std::vector<SeenFile>& files);
+  std::vector<SeenFile> look(FileWatch::Moment moment);
   std::string warning_about(std::span<const SeenFile> files);
   void announce(Agent* agent);
   void watch_exit();
@@ -74,10 +97,16 @@ class OutputFiles {
   Doubts doubts_;
   DeclaredFiles declared_{doubts_};
   FileWatch watch_;
+  StepFiles step_files_;
+  std::set<std::string> emptied_;  // since the latest call that is known to have been among steps
+  int64_t restored_save_at_ = 0;
+  int64_t set_up_began_at_ = INT64_MAX;               // if the former ranks had ended by then
+  uint32_t first_incarnation_ = 0, incarnation_ = 0;  // of any loop, and of the latest
+  bool has_stepped_ = false;
   std::map<std::string, std::function<int()>> added_;
   std::map<int, std::string> streams_;        // opened, but no regular files, and so only added
   std::map<std::string, FileNote> restored_;  // until the steps have gone on
-  std::map<uint64_t, std::thread::id> loops_;
+  std::map<uint64_t, Loop> loops_;
   std::set<std::string> warned_of_;
   uint64_t restores_ = 0;
   std::atomic<bool> is_any_staged_ = false;
@@ -86,6 +115,7 @@ class OutputFiles {
   bool has_told_of_own_disk_ = false;
   bool is_finalized_ = false, is_exiting_well_ = false;
   pid_t exit_watcher_ = 0;
+  std::atomic<pid_t> joiner_ = 0;
 };
 
 }  // namespace halyard::checkpoint

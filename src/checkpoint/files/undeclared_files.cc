@@ -6,10 +6,12 @@
 #include <array>
 #include <climits>
 #include <cstdlib>
+#include <thread>
 
 #include "base/error.h"
 #include "base/handles.h"
 #include "checkpoint/files/descriptor_facts.h"
+#include "checkpoint/files/open_watch.h"
 #include "checkpoint/session/thresholds.h"
 
 namespace halyard::checkpoint {
@@ -23,19 +25,7 @@ std::string path_behind(const Fd& folder, int descriptor) {
   return {path.data(), static_cast<size_t>(std::max<ssize_t>(bytes, 0))};
 }
 
-// The kernel's files, shared memory, and the folders that MPI's launcher has made for it.
-bool is_no_output(const std::string& path, const Output& output) {
-  if (path.starts_with("/proc/") || path.starts_with("/sys/")) return true;
-  if (output.flushed != Flushed::kUnknown) return false;
-  if (path.starts_with("/dev/shm/") && path.find('/', 9) == path.npos) return true;
-  if (path.starts_with("/dev/hugepages/") || path.find("/.halyard-") != path.npos) return true;  // see NewFile
-  constexpr std::array kFoldersOfMpi{"OMPI_FILE_LOCATION", "OMPI_MCA_orte_top_session_dir", "PMIX_DSTORE_21_BASE_PATH",
-                                     "PMIX_DSTORE_ESH_BASE_PATH", "HALYARD_REHEARSAL"};
-  return std::ranges::any_of(kFoldersOfMpi, [&](const char* variable) {
-    const char* const folder = std::getenv(variable);
-    return folder && *folder && path.starts_with(std::string(folder) + '/');
-  });
-}
+bool is_the_kernels(const std::string& path) { return path.starts_with("/proc/") || path.starts_with("/sys/"); }
 
 // A pipe is like the standard output, whose lines may come twice. So only one that was not flushed matters.
 std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::map<dev_t, uint64_t>& machines) {
@@ -51,7 +41,7 @@ std::optional<SeenFile> see_file(const Output& output, const Fd& folder, std::ma
     if (output.is_pipe_to_a_child) file.name = kNameOfPipesToChildren;
     return file.is_only_synced && !output.is_file() ? std::nullopt : std::optional(file);
   }
-  if (is_no_output(path, output)) return std::nullopt;
+  if (output.flushed == Flushed::kUnknown ? is_no_output(path) : is_the_kernels(path)) return std::nullopt;
   // A restore finds the file by its name, so the facts must come by that too. The descriptor proves nothing: between
   // any two calls, another thread may give its number to another file, and back.
   if (stat(path.c_str(), &file.facts) != 0 || file.facts.st_dev != output.facts.st_dev ||
@@ -82,6 +72,12 @@ timespec time_that_dates_files() {
 
 [[gnu::constructor]] void note_start_of_process() { start_of_process = time_that_dates_files(); }
 
+// It goes in ticks, so this waits for one.
+int64_t next_file_time() {
+  for (const int64_t before = file_time(); file_time() == before;) std::this_thread::sleep_for(kFileTickCheckPeriod);
+  return file_time();
+}
+
 // Some file systems do not say.
 bool may_be_older_than(timespec time, const std::string& name) {
   struct statx facts {};
@@ -91,21 +87,28 @@ bool may_be_older_than(timespec time, const std::string& name) {
              std::pair<int64_t, int64_t>(time.tv_sec, time.tv_nsec);
 }
 
-// As much of that as there is.
-Bytes sample_of(const std::string& name, uint64_t offset, size_t bytes) {
-  if (bytes == 0) return {};
-  const Fd file(open(path_of_file(name).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  Bytes sample(bytes);
-  sample.resize(file ? std::max<ssize_t>(pread(file.get(), sample.data(), bytes, static_cast<off_t>(offset)), 0) : 0);
-  return sample;
-}
-
-Bytes sample_before(const std::string& name, uint64_t length) {
-  const size_t bytes = std::min(kFileSampleBytes, length);
-  return sample_of(name, length - bytes, bytes);
-}
-
 }  // namespace
+
+bool is_no_output(const std::string& path) {
+  if (is_the_kernels(path) || (path.starts_with("/dev/shm/") && path.find('/', 9) == path.npos)) return true;
+  if (path.starts_with("/dev/hugepages/") || path.find("/.halyard-") != path.npos) return true;  // see NewFile
+  constexpr std::array kFoldersOfMpi{"OMPI_FILE_LOCATION", "OMPI_MCA_orte_top_session_dir", "PMIX_DSTORE_21_BASE_PATH",
+                                     "PMIX_DSTORE_ESH_BASE_PATH", "HALYARD_REHEARSAL"};
+  return std::ranges::any_of(kFoldersOfMpi, [&](const char* variable) {
+    const char* const folder = std::getenv(variable);
+    return folder && *folder && path.starts_with(std::string(folder) + '/');
+  });
+}
+
+int64_t file_time() { return nanoseconds_of(time_that_dates_files()); }
+
+// Another host's clock may date the file, so ours is asked only about this host's disks.
+bool is_written_by_first_set_up(const std::string& name, int64_t began_at) {
+  const struct stat facts = facts_of_file(name);
+  const std::optional<FirstOpening> first = first_opening_of(path_of_file(name));
+  return (first && first->written_at != nanoseconds_of(facts.st_mtim)) ||
+         (nanoseconds_of(facts.st_mtim) > began_at && local_machine_of(name) != 0);
+}
 
 std::vector<SeenFile> see_files(std::span<const Output> outputs) {
   std::vector<SeenFile> files;
@@ -153,6 +156,7 @@ void FileWatch::begin(const std::string& name, const FileNote& note, FileDoubts&
   file.has_tail = file.found_length > note.end.length;
   file.appends = note.appends != 0;
   if (file.has_tail || file.appends) file.last_saved = sample_before(name, note.end.length);
+  if (note.is_changed != 0 && note.is_at_end == 0) file.written = WrittenWord::of(name, note.end.length);
   file.first_of_tail =
       sample_of(name, note.end.length, std::min(kFileSampleBytes, file.found_length - note.end.length));
   watched_.emplace(name, std::move(file));
@@ -167,6 +171,7 @@ std::optional<FileDoubt> FileWatch::judge(const std::string& name, Watched& file
   file.has_tail &= length >= file.found_length;
   file.appends |= open && (open->note.appends != 0 || (moment == Moment::kBeforeSteps && open->offset == length));
   if (moment == Moment::kBeforeSteps) {
+    if (file.written && file.written->is_filled_again(name, saved)) return FileDoubt::kFilledAnew;
     if (open) file.first_offset = open->offset;
     return std::nullopt;
   }
@@ -200,16 +205,30 @@ void FileWatch::look(std::span<const SeenFile> open_files, Moment moment, FileDo
 // A process that rejoins goes back over its own output too.
 void FileWatch::enter_loop(bool restores) {
   const uint32_t incarnation = world_incarnation;
-  if (incarnation_ && incarnation_ != incarnation) known_.clear(), went_back_at_ = time_that_dates_files();
+  if (incarnation_ && incarnation_ != incarnation)
+    known_.clear(), went_back_at_ = time_that_dates_files(), restored_at_ = 0;
   incarnation_ = incarnation;
   if (!went_back_at_ && (restores || incarnation > 0)) went_back_at_ = start_of_process;
+  if (went_back_at_ && restored_at_ == 0) restored_at_ = next_file_time();
 }
 
+// A Fortran unit has no flag to show that it appends, but its runtime cuts a file that it writes from the start.
 void FileWatch::look_for_unnoted(std::span<const SeenFile> open_files, FileDoubts& doubts) {
-  for (const SeenFile& file : open_files)
-    if (file.has_append_flag && known_.insert(file.name).second && went_back_at_ && file.facts.st_size > 0 &&
-        may_be_older_than(*went_back_at_, file.name))
-      doubts.emplace(file.name, FileDoubt::kAppendedUnnoted);
+  for (const SeenFile& file : open_files) {
+    if (file.has_append_flag) {
+      if (known_.insert(file.name).second && went_back_at_ && file.facts.st_size > 0 &&
+          may_be_older_than(*went_back_at_, file.name))
+        doubts.emplace(file.name, FileDoubt::kAppendedUnnoted);
+    } else if (went_back_at_ && !file.is_only_synced && !known_.contains(file.name)) {
+      const std::optional<FirstOpening> first = first_opening_of(path_of_file(file.name));
+      if (!first || first->was_emptied || first->was_cut || first->written_at >= restored_at_ ||
+          file.note.end.length <= first->length)
+        continue;
+      known_.insert(file.name);
+      if (file.note.appends != 0 || repeats_its_end(file.name, first->length))
+        doubts.emplace(file.name, FileDoubt::kAppendedUnnoted);
+    }
+  }
 }
 
 void FileWatch::put_notes_back(std::map<std::string, FileNote>& notes) const {

@@ -8,6 +8,7 @@
 
 #include "checkpoint/files/file_notes.h"
 #include "checkpoint/files/flush.h"
+#include "checkpoint/files/samples.h"
 
 namespace halyard::checkpoint {
 
@@ -24,6 +25,13 @@ struct SeenFile {
 // One for each file, however often it is open.
 std::vector<SeenFile> see_files(std::span<const Output> outputs);
 std::optional<SeenFile> see_closed_file(const std::string& name);
+// The kernel's files, shared memory, and the folders that MPI's launcher has made for it.
+bool is_no_output(const std::string& path);
+
+// In nanoseconds, by the clock that dates files.
+int64_t file_time();
+// For a process that has run no step yet.
+bool is_written_by_first_set_up(const std::string& name, int64_t began_at);
 
 // The program may still put a file right after a restore, and an inner loop may go further. So a file is watched until
 // the steps have gone on.
@@ -31,10 +39,12 @@ class FileWatch {
  public:
   bool is_empty() const { return watched_.empty(); }
   bool has_gone_back() const { return went_back_at_.has_value(); }
+  // As file_time, or 0. What the former ranks have written is older, and what the repeated steps write is not.
+  int64_t restored_at() const { return restored_at_; }
   void enter_loop(bool restores);
   // A restore has gone back to `note`.
   void begin(const std::string& name, const FileNote& note, FileDoubts& doubts);
-  void end(const std::string& name) { watched_.erase(name); }
+  void end(const std::string& name) { watched_.erase(name), known_.insert(name); }
 
   enum class Moment : uint8_t { kBeforeSteps, kAfterAStep, kLast };
   void look(std::span<const SeenFile> open_files, Moment moment, FileDoubts& doubts);
@@ -52,6 +62,7 @@ class FileWatch {
     bool appends = false;
     std::optional<uint64_t> first_offset{};
     Bytes last_saved{}, first_of_tail{};  // samples
+    std::optional<WrittenWord> written{};
   };
   static std::optional<FileDoubt> judge(const std::string& name, Watched& file, const SeenFile* open, Moment moment);
 
@@ -59,6 +70,7 @@ class FileWatch {
   std::set<std::string> known_;  // from a note, or from an earlier look
   std::optional<uint32_t> incarnation_;
   std::optional<timespec> went_back_at_;
+  int64_t restored_at_ = 0;
 };
 
 }  // namespace halyard::checkpoint

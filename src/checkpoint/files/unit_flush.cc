@@ -10,6 +10,7 @@
 #include "base/program_threads.h"
 #include "base/threads.h"
 #include "checkpoint/files/gfortran_units.h"
+#include "checkpoint/files/watched_units.h"
 #include "checkpoint/session/session.h"
 #include "checkpoint/session/thresholds.h"
 
@@ -76,8 +77,9 @@ void flush_in_turn(UnitRound& round) {
       unit.flushed = found->second, ++round.finished;
       continue;
     }
-    int result = module ? module(unit.descriptor, round.is_only_thread) : 0;
-    if (result == 0 || (result > 0 && unit.is_open_twice) || unit.descriptor == STDOUT_FILENO) {
+    const int watched = runtimes.flush_watched(unit.descriptor);
+    int result = watched == 0 && module ? module(unit.descriptor, round.is_only_thread) : watched;
+    if (result == 0 || (result > 0 && watched == 0 && unit.is_open_twice) || unit.descriptor == STDOUT_FILENO) {
       note_failed_flush(std::max(-result, 0));
       result = runtimes.flush(unit.descriptor, unit.is_open_twice, round.is_only_thread);
     }
@@ -122,7 +124,9 @@ void flush_units(std::span<Output> outputs) {
   const bool has_files =
       std::ranges::any_of(wanted, [](const Output* each) { return each->descriptor > STDERR_FILENO; });
   const bool is_alone = has_files && is_only_thread();
-  bool tries_numbers = wanted.size() > kMostUnitsFoundByFile && !is_still_held(kAllNumbers);
+  const size_t unwatched =
+      std::ranges::count_if(wanted, [](const Output* each) { return !is_watched_unit(each->descriptor); });
+  bool tries_numbers = unwatched > kMostUnitsFoundByFile && !is_still_held(kAllNumbers);
   for (std::span rest(wanted); !rest.empty();) {
     const auto round = std::make_shared<UnitRound>();
     for (const Output* output : rest) round->units.push_back(*output);

@@ -65,8 +65,21 @@ constexpr uint64_t kMostStagedBytes = 16 * kMiB;
 constexpr uint64_t kLongestKeptTail = 64 * kMiB;
 // Each loop that is under way asks again and again for the digests at two lengths.
 constexpr size_t kMostKnownDigests = 16;
+// The program gets a copy in memory, if it reads a declared file that has an earlier run's bytes.
+constexpr uint64_t kLongestCopyForAReader = 256 * kMiB;
 // So much of an undeclared file is compared on each side of the noted length.
 constexpr uint64_t kFileSampleBytes = 256;
+// And so much is searched for output that is there twice, or for a filling.
+constexpr uint64_t kSearchedFileBytes = 1 * kMiB;
+// The table of the files that a process has opened, and how far a search in it goes.
+constexpr size_t kMostFirstOpenings = 16384;
+constexpr size_t kMostTriedSlots = 64;
+// Of the files that steps open and close, a save notes at least so many of the latest, and at most twice that.
+constexpr size_t kMostStepFiles = 1024;
+constexpr size_t kMostNotedWholeFiles = 16;
+// Between saves, the log of opened files is emptied once in so many calls.
+constexpr uint64_t kCallsBetweenLogs = 1024;
+constexpr Duration kFileTickCheckPeriod = 500us;
 // Two changes of a file that are closer than this may get the same time.
 constexpr std::chrono::seconds kCoarsestFileTime = 3s;
 // By one rank's message.

@@ -1,0 +1,205 @@
+#include "checkpoint/files/open_watch.h"
+
+#include <alloca.h>
+#include <dlfcn.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+
+#include <atomic>
+#include <filesystem>
+
+#include "base/digest.h"
+#include "base/handles.h"
+#include "checkpoint/files/loaded_code.h"
+#include "checkpoint/files/watched_units.h"
+#include "checkpoint/session/thresholds.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+// A table with no lock. Whoever sets a slot's key fills it in.
+struct OpeningSlot {
+  std::atomic<uint64_t> key;
+  std::atomic<bool> is_filled;  // releases `first`
+  std::atomic<bool> was_emptied, was_cut;
+  Opening first;
+};
+constinit std::array<OpeningSlot, kMostFirstOpenings> first_openings{};
+
+// A child's environment needs these, to load the library that tells of its files.
+struct ForChildren {
+  OpenLog log;
+  std::string library, log_variable;
+};
+constinit std::atomic<const ForChildren*> for_children = nullptr;  // releases what it points to, which is never freed
+constinit std::atomic<bool> is_watching = false, is_past_set_up = false;
+constinit std::atomic<StaleReadHandler*> stale_read_handler = nullptr;
+
+OpeningSlot* slot_of(std::string_view path, const Opening* first) {
+  const uint64_t key = digest(std::as_bytes(std::span(path))) | 1;
+  for (size_t tries = 0; tries < kMostTriedSlots; ++tries) {
+    OpeningSlot& slot = first_openings[(key / 2 + tries) % first_openings.size()];
+    uint64_t found = slot.key;
+    if (found == 0 && !first) break;
+    if (found == 0 && slot.key.compare_exchange_strong(found, key)) slot.first = *first, slot.is_filled = true;
+    if (found == 0 || found == key) return &slot;
+  }
+  return nullptr;
+}
+
+void seen(int descriptor, Opening::How how) {
+  using enum Opening::How;
+  if (OpeningAndPath entry; entry.look_at(descriptor, how)) {
+    const ForChildren* const logging = for_children;
+    Opening& opening = entry.opening;
+    if (StaleReadHandler* const handle = stale_read_handler; handle && is_reader_of_stale_file(descriptor, how)) {
+      opening.how = kReadTooSoon;
+      if (!handle({entry.path, opening.path_bytes}, descriptor) && logging) logging->log.add(entry);
+      return;
+    }
+    if (logging && how != kRead && (is_past_set_up || std::cmp_not_equal(getpid(), logging->log.rank_process)))
+      logging->log.add(entry);
+    // Fortran opens its input for writing too.
+    const bool may_be_read = how == kRead || (how == kWritable && opening.length > 0);
+    OpeningSlot* const slot =
+        may_be_read || !is_past_set_up ? slot_of({entry.path, opening.path_bytes}, &opening) : nullptr;
+    if (slot && opening.has_no_old_bytes()) slot->was_emptied = true;
+    if (slot && how == kCut) slot->was_cut = true;
+  }
+}
+
+// Runs `use` on the environment with what a child needs. It is built on the stack, since this may be a child of vfork.
+// The address sanitizer would refuse to run after a preloaded library.
+int with_childs_environment(char* const* given, FunctionRef<int(char* const*)> use) {
+  const ForChildren* const needs = for_children;
+  if (!needs || needs->library.empty()) return use(given);
+  size_t count = 0;
+  while (given && given[count]) ++count;
+  const std::array<std::pair<const char*, const char*>, 2> additions{
+      {{"LD_PRELOAD=", needs->library.c_str()}, {"ASAN_OPTIONS=", "verify_asan_link_order=0"}}};
+  auto** const all = static_cast<char**>(alloca((count + additions.size() + 2) * sizeof(char*)));
+  char** end = std::copy_if(given, given + count, all,
+                            [](std::string_view each) { return !each.starts_with(OpenLog::kVariable); });
+  *end++ = const_cast<char*>(needs->log_variable.c_str());
+  for (const auto& [name, item] : additions) {
+    char** const place =
+        std::find_if(all, end, [name = name](std::string_view each) { return each.starts_with(name); });
+    const char* const old = place == end ? name : *place;
+    if (std::strstr(old, item)) continue;
+    *place = static_cast<char*>(alloca(std::strlen(old) + std::strlen(item) + 2));
+    stpcpy(stpcpy(stpcpy(*place, old), place == end ? "" : ":"), item);
+    end += place == end;
+  }
+  *end = nullptr;
+  return use(all);
+}
+
+// NOLINTBEGIN(bugprone-macro-parentheses)
+#define DEFINE_CALL(Result, name, parameters, expression) \
+  Result(*real_##name) parameters = nullptr;              \
+  Result watched_##name parameters {                      \
+    const auto real = real_##name;                        \
+    return expression;                                    \
+  }
+#define LIST_CALL(Result, name, ...) \
+  Diversion{#name, reinterpret_cast<void*>(watched_##name), reinterpret_cast<void**>(&real_##name)},
+// NOLINTEND(bugprone-macro-parentheses)
+HALYARD_OPEN_CALLS(DEFINE_CALL)
+
+// Python starts its children with this, and with an environment of its own making.
+int (*real_execve)(const char*, char* const*, char* const*) = nullptr;
+int watched_execve(const char* path, char* const* arguments, char* const* given) {
+  return with_childs_environment(given, [&](char* const* all) { return real_execve(path, arguments, all); });
+}
+
+auto diversions() {
+  const auto of_fortran = [](const char* name, void (*replacement)(void*), void (**real)(void*)) {
+    return Diversion{name, reinterpret_cast<void*>(replacement), reinterpret_cast<void**>(real), "libgfortran.so.5"};
+  };
+  return std::array{of_fortran("_gfortran_st_open", open_watched_unit, &real_open_unit),
+                    of_fortran("_gfortran_st_close", close_watched_unit, &real_close_unit),
+                    HALYARD_OPEN_CALLS(LIST_CALL) LIST_CALL(int, execve, )};
+}
+#undef DEFINE_CALL
+#undef LIST_CALL
+
+// It lies beside this library. The loader's list cannot have a path with a space or a colon.
+std::string library_for_children() {
+  Dl_info own{};
+  if (dladdr(&is_watching, &own) == 0) return "";
+  std::error_code error;
+  const std::string path = std::filesystem::canonical(own.dli_fname, error).parent_path() / "libhalyard-watch.so";
+  if (access(path.c_str(), R_OK) == 0 && path.find_first_of(" :") == path.npos) return path;
+  std::fprintf(stderr, "halyard: warning: cannot preload '%s', so what short-lived children write is not checked\n",
+               path.c_str());
+  return "";
+}
+
+// Unlike setenv, it frees nothing that another thread may be reading.
+int replace_environment(char* const* all) {
+  size_t count = 0;
+  while (all[count]) ++count;
+  static std::atomic<char**> kept;  // for a leak checker, should setenv replace it
+  char** const copy = kept = new char* [count + 1] {};
+  std::transform(all, all + count, copy, strdup);
+  environ = copy;
+  return 0;
+}
+
+}  // namespace
+
+void watch_opens() {
+  for (const Diversion& each : diversions()) *each.real = dlsym(RTLD_DEFAULT, each.name);
+  dlerror();  // the program must not find ours
+  divert_imports(diversions());
+  is_watching = true;
+}
+
+void watch_opens_of_new_code() {
+  if (is_watching) divert_imports(diversions());
+}
+
+std::optional<FirstOpening> first_opening_of(const std::string& path) {
+  const OpeningSlot* const slot = slot_of(path, nullptr);
+  if (!slot || !slot->is_filled) return std::nullopt;
+  return FirstOpening{slot->first, slot->was_emptied, slot->was_cut};
+}
+
+void on_stale_read(StaleReadHandler* handler) { stale_read_handler = handler; }
+
+void end_set_up() { begin_open_log(), is_past_set_up = true; }
+
+void begin_open_log() {
+  if (!is_watching || for_children) return;
+  Fd log = Fd::checked(memfd_create("halyard-opens", MFD_CLOEXEC), "make a log of the opened files");
+  struct stat facts {};
+  fstat(log.get(), &facts), fcntl(log.get(), F_SETFL, O_APPEND);
+  for_children = new ForChildren{{static_cast<unsigned>(getpid()), log.get(), facts.st_ino},
+                                 library_for_children(),
+                                 fmt::format("{}={} {} {}", OpenLog::kVariable, getpid(), log.get(), facts.st_ino)};
+  log.release();
+  if (!for_children.load()->library.empty())
+    with_childs_environment(environ, [](char* const* all) { return replace_environment(all); });
+}
+
+void take_openings(FunctionRef<void(const Opening&, const std::string& path)> visit) {
+  static off_t taken = 0;
+  const ForChildren* const logging = for_children;
+  struct stat facts {};
+  if (!logging || fstat(logging->log.descriptor, &facts) != 0 || facts.st_ino != logging->log.inode) return;
+  if (facts.st_size <= taken) return;
+  std::string bytes(facts.st_size - taken, 0);
+  bytes.resize(std::max<ssize_t>(pread(logging->log.descriptor, bytes.data(), bytes.size(), taken), 0));
+  for (std::string_view rest = bytes; rest.size() >= sizeof(Opening);) {
+    Opening opening;
+    std::memcpy(&opening, rest.data(), sizeof opening);
+    const size_t size = sizeof opening + opening.path_bytes;
+    if (rest.size() < size) break;  // it is being written
+    taken += static_cast<off_t>(size);
+    visit(opening, std::string(rest.substr(sizeof opening, opening.path_bytes)));
+    rest.remove_prefix(size);
+  }
+  fallocate(logging->log.descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, taken);
+}
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,36 @@
+// Which files the program and its children open. The loaded code's imports of those calls are led through the library,
+// and children get a preloaded one. journal/files-that-no-save-sees.md has the reasons.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/function_ref.h"
+#include "checkpoint/files/open_calls.h"
+
+namespace halyard::checkpoint {
+
+// Once, as the library is loaded.
+void watch_opens();
+// For the code that has been loaded since. It costs little if there is none.
+void watch_opens_of_new_code();
+
+// Of a file that this process has read at any time, or has opened for writing before `end_set_up`. `path` has no
+// links. There is room for some thousands.
+struct FirstOpening : Opening {
+  bool was_emptied = false, was_cut = false;  // then or later
+};
+std::optional<FirstOpening> first_opening_of(const std::string& path);
+
+// It returns false to have the read logged instead. See kByteOfStaleFile.
+using StaleReadHandler = bool(const std::string& path, int descriptor);
+void on_stale_read(StaleReadHandler* handler);
+
+// One thread at a time calls the rest. From the first on, new children log their openings for writing. From the second
+// on, this process does so too.
+void begin_open_log();
+void end_set_up();
+// Each that has been logged since the last call, in order.
+void take_openings(FunctionRef<void(const Opening&, const std::string& path)> visit);
+
+}  // namespace halyard::checkpoint

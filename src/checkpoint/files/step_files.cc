@@ -1,0 +1,170 @@
+#include "checkpoint/files/step_files.h"
+
+#include <algorithm>
+
+#include "checkpoint/files/open_watch.h"
+#include "checkpoint/files/samples.h"
+#include "checkpoint/session/thresholds.h"
+
+namespace halyard::checkpoint {
+
+using How = Opening::How;
+
+void StepFiles::begin(const std::string& name, const FileNote& note) {
+  files_[name] = {.found = Found{static_cast<uint64_t>(facts_of_file(name).st_size), note},
+                  .number = openings_,
+                  .is_carried = true,
+                  .appends = note.appends != 0};
+}
+
+void StepFiles::begin_whole(const std::string& name, const FileNote& note, bool is_lost) {
+  File& file = files_.try_emplace(name, File{.number = openings_}).first->second;
+  file.is_whole = true;
+  file.is_lost = is_lost || note.kind == FileNote::Kind::kLost;
+}
+
+// Fortran appends with no flag. But a file that is written in place does not grow at the first repeated write, and
+// Fortran cuts one that it writes anew.
+void StepFiles::judge(const std::string& name, File& file, uint64_t length, int64_t written_at, FileDoubts& doubts) {
+  if (!file.found || !file.found->opening) return;
+  const Found& found = *file.found;
+  const Opening& opening = *file.found->opening;
+  if (length == opening.length && written_at == opening.written_at) return;
+  const ByteView end = std::as_bytes(std::span(opening.end, opening.end_bytes));
+  const bool has_grown =
+      length > opening.length && std::ranges::equal(sample_of(name, opening.length - end.size(), end.size()), end);
+  if (const std::optional<FileNote>& note = found.note) {
+    if (opening.length < note->end.length)
+      doubts.emplace(name, note->is_elsewhere(facts_of_file(name)) ? FileDoubt::kElsewhere : FileDoubt::kShorter);
+    else if (found.length > note->end.length && opening.length >= found.length && has_grown)
+      doubts.emplace(name, FileDoubt::kAppended);
+  } else if (has_grown &&
+             (repeats_its_end(name, found.length) ||
+              (!found.is_after_loop && (opening.how == How::kAppending || ends_a_line(name, found.length))))) {
+    doubts.emplace(name, FileDoubt::kAppendedUnnoted);
+  }
+  file.found.reset();
+}
+
+void StepFiles::on_cut(const std::string& name, File& file, const Opening& opening, FileDoubts& doubts) {
+  const std::optional<Found> found = std::exchange(file.found, std::nullopt);
+  if (found && found->note && opening.length >= found->note->end.length) return;  // the program has gone back itself
+  if (found && found->note && found->note->is_changed != 0) doubts.emplace(name, FileDoubt::kShorter);
+  if (file.latest && opening.length > file.latest->length && file.latest->length == 0) return;
+  file.is_rewritten |= file.is_carried;
+  file.is_carried = false;
+}
+
+void StepFiles::on_opening(const std::string& name, const Opening& opening, bool is_in_loop, const GoingBack& back,
+                           FileDoubts& doubts) {
+  const auto [place, is_new] = files_.try_emplace(name);
+  File& file = place->second;
+  file.number = ++openings_;
+  if (opening.how == How::kRemoved) {
+    file.is_whole = file.is_lost = false;
+    if (!file.found || !file.found->note) on_cut(name, file, {}, doubts);
+    return forget_oldest();
+  }
+  const bool is_unjudged = is_new || (file.is_whole && !file.latest && !file.is_made_here);
+  if (opening.how == How::kCut || (opening.has_no_old_bytes() && opening.how != How::kAppending))
+    file.is_whole = file.is_made_here = true, file.is_lost = false;
+  if (opening.how == How::kEmptied || opening.how == How::kCut) {
+    on_cut(name, file, opening, doubts);
+    return forget_oldest();
+  }
+  if (is_unjudged) {  // the set-up may have seen it before
+    const std::optional<FirstOpening> early = first_opening_of(path_of_file(name));
+    const bool is_renewed = early && (early->was_emptied || early->was_cut);
+    const Opening& first = early && early->written_at < back.at ? *early : opening;
+    const bool may_have_tail = is_in_loop || (back.saved_at != 0 && first.written_at >= back.saved_at);
+    if (!is_renewed && first.length > 0 && first.written_at < back.at && may_have_tail)
+      file.found = Found{.length = opening.length, .is_after_loop = !is_in_loop};
+    file.is_carried = early.has_value();
+  }
+  judge(name, file, opening.length, opening.written_at, doubts);
+  if (file.found && !file.found->opening) file.found->opening = opening;
+  // Another rank has emptied it in between.
+  if (file.latest && opening.how == How::kAppending && opening.length <= file.latest->length &&
+      opening.written_at != file.latest->written_at && opening.inode == file.latest->inode && opening.length > 0)
+    file.is_rewritten = true;
+  file.is_carried |= opening.length > 0 || opening.how == How::kAppending;
+  file.appends |= opening.how == How::kAppending;
+  if (!file.first) file.first = opening;
+  file.latest = opening;
+  forget_oldest();
+}
+
+// A file that is forgotten is judged as one that no save has seen.
+void StepFiles::forget_oldest() {
+  if (files_.size() <= 2 * kMostStepFiles) return;
+  const auto weight = [](const File& file) {
+    return std::pair(file.is_carried || file.found || file.is_lost, file.number);
+  };
+  std::vector<std::pair<bool, uint64_t>> weights;
+  for (const auto& [name, file] : files_) weights.push_back(weight(file));
+  const auto least = weights.end() - kMostStepFiles;
+  std::ranges::nth_element(weights, least);
+  std::erase_if(files_, [&](const auto& each) { return weight(each.second) < *least; });
+}
+
+void StepFiles::look(FileDoubts& doubts) {
+  for (auto& [name, file] : files_)
+    if (file.found && file.found->opening) {
+      const struct stat facts = facts_of_file(name);
+      if (facts.st_mode != 0) judge(name, file, facts.st_size, nanoseconds_of(facts.st_mtim), doubts);
+    }
+}
+
+void StepFiles::finish(FileDoubts& doubts) {
+  look(doubts);
+  for (const auto& [name, file] : files_) {
+    if (file.is_lost) doubts.emplace(name, FileDoubt::kCleared);
+    if (!file.found || !file.found->note) continue;
+    const struct stat facts = facts_of_file(name);
+    const FileNote& note = *file.found->note;
+    if (facts.st_mode != 0 && !note.is_elsewhere(facts) && std::cmp_less(facts.st_size, note.end.length))
+      doubts.emplace(name, FileDoubt::kShorter);
+  }
+}
+
+// Fortran also opens for writing what it only reads.
+std::vector<SeenFile> StepFiles::see(uint64_t openings) {
+  std::vector<SeenFile> seen;
+  for (const auto& [name, file] : files_) {
+    if (!file.is_carried || file.is_rewritten) continue;
+    if (file.found && file.found->note) {  // the next restore has the same to judge
+      seen.push_back({.name = name, .note = *file.found->note});
+      continue;
+    }
+    std::optional<SeenFile> now = see_closed_file(name);
+    if (!now || (file.first && file.first->length == now->note.end.length &&
+                 file.first->written_at == nanoseconds_of(now->facts.st_mtim)))
+      continue;
+    now->note.kind = FileNote::Kind::kOfSteps;
+    now->note.appends = file.appends;
+    now->note.is_changed = file.number > openings;
+    seen.push_back(std::move(*now));
+  }
+  see_whole_files(openings, seen);
+  return seen;
+}
+
+// The oldest and the latest that are still there. With no facts, they are not synced.
+void StepFiles::see_whole_files(uint64_t openings, std::vector<SeenFile>& seen) const {
+  std::multimap<uint64_t, const std::string*> whole;
+  for (const auto& [name, file] : files_) {
+    if (!file.is_whole || (file.is_carried && !file.is_rewritten)) continue;
+    if (file.is_lost)
+      seen.push_back({.name = name, .note = {.kind = FileNote::Kind::kLost}});
+    else
+      whole.emplace(file.number, &name);
+  }
+  for (size_t count = 0; count < kMostNotedWholeFiles && !whole.empty(); ++count) {
+    const auto each = whole.extract(count % 2 == 0 ? whole.begin() : std::prev(whole.end()));
+    if (facts_of_file(*each.mapped()).st_size > 0)
+      seen.push_back(
+          {.name = *each.mapped(), .note = {.kind = FileNote::Kind::kWhole, .is_changed = each.key() > openings}});
+  }
+}
+
+}  // namespace halyard::checkpoint

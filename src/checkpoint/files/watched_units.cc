@@ -1,0 +1,84 @@
+#include "checkpoint/files/watched_units.h"
+
+#include <dlfcn.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <set>
+
+namespace halyard::checkpoint {
+namespace {
+
+// How each statement's arguments begin.
+struct UnitStatement {
+  static constexpr uint32_t kOutcome = 3;  // among the flags, and 0 after a success
+  uint32_t flags;
+  int32_t unit;
+};
+
+// It is never destroyed, since an exit handler may save.
+struct WatchedUnits {
+  std::mutex mutex;
+  std::condition_variable released;
+  std::map<int, int32_t> by_descriptor;
+  std::map<int32_t, int> descriptors;
+  std::multiset<int32_t> in_use;
+
+  void forget(int32_t unit) {
+    const auto known = descriptors.extract(unit);
+    const auto entry = known ? by_descriptor.find(known.mapped()) : by_descriptor.end();
+    if (entry != by_descriptor.end() && entry->second == unit) by_descriptor.erase(entry);
+  }
+};
+WatchedUnits& watched_units() {
+  static auto* const units = new WatchedUnits;
+  return *units;
+}
+
+}  // namespace
+
+void (*real_open_unit)(void*) = nullptr, (*real_close_unit)(void*) = nullptr;
+
+void open_watched_unit(void* statement) {
+  real_open_unit(statement);
+  auto [flags, unit] = *static_cast<const UnitStatement*>(statement);
+  if ((flags & UnitStatement::kOutcome) != 0) return;
+  static const auto descriptor_of = reinterpret_cast<int32_t (*)(int32_t*)>(dlsym(RTLD_DEFAULT, "_gfortran_fnum_i4"));
+  const int descriptor = descriptor_of ? descriptor_of(&unit) : -1;
+  WatchedUnits& units = watched_units();
+  const std::lock_guard lock(units.mutex);
+  units.forget(unit);
+  if (descriptor > STDERR_FILENO) units.by_descriptor[descriptor] = unit, units.descriptors[unit] = descriptor;
+}
+
+void close_watched_unit(void* statement) {
+  const int32_t unit = static_cast<const UnitStatement*>(statement)->unit;
+  WatchedUnits& units = watched_units();
+  std::unique_lock lock(units.mutex);
+  units.forget(unit);
+  units.released.wait(lock, [&] { return !units.in_use.contains(unit); });
+  lock.unlock();
+  real_close_unit(statement);
+}
+
+bool is_watched_unit(int descriptor) {
+  const std::lock_guard lock(watched_units().mutex);
+  return watched_units().by_descriptor.contains(descriptor);
+}
+
+void with_watched_unit(int descriptor, FunctionRef<void(int32_t unit)> use) {
+  WatchedUnits& units = watched_units();
+  std::unique_lock lock(units.mutex);
+  const auto found = units.by_descriptor.find(descriptor);
+  if (found == units.by_descriptor.end()) return;
+  const auto held = units.in_use.insert(found->second);
+  lock.unlock();
+  use(*held);
+  lock.lock();
+  units.in_use.erase(held);
+  units.released.notify_all();
+}
+
+}  // namespace halyard::checkpoint
