@@ -29,10 +29,9 @@ if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
   add_dependencies(halyard_fortran runtime_name)
 endif()
 
-# An array's descriptor is the Fortran compiler's own, so its header is too, whichever compiler builds the C.
-find_path(fortran_binding_folder ISO_Fortran_binding.h HINTS ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES}
-          PATH_SUFFIXES include ../include REQUIRED)
-set_source_files_properties(${fortran_helpers} PROPERTIES COMPILE_OPTIONS -idirafter${fortran_binding_folder})
+include(${PROJECT_SOURCE_DIR}/cmake/FortranDescriptors.cmake)
+configure_file(${fortran_binding_folder}/ISO_Fortran_binding.h descriptors/ISO_Fortran_binding.h COPYONLY)
+target_include_directories(halyard_fortran SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/descriptors) # before the C compiler's own
 
 add_executable(heat fortran/heat.f90)
 target_link_libraries(heat PRIVATE halyard_fortran)

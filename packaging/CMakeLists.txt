@@ -61,6 +61,7 @@ install(FILES ${top}/bindings/fortran/heat.f90 DESTINATION ${CMAKE_INSTALL_DOCDI
 # A .mod file serves only the compiler that wrote it, so users of another one need the source.
 install(DIRECTORY ${top}/bindings/fortran DESTINATION ${CMAKE_INSTALL_DATADIR}/halyard PATTERN heat.f90 EXCLUDE)
 install(FILES ${top}/src/api/binding_calls.h DESTINATION ${CMAKE_INSTALL_DATADIR}/halyard/fortran/api)
+install(FILES ${top}/cmake/FortranDescriptors.cmake DESTINATION ${CMAKE_INSTALL_DATADIR}/halyard/fortran)
 install(FILES fortran-source.cmake DESTINATION ${CMAKE_INSTALL_DATADIR}/halyard/fortran RENAME CMakeLists.txt)
 
 # The man pages are made by running the programs, which a cross build cannot do.

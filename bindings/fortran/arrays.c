@@ -62,7 +62,9 @@ int read_layout(const CFI_cdesc_t* array, const size_t* bytes, Layout* layout) {
       layout->stride[layout->dimensions++] = dimension.sm;
     }
   }
-  if (layout->bytes != 0 && !layout->base) return refuse(BAD_ARRAY, "an array is not allocated, or not associated");
+  // flang describes a null pointer as an empty array. gfortran may give an empty array no address.
+  if ((layout->bytes != 0 || !IS_GFORTRAN) && !layout->base)
+    return refuse(BAD_ARRAY, "an array is not allocated, or not associated");
   if (!bytes || *bytes == layout->bytes) return HALYARD_OK;
   return refuse(BAD_ARRAY,
                 "a variable has %zu bytes where the call's count says %zu; count the whole of it, and pass a "

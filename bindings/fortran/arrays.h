@@ -7,6 +7,12 @@
 
 #pragma GCC visibility push(hidden)
 
+#ifdef CFI_type_kind_shift
+enum { IS_GFORTRAN = true };
+#else
+enum { IS_GFORTRAN = false };
+#endif
+
 // A number for a type and kind, never 0, that is the same in every process.
 typedef int64_t TypeCode;
 

@@ -7,6 +7,24 @@
 #include "bytes_calls.h"
 #include "errors.h"
 
+// As contiguous_bytes, where a compiler's own descriptors are the standard's, as flang's are.
+static size_t standard_contiguous_bytes(const void* descriptor) {
+  const CFI_cdesc_t* array = descriptor;
+  size_t bytes = array->elem_len;
+  bool has_gaps = false;
+  for (int axis = 0; axis < array->rank; ++axis) {
+    if (array->dim[axis].extent <= 0) return 0;
+    has_gaps |= array->dim[axis].extent > 1 && array->dim[axis].sm != (CFI_index_t)bytes;
+    bytes *= (size_t)array->dim[axis].extent;
+  }
+  return has_gaps ? SIZE_MAX : bytes;
+}
+
+static bool is_standard_descriptor(const void* descriptor, const CFI_cdesc_t* array) {
+  const CFI_cdesc_t* own = descriptor;
+  return own->elem_len == array->elem_len && own->version == array->version && own->rank == array->rank;
+}
+
 // `followed` is the descriptor of a variable to follow, or NULL. Its first word is the address of the elements.
 static int add(halyard_checkpoint checkpoint, const char* name, const CFI_cdesc_t* data, const size_t* bytes,
                bool is_part, void* const* followed) {
@@ -18,8 +36,12 @@ static int add(halyard_checkpoint checkpoint, const char* name, const CFI_cdesc_
   if (!followed) return halyard_checkpoint_add(checkpoint, name, array.base, array.bytes);
   if (data->rank == 0 || *followed != array.base)
     return refuse(BAD_ARRAY, "'%s' cannot be followed; give a pointer to an array, or an allocatable array", name);
-  return halyard_private_checkpoint_add_pointer(checkpoint, name, followed, array.bytes,
-                                                is_gfortran_descriptor(followed, data) ? contiguous_bytes : NULL);
+  if (IS_GFORTRAN)
+    return halyard_private_checkpoint_add_pointer(checkpoint, name, followed, array.bytes,
+                                                  is_gfortran_descriptor(followed, data) ? contiguous_bytes : NULL);
+  if (!is_standard_descriptor(followed, data))
+    return refuse(BAD_ARRAY, "'%s' cannot be followed with this compiler; add it with halyard_checkpoint_add", name);
+  return halyard_private_checkpoint_add_pointer(checkpoint, name, followed, array.bytes, standard_contiguous_bytes);
 }
 
 void halyard_fortran_checkpoint_add(const halyard_checkpoint* checkpoint, const CFI_cdesc_t* name,

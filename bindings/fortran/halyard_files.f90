@@ -1,6 +1,7 @@
 ! Output files that go back with the checkpoint. See halyard/file.h.
 module halyard_files
   use, intrinsic :: iso_c_binding
+  use halyard_runtime
   use halyard_statuses
   use halyard_units, only: file_name
   implicit none
@@ -78,12 +79,16 @@ contains
       call refuse(HALYARD_INVALID_ARGUMENT, 'give either unit or newunit', stat)
       return
     end if
+    if (.not. IS_GFORTRAN) then
+      call refuse(HALYARD_INVALID_ARGUMENT, 'halyard_file_open needs gfortran; use OPEN and halyard_file_add', stat)
+      return
+    end if
     call open_empty_file(unit, access, form, recl, opened, status, message)
     if (status /= 0) then
       call refuse(HALYARD_INVALID_ARGUMENT, "cannot open '"//trim(file)//"': "//trim(message), stat)
       return
     end if
-    status = c_adopt_unit(trim(file)//c_null_char, fnum(opened), opened)
+    status = c_adopt_unit(trim(file)//c_null_char, descriptor_of(opened), opened)
     if (status /= HALYARD_OK) close (opened)
     if (present(newunit)) newunit = opened
     call report(status, stat)
@@ -127,7 +132,7 @@ contains
     integer, intent(in) :: unit
     integer, intent(out), optional :: stat
     integer :: descriptor, status
-    descriptor = fnum(unit)
+    descriptor = descriptor_of(unit)
     status = c_flush_unit(unit)
     close (unit)  ! which may end a line
     if (status /= 0) then

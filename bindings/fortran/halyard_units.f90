@@ -2,6 +2,7 @@
 module halyard_units
   use, intrinsic :: iso_c_binding
   use, intrinsic :: iso_fortran_env, only: output_unit
+  use halyard_runtime
   implicit none
 
   type :: file_name
@@ -27,6 +28,14 @@ contains
     end if
     write (path, '(a, i0)') '/proc/thread-self/fd/', descriptor
     inquire (file=path, number=unit, asynchronous=asynchronous, access=access, form=form, iostat=status)
+    if (.not. IS_GFORTRAN) then  ! see unit_of; only gfortran has the faults that the rest avoids
+      unit = unit_of(trim(path))
+      if (unit == -1) return
+      inquire (unit, access=access, iostat=status)
+      flush (unit, iostat=status)
+      flushed = merge(merge(SEQUENTIAL, YES, access == 'SEQ'), NO, status == 0)
+      return
+    end if
     if (status /= 0 .or. unit == -1) return
     flushed = merge(SEQUENTIAL, YES, access == 'SEQ')
     ! By now another thread may have closed it, and gfortran crashes on a number that a write to a string has taken since.
@@ -53,8 +62,8 @@ contains
     type(file_name), pointer :: name
     integer :: unit, status
     call c_f_pointer(address, name)
-    inquire (file=name%text, number=unit, iostat=status)
-    if (status == 0 .and. unit /= -1) flush (unit, iostat=status)
+    unit = unit_of(name%text)
+    if (unit /= -1) flush (unit, iostat=status)
   end subroutine
 
   ! A stream counts its position apart from its offset. A text's is set by a read, since a write would begin a line.
@@ -66,6 +75,6 @@ contains
     inquire (unit, access=access, form=form)
     if (access//form == 'STRFOR') read (unit, '()', advance='no', pos=offset + 1, iostat=status)
     if (access//form == 'STRUNF') write (unit, pos=offset + 1, iostat=status)
-    call fseek(unit, offset, 0, status)
+    call seek_descriptor(unit, offset)
   end subroutine
 end module

@@ -3,6 +3,7 @@
 
 #include <errno.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include "api/binding_calls.h"
 
@@ -40,6 +41,13 @@ static int flush_named_unit(void* name) {
   errno = 0;
   halyard_fortran_flush_named_unit(name);
   return error_of_flush();
+}
+
+bool halyard_fortran_is_same_file(const char* one, const char* other) {
+  struct stat first;
+  struct stat second;
+  return stat(one, &first) == 0 && stat(other, &second) == 0 && first.st_dev == second.st_dev &&
+         first.st_ino == second.st_ino;
 }
 
 int halyard_fortran_empty_file(void) { return memfd_create("halyard-stage", MFD_CLOEXEC); }
