@@ -6,4 +6,5 @@ check_cxx_source_compiles("
   int main() { return MADV_POPULATE_WRITE + SYS_epoll_pwait2; }" HALYARD_HAS_RECENT_HEADERS)
 if(NOT HALYARD_HAS_RECENT_HEADERS)
   add_compile_options("$<$<COMPILE_LANGUAGE:CXX>:SHELL:-include ${PROJECT_SOURCE_DIR}/src/base/older_systems.h>")
+  link_libraries("$<BUILD_INTERFACE:-pthread>" "$<BUILD_INTERFACE:rt>" "$<BUILD_INTERFACE:dl>") # parts of libc from 2.34
 endif()

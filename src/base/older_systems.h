@@ -4,6 +4,8 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <malloc.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -41,6 +43,32 @@
 
 #if !__GLIBC_PREREQ(2, 30)
 inline pid_t gettid() noexcept { return static_cast<pid_t>(syscall(SYS_gettid)); }
+
+// Without this call libstdc++ turns a steady deadline into a date, and kNever overflows: the wait spins, with its mutex
+// held. A wait that ends early here is a spurious wake-up.
+#define _GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT 1
+inline int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex, clockid_t clock,
+                                  const timespec* deadline) {
+  constexpr long kSecond = 1'000'000'000;
+  constexpr long kMostSeconds = 3600;
+  timespec present{};
+  timespec date{};
+  clock_gettime(clock, &present);
+  clock_gettime(CLOCK_REALTIME, &date);
+  const long seconds = deadline->tv_sec - present.tv_sec;
+  const long nanoseconds = date.tv_nsec + kSecond + deadline->tv_nsec - present.tv_nsec;
+  date = {date.tv_sec +
+              (seconds < -1             ? -1
+               : seconds > kMostSeconds ? kMostSeconds
+                                        : seconds) -
+              1 + nanoseconds / kSecond,
+          nanoseconds % kSecond};
+  return pthread_cond_timedwait(condition, mutex, &date);
+}
+#endif
+
+#if !__GLIBC_PREREQ(2, 33)
+#define mallinfo2 mallinfo  // for the tests, which stay under its 2 GiB
 #endif
 
 #if !__GLIBC_PREREQ(2, 34)

@@ -15,7 +15,7 @@ target_link_libraries(launch_phases PRIVATE halyard)
 
 add_executable(launch_unheard_leaver programs/unheard_leaver.cc)
 target_include_directories(launch_unheard_leaver PRIVATE ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(launch_unheard_leaver PRIVATE halyard)
+target_link_libraries(launch_unheard_leaver PRIVATE halyard fmt::fmt)
 
 halyard_python_tests(launch one_host_test.py Running Ending CloseSignals Restarting)
 halyard_python_tests(launch meeting_test.py Meeting FirstMoment OnlyRendezvous Relayed)

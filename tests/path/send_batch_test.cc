@@ -19,7 +19,7 @@ namespace halyard {
 namespace {
 
 bool has_io_uring() {
-  io_uring_params parameters{.flags = IORING_SETUP_SUBMIT_ALL};
+  io_uring_params parameters{.flags = 1U << 7};  // IORING_SETUP_SUBMIT_ALL, which old headers lack
   static const long ring = syscall(SYS_io_uring_setup, 1, &parameters);  // closing it would interrupt a test
   return ring >= 0;
 }

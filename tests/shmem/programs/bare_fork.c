@@ -7,6 +7,10 @@
 
 #include "shmem/check.h"
 
+#if !__GLIBC_PREREQ(2, 34)
+#define _Fork fork /* it has no such call */
+#endif
+
 static volatile int inherited = 1;
 
 pid_t fork_in_library(void);
