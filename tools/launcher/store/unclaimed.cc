@@ -3,25 +3,30 @@
 namespace halyard::launcher::store {
 
 void AskedObjects::note(record::WorldId world, Incarnation incarnation, record::ObjectId object) {
-  if (auto& asked = latest_[world]; asked.size() < kMostObjects) asked[object] = incarnation;
+  auto& asked = worlds_[world];
+  if (asked.size() < kMostObjects)
+    asked.try_emplace(object, Asked{static_cast<uint32_t>(asked.size())}).first->second.latest = incarnation;
 }
 
 void AskedObjects::drop_ended(const record::Record& record) {
-  std::erase_if(latest_, [&](const auto& each) { return !record.worlds.contains(each.first); });
+  std::erase_if(worlds_, [&](const auto& each) { return !record.worlds.contains(each.first); });
 }
 
 const Checkpoint* AskedObjects::passed_by(const Context& context, record::WorldId world, Incarnation incarnation,
                                           record::ObjectId object) const {
-  const auto asked = latest_.find(world);
-  if (asked == latest_.end() || asked->second.size() >= kMostObjects || asked->second.contains(object)) return nullptr;
+  const auto asked = worlds_.find(world);
+  if (asked == worlds_.end() || asked->second.size() >= kMostObjects || asked->second.contains(object)) return nullptr;
+  const Checkpoint* last = nullptr;
+  Asked of_last;
   for (const auto& [id, stored] : context.catalog().of(world).objects) {
     if (stored.state != record::StoredObject::State::kLive || !stored.saved) continue;
     const Checkpoint& saved = stored.saved->checkpoint;
     const auto known = asked->second.find(id);
-    if (std::cmp_equal(saved.members, saved.world_ranks) && known != asked->second.end() && known->second < incarnation)
-      return &saved;
+    if (std::cmp_equal(saved.members, saved.world_ranks) && known != asked->second.end() &&
+        known->second.turn >= of_last.turn)
+      last = &saved, of_last = known->second;
   }
-  return nullptr;
+  return of_last.latest < incarnation ? last : nullptr;
 }
 
 }  // namespace halyard::launcher::store

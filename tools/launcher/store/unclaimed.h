@@ -12,7 +12,8 @@ class AskedObjects {
   void note(record::WorldId world, Incarnation incarnation, record::ObjectId object);
   void drop_ended(const record::Record& record);
 
-  // A checkpoint of the whole job that this incarnation has yet to ask for, if it asks for an object that is new.
+  // The checkpoint of the whole job's latest saved object, if this incarnation asks for a new object before that one.
+  // Earlier ones do not count, since a sweep may skip its finished shots.
   const Checkpoint* passed_by(const Context& context, record::WorldId world, Incarnation incarnation,
                               record::ObjectId object) const;
 
@@ -20,7 +21,12 @@ class AskedObjects {
   // Beyond so many, no object of the world counts as new.
   static constexpr size_t kMostObjects = 100'000;
 
-  std::map<record::WorldId, std::map<record::ObjectId, Incarnation>> latest_;  // to have asked
+  struct Asked {
+    uint32_t turn = 0;  // of its first time, among the world's objects
+    Incarnation latest = 0;
+  };
+
+  std::map<record::WorldId, std::map<record::ObjectId, Asked>> worlds_;
 };
 
 }  // namespace halyard::launcher::store
