@@ -152,6 +152,22 @@ TEST_F(AbsentDisks, BeyondThoseThatWerePromisedLeaveTheNextSaveInDoubt) {
   EXPECT_EQ(files_of(11), before);
 }
 
+TEST_F(AbsentDisks, ThatComeLateAndMakeThatSaveWholeDoNotHaveItRemoved) {
+  group.hosts_lost = 1;
+  run(on({0, 1, 2, 3, 4}), {}, {10});
+  group.step = 11;
+  kill_at_commit(group, Group::Kind::kSave);
+  const size_t before = files_of(11);
+  for (const int machine : {3, 4})
+    for (const auto& [name, file] : disks[machine]->files)
+      if (!file->receipt && file->label.checkpoint.step == 10) disks[2]->files.emplace(name, file);
+  ASSERT_EQ(group.restore(start(on({0, 1, 2}))).step, 10U);
+  save(group, {20, 21});
+  ASSERT_TRUE(job->record().catalog.object(0, 1).open_run);
+  for (const int machine : {3, 4}) job->add_spare(disks[machine]), job->run_for(5s);
+  EXPECT_EQ(files_of(11), before);
+}
+
 TEST_F(AbsentDisks, ALateOneLosesASaveThatWasCutShortSeveralJobsAgo) {
   run(six, {}, {10});
   group.step = 11;

@@ -229,7 +229,8 @@ void Holdings::add_to(record::StoreReport& report) const {
     if (context_.is_news(finding.checkpoint)) report.findings.push_back(finding);
   for (const auto& [world, stored] : context_.catalog().worlds)
     for (const auto& [id, object] : stored.objects)
-      if (opened_ && object.open_run && object.is_accepted()) report.open_runs.push_back({world, id});
+      if (opened_ && open_error_.empty() && object.open_run && object.is_accepted())
+        report.open_runs.push_back({world, id});
   if (!report.findings.empty() || !report.open_runs.empty()) report.tenants.assign(tenants_.begin(), tenants_.end());
 }
 
