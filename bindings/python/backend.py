@@ -46,7 +46,7 @@ def _contents(prefix):
     package = next(prefix.rglob("halyard/library.path")).parent
     library = Path(os.path.normpath(package / (package / "library.path").read_text().strip()))
     files = {f"halyard/{file.name}": (file.read_bytes(), 0o644) for file in package.iterdir()}
-    for file in library, prefix / "bin/halyard", *prefix.glob("libexec/halyard-pmix"):
+    for file in library, library.with_name("libhalyard-watch.so"), prefix / "bin/halyard", *prefix.glob("libexec/halyard-pmix"):
         files[f"halyard/prefix/{file.relative_to(prefix)}"] = file.read_bytes(), 0o755
     texts = {"halyard/library.path": f"prefix/{library.relative_to(prefix)}\n",
              f"{NAME}.dist-info/METADATA": METADATA,

@@ -44,6 +44,11 @@ class ServingPmix(LaunchTest):
             self.assertCountEqual(results(job), [f"rank {r}: 4 on its host, MPI 6, Halyard {sums[r % 2]}" for r in range(4)])
             self.assertEqual(list(self.folder.iterdir()), [])
 
+    def test_each_rank_is_told_the_name_that_the_server_has_for_its_host(self) -> None:
+        launchers = self.hosts(2, 2, "printenv", "PMIX_HOSTNAME")
+        self.expect(launchers, 0)
+        self.assertEqual([launcher.out for launcher in launchers], ["host0\n", "host1\n"])
+
     def test_it_runs_on_several_and_restarts(self) -> None:
         launchers = self.hosts(3, 5, *PROGRAM, "crash", options=["--restarts", 1])
         self.expect(launchers, 0)

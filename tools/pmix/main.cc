@@ -84,9 +84,6 @@ pmix_info_t info(const char* key, const void* value, pmix_data_type_t type) {
   return loaded;
 }
 
-// Several launchers may share a machine, so its name would not do.
-std::string host_name(size_t host) { return fmt::format("host{}", host); }
-
 void start_library(const World& world, const std::filesystem::path& folder) {
   setenv("PMIX_MCA_gds", "hash", 1);  // the others share files and locks with ranks, which may be killed
   setenv("PMIX_MCA_psec", "native", 1);

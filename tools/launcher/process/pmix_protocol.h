@@ -14,6 +14,9 @@ namespace halyard::launcher::pmix {
 
 constexpr const char* kServerName = "halyard-pmix";
 
+// Several launchers may share a machine, so its name would not do.
+inline std::string host_name(size_t host) { return "host" + std::to_string(host); }
+
 // The launcher's first message.
 struct World {
   std::string name;

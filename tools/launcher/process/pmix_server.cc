@@ -68,6 +68,8 @@ std::vector<std::string> PmixServer::variables(Rank rank) const {
   if (!port_) return {};
   std::vector<std::string> all{"PMIX_NAMESPACE=" + world_.name, fmt::format("PMIX_RANK={}", rank),
                                "PMIX_SECURITY_MODE=native", "PMIX_GDS_MODULE=hash"};
+  // Without it the PMIx 3 inside Open MPI 4 finds no rank on its own host, and shares no memory.
+  all.push_back("PMIX_HOSTNAME=" + pmix::host_name(world_.own_host));
   for (const int version : {21, 3, 4, 41})
     all.push_back(
         fmt::format("PMIX_SERVER_URI{}={}.0;tcp4://127.0.0.1:{}", version, pmix::kServerName, port_->number()));
