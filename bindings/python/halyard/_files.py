@@ -33,7 +33,7 @@ def _run_flush(argument: Any) -> int:
 _flush = ffi.callback("halyard_flush_function", _run_flush, error=errno.EIO, onerror=_interrupt.raise_after_call)
 
 
-class _Raw(io.FileIO):
+class Raw(io.FileIO):
     key = 0
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
@@ -62,7 +62,7 @@ def open_file(path: str | os.PathLike[str], mode: Literal["w", "wb"] = "w", *, e
     if mode not in ("w", "wt", "wb"):
         raise ValueError(f"the mode must be 'w' or 'wb', not {mode!r}; a restart goes on from the checkpoint by itself")
     key = next(_keys)
-    raw = _Raw(result_of("int", lib.halyard_file_open_descriptor, os.fsencode(path), _flush, ffi.cast("void*", key)), "w")
+    raw = Raw(result_of("int", lib.halyard_file_open_descriptor, os.fsencode(path), _flush, ffi.cast("void*", key)), "w")
     raw.name, raw.key = os.fspath(path), key
     file: IO[Any] = io.BufferedWriter(raw)
     if mode != "wb":

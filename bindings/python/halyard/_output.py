@@ -2,7 +2,6 @@
 from __future__ import annotations
 
 import atexit
-import contextlib
 import errno
 import gc
 import io
@@ -75,21 +74,26 @@ def _is_safe_beside_threads(stream: Any) -> bool:
 def _flush_stream(stream: Any, is_alone: bool) -> int:
     if not isinstance(stream, _OWN_BUFFERS) or not (is_alone or _is_safe_beside_threads(stream)):
         return _NOT_FLUSHED  # such as a compressor, whose file would be of no use if it were cut here
-    with contextlib.suppress(BrokenPipeError, BlockingIOError):  # a pipe's reader has gone, or the program does not wait for it
+    try:
         stream.flush()
+    except (BrokenPipeError, BlockingIOError):  # a pipe's reader has gone, or the program does not wait for it
+        pass
     return _FLUSHED
 
 
 def _flush(descriptors: Any, flushed: Any, count: int) -> int:
     places = {descriptor: place for place, descriptor in enumerate(descriptors[0:count] if count else [])}
     is_alone = sum(each.name != "halyard-interrupt" for each in threading.enumerate()) == 1
+    outcomes = bytearray(count)
     for stream in _buffered_streams():
         try:  # a context manager would double the time that thousands of files take
             is_log = isinstance(stream, logging.StreamHandler)
             descriptor = (stream.stream if is_log else stream).fileno()
         except (AttributeError, ValueError, OSError):
             continue
-        if descriptor not in places and (is_log or descriptor not in _files.declared):
+        place = places.get(descriptor)
+        # The library flushes a declared file, but not a wrapper that the program has put around it.
+        if place is None and (is_log or type(stream) is _files.Raw or _files.declared.get(descriptor, stream) is stream):
             continue
         try:
             outcome = _DOES_NOT_MATTER if is_log else _flush_stream(stream, is_alone)
@@ -99,8 +103,10 @@ def _flush(descriptors: Any, flushed: Any, count: int) -> int:
             if descriptor != 1 or stat.S_ISREG(os.fstat(1).st_mode):
                 return error.errno or errno.EIO
             continue
-        if descriptor in places and descriptor > 2:
-            flushed[places[descriptor]] = max(flushed[places[descriptor]], outcome)
+        if place is not None and descriptor > 2 and outcome > outcomes[place]:
+            outcomes[place] = outcome
+    if count:
+        ffi.memmove(flushed, outcomes, count)
     _job.flush_streams()
     return 0
 

@@ -86,12 +86,12 @@ void LoopFiles::start() {
   first_step_ = 0, phase_ = Phase::kBeforeAnyCall;
 }
 
-void LoopFiles::on_call(uint64_t step, bool is_step) {
+void LoopFiles::on_call(uint64_t step, bool is_step, bool saves) {
   if (phase_ != Phase::kGoneOn && step != first_step_) {
     files_.after_first_step(session_.agent());
     phase_ = Phase::kGoneOn;
   } else if (phase_ == Phase::kBeforeAnyCall) {
-    files_.before_steps(session_.identity(), restore_, is_step && is_step_call_);
+    files_.before_steps(session_.identity(), restore_, is_step && is_step_call_, saves);
     phase_ = Phase::kAtFirstStep;
   }
   is_step_call_ = is_step;

@@ -19,7 +19,7 @@ class LoopFiles {
   void restore(uint64_t step);
   void start();
 
-  void on_call(uint64_t step, bool is_step);
+  void on_call(uint64_t step, bool is_step, bool saves);
   // Flushes. Of a save that comes before any call, the notes are as good as those that were restored.
   void begin_save();
   size_t notes_bytes() const { return save_.notes_bytes; }

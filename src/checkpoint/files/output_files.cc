@@ -37,6 +37,12 @@ uint64_t digest_of_facts(const SeenFile& file) {
   return mix(file.facts.st_ino, file.facts.st_size, nanoseconds_of(file.facts.st_mtim), file.offset);
 }
 
+std::map<std::string, uint64_t> digests_of_facts(std::span<const SeenFile> files) {
+  std::map<std::string, uint64_t> digests;
+  for (const SeenFile& file : files) digests[file.name] = digest_of_facts(file);
+  return digests;
+}
+
 [[noreturn]] void fail_to(const char* verb, const std::string& what, int error) {
   fail(HALYARD_NO_RESOURCES, "cannot {} {}: {}", verb, what, std::generic_category().message(error));
 }
@@ -283,13 +289,15 @@ uint64_t OutputFiles::start_loop(Agent& agent, uint64_t loop) {
   return ++restores_;
 }
 
-void OutputFiles::before_steps(uint64_t loop, uint64_t restore, bool is_noted_call) {
+void OutputFiles::before_steps(uint64_t loop, uint64_t restore, bool is_noted_call, bool saves) {
   locked([&] {
     if (is_noted_call && restore == restores_) declared_.reach_noted_call();
-    std::vector<SeenFile> files = look(FileWatch::Moment::kBeforeSteps);
-    if (files.empty() && has_open_output_file()) files = flush_undeclared();
+    const std::vector<SeenFile> files = look(FileWatch::Moment::kBeforeSteps);
     Loop& own = loops_[loop];
-    for (const SeenFile& file : files) own.files[file.name] = digest_of_facts(file);
+    if (saves)
+      own.files.reset();
+    else
+      own.files = digests_of_facts(files.empty() && has_open_output_file() ? flush_undeclared() : files);
     own.openings = step_files_.openings(), own.began_at = file_time();
     for (const std::string& name : std::exchange(emptied_, {}))
       if (const auto note = restored_.find(name);
@@ -316,7 +324,7 @@ void OutputFiles::commit_ripe_stages(bool is_new_step) {
   });
 }
 
-std::vector<SeenFile> OutputFiles::flush_undeclared(const Loop* loop) {
+std::vector<SeenFile> OutputFiles::flush_undeclared(Loop* loop) {
   const auto added = added_;  // from which a flush may remove its own
   for (const auto& [name, flush] : added)
     if (flush && added_.contains(name)) note_failed_flush(flush());
@@ -342,10 +350,11 @@ std::vector<SeenFile> OutputFiles::flush_undeclared(const Loop* loop) {
   }
   for (const std::string& name : closed)
     if (std::optional<SeenFile> file = see_closed_file(name)) files.push_back(std::move(*file));
+  if (loop && !loop->files) loop->files = digests_of_facts(files);
   for (SeenFile& file : loop ? std::span(files) : std::span<SeenFile>()) {
-    const auto first = loop->files.find(file.name);
+    const auto first = loop->files->find(file.name);
     file.note.is_changed =
-        first == loop->files.end() || first->second != digest_of_facts(file) || loop->changed.contains(file.name);
+        first == loop->files->end() || first->second != digest_of_facts(file) || loop->changed.contains(file.name);
   }
   take_log(), step_files_.look(doubts_.all());
   return files;

@@ -43,7 +43,7 @@ class OutputFiles {
   uint64_t restore(uint64_t loop, const Found& found);
   uint64_t start_loop(Agent& agent, uint64_t loop);
   // At a loop's first call, if that is for the step which it has restored.
-  void before_steps(uint64_t loop, uint64_t restore, bool is_noted_call);
+  void before_steps(uint64_t loop, uint64_t restore, bool is_noted_call, bool saves);
   void after_first_step(Agent& agent);
   void at_each_call(bool is_new_step) {
     if (is_any_staged_.load(std::memory_order_relaxed)) commit_ripe_stages(is_new_step);  // the mutex orders the rest
@@ -64,7 +64,8 @@ class OutputFiles {
   struct Loop {
     std::thread::id thread;
     // At its first call: a digest of each open file's facts, StepFiles::openings, and the time.
-    std::map<std::string, uint64_t> files{};
+    // If that call saves, the save looks at the files.
+    std::optional<std::map<std::string, uint64_t>> files{std::in_place};
     uint64_t openings = 0;
     int64_t began_at = 0;
     std::set<std::string> changed{};  // by the steps that it has restored
@@ -84,7 +85,7 @@ class OutputFiles {
   bool is_emptied_by_set_up(const std::string& name) const;
   bool is_written_anew(const std::string& name, const FileNote& note) const;
   // With a loop, it adds the files of children, and says in each note whether that loop has changed the file.
-  std::vector<SeenFile> flush_undeclared(const Loop* loop = nullptr);
+  std::vector<SeenFile> flush_undeclared(Loop* loop = nullptr);
   void add_step_files(const Loop& loop, std::vector<SeenFile>& files);
   std::vector<SeenFile> look(FileWatch::Moment moment);
   std::string warning_about(std::span<const SeenFile> files);
