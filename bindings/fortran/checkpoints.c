@@ -6,6 +6,7 @@
 #include "arrays.h"
 #include "bytes_calls.h"
 #include "errors.h"
+#include "kept.h"
 
 // As contiguous_bytes, where a compiler's own descriptors are the standard's, as flang's are.
 static size_t standard_contiguous_bytes(const void* descriptor) {
@@ -29,11 +30,15 @@ static bool is_standard_descriptor(const void* descriptor, const CFI_cdesc_t* ar
 static int add(halyard_checkpoint checkpoint, const char* name, const CFI_cdesc_t* data, const size_t* bytes,
                bool is_part, void* const* followed) {
   Layout array;
-  const int status = read_layout(data, bytes, &array);
+  int status = read_layout(data, bytes, &array);
   if (status) return status;
   if (is_part || !is_contiguous(&array))
     return refuse(BAD_ARRAY, "'%s' is not contiguous; add the whole array to the checkpoint", name);
-  if (!followed) return halyard_checkpoint_add(checkpoint, name, array.base, array.bytes);
+  if (!followed) {
+    status = halyard_checkpoint_add(checkpoint, name, array.base, array.bytes);
+    if (!status && array.bytes > 0) keep_array(checkpoint, 0, array.base);
+    return status;
+  }
   if (data->rank == 0 || *followed != array.base)
     return refuse(BAD_ARRAY, "'%s' cannot be followed; give a pointer to an array, or an allocatable array", name);
   if (IS_GFORTRAN)
@@ -62,6 +67,26 @@ void halyard_fortran_checkpoint_add_bytes(const halyard_checkpoint* checkpoint, 
   if (!status) status = add(*checkpoint, text, data, bytes, is_part, NULL);
   free(text);
   halyard_fortran_report(status, stat);
+}
+
+int halyard_fortran_checkpoint_destroy(halyard_checkpoint checkpoint) {
+  forget_arrays(checkpoint);
+  return halyard_checkpoint_destroy(checkpoint);
+}
+
+int halyard_fortran_checkpoint_step(halyard_checkpoint checkpoint, uint64_t step) {
+  const int status = require_kept_arrays(checkpoint, NULL, 0);
+  return status ? status : (int)halyard_checkpoint_step(checkpoint, step);
+}
+
+int halyard_fortran_checkpoint_save(halyard_checkpoint checkpoint, uint64_t step) {
+  const int status = require_kept_arrays(checkpoint, NULL, 0);
+  return status ? status : (int)halyard_checkpoint_save(checkpoint, step);
+}
+
+int halyard_fortran_checkpoint_restore(halyard_checkpoint checkpoint, uint64_t* step) {
+  const int status = require_kept_arrays(checkpoint, NULL, 0);
+  return status ? status : (int)halyard_checkpoint_restore(checkpoint, step);
 }
 
 void halyard_fortran_checkpoint_track(const halyard_checkpoint* checkpoint, const CFI_cdesc_t* name, int* stat) {

@@ -5,6 +5,7 @@
 
 #include "arrays.h"
 #include "errors.h"
+#include "kept.h"
 #include "notes.h"
 
 enum { AXES = 3 };
@@ -92,7 +93,7 @@ int halyard_fortran_grid_create(halyard_group group, halyard_grid_options* optio
 }
 
 int halyard_fortran_grid_destroy(halyard_grid grid) {
-  drop_notes(grid);
+  drop_notes(grid), forget_arrays(grid);
   return halyard_grid_destroy(grid);
 }
 
@@ -202,6 +203,7 @@ static int add_field(halyard_grid grid, const CFI_cdesc_t* array, const Gfortran
   if (!status) status = read_origin(lower_bounds, &block, notes->dimensions, &field);
   if (!status) status = halyard_grid_add_field(grid, &field, NULL);
   if (status) return status;
+  keep_binding(grid, notes->fields, array->base_addr);
   notes->shapes[notes->fields++] = shape;
   if (number) *number = notes->fields;
   return HALYARD_OK;
@@ -221,7 +223,9 @@ static int give_array(halyard_status (*call)(halyard_grid, int, void*, size_t), 
   if (status) return status;
   if (memcmp(&shape, &notes->shapes[field - 1], sizeof shape) != 0)
     return refuse(BAD_ARRAY, "a field can only be bound to an array with the type, shape and strides of its first");
-  return call(grid, field - 1, array->base_addr, 0);
+  status = call(grid, field - 1, array->base_addr, 0);
+  if (!status) (call == halyard_grid_bind ? keep_binding : keep_array)(grid, field - 1, array->base_addr);
+  return status;
 }
 
 void halyard_fortran_grid_add_field(const halyard_grid* grid, const CFI_cdesc_t* array, const GfortranDescriptor* own,
@@ -260,6 +264,7 @@ static int move_whole(halyard_grid grid, int field, const CFI_cdesc_t* whole, in
   Layout array = {0};
   char* packed = NULL;
   int status = find_grid(grid, &block, &notes);
+  if (!status) status = require_kept_arrays(grid, &field, 1);
   if (!status && notes->member == root && field >= 0 && field < notes->fields) {
     status = check_whole(notes, field, whole);
     if (!status) status = read_layout(whole, NULL, &array);
@@ -300,6 +305,7 @@ static int start(halyard_grid grid, const CFI_cdesc_t* fields) {
   int* indices = NULL;
   size_t count = 0;
   int status = fields ? read_fields(fields, &indices, &count) : HALYARD_OK;
+  if (!status) status = require_kept_arrays(grid, indices, count);
   if (status)
     halyard_grid_start(grid, NULL, 1);  // refused too, which breaks the grid
   else

@@ -30,7 +30,7 @@ module halyard_checkpoints_c
       type(c_ptr), intent(inout) :: checkpoint
     end function
 
-    integer(c_int) function c_checkpoint_destroy(checkpoint) bind(c, name='halyard_checkpoint_destroy')
+    integer(c_int) function c_checkpoint_destroy(checkpoint) bind(c, name='halyard_fortran_checkpoint_destroy')
       import
       type(c_ptr), value :: checkpoint
     end function
@@ -89,19 +89,19 @@ module halyard_checkpoints_c
       integer(c_int64_t), intent(inout) :: step
     end function
 
-    integer(c_int) function c_checkpoint_step(checkpoint, step) bind(c, name='halyard_checkpoint_step')
+    integer(c_int) function c_checkpoint_step(checkpoint, step) bind(c, name='halyard_fortran_checkpoint_step')
       import
       type(c_ptr), value :: checkpoint
       integer(c_int64_t), value :: step
     end function
 
-    integer(c_int) function c_checkpoint_restore(checkpoint, step) bind(c, name='halyard_checkpoint_restore')
+    integer(c_int) function c_checkpoint_restore(checkpoint, step) bind(c, name='halyard_fortran_checkpoint_restore')
       import
       type(c_ptr), value :: checkpoint
       integer(c_int64_t), intent(inout) :: step
     end function
 
-    integer(c_int) function c_checkpoint_save(checkpoint, step) bind(c, name='halyard_checkpoint_save')
+    integer(c_int) function c_checkpoint_save(checkpoint, step) bind(c, name='halyard_fortran_checkpoint_save')
       import
       type(c_ptr), value :: checkpoint
       integer(c_int64_t), value :: step

@@ -32,15 +32,22 @@ These dummies were tried or weighed first:
 | `pointer, intent(in), volatile` | The two attributes conflict. With the module file edited to have both, the subscript is refused, but so is a plain section. |
 | `pointer, intent(in), contiguous` | By the standard it refuses strided fields, and pointers such as the manual's |
 
+## Fixed: a copy on the heap
+
+**Fix.** The library [leads some imports through itself](../files-that-no-save-sees.md), and for GNU Fortran's code `free` is now among them. A field or a checkpoint whose array has been freed is refused at its next use.
+That takes in an array that was deallocated, and not bound again. Each `free` costs one more call and a look at a table.
+
+**Test.** `fortran.freed`.
+
 ## What has no fix
 
 | Mistake | Expected failure | The right program that gives the module the same |
 |---|---|---|
-| The program's procedure is given `cells%p`, and passes it on | `known_bug.fortran.PassedOnPart` | That procedure, given a whole array. The copy is made in its caller. |
+| The program's procedure is given `cells%p`, and passes on a copy that is on the stack | `known_bug.fortran.PassedOnPart` | That procedure, given a whole local array of its caller's. The copy is made in its caller. |
 | A pointer component | `known_bug.fortran.PointerComponent` | An `integer(8)` with the same value. The types' descriptions differ only in a hash of the name. |
 
 A second attempt was to refuse an address that lies in a temporary. But the copy of a passed-on `cells%p` lay among its caller's own local arrays if its size was a constant, and otherwise in a block from `malloc`,
-beside the program's allocatables. Its descriptor was that of a whole array. It is also a right argument for as long as that procedure runs. Only a hook in `free` would see it go, and not on the stack.
+beside the program's allocatables. Its descriptor was that of a whole array. It is also a right argument for as long as that procedure runs. Nothing shows that one on the stack has gone.
 
 Two more refusals were weighed, and not built. An address below the stack pointer is surely dead, but neither kind of copy lies there. A word that points into mapped memory may be a pointer component, but so may a right program's seed or checksum.
 A type with pointers can now be saved by `halyard_checkpoint_add_functions`.

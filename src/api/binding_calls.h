@@ -47,6 +47,8 @@ HALYARD_API void halyard_private_add_flusher(int (*flusher)(const int* descripto
 HALYARD_API void halyard_private_remove_flusher(int (*flusher)(const int* descriptors, uint8_t* flushed, size_t count));
 /* See checkpoint/files/unit_flush.h. */
 HALYARD_API void halyard_private_set_unit_flusher(int (*flusher)(int descriptor, bool is_only_thread));
+/* See checkpoint/files/open_watch.h. */
+HALYARD_API void halyard_private_set_free_watcher(void (*watcher)(void* block));
 /* As halyard_file_open_descriptor, for a runtime that has the `descriptor` already, of an empty file with no name, and
  * keeps its own idea of the offset. The second is as halyard_file_close_descriptor, but leaves the closing to it. */
 HALYARD_API halyard_status halyard_private_file_adopt(const char* path, int descriptor, halyard_flush_function flush,

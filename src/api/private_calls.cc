@@ -5,6 +5,7 @@
 #include "base/mpi_progress.h"
 #include "base/program_threads.h"
 #include "base/threads.h"
+#include "checkpoint/files/open_watch.h"
 #include "checkpoint/files/unit_flush.h"
 #include "checkpoint/loop.h"
 #include "checkpoint/session/session.h"
@@ -48,6 +49,7 @@ void halyard_private_expect_mpi() { expect_mpi(); }
 
 void halyard_private_add_flusher(checkpoint::FileFlusher* flusher) { checkpoint::add_file_flusher(flusher); }
 void halyard_private_remove_flusher(checkpoint::FileFlusher* flusher) { checkpoint::remove_file_flusher(flusher); }
+void halyard_private_set_free_watcher(checkpoint::FreeWatcher* watcher) { checkpoint::set_free_watcher(watcher); }
 void halyard_private_set_unit_flusher(checkpoint::UnitFlusher* flusher) { checkpoint::set_unit_flusher(flusher); }
 
 HALYARD_END

@@ -87,16 +87,18 @@ bool has_in_segment(const dl_phdr_info& object, uintptr_t address, uint32_t type
 }
 
 // The loader has closed those pages whose last byte is in the segment for that.
-void set_slot(const dl_phdr_info& object, uintptr_t address, void* value) {
+void set_slot(const dl_phdr_info& object, uintptr_t address, const Diversion& diversion) {
   const uintptr_t page_bytes = getauxval(AT_PAGESZ), first = address / page_bytes * page_bytes;
   // NOLINTBEGIN(performance-no-int-to-ptr)
   void** const slot = reinterpret_cast<void**>(address);
   void* const page = reinterpret_cast<void*>(first);
   // NOLINTEND(performance-no-int-to-ptr)
-  if (!has_in_segment(object, address, PT_LOAD, PF_W) || *slot == value) return;
+  if (!has_in_segment(object, address, PT_LOAD, PF_W)) return;
+  const bool is_unbound = has_in_segment(object, reinterpret_cast<uintptr_t>(*slot), PT_LOAD);
+  if (!is_unbound && *slot != *diversion.real) return;  // it is ours already, or another library's function
   const bool is_closed = has_in_segment(object, first + page_bytes - 1, PT_GNU_RELRO);
   if (is_closed && mprotect(page, page_bytes, PROT_READ | PROT_WRITE) != 0) return;
-  __atomic_store_n(slot, value, __ATOMIC_RELEASE);
+  __atomic_store_n(slot, diversion.replacement, __ATOMIC_RELEASE);
   if (is_closed) mprotect(page, page_bytes, PROT_READ);
 }
 
@@ -123,7 +125,7 @@ void divert_in(const dl_phdr_info& object, std::span<const Diversion> diversions
     for (const Diversion& each : diversions)
       if (*name == *each.name && std::strcmp(name, each.name) == 0 && *each.real &&
           (!each.library || needs_library(object, each.library)))
-        set_slot(object, object.dlpi_addr + relocation.r_offset, each.replacement);
+        set_slot(object, object.dlpi_addr + relocation.r_offset, each);
   });
 }
 

@@ -112,11 +112,20 @@ int watched_execve(const char* path, char* const* arguments, char* const* given)
   return with_childs_environment(given, [&](char* const* all) { return real_execve(path, arguments, all); });
 }
 
+constinit std::atomic<FreeWatcher*> free_watcher = nullptr;
+void (*real_free)(void*) = nullptr;
+void watched_free(void* block) {
+  if (FreeWatcher* const watcher = free_watcher.load(std::memory_order_relaxed))
+    watcher(block);  // it publishes nothing
+  real_free(block);
+}
+
 auto diversions() {
   const auto of_fortran = [](const char* name, void (*replacement)(void*), void (**real)(void*)) {
     return Diversion{name, reinterpret_cast<void*>(replacement), reinterpret_cast<void**>(real), "libgfortran.so.5"};
   };
-  return std::array{of_fortran("_gfortran_st_open", open_watched_unit, &real_open_unit),
+  return std::array{of_fortran("free", watched_free, &real_free),
+                    of_fortran("_gfortran_st_open", open_watched_unit, &real_open_unit),
                     of_fortran("_gfortran_st_close", close_watched_unit, &real_close_unit),
                     HALYARD_OPEN_CALLS(LIST_CALL) LIST_CALL(int, execve, )};
 }
@@ -154,6 +163,8 @@ void watch_opens() {
   divert_imports(diversions());
   is_watching = true;
 }
+
+void set_free_watcher(FreeWatcher* watcher) { free_watcher = watcher; }
 
 void watch_opens_of_new_code() {
   if (is_watching) divert_imports(diversions());

@@ -15,6 +15,10 @@ void watch_opens();
 // For the code that has been loaded since. It costs little if there is none.
 void watch_opens_of_new_code();
 
+// It hears of each block that GNU Fortran's code is about to free. It may be null.
+using FreeWatcher = void(void* block);
+void set_free_watcher(FreeWatcher* watcher);
+
 // Of a file that this process has read at any time, or has opened for writing before `end_set_up`. `path` has no
 // links. There is room for some thousands.
 struct FirstOpening : Opening {
