@@ -12,6 +12,7 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <numeric>
 #include <thread>
 
 #include "base/error.h"
@@ -122,7 +123,15 @@ bool is_own_unnamed_pipe(const Output& pipe) {
          name_of_pipe(pipe.descriptor).empty();
 }
 
+// It may give some that are closed. With thousands, to try every number is quicker than to list them.
 std::vector<int> open_descriptors() {
+  const std::string status = read_proc_file(gettid(), "status");
+  if (const size_t at = status.find("FDSize:"); at != status.npos)
+    if (const int room = std::atoi(status.c_str() + at + 7); room >= kLeastDescriptorsTried) {
+      std::vector<int> all(room);
+      std::iota(all.begin(), all.end(), 0);
+      return all;
+    }
   std::vector<int> descriptors = numbers_in_folder("/proc/thread-self/fd");
   if (descriptors.empty() && errno == EMFILE)  // so every number is in use
     for (int descriptor = getdtablesize(); descriptor-- > 0;) descriptors.push_back(descriptor);

@@ -54,6 +54,8 @@ constexpr Duration kHeldStreamCheckPeriod = 100us;
 // The library's own threads can spoil a count of the program's.
 constexpr int kMostCountsOfThreads = 100;
 constexpr size_t kMostInheritedFiles = 64;
+// A table of descriptors with so much room is not listed, but tried number by number.
+constexpr int kLeastDescriptorsTried = 2048;
 // Trying every number of a Fortran unit takes as long as finding so many by their files.
 constexpr size_t kMostUnitsFoundByFile = 500;
 
