@@ -41,6 +41,9 @@ So it is now the first tick after the first restore, for which a restart waits u
 
 **What has no fix.** A step that reads a total from a file and writes it back makes the calls of one that sets a key in a table of results, which is right. A set-up that appends a line at each start makes those of a log of the starts.
 
+**A better default for logs of events?** Several scripts of older bugs now end with 65, since their ranks share a log by `open(O_WRONLY | O_APPEND)` and `write`. A program that appends its results so makes the very same calls,
+and has lines twice. Only the lack of `O_CREAT` sets those scripts apart, which says nothing of whether the lines matter. So they keep needing `HALYARD_IGNORE_FILES`.
+
 ## Reading a declared file
 
 While the file on disk is not what the program has written, its writer locks one byte far beyond the end, and each opening for reading asks about that byte. The writer's own process is then given a copy in memory.

@@ -140,7 +140,8 @@ class OpenedBySteps(Undeclared):
 
     def test_one_that_is_appended_to_is_named(self) -> None:
         for each_step in ["put(f'{time.time()}\\n', 'a')", "put(f'{step}\\n', 'r+', os.path.getsize(name))", "os.system(f'echo {step} >>report')",
-                          "subprocess.run(['tee', '-a', name], input=b'%d\\n' % step, stdout=subprocess.DEVNULL, env=dict(PATH=os.defpath))"]:
+                          "subprocess.run(['tee', '-a', name], input=b'%d\\n' % step, stdout=subprocess.DEVNULL, env=dict(PATH=os.defpath))",
+                          "os.waitpid(os.posix_spawn('/bin/sh', ['sh', '-c', f'echo {step} >>report'], {}), 0)"]:
             for death, words in ("3", "may have output from before the restart twice"), ("8", "has the output of the repeated steps twice"):
                 with self.subTest(each_step, death=death):
                     self.stepping(each_step)

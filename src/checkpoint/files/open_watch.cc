@@ -3,6 +3,7 @@
 #include <alloca.h>
 #include <dlfcn.h>
 #include <fmt/format.h>
+#include <spawn.h>
 #include <sys/mman.h>
 
 #include <atomic>
@@ -106,10 +107,17 @@ int with_childs_environment(char* const* given, FunctionRef<int(char* const*)> u
 // NOLINTEND(bugprone-macro-parentheses)
 HALYARD_OPEN_CALLS(DEFINE_CALL)
 
-// Python starts its children with this, and with an environment of its own making.
-int (*real_execve)(const char*, char* const*, char* const*) = nullptr;
+// Python starts its children with these, and with an environment of its own making.
+decltype(&execve) real_execve = nullptr;
 int watched_execve(const char* path, char* const* arguments, char* const* given) {
   return with_childs_environment(given, [&](char* const* all) { return real_execve(path, arguments, all); });
+}
+
+decltype(&posix_spawn) real_posix_spawn = nullptr;
+int watched_posix_spawn(pid_t* child, const char* path, const posix_spawn_file_actions_t* actions,
+                        const posix_spawnattr_t* attributes, char* const* arguments, char* const* given) {
+  return with_childs_environment(
+      given, [&](char* const* all) { return real_posix_spawn(child, path, actions, attributes, arguments, all); });
 }
 
 constinit std::atomic<FreeWatcher*> free_watcher = nullptr;
@@ -127,7 +135,7 @@ auto diversions() {
   return std::array{of_fortran("free", watched_free, &real_free),
                     of_fortran("_gfortran_st_open", open_watched_unit, &real_open_unit),
                     of_fortran("_gfortran_st_close", close_watched_unit, &real_close_unit),
-                    HALYARD_OPEN_CALLS(LIST_CALL) LIST_CALL(int, execve, )};
+                    HALYARD_OPEN_CALLS(LIST_CALL) LIST_CALL(int, execve, ) LIST_CALL(int, posix_spawn, )};
 }
 #undef DEFINE_CALL
 #undef LIST_CALL

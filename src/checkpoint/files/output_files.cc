@@ -293,7 +293,8 @@ void OutputFiles::before_steps(uint64_t loop, uint64_t restore, bool is_noted_ca
   locked([&] {
     if (is_noted_call && restore == restores_) declared_.reach_noted_call();
     const std::vector<SeenFile> files = look(FileWatch::Moment::kBeforeSteps);
-    Loop& own = loops_[loop];
+    if (!loops_.contains(loop)) return;
+    Loop& own = loops_.at(loop);
     if (saves)
       own.files.reset();
     else
@@ -401,10 +402,12 @@ std::string OutputFiles::warning_about(std::span<const SeenFile> files) {
 FileSave OutputFiles::begin_save(Agent& agent, uint64_t loop, bool is_step_call) {
   FileSave save{.notes = {.is_of_step_call = is_step_call, .saved_at = file_time()}};
   locked([&] {
-    save.others = flush_undeclared(&loops_[loop]);
+    Loop unentered;
+    Loop& own = loops_.contains(loop) ? loops_.at(loop) : unentered;
+    save.others = flush_undeclared(&own);
     if (has_gone_on_) watch_.look_for_unnoted(save.others, doubts_.all());
     if (has_gone_on_) watch_.look(save.others, FileWatch::Moment::kLast, doubts_.all());
-    add_step_files(loops_[loop], save.others), emptied_.clear();
+    add_step_files(own, save.others), emptied_.clear();
     for (const SeenFile& file : save.others)
       if (!file.is_only_synced) save.notes.files[file.name] = file.note;
     watch_.put_notes_back(save.notes.files);
