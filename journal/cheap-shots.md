@@ -38,6 +38,9 @@ The last two rows have only two pairs in a run, and like shots differed by 10%.
 | Sum with `allreduce` | Its bits depend on the number of groups. Each shot's result is broadcast instead, which costs every rank one model for each shot. |
 | Force a save after each round, before the shots' objects go | A save by hand does not take back what a replay writes to a declared file. The objects go after the next step's call. |
 
+**Two mistakes.** The example first failed its own rehearsal, since `stored` held the shot before's values until they were overwritten. That is what `empty` is for.
+And a shot's loop could be saved before its sum's digest was, so an optimizer that did not repeat itself would have got a mixed gradient. The digest is now in the loop's name.
+
 ## What is left
 
 - A C or Fortran shot with an object of its own pays the fixed milliseconds, so it meets 5% only from about 0.2 s on.

@@ -87,12 +87,10 @@ def misfit_of_shot(shot: int, model: Array) -> tuple[float, Array | None]:
     """Runs the wave forwards, and then its residual backwards. Returns the misfit, and its gradient."""
     courant, source = courant_of(model), source_of(shot)
     residual, gradient = np.zeros_like(observed[shot]), grid.zeros(ghost=1, dtype=np.float32)
-    wave[0][...] = wave[1][...] = 0
-    for step in shots.steps(steps, {"wave": wave, "stored": stored, "residual": residual}):  # +
+    for step in shots.steps(steps, {"wave": wave, "stored": stored, "residual": residual}, empty=True):  # +
         stored[step] = advance(step, courant, source, wavelet[step])
         residual[step] = wave[step + 1][own][heard] - observed[shot][step]
-    wave[0][...] = wave[1][...] = 0
-    for step in shots.steps(steps, {"wave": wave, "gradient": gradient}):  # +
+    for step in shots.steps(steps, {"wave": wave, "gradient": gradient}, empty=True):  # +
         advance(step, courant, heard, courant[heard] * residual[steps - 1 - step])
         gradient[own] += wave[step + 1][own] * stored[steps - 1 - step]
     gradient[own] *= 2 / model[block]

@@ -82,6 +82,23 @@ class Sums(Running):
         self.assertEqual(self.log(), right)
 
 
+class ChangedModel(Running):
+    def test_a_shot_does_not_resume_from_the_steps_of_other_arguments(self) -> None:
+        run = self.job(1, """
+            halyard.init(resilient=True)
+            shots = halyard.Shots(1, interval_steps=1000)
+            def shot(number, x):
+                u = np.zeros(1)
+                for step in shots.steps(5, {"u": u}, interval_steps=1):
+                    if (halyard.incarnation(), step) == (0, 4):
+                        os.kill(os.getpid(), 9)
+                    u += x
+                return u[0]
+            print(shots.run(lambda: shots.sum(shot, 1 + halyard.incarnation())))
+            """, "--restarts", 1)
+        self.assertEqual(run.stdout, "10.0\n")
+
+
 class RefusedSums(Running):
     def test_each_mistake_is_named(self) -> None:
         for work, words in {"shots.sum(lambda number, x: x, halyard.rank())": "the ranks differ in the arguments",
@@ -118,11 +135,13 @@ class ShortShots(Running):
     def test_shots_have_checkpoint_objects_only_until_they_have_proved_short(self) -> None:
         run = self.job(1, """
             halyard.init(resilient=True)
-            clock = [0]
+            clock, state = [0], {"u": halyard.Levels(np.ones(3), np.ones(3)), "v": np.ones(3)}
             time.monotonic = lambda: clock[0]
             def shot(number, seconds):
                 clock[0] += seconds * (number == 1)
-                steps = [(step, len(halyard._job.open_checkpoints)) for step in shots.steps(2, {"u": np.zeros(3)})]
+                steps = [(step, len(halyard._job.open_checkpoints)) for step in shots.steps(2, state, empty=["u"])]
+                assert not state["u"][1].any() and state["v"].all()
+                state["u"][1] += 1
                 print(steps[1][1] - 1, end="")
             shots = halyard.Shots(3)
             shots.run(lambda: [shots.sum(shot, seconds) for seconds in (0, 5, 0, 0)])

@@ -12,7 +12,7 @@ import pickle
 import time
 from collections import deque
 from types import SimpleNamespace
-from typing import Any, Callable, Iterator, TypeVar
+from typing import Any, Callable, Iterator, Sequence, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -23,7 +23,7 @@ from ._errors import Mismatch
 from ._group import Group, world
 from ._library import private
 from ._span import span
-from ._state import Entries
+from ._state import Entries, named_arrays
 
 Result = TypeVar("Result")
 
@@ -54,6 +54,7 @@ class Shots:
         self._finished: list[Checkpoint] = []  # of the latest round, and worth keeping until its results are saved
         self._keeps_any = False  # some rank has those
         self._were_short: deque[bool] = deque(maxlen=self._rounds)  # the latest rounds, alike at every rank
+        self._number = 0  # of the latest shot
         self._loops: list[Checkpoint] | None = None  # that `steps` has made for the shot under way
         options.setdefault("name", "shots")
         self.checkpoint = Checkpoint({}, **options)  #: for :meth:`Checkpoint.add_input` and its ``info``
@@ -102,19 +103,27 @@ class Shots:
             self._records[index] = pickle.dumps(self._total)
         return self._total
 
-    def steps(self, count: int, state: Entries | SimpleNamespace, **options: Any) -> Iterator[int]:
+    def steps(self, count: int, state: Entries | SimpleNamespace, *, empty: bool | Sequence[str] = False, **options: Any) -> Iterator[int]:
         """For a shot's time loop, as in ``for step in shots.steps(1000, {"u": u})``. Collective over :attr:`group`.
 
         After a failure it restores the ``state``, and begins at a later step, if the shot was long enough to be worth a
         save. The ``state`` and the ``options`` are as for a :class:`Checkpoint`. A shot may have several such loops in turn.
+        The entries that ``empty`` names, or with True all, are filled with zeros before step 0.
         """
         if self._loops is None:
             raise ValueError("only a shot may call steps; give this loop to sum")
         self._end_loop()
+        entries = vars(state) if isinstance(state, SimpleNamespace) else state
+        cleared = list(entries) if empty is True else [empty] if isinstance(empty, str) else list(empty or ())
         if self._were_short and all(self._were_short) and not options and not os.environ.get("HALYARD_REHEARSAL"):
+            for _, array in named_arrays({name: entries[name] for name in cleared}):
+                array[...] = np.zeros((), array.dtype)
             return _timed_steps(count)
-        options.setdefault("name", f"loop-{len(self._loops)}-of-group-{self.mine.start}")
+        # It may be saved though its sum's arguments are not, so the name must tell it from a loop with others.
+        options.setdefault("name", f"shot-{self._number}-loop-{len(self._loops)}-{self._digests[-1].hex()}")
         self._loops.append(Checkpoint(state, group=self.group, **options))
+        for name in cleared:
+            self._loops[-1].mark_empty(name)
         return self._protected_steps(self._loops[-1], count)
 
     def _protected_steps(self, checkpoint: Checkpoint, count: int) -> Iterator[int]:
@@ -145,6 +154,7 @@ class Shots:
 
     def _do(self, shot: Callable[..., Any], number: int, arguments: tuple[ArrayLike, ...]) -> Any:
         earlier, _job.is_between_shots, self._loops = set(_job.open_checkpoints), False, []
+        self._number = number
         with span(f"shot {number}"):
             result = shot(number, *arguments)
         self._end_loop()

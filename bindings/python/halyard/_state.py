@@ -19,7 +19,7 @@ _ma: Any = np.ma  # which has no type hints
 class State:
     def __init__(self, entries: Entries, group: Group) -> None:
         self._entries, self._fixed, self._group = entries, dict(entries), group
-        self._arrays = [(name, _saveable(name, array)) for name, array in _named_arrays(self._fixed)]
+        self._arrays = [(name, _saveable(name, array)) for name, array in named_arrays(self._fixed)]
         self._layouts = [layout_of(array) for _, array in self._arrays]
         # NumPy replaces an array's mask as it pleases, so the library is given a copy.
         self._masks = [(name, array, _ma.getmaskarray(array).copy("C"))
@@ -42,11 +42,11 @@ class State:
     def part_names(self, name: str) -> list[str]:
         if name not in self._fixed:
             raise ValueError(f"the state has no entry {name!r}, only {list(self._fixed)}")
-        return [_part_name(*each) for each in _named_arrays({name: self._fixed[name]})]
+        return [_part_name(*each) for each in named_arrays({name: self._fixed[name]})]
 
     def arrays_of(self, name: str) -> list[Array]:
         self.part_names(name)
-        return [array for _, array in _named_arrays({name: self._fixed[name]})]
+        return [array for _, array in named_arrays({name: self._fixed[name]})]
 
     def fields_in(self, array: Array) -> list[Field]:
         """The fields whose arrays make up all of this one, in turn, or else none."""
@@ -113,7 +113,7 @@ def _part_name(name: str, array: Array) -> str:
     return f"{name}: {array.dtype}{list(array.shape)}{'' if array.flags.c_contiguous else ' F'}"
 
 
-def _named_arrays(entries: Entries) -> Iterator[tuple[str, Array]]:
+def named_arrays(entries: Entries) -> Iterator[tuple[str, Array]]:
     for name, entry in entries.items():
         if isinstance(entry, Levels):
             yield from ((f"{name}[{index}]", level) for index, level in enumerate(entry))
