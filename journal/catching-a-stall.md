@@ -21,4 +21,6 @@ The tool then names a rank that it has seen stopped, or else guesses the one at 
 | `SIGSTOP` | 10 of 10 |
 | `SIGSTOP`, while the tool is stopped too | 10 of 10 |
 
+A step's call in C now takes 149 to 159 ns, and took 131 to 142. A named span takes 85 to 97 ns in C, and 1.4 us in Python.
+
 No stall of the network has been planted. Time inside MPI counts as busy, so there all the ranks look alike, and the tool says so.

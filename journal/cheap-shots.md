@@ -18,6 +18,18 @@ Each inner loop made the pages of a snapshot, saved its initial state and waited
 
 The last two rows have only two pairs in a run, and like shots differed by 10%.
 
+Shots that are long enough to have an object were then timed with more pairs, four jobs at a time. Single pairs ranged from -18% to 53%.
+
+| `Shots.steps` | Pairs in a run | Medians of three runs |
+|---|--:|---|
+| 1.3 s, 163 MiB | 18 | 5.1, 4.4, 1.3 |
+| 2.2 s in steps of 90 us, 5 MiB | 10 | 6.6, 15.2, 4.5 |
+| 13 s, 2 MiB | 2 | 3.4, 3.2, 8.2 |
+| 13 s, 10 MiB | 2 | 12.7, -2.3, 2.4 |
+
+So 5% is not shown for long shots, and is missed for steps as short as 90 us. A protected step then took 2.5 us more of the processor, and a step with no object 0.3 us.
+The host's shared memory with 163 MiB at each of three ranks fell from 1,985 MiB to 12.
+
 ## What each change does
 
 1. **No initial state and no snapshot ahead** for a loop inside another: the step from the first column to the second. A restart repeats the outer step, which makes that state again.

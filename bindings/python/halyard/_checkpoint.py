@@ -29,7 +29,7 @@ from ._state import Entries, State
 Result = TypeVar("Result")
 
 # A step's checks and its care for Ctrl-C take five times as long as the call, so `_steps` has them twice in so many.
-_CHECKED_STEPS = 64
+_CHECKED_STEPS = 256
 _serials = itertools.count()
 _REDUNDANCIES = {"default": lib.HALYARD_REDUNDANCY_DEFAULT, "copies": lib.HALYARD_REDUNDANCY_COPIES,
                  "erasure_code": lib.HALYARD_REDUNDANCY_ERASURE_CODE}
@@ -273,7 +273,7 @@ class Checkpoint:
         return CheckpointInfo(**values | {"origin": origin, "in_directory": bool(info.in_directory)})
 
     def _steps(self, count: int) -> Iterator[int]:
-        """:meth:`run` and :meth:`step` for a ``for`` loop inside another object's work. :meth:`_end_steps` must follow."""
+        """:meth:`run` and :meth:`step` for a ``for`` loop inside another object's work. After a ``break``, call :meth:`_end_steps`."""
         status, first = ffi.new("halyard_status*"), ffi.new("uint64_t*")
         self._prepare_restore()
         if not self._loop(status, first):
@@ -281,14 +281,18 @@ class Checkpoint:
         self._state.finish_restore()
         handle, bare_step, period = self._handle, private.halyard_checkpoint_step, 1 if self._state.has_masks else _CHECKED_STEPS
         try:
-            for made, step in enumerate(range(first[0], count)):
-                if made % period < 2:
+            for start in range(first[0], count, period):
+                steps = range(start, min(start + period, count))
+                for step in steps[:2]:
                     self.step(step)
-                elif failure := bare_step(handle, step):
-                    check(failure)
-                yield step
+                    yield step
+                for step in steps[2:]:
+                    if failure := bare_step(handle, step):
+                        check(failure)
+                    yield step
         finally:
             lib.halyard_checkpoint_leave_body(handle)
+        self._end_steps()
 
     def _end_steps(self) -> None:
         status = ffi.new("halyard_status*")

@@ -124,11 +124,7 @@ class Shots:
         self._loops.append(Checkpoint(state, group=self.group, **options))
         for name in cleared:
             self._loops[-1].mark_empty(name)
-        return self._protected_steps(self._loops[-1], count)
-
-    def _protected_steps(self, checkpoint: Checkpoint, count: int) -> Iterator[int]:
-        yield from checkpoint._steps(count)
-        checkpoint._end_steps()
+        return self._loops[-1]._steps(count)
 
     def _end_loop(self) -> None:
         """For one that the program has left early."""
