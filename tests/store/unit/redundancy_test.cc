@@ -50,13 +50,15 @@ TEST(Code, SoDoThoseOfTheWidestCode) {
 // Host h has the token h + 1, and sizes[h] ranks.
 class Hosts {
  public:
-  explicit Hosts(const std::vector<int>& sizes, Redundancy wanted = {}, const std::set<Token>& leavers = {}) {
+  explicit Hosts(const std::vector<int>& sizes, Redundancy wanted = {}, const std::set<Token>& leavers = {},
+                 const std::set<Token>& relieved = {}) {
     std::vector<Applicant> founders;
     for (Token token = 1; token <= sizes.size(); ++token) founders.push_back({{token}});
     record = found_job(1, std::reduce(sizes.begin(), sizes.end()), founders);
     World& world = record.worlds[0];
     for (Rank first = 0; Share & share : world.placement) first = (share.ranks = {first, sizes[share.index]}).end();
     for (const Token leaver : leavers) record.members.at(leaver).leaving = Member::Leaving::kDrain;
+    record.catalog.relieved.assign(relieved.begin(), relieved.end());
     record::apply(record, CatalogChange{0, CatalogChange::NewLayout{}});
     saved = {.checkpoint = {.redundancy = wanted}, .layout = record.catalog.of(0).current_layout()};
     losses = losses_survived(record.catalog.latest_ring(), wanted);
@@ -120,6 +122,23 @@ TEST(Holders, AdjacentHostsThatAreFewerThanAThirdMayBeLost) {
     const Hosts hosts(std::vector<int>(count, 1));
     for (Token first = 0; first < count; first += count / 6)
       EXPECT_TRUE(hosts.survive(run_of_hosts(first, (count - 1) / 3, count))) << count << " hosts";
+  }
+}
+
+TEST(Holders, AreAsManyAndAsFarApartAsPromisedWhicheverHostsAreRelieved) {
+  std::mt19937 random(1);
+  for (const Token count : {128, 131, 399, 400}) {
+    std::set<Token> relieved = run_of_hosts(count - 2, 5, count);
+    while (relieved.size() < count / 8) relieved.insert(random() % count + 1);
+    const Hosts hosts(std::vector<int>(count, 1), {}, {}, relieved);
+    for (const std::vector<Holder>& of_rank : hosts.holders) {
+      std::set<Token> places;  // twice round the ring
+      for (const Holder& holder : of_rank) places.insert({holder.host, holder.host + count});
+      ASSERT_EQ(places.size(), 2 * of_rank.size());
+      for (auto first = places.begin(); *first <= count; ++first)
+        ASSERT_LE(std::distance(first, places.lower_bound(*first + (count - 1) / 3)), hosts.losses)
+            << count << " hosts";
+    }
   }
 }
 

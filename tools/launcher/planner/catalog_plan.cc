@@ -46,7 +46,8 @@ void plan_runs(const Record& record, const StoreReports& reports, Duration waite
     if (record.worlds.contains(world) && record.catalog.of(world).run == 0) changes.push_back({world, begin});
 }
 
-// Under one layout each part is reported by one host: a save's by its rank's, and a repair's by its owner.
+// Under one layout each part is reported by one host: a save's by its rank's, and a repair's by its
+// owner.
 std::map<CheckpointId, SpreadParts> sum_spread_parts(const Record& record, const StoreReports& reports) {
   std::map<CheckpointId, SpreadParts> sums;
   for (const auto& [member, store] : reports) {
@@ -94,6 +95,25 @@ void plan_commit(const Record& record, const SpreadParts& sum, CatalogChanges& c
   if (!object.saved || object.saved->layout == kNoSerial || object.saved->checkpoint.members != sum.checkpoint.members)
     saved.ranks = as_rank_ranges(sum.ranks);
   changes.push_back({id.world, CatalogChange::Commit{std::move(saved), sum.is_first_step}});
+}
+
+// Just after a save, the stores have the most time for a new layout. If many hosts are busy, no few set the pace.
+void plan_relief(const Record& record, const StoreReports& reports, const Ring& ring, CatalogChanges& changes) {
+  constexpr size_t kHostsForEachRelieved = 8;
+  const auto is_save = [&](const CatalogChange& change) {
+    const auto* commit = std::get_if<CatalogChange::Commit>(&change.what);
+    return commit && may_commit(record, commit->saved.checkpoint.id);
+  };
+  if (record.catalog.saves_until_relief > 1 || std::ranges::none_of(changes, is_save)) return;
+  std::vector<Token> hosts;
+  for (const auto& [member, store] : reports)
+    if (store->wants_relief) hosts.push_back(member->applicant.contact.token);
+  if (hosts.size() > ring.size() / kHostsForEachRelieved || ring.size() < kLeastRingForRelief || record.has_tasks() ||
+      record.restarts == 0)
+    hosts.clear();
+  if (hosts == record.catalog.relieved) return;
+  changes.push_back({0, CatalogChange::Relieve{std::move(hosts)}});
+  for (const auto& [world, stored] : record.catalog.worlds) changes.push_back({world, CatalogChange::NewLayout{}});
 }
 
 void plan_what_ranks_have_chosen(const Record& record, const StoreReports& reports, CatalogChanges& changes) {
@@ -176,6 +196,7 @@ std::vector<CatalogChange> plan_catalog(const Record& record, const Survey& surv
   plan_what_ranks_have_chosen(record, reports, changes);
   for (const auto& [id, sum] : sum_spread_parts(record, reports))
     if (laid_out.contains(id.world)) plan_commit(record, sum, changes);
+  plan_relief(record, reports, ring, changes);
   plan_forgetting(record, reports, changes);
   plan_settling(record, reports, changes);
   return changes;

@@ -140,6 +140,12 @@ bool Holdings::is_wanted_of_latest(const Held& held, const record::Saved& saved)
                             record::Holder{context_.config.self, label.shard}) > 0;
 }
 
+uint64_t Holdings::whole_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [id, held] : held_) bytes += id.shard == kWhole ? held.blob->label().part_bytes : 0;
+  return bytes;
+}
+
 size_t Holdings::bytes_on_disk(const CheckpointId& id) const {
   size_t bytes = 0;
   for (const auto& [shard, held] : held_)

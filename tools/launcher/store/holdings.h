@@ -16,6 +16,7 @@ class Holdings {
 
   Memory& memory() const { return memory_; }
   bool has_disk() const { return disk_ != nullptr; }
+  uint64_t whole_bytes() const;  // of the parts that it has whole
 
   // Acts on a new version of the record.
   void review();

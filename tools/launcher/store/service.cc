@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/digest.h"
+#include "base/proc.h"
 #include "base/threads.h"
 #include "bootstrap/control.h"
 #include "launcher/core/descriptors.h"
@@ -19,6 +20,7 @@
 #include "launcher/store/kept_claims.h"
 #include "launcher/store/own_clock.h"
 #include "launcher/store/same_work_notes.h"
+#include "launcher/store/saturation.h"
 #include "launcher/store/store.h"
 
 namespace halyard::launcher::store {
@@ -90,6 +92,7 @@ class StoreThread {
         // A turn is one delay, however many inputs it has: whatever the others say meanwhile waits for the next.
         turn_began_ = own_time();
         for (; !inputs_.empty(); inputs_.pop_front()) std::visit([&](auto& input) { take(input); }, inputs_.front());
+        if (may_be_relieved_ && saturation_.measure(now())) store_.note_load(saturation_.is_saturated(), free_memory());
         next = store_.poll(turn_began_);
         hand_out();
         next = std::max(next, own_time());
@@ -118,6 +121,7 @@ class StoreThread {
     same_work_.follow(*record);
     store_.set_record(record, turn_began_);
     version_ = record->version;
+    may_be_relieved_ = record->catalog.latest_ring().size() >= record::kLeastRingForRelief;
   }
 
   void take(PeerMessage& message) try {
@@ -171,6 +175,8 @@ class StoreThread {
   std::unique_ptr<Directory> directory_;
   Store store_;
   OwnClock clock_;
+  Saturation saturation_;
+  bool may_be_relieved_ = false;
   SameWorkNotes same_work_;
   const std::filesystem::path disk_;
   Time turn_began_{};

@@ -123,6 +123,12 @@ void Store::receive(Token from, Body& body) {
   std::visit(dispatch, body);
 }
 
+// A host may have to hold four hosts' shards, and the others are taken to have as much memory as this one.
+void Store::note_load(bool is_saturated, uint64_t free_bytes) {
+  constexpr uint64_t kFreeBytesForEachOwn = 16;
+  wants_relief_ = is_saturated && !holdings_.has_disk() && holdings_.whole_bytes() <= free_bytes / kFreeBytesForEachOwn;
+}
+
 void Store::serve(Request request, Time now) {
   const StoreRequest& asked = request.asked;
   if (asked.kind == StoreRequest::Kind::kAccept) losses_.erase({request.world, request.incarnation});
@@ -543,6 +549,7 @@ record::StoreReport Store::report() const {
   record::StoreReport report{.forces_resumption = context_.config.forces_resumption,
                              .spread = mover_.report(),
                              .losses = {losses_.begin(), losses_.end()}};
+  report.wants_relief = wants_relief_;
   mover_.add_complaints(report);
   holdings_.add_to(report);
   handover_.add_to(report);

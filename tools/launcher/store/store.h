@@ -47,6 +47,8 @@ class Store {
   void note_slow_arrival(Token from, Time now) { context_.now = now, mover_.note_slow_arrival(from); }
   // As in Transport::watch_damage.
   void note_damage(Token peer, Time now) { context_.now = now, context_.damage.note(peer, now); }
+  // Whether this host has no processor time to spare, and how much memory.
+  void note_load(bool is_saturated, uint64_t free_bytes);
   // Returns when it should next be called.
   Time poll(Time now);
 
@@ -110,6 +112,7 @@ class Store {
   std::deque<Waiting> waiting_;
   Time members_changed_at_ = kLongAgo;
   bool has_restored_ = false;
+  bool wants_relief_ = false;
   std::set<record::StoreReport::Loss> losses_;
   std::map<UseKey, Use> uses_;
   AskedObjects asked_;

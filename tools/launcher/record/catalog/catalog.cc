@@ -160,11 +160,16 @@ struct CatalogEditor {
     if (ring != catalog.latest_ring()) catalog.rings[++catalog.last_serial] = ring;
     catalog.worlds[world].layouts[++catalog.last_serial] = {
         catalog.rings.rbegin()->first, seats_in(record, world, ring),
-        record.has_tasks() ? record.tasks.ranks : record.ranks, heirs_in(record, ring)};
+        record.has_tasks() ? record.tasks.ranks : record.ranks, heirs_in(record, ring), catalog.relieved};
     // Other hosts may succeed with a resumption that has failed.
     for (auto& [id, object] : catalog.worlds[world].objects)
       if (object.saved && object.failed && object.failed->stamp == object.saved->checkpoint.id.stamp)
         object.failed.reset();
+  }
+
+  void operator()(const CatalogChange::Relieve& change) const {
+    catalog.relieved = change.hosts;
+    catalog.saves_until_relief = kSavesBetweenReliefs;
   }
 
   void operator()(const CatalogChange::Commit& change) const {
@@ -182,6 +187,7 @@ struct CatalogEditor {
     const bool repeats_step = change.is_first_step || (object.saved && object.saved->checkpoint.step == next.step);
     object.course = course_of(stored, object, next);
     object.commit_save(change.saved);
+    if (catalog.saves_until_relief > 0) --catalog.saves_until_relief;
     if (const auto& outer = catalog.object(world, next.outer).saved) object.outer_at_save = outer->checkpoint.id.stamp;
     if (!repeats_step && object.course != Course::kRepeated) record.note_progress(world);
     if (!repeats_step && object.course == Course::kResumed) record.worlds.at(world).unresumed = {};
@@ -347,7 +353,8 @@ bool needs_layout(const Record& record, WorldId world, const Ring& ring) {
   if (stored.layouts.empty()) return true;
   const StoreLayout& layout = stored.layouts.rbegin()->second;
   return record.catalog.rings.at(layout.ring) != ring || layout.seats != seats_in(record, world, ring) ||
-         (!record.has_tasks() && layout.ranks != record.ranks) || layout.heirs != heirs_in(record, ring);
+         (!record.has_tasks() && layout.ranks != record.ranks) || layout.heirs != heirs_in(record, ring) ||
+         layout.relieved != record.catalog.relieved;
 }
 
 int hosts_lost_survived(const Record& record, const Saved& saved) {

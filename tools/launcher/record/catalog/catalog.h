@@ -21,6 +21,8 @@ constexpr Duration kLateDiskTimeout = 10s;
 constexpr Duration kEarlySpareTimeout = 2500ms;
 // How many of a world's destroyed objects are known by name.
 constexpr size_t kMostForgotten = 256;
+// A new layout costs about a third of a save, and must last until one is committed.
+constexpr uint32_t kSavesBetweenReliefs = 4;
 // The last digits of a run come from the job's id, since two jobs may see neither's files, and the same time.
 constexpr uint64_t kRunsPerSecond = 1'000'000;
 
@@ -59,7 +61,10 @@ struct Catalog {
   std::map<WorldId, WorldCatalog> worlds;
   std::vector<SameWork> same_work;  // as the founders' disks had it
   TaskSet saved_tasks;              // of which the disks have shown a checkpoint while they waited
-  HALYARD_FIELDS(surveyed, has_missed_disks, least_run, last_serial, rings, worlds, same_work, saved_tasks)
+  std::vector<Token> relieved;      // for the next layouts
+  uint32_t saves_until_relief = 0;  // before that may change again
+  HALYARD_FIELDS(surveyed, has_missed_disks, least_run, last_serial, rings, worlds, same_work, saved_tasks, relieved,
+                 saves_until_relief)
 
   // Each gives an empty one if there is none.
   const WorldCatalog& of(WorldId world) const;
@@ -159,9 +164,10 @@ struct StoreReport {
   std::vector<Token> unresponsive;  // holders that have long taken nothing from it
   bool is_stuck = false;            // there are such, or a part that it fetches has long stood still
   bool is_stalled = false;          // its own disk does not answer, and the rest of this report is old
+  bool wants_relief = false;        // see kLeastRingForRelief
   HALYARD_FIELDS(searching, search_error, has_old_files, least_run, forces_resumption, asked, findings, tenants,
                  open_runs, spread, moving, accepted, given_up, renamed, wishes, same_work, destroyed, losses, handover,
-                 released, drain_error, unresponsive, is_stuck, is_stalled)
+                 released, drain_error, unresponsive, is_stuck, is_stalled, wants_relief)
 };
 
 struct CatalogChange {
@@ -212,6 +218,10 @@ struct CatalogChange {
   struct NewLayout {
     HALYARD_FIELDS()
   };
+  struct Relieve {
+    std::vector<Token> hosts;
+    HALYARD_FIELDS(hosts)
+  };
   // Saved::ranks is empty if the catalog knows them.
   struct Commit {
     Saved saved;
@@ -235,7 +245,7 @@ struct CatalogChange {
 
   WorldId world = 0;
   std::variant<Surveyed, RaiseRun, Resume, Accept, GoBack, BeginRun, NewLayout, Commit, Fail, Forget, DropWorld, Retire,
-               NoteSavedTasks, Settle>
+               NoteSavedTasks, Settle, Relieve>
       what;
   HALYARD_FIELDS(world, what)
 };

@@ -53,6 +53,24 @@ size_t owners_place(const Ring& ring, const StoreLayout& layout, Rank rank) {
   return place;
 }
 
+// It lies so near that a run of a third of the ring still has no more holders than may be lost.
+Token stand_in(const Ring& ring, const StoreLayout& layout, const std::vector<Holder>& holders, size_t place,
+               size_t turn) {
+  constexpr size_t kFarthest = 3;
+  for (size_t tries = 0; tries < kFarthest; ++tries) {
+    const Token host = ring[(place + 1 + (turn + tries) % kFarthest) % ring.size()];
+    if (host != kNoToken && !std::ranges::binary_search(layout.relieved, host) &&
+        std::ranges::count(holders, host, &Holder::host) == 0)
+      return host;
+  }
+  return ring[place];
+}
+
+bool has_relief(const Ring& ring, const StoreLayout& layout, Redundancy wanted) {
+  return !layout.relieved.empty() && ring.size() >= kLeastRingForRelief && wanted.hosts_lost == 0 &&
+         code_for(ring, wanted).data == kMostDataShards;
+}
+
 }  // namespace
 
 Ring ring_for(const Record& record, const Ring& before) {
@@ -141,6 +159,11 @@ std::vector<Holder> holders_of(const Ring& ring, const StoreLayout& layout, Redu
   for (size_t holder = 0; holder < holders.size(); ++holder)
     for (size_t place = place_of(holder); holders[holder].host == kNoToken; place = (place + 1) % ring.size())
       if (std::ranges::count(holders, ring[place], &Holder::host) == 0) holders[holder].host = ring[place];
+  for (size_t holder = 1; holder < holders.size() && has_relief(ring, layout, wanted); ++holder) {
+    Token& host = holders[holder].host;
+    if (host == ring[place_of(holder)] && std::ranges::binary_search(layout.relieved, host))
+      host = stand_in(ring, layout, holders, place_of(holder), holder);
+  }
   if (const std::vector<Token>& heirs = layout.heirs.hosts; layout.heirs.are_needed(ring, wanted))
     if (const Holder heir{heirs[rank % heirs.size()], kWhole}; std::ranges::count(holders, heir) == 0)
       holders.push_back(heir);

@@ -41,13 +41,19 @@ struct Heirs {
   bool are_needed(const Ring& ring, Redundancy wanted) const;
 };
 
+// The few hosts that have no processor time to spare set a large job's pace, so a save costs what it costs them. Such
+// a host is *relieved*: hosts just after it in the ring hold the shards that it would. In a smaller ring that would
+// bring the holders too near each other.
+constexpr size_t kLeastRingForRelief = 128;
+
 struct StoreLayout {
   Serial ring = kNoSerial;
   std::vector<Seat> seats;
   Rank ranks =
       std::numeric_limits<Rank>::max();  // those of a larger job, which this one resumes, go round the seats again
   Heirs heirs;
-  HALYARD_FIELDS(ring, seats, ranks, heirs)
+  std::vector<Token> relieved{};  // in order
+  HALYARD_FIELDS(ring, seats, ranks, heirs, relieved)
 };
 
 // What the program has asked for.
