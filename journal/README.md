@@ -222,4 +222,5 @@ describe the old one, which commit d20d084 has.
 | [unseen-claims-stand](trials/unseen-claims-stand.patch) | [a second job](bugs/second-job-that-sees-no-lock.md) | No: it is for later code |
 | [ring-that-copies](trials/ring-that-copies.patch) | [slow-calls](slow-calls.md) | Yes |
 | [solver-timing](trials/solver-timing.patch), [stencil-variants](trials/stencil-variants.patch) | [seismic-kernel](seismic-kernel.md) | Yes |
+| [deputy-spreads](trials/deputy-spreads.patch), [save-ways](trials/save-ways.patch), [save-traffic](trials/save-traffic.patch) | [save-at-size](save-at-size.md) | No: they are for later code |
 | [three-axes](trials/three-axes.patch) | [save-cost](save-cost.md) | Yes |

@@ -54,7 +54,7 @@ Direct writes of as many bytes took 3.7 and 6.0 s at a busier time, so we could 
 
 **Python's fields were never compressed.** We found that only when a test of the trimming failed. Python adds plain arrays and marks them as fields, and only a grid's own fields had a codec. [A trial](trials/compress-marked-arrays.patch) gave marked arrays one, and began each compressed part with the list of what is coded.
 That was taken out again, since compressed parts of formats 3 and 4 no longer resumed: their list follows the plain entries, and an upgrade cannot rewrite a part of which each disk has only a shard.
-The list must stay where it is, so the layout must say which marked entries are coded. That is not built.
+The list must stay where it is, so the layout must say which marked entries are coded. That [came later](save-at-size.md).
 
 ## Together
 

@@ -48,7 +48,7 @@ The counters were read while the job ran, and the readings were late by varying 
 | [An encoder with third differences along all three axes](trials/three-axes.patch) | 15.9 to 17.1 | 2.7 |
 | The same, for one level less the other | 14.9 to 15.8 | |
 
-Three axes would save a fifth of the bytes, or about 20 ms a host, for 7 ms and a second coder. That is half a percent of the steps, so we did not write its decoder. Our estimate from its residuals had been 15 bits.
+Three axes would save a fifth of the bytes, or about 20 ms a host, for 7 ms and a second coder. That is half a percent of the steps, so we did not write its decoder [until later](save-at-size.md). Our estimate from its residuals had been 15 bits.
 We had hoped for the ratio of 3 to 4 that strips have. A wave is sampled far more finely in time than in space. The rank compresses in place of copying, so its pause is about three times a copy's.
 At first a field that never changes, such as a model, moved with the size of the one before it, and so was sent every time. Now such fields go first, from the third save on.
 A field that changes in few places still sends everything behind its first change. Files are never compressed, so no format has changed.

@@ -46,8 +46,7 @@ void plan_runs(const Record& record, const StoreReports& reports, Duration waite
     if (record.worlds.contains(world) && record.catalog.of(world).run == 0) changes.push_back({world, begin});
 }
 
-// Under one layout each part is reported by one host: a save's by its rank's, and a repair's by its
-// owner.
+// Under one layout each part is reported by one host: a save's by its rank's, and a repair's by its owner.
 std::map<CheckpointId, SpreadParts> sum_spread_parts(const Record& record, const StoreReports& reports) {
   std::map<CheckpointId, SpreadParts> sums;
   for (const auto& [member, store] : reports) {

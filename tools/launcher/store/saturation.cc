@@ -9,7 +9,7 @@ namespace halyard::launcher::store {
 
 bool Saturation::measure(Time now) {
   constexpr Duration kShortestWindow = 2s;
-  // In percent. The hosts that set a large job's pace have under 20, and the others over 60.
+  // In percent. The hosts that set a large job's pace have about 10, and a typical one has 70.
   constexpr uint64_t kIdleOfSaturated = 30, kIdleOfRecovered = 50;
   if (measured_at_ > now - kShortestWindow) return false;
   measured_at_ = now;

@@ -169,7 +169,7 @@ struct CatalogEditor {
 
   void operator()(const CatalogChange::Relieve& change) const {
     catalog.relieved = change.hosts;
-    catalog.saves_until_relief = kSavesBetweenReliefs;
+    catalog.saves_until_relief = kSavesBetweenReliefs * static_cast<uint32_t>(catalog.of(world).objects.size());
   }
 
   void operator()(const CatalogChange::Commit& change) const {

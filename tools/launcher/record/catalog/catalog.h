@@ -21,7 +21,7 @@ constexpr Duration kLateDiskTimeout = 10s;
 constexpr Duration kEarlySpareTimeout = 2500ms;
 // How many of a world's destroyed objects are known by name.
 constexpr size_t kMostForgotten = 256;
-// A new layout costs about a third of a save, and must last until one is committed.
+// A new layout costs about a third of a save of each object, and must last until one is committed.
 constexpr uint32_t kSavesBetweenReliefs = 4;
 // The last digits of a run come from the job's id, since two jobs may see neither's files, and the same time.
 constexpr uint64_t kRunsPerSecond = 1'000'000;
