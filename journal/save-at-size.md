@@ -35,7 +35,7 @@ The blocks have 64³ cells and two time levels. They are from the example's laye
 | The same with the block's faces | 12 | 17.0 | 15.1 | 14.5 | 12.1 |
 | Filters of 12 | 36 | 16.8 | 14.9 | 14.5 | 12.0 |
 
-We had expected a round stencil to win, since the band is a ball. But twelve weights in three filters reach 124 cells, and what is left is the solver's own rounding. So the limit for such predictors is about 14 bits.
+We had expected a round stencil to win, since the band is a ball. But twelve weights in three filters reach 124 cells, and we think that what is left is the solver's own rounding. So the limit for such predictors is about 14 bits.
 
 **The real coder,** `src/codec/volume_format.h`, over 18 blocks. The times are for a rank's 2.1 MB, on a busy machine.
 

@@ -19,9 +19,9 @@ Two changes for speed broke the compressed checkpoints of formats 3 and 4, each 
 
 ## Failures
 
-- **A save costs 0.3 to 0.5 s at size,** which holds the useful time at 80 to 87%. [Each host sends 9 to 18 MB](restart-timeline.md), and 88% needs a cost under 0.07 s.
-- Nothing has run on 4,096 ranks, with fifty real hosts lost, or with 64 MiB on sixteen machines.
-- [Large saves](large-saves.md): the second save is no faster, new ranks wait 0.8 s for old ranks' memory, disks are not written directly, and Python's fields are not compressed.
+- **A save costs 0.14 s on 128 machines, and 0.9 s with 64 MiB on each rank.** [88% useful needs 0.08 s, and 80% with 64 MiB needs 0.4 s](save-at-size.md#what-stands-in-the-way).
+- Nothing has run on 4,096 ranks, or with fifty real hosts lost.
+- [Large saves](large-saves.md): the second save is no faster, new ranks wait 0.8 s for old ranks' memory, and disks are not written directly.
 - [Rebuilding](waves.md) 1 GiB takes 2.3 to 3.1 times TCP's time. A write to the directory holds up saves to memory. Pools do not rebuild early.
 - The model of 10,000 hosts leaves out processor time and the table of endpoints.
 - `WorldPart` and `Shutdown` still read the clock, and `StoredObject` is no state machine.
