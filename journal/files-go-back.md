@@ -80,10 +80,21 @@ So beyond 500 files a save now tries the numbers instead, and it makes fewer sys
 
 The third run, beside more load, gave up to 0.36 s for the undeclared units beside threads, and up to 0.25 s for the rest. The aim was 0.1 s.
 
-Beside other threads, an undeclared `newunit=` unit still needs the runtime's search, twice, which is over half of the flushing thread's time. Its number cannot be remembered, since another thread may close the unit and a write to a string take the number.
-One search would leave about 0.15 s, by estimate, and would ask an asynchronous unit for its size. So declare such files.
+Beside other threads, an undeclared `newunit=` unit still needed the runtime's search, twice, since another thread may close the unit and a write to a string take its number.
+[Watching `OPEN` and `CLOSE`](files-that-no-save-sees.md#fortrans-units) has ended that. These are three runs of each, in turns, on an idle machine, with four OpenMP threads:
 
-Two more changes [were tried](trials/fewer-calls-for-each-file.patch), and left out:
+| Seconds | 4f8d61ca, first save | Later saves | Now, first save | Later saves |
+|---|--:|--:|--:|--:|
+| Fortran, undeclared | 0.54 to 0.57 | 0.50 to 0.55 | 0.067 to 0.085 | 0.050 to 0.068 |
+| Fortran, declared | 0.069 to 0.076 | 0.045 to 0.064 | 0.057 to 0.078 | 0.041 to 0.055 |
+| Python, undeclared | 0.087 to 0.091 | 0.066 to 0.084 | 0.072 to 0.097 | 0.055 to 0.061 |
+| Python, declared | 0.094 to 0.101 | 0.063 to 0.083 | 0.071 to 0.094 | 0.056 to 0.079 |
+
+Python's gain is from a leaner loop and no second flush of a declared file, which took a later save's processor time from 0.081 to 0.064 s undeclared, and from 0.090 to 0.075 s declared.
+Trying descriptors by number, in place of listing them, was not timed by itself. What is left is six system calls a file, of which only the write is needed, and 0.01 s for Python's search of its objects.
+On cores that were shared with much else, the pause was still 0.13 to 0.30 s.
+
+Two more changes [were tried](trials/fewer-calls-for-each-file.patch), earlier, and left out then:
 
 | Change | Gain | Why not |
 |---|---|---|

@@ -17,7 +17,7 @@ Only the last was built. The others were weighed.
 | The launcher preloads a library into every rank | Nothing under `mpirun`, and a warning from each rank in a container |
 | **The library turns the loaded code's imports of `open` and its kin to itself, and preloads a small library into children** | Chosen |
 
-It works under any launcher, user and kernel, and a step that opens nothing makes no further system call. The calls are in `open_calls.h`, once for both libraries.
+It works under any launcher, user and kernel, and a step that opens nothing makes no further system call. An `open` and `close` take 8.9 µs to read and 12 to 13 to write, where they took 3.1 to 3.7 and 3.4 to 4.3. Python's import takes no longer. The calls are in `open_calls.h`, once for both libraries.
 Each wrapper only describes the file: a read goes into a table with no lock, and a write into a memory file in append mode, which children reach through `/proc`. A save reads that log. So it is safe after `fork` and in a signal handler.
 Children that are alive at a save are also looked at in `/proc`, since one may have been handed its descriptor.
 

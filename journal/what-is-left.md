@@ -33,7 +33,6 @@ Two changes for speed broke the compressed checkpoints of formats 3 and 4, each 
 
 ## Checkpoints
 
-- A save beside 4,000 [open files](files-go-back.md) pauses for over 0.1 s in Python's first save, and with Fortran's undeclared units beside threads.
 
 ## Tests that are weaker, or cover less
 

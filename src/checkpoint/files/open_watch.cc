@@ -145,7 +145,7 @@ std::string library_for_children() {
   Dl_info own{};
   if (dladdr(&is_watching, &own) == 0) return "";
   std::error_code error;
-  const std::string path = std::filesystem::canonical(own.dli_fname, error).parent_path() / "libhalyard-watch.so";
+  std::string path = std::filesystem::canonical(own.dli_fname, error).parent_path() / "libhalyard-watch.so";
   if (access(path.c_str(), R_OK) == 0 && path.find_first_of(" :") == path.npos) return path;
   std::fprintf(stderr, "halyard: warning: cannot preload '%s', so what short-lived children write is not checked\n",
                path.c_str());

@@ -1,8 +1,10 @@
 #include "checkpoint/files/samples.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/file_names.h"
 #include "base/handles.h"
