@@ -16,7 +16,7 @@ set_source_files_properties(common/stencil.cc common/wave.cc PROPERTIES COMPILE_
 set_property(SOURCE common/stencil.cc APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize=undefined)
 # Option parsing runs once, and takes half as long to compile with little optimisation.
 set_source_files_properties(common/model_options.cc seismic/options.cc rtm/options.cc
-                            PROPERTIES COMPILE_OPTIONS "$<$<NOT:$<CONFIG:Debug>>:-Og>")
+                            PROPERTIES COMPILE_OPTIONS "$<$<NOT:$<CONFIG:Debug>>:-Og>" COMPILE_DEFINITIONS XXH_NO_INLINE_HINTS=1)
 
 # The MPI twin in bench/ shares all that does not call Halyard, so the solver is an object file of its own.
 set_source_files_properties(common/solver.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -193,7 +193,7 @@ describe the old one, which commit d20d084 has.
 | [build-time](build-time.md) | Where did 16 CPU-minutes of compiling go? |
 | [quick-ci](quick-ci.md) | Why did CI take 43 minutes on 32 cores? |
 | [what-is-left](what-is-left.md) | What is open or untested on the way to version 0.3? |
-| [other-toolchains](other-toolchains.md) | What did it take to build on glibc 2.28, with GCC 16, libc++ and fmt 12? |
+| [other-toolchains](other-toolchains.md) | What did it take to build on glibc 2.28, with GCC 16, libc++, fmt 12 and flang, and to run on an old kernel? |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What do the fixes to 0.2.0 cost an exchange, a save and a restore? |
 | [promise-list](promise-list.md) | Which promises were withdrawn, and why? |
 | [outside-audit](outside-audit.md) | An audit that does not know the code |

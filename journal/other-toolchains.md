@@ -17,14 +17,82 @@ The trials below used GCC 16.2, and clang 21 with libc++, each with those old he
 | libc++ | A pointer to `optional::has_value` is that of a private base | A lambda |
 | MPICH 5 | `libmpi_abi.so.1` has other values for `MPI_COMM_WORLD` and the thread levels, so waits gave it no turn | One table of binary interfaces |
 | MPICH's ch3 device | It reports a reset connection as `MPIX_ERR_PROC_FAILED` | That class counts as a failure too. A real job of MPICH 4.0.3 restarted and finished in 4 of 4 runs, and at least one went through this abort. |
-| libpmix 7 | It calls `accept4` | `halyard-pmix` replaces that too. **Not tried,** since that library could not be had. |
+| libpmix 7 | It calls `accept4` | `halyard-pmix` replaces that too, which proved not to be enough: see below |
+| Open MPI 4.1.6 with its own PMIx 3 | Ranks found no neighbour on their host, so they shared no memory, and `MPI_Comm_split_type` gave groups of one | The launcher sets `PMIX_HOSTNAME`. Debian's build, with PMIx 4, never showed it. Devito's tests did. |
+| libc++ | The flush of `std::cout` named GCC's symbols | A form for each library. A build with libc++ cannot reach GCC's `cout`, and reports the output as unflushed if that is loaded. |
 
 ## One header, put before every file
 
 Some 35 files use one of the missing names. Each could include a header of ours, but then the next use of `gettid` would build here and break there.
 So CMake puts `older_systems.h` before every file, and only where the system's headers are old. Newer systems compile what they did before.
 
-## What this does not show
+## Running on the old C library
 
-The old *headers* were tried, on a new kernel. Linux 4.18 has no pidfd and no `close_range`, and reports no mount's id. What each check does without them has yet to be gone through.
-One fault is known: without `close_range`, our `closefrom` closes every number up to the limit of descriptors, which in a container can be 2^30.
+Compiling against glibc 2.28 showed nothing of this: **a job that saved a checkpoint hung.** That library has no `pthread_cond_clockwait`, so libstdc++ turns a steady deadline into a date.
+`kNever` overflowed, and the store's thread spun with its mutex held. Capping that one deadline would have left the trap for the next, so `older_systems.h` supplies the call.
+A calendar that is set back still lengthens a wait there.
+
+The library asked to be started first, for its fork handlers. So does libpthread before 2.34, and the one that is loaded later wins. When we lost, another library's handler crashed an OpenSHMEM program's child.
+When we won, as with `-lpthread -lhalyard`, the program **crashed before `main`,** in `clock_gettime`. Such builds no longer ask, and register the handlers in the resolver of an indirect function, which runs earlier still.
+The quick tier passed with both faults.
+
+The tests of `scripts/toolchain oldest` are now linked to run on that library, and `packaging/archive/try` has no other.
+
+## An old kernel
+
+RHEL 8.9's headers have `close_range`, `pidfd_send_signal` and the whole `TCP_INFO`, but no `pidfd_open`. No old kernel could be had, so `launch_old_kernel` refuses what Linux 4.18 lacks, by a seccomp filter. That cannot show other differences in behaviour.
+
+| Missing | What happened | Now |
+|---|---|---|
+| pidfd | A program that was killed inside a wrapper **went unnoticed, and the next took its place.** A wrapped program got no grace, and did not die with its launcher. A paused writer could not be killed. `halyard check` injected no fault. | The process's `stat` file in `/proc` stands in, and the launcher reads it every 50 ms |
+| A mount's id | A bind mount that went away was not seen | It is read from `fdinfo` |
+| `close_range` | The guard closed up to 2^30 numbers | It lists its descriptors |
+| The peer's window in `TCP_INFO`, before 5.4 | A path that drops every packet looks like a slow reader | A job on several hosts is refused |
+| `F_SEAL_FUTURE_WRITE` | The launcher's table and copy of the input are not sealed | The same. The library maps the one for reading, and ranks get the other read-only. |
+| io_uring, `epoll_pwait2`, populating and collapsing pages, an unprivileged userfaultfd | Each had its slower way | The same |
+
+A socket pair would have made a pidfd that can be polled. But a forked child keeps it open, and a program that closes all its descriptors would seem to have exited.
+The `stat` file was chosen over the process's folder since reading it needs no new descriptor. Under `mpirun` the detector still learns of a local exit only by silence.
+
+## flang
+
+conda-forge's flang 22.1 had no runtime library to be had. Debian's flang-22 works. `tests/fortran/other_compiler` runs 13 of our programs with it, restarts included.
+
+| Fault | Cure |
+|---|---|
+| The build found gfortran's `ISO_Fortran_binding.h`, since flang links with GCC's folders. It compiled, and **a section's sum was wrong.** | CMake runs a probe with each header that it finds |
+| The program loaded the installation's own module, which has the same name | Another soname |
+| `fnum` and `fseek` are GNU's | `halyard_file_open` is refused. flang also keeps its own offsets, and will not open one path twice, so adopting a unit needs more than those two. |
+| `INQUIRE` compares a file's spelling, so no unit was found by its descriptor | Units -1024 to 9999 are asked for their names |
+| A null pointer is described as an empty array, and an allocatable's new size was not seen | Each is refused, as with gfortran |
+
+Three tests are left out. Two demand the refusal of a component that gfortran passes wrongly, and one does not compile with flang.
+
+## An archive or a conda recipe
+
+A recipe would need conda on the cluster, and conda-forge's segyio would have tied it to Python 3.8. The archive is 28 MB, and needs nothing.
+A static libstdc++ would have spared a trap with NumPy. But Halyard must flush the program's own `std::cout`, and would have flushed its copy in silence.
+So that library is carried where a program's link finds it. The others lie apart, so that they displace nothing of the program's.
+
+## What CI checks
+
+| | Core-minutes, on a loaded machine |
+|---|---|
+| An unoptimised build of the library and the command | 12.5 with GCC 12, 9.9 with GCC 16 |
+| The same with `-fsyntax-only`, which was chosen | 5.3 to 6.5, and 5.5 to 5.7, the larger with the packages' download |
+
+It links nothing, and leaves out Fortran. Within one round of work the code had already stopped compiling with fmt 12 again.
+
+## PMIx 7
+
+Open MPI programs run with a server of libpmix 4.2, 5.0 and 6.1. With 7.0.0rc4 they fail at once, with libpmix's message, and Open MPI's own `mpirun` works.
+That version speaks to its own kind only over a Unix socket, and hands each client a token, whatever its options for older peers. Our launcher listens on TCP, and starts the server only when a rank calls.
+Serving it means a second listener, and probably starting the server before the ranks. That was left until the protocol is released.
+
+## Other people's suites, on this version
+
+| Suite | Commit | Result, on shared memory and on TCP |
+|---|---|---|
+| shmem4py | `dca6474` | 110 of 110 |
+| SHMEMVV | `3feefcb` | 248 of 249. C11's `shmem_sync_all` fetches a PE's result before it is stored, and passes with a barrier there. |
+| The Parallel Research Kernels, by their CMake build | `eee90def` | 3 of 3 |

@@ -68,7 +68,8 @@ target_link_options(halyard PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_
 target_link_options(halyard PRIVATE -Wl,-z,nodelete)
 # Its fork handlers must be registered before any other library's: see memory/shared_data.cc. So its constructors run
 # before those of the C and C++ libraries, and must not read the environment or use streams. A sanitizer must start first.
-if(NOT HALYARD_SANITIZE)
+# So must a libpthread that is apart from libc, or the first look at a clock crashes.
+if(NOT HALYARD_SANITIZE AND HALYARD_HAS_MERGED_LIBC)
   target_link_options(halyard PRIVATE -Wl,-z,initfirst)
 endif()
 set_target_properties(halyard PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})

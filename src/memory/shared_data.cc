@@ -193,7 +193,19 @@ void after_fork_in_parent() {
 
 // Handlers that are registered first run nearest to the fork, on both sides of it. The loader starts this library
 // before any other, so every other handler sees the variables in place.
+#if __GLIBC_PREREQ(2, 34) || defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
 [[gnu::constructor]] void handle_forks() { pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child); }
+#else
+// Only one library can be started first, and an older glibc's libpthread needs that place. But the loader resolves an
+// indirect function as it relocates, which is before it starts any library.
+void do_nothing() {}
+extern "C" [[gnu::used]] auto* halyard_handle_forks() {
+  pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child);
+  return &do_nothing;
+}
+[[gnu::ifunc("halyard_handle_forks")]] void resolved_early();
+[[gnu::constructor]] void keep_the_relocation() { resolved_early(); }
+#endif
 
 }  // namespace
 

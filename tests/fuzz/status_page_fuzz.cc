@@ -1,5 +1,7 @@
 // The status pages of a small job and its launchers' answers, as another user might forge them, through the reader and
 // into all that the tools say.
+#include <unistd.h>
+
 #include "base/error.h"
 #include "fuzz/script.h"
 #include "inspect/top.h"
