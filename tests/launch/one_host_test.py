@@ -108,7 +108,7 @@ class Running(LaunchTest):
         self.assertFalse(self.stop_file.exists())
 
     def test_every_subcommand_has_an_example(self):
-        listing = subprocess.check_output([HALYARD, "--help"], text=True).split("Subcommands:")[1]
+        listing = re.split("Subcommands:|SUBCOMMANDS:", subprocess.check_output([HALYARD, "--help"], text=True))[1]
         for name in re.findall(r"(?m)^  (\w+)", listing):
             self.assertIn(f"halyard {name}", subprocess.check_output([HALYARD, name, "--help"], text=True)
                           .partition("Example")[2])
