@@ -44,6 +44,9 @@ So it is now the first tick after the first restore, for which a restart waits u
 **A better default for logs of events?** Several scripts of older bugs now end with 65, since their ranks share a log by `open(O_WRONLY | O_APPEND)` and `write`. A program that appends its results so makes the very same calls,
 and has lines twice. Only the lack of `O_CREAT` sets those scripts apart, which says nothing of whether the lines matter. So they keep needing `HALYARD_IGNORE_FILES`.
 
+**And for finished jobs?** The table could let one resume if nothing that it has read has changed. But its input may be a variable, the standard input, or a file that Python reads before it imports the package.
+Each would then give the old input's result again, so that refusal stays too.
+
 ## Reading a declared file
 
 While the file on disk is not what the program has written, its writer locks one byte far beyond the end, and each opening for reading asks about that byte. The writer's own process is then given a copy in memory.

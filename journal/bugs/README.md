@@ -8,6 +8,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 Each page names its expected failures, which `ctest -R known_bug` runs. These can lose data, or give a wrong result:
 
 - [A restart lost output from before the checkpoint](buffered-output-at-a-restart.md)
+- [A restart spoils a file whose writer is static, or that a step reads and writes anew](files-at-a-restart.md#files-that-no-save-saw)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
 - [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
