@@ -27,7 +27,17 @@ Shots that are long enough to have an object were then timed with more pairs, fo
 | 13 s, 2 MiB | 2 | 3.4, 3.2, 8.2 |
 | 13 s, 10 MiB | 2 | 12.7, -2.3, 2.4 |
 
-So 5% is not shown for long shots, and is missed for steps as short as 90 us. A protected step then took 2.5 us more of the processor, and a step with no object 0.3 us.
+A protected step then took 2.5 us more of the processor, and a step with no object 0.3 us. One generator in place of two, and fewer checked steps, made that 1.4 us.
+With that, and two cores for each launcher:
+
+| `Shots.steps` | Pairs in a run | Medians of three runs |
+|---|--:|---|
+| 1.4 s, 163 MiB | 18 | -2.6, -0.7, 4.1 |
+| 2.1 s in steps of 100 us, 5 MiB | 13 | 1.9, 3.2, 2.9 |
+| 8 s, 2 MiB | 3 | 5.1, 6.1, 7.8 |
+| 8 s, 10 MiB | 3 | 4.9, -2.8, 1.3 |
+
+The third row misses 5%, for no known cause. It is the only one whose shots are long enough to save, by the guessed cost. Single pairs differ by up to 30%.
 The host's shared memory with 163 MiB at each of three ranks fell from 1,985 MiB to 12.
 
 ## What each change does
