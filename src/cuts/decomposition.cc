@@ -151,10 +151,9 @@ Shape Decomposition::choose_shape(const halyard_grid_options& options, std::span
 
   shapes.resize(std::min(shapes.size(), thresholds::kShapesToPlace));
   std::vector<int64_t> between_hosts;
-  for (const Shape shape : shapes) {
-    const FaceCosts costs = face_cells(shape);
-    between_hosts.push_back(cost_between_hosts(shape, costs, place_on_grid(shape, costs, hosts), hosts));
-  }
+  between_hosts.reserve(shapes.size());
+  const Placer placer(hosts);
+  for (const Shape shape : shapes) between_hosts.push_back(placer.place(shape, face_cells(shape)).cost);
   // The costs are rounded, so a shape must win by more than that to be worth its larger surface.
   const int64_t least = std::ranges::min(between_hosts);
   const auto good = std::ranges::find_if(
@@ -168,7 +167,7 @@ std::vector<Member> Decomposition::place_members(const halyard_grid_options& opt
     if (options.members)
       fail(HALYARD_INVALID_ARGUMENT,
            "with a list of members, set the placement to say which axis varies fastest in it");
-    return place_on_grid(shape_, face_cells(shape_), hosts);
+    return Placer(hosts).place(shape_, face_cells(shape_)).members;
   }
   if (options.members) check_each_member_once({options.members, hosts.size()});
   std::vector<Member> members(hosts.size());

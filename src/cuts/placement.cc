@@ -7,6 +7,7 @@
 #include <climits>
 #include <map>
 #include <numeric>
+#include <optional>
 
 #include "base/error.h"
 
@@ -23,8 +24,9 @@ int index_from_end_if(int step, int count, bool backwards) { return backwards ? 
 
 Shape strides_of(Shape shape) { return {1, shape[0], shape[0] * shape[1]}; }
 
-// Every cell, once. Each row, layer and column is walked the opposite way to the one before.
-std::vector<int> serpentine_path(Shape shape, Columns columns) {
+// Deals out the items to every cell, once. Each row, layer and column is walked the opposite way to the one before.
+template <typename Iterator>
+void deal_along_path(Shape shape, Columns columns, Iterator item, std::span<std::iter_value_t<Iterator>> cells) {
   const Shape stride = strides_of(shape);
   const int u = (columns.axis + 1) % 3;
   const int v = (columns.axis + 2) % 3;
@@ -32,23 +34,53 @@ std::vector<int> serpentine_path(Shape shape, Columns columns) {
   const int rows = (shape[v] + columns.section[1] - 1) / columns.section[1];
   const int length = shape[columns.axis];
 
-  std::vector<int> path;
+  std::vector<int> section;  // a layer's cells, in the order of the even layers
   for (int column = 0; column < across * rows; ++column) {
     const int u0 = index_from_end_if(column % across, across, column / across % 2) * columns.section[0];
     const int v0 = column / across * columns.section[1];
     const int width = std::min(columns.section[0], shape[u] - u0);
-    const int area = width * std::min(columns.section[1], shape[v] - v0);
+    section.clear();
+    for (int row = 0; row < std::min(columns.section[1], shape[v] - v0); ++row)
+      for (int at = 0; at < width; ++at)
+        section.push_back((u0 + index_from_end_if(at, width, row % 2)) * stride[u] + (v0 + row) * stride[v]);
     for (int layer = 0; layer < length; ++layer) {
-      const int origin =
-          index_from_end_if(layer, length, column % 2) * stride[columns.axis] + u0 * stride[u] + v0 * stride[v];
-      for (int step = 0; step < area; ++step) {
-        const int at = index_from_end_if(step, area, layer % 2);
-        path.push_back(origin + index_from_end_if(at % width, width, at / width % 2) * stride[u] +
-                       at / width * stride[v]);
-      }
+      auto* const origin = &cells[index_from_end_if(layer, length, column % 2) * stride[columns.axis]];
+      if (layer % 2 == 0)
+        for (const int offset : section) origin[offset] = *item++;
+      else
+        for (auto offset = section.rbegin(); offset != section.rend(); ++offset) origin[*offset] = *item++;
     }
   }
-  return path;
+}
+
+// At -O2 a compiler vectorizes only a loop whose length it knows.
+int count_differences(const HostIndex* a, const HostIndex* b, int count) {
+  constexpr int kBlock = 16;
+  int differences = 0, done = 0;
+  for (; done + kBlock <= count; done += kBlock)
+    for (int at = 0; at < kBlock; ++at) differences += a[done + at] != b[done + at];
+  for (; done < count; ++done) differences += a[done] != b[done];
+  return differences;
+}
+
+// `cells` has each cell's host. It stops counting at `enough`.
+int64_t cost_between_hosts(Shape shape, const FaceCosts& costs, std::span<const HostIndex> cells, int64_t enough) {
+  const Shape stride = strides_of(shape);
+  const int count = static_cast<int>(cells.size());
+  int64_t cost = 0;
+  for (int axis = 0; axis < 3 && cost < enough; ++axis) {
+    const int slab = stride[axis] * shape[axis];
+    const int last = slab - stride[axis];
+    // One sweep counts the inner faces, and also those that would join each slab to the next.
+    int inner = count_differences(cells.data(), cells.data() + stride[axis], count - stride[axis]);
+    int wrapping = 0;
+    for (int base = 0; base < count; base += slab) {
+      if (base + slab < count) inner -= count_differences(&cells[base + last], &cells[base + slab], stride[axis]);
+      if (costs.wrapping[axis] != 0) wrapping += count_differences(&cells[base], &cells[base + last], stride[axis]);
+    }
+    cost += inner * costs.inner[axis] + wrapping * costs.wrapping[axis];
+  }
+  return cost;
 }
 
 std::vector<Columns> likely_columns(Shape shape, int largest_host) {
@@ -86,59 +118,47 @@ Shape complete_shape(Shape wanted, int cells) {
   return best;
 }
 
-int64_t cost_between_hosts(Shape shape, const FaceCosts& costs, std::span<const Member> cells,
-                           std::span<const HostIndex> hosts) {
-  const Shape stride = strides_of(shape);
-  const int count = static_cast<int>(cells.size());
-  int64_t cost = 0;
-  for (int axis = 0; axis < 3; ++axis) {
-    const int slab = stride[axis] * shape[axis];
-    const int last = slab - stride[axis];
-    int inner = 0;
-    int wrapping = 0;
-    for (int base = 0; base < count; base += slab) {
-      const auto differ = [&](int a, int b) { return hosts[cells[base + a]] != hosts[cells[base + b]]; };
-      for (int at = 0; at < last; ++at) inner += differ(at, at + stride[axis]);
-      for (int at = 0; at < stride[axis]; ++at) wrapping += differ(at, at + last);
+// Hosts of one size go together, so that the odd ones do not push all the rest out of line with the layers.
+Placer::Placer(std::span<const HostIndex> hosts) : hosts_(hosts) {
+  std::map<HostIndex, std::vector<Member>> members;
+  for (Member member = 0; member < std::ssize(hosts); ++member)
+    members.try_emplace(members.end(), hosts[member])->second.push_back(member);
+  std::vector<std::span<const Member>> by_size;
+  by_size.reserve(members.size());
+  for (const auto& [host, own] : members) by_size.emplace_back(own);
+  std::ranges::stable_sort(by_size, {}, std::ranges::size);
+  for (const std::span<const Member> own : by_size) queue_.insert(queue_.end(), own.begin(), own.end());
+  for (const Member member : queue_) queued_hosts_.push_back(hosts[member]);
+  smallest_host_ = static_cast<int>(by_size.front().size());
+  largest_host_ = static_cast<int>(by_size.back().size());
+}
+
+Placer::Placement Placer::place(Shape shape, const FaceCosts& costs) const {
+  Placement best{std::vector<Member>(hosts_.size()), cost_between_hosts(shape, costs, hosts_, INT64_MAX)};
+  std::iota(best.members.begin(), best.members.end(), 0);
+  if (largest_host_ == std::ssize(hosts_)) return best;
+
+  const auto deal = [&](Columns columns, bool largest_first, const auto& items, auto& cells) {
+    largest_first ? deal_along_path(shape, columns, items.rbegin(), cells)
+                  : deal_along_path(shape, columns, items.begin(), cells);
+  };
+  std::optional<std::pair<Columns, bool>> winner;
+  std::vector<HostIndex> cells(hosts_.size());
+  for (const Columns columns : likely_columns(shape, largest_host_)) {
+    for (const bool largest_first : {false, true}) {
+      if (largest_first && smallest_host_ == largest_host_) continue;  // it would cut the same faces
+      deal(columns, largest_first, queued_hosts_, cells);
+      if (const int64_t cost = cost_between_hosts(shape, costs, cells, best.cost); cost < best.cost)
+        best.cost = cost, winner = {columns, largest_first};
     }
-    cost += inner * costs.inner[axis] + wrapping * costs.wrapping[axis];
   }
-  return cost;
+  if (winner) deal(winner->first, winner->second, queue_, best.members);
+  return best;
 }
 
 std::vector<Member> place_on_grid(Shape shape, std::span<const HostIndex> hosts) {
   const int64_t inner = 3 * std::ssize(hosts) + 1;  // more than all the wrapping faces together
-  return place_on_grid(shape, {{inner, inner, inner}, {1, 1, 1}}, hosts);
-}
-
-std::vector<Member> place_on_grid(Shape shape, const FaceCosts& costs, std::span<const HostIndex> hosts) {
-  std::vector<Member> best(hosts.size());
-  std::iota(best.begin(), best.end(), 0);
-  std::map<HostIndex, int> sizes;
-  for (const HostIndex host : hosts) ++sizes[host];
-  if (sizes.size() == 1) return best;
-
-  // Hosts of one size go together, so that the odd ones do not push all the rest out of line with the layers.
-  std::vector<std::tuple<int, HostIndex, Member>> queue;
-  queue.reserve(hosts.size());
-  for (const Member member : best) queue.emplace_back(sizes[hosts[member]], hosts[member], member);
-  std::ranges::sort(queue);
-
-  int64_t least = cost_between_hosts(shape, costs, best, hosts);
-  std::vector<Member> cells(hosts.size());
-  const int count = static_cast<int>(cells.size());
-  for (const Columns columns : likely_columns(shape, std::get<0>(queue.back()))) {
-    const std::vector<int> path = serpentine_path(shape, columns);
-    for (const bool largest_first : {false, true}) {
-      for (int at = 0; at < count; ++at)
-        cells[path[at]] = std::get<2>(queue[index_from_end_if(at, count, largest_first)]);
-      const int64_t cost = cost_between_hosts(shape, costs, cells, hosts);
-      if (cost >= least) continue;
-      least = cost;
-      best = cells;
-    }
-  }
-  return best;
+  return Placer(hosts).place(shape, {{inner, inner, inner}, {1, 1, 1}}).members;
 }
 
 }  // namespace halyard

@@ -20,12 +20,28 @@ struct FaceCosts {
   std::array<int64_t, 3> wrapping{};
 };
 
-// The member in each cell, with x varying fastest. `hosts` has each member's host.
-std::vector<Member> place_on_grid(Shape shape, const FaceCosts& costs, std::span<const HostIndex> hosts);
-// The same for equal faces, on a grid that may or may not wrap around. Wrapping faces only break ties.
-std::vector<Member> place_on_grid(Shape shape, std::span<const HostIndex> hosts);
+// Every rank of a job does this at each start, for several shapes.
+class Placer {
+ public:
+  struct Placement {
+    std::vector<Member> members;  // in each cell, with x varying fastest
+    int64_t cost;                 // of the faces between hosts
+  };
 
-int64_t cost_between_hosts(Shape shape, const FaceCosts& costs, std::span<const Member> cells,
-                           std::span<const HostIndex> hosts);
+  // `hosts` has each member's host, and must outlive this.
+  explicit Placer(std::span<const HostIndex> hosts);
+
+  Placement place(Shape shape, const FaceCosts& costs) const;
+
+ private:
+  std::span<const HostIndex> hosts_;
+  std::vector<Member> queue_;  // by host, the smallest hosts first
+  std::vector<HostIndex> queued_hosts_;
+  int smallest_host_;
+  int largest_host_;
+};
+
+// The member in each cell, for equal faces, on a grid that may or may not wrap around. Wrapping faces only break ties.
+std::vector<Member> place_on_grid(Shape shape, std::span<const HostIndex> hosts);
 
 }  // namespace halyard
