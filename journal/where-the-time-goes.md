@@ -118,3 +118,8 @@ The solver made 28.3 steps a second when calm. With a host lost each minute, **8
 Nothing restarted without a fault, and no byte was wrong. The run through faults had the calm run's checksum at step 1,250, after the kill and the first lost host. We did not try 0.1% loss.
 
 The library took the file of marks for the program's output, and warned of it at each restart. The recorder now has it ignored.
+
+## A second question
+
+What else do we spend on a saturated machine? It sends 240 heartbeats a second through its tunnel, and eight ranks take two cores from each other in the middle of their sweeps.
+[One job could not resolve](slowest-steps.md) a few percent. So we ask eight jobs of twelve machines, the fewest whose observers form rings, to take turns of a second: as usual, with no heartbeats, and with two other ways of scheduling the ranks.

@@ -103,13 +103,50 @@ void Solver::advance(Wave& wave, int step) {
   }
 }
 
+// A sum would carry the whole recording to every member. So those with a share send it, along edges of their own.
+Recording Solver::gather(Wave& wave) const {
+  int self = 0, members = 0;
+  must(halyard_group_member(group_, &self));
+  must(halyard_group_size(group_, &members));
+  const std::vector<float> share = wave.share();
+  const size_t bytes = share.size() * sizeof(float);
+  std::vector<size_t> bytes_of(members);
+  must(halyard_allgather(group_, &bytes, bytes_of.data(), sizeof bytes));
+
+  std::vector<halyard_edge> edges;
+  if (self != 0 && bytes > 0) edges.push_back({.member = 0, .send_bytes = bytes});
+  for (int member = 1; member < members && self == 0; ++member)
+    if (bytes_of[member] > 0) edges.push_back({.member = member, .receive_bytes = bytes_of[member]});
+  halyard_halo halo = nullptr;
+  must(halyard_halo_create(group_, edges.data(), edges.size(), &halo));
+  if (void* outbox = nullptr; self != 0 && bytes > 0) {
+    must(halyard_halo_outbox(halo, 0, &outbox));
+    std::ranges::copy(share, static_cast<float*>(outbox));
+  }
+  must(halyard_halo_start(halo));
+  must(halyard_halo_wait(halo));
+
+  Recording whole;
+  if (self == 0) wave.place_share(whole_block(), share, whole);
+  for (size_t edge = 0; edge < edges.size() && self == 0; ++edge) {
+    const void* inbox = nullptr;
+    halyard_block block;
+    must(halyard_halo_inbox(halo, edge, &inbox));
+    must(halyard_grid_block_of(grid_, edges[edge].member, &block));
+    wave.place_share(cells_of(block), {static_cast<const float*>(inbox), edges[edge].receive_bytes / sizeof(float)},
+                     whole);
+  }
+  must(halyard_halo_destroy(halo));
+  return whole;
+}
+
 // The grid object counts from the block's first cell, and the wave from the model's.
-Box Solver::in_model(const halyard_box& box) const {
+Box Solver::in_model(const halyard_block& block, const halyard_box& box) const {
   const Point corner = survey_.grid().low;
   Box result;
   for (int axis = 0; axis < 3; ++axis) {
-    result.low[axis] = static_cast<int>(block_.first[axis] + box.low[axis] + corner[axis]);
-    result.high[axis] = static_cast<int>(block_.first[axis] + box.high[axis] + corner[axis]);
+    result.low[axis] = static_cast<int>(block.first[axis] + box.low[axis] + corner[axis]);
+    result.high[axis] = static_cast<int>(block.first[axis] + box.high[axis] + corner[axis]);
   }
   return result;
 }

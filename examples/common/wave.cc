@@ -21,6 +21,10 @@ std::vector<size_t> receivers_in(const Survey& survey, const Box& block) {
   return indices;
 }
 
+Box in_snapshot(const Survey& survey, Point source, const Box& block) {
+  return block.within({{0, source[1], 0}, {survey.model.size[0], source[1] + 1, survey.model.size[2]}});
+}
+
 }  // namespace
 
 Wave::Wave(const Survey& survey, int shot, const Box& block)
@@ -106,14 +110,33 @@ void Wave::finish(int step) {
       if (block_.contains(p)) snapshot(x)[p[2]] = *field(step, p);
 }
 
-Recording Wave::recording() {
-  const size_t length = survey_.model.size[0], steps = survey_.steps;
-  Recording share{std::vector<float>(survey_.receivers.size() * steps), std::vector<float>(length * depth())};
-  for (size_t step = 0; step < steps; ++step)
-    for (size_t i = 0; i < receivers_.size(); ++i) share.traces[receivers_[i] * steps + step] = samples(step)[i];
-  for (int x = std::max(block_.low[0], 0); x < std::min<int>(block_.high[0], length); ++x)
-    std::copy_n(snapshot(x), depth(), &share.snapshot[x * depth()]);
+std::vector<float> Wave::share() {
+  std::vector<float> share;
+  for (size_t i = 0; i < receivers_.size(); ++i)
+    for (int step = 0; step < survey_.steps; ++step) share.push_back(samples(step)[i]);
+  const Box cells = in_snapshot(survey_, source_, block_);
+  cells.for_each_column(
+      [&](Point top) { std::copy_n(snapshot(top[0]) + top[2], cells.length(2), back_inserter(share)); });
   return share;
+}
+
+void Wave::place_share(const Box& block, std::span<const float> share, Recording& whole) const {
+  whole.traces.resize(survey_.receivers.size() * survey_.steps);
+  whole.snapshot.resize(survey_.model.size[0] * depth());
+  const auto take = [&](size_t count, float* place) {
+    std::ranges::copy(share.first(count), place);
+    share = share.subspan(count);
+  };
+  for (const size_t receiver : receivers_in(survey_, block))
+    take(survey_.steps, &whole.traces[receiver * survey_.steps]);
+  const Box cells = in_snapshot(survey_, source_, block);
+  cells.for_each_column([&](Point top) { take(cells.length(2), &whole.snapshot[top[0] * depth() + top[2]]); });
+}
+
+Recording Wave::recording() {
+  Recording recording;
+  place_share(block_, share(), recording);
+  return recording;
 }
 
 uint64_t Wave::checksum(int step) {

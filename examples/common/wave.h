@@ -37,7 +37,12 @@ class Wave {
   std::span<float> state() { return state_.all(); }
   static size_t state_size(const Survey& survey, const Box& block);
 
-  // This block's shares, which add up over the blocks to the whole.
+  // All that this block has recorded, with no gaps. Most blocks have nothing.
+  std::vector<float> share();
+  // Copies any block's share to its places.
+  void place_share(const Box& block, std::span<const float> share, Recording& whole) const;
+
+  // These add up over the blocks to the whole.
   Recording recording();
   uint64_t checksum(int step);
 

@@ -217,14 +217,12 @@ class Simulation {
     return 2;
   }
 
-  // Each sample is zero in every share but one, so the sums are exact.
   void publish(bool is_repeat) {
     std::vector<std::pair<Recording, uint64_t>> results;
     for (Shot& shot : shots_) {
-      auto& [recording, checksum] = results.emplace_back(shot.wave.recording(), shot.wave.checksum(survey_.steps));
-      for (std::vector<float>* part : {&recording.traces, &recording.snapshot})
-        must(halyard_allreduce(team_.group, part->data(), part->data(), part->size(), HALYARD_FLOAT, HALYARD_SUM));
+      uint64_t checksum = shot.wave.checksum(survey_.steps);
       must(halyard_allreduce(team_.group, &checksum, &checksum, 1, HALYARD_UINT64, HALYARD_SUM));
+      results.emplace_back(shot.solver.gather(shot.wave), checksum);
     }
 
     // A pipe must get the results only once. A checkpoint of the last step tells a restart that writing had begun.
