@@ -54,3 +54,8 @@ That third run also lost three machines to the provider after its spares were us
 
 **Our own mistakes.** Once the spares were started a minute before their job, and had given up when it came. Once the faults were set for fixed times, which had passed when the command arrived, [as they did before](large-networks.md).
 Each machine now counts from the moment at which its launcher met the others.
+
+## The model of version 0.1
+
+The manual once sized a job by a fit to 18 runs on sixteen one-core machines: a step was 1.24 x max(4.3 ms, (1.31 x ranks x compute + strips x a strip's cost) / cores), where a raw strip cost 1.07 ms and a compressed one 0.72.
+It was from 35% below to 9% above 16 other runs. Its factor for size stood for the slowest machine, which [at 490 machines](where-the-time-goes.md) came to 3.5. So the model and its script have gone.

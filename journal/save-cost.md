@@ -7,7 +7,7 @@ The job is in lock-step, so the cost is the processor time that the save takes f
 
 ## The roofline
 
-A host has four ranks of 64³ cells. On those machines [a raw strip cost 1.07 ms and a compressed one 0.72](../docs/capacity.md), for both ends and their tunnels. That makes
+A host has four ranks of 64³ cells. On those machines [a raw strip cost 1.07 ms and a compressed one 0.72](compression-and-spares-at-size.md#the-model-of-version-01), for both ends and their tunnels. That makes
 **about 9.5 ms for each MB, and 0.5 ms for each message.** A copy or a checksum costs a hundredth of that. So only bytes and messages count, and the rest is modelled from them.
 
 | For each host, with 16 + 10 shards | Before | Now |

@@ -123,3 +123,4 @@ The library took the file of marks for the program's output, and warned of it at
 
 What else do we spend on a saturated machine? It sends 240 heartbeats a second through its tunnel, and eight ranks take two cores from each other in the middle of their sweeps.
 [One job could not resolve](slowest-steps.md) a few percent. So we ask eight jobs of twelve machines, the fewest whose observers form rings, to take turns of a second: as usual, with no heartbeats, and with two other ways of scheduling the ranks.
+Those machines also time the end of a shot, before and after its change. Meanwhile 64 others compute the calm checksums of the later steps, which would take one machine an hour.
