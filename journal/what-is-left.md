@@ -20,7 +20,7 @@ Two changes for speed broke the compressed checkpoints of formats 3 and 4, each 
 ## Failures
 
 - **A save costs 0.14 s on 128 machines, and 0.9 s with 64 MiB on each rank.** [88% useful needs 0.08 s, and 80% with 64 MiB needs 0.4 s](save-at-size.md#what-stands-in-the-way).
-- Nothing has run on 4,096 ranks, or with fifty real hosts lost.
+- [3,920 ranks have run](where-the-time-goes.md), and that page says what stands in the way. Nothing has run with fifty real hosts lost.
 - [Large saves](large-saves.md): the second save is no faster, new ranks wait 0.8 s for old ranks' memory, and disks are not written directly.
 - [Rebuilding](waves.md) 1 GiB takes 2.3 to 3.1 times TCP's time. A write to the directory holds up saves to memory. Pools do not rebuild early.
 - The model of 10,000 hosts leaves out processor time and the table of endpoints.

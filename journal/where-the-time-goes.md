@@ -115,7 +115,8 @@ So the old guess, that short stalls spread and add up, was wrong for these machi
 | The floor with 4 KiB | 94.0 | 2.64 ± 0.35 | 50 | |
 
 The solver made 28.3 steps a second when calm. With a host lost each minute, **84.3% of 179 s was useful,** where the aim is 88%: saving took 4.1%, standing still 6.3% and repeated steps 5.3%. A save cost 0.25 ± 0.04 s.
-Nothing restarted without a fault, and no byte was wrong. The run through faults had the calm run's checksum at step 1,250, after the kill and the first lost host. We did not try 0.1% loss.
+Nothing restarted without a fault, and no byte was wrong. The run through faults had a calm run's checksum at every 250th step up to 2,000, which is after the kill and the first lost host.
+**Its later checksums, up to step 5,750, have not been compared:** no calm run got so far in its time. They are in the full output, for `--size 1232x848x848 --noise-sources 39200` on any number of ranks. We did not try 0.1% loss.
 
 The library took the file of marks for the program's output, and warned of it at each restart. The recorder now has it ignored.
 
@@ -124,3 +125,40 @@ The library took the file of marks for the program's output, and warned of it at
 What else do we spend on a saturated machine? It sends 240 heartbeats a second through its tunnel, and eight ranks take two cores from each other in the middle of their sweeps.
 [One job could not resolve](slowest-steps.md) a few percent. So we ask eight jobs of twelve machines, the fewest whose observers form rings, to take turns of a second: as usual, with no heartbeats, and with two other ways of scheduling the ranks.
 Those machines also time the end of a shot, before and after its change. Meanwhile 64 others compute the calm checksums of the later steps, which would take one machine an hour.
+
+These machines were more crowded: the median lost 6% of its time, and the worst 49%. The 64 reached only step 2,000 in five minutes.
+
+| The solver, in about 325 rounds | Of the usual rate | The eight jobs |
+|---|--:|---|
+| No heartbeats to other hosts | **1.049 ± 0.029** | 1.00 to 1.08 |
+| Ranks under `SCHED_BATCH` | 0.996 ± 0.030 | 0.91 to 1.05 |
+| Ranks that ask for slices of 20 ms | 1.020 ± 0.029 | 0.99 to 1.08 |
+
+- **Scheduling gains nothing.** In eight rounds on eight machines those two had made 1.12 ± 0.17 and 1.15 ± 0.14, which was chance. There, nice 10 made 1.01, nice -10 1.04 and pinning 1.07, each within its error of 1.
+- **All the heartbeats cost 5%,** with eight ranks on a host. Its ranks observe the same six hosts, so there are eight heartbeats where one would do. If each rank observed two of the six while there is no alert, the job would gain about 3%.
+  We did not build that. The proof that a lease has run out counts on every rank having an observer on each of the six, and the alert would take more hops to start.
+
+## What changed
+
+| | Before | After | |
+|---|--:|--:|---|
+| A rank's processor time to make a grid, at 3,920 ranks on 490 hosts | 31 to 34 ms | 5.8 to 6.1 | One core, three runs in turn |
+| At 4,096 on 1,024 | 21 to 23 ms | 4.5 to 4.6 | |
+| The end of a shot with 10 MB of traces, on 96 machines | 4.9, 6.0 s | 1.0, 1.2 | Two runs in turn; the files were the same |
+
+**The set-up was not its rounds.** [We had counted those](restart-timeline.md), but this stage has only four, and took 0.6 to 0.7 s. Every rank tries some 300 layouts for each grid, the example makes two, and four ranks share a core: 0.26 s on a quick machine, and more on those that all wait for.
+The search now deals out the hosts' numbers in place of the members', compares neighbours a vector at a time, and skips a layout's mirror image where hosts are equal. It chose as the old one did in 60,000 random cases.
+By that sum a restart gains 0.2 to 0.5 s. **That has not been timed at size.** On the 96 machines it could not be seen: a grid is five times cheaper there, and that set-up had a save in it. It took 1.2 to 1.5 s before, and 1.5 to 1.7 after.
+
+**The end was a sum of zeros.** Every rank added the whole recording, so the tops of the tree sent up to 150 MB each. Now the ranks that recorded something send it to the one that writes it, through a halo object. Above 256 machines those routes will be cold, and that has not been timed either.
+
+## What stands in the way
+
+| | The measurement |
+|---|---|
+| **The step: other tenants.** The slowest machine needs 3.5 times what the median does, and 62% of its busy time would be there with a library that cost nothing but its bytes. | The critical path, and the profile. That profile is of 33 machines taken blindly, and not of the slowest. |
+| **A killed rank: twelve rounds,** which took 0.03 to 0.14 s each, since a round needs the slowest machine twice. Three are in `halyard_init`, four in the example's set-up, and five in the restore. | The stages of each fault, in the full output |
+| **A silent host: the 3.3 s that are promised,** and then the restore's last three rounds and a step, which took 0.3 to 0.6 s. | The same |
+| **Useful time:** at a loss each minute the promised wait alone is 5.5%. The rest is the cost of a save, through the interval that it sets. | 4.1% saving and 5.3% repeated |
+
+A quarter of the leader's samples were look-ups and walks in its maps of hosts. That is left for a job on which the leader's machine matters.

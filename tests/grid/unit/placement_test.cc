@@ -75,5 +75,25 @@ TEST(Placement, IsNeverWorseThanTheMembersOwnOrder) {
   }
 }
 
+TEST(Placement, CostsWhatItsFacesBetweenHostsDo) {
+  std::mt19937 random(1);
+  const FaceCosts costs{{1, 10, 100}, {1'000, 0, 100'000}};
+  for (int members = 1; members < 200; ++members) {
+    std::vector<HostIndex> hosts = spread_over(members, 1 + random() % members);
+    if (members % 3 == 0) std::ranges::shuffle(hosts, random);
+    const Shape shape = complete_shape({}, members), stride{1, shape[0], shape[0] * shape[1]};
+    const auto [cells, cost] = Placer(hosts).place(shape, costs);
+    int64_t expected = 0;
+    for (int cell = 0; cell < members; ++cell) {
+      for (int axis = 0; axis < 3; ++axis) {
+        const bool wraps = cell / stride[axis] % shape[axis] == shape[axis] - 1;
+        const int next = cell + (wraps ? 1 - shape[axis] : 1) * stride[axis];
+        if (hosts[cells[cell]] != hosts[cells[next]]) expected += wraps ? costs.wrapping[axis] : costs.inner[axis];
+      }
+    }
+    EXPECT_EQ(cost, expected) << members;
+  }
+}
+
 }  // namespace
 }  // namespace halyard
