@@ -82,7 +82,7 @@ bool Progress::await_unlocked(const WaitReason& reason, FunctionRef<bool()> done
     return std::exchange(tried_at, changes) != changes && done();
   };
   WaitRecorder wait_recorder(core_.recorder, core_.regions, reason);
-  return waiter_->wait({}, done_after_change, abort_check, wait_recorder, deadline);
+  return waiter_->wait({.is_librarys = true}, done_after_change, abort_check, wait_recorder, deadline);
 }
 
 void Progress::assist() {

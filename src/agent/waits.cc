@@ -70,7 +70,7 @@ void Waits::wait_all(std::span<const halyard_condition> conditions, bool are_sto
       missing = satisfies(load_word(each.word, each.type), each) ? missing : &each;
     if (missing && missing->word != wake.condition.word)
       wake = {WakeCondition::Kind::kWord, core_.regions.address_of(missing->word, width_of(missing->type)), *missing,
-              are_stored_directly};
+              are_stored_directly, /*is_librarys=*/true};
     return !missing;
   };
   WaitRecorder wait_recorder(core_.recorder, core_.regions, reason);  // a tool would think that one word is enough

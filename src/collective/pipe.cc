@@ -38,7 +38,8 @@ void Pipe::settle(AbortCheck abort_check) {
 
 void Pipe::await(const SignalCounter& counter, uint64_t count, const End& from, AbortCheck abort_check) {
   const halyard_condition condition = counter.at_least(count);
-  agent_.waits().wait_any({&condition, 1}, abort_check, {Activity::kCollective, {&from.rank, 1}});
+  agent_.waits().wait_any({&condition, 1}, abort_check, {Activity::kCollective, {&from.rank, 1}}, kNever,
+                          /*are_librarys=*/true);
 }
 
 void Pipe::give_back_slots() {

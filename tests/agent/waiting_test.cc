@@ -101,6 +101,23 @@ TEST(Race, ALongWaitLooksLessAndLessOftenForAStoreThroughARawPointer) {
   }
 }
 
+TEST(Race, ARawPointerDoesNotMakeACollectiveCallLookForStores) {
+  ForkedJob(2, kShm.settings).run([](int rank) {
+    auto* word = allocate<uint64_t>(1);
+    void* pointer = nullptr;
+    ASSERT_OK(halyard_pointer_to(word, 1 - rank, &pointer));
+    ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+    uint64_t before = 0, after = 0;
+    ASSERT_OK(halyard_counter("sleeps", &before));
+    const auto began = std::chrono::steady_clock::now();
+    if (rank == 1) std::this_thread::sleep_for(300ms);
+    ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+    ASSERT_OK(halyard_counter("sleeps", &after));
+    // A long call has its checks, four times a second. Looking for stores would take over a hundred sleeps.
+    EXPECT_LT(after - before, 20U + (std::chrono::steady_clock::now() - began) / 50ms);
+  });
+}
+
 // Each of these waits keeps the background thread away, so it has to read what has come, however soon it gives up.
 TEST(Race, BriefWaitsBetweenSpellsOfWorkDoNotKeepWritesOut) {
   constexpr uint64_t kSignals = 20;
