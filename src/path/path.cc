@@ -41,21 +41,21 @@ void Path::put(ByteView head, ByteView body, bool borrowed) {
   if (!sealed_) return write(head, body, borrowed);
   if (sealed_->add_to_batch(head, body)) return;
   if (blocked_) {
-    write({}, seal(head, body), false);
+    write({}, seal(head, body, borrowed), false);
     return sealed_->release();
   }
-  borrowed_ = seal(head, body);
+  borrowed_ = seal(head, body, borrowed);
   if (!borrowed) flush();
 }
 
-ByteView Path::seal(ByteView head, ByteView body) {
-  const ByteSpan records = sealed_->seal(head, body);
+ByteView Path::seal(ByteView head, ByteView body, bool is_still) {
+  const ByteSpan records = sealed_->seal(head, body, is_still);
   if (impairer_) impairer_->corrupt(records);
   return records;
 }
 
 void Path::seal_batch() {
-  if (sealed_ && sealed_->has_batch()) borrowed_ = seal({}, {});
+  if (sealed_ && sealed_->has_batch()) borrowed_ = seal({}, {}, false);
 }
 
 void Path::write(ByteView head, ByteView body, bool borrowed) {

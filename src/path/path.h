@@ -95,7 +95,7 @@ class Path {
     return sent_ < pending_.size() || !borrowed_.empty() || (sealed_ && sealed_->has_batch());
   }
   void put(ByteView head, ByteView body, bool borrowed);
-  ByteView seal(ByteView head, ByteView body);
+  ByteView seal(ByteView head, ByteView body, bool is_still);
   void seal_batch();
   void write(ByteView head, ByteView body, bool borrowed);
   void push(ByteView head, ByteView body);

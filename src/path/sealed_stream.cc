@@ -17,7 +17,7 @@ SealedStream::Buffer SealedStream::take_buffer(size_t bytes) {
   return {std::move(block), {start, bytes}};
 }
 
-ByteSpan SealedStream::seal(ByteView head, ByteView body) {
+ByteSpan SealedStream::seal(ByteView head, ByteView body, bool is_still) {
   size_t left = batch_.size() + head.size() + body.size();
   const size_t count = round_up(left, kMaxRecordContent) / kMaxRecordContent;
   auto [block, all] = take_buffer(left + count * kRecordOverhead);
@@ -27,7 +27,9 @@ ByteSpan SealedStream::seal(ByteView head, ByteView body) {
   for (ByteView batch = batch_; left != 0; batch = head = {}) {
     const size_t content = std::min(left, kMaxRecordContent);
     const ByteView piece = body.first(content - batch.size() - head.size());
-    room = room.subspan(sealer_.seal({batch, head, piece}, room).size());
+    const ByteSpan record =
+        is_still ? sealer_.seal({batch, head}, room, piece) : sealer_.seal({batch, head, piece}, room);
+    room = room.subspan(record.size());
     body = body.subspan(piece.size());
     left -= content;
   }

@@ -16,7 +16,8 @@ class SealedStream {
   bool add_to_batch(ByteView head, ByteView body);
   bool has_batch() const { return !batch_.empty(); }
   // Seals the batch and then this frame, straight from their places. The records stay valid until `release`.
-  ByteSpan seal(ByteView head, ByteView body);
+  // `is_still` promises that nobody is changing the body.
+  ByteSpan seal(ByteView head, ByteView body, bool is_still);
   void release() { records_.reset(); }
 
   RecordReader& reader() { return reader_; }

@@ -17,13 +17,14 @@ class Cipher {
   enum class Use { kEncrypt, kDecrypt };
   using Key = std::array<std::byte, 16>;
   using Iv = std::array<std::byte, 12>;
-  static constexpr size_t kTagBytes = 16;
+  static constexpr size_t kTagBytes = 16, kBlockBytes = 16;
 
   virtual ~Cipher() = default;
 
   virtual void set_key(const Key& key) = 0;
-  // Encrypts in place, and writes the tag over the end of `sealed`. A byte may be read twice, so none may be changing.
-  virtual void encrypt(const Iv& iv, ByteSpan sealed) = 0;
+  // Writes the cipher text and then the tag to `sealed`. The plain text is there already, except for its `tail`, which
+  // starts a block. A byte may be read twice, so none may be changing.
+  virtual void encrypt(const Iv& iv, ByteSpan sealed, ByteView tail) = 0;
   // `sealed` ends with the tag, and `to` may be its start. If this returns false, what it wrote must not be used.
   virtual bool decrypt(const Iv& iv, ByteView sealed, std::byte* to) = 0;
 };

@@ -45,16 +45,22 @@ class GcryptCipher final : public Cipher {
 
   void set_key(const Key& key) override { require(library_.gcry_cipher_setkey(handle_, key.data(), key.size())); }
 
-  void encrypt(const Iv& iv, ByteSpan sealed) override {
-    const size_t size = sealed.size() - kTagBytes;
+  void encrypt(const Iv& iv, ByteSpan sealed, ByteView tail) override {
+    const size_t size = sealed.size() - kTagBytes, in_place = size - tail.size();
     begin(iv);
-    require(library_.gcry_cipher_encrypt(handle_, sealed.data(), size, nullptr, 0));
+    if (tail.empty()) expect_last_piece();
+    require(library_.gcry_cipher_encrypt(handle_, sealed.data(), in_place, nullptr, 0));
+    if (!tail.empty()) {
+      expect_last_piece();
+      require(library_.gcry_cipher_encrypt(handle_, &sealed[in_place], tail.size(), tail.data(), tail.size()));
+    }
     require(library_.gcry_cipher_gettag(handle_, &sealed[size], kTagBytes));
   }
 
   bool decrypt(const Iv& iv, ByteView sealed, std::byte* to) override {
     const size_t size = sealed.size() - kTagBytes;
     begin(iv);
+    expect_last_piece();
     require(library_.gcry_cipher_decrypt(handle_, to, size, sealed.data(), size));
     return library_.gcry_cipher_checktag(handle_, &sealed[size], kTagBytes) == 0;
   }
@@ -63,11 +69,8 @@ class GcryptCipher final : public Cipher {
   // A handle that has been opened needs no more memory, so only a wrong call can fail.
   static void require(gcry_error_t error) { HALYARD_ASSERT(error == 0); }
 
-  // Of a message that comes in one piece.
-  void begin(const Iv& iv) {
-    require(library_.gcry_cipher_setiv(handle_, iv.data(), iv.size()));
-    require(library_.gcry_cipher_ctl(handle_, GCRYCTL_FINALIZE, nullptr, 0));
-  }
+  void begin(const Iv& iv) { require(library_.gcry_cipher_setiv(handle_, iv.data(), iv.size())); }
+  void expect_last_piece() { require(library_.gcry_cipher_ctl(handle_, GCRYCTL_FINALIZE, nullptr, 0)); }
 
   const Gcrypt& library_;
   gcry_cipher_hd_t handle_ = nullptr;

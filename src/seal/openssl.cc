@@ -41,15 +41,18 @@ class OpenSslCipher final : public Cipher {
     require(library_.EVP_CipherInit_ex(context_.get(), nullptr, nullptr, raw(key.data()), nullptr, -1));
   }
 
-  void encrypt(const Iv& iv, ByteSpan sealed) override {
+  void encrypt(const Iv& iv, ByteSpan sealed, ByteView tail) override {
     const size_t size = sealed.size() - kTagBytes;
-    require(finish(transform(iv, sealed.first(size), sealed.data())));
+    begin(iv);
+    std::byte* const end = transform(sealed.first(size - tail.size()), sealed.data());
+    require(finish(transform(tail, end)));
     require(library_.EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, &sealed[size]));
   }
 
   bool decrypt(const Iv& iv, ByteView sealed, std::byte* to) override {
     const size_t size = sealed.size() - kTagBytes;
-    to = transform(iv, sealed.first(size), to);
+    begin(iv);
+    to = transform(sealed.first(size), to);
     require(library_.EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kTagBytes, raw(&sealed[size])));
     return finish(to);
   }
@@ -63,10 +66,14 @@ class OpenSslCipher final : public Cipher {
     if (!succeeded) throw std::bad_alloc();
   }
 
-  // Returns the end of what it has written. A last, partial block is left to `finish`.
-  std::byte* transform(const Iv& iv, ByteView from, std::byte* to) {
-    int count = 0;
+  void begin(const Iv& iv) {
     require(library_.EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, raw(iv.data()), -1));
+  }
+
+  // Returns the end of what it has written. A last, partial block is left to `finish`.
+  std::byte* transform(ByteView from, std::byte* to) {
+    if (from.empty()) return to;  // OpenSSL would take that for the end
+    int count = 0;
     require(
         library_.EVP_CipherUpdate(context_.get(), raw(to), &count, raw(from.data()), static_cast<int>(from.size())));
     return to + count;

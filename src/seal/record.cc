@@ -68,8 +68,8 @@ void KeySchedule::advance(size_t content_bytes) {
   if (wear_ >= bytes_per_key_) derive_keys();
 }
 
-ByteSpan Sealer::seal(std::initializer_list<ByteView> parts, ByteSpan room) {
-  size_t length = 0;
+ByteSpan Sealer::seal(std::initializer_list<ByteView> parts, ByteSpan room, ByteView still) {
+  size_t length = still.size();
   for (const ByteView part : parts) length += part.size();
   HALYARD_ASSERT(length != 0 && length <= kMaxRecordContent && length + kRecordOverhead <= room.size());
   const RecordHead head{static_cast<uint32_t>(length), keys_.check_of_length(length)};
@@ -81,10 +81,15 @@ ByteSpan Sealer::seal(std::initializer_list<ByteView> parts, ByteSpan room) {
     if (part.data() != rest.data()) copy_bytes(part, rest);
     rest = rest.subspan(part.size());
   }
-  if (Cipher* const cipher = keys_.cipher())
-    cipher->encrypt(keys_.nonce(), room.subspan(kRecordHeadBytes, length + Cipher::kTagBytes));
-  else
+  if (Cipher* const cipher = keys_.cipher()) {
+    const size_t gathered = length - still.size();
+    const size_t to_block = std::min(round_up(gathered, Cipher::kBlockBytes) - gathered, still.size());
+    copy_bytes(still.first(to_block), rest);
+    cipher->encrypt(keys_.nonce(), room.subspan(kRecordHeadBytes, length + Cipher::kTagBytes), still.subspan(to_block));
+  } else {
+    copy_bytes(still, rest);
     copy_bytes(bytes_of(keys_.checksum(content)), room.subspan(kRecordHeadBytes + length));
+  }
   keys_.advance(length);
   return room.first(length + kRecordOverhead);
 }

@@ -60,8 +60,9 @@ class Sealer {
 
   // Makes one record of the parts, 1 to kMaxRecordContent bytes in all, at the start of `room`, and returns it. Every
   // record must be sent, in order. A part may already lie just where it is to go, but may not overlap `room` otherwise.
-  // A part that another thread is changing still makes a record that opens.
-  ByteSpan seal(std::initializer_list<ByteView> parts, ByteSpan room);
+  // A part that another thread is changing still makes a record that opens. `still` follows the parts. Nobody may
+  // be changing it, and it is then encrypted from where it lies, which saves a copy.
+  ByteSpan seal(std::initializer_list<ByteView> parts, ByteSpan room, ByteView still = {});
 
  private:
   KeySchedule keys_;

@@ -126,6 +126,20 @@ TEST_P(Records, AreTheSameFromPartsInPlaceAndFromTheOtherLibrary) {
   }
 }
 
+TEST_P(Records, AreTheSameWithAStillEnd) {
+  KeySchedule::Setup reference = setup_;
+  reference.cipher_library = CipherLibrary::openssl();
+  Sealer sealer(setup_), whole(reference);
+  for (const size_t still : {1, 5, 15, 16, 17, 32, 1000, 65536}) {
+    for (size_t gathered = 0; gathered <= 80; ++gathered) {
+      const Bytes content = random_bytes(random_, gathered + still);
+      Bytes record(content.size() + kRecordOverhead);
+      sealer.seal({ByteView(content).first(gathered)}, record, ByteView(content).last(still));
+      ASSERT_EQ(record, sealed(whole, content)) << gathered << " " << still;
+    }
+  }
+}
+
 TEST(KeySchedule, RepeatsNoNonceAndReplacesAWornKey) {
   KeySchedule keys({.secret = {}, .sealing = Sealing::kEncrypted, .bytes_per_key = 100 * (kKeyWearPerRecord + 16)},
                    Cipher::Use::kEncrypt);
@@ -134,7 +148,7 @@ TEST(KeySchedule, RepeatsNoNonceAndReplacesAWornKey) {
   for (int count = 0; count < 1000; ++count, keys.advance(16)) {
     nonces.insert(keys.nonce());
     std::array<std::byte, 32> result{};
-    keys.cipher()->encrypt({}, result);
+    keys.cipher()->encrypt({}, result, {});
     under_one_nonce.insert(result);
   }
   EXPECT_EQ(nonces.size(), 1000);
@@ -152,7 +166,7 @@ TEST(Cipher, GivesThePublishedAnswer) {
     iv.back() = std::byte{6};
     const auto cipher = library->make_cipher(Cipher::Use::kEncrypt);
     cipher->set_key(key);
-    cipher->encrypt(iv, result);
+    cipher->encrypt(iv, result, {});
     std::string digits;
     for (const std::byte byte : result) digits += fmt::format("{:02x}", std::to_integer<int>(byte));
     EXPECT_EQ(digits, "5ce88ec2e0692706a915c00aeb8b2396f40e1c743f52436bdf06d8fa1eca343d") << library->name();
