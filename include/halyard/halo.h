@@ -93,6 +93,9 @@ typedef void (*halyard_unpack)(size_t edge, const void* strip, size_t bytes, voi
 HALYARD_API halyard_status halyard_halo_start_with(halyard_halo halo, halyard_pack pack, void* argument);
 HALYARD_API halyard_status halyard_halo_wait_with(halyard_halo halo, halyard_unpack unpack, void* argument);
 HALYARD_API halyard_status halyard_halo_test_with(halyard_halo halo, halyard_unpack unpack, void* argument, int* done);
+/* The same as halyard_halo_wait_with, but `unpack` may get a strip before the others have arrived, which shortens a
+ * step between hosts. So the order can differ from run to run. The function must not wait for other ranks. */
+HALYARD_API halyard_status halyard_halo_wait_each(halyard_halo halo, halyard_unpack unpack, void* argument);
 
 /* Returns when the strips that this member has sent have landed. The exchange never needs it, and halyard_quiet does
  * not cover them. */

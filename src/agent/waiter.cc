@@ -33,12 +33,13 @@ void yield_core(Time before) {
 class Waiter::Wait {
  public:
   Wait(Waiter& waiter, const WakeCondition& wake_on, FunctionRef<bool()> done, AbortCheck abort_check,
-       WaitRecorder& wait_recorder, uint64_t generation)
+       WaitRecorder& wait_recorder, uint64_t generation, std::optional<Meanwhile> meanwhile)
       : waiter_(waiter),
         wake_on_(wake_on),
         done_(done),
         abort_check_(abort_check),
         wait_recorder_(wait_recorder),
+        meanwhile_(meanwhile),
         generation_(generation) {}
   Wait(const Wait&) = delete;
   ~Wait() {
@@ -46,7 +47,7 @@ class Waiter::Wait {
     spin_state.cycle = (7 * spin_state.cycle + cycle) / 8;
     spin_state.left_at = last_clock_;
     waiter_.counters_.waits.add();
-    waiter_.counters_.waited_ns.add((last_clock_ - began_).count());
+    waiter_.counters_.waited_ns.add(std::max<Duration>(last_clock_ - began_ - worked_, 0s).count());
   }
 
   // A leader restarts the hand-off delay when it leaves. So it must have looked for events, or a loop of waits that
@@ -60,12 +61,12 @@ class Waiter::Wait {
  private:
   bool wait_until(Time deadline) {
     plan();
-    for (;; last_clock_ = now()) {
+    for (bool has_worked = false;; last_clock_ = now()) {
       wait_recorder_.tick(last_clock_);
       check_for_failure();  // before a poll, which can take long on an overloaded core
       if (!leading() && should_lead()) leader_.emplace(waiter_.loop_);
       // A sleep looks for events itself, but a wait that is at its deadline will not sleep.
-      const bool busy = leading() && poll(last_clock_ < sleep_at_ || last_clock_ >= deadline);
+      const bool busy = leading() && poll(has_worked || last_clock_ < sleep_at_ || last_clock_ >= deadline);
       if (over()) return true;
       if (last_clock_ >= deadline) {
         spin_state.sleep_at = sleep_at_;
@@ -73,7 +74,8 @@ class Waiter::Wait {
         wait_recorder_.note_unsatisfied();
         return false;
       }
-      if (busy && last_clock_ < sleep_at_) continue;
+      has_worked = work_meanwhile();
+      if (has_worked || (busy && last_clock_ < sleep_at_)) continue;
       if (last_clock_ < yield_at_) {
         if (!leading() && spin()) return true;
       } else if (last_clock_ < sleep_at_) {
@@ -99,6 +101,13 @@ class Waiter::Wait {
       leader_.emplace(waiter_.loop_);
       sched_yield();
     }
+  }
+
+  // That is not waiting, or a host that is ahead would seem to have less to do than one that finds its strips there.
+  bool work_meanwhile() {
+    const std::optional<Duration> took = meanwhile_ ? (*meanwhile_)() : std::nullopt;
+    worked_ += took.value_or(0s);
+    return took.has_value();
   }
 
   bool should_lead() const {
@@ -200,6 +209,7 @@ class Waiter::Wait {
   FunctionRef<bool()> done_;
   AbortCheck abort_check_;
   WaitRecorder& wait_recorder_;
+  std::optional<Meanwhile> meanwhile_;
   uint64_t generation_;  // of the membership view, when `abort_check_` last ran
   CounterBackoff backoff_{wake_on_.condition};
   Time began_ = now();
@@ -207,6 +217,7 @@ class Waiter::Wait {
   Time yield_at_ = began_;
   Time sleep_at_ = began_;
   Time found_closed_at_ = kNever;
+  Duration worked_{};  // in `meanwhile_`
   int shared_yields_ = 0;
   bool looked_ = false;                                      // for events, as the leader
   Duration earlier_ = std::exchange(spin_state.waited, {});  // spent in the waits that timed out just before
@@ -214,11 +225,12 @@ class Waiter::Wait {
 };
 
 bool Waiter::wait(const WakeCondition& wake_on, FunctionRef<bool()> done, AbortCheck abort_check,
-                  WaitRecorder& wait_recorder, Time deadline) {
+                  WaitRecorder& wait_recorder, Time deadline, std::optional<Meanwhile> meanwhile) {
   send_batches();
   const uint64_t generation = view_.generation();
   if (generation != 0) abort_check();
-  const bool satisfied = done() || Wait(*this, wake_on, done, abort_check, wait_recorder, generation).run(deadline);
+  const bool satisfied =
+      done() || Wait(*this, wake_on, done, abort_check, wait_recorder, generation, meanwhile).run(deadline);
   if (satisfied) confirm_membership(abort_check);
   return satisfied;
 }

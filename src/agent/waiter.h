@@ -18,6 +18,9 @@ namespace halyard {
 // not at all while that view's generation is zero.
 using AbortCheck = FunctionRef<void()>;
 inline constexpr auto kNoAbortCheck = [] {};
+// Does a piece of the caller's own work during a wait, and returns how long that took, or nothing if it had none.
+// The thread may be the one that runs the event loop, so the work must not wait for anything.
+using Meanwhile = FunctionRef<std::optional<Duration>()>;
 
 class Waiter {
  public:
@@ -38,7 +41,7 @@ class Waiter {
 
   // Returns false at the deadline. Once `done` has returned true it is not called again.
   bool wait(const WakeCondition& wake_on, FunctionRef<bool()> done, AbortCheck abort_check, WaitRecorder& wait_recorder,
-            Time deadline);
+            Time deadline, std::optional<Meanwhile> meanwhile = {});
   // For a wait or a test that is about to succeed. A process that wakes from a long pause may have been replaced, and
   // its failure detector may not have run yet.
   void confirm_membership(AbortCheck abort_check) const {

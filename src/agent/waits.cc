@@ -40,7 +40,8 @@ inline std::optional<Waits::Met> Waits::first_met(std::span<const halyard_condit
 }
 
 Waits::Met Waits::wait_any(std::span<const halyard_condition> conditions, AbortCheck abort_check,
-                           const WaitReason& reason, Time deadline, bool are_librarys) {
+                           const WaitReason& reason, Time deadline, bool are_librarys,
+                           std::optional<Meanwhile> meanwhile) {
   working_set_.end_round();
   WakeCondition wake{WakeCondition::Kind::kAnyWrite};
   if (conditions.size() == 1)
@@ -50,7 +51,7 @@ Waits::Met Waits::wait_any(std::span<const halyard_condition> conditions, AbortC
   std::optional<Met> met;
   const auto done = [&] { return (met = first_met(conditions)).has_value(); };
   WaitRecorder wait_recorder(core_.recorder, core_.regions, reason, conditions);
-  const bool is_met = progress_.waiter().wait(wake, done, abort_check, wait_recorder, deadline);
+  const bool is_met = progress_.waiter().wait(wake, done, abort_check, wait_recorder, deadline, meanwhile);
   if (is_in_failed_job()) [[unlikely]]
     note_poll(conditions, is_met, reason);
   if (!is_met) fail(HALYARD_TIMED_OUT, "the wait timed out");

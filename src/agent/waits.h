@@ -25,7 +25,7 @@ class Waits {
   // Returns the first of the conditions that holds. Throws HALYARD_TIMED_OUT at the deadline.
   // `are_librarys` says that the program cannot name their words.
   Met wait_any(std::span<const halyard_condition> conditions, AbortCheck abort_check, const WaitReason& reason,
-               Time deadline = kNever, bool are_librarys = false);
+               Time deadline = kNever, bool are_librarys = false, std::optional<Meanwhile> meanwhile = {});
   // The same, until all of them hold. Their words are the library's signals, and a condition that holds must stay so.
   void wait_all(std::span<const halyard_condition> conditions, bool are_stored_directly, AbortCheck abort_check,
                 const WaitReason& reason, Time deadline);

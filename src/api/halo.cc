@@ -55,6 +55,10 @@ auto lending_to(Function function, void* argument) {
   };
 }
 
+halyard_status wait_with(halyard_halo halo, halyard_unpack unpack, void* argument, Halo::Order order) {
+  return guarded([&] { to_complete(halo, unpack != nullptr).wait(Halo::Unpack(lending_to(unpack, argument)), order); });
+}
+
 // `types` is empty if every edge holds bytes.
 std::vector<HaloEdge> halo_edges(std::span<const halyard_edge> edges, std::span<const halyard_strip_type> types) {
   static_assert(int{HALYARD_STRIP_FLOAT} == int(Element::kFloat32) &&
@@ -132,11 +136,15 @@ halyard_status halyard_halo_start_with(halyard_halo halo, halyard_pack pack, voi
 }
 
 halyard_status halyard_halo_wait(halyard_halo halo) {
-  return guarded([&] { to_complete(halo).wait(std::nullopt); });
+  return guarded([&] { to_complete(halo).wait(std::nullopt, Halo::Order::kAsTheyCome); });
 }
 
 halyard_status halyard_halo_wait_with(halyard_halo halo, halyard_unpack unpack, void* argument) {
-  return guarded([&] { to_complete(halo, unpack != nullptr).wait(Halo::Unpack(lending_to(unpack, argument))); });
+  return wait_with(halo, unpack, argument, Halo::Order::kAsListed);
+}
+
+halyard_status halyard_halo_wait_each(halyard_halo halo, halyard_unpack unpack, void* argument) {
+  return wait_with(halo, unpack, argument, Halo::Order::kAsTheyCome);
 }
 
 halyard_status halyard_halo_test(halyard_halo halo, int* done) {

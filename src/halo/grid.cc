@@ -147,7 +147,7 @@ void Grid::start(FunctionRef<FieldList()> checked_fields) {
 void Grid::wait() {
   group_.check();
   require_exchange("halyard_grid_wait");
-  halo_->wait(Halo::Unpack(std::bind_front(&Grid::unpack, this)));
+  halo_->wait(Halo::Unpack(std::bind_front(&Grid::unpack, this)), Halo::Order::kAsTheyCome);
 }
 
 bool Grid::test() {

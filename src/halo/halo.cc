@@ -6,6 +6,7 @@
 #include "base/digest.h"
 #include "base/nontemporal_copy.h"
 #include "base/program_threads.h"
+#include "base/sanitizer.h"
 #include "collective/deadlock.h"
 #include "halo/thresholds.h"
 #include "memory/words.h"
@@ -131,35 +132,38 @@ BorrowedPut Halo::finish_strip(size_t index, ByteSpan strip) {
     header_of(strip) = {.selection = selection_digest_};
     if (compression_) sent = compression_->encode(index, strip, set, selection_);
   }
-  return {edge.rank, edge.destination.inbox[set], sent, {edge.destination.arrivals[set], 1, HALYARD_SIGNAL_ADD}, step_};
+  return {edge.rank,
+          edge.destination.inbox[set],
+          sent,
+          {edge.destination.arrivals[set], edge.destination.signal, HALYARD_SIGNAL_ADD},
+          step_};
 }
 
-void Halo::wait(std::optional<Unpack> unpack) {
+void Halo::wait(std::optional<Unpack> unpack, Order order) {
   check();
   if (phase_ == Phase::kIdle) refuse_exchange("halyard_halo_wait was called with no halyard_halo_start before it");
-  complete(true, unpack);
+  complete(true, unpack, order);
 }
 
 bool Halo::test(std::optional<Unpack> unpack) {
   check();
   if (phase_ == Phase::kIdle) refuse_exchange("halyard_halo_test was called with no halyard_halo_start before it");
-  return complete(false, unpack);
+  return complete(false, unpack, Order::kAsListed);
 }
 
-bool Halo::complete(bool block, std::optional<Unpack> unpack) {
+bool Halo::complete(bool block, std::optional<Unpack> unpack, Order order) {
   if (phase_ == Phase::kTested) {
     if (unpack && has_inboxes_) unpack_inboxes(*unpack);
     return true;
   }
   const Time began = compression_ ? now() : Time();
-  if (!await_strips(block)) return false;
+  // On shared memory strips come close together, and a writer wakes nobody before the last.
+  const bool takes_early = has_framed_edge_ && order == Order::kAsTheyCome;
+  const auto meanwhile = [&] { return take_early(unpack); };
+  if (!await_strips(block, takes_early ? std::optional<Meanwhile>(meanwhile) : std::nullopt)) return false;
   for (const size_t edge : send_order_) require_same_selection(edges_[edge]);
-  try {
-    accept_strips(unpack);
-  } catch (...) {
-    group_.state().break_after_own_error();
-    throw;
-  }
+  take_the_rest(unpack);
+  arrivals()[step_ % 2].forget_strips();
   ++step_;
   phase_ = block ? Phase::kIdle : Phase::kTested;
   has_inboxes_ = !unpack;
@@ -167,26 +171,26 @@ bool Halo::complete(bool block, std::optional<Unpack> unpack) {
   return true;
 }
 
-// The counter's low bits count strips, and its high bits count notices of departure.
-bool Halo::await_strips(bool block) {
+bool Halo::await_strips(bool block, std::optional<Meanwhile> meanwhile) {
   Waits& waits = group_.agent().waits();
   const WaitReason reason{Activity::kHalo, neighbours_, {topic_, step_ + 1}, number_};
-  const uint64_t strips = (step_ / 2 + 1) * send_order_.size();
-  for (uint64_t departures = 0;;) {
-    const halyard_condition condition = arrivals()[step_ % 2].at_least(departures * kDepartureSignal + strips);
-    const std::optional<Waits::Met> met =
-        block ? await_counter(condition, reason) : waits.test_any({&condition, 1}, group_.abort_check(), reason);
+  for (size_t departures = 0;;) {
+    const halyard_condition condition = arrivals()[step_ % 2].awaiting(send_order_.size(), departures);
+    const std::optional<Waits::Met> met = block ? await_counter(condition, reason, meanwhile)
+                                                : waits.test_any({&condition, 1}, group_.abort_check(), reason);
     if (!met) return false;
-    if (met->value % kDepartureSignal >= strips) return true;
+    if (Arrivals::strips_in(met->value) == send_order_.size()) return true;
     check_departures();
-    departures = met->value / kDepartureSignal;
+    departures = Arrivals::departures_in(met->value);
   }
 }
 
-Waits::Met Halo::await_counter(const halyard_condition& condition, const WaitReason& reason) {
+Waits::Met Halo::await_counter(const halyard_condition& condition, const WaitReason& reason,
+                               std::optional<Meanwhile> meanwhile) {
   const auto abort_check = group_.abort_check();
   const auto wait = [&](Time until) {
-    return group_.agent().waits().wait_any({&condition, 1}, abort_check, reason, until, /*are_librarys=*/true);
+    return group_.agent().waits().wait_any({&condition, 1}, abort_check, reason, until, /*are_librarys=*/true,
+                                           meanwhile);
   };
   return wait_with_checks(wait, [&](Time began) { check_long_exchange(group_, steps(), began); });
 }
@@ -209,11 +213,7 @@ void Halo::check_departures() {
   }
 }
 
-bool Halo::is_behind() const {
-  const uint64_t started = step_ + is_started();
-  const halyard_condition earlier = arrivals()[started % 2].at_least(started / 2 * send_order_.size());
-  return peek_word(earlier.word, earlier.type) % kDepartureSignal > earlier.value;
-}
+bool Halo::is_behind() const { return arrivals()[(step_ + is_started()) % 2].has_any_strip(); }
 
 // Another thread's exchanges are no part of the caller's steps, and may go on after them.
 void Halo::require_no_member_ahead() const {
@@ -225,60 +225,89 @@ void Halo::require_no_member_ahead() const {
        step_ + is_started());
 }
 
+bool Halo::has_same_selection(const Edge& edge) const {
+  return !edge.buffers.has_header() || header_of(edge.buffers.incoming(step_ % 2)).selection == selection_digest_;
+}
+
 void Halo::require_same_selection(const Edge& edge) {
-  if (!edge.buffers.has_header() || header_of(edge.buffers.incoming(step_ % 2)).selection == selection_digest_) return;
+  if (has_same_selection(edge)) return;
   break_for_good();
   fail(HALYARD_MISMATCH, "rank {} listed other fields than this rank in exchange {}; every member must list the same",
        edge.rank, step_ + 1);
 }
 
+// Takes one strip that has come while others have not, so that the last finds less left to do. Whatever is amiss with
+// it is left until all have come. See journal/strips-as-they-come.md.
+std::optional<Duration> Halo::take_early(std::optional<Unpack> unpack) try {
+  const uint32_t fresh = arrivals()[step_ % 2].marks() & ~seen_early_;
+  if (fresh == 0) return std::nullopt;
+  sanitizer::acquire_from_other_processes();
+  const Time began = now();
+  const int index = std::countr_zero(fresh);
+  seen_early_ |= 1U << index;
+  if (has_same_selection(edges_[index])) {
+    open_strip(index);
+    while (edges_[index].intake.sections_taken < selection_.size() && take_section(index, unpack, false)) continue;
+  }
+  return now() - began;
+} catch (...) {
+  group_.state().break_after_own_error();
+  throw;
+}
+
 // It goes section by section, and through the edges as they were listed. A grid's opposite faces share cache lines,
 // which are then still in the cache for the second.
-void Halo::accept_strips(std::optional<Unpack> unpack) {
-  for (const size_t index : send_order_) {
-    Edge& edge = edges_[index];
-    edge.is_compressed =
-        compression_ && edge.buffers.has_header() && compression_->open_strip(index, edge.buffers.incoming(step_ % 2));
-    if (!unpack) fill_inbox(index);
-  }
-  if (!unpack) return;
-  for (const uint32_t section : selection_) {
-    for (size_t index = 0; index < edges_.size(); ++index) {
-      const Edge& edge = edges_[index];
-      ByteSpan contents = edge.buffers.received_section(edge.buffers.incoming(step_ % 2), section);
-      if (edge.rank == kNoRank || contents.empty()) continue;
-      if (needs_expanding(index, section)) {
-        contents = scratch_.span().first(contents.size());
-        expand(index, section, contents);
-      }
-      (*unpack)(index, section, contents);
-    }
-  }
+void Halo::take_the_rest(std::optional<Unpack> unpack) try {
+  for (const size_t index : send_order_) open_strip(index);
+  for (size_t taken = 0; taken < selection_.size(); ++taken)
+    for (size_t index = 0; index < edges_.size(); ++index)
+      if (edges_[index].rank != kNoRank && edges_[index].intake.sections_taken == taken)
+        take_section(index, unpack, true);
+  for (const size_t index : send_order_) edges_[index].intake = {};
+  seen_early_ = 0;
+} catch (...) {
+  group_.state().break_after_own_error();
+  throw;
 }
 
-void Halo::fill_inbox(size_t index) {
+void Halo::open_strip(size_t index) {
   Edge& edge = edges_[index];
-  const bool expands = needs_expanding(index, 0);
-  const ByteSpan strip = expands ? edge.program.place_to_expand() : edge.buffers.incoming(step_ % 2);
-  if (expands) expand(index, 0, edge.buffers.received_section(strip, 0));
-  edge.program.on_received(strip);
+  if (std::exchange(edge.intake.is_open, true) || !compression_ || !edge.buffers.has_header()) return;
+  edge.intake.is_compressed = compression_->open_strip(index, edge.buffers.incoming(step_ % 2));
 }
 
-bool Halo::needs_expanding(size_t edge, size_t section) const {
-  return edges_[edge].is_compressed || descriptions_[edge].sections[section].bits != 0;
+// Gives the edge's next section to `unpack`, or else makes it the inbox. Returns false if it would have to be fetched.
+bool Halo::take_section(size_t index, std::optional<Unpack> unpack, bool may_fetch) {
+  Edge& edge = edges_[index];
+  const uint32_t section = selection_[edge.intake.sections_taken];
+  ByteSpan strip = edge.buffers.incoming(step_ % 2), contents = edge.buffers.received_section(strip, section);
+  if (!contents.empty() && (edge.intake.is_compressed || descriptions_[index].sections[section].bits != 0)) {
+    if (!unpack) strip = edge.program.place_to_expand();
+    contents = unpack ? scratch_.span().first(contents.size()) : edge.buffers.received_section(strip, section);
+    if (!expand(index, section, contents, may_fetch)) return false;
+  }
+  ++edge.intake.sections_taken;
+  if (!unpack)
+    edge.program.on_received(strip);
+  else if (!contents.empty())
+    (*unpack)(index, section, contents);
+  return true;
 }
 
 // A section that cannot be expanded is read from the neighbour's outbox, which stays as it is until this member has
 // started the next step.
-void Halo::expand(size_t index, size_t section, ByteSpan contents) {
+bool Halo::expand(size_t index, size_t section, ByteSpan contents, bool may_fetch) {
   const Edge& edge = edges_[index];
   const Section& description = descriptions_[index].sections[section];
-  if (!edge.is_compressed)
-    return deliver(description, edge.buffers.received_section(edge.buffers.incoming(step_ % 2), section), contents);
-  if (compression_->decode(index, section, contents)) return;
-  const Address original = edge.destination.outbox[step_ % 2] + edge.buffers.received_offset(section);
-  group_.read_from(edge.rank, original, contents);
-  deliver(description, contents, contents);
+  if (!edge.intake.is_compressed) {
+    deliver(description, edge.buffers.received_section(edge.buffers.incoming(step_ % 2), section), contents);
+  } else if (!compression_->decode(index, section, contents)) {
+    if (!may_fetch) return false;
+    const Address original = edge.destination.outbox[step_ % 2] + edge.buffers.received_offset(section);
+    group_.read_from(edge.rank, original, contents);
+    deliver(description, contents, contents);
+  }
+  return true;
 }
 
 void Halo::unpack_inboxes(Unpack unpack) {

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "collective/group.h"
+#include "halo/arrivals.h"
 #include "halo/compression.h"
 #include "halo/program_boxes.h"
 
@@ -45,8 +46,10 @@ class Halo final : public Attachment {
   void start(Pack pack);
   // Sends the outboxes.
   void start();
+  // Whether `unpack` may get a strip while others have yet to come, and so in an order that differs from run to run.
+  enum class Order { kAsListed, kAsTheyCome };
   // Without `unpack`, these two leave the strips in the inboxes.
-  void wait(std::optional<Unpack> unpack);
+  void wait(std::optional<Unpack> unpack, Order order);
   // Completes the exchange if it can do so without waiting. From then until the next start, a wait or a test only
   // unpacks what is still in the inboxes.
   bool test(std::optional<Unpack> unpack);
@@ -77,18 +80,25 @@ class Halo final : public Attachment {
   struct Destination {
     Alternating<Address> inbox;
     Alternating<Address> arrivals;
+    uint64_t signal;
     Address notes;
     // Of the edge back. A strip that cannot be expanded is read from there.
     Alternating<Address> outbox;
     Compression::Offer offer;
+  };
+  // How far an edge's incoming strip of this step has been dealt with.
+  struct Intake {
+    bool is_open = false;
+    bool is_compressed = false;
+    size_t sections_taken = 0;  // of the selection
   };
   struct Edge {
     EdgeBuffers buffers;
     Rank rank;  // kNoRank if there is no neighbour
     Destination destination;
     bool is_copied_at_once = false;  // by the put, so that an outgoing strip may be anywhere
-    bool is_compressed = false;      // the incoming strip of this step
     ProgramBoxes program;
+    Intake intake;
   };
 
   // halo_set_up.cc
@@ -107,26 +117,26 @@ class Halo final : public Attachment {
   void begin_exchange(MakeStrip make_strip);
   void send_strips(MakeStrip make_strip);
   BorrowedPut finish_strip(size_t edge, ByteSpan strip);
-  bool await_strips(bool block);
-  Waits::Met await_counter(const halyard_condition& condition, const WaitReason& reason);
+  bool await_strips(bool block, std::optional<Meanwhile> meanwhile);
+  Waits::Met await_counter(const halyard_condition& condition, const WaitReason& reason,
+                           std::optional<Meanwhile> meanwhile);
   void check_departures();
   void break_for_good(Rank mistaken);
   void require_unbroken() const;
   [[noreturn]] void refuse_exchange(const char* message);
   bool is_behind() const;
-  bool complete(bool block, std::optional<Unpack> unpack);
+  bool complete(bool block, std::optional<Unpack> unpack, Order order);
+  bool has_same_selection(const Edge& edge) const;
   void require_same_selection(const Edge& edge);
-  void accept_strips(std::optional<Unpack> unpack);
-  void fill_inbox(size_t edge);
-  bool needs_expanding(size_t edge, size_t section) const;
-  void expand(size_t edge, size_t section, ByteSpan contents);
+  std::optional<Duration> take_early(std::optional<Unpack> unpack);
+  void take_the_rest(std::optional<Unpack> unpack);
+  void open_strip(size_t edge);
+  bool take_section(size_t edge, std::optional<Unpack> unpack, bool may_fetch);
+  bool expand(size_t edge, size_t section, ByteSpan contents, bool may_fetch);
   void unpack_inboxes(Unpack unpack);
-  Alternating<SignalCounter>& arrivals() const { return *reinterpret_cast<Alternating<SignalCounter>*>(block_.get()); }
+  Alternating<Arrivals>& arrivals() const { return *reinterpret_cast<Alternating<Arrivals>*>(block_.get()); }
   void require_edge(size_t edge) const;
   [[noreturn]] void refuse(const std::string& message) const;
-
-  // A neighbour's notice of departure adds this to both counters, which is more than strips will ever add.
-  static constexpr uint64_t kDepartureSignal = uint64_t{1} << 46;
 
   Group& group_;
   const std::vector<HaloEdge> descriptions_;
@@ -147,6 +157,8 @@ class Halo final : public Attachment {
   uint64_t step_ = 0;                                                       // the number of completed exchanges
   std::atomic<std::thread::id> started_by_{};                               // the latest exchange; it orders nothing
   Phase phase_ = Phase::kIdle;
+  uint32_t seen_early_ = 0;  // the marks of this step's strips
+  bool has_framed_edge_ = false;
   bool has_inboxes_ = false;  // they hold the latest exchange's strips
   Rank broken_by_ = kNoRank;
   bool keeps_boxes_ = group_.agent().settings().keep_memory;  // if the job ends before the program destroys the object

@@ -76,14 +76,16 @@ Halo::Halo(Group& group, std::vector<HaloEdge> edges, Compare compare)
       descriptions_(std::move(edges)),
       compare_(std::move(compare)),
       topic_(mix(group.state().id(), group.attachments().made++)) {
+  if (descriptions_.size() > Arrivals::kMostEdges)
+    fail(HALYARD_INVALID_ARGUMENT, "a halo object may have {} edges at most", Arrivals::kMostEdges);
   check_edges(descriptions_, group.members(), group.arena().capacity() / 2);
   if (const LauncherPage* page = group.agent().bootstrap().launch().page; page && page->is_resized != 0)
     refuse_rounding_after_resizing(descriptions_);
-  size_t total = sizeof(Alternating<SignalCounter>);
+  size_t total = sizeof(Alternating<Arrivals>);
   for (const HaloEdge& edge : descriptions_) total += EdgeBuffers::memory_needed(edge);
   block_ = group.arena().allocate(total);
 
-  std::byte* next = block_.get() + sizeof(Alternating<SignalCounter>);
+  std::byte* next = block_.get() + sizeof(Alternating<Arrivals>);
   for (const HaloEdge& edge : descriptions_) {
     const Rank rank = edge.member == HALYARD_NO_MEMBER ? kNoRank : group.members().rank_of(edge.member);
     if (rank != kNoRank) send_order_.push_back(edges_.size());
@@ -161,6 +163,7 @@ void Halo::exchange_destinations(ControlExchange& control) {
     Edge& edge = edges_[index];
     edge.destination = edge.rank == self ? *next_own++ : control.receive_value<Destination>(edge.rank);
     if (compression_) compression_->accept(index, descriptions_[index], edge.buffers, edge.destination.offer);
+    has_framed_edge_ |= !agent.routes().is_direct(edge.rank);
     // A busy host stages such a frame anyway, and that copy is quicker from a source in the cache.
     const bool is_one_local_frame = same_machine(agent.view().endpoint(edge.rank), agent.view().endpoint(self)) &&
                                     edge.buffers.outgoing(0).size() <= kMaxPayload;
@@ -175,6 +178,7 @@ Halo::Destination Halo::own_destination(size_t edge) const {
   const EdgeBuffers& buffers = edges_[edge].buffers;
   return {{arena.address_of(buffers.incoming(0).data()), arena.address_of(buffers.incoming(1).data())},
           {arena.address_of(&arrivals()[0]), arena.address_of(&arrivals()[1])},
+          Arrivals::signal_for(edge),
           arena.address_of(&buffers.notes()),
           {arena.address_of(buffers.outgoing(0).data()), arena.address_of(buffers.outgoing(1).data())},
           compression_ ? compression_->offer(edge) : Compression::Offer()};
@@ -189,7 +193,7 @@ void Halo::announce_departure() {
     for (const size_t index : send_order_) {
       const Edge& edge = edges_[index];
       for (const Address counter : edge.destination.arrivals) {
-        const Signal signal{counter, kDepartureSignal, HALYARD_SIGNAL_ADD};
+        const Signal signal{counter, Arrivals::kDeparture, HALYARD_SIGNAL_ADD};
         group_.agent().transfers().put(group_.context(), edge.rank, edge.destination.notes, bytes_of(notes), &signal,
                                        Buffer::kCopied);
       }

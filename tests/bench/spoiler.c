@@ -25,8 +25,8 @@ static void spoil_and_unpack(size_t edge, const void* strip, size_t bytes, void*
   real_unpack(edge, strip, bytes, argument);
 }
 
-halyard_status halyard_halo_wait_with(halyard_halo halo, halyard_unpack unpack, void* argument) {
-  const __typeof__(&halyard_halo_wait_with) real = dlsym(RTLD_NEXT, "halyard_halo_wait_with");
+halyard_status halyard_halo_wait_each(halyard_halo halo, halyard_unpack unpack, void* argument) {
+  const __typeof__(&halyard_halo_wait_each) real = dlsym(RTLD_NEXT, "halyard_halo_wait_each");
   real_unpack = unpack;
   return real(halo, spoil_and_unpack, argument);
 }

@@ -1,6 +1,6 @@
 halyard_unit_tests(halo)
 
-add_executable(halo_job_test job/compression_test.cc)
+add_executable(halo_job_test job/compression_test.cc job/early_strips_test.cc)
 target_link_libraries(halo_job_test PRIVATE halyard_job_main)
 target_include_directories(halo_job_test PRIVATE ${PROJECT_SOURCE_DIR}/src)
 
@@ -16,6 +16,8 @@ compression_test(rounded Rounded 3 HALYARD_COMPRESS=on)
 compression_test(rounded.raw Rounded 3 HALYARD_COMPRESS=off)
 compression_test(rounded.damaged Rounded 3 HALYARD_COMPRESS=on HALYARD_IMPAIR=${harm},history=0.1)
 halyard_job_test(halo.rounded.shared RANKS 3 COMMAND $<TARGET_FILE:halo_job_test> --gtest_filter=Rounded.*)
+compression_test(early EarlyStrips 3)
+compression_test(early.impaired EarlyStrips 3 HALYARD_IMPAIR=${harm})
 compression_test(limited Limited 3 HALYARD_COMPRESS=on HALYARD_COMPRESS_MEMORY=100KiB)
 compression_test(one_host OneHost 3)
 halyard_python_tests(halo compression_test.py Hosts Solver)

@@ -35,7 +35,8 @@ struct HaloOptions {
   bool wave = false;          // strips like a wavefield's, in place of random bytes
   int bits = 0;               // that those are rounded to; 0 if they are exact
   bool stamp = false;
-  bool boxes = false;  // the outboxes and inboxes, in place of the calls that lend
+  bool boxes = false;     // the outboxes and inboxes, in place of the calls that lend
+  bool in_order = false;  // halyard_halo_wait_with, in place of halyard_halo_wait_each
   bool shuffle = false;
   bool uneven = false;
   bool quiet = false;

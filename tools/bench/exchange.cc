@@ -1,5 +1,7 @@
 #include "bench/exchange.h"
 
+#include <dlfcn.h>
+
 #include <algorithm>
 
 #include "bench/strip.h"
@@ -15,6 +17,12 @@ constexpr size_t kTrailer = sizeof(uint64_t);
 // bit: zero, or the wave's amplitude.
 constexpr size_t kRoundedTrailerValues = 16;
 constexpr uint64_t kManySteps = (uint64_t{1} << kRoundedTrailerValues) - 1;
+
+// An older library, which a variant's --build may bring, has only the first.
+auto lending_wait(bool in_order) {
+  static void* const each = dlsym(RTLD_DEFAULT, "halyard_halo_wait_each");
+  return in_order || !each ? halyard_halo_wait_with : reinterpret_cast<decltype(&halyard_halo_wait_each)>(each);
+}
 
 }  // namespace
 
@@ -120,7 +128,7 @@ void HaloExchange::wait() {
     self.options_.stamp ? check() : self.as_own_work(check);
   };
   if (floor_) return floor_->wait(unpack, this);
-  if (!options_.boxes) return must(halyard_halo_wait_with(halo_, unpack, this));
+  if (!options_.boxes) return must(lending_wait(options_.in_order)(halo_, unpack, this));
   must(halyard_halo_wait(halo_));
   for (int edge = 0; edge < kEdges; ++edge) {
     const void* inbox = nullptr;

@@ -105,6 +105,9 @@ void add_exchange_options(CLI::App& command, HaloOptions& options) {
   // Shows what the copies of halyard_halo_outbox and halyard_halo_inbox cost. Off because the calls that lend are
   // faster. Turn it on to predict a program that keeps its pointers. See journal/fewer-passes.md.
   command.add_flag("--boxes", options.boxes, "Use the outboxes and inboxes, and not the calls that lend the strips");
+  // Shows what halyard_halo_wait_each gains. Off because that call is faster. Turn it on to predict a program that
+  // needs its strips in a fixed order. See journal/strips-as-they-come.md.
+  command.add_flag("--in-order", options.in_order, "Unpack no strip until all have come");
   // These two show whether a speed depends on a regular job: together they undid the 13% that pinning had gained.
   // Neither was measured alone. Off because the job that the benchmark stands for is regular. Turn them on to try a
   // tuning. See journal/binding.md.

@@ -63,7 +63,7 @@ class TypedRing {
   }
 
   // One step through the calls that lend.
-  void step_with_loans() {
+  void step_with_loans(decltype(&halyard_halo_wait_with) wait = halyard_halo_wait_with) {
     ++step_;
     const halyard_pack pack = [](size_t edge, void* strip, size_t, void* argument) {
       const TypedRing& self = *static_cast<TypedRing*>(argument);
@@ -76,7 +76,7 @@ class TypedRing {
                                                  static_cast<const std::byte*>(strip) + bytes);
     };
     ASSERT_OK(halyard_halo_start_with(halo_, pack, this));
-    ASSERT_OK(halyard_halo_wait_with(halo_, unpack, received.data()));
+    ASSERT_OK(wait(halo_, unpack, received.data()));
     for (const size_t edge : {2, 3}) EXPECT_TRUE(received[edge] == strip_from(edge, Kind::kWave)) << step_;
   }
 
@@ -248,6 +248,13 @@ TEST(Damaged, AStripIsRightBeforeItIsLent) {
   const uint64_t before = counter("strips_refetched");
   TypedRing ring;
   for (int step = 0; step < 150; ++step) ring.step_with_loans();
+  EXPECT_GT(counter("strips_refetched"), before);
+}
+
+TEST(Damaged, AStripThatCameEarlyIsRightBeforeItIsLent) {
+  const uint64_t before = counter("strips_refetched");
+  TypedRing ring;
+  for (int step = 0; step < 300; ++step) ring.step_with_loans(halyard_halo_wait_each);
   EXPECT_GT(counter("strips_refetched"), before);
 }
 
