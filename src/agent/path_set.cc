@@ -20,6 +20,7 @@ void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now
   const size_t packet_bytes = first.min_round_trip > kNearRoundTrip ? first.packet_bytes : 0;
   link.set_packet_bytes(packet_bytes - (path.is_sealed() ? std::min(packet_bytes, kRecordOverhead) : 0));
   slot->emplace(Slot{std::move(path), order, now, {packet_bytes, first.min_round_trip}});
+  (*slot)->is_far = first.min_round_trip > kNearRoundTrip;
   open_.add(id);
   ++path_shared_.open_paths;
   path_shared_.counters.paths_opened.add();
@@ -114,7 +115,9 @@ size_t PathSet::read(PathId id, Link& link, Time now) {
 }
 
 void PathSet::send(PathId path, const Header& header, ByteView payload) {
-  slots_[path]->path.send(bytes_of(header), payload, deferring_);
+  Slot& slot = *slots_[path];
+  if ((header.flags & Header::kInTurn) && slot.is_far) slot.path.keep_holding_acks(now());
+  slot.path.send(bytes_of(header), payload, deferring_);
 }
 
 PathStats PathSet::stats(PathId path) { return slots_[path]->path.stats(); }

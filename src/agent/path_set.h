@@ -86,6 +86,7 @@ class PathSet final : public Transport {
     uint32_t events = EPOLLIN;  // that the poller watches for
     // After a bulk read, the next frame's header is peeked at, in case its payload can be read to its place.
     bool last_read_was_bulk = false;
+    bool is_far = false;
     // See `follow_delivery`.
     Time sampled_at{};
     uint64_t bytes_acked = 0;

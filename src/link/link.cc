@@ -21,6 +21,8 @@ OperationId Link::issue(StreamId stream, Operation operation, Time now) {
   const bool leaves_it_to_tcp = operation.halve || shared_.loss.heavy() || recovery_.has_long_fragments();
   if (leaves_it_to_tcp) operation.header.flags &= ~Header::kInTurn;
   operation.use_second_path &= !operation.halve && !(leaves_it_to_tcp && shared_.loss.any());
+  // To a peer that is behind, the answer on the same path comes a step later, and on two paths in turn two steps.
+  operation.use_second_path &= !recovery_.has_slow_steps(now);
   return send_queue_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
 }
 
@@ -174,7 +176,7 @@ void Link::send_acks(Time now) {
     if (const auto path = selector_.up().has(last_read_path_) ? last_read_path_ : selector_.pick(transport_, true))
       send_ack(*path, std::nullopt, now);
   } else if (receiver_.owes_ack() && ack_due_ == kNever) {
-    ack_due_ = now + kMaxAckDelay;
+    ack_due_ = now + recovery_.ack_delay(now);
   }
 }
 

@@ -25,22 +25,21 @@ void LossRecovery::on_sent(const Fragment& fragment, Time now) {
   PathState& state = paths_[fragment.path];
   state.ack_requested = fragment.header.flags & Header::kAckNow;
   state.in_turn = fragment.header.flags & Header::kInTurn;
-  if (state.in_turn && fragment.transmissions == 1) note_strip(now);
+  if (state.in_turn && fragment.transmissions == 1) pace_.on_strip(now);
   state.last_sent = now;
   ++state.fragments_since_sample;
   if (!state.reliable)
     shared_.loss.add(1, 0, now);
   else if (now >= state.sample_at)
     sample(fragment.path, now);
-  if (state.timeouts == 0) schedule(state, now + probe_timeout(state));
+  if (state.timeouts == 0) schedule(state, now + probe_timeout(state, now));
   HALYARD_ASSERT(state.check_at != kNever);  // a path that carries a fragment always has a timer
   if (fragment.transmissions == 1)
     hedge_budget_ = std::min(kWindowBytes, hedge_budget_ + fragment.header.length / kBytesPerHedgedByte + 1);
 }
 
-void LossRecovery::note_strip(Time now) {
-  const Duration since = now - std::exchange(last_strip_, now);
-  if (since != Duration::zero()) pace_ = (7 * pace_ + std::min(since, kMaxAckDelay)) / 8;
+bool LossRecovery::has_slow_steps(Time now) const {
+  return reliable_ && rtt_.minimum() > kNearRoundTrip && !shared_.loss.any() && pace_.is_slow(now);
 }
 
 void LossRecovery::sample(PathId path, Time now) {
@@ -60,7 +59,7 @@ void LossRecovery::on_quiet(Time now, SendProbe send_probe) {
     PathState& state = paths_[path];
     if (window_.sent_on(path) == 0) continue;
     if (!std::exchange(state.ack_requested, true)) send_probe(path);
-    if (state.timeouts == 0) schedule(state, now + probe_timeout(state));
+    if (state.timeouts == 0) schedule(state, now + probe_timeout(state, now));
   }
 }
 
@@ -76,7 +75,7 @@ void LossRecovery::on_probe_ack(PathId path, Time probed_at, Time now) {
     shared_.loss.add(0, resend(path, probed_at - timeouts().reordering()), now);
     if (oldest_sent(path, {}) <= probed_at) state.recheck_at = now + timeouts().reordering();
   }
-  if (window_.sent_on(path) != 0) schedule(state, std::min(state.recheck_at, now + probe_timeout(state)));
+  if (window_.sent_on(path) != 0) schedule(state, std::min(state.recheck_at, now + probe_timeout(state, now)));
 
   for (const PathId other : selector_.up()) {
     if (paths_[other].timeouts < kTimeoutsToProbeAllPaths || paths_[other].first_timeout >= probed_at) continue;
@@ -122,9 +121,15 @@ void LossRecovery::cancel_idle_timers() {
   }
 }
 
-Duration LossRecovery::probe_timeout(const PathState& state) const {
+Duration LossRecovery::probe_timeout(const PathState& state, Time now) const {
   const bool prompt = state.ack_requested || quiet_pending();
-  return state.in_turn && !prompt ? timeouts().probe_in_turn(pace_) : timeouts().probe(prompt);
+  return state.in_turn && !prompt ? timeouts().probe_in_turn(pace_.without_stalls()) + extra_patience(state, now)
+                                  : timeouts().probe(prompt);
+}
+
+// The peer keeps the same pace, and so holds its acknowledgement of a strip for as much longer as this end would.
+Duration LossRecovery::extra_patience(const PathState& state, Time now) const {
+  return state.in_turn && !state.ack_requested && !quiet_pending() ? ack_delay(now) - kMaxAckDelay : 0s;
 }
 
 // The kernel knows only of the hop to a relay. Beyond that, nothing but the peer's acknowledgements shows progress.
@@ -149,8 +154,8 @@ void LossRecovery::check(PathId path, Time now, SendProbe send_probe) {
   // On TCP any later packet does the work of a probe, so the timeout runs from the newest fragment.
   Time since = quiet_pending() ? oldest : oldest_sent(path, state.delivered_before);
   if (since != kNever && state.reliable && state.timeouts == 0 && !quiet_pending()) since = state.last_sent;
-  const Time overdue = oldest + timeouts().overdue();
-  const Time late = std::min({overdue, state.recheck_at, since == kNever ? kNever : since + probe_timeout(state)});
+  const Time overdue = oldest + timeouts().overdue() + extra_patience(state, now);
+  const Time late = std::min({overdue, state.recheck_at, since == kNever ? kNever : since + probe_timeout(state, now)});
   if (now < late && state.timeouts == 0) return schedule(state, late);
 
   const PathStats stats = delivery_on(path);
@@ -164,7 +169,7 @@ void LossRecovery::check(PathId path, Time now, SendProbe send_probe) {
     }
   } else if (state.reliable && moved) {
     state.timeouts = 0;
-    if (now < overdue) return schedule(state, now + probe_timeout(state));
+    if (now < overdue) return schedule(state, now + probe_timeout(state, now));
   }
   on_timeout(path, stats, now, send_probe);
 }

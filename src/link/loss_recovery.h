@@ -19,6 +19,7 @@
 #include "link/loss_sampler.h"
 #include "link/path_selector.h"
 #include "link/send_window.h"
+#include "link/step_pace.h"
 #include "link/timeouts.h"
 
 namespace halyard {
@@ -50,6 +51,10 @@ class LossRecovery {
   const RttEstimator& rtt() const { return rtt_; }
   // How long after it is sent an ordinary fragment counts as late.
   Duration first_timeout() const { return timeouts().probe(false); }
+  // Whether strips go to a far peer at a slow pace, and none is being lost.
+  bool has_slow_steps(Time now) const;
+  // How long an acknowledgement may wait for data to travel with.
+  Duration ack_delay(Time now) const { return has_slow_steps(now) ? pace_.slow_ack_delay() : kMaxAckDelay; }
 
   Time due() const { return due_; }
   void on_timer(Time now, SendProbe send_probe);
@@ -75,7 +80,8 @@ class LossRecovery {
   };
 
   Timeouts timeouts() const { return {rtt_, shared_.loss, packets_per_fragment_, reliable_}; }
-  Duration probe_timeout(const PathState& state) const;
+  Duration probe_timeout(const PathState& state, Time now) const;
+  Duration extra_patience(const PathState& state, Time now) const;
   PathStats delivery_on(PathId path);
   void sample(PathId path, Time now);
   void check(PathId path, Time now, SendProbe send_probe);
@@ -83,7 +89,6 @@ class LossRecovery {
   Time oldest_sent(PathId path, Time not_before) const;
   size_t resend(PathId path, Time sent_before);
   void hedge(PathId path, Time sent_before, bool within_budget);
-  void note_strip(Time now);
   void schedule(PathState& state, Time when);
 
   SendWindow& window_;
@@ -93,8 +98,7 @@ class LossRecovery {
   RttEstimator rtt_;
   double packets_per_fragment_ = 1;  // as of the latest sample
   bool reliable_ = true;             // of the newest path
-  Time last_strip_{};
-  Duration pace_ = kMaxAckDelay;  // the smoothed time from one step's strips to the next's
+  StepPace pace_;
   Time due_ = kNever;
   Sequence quiet_end_;  // a quiet waits for the fragments before this
   size_t hedge_budget_ = kMaxPayload;

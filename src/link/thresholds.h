@@ -12,6 +12,12 @@ namespace halyard {
 // The longest that a receiver holds an acknowledgement so that it can travel with data. It covers a step of an exchange
 // even when a machine stalls.
 constexpr Duration kMaxAckDelay = 40ms;
+// In a slow exchange with a far peer it is held for up to this long, which is under TCP's own retransmit timeout.
+constexpr Duration kMaxStripAckDelay = 150ms;
+// From the first of these on, two uneven steps often outlast a held acknowledgement. Beside a step longer than the
+// second, an acknowledgement costs little, and could not wait for the next strip anyway.
+constexpr Duration kShortestSlowStep = 16ms;
+constexpr Duration kLongestSlowStep = 100ms;
 // The longest that a frame which asks for an answer at once may lie unread, while the peer's program computes.
 constexpr Duration kMaxReadDelay = 8ms;
 // A stream that quiets after at most this many operations is expected to do so again, and asks for its

@@ -176,6 +176,10 @@ Duration Path::host_silence() const {
   return std::chrono::milliseconds(tcp_ ? TcpInfo(socket_).tcpi_last_ack_recv : 0);
 }
 
+void Path::keep_holding_acks(Time now) {
+  if (now - std::exchange(last_strip_, now) > kTcpAckDelay && tcp_) hold_acks(socket_);
+}
+
 void Path::tune_for_loss() {
   if (!tcp_ || std::exchange(tuned_for_loss_, true)) return;
   if (short_rto_) shorten_retransmit_timeout(socket_);

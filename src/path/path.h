@@ -66,6 +66,9 @@ class Path {
   // How many bytes a read is sure to get.
   size_t readable() const;
 
+  // For each strip of an exchange. Once TCP has had to acknowledge by its timer, it does so at every read, until data
+  // happen to follow closely again. This tells it that they will.
+  void keep_holding_acks(Time now);
   // Shortens TCP's retransmit timeout, and keeps the congestion window under random loss. This cannot be undone, since
   // a socket that has run BBR goes on pacing, so the owner replaces the path once the loss has ended.
   void tune_for_loss();
@@ -112,6 +115,7 @@ class Path {
   bool draining_ = false;
   bool broken_ = false;
   bool blocked_ = false;
+  Time last_strip_{};
   ByteSpan peeked_;
   Bytes pending_;                         // bytes that the socket has yet to take, from `sent_` on
   size_t sent_ = 0;                       // of `pending_`

@@ -69,6 +69,11 @@ void shorten_retransmit_timeout(const Fd& socket) {
   set_microseconds(socket, kTcpDelackMaxUs, rto);
 }
 
+void hold_acks(const Fd& socket) {
+  const int off = 0;
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_QUICKACK, &off, sizeof off);
+}
+
 void tolerate_loss(const Fd& socket, bool on) {
   const std::string& tolerant = TcpSupport::get().with_loss;
   if (!tolerant.empty()) set_congestion_control(socket, on ? tolerant : "reno");

@@ -31,6 +31,8 @@ struct TcpSupport {
 void tune_new_socket(const Fd& socket);
 // Shortens the minimum retransmit timeout, and the delayed acknowledgement that would otherwise trigger it.
 void shorten_retransmit_timeout(const Fd& socket);
+// Until its timer next has to send one.
+void hold_acks(const Fd& socket);
 // Chooses whether the connection keeps its congestion window when it loses packets, if this kernel offers the choice.
 void tolerate_loss(const Fd& socket, bool on);
 

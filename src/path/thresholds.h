@@ -36,6 +36,8 @@ constexpr size_t kSealedReadBytes = 256 * kKiB - kCacheLine;
 
 // The minimum retransmit timeout under heavy loss, in place of the kernel's 200 ms. Most kernels accept no less.
 constexpr Duration kShortRto = 5ms;
+// TCP holds an acknowledgement for at least this long, unless it has been told otherwise.
+constexpr Duration kTcpAckDelay = 40ms;
 // A queue counts as long when it adds this much to twice the minimum round trip. Delayed acknowledgements add less.
 constexpr Duration kLongQueueDelay = 20ms;
 

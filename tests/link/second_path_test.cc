@@ -132,6 +132,22 @@ TEST_F(StripsInTurn, NorDoTheyUnderLightLoss) {
   EXPECT_EQ(counters().hedges.get() + counters().probes.get() + counters().acks.get(), 0U);
 }
 
+TEST_F(StripsInTurn, SlowStepsKeepToOnePathAndDrawNoPacketsOfTheirOwn) {
+  const auto own_packets = [&] { return counters().hedges.get() + counters().probes.get() + counters().acks.get(); };
+  run(30, 60ms);
+  const uint64_t before = own_packets();
+  const uint32_t on_second = world.tcp(1).stats(0).packets;
+  run(200, 60ms);
+  EXPECT_EQ(own_packets(), before);
+  EXPECT_EQ(world.tcp(1).stats(0).packets, on_second);
+}
+
+TEST_F(StripsInTurn, SlowStepsLeaveADeadPathWithinAFewSteps) {
+  run(30, 60ms);
+  world.tcp(0).lose_until = {kNever, kNever};
+  EXPECT_LT(run(50, 60ms), kMaxStripAckDelay + 2 * kMaxAckDelay);
+}
+
 TEST_F(StripsInTurn, UnderLightLossTheLastOneIsStillProbedEarly) {
   world.side(0).loss().add(1000, 1, world.now);
   world.tcp(0).lose_next[0] = 1;
