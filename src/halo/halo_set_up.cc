@@ -164,9 +164,10 @@ void Halo::exchange_destinations(ControlExchange& control) {
     edge.destination = edge.rank == self ? *next_own++ : control.receive_value<Destination>(edge.rank);
     if (compression_) compression_->accept(index, descriptions_[index], edge.buffers, edge.destination.offer);
     has_framed_edge_ |= !agent.routes().is_direct(edge.rank);
-    // A busy host stages such a frame anyway, and that copy is quicker from a source in the cache.
+    // A busy host stages such a frame anyway, and that copy is quicker from a source in the cache. A sealed
+    // frame is never staged.
     const bool is_one_local_frame = same_machine(agent.view().endpoint(edge.rank), agent.view().endpoint(self)) &&
-                                    edge.buffers.outgoing(0).size() <= kMaxPayload;
+                                    edge.buffers.outgoing(0).size() <= kMaxPayload && !agent.settings().seal_local;
     edge.is_copied_at_once =
         agent.routes().is_direct(edge.rank) || (is_one_local_frame && edge.destination.offer.depth == 0);
   }
