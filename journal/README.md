@@ -55,6 +55,8 @@ describe the old one, which commit d20d084 has.
 | [late-fragments](late-fragments.md) | When is a late fragment sent again? |
 | [counting-packets](counting-packets.md) | Between machines, where does the gap to bare sockets go? |
 | [cpu-limited-machines](cpu-limited-machines.md) | What does a profile of one-core machines show, and how long should a far path wait before it probes? |
+| [packets-in-a-slow-step](packets-in-a-slow-step.md) | Why did a slow step draw more packets, and what keeps them away? |
+| [strips-as-they-come](strips-as-they-come.md) | What does it gain to expand, predict or send a strip sooner? |
 | [calls-and-wake-ups](calls-and-wake-ups.md) | Which of a step's system calls and wake-ups are worth removing, and why was the floor too slow? |
 | [cost-of-a-step](cost-of-a-step.md) | What does one step cost on a machine with one core, and which packets and wake-ups were needless? |
 | [slowest-repair](slowest-repair.md) | What does light loss cost a job in lock-step, and how is a lost strip found with no more packets? |
@@ -223,4 +225,5 @@ describe the old one, which commit d20d084 has.
 | [ring-that-copies](trials/ring-that-copies.patch) | [slow-calls](slow-calls.md) | Yes |
 | [solver-timing](trials/solver-timing.patch), [stencil-variants](trials/stencil-variants.patch) | [seismic-kernel](seismic-kernel.md) | Yes |
 | [deputy-spreads](trials/deputy-spreads.patch), [save-ways](trials/save-ways.patch), [save-traffic](trials/save-traffic.patch) | [save-at-size](save-at-size.md) | No: they are for later code |
+| [work-in-the-wait](trials/work-in-the-wait.patch), [slow-step-switches](trials/slow-step-switches.patch) | [strips-as-they-come](strips-as-they-come.md), [packets-in-a-slow-step](packets-in-a-slow-step.md) | No: they are for later code |
 | [three-axes](trials/three-axes.patch) | [save-cost](save-cost.md) | Yes |

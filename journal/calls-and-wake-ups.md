@@ -40,7 +40,7 @@ After that [every wait looked at its word each 0.5 ms](waiting.md#stores-that-wa
 | With the floor | **575** | 475 |
 | With the floor, now | 454 | 472 |
 
-So where the library and the floor shared a job, earlier runs understate the library. Wake-ups are dearer on real machines: on 64, one exchange took 851 and 892 µs with no floor in its job, and 1,325 with one. The waits of collective calls still make timed sleeps.
+So where the library and the floor shared a job, earlier runs understate the library. Wake-ups are dearer on real machines: on 64, one exchange took 851 and 892 µs with no floor in its job, and 1,325 with one. The waits of collective calls have since followed.
 
 The largest gain for raw strips was [another cipher](which-cipher.md).
 

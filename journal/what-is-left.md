@@ -15,7 +15,6 @@ Two changes for speed broke the compressed checkpoints of formats 3 and 4, each 
 - The grid object has not been timed beside the MPIs since the cipher changed.
 - [A cheaper checksum](cheaper-exact-strips.md) could serve on the wire alone.
 - The loss at 0.1% has not been timed on quiet machines. The leading launcher takes more of its core as the job grows.
-- Collective waits still wake every 0.5 ms once the program has a raw pointer to a peer's heap.
 
 ## Failures
 

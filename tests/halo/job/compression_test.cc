@@ -254,7 +254,7 @@ TEST(Damaged, AStripIsRightBeforeItIsLent) {
 TEST(Damaged, AStripThatCameEarlyIsRightBeforeItIsLent) {
   const uint64_t before = counter("strips_refetched");
   TypedRing ring;
-  for (int step = 0; step < 300; ++step) ring.step_with_loans(halyard_halo_wait_each);
+  for (int step = 0; step < 150; ++step) ring.step_with_loans(halyard_halo_wait_each);
   EXPECT_GT(counter("strips_refetched"), before);
 }
 

@@ -1,0 +1,53 @@
+# Strips as they come
+
+## The problem
+
+On two-core machines the cores are idle for over half of a step. Yet a rank expanded nothing until its last strip had come, and sent nothing until it had compressed all. So eight passes of the codec, of about 45 µs each, lay between one rank's last arrival and the next's.
+
+**The question for real machines:** what does it gain to move that work into the wait? One machine cannot say, since it has no tunnel and no stolen time. 27 are the fewest on which a host has six neighbours.
+
+## Options
+
+[One patch](trials/work-in-the-wait.patch) has a switch for each. The figures are rates over that of the library as it was, with a sealed, compressed wavefield, in turns.
+The first two columns are three runs each on a quiet 32-core EPYC, as sixteen hosts of two cores and four ranks; each ratio is good to 0.02 to 0.09. The last two are of 27 crowded machines, three of which lost 37% to 49% of their time to other tenants.
+
+| | Imitated | The same, with packets delayed by 1 to 2 ms | Real, four ranks each; a rank's µs (818 before) | Real, eight each (658) |
+|---|---|---|---|---|
+| **Take each strip when it comes** | 1.04, 1.02, 1.01 | 1.02, 1.03, 1.05 | | 0.93 ± 0.20; 695 |
+| Send each strip when it is compressed | 1.02, 1.01, 1.03 | 1.02, 1.01, 1.02 | 0.94 ± 0.11; 856 | |
+| Both | 1.04, 1.06, 1.07 | 1.05, 1.04, 1.05 | 1.11 ± 0.10; 847 | 0.96 ± 0.20; 701 |
+| Both, with a yield after each send | | | 1.06 ± 0.19; 880 | |
+| Both, but expand early into a buffer and unpack in order | 0.96, 0.99, 0.99 | 0.97, 0.95, 0.98 | 1.08 ± 0.13; 869 | |
+| Both, and predict the next strips while idle | 1.00, 1.01, 1.00 | 0.97, 0.96, 0.99 | 1.04 ± 0.12; 902 | 0.85 ± 0.17; 754 |
+| That, with a yield before each prediction | | | 1.00 ± 0.14; 925 | |
+| Both, and keep no original (unsafe: only a bound) | 1.12, 1.14, 1.12 | 1.11, 1.11, 1.11 | | 0.94 ± 0.17; 698 |
+
+**We guessed a gain of a fifth, and were wrong.** [The run on 490 machines](where-the-time-goes.md) shows why. The pace is set by a few machines that are never idle, and those find their strips waiting. Only their processor time counts, so [packets were the better aim](packets-in-a-slow-step.md).
+
+## The choice
+
+- **A strip is taken when it comes,** if any of the rank's edges is on a socket. A host that is behind pays nothing for that. Each strip's signal sets its edge's bit in [the step's counter](../src/halo/arrivals.h), so there is still one word to wait on.
+- **The grid and the inboxes do so unasked, and a function must ask,** by `halyard_halo_wait_each`. The old call promises that all strips have arrived, and a function that adds them up would get other bits in each run. A buffer that kept the order cost more than it gained.
+- That work is not counted as waiting. A fast host would otherwise seem to have less to do than a slow one, and the launchers judge hosts by that.
+- **Strips still leave together.** Each send wakes the tunnel, and the host that sets the pace would pay for that.
+- Predicting ahead takes a sixth off the codec's passes on the critical path, and adds 7% to a rank's time.
+- **The original stays.** It is 6% where memory is the limit, and 1.4% of a real machine's busy time. The newest strip of the history could stand in for it. But the sender may be a step ahead, a restart or a history of two overwrites that strip, and it lacks NaNs and huge values.
+
+## Raw strips, sealed
+
+These are steps a second of `bench/peers.c`, with eight ranks on eight quiet EPYC cores over TCP, as means of six runs. Single runs lay up to a tenth from them.
+
+| | Not sealed | Sealed |
+|---|--:|--:|
+| As it was | 3,980 | 2,820 |
+| Each strip taken when it comes | 4,120 | 2,890 |
+| And packed straight into its outbox, with no copy for a resend; **kept when sealed** | 4,140 | 3,180 |
+| And sent as between hosts, and encrypted from where it lies | 4,210 | 3,240 |
+
+Between hosts a strip is now encrypted from where it lies. On a busy Xeon that took a raw step from 474 µs to 449, and on the EPYC it gained nothing that we could see.
+With 27 ranks on eight cores and stamped strips, none of these changed the rate, and neither did staging every strip.
+
+## The solver's blocks
+
+On 216 machines [the library had cut 12x9x8 blocks, and the twin 12x12x6](second-run-at-size.md#the-solver). That is not why the solver led by so little. With four ranks a host, the library's choice sends 4% less between hosts, in as many strips, by calculation.
+With 27 blocks of each kind on one machine, the stencil and the copies together took 29,800 and 30,700 samples for the cubes, against 29,200 and 32,100. With a tenth more cells it was 35,600 for both.
