@@ -26,7 +26,7 @@ The first two columns are three runs each on a quiet 32-core EPYC, as sixteen ho
 
 ## The choice
 
-- **A strip is taken when it comes,** if any of the rank's edges is on a socket. A host that is behind pays nothing for that. Each strip's signal sets its edge's bit in [the step's counter](../src/halo/arrivals.h), so there is still one word to wait on.
+- **A strip is taken when it comes,** if any of the rank's edges is on a socket. A host that is behind pays nothing for that. Each strip's signal sets its edge's bit in [the step's counter](../src/memory/arrivals.h), so there is still one word to wait on.
 - **The grid and the inboxes do so unasked, and a function must ask,** by `halyard_halo_wait_each`. The old call promises that all strips have arrived, and a function that adds them up would get other bits in each run. A buffer that kept the order cost more than it gained.
 - That work is not counted as waiting. A fast host would otherwise seem to have less to do than a slow one, and the launchers judge hosts by that.
 - **Strips still leave together.** Each send wakes the tunnel, and the host that sets the pace would pay for that.

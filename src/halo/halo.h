@@ -10,9 +10,9 @@
 #include <thread>
 
 #include "collective/group.h"
-#include "halo/arrivals.h"
 #include "halo/compression.h"
 #include "halo/program_boxes.h"
+#include "memory/arrivals.h"
 
 namespace halyard {
 

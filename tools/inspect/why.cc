@@ -1,6 +1,7 @@
 #include "inspect/why.h"
 
 #include "inspect/wording.h"
+#include "memory/arrivals.h"
 #include "path/interfaces.h"
 
 namespace halyard::inspect {
@@ -56,8 +57,16 @@ std::string nothing_is_stuck(const Diagnosis& diagnosis, const Survey& survey) {
                      waiting == 0 ? "none is waiting" : waits);
 }
 
+// A halo's word is shown as the count of the strips that have signalled it, which are those of every second step.
+SeenWait in_strips_if_halo(SeenWait wait) {
+  if (wait.activity != Activity::kHalo) return wait;
+  const uint64_t earlier = (halo_step_of(wait) - 1) / 2 * Arrivals::strips_in(wait.value);
+  for (uint64_t* word : {&wait.value, &wait.seen}) *word = earlier + Arrivals::strips_in(*word);
+  return wait;
+}
+
 Json wait_in_json(const Dependence& dependence, const Snapshot& waiter) {
-  const SeenWait& wait = *dependence.wait;
+  const SeenWait wait = in_strips_if_halo(*dependence.wait);
   Json json{
       {"rank", waiter.facts.rank}, {"in", name_of(wait.activity)},       {"for_s", in_seconds(waiter.age(wait.since))},
       {"on", dependence.on},       {"basis", name_of(dependence.basis)}, {"network", dependence.network}};

@@ -1,5 +1,5 @@
-// The word that each of a step's strips signals. From its low bits to its high, it holds a mark for each of the first
-// edges whose strip has come, a count of the strips, and a count of neighbours' notices of departure.
+// The word that a halo's strips of one step signal. From its low bits to its high, it holds a mark for each of the
+// first edges whose strip has come, a count of the strips, and a count of neighbours' notices of departure.
 #pragma once
 
 #include "base/bytes.h"
