@@ -32,6 +32,8 @@ struct Chunk {
   std::byte* by_lane;     // the values, lane after lane; the encoder overwrites them
   std::byte* by_step;     // the kernels' own
   std::byte* references;  // step after step, or zeros; the encoder overwrites them too
+  // Of the program's memory, for the kernel to prefetch. A brick's rows are too short for the processor to foresee.
+  std::span<const ByteView> wanted_next{};
 };
 
 // `memory` has what a kernel keeps from one chunk of the brick to the next.

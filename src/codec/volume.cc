@@ -65,11 +65,15 @@ class BrickPass {
   BrickPass(const Brick& largest, const Kernels& all)
       : kernels(all.volume(largest.element)), lines_(kChunkSteps * largest.step_bytes() / kLineBytes) {}
 
-  // Stops, and returns false, if `visit` does.
-  bool for_each_chunk(const Brick& brick, const Filters& filters, FunctionRef<bool(const Chunk&)> visit) {
+  // Stops, and returns false, if `visit` does. That uses the memory of `arrays`.
+  bool for_each_chunk(const Brick& brick, const Filters& filters, std::initializer_list<Runs> arrays,
+                      FunctionRef<bool(const Chunk&)> visit) {
     kernels.begin(brick, filters, memory);
     for (size_t step = 0; step < brick.steps(); step += kChunkSteps) {
-      const Chunk chunk{step, std::min(kChunkSteps, brick.steps() - step), array(0), array(1), array(2)};
+      rows_.clear();
+      for (const Runs runs : arrays)
+        if (!runs.empty()) list_rows(brick, {step + kChunkSteps, kChunkSteps, array(0)}, runs);
+      const Chunk chunk{step, std::min(kChunkSteps, brick.steps() - step), array(0), array(1), array(2), rows_};
       if (filters.share == 0) std::memset(chunk.references, 0, chunk.steps * brick.step_bytes());
       if (!visit(chunk)) return false;
     }
@@ -95,6 +99,14 @@ class BrickPass {
  private:
   std::byte* array(size_t index) const { return reinterpret_cast<std::byte*>(&arrays_[index * lines_]); }
 
+  void list_rows(const Brick& brick, const Chunk& chunk, Runs runs) {
+    for_each_row(brick, chunk, [&](size_t offset, ByteView place) {
+      const ByteView rest = runs[offset / runs[0].size()].subspan(offset % runs[0].size());
+      rows_.push_back(rest.first(std::min(rest.size(), place.size())));
+    });
+  }
+
+  std::vector<ByteView> rows_;
   size_t lines_;
   std::unique_ptr<Line[]> arrays_{new Line[6 * lines_]};
 };
@@ -130,7 +142,7 @@ class BrickEncoder {
     put(bytes_of(header)), put(bytes_of(filters));
     const ReferenceVolume* reference = filters.share != 0 ? &references[filters.reference] : nullptr;
     uint64_t found = 0;
-    pass_.for_each_chunk(brick, filters, [&](const Chunk& chunk) {
+    pass_.for_each_chunk(brick, filters, {reference ? reference->runs : Runs(), runs_}, [&](const Chunk& chunk) {
       if (reference) {
         BrickPass::read(brick, chunk, reference->runs), BrickPass::add_to(found, brick, chunk);
         pass_.kernels.take_references(brick, chunk);
@@ -217,21 +229,20 @@ bool decode_volume(const VolumeShape& shape, Runs runs, References references, B
     if (!take_front(coded, writable_bytes_of(header))) return false;
     if (header.kind == BrickHeader::Kind::kUniform) return take_uniform(brick, runs, coded, header.checksum);
     if (header.kind != BrickHeader::Kind::kFiltered || !take_front(coded, writable_bytes_of(filters))) return false;
+    if (filters.share != 0 && filters.reference >= references.size()) return false;
+    const Runs reference = filters.share != 0 ? references[filters.reference].runs : Runs();
     uint64_t checksum = 0;
     const auto decode = [&](const Chunk& chunk) {
       uint32_t bytes = 0;
       if (!take_front(coded, writable_bytes_of(bytes)) || bytes > coded.size()) return false;
-      if (filters.share != 0) {
-        if (filters.reference >= references.size()) return false;
-        BrickPass::read(brick, chunk, references[filters.reference].runs), pass.kernels.take_references(brick, chunk);
-      }
+      if (!reference.empty()) BrickPass::read(brick, chunk, reference), pass.kernels.take_references(brick, chunk);
       const ByteView body = std::exchange(coded, coded.subspan(bytes)).first(bytes);
       if (!pass.kernels.decode(brick, chunk, pass.memory.data(), body)) return false;
       BrickPass::add_to(checksum, brick, chunk);
       for_each_row(brick, chunk, [&](size_t offset, ByteView values) { write_runs(values, runs, offset); });
       return true;
     };
-    return pass.for_each_chunk(brick, filters, decode) && checksum == header.checksum;
+    return pass.for_each_chunk(brick, filters, {reference, runs}, decode) && checksum == header.checksum;
   });
 }
 

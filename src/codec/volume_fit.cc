@@ -14,8 +14,8 @@ constexpr size_t kTaps = kFilterLength + 1;
 constexpr size_t kPatchErrors = 8, kPatchRow = kPatchErrors + kFilterLength;
 constexpr size_t kFewestPatches = 32, kMostPatches = 128, kValuesForPatch = 8192;
 constexpr int kRoundsOfFit = 3;
-// In bits for each value. A field that depends on another is sent again whenever that changes.
-constexpr double kLeastGainOfReference = 0.25;
+// In bits for each value. A reference adds a third to the time, and ties the field's bytes to the other's changes.
+constexpr double kLeastGainOfReference = 0.75;
 
 // An error is the sum of these times the cells, of which the last is the one predicted.
 using Taps = std::array<double, kTaps>;

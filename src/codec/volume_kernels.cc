@@ -214,7 +214,12 @@ template <typename Real>
 HALYARD_KERNEL bool for_each_step(const Brick brick, const Chunk& chunk, Line* memory, auto visit) {
   auto& front = *std::launder(reinterpret_cast<Front<Real>*>(memory));
   Rings rings(brick, reinterpret_cast<std::byte*>(&front + 1), chunk.first_step);
-  for (size_t index = 0, steps = chunk.steps, first = chunk.first_step; index < steps; ++index) {
+  const std::span<const ByteView> wanted = chunk.wanted_next;
+  for (size_t index = 0, row = 0, steps = chunk.steps, first = chunk.first_step; index < steps; ++index) {
+    for (; row * steps < (index + 1) * wanted.size(); ++row) {
+      for (size_t at = 0; at < wanted[row].size(); at += kLineBytes) __builtin_prefetch(&wanted[row][at], 0, 2);
+      __builtin_prefetch(&wanted[row].back(), 0, 2);
+    }
     const Step<Real> step(brick, front, rings, first + index);
     if (!visit(step, index * brick.step_bytes())) return false;
     step.finish();
