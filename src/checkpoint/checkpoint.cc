@@ -360,6 +360,9 @@ Duration Checkpoint::copy_state() {
   const OwnWork work(session_);
   const Duration began = thread_processor_time();
   for (const auto& check : checks_) check(memory_);
+  if (pacer_ && copy_time_ > 0s &&
+      Duration(pacer_->schedule().timings(now()).cost) > kCostInPausesForVolumes * copy_time_)
+    memory_.compress_thoroughly();
   storage_->take_snapshot(memory_, levels_.turn_to_save(outcome_.reason == Reason::kMove), files_.notes_bytes());
   return thread_processor_time() - began;
 }

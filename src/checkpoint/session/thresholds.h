@@ -27,6 +27,10 @@ constexpr size_t kLongestCodedStrip = 32 * kKiB;
 // A field may be predicted from one of so many before it that have its shape. These four numbers are part of the
 // format.
 constexpr size_t kMostReferences = 4;
+// A field of this size is coded by planes, until a save has cost so many times its pause. Then the bytes are what
+// costs.
+constexpr size_t kLargeFieldBytes = 16 * kMiB;
+constexpr int kCostInPausesForVolumes = 4;
 
 // A snapshot is made anew when the tail outgrows it, with one part in so many to spare.
 constexpr size_t kSlackOfTail = 4;

@@ -9,8 +9,9 @@
 namespace halyard::checkpoint {
 namespace {
 
-std::vector<codec::ReferenceVolume>& references_for(const codec::VolumeShape& shape, FieldCodec::Earlier& earlier) {
-  const auto found = std::ranges::find(earlier, shape, &FieldCodec::Earlier::value_type::first);
+std::vector<codec::ReferenceVolume>& references_for(const codec::VolumeShape& shape, FieldCodec::Copy& copy) {
+  auto& earlier = copy.volumes;
+  const auto found = std::ranges::find_if(earlier, [&](const auto& each) { return each.first == shape; });
   std::vector<codec::ReferenceVolume>& references =
       (found != earlier.end() ? *found : earlier.emplace_back(shape, std::vector<codec::ReferenceVolume>())).second;
   if (references.size() > kMostReferences) references.erase(references.begin());
@@ -49,17 +50,26 @@ std::optional<FieldCodec> FieldCodec::of(const archive::Entry& entry) {
   return field;
 }
 
-bool FieldCodec::encode(codec::Runs runs, ByteSpan& room, Earlier& earlier, FunctionRef<void()> check) const {
+// A byte comes first, which says whether a field that can be a volume is one.
+bool FieldCodec::encode(codec::Runs runs, ByteSpan& room, Copy& copy, FunctionRef<void()> check) const {
   if (!volume_) return encode_planes(runs, room, check);
-  std::vector<codec::ReferenceVolume>& references = references_for(*volume_, earlier);
+  if (room.empty()) return false;
+  check();
+  const bool is_volume = copy.is_thorough || bytes_ < kLargeFieldBytes;
+  std::exchange(room, room.subspan(1))[0] = std::byte{is_volume};
+  if (!is_volume) return encode_planes(runs, room, check);
+  std::vector<codec::ReferenceVolume>& references = references_for(*volume_, copy);
   std::optional<codec::ReferenceVolume> coded = codec::encode_volume(*volume_, runs, references, room, check);
   if (coded) references.push_back(std::move(*coded));
   return coded.has_value();
 }
 
-void FieldCodec::decode(codec::Runs runs, ByteView& coded, Earlier& earlier, FunctionRef<void()> check) const {
+void FieldCodec::decode(codec::Runs runs, ByteView& coded, Copy& copy, FunctionRef<void()> check) const {
   if (!volume_) return decode_planes(runs, coded, check);
-  std::vector<codec::ReferenceVolume>& references = references_for(*volume_, earlier);
+  if (coded.empty()) fail_to_decode();
+  if (std::exchange(coded, coded.subspan(1))[0] == std::byte{0}) return decode_planes(runs, coded, check);
+  copy.is_thorough |= bytes_ >= kLargeFieldBytes;
+  std::vector<codec::ReferenceVolume>& references = references_for(*volume_, copy);
   if (!codec::decode_volume(*volume_, runs, references, coded, check)) fail_to_decode();
   references.push_back({runs, {}});
 }
@@ -128,8 +138,8 @@ void expand_state(const archive::Layout& layout, ByteView state, ByteSpan whole,
   take(std::as_writable_bytes(std::span(order)));
   if (!std::ranges::is_permutation(order, indices))
     fail(HALYARD_MISMATCH, "the checkpoint has other fields compressed");
-  FieldCodec::Earlier earlier;
-  for (const uint32_t index : order) coded.at(index).first.decode({&coded.at(index).second, 1}, state, earlier, check);
+  FieldCodec::Copy copy;
+  for (const uint32_t index : order) coded.at(index).first.decode({&coded.at(index).second, 1}, state, copy, check);
 }
 
 }  // namespace halyard::checkpoint

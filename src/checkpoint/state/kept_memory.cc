@@ -220,11 +220,11 @@ std::optional<size_t> KeptMemory::compress_to(ByteSpan state, Generation& its_ge
   prepare();
   copy_bytes(order, room);
   room = room.subspan(order.size());
-  FieldCodec::Earlier earlier;
+  FieldCodec::Copy copy{is_thorough_};
   for (const uint32_t index : coded_) {
     Kept& kept = kept_[index];
     const std::byte* start = room.data();
-    if (!kept.codec.value().encode(kept.spans, room, earlier, prepare)) return std::nullopt;
+    if (!kept.codec.value().encode(kept.spans, room, copy, prepare)) return std::nullopt;
     const uint64_t sum = bulk_digest({start, room.data()});
     kept.is_unchanged = std::exchange(kept.coded_digest, sum) == sum;
   }
@@ -252,13 +252,14 @@ void KeptMemory::decompress(ByteView state, FunctionRef<void()> check) {
   if (!std::ranges::is_permutation(order, coded_)) fail(HALYARD_MISMATCH, "the checkpoint has other fields compressed");
   coded_ = order;
   ByteView rest = state.subspan(start + listed.size());
-  FieldCodec::Earlier earlier;
+  FieldCodec::Copy copy{is_thorough_};
   for (const uint32_t index : coded_) {
     const Kept& kept = kept_[index];
     if (kept.pointer)
       fail(HALYARD_MISMATCH, "'{}' was saved as an array, and is now added as a pointer", kept.entry.name);
-    kept.codec.value().decode(kept.spans, rest, earlier, check);
+    kept.codec.value().decode(kept.spans, rest, copy, check);
   }
+  is_thorough_ = copy.is_thorough;
 }
 
 void KeptMemory::copy_from(ByteView state, FunctionRef<void()> check) {

@@ -59,6 +59,8 @@ class KeptMemory {
   // `before_strip` is told how much has been taken so far.
   std::optional<size_t> compress_to(ByteSpan state, Generation& its_generation, FunctionRef<void()> check,
                                     FunctionRef<void(size_t)> before_strip);
+  // From now on large fields take a third fewer bytes, for twice the time. So they do after a restore of such a copy.
+  void compress_thoroughly() { is_thorough_ = true; }
   // Takes either kind. Throws if two pointers lead to one array, which cannot hold what was saved for both.
   void copy_from(ByteView state, FunctionRef<void()> check);
   // The same for a state whose entries lie, and are coded, as in `saved`. Those of one name are taken in turn.
@@ -105,7 +107,8 @@ class KeptMemory {
   StateFunctions functions_;
   std::vector<std::shared_ptr<bool>> choices_;
   std::vector<uint32_t> coded_;  // the indices of those that have a codec, in the order of the next compressed copy
-  Generation generation_ = 1;    // of the next copy
+  bool is_thorough_ = false;
+  Generation generation_ = 1;  // of the next copy
 };
 
 }  // namespace halyard::checkpoint

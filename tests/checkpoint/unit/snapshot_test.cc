@@ -162,6 +162,19 @@ TEST(Snapshot, CompressesWhatIsMarkedAsAFieldUnlessItIsTrackedWhateverARestartSa
   }
 }
 
+TEST(Snapshot, ALargeFieldIsCompressedThoroughlyOnlyWhenAskedAndThenAfterARestartToo) {
+  State<float> state({64, 256, 256}), restarted({64, 256, 256});
+  state.fill([](size_t at) { return static_cast<float>(std::sin(1e-9 * at * at)); });
+  Snapshot snapshot(state.layout, state.unready), later(restarted.layout, restarted.unready);
+  const double by_planes = state.copy_and_compare(snapshot, true);
+  EXPECT_EQ(state.copy_and_compare(snapshot, true), by_planes);
+  state.memory.compress_thoroughly();
+  const double as_volume = state.copy_and_compare(snapshot, true);
+  EXPECT_LT(as_volume, by_planes);
+  restarted.memory.copy_from(snapshot.state(), [] {});
+  EXPECT_EQ(restarted.copy_and_compare(later, true), as_volume);
+}
+
 TEST(Snapshot, ACompressedCopyThatIsCutShortIsRefused) {
   State<float> state({40, 33, 35});
   state.fill_with_wave(0);
