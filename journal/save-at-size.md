@@ -55,6 +55,19 @@ We had expected a round stencil to win, since the band is a ball. But twelve wei
 - A flag in the layout says which entries are coded so. Older parts lack it, and open as they did. Arrays that are marked as a field have it too, so Python's and Fortran's are compressed at last. Those behind a pointer are not, since they must be restored last.
 - Fields of two dimensions, or with an axis under 16 cells, still go by planes.
 
+### On a quick network it lost
+
+Six hosts with 275 MB each shared four busy cores, over a network inside one machine. These are three saves of one run in each way.
+
+| | Pause, s | Steps lost, s | Sent, in states | Processor seconds for each GB | Peak memory, in states | Restoring, s |
+|---|---|---|--:|---|--:|--:|
+| By planes | 0.42, 0.33, 0.45 | 0.6, 0.4, 0.4 | 0.58 | 2.9, 2.2, 2.5 | 3.5 | 0.5 |
+| As volumes | 0.75, 0.82, 0.96 | 0.9, 0.8, 0.9 | 0.41 | 3.6, 3.8, 4.3 | 2.9 | 0.9 |
+
+A brick's short rows miss the cache, which was a third of the time. Prefetching them from the kernel gained only 5%. Volumes pay where the rest of a save costs about three times the pause of planes.
+**So a field of 16 MiB or more goes by planes until a save has cost four times its pause,** and from then on as a volume. The job above then stayed with planes. Behind a link of 400 Mbit/s another changed at its third save, which took 3.5 s in place of 4.3.
+The runs on real machines below were made before this rule. The one with 64 MiB would have changed, since its saves cost over five times their coding.
+
 ## Who carries them
 
 What does a save cost if the hosts that set the pace are *relieved* of their shards? One machine cannot say, since its launchers are all alike.
