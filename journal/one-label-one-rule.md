@@ -61,6 +61,14 @@ Its first 800 seeds found two faults:
 - A rank that went on from the directory told the store that it had accepted. The store then removed ancestors of *its* latest, which was on another branch. In one seed that was the branch's only whole fallback. A rank now accepts only for a descendant.
 - A damaged checkpoint that the user's choice had passed over was never named.
 
+**The judge and rejected branches.** It used to want the best whole checkpoint, even one that a damaged choice had left. It now forbids taking such a one, and only for that reason allows a better one to be passed over, or a refusal.
+It also checks which choice the work carries on. That is the one thing that it reads from a label, since a choice that was cut short may or may not count. A second test deletes every file of a chosen branch in one place.
+
+**100,850 new seeds removed nothing that was wanted,** and took no rejected branch. 29,100 were of the second test. Eight of those failed among the first 30,350 in all, for two faults of the new [notes](bugs/damaged-choice-gave-way.md):
+one hid the warning of a branch that a new choice leaves, and one gave a refusal where a loss was right. The 70,500 after that fix all passed.
+
+A seed takes 55 ms of a core, and no function has over 6% of it. `GLIBC_TUNABLES=glibc.malloc.tcache_count=1000` saved a sixth, in one pair of runs.
+
 ## Wrong guesses
 
 - That `HALYARD_SAME_WORK=on` could simply admit every command's checkpoints to the rule. A further backup of a third command then won. The setting speaks only of the command that has saved last, and of those that it followed.

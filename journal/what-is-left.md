@@ -32,6 +32,7 @@ Two changes for speed broke the compressed checkpoints of formats 3 and 4, each 
 
 ## Checkpoints
 
+- The store simulator's `Life` seed 203000063 [keeps a partial save](who-owns-a-file.md#what-is-left) that it cannot prove unfinished. That costs only room.
 
 ## Tests that are weaker, or cover less
 

@@ -90,6 +90,8 @@ A report names the open runs that it answers for, or a stale one could count a d
 
 ## What is left
 
+- Seed 203000063 of `Life`, one of 764 more, keeps a partial save for good. One of three holders was lost, and it was a keeper, while another keeper held no shards. So most keepers were here, but the receipts name only one of them.
+  Counting the other is no proof, since a keeper that holds nothing writes no intent of a later layout.
 - A task's further step on a late spare only draws a warning.
 - An inner object's files stay if they were upgraded from format 3, or if the loop directly around it never saves.
 
