@@ -43,4 +43,4 @@ Two changes for speed broke the compressed checkpoints of formats 3 and 4, each 
 
 ## Scripts of older bugs that now need a setting
 
-Those that resume a job which ended with 0 need `HALYARD_INPUTS=/dev/null`. Those whose program appends to a log need `HALYARD_IGNORE_FILES='*'`. `flipped-bit-in-a-signal` looks for plain text, and so needs `HALYARD_ENCRYPT=off`.
+Four that resume a job which ended with 0 need `HALYARD_INPUTS=/dev/null`. Sixteen whose program appends to a log, one of those among them, need `HALYARD_IGNORE_FILES=record`. [No better default was found](files-that-no-save-sees.md#judging). `flipped-bit-in-a-signal` looks for plain text, and so needs `HALYARD_ENCRYPT=off`.
