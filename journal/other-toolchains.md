@@ -68,6 +68,23 @@ conda-forge's flang 22.1 had no runtime library to be had. Debian's flang-22 wor
 
 Three tests are left out. Two demand the refusal of a component that gfortran passes wrongly, and one does not compile with flang.
 
+## gfortran 15 and 16
+
+They leave the span of a `class(*)` array unset, which 12, 13 and 14 set. The `_bytes` calls read it, so they refused good arrays by chance, and **took the wrong bytes** of a pointer to a component.
+Those versions now get the `type(*)` calls, as flang does. With 16, every transfer of `fortran.forms` then moves the right elements. The price is that a type with an allocatable component is not refused.
+Three tests still do not pass with 16. `forms` demands refusals, and finds that a component which a checkpoint has refused is left with a changed descriptor.
+`fields` overruns `cells(0:3)` in a `class` dummy of its own, and passes with other bounds. `sent_types` does not link, and nor does a program of 13 lines with no Halyard in it.
+
+## The tests on each toolchain
+
+The quick tier passes on all three, 106 of 106. With CLI11 2.7 that took a fix: `oshrun` and the man pages read the help, whose layout has changed.
+
+| Toolchain | Beyond it | What still fails |
+|---|---|---|
+| glibc 2.28, GCC 12 | 35 tests of files, streams and forks | None |
+| GCC 16, Open MPI 5.0, MPICH 5.0 | Fortran and the launchers | The three above. One case of `launch.OpenMpi` preloads Debian's libpmix into Open MPI 5. Three cases of `launch.ServingPmix` fail with Open MPI 5, and were not followed up: a host file, files left behind, and a launcher with no port. |
+| clang 21, libc++ | 11 tests of files and streams | In `files.FromCxx` an undeclared `ofstream` gives status 65 where GCC's gives 0. `streams.late_writer.cout` hangs, and seems to assume that `cout` takes no lock. |
+
 ## An archive or a conda recipe
 
 A recipe would need conda on the cluster, and conda-forge's segyio would have tied it to Python 3.8. The archive is 28 MB, and needs nothing.
@@ -96,3 +113,5 @@ Serving it means a second listener, and probably starting the server before the 
 | shmem4py | `dca6474` | 110 of 110 |
 | SHMEMVV | `3feefcb` | 248 of 249. C11's `shmem_sync_all` fetches a PE's result before it is stored, and passes with a barrier there. |
 | The Parallel Research Kernels, by their CMake build | `eee90def` | 3 of 3 |
+
+Our four tests of Devito pass with its `e63a638`, codepy 2019.1 and Open MPI 4.1.6. `pip install git+file://...` gave a package that ran `wave2d.py` through a lost host, with a calm run's checksum.

@@ -1,6 +1,6 @@
 ! The `_bytes` calls as programs see them. With gfortran they are plain.inc, for each rank, which refuses a type whose bytes
-! are not its value.
-#ifdef __GFORTRAN__
+! are not its value. gfortran 15 and 16 leave the span of a class(*) array unset, so there it would take the wrong bytes.
+#if defined(__GFORTRAN__) && __GNUC__ < 15
 module halyard_plain_0
 #define OF_RANK(name) name/**/_0
 #define SHAPE

@@ -6,14 +6,21 @@
 
 #include <array>
 #include <chrono>
-#include <experimental/source_location>
+#include <source_location>
 #include <span>
+#ifndef __cpp_lib_source_location  // clang 14 lacks it
+#include <experimental/source_location>
+#endif
 
 namespace litmus {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
-using Place = std::experimental::source_location;  // clang 14 lacks the standard one
+#ifdef __cpp_lib_source_location
+using Place = std::source_location;
+#else
+using Place = std::experimental::source_location;
+#endif
 
 constexpr halyard_context kContext = nullptr;
 extern int rank;
