@@ -82,7 +82,7 @@ The quick tier passes on all three, 106 of 106. With CLI11 2.7 that took a fix: 
 | Toolchain | Beyond it | What still fails |
 |---|---|---|
 | glibc 2.28, GCC 12 | 35 tests of files, streams and forks | None |
-| GCC 16, Open MPI 5.0, MPICH 5.0 | Fortran and the launchers | The three above. One case of `launch.OpenMpi` preloads Debian's libpmix into Open MPI 5. Three cases of `launch.ServingPmix` fail with Open MPI 5, and were not followed up: a host file, files left behind, and a launcher with no port. |
+| GCC 16, Open MPI 5.0, MPICH 5.0 | Fortran and the launchers | The three above. One case of `launch.OpenMpi` preloads Debian's libpmix into Open MPI 5. Two cases of `launch.ServingPmix` fail with Open MPI 5: it needs `HOME`, and with no `PMIX_` variables it warns and **runs each rank alone.** A third found an empty folder left in 2 runs of 6, and none of 30 since. `pmi.FortranMpich` did not finish. |
 | clang 21, libc++ | 11 tests of files and streams | In `files.FromCxx` an undeclared `ofstream` gives status 65 where GCC's gives 0. `streams.late_writer.cout` hangs, and seems to assume that `cout` takes no lock. |
 
 ## An archive or a conda recipe

@@ -152,8 +152,10 @@ void describe(const World& world, const std::filesystem::path& folder) {
   } catch (const std::exception& error) {
     tell(Started{error.what()});
   }
-  std::error_code ignored;
-  std::filesystem::remove_all(folder, ignored);
+  // libpmix's thread may be removing a part of it, at which remove_all gives up.
+  std::error_code error;
+  for (int tries = 0; tries < 100 && std::filesystem::exists(folder, error); ++tries)
+    std::filesystem::remove_all(folder, error);
   _exit(0);
 }
 
