@@ -25,3 +25,6 @@ A rejected branch is not removed as abandoned until the chosen one is whole.
 **Tests.** `test_a_damaged_...`, `test_nor_does_...` and `test_the_tools_...` in `archive.chosen`, for each kind of place.
 
 **What has no fix.** A place from which the note has been deleted too looks as it did before the choice.
+
+**Left.** A review found that the simulator's judge allowed a refusal beside a whole ancestor, and it no longer does. Of about 1,750 further runs one then failed, `Places` 354: the directory's best checkpoint is rejected by a choice that only the disks know of,
+and the job is refused, where it could have taken the choice's ancestor from the disks. Nothing is lost, and the message gives the cure.

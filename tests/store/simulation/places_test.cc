@@ -252,7 +252,7 @@ class Places {
     next_.chosen_by = carried;
   }
 
-  // It needs a checkpoint that is rejected, and no better one that is not.
+  // It needs a checkpoint that is rejected, and none that is not.
   void judge_refusal() const {
     std::optional<Id> rejected;
     for (const TrueHistory::Contents* place : in_reach())
@@ -263,7 +263,7 @@ class Places {
     ASSERT_TRUE(rejected) << "it was refused for nothing";
     for (const TrueHistory::Contents* place : in_reach())
       for (const Id id : place->saved)
-        EXPECT_TRUE(place->damaged.contains(id) || !truth_.is_better(id, *rejected, wish_.job))
+        EXPECT_TRUE(place->damaged.contains(id) || (may_be_rejected(id) && !truth_.is_better(id, *rejected, wish_.job)))
             << "it was refused, though it could have had step " << truth_[id].step;
   }
 
