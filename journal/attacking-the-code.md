@@ -210,7 +210,7 @@ when it is made (`test_two_objects_cannot_share…`). Numbering the default name
 
 **Confirmed, and left.** A group of two had lost its host, and ran as guests on two others with a checkpoint that survived one host. A spare came, both went home at once, and the checkpoint
 was lost. One host's members could wait for the next drain, as late notices do. But a rank cannot tell going home from a notice, and SIGTERM to every launcher would then end the job late.
-It is among the [known defects](../docs/semantics.md#known-defects).
+It is among the [known defects](../docs/known-issues.md).
 
 **Held, by reading only.**
 - Choosing the oldest proposal, when a restore is itself interrupted at any collective call; a save's thread that outlives its session; changes sent against a base.

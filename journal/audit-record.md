@@ -270,7 +270,7 @@ Of its 32 parts, 28 passed. The others met the breaches below.
 | **Fence** | Held | 605,000 checks |
 | **Release** | Held | 39,000 checks |
 | **Progress** | Held | 906 checks. The judge objected once, wrongly: it overlooks that a failure in another group ends the writer's incarnation too. |
-| **Answer** | **Broken** by [known defects](../docs/semantics.md#known-defects) | Some 2,000 timed answers. Two took up to 4.9 s, in a task whose only host was cut off. [With relays](#with-relays), some cuts in stages were answered late too. |
+| **Answer** | **Broken** by [known defects](../docs/known-issues.md) | Some 2,000 timed answers. Two took up to 4.9 s, in a task whose only host was cut off. [With relays](#with-relays), some cuts in stages were answered late too. |
 | **Fencing** | Held | 482,000 checks, and 342 areas of memory that a failed process had been writing |
 | **Exact** | Held | 1.6 GB that was compressed, also between emulated processors, and with histories that were damaged on purpose |
 | **Saved** | Held | 12,378 saves, and 508 restores after losses within the level |

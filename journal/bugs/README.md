@@ -11,7 +11,6 @@ Each page names its expected failures, which `ctest -R known_bug` runs. These ca
 - [A restart spoils a file whose writer is static, or that a step reads and writes anew](files-at-a-restart.md#files-that-no-save-saw)
 - [A script's next program joins the others' earlier job](next-program-joins-the-earlier-job.md)
 - [Waiting tasks whose only disk is lost start afresh in silence](waiting-tasks-start-afresh.md)
-- [Drains lost checkpoints that had been saved under other words](drains-and-other-words.md)
 
 These can hang or end a job, or cost time:
 
