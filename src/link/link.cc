@@ -22,7 +22,7 @@ OperationId Link::issue(StreamId stream, Operation operation, Time now) {
   if (leaves_it_to_tcp) operation.header.flags &= ~Header::kInTurn;
   operation.use_second_path &= !operation.halve && !(leaves_it_to_tcp && shared_.loss.any());
   // To a peer that is behind, the answer on the same path comes a step later, and on two paths in turn two steps.
-  operation.use_second_path &= !recovery_.has_slow_steps(now);
+  operation.use_second_path &= !recovery_.keeps_to_one_path(now);
   return send_queue_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
 }
 

@@ -53,6 +53,11 @@ class LossRecovery {
   Duration first_timeout() const { return timeouts().probe(false); }
   // Whether strips go to a far peer at a slow pace, and none is being lost.
   bool has_slow_steps(Time now) const;
+  // Whether even two usual ones outlast TCP's held acknowledgement. Where only stalls do, the lead keeps changing, and
+  // one path would draw more of TCP's packets than two.
+  bool keeps_to_one_path(Time now) const {
+    return pace_.without_stalls() > kShortestStepOnOnePath && has_slow_steps(now);
+  }
   // How long an acknowledgement may wait for data to travel with.
   Duration ack_delay(Time now) const { return has_slow_steps(now) ? pace_.slow_ack_delay() : kMaxAckDelay; }
 

@@ -18,6 +18,8 @@ constexpr Duration kMaxStripAckDelay = 150ms;
 // second, an acknowledgement costs little, and could not wait for the next strip anyway.
 constexpr Duration kShortestSlowStep = 16ms;
 constexpr Duration kLongestSlowStep = 100ms;
+// From this usual step on, strips keep to one path. At 21 ms that drew as many packets as two paths on real machines.
+constexpr Duration kShortestStepOnOnePath = 23ms;
 // The longest that a frame which asks for an answer at once may lie unread, while the peer's program computes.
 constexpr Duration kMaxReadDelay = 8ms;
 // A stream that quiets after at most this many operations is expected to do so again, and asks for its
