@@ -12,7 +12,7 @@ Two changes for speed broke the compressed checkpoints of formats 3 and 4, each 
 ## The step
 
 - Sealing raw strips costs 20 to 51%, and keeps 27 ranks on eight cores at 0.65 of the floor. [The cipher](which-cipher.md) has not run on Arm.
-- The grid object has not been timed beside the MPIs since the cipher changed.
+- [A slow step under loss](packets-in-a-slow-step.md) still draws acknowledgements and probes. Batches for each host have not been tried with eight ranks on a host.
 - [A cheaper checksum](cheaper-exact-strips.md) could serve on the wire alone.
 - The loss at 0.1% has not been timed on quiet machines. The leading launcher takes more of its core as the job grows.
 
