@@ -1,6 +1,12 @@
 ! The `_bytes` calls as programs see them. With gfortran they are plain.inc, for each rank, which refuses a type whose bytes
 ! are not its value. gfortran 15 and 16 leave the span of a class(*) array unset, so there it would take the wrong bytes.
-#if defined(__GFORTRAN__) && __GNUC__ < 15
+! CMake's scanner for makefiles takes every #if for true, so an #ifdef comes first.
+#ifdef __GFORTRAN__
+#if __GNUC__ < 15
+#define SEES_TYPES
+#endif
+#endif
+#ifdef SEES_TYPES
 module halyard_plain_0
 #define OF_RANK(name) name/**/_0
 #define SHAPE
