@@ -95,6 +95,8 @@ class Stages(InAFolder):
         """Its `make` fails when its arguments match `failing`."""
         self.write(".ci/run", (ROOT / ".ci/run").read_text())
         self.write("scripts/install-packages", "#!/bin/sh")
+        self.write("scripts/toolchain", '#!/bin/sh\nmake toolchain "$@"')
+        self.write("bin/micromamba", "#!/bin/sh")
         (self.folder / "docs").mkdir(exist_ok=True)
         self.write("docs/site/build", "#!/bin/sh\nmake docs")
         self.write("bin/make", f'#!/bin/sh\necho "make $*"\necho "flags: $CTEST_FLAGS"\n! echo "$*" | grep -qE "{failing}"')
@@ -112,6 +114,12 @@ class Stages(InAFolder):
 
     def test_a_failed_test_fails_it(self):
         self.assertEqual(self.run_ci("^test ").returncode, 1)
+
+    def test_either_toolchain_fails_it(self):
+        for toolchain in "oldest", "newest":
+            run = self.run_ci(f"^toolchain {toolchain} check")
+            self.assertEqual(run.returncode, 1)
+            self.assertIn(f": toolchain-{toolchain}.", run.stdout.splitlines()[-1])
 
     def test_it_names_every_failed_stage_and_tests_what_was_built(self):
         run = self.run_ci("^tidy|^docs|address")
