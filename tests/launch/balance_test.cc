@@ -1,186 +1,12 @@
 // The policy with a simulated job on noisy machines. The disabled test prints the table of journal/balancing.md.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
-#include <random>
-
-#include "cuts/decomposition.h"
-#include "launcher/balance/policy.h"
+#include "simulated_job.h"
 
 namespace halyard::launcher::balance {
 namespace {
-
-struct Noise {
-  Duration calm = 0s;   // the mean time from one spell of a host to the next; there are none if it is 0
-  Duration spell = 0s;  // the mean length of one
-  double slowest = 0.5;
-  bool is_unseen = false;  // as when memory is slow: the launcher's timed calculation does not show it
-};
-
-struct Setting {
-  HostIndex hosts = 8;
-  Rank ranks_each = 1;
-  uint32_t cores = 1;
-  Cells cells{256, 256, 256};
-  double layer_cost = 1;
-  std::map<HostIndex, double> speeds;  // of those that are not 1
-  Noise noise;
-  Duration restart = 1500ms;
-  double cost_of_other_shapes = 1;  // that no model could know of
-  bool fixes_blocks = false;
-};
-
-class SimulatedJob {
- public:
-  SimulatedJob(const Setting& setting, uint32_t seed)
-      : setting(setting),
-        random_(seed),
-        spells_(setting.hosts),
-        first_(record::Shape::even(setting.hosts * setting.ranks_each, setting.hosts)) {
-    const auto [x, y, z] = setting.cells;
-    boxes_ = {{{{}, {x, y, z}, setting.layer_cost}, {{}, {x, y, z}, 1}}};
-    for (int axis = 0; axis < 3; ++axis)
-      if (setting.cells[axis] > 100) boxes_[1].low[axis] += 24, boxes_[1].high[axis] -= 24;
-    take(first_);
-    unbalanced_ = blocks_;
-  }
-
-  void run(Duration span) {
-    for (const Duration end = time + span; time < end;) {
-      pass(kWindow, true);
-      const Window window = measure();
-      policy_.note_pace(pace() * jitter(0.02));
-      const std::optional<Move> move = policy_.review(window);
-      if (!move) continue;
-      moves.push_back({time, pace()});
-      policy_.expect(*move);
-      take(move->shape.value());
-      pass(setting.restart, false);
-    }
-  }
-
-  double pace() const { return pace_of(blocks_); }
-  double unbalanced_pace() const { return pace_of(unbalanced_); }
-  // With the cuts that the library makes when it is told the costs.
-  double declared_pace() const { return pace_of(blocks_of(first_, true)); }
-  bool has_first_shape() const { return shape == first_; }
-
-  struct Made {
-    Duration when;
-    double pace_before = 0;
-  };
-  Setting setting;
-  record::Shape shape;
-  Duration time{};
-  std::vector<Made> moves;
-  double steps = 0;
-  double unbalanced_steps = 0;
-
- private:
-  struct Dealt : Blocks {
-    std::vector<double> costs;
-  };
-  struct Spell {
-    Duration until{};
-    double speed = 1;
-  };
-
-  double draw() { return static_cast<double>(random_() % 100000 + 1) / 100001; }
-  double jitter(double size) { return 1 + size * (draw() + draw() - 1) * 2; }
-
-  Dealt blocks_of(const record::Shape& wanted, bool by_cost = false) const {
-    halyard_grid_options options{.dimensions = 3, .costs = boxes_.data(), .cost_count = boxes_.size()};
-    std::ranges::copy(setting.cells, options.cells);
-    const CostMap costs(options);
-    options.cost_count = by_cost ? boxes_.size() : 0;
-    for (size_t axis = 0; axis < 3 && !wanted.cuts.empty(); ++axis) {
-      options.blocks[axis] = static_cast<int>(wanted.cuts[0][axis].size());
-      options.block_cells[axis] = wanted.cuts[0][axis].data();
-    }
-    std::vector<HostIndex> homes(wanted.ranks());
-    for (Rank rank = 0; rank < wanted.ranks(); ++rank) homes[rank] = wanted.home_of(rank);
-    const Decomposition grid(options, homes);
-    Dealt dealt;
-    for (int axis = 0; axis < 3; ++axis) dealt.cuts[axis].assign(grid.cuts(axis).begin(), grid.cuts(axis).end());
-    for (const Member member : grid.members()) dealt.hosts.push_back(homes[member]);
-    dealt.costs = costs.of_blocks(dealt.cuts);
-    for (double& cost : dealt.costs)
-      cost *= work_with_faces(dealt.cuts) * (wanted == first_ ? 1 : setting.cost_of_other_shapes);
-    return dealt;
-  }
-
-  void take(const record::Shape& wanted) {
-    shape = wanted;
-    blocks_ = blocks_of(shape);
-    policy_.note_shape(shape);
-  }
-
-  double lasting_speed(HostIndex host) const { return setting.speeds.contains(host) ? setting.speeds.at(host) : 1; }
-  double speed(HostIndex host) const { return lasting_speed(host) * spells_[host].speed; }
-
-  // Each rank goes to the core that is free first. A tenth of the step is the network's.
-  double pace_of(const Dealt& blocks) const {
-    std::vector<std::vector<double>> cores(setting.hosts, std::vector<double>(setting.cores));
-    double slowest = 0;
-    for (size_t block = 0; block < blocks.costs.size(); ++block) {
-      const HostIndex host = blocks.hosts[block];
-      slowest = std::max(slowest, *std::ranges::min_element(cores[host]) += blocks.costs[block] / speed(host));
-    }
-    const auto [x, y, z] = setting.cells;
-    return 1 / (slowest + 0.1 * static_cast<double>(x * y * z) / setting.hosts / setting.cores);
-  }
-
-  void pass(Duration span, bool is_stepping) {
-    time += span;
-    const Noise& noise = setting.noise;
-    for (Spell& spell : spells_)
-      while (noise.calm > 0s && spell.until < time) {
-        const bool is_slow = spell.until == 0s ? draw() * (noise.calm + noise.spell) < noise.spell : spell.speed == 1;
-        spell.speed = is_slow ? noise.slowest + (0.9 - noise.slowest) * draw() : 1;
-        spell.until += std::chrono::duration_cast<Duration>(-std::log(draw()) * (is_slow ? noise.spell : noise.calm));
-      }
-    unbalanced_steps += unbalanced_pace() * in_seconds(span);
-    if (is_stepping) steps += pace() * in_seconds(span);
-  }
-
-  Window measure() {
-    Window window{.has_every_host = true, .start_up = setting.restart - kSaveForMove};
-    const double present = pace();
-    const Cuts& cuts = blocks_.cuts;
-    const size_t across = cuts[0].size() - 1, rows = cuts[1].size() - 1;
-    GridRecord grid{.cells = setting.cells, .dimensions = 3};
-    for (int axis = 0; axis < 3 && setting.fixes_blocks; ++axis) grid.blocks[axis] = std::ssize(cuts[axis]) - 1;
-    for (size_t block = 0; block < blocks_.costs.size(); ++block) {
-      const HostIndex host = blocks_.hosts[block];
-      const auto cpu = static_cast<float>(blocks_.costs[block] / speed(host) * present * jitter(0.02));
-      const float delay = cpu * std::max(static_cast<float>(shape.count_of(host)) / setting.cores - 1, 0.0F) / 2;
-      HostWork& work = window.work[host];
-      work.grid = grid;
-      work.ranks.push_back({cpu + delay,
-                            cpu,
-                            delay,
-                            {cuts[0][block % across], cuts[1][block / across % rows], cuts[2][block / across / rows]}});
-      work.load = {
-          .busy = std::max(work.load.busy, cpu + delay),
-          .cpu = work.load.cpu + cpu,
-          .delay = work.load.delay + delay,
-          .speed = static_cast<float>((setting.noise.is_unseen ? lasting_speed(host) : speed(host)) * jitter(0.01)),
-          .cores = setting.cores,
-          .threads = work.load.threads + 1};
-    }
-    for (const auto& [host, work] : window.work) window.loads[host] = work.load;
-    window.typical = typical_load(window.loads);
-    return window;
-  }
-
-  std::mt19937 random_;
-  std::vector<Spell> spells_;
-  std::array<halyard_cost, 2> boxes_{};
-  record::Shape first_;
-  Dealt blocks_;
-  Dealt unbalanced_;
-  Policy policy_;
-};
 
 constexpr uint32_t kSeeds = 5;
 
@@ -189,7 +15,7 @@ TEST(Balancing, DearLayersAreCutAsIfTheyWereDeclaredWithinHalfAMinute) {
                                        {{.hosts = 8, .cells = {640, 60, 60}}, 0.95},
                                        {{.hosts = 16, .cells = {400, 400, 1}}, 0.95},
                                        {{.hosts = 16, .ranks_each = 4, .cores = 4}, 0.95},
-                                       {{.hosts = 64, .ranks_each = 8, .cores = 8, .cells = {512, 512, 512}}, 0.92}})
+                                       {{.hosts = 64, .ranks_each = 8, .cores = 8, .cells = {512, 512, 512}}, 0.94}})
     for (uint32_t seed = 0; seed < kSeeds; ++seed) {
       Setting dear = setting;
       dear.layer_cost = 4;
@@ -244,7 +70,7 @@ TEST(Balancing, TheCutsOfAMachineThatHasRecoveredAreUndone) {
   job.setting.speeds.clear();
   EXPECT_LE(job.pace(), 0.9 * job.unbalanced_pace());
   job.run(2min);
-  EXPECT_GE(job.pace(), 0.93 * job.unbalanced_pace());
+  EXPECT_GE(job.pace(), job.unbalanced_pace());
 }
 
 TEST(Balancing, AMoveThatLosesIsUndoneAndNotMadeAgain) {
@@ -284,6 +110,64 @@ TEST(Balancing, AnEvenJobOnNoisyMachinesLosesNothing) {
         job.run(10min);
         EXPECT_GE(job.steps, job.unbalanced_steps) << job.moves.size() << " moves, seed " << seed;
       }
+}
+
+// A policy that judged by single windows passed every test above, and never moved a real job. With these swings the
+// slowest of the other hosts is a fifth behind, so no blocks could gain much more than 1.4.
+TEST(Balancing, CoresWhoseSpeedsSwingDoNotHideAHostAtHalfSpeed) {
+  for (const bool hides_speeds : {false, true})
+    for (uint32_t seed = 0; seed < kSeeds; ++seed) {
+      SimulatedJob job({.ranks_each = 4,
+                        .cores = 2,
+                        .speeds = {{4, 0.5}},
+                        .hides_speeds = hides_speeds,
+                        .swings = kIdleVirtualMachine},
+                       seed);
+      job.run(3min);
+      job.count_afresh();
+      job.run(3min);
+      EXPECT_GE(job.steps, 1.3 * job.unbalanced_steps) << "seed " << seed << (hides_speeds ? ", unseen" : "");
+    }
+}
+
+TEST(Balancing, CoresWhoseSpeedsSwingMoveNoEvenJob) {
+  for (const Cells cells : {Cells{256, 256, 256}, Cells{2000, 60, 60}})
+    for (uint32_t seed = 0; seed < kSeeds; ++seed) {
+      SimulatedJob job({.cells = cells, .swings = kIdleVirtualMachine}, seed);
+      job.run(10min);
+      EXPECT_TRUE(job.moves.empty()) << "seed " << seed;
+    }
+}
+
+TEST(Balancing, DearEndsAreFoundAtOnceThoughEachSharesItsHostWithCheapCells) {
+  for (uint32_t seed = 0; seed < kSeeds; ++seed) {
+    SimulatedJob job({.hosts = 4, .ranks_each = 2, .cores = 2, .cells = {240, 20, 20}, .layer_cost = 4}, seed);
+    job.run(9s);
+    EXPECT_EQ(job.moves.size(), 1U) << "seed " << seed;
+  }
+}
+
+TEST(Balancing, AMoveThatWasUndoneBecauseAllMachinesSlowedDownIsMadeAgain) {
+  SimulatedJob job({.cells = {240, 20, 20}, .layer_cost = 4}, 1);
+  job.run(9s);
+  for (HostIndex host = 0; host < 8; ++host) job.setting.speeds[host] = 0.3;
+  job.run(12s);
+  ASSERT_TRUE(job.has_first_shape());
+  job.run(1min);
+  EXPECT_GE(job.pace(), 0.9 * job.declared_pace());
+}
+
+TEST(Balancing, SaysWhyAJobStays) {
+  const auto reason = [](const Setting& setting, Duration span) {
+    SimulatedJob job(setting, 1);
+    job.run(span);
+    return job.policy().stay().text;
+  };
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "no others would add a lasting 10%", reason({}, 15s));
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "that must last for 45 s", reason({.speeds = {{2, 0.5}}}, 15s));
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "yet to lose 180 s", reason({.speeds = {{2, 0.5}}, .restart = 1min}, 1min));
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "a move that was in vain",
+                      reason({.speeds = {{2, 0.5}}, .cost_of_other_shapes = 3}, 2min));
 }
 
 TEST(Balancing, ReportsThatDoNotFitTogetherGiveNoWorkload) {
@@ -330,6 +214,82 @@ TEST(Balancing, DISABLED_Table) {
   for (const HostIndex hosts : {4, 16})
     for (const Duration spell : {3s, 10s, 30s, 300s})
       for (const bool is_unseen : {false, true}) print_row(hosts, {4 * spell, spell, 0.5, is_unseen});
+}
+
+// Prints the runs that made no move, and then the mean and the worst of the ratios that `run` returns.
+void print_runs(std::string_view name, const Setting& setting, uint32_t runs, auto run) {
+  size_t still = 0, moves = 0;
+  double sum = 0, worst = INFINITY;
+  for (uint32_t seed = 100; seed < 100 + runs; ++seed) {
+    SimulatedJob job(setting, seed);
+    const double ratio = run(job);
+    still += job.moves.empty(), moves += job.moves.size(), sum += ratio, worst = std::min(worst, ratio);
+  }
+  fmt::print("| {} | {} of {} | {:.1f} | {:.3f} | {:.3f} |\n", name, still, runs, 1.0 * moves / runs, sum / runs,
+             worst);
+}
+
+TEST(Balancing, DISABLED_TableOfLayers) {
+  for (Setting setting : {Setting{.hosts = 4, .cells = {240, 20, 20}},
+                          {.hosts = 8, .cells = {640, 60, 60}},
+                          {.hosts = 8, .cells = {240, 60, 60}},
+                          {.hosts = 16, .cells = {400, 400, 1}},
+                          {.hosts = 16, .ranks_each = 4, .cores = 4},
+                          {.hosts = 27, .ranks_each = 8, .cores = 8, .cells = {384, 384, 384}},
+                          {.hosts = 64, .ranks_each = 8, .cores = 8, .cells = {512, 512, 512}}})
+    for (const Swings& swings : {Swings(), kIdleVirtualMachine}) {
+      setting.layer_cost = 4, setting.swings = swings;
+      print_runs(fmt::format("{} ranks, {} cells | {}", setting.hosts * setting.ranks_each,
+                             fmt::join(setting.cells, "x"), swings.own),
+                 setting, 20, [&](SimulatedJob& job) {
+                   job.run(27s);
+                   if (swings.own == 0) return job.pace() / job.declared_pace();
+                   job.count_afresh();
+                   job.run(1min);
+                   return job.steps / job.declared_steps;
+                 });
+    }
+}
+
+double ten_minutes(SimulatedJob& job) { return job.run(10min), job.steps / job.unbalanced_steps; }
+
+TEST(Balancing, DISABLED_TableOfSwings) {
+  for (const auto& [ranks, cores] : {std::pair{1, 1U}, {4, 2U}}) {
+    const Setting even{.ranks_each = ranks, .cores = cores, .swings = kIdleVirtualMachine};
+    Setting slow = even, hidden = even, slabs = even, wild = even;
+    slow.speeds = hidden.speeds = {{4, 0.5}}, hidden.hides_speeds = true, slabs.cells = {2000, 60, 60};
+    wild.swings = {0.25, 0.3, 30s};
+    for (const auto& [name, setting] : std::map<std::string, Setting>{{"even", even},
+                                                                      {"even slabs", slabs},
+                                                                      {"even wild", wild},
+                                                                      {"one slow", slow},
+                                                                      {"one slow, unseen", hidden}})
+      print_runs(fmt::format("{} ranks on {} cores | {}", ranks, cores, name), setting, 20, ten_minutes);
+  }
+}
+
+// Speeds from 0.5 to 1, most near the middle.
+Setting with_machines_that_differ_twofold(Setting setting) {
+  std::minstd_rand random(1);
+  const auto part = [&] { return static_cast<double>(random() % 1000) / 4000; };
+  for (HostIndex host = 0; host < setting.hosts; ++host)
+    setting.speeds[host] = 0.5 + part(), setting.speeds[host] += part();
+  return setting;
+}
+
+TEST(Balancing, DISABLED_TableOfLargeJobs) {
+  for (const Rank ranks : {4, 8})
+    for (const bool hides : {false, true})
+      for (const Swings& swings : {Swings(), {0.07, 0, 1min}, kIdleVirtualMachine})
+        print_runs(fmt::format("{} ranks | {} | {}", ranks, hides ? "unseen" : "seen", swings.own),
+                   with_machines_that_differ_twofold({.hosts = 512,
+                                                      .ranks_each = ranks,
+                                                      .cores = 2,
+                                                      .cells = {1024, 1024, 1024},
+                                                      .hides_speeds = hides,
+                                                      .swings = swings,
+                                                      .restart = 4s}),
+                   1, [](SimulatedJob& job) { return job.run(20min), job.steps / job.unbalanced_steps; });
 }
 
 }  // namespace

@@ -2,10 +2,10 @@
 // all at each step. It runs until the file `stop` is in its folder.
 //
 //   climb FOLDER [every=STEPS] [cells=N] [rigid=unmarked|functions|files|places|group|rounded] [refuses=RANKS:HOW]
-//   [rejoin=1] [rounds_late=1] [earlier=1]
+//   [rejoin=1] [rounds_late=1] [earlier=1] [dear=1]
 //
 // With directory=1 it saves in its folder too. With twin=CELLS it has a second grid, whose blocks are at least so
-// thick.
+// thick. With dear=1 the cells at both ends of x take longer, and uneven blocks take longer still.
 //
 // While a file named hold-MOMENT is there, the ranks wait at that moment: init, restore, steps or step.
 #include <fmt/format.h>
@@ -40,8 +40,9 @@ void hold_at(const std::string& moment) {
 class Field {
  public:
   explicit Field(int64_t cells) : cells_(cells) {
-    const halyard_grid_options options{
+    halyard_grid_options options{
         .size = sizeof options, .dimensions = 3, .cells = {cells, cells, cells}, .periodic = {1}};
+    if (arguments.contains("dear")) options.blocks[1] = options.blocks[2] = 1;
     must(halyard_grid_create(HALYARD_WORLD, &options, &grid));
     must(halyard_grid_block(grid, &block));
     values_.assign((block.cells[0] + 2) * (block.cells[1] + 2) * (block.cells[2] + 2), kOutside);
@@ -65,6 +66,15 @@ class Field {
     size_t wrong = 0;
     for_each_cell([&](float& value, float start, bool) { wrong += value != start + (start == kOutside ? 0 : step); });
     if (wrong > 0) fmt::print("{} WRONG in {} cells at step {}\n", rank, wrong, step), halyard_abort(9);
+  }
+
+  // The work is sleep, so that other programs do not change it.
+  useconds_t time_of_step() const {
+    if (!arguments.contains("dear")) return 3000;
+    useconds_t time = block.cells[0] != cells_ / ranks ? 150'000 : 0;
+    for (int64_t x = block.first[0]; x < block.first[0] + block.cells[0]; ++x)
+      time += std::min(x, cells_ - 1 - x) < cells_ / 6 ? 5000 : 200;
+    return time;
   }
 
   halyard_grid grid = nullptr;
@@ -171,7 +181,7 @@ void make_steps(halyard_checkpoint checkpoint, Field& field, uint64_t& step, uin
     stops = rank == 0 && exists(folder / "stop");
     must(halyard_broadcast(HALYARD_WORLD, &stops, sizeof stops, 0));
     if (rank == 0) fmt::print("step {} of {}\n", step, ranks);
-    usleep(3000);
+    usleep(field.time_of_step());
   }
 }
 

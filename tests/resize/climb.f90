@@ -1,12 +1,19 @@
-! As climb.cc. It runs until the file that it is given exists.
+! As climb.cc. It runs until the file that it is given exists. With a second argument, the ends of x are dear.
 program climb
   use, intrinsic :: iso_fortran_env, only: output_unit
+  use, intrinsic :: iso_c_binding, only: c_int
   use halyard
   implicit none
+  interface
+    subroutine usleep(microseconds) bind(c)
+      import :: c_int
+      integer(c_int), value :: microseconds
+    end subroutine
+  end interface
   real(8), allocatable, target :: u(:, :), fixed(:, :)
   real(8), allocatable :: start(:, :)
   character(300) :: stop_file
-  integer :: rank, ranks, nx, ny, step, stat, stops, i, j
+  integer :: rank, ranks, nx, ny, step, stat, stops, i, j, dear_cells
   logical :: is_there
   type(halyard_grid) :: grid
   type(halyard_block) :: block
@@ -19,6 +26,7 @@ program climb
   call halyard_grid_create(HALYARD_WORLD, [900, 120], grid)
   call halyard_grid_block(grid, block)
   nx = int(block%cells(1)); ny = int(block%cells(2))
+  dear_cells = count([(abs(block%first(1) + i - 451) > 360, i=1, nx)])
   allocate (u(0:nx + 1, 0:ny + 1), source=0.0_8)
   start = reshape([((1.0_8 * (block%first(1) + i + 900 * (block%first(2) + j)), i=1, nx), j=1, ny)], [nx, ny])
   u(1:nx, 1:ny) = start
@@ -37,6 +45,7 @@ program climb
       call halyard_checkpoint_step(checkpoint, step, stat)
       if (stat /= HALYARD_OK) exit
       u(1:nx, 1:ny) = u(1:nx, 1:ny) + 1
+      if (command_argument_count() > 1) call usleep(500 * dear_cells)
       inquire (file=trim(stop_file), exist=is_there)
       stops = merge(1, 0, is_there)
       call halyard_allreduce(HALYARD_WORLD, stops, HALYARD_SUM, stat=stat)

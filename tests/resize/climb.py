@@ -1,4 +1,4 @@
-"""As climb.cc, with two time levels. It runs until the file that it is given exists."""
+"""As climb.cc, with two time levels. It runs until the file that it is given exists. With a second argument, the ends of x are dear."""
 import os
 import sys
 import time
@@ -8,13 +8,16 @@ import numpy as np
 import halyard
 
 halyard.init(resilient=True)
-grid = halyard.Grid((64, 40, 48))
+is_dear = len(sys.argv) > 2
+grid = halyard.Grid((64, 40, 48), blocks=(0, 1, 1) if is_dear else (0, 0, 0))
 u = halyard.Levels(grid.zeros(ghost=1), grid.zeros(ghost=1))
 field = grid.add_field(u, ghost=1)
 grid.commit()
 start = np.arange(64 * 40 * 48.0).reshape(64, 40, 48)
 field.scatter(start, array=u[0])
 own = u[0][field.owned].copy()
+x = own[:, 0, 0] // (40 * 48)
+seconds = 0.003 + is_dear * 0.005 * np.count_nonzero(np.minimum(x, 63 - x) < 12)
 checkpoint = halyard.Checkpoint({"u": u})
 
 
@@ -29,7 +32,7 @@ def work(step: int) -> None:
         if halyard.rank() == 0:
             print(f"step {step} of {halyard.size()}", flush=True)
         step += 1
-        time.sleep(0.003)
+        time.sleep(seconds)
 
 
 checkpoint.run(work)

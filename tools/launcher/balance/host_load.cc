@@ -16,7 +16,8 @@ double delivered_speed(const HostLoad& load, uint32_t typical_cores) {
   if (load.cpu <= 0) return load.speed;
   const double cores = std::max<uint32_t>(typical_cores, 1);
   const double own_delay = (load.cpu + load.helpers) * std::max(load.threads / cores - 1, 0.0) + load.helpers;
-  const double denied = std::max<double>(std::min(load.delay, load.foreign), load.delay - own_delay) + load.steal;
+  const double stolen = load.steal * load.cpu / (load.cpu + load.helpers + load.foreign);
+  const double denied = std::max<double>(std::min(load.delay, load.foreign), load.delay - own_delay) + stolen;
   const double wanted = std::min(load.cpu + denied, std::max<double>(cores, load.cpu));
   return load.speed * (1 - load.stopped) * load.cpu / wanted;
 }

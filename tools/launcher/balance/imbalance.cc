@@ -1,7 +1,10 @@
 #include "launcher/balance/imbalance.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
 
+#include "launcher/balance/blame.h"
 #include "launcher/balance/search.h"
 
 namespace halyard::launcher::balance {
@@ -11,166 +14,160 @@ bool is_of_same_grid(const Blocks& one, const Blocks& other) {
   return std::ranges::equal(one.cuts, other.cuts, [](const auto& a, const auto& b) { return a.back() == b.back(); });
 }
 
-// By how much the cheapest cells of one slab can be dearer than those of another. A layer of dear cells runs through a
-// whole slab, and a slow machine through its own blocks only.
-double contrast_of_slabs(const Workload& workload) {
-  const Cuts& cuts = workload.blocks.cuts;
-  std::array<std::vector<double>, kAxes> cheapest;
-  for (int axis = 0; axis < kAxes; ++axis) cheapest[axis].resize(cuts[axis].size() - 1, INFINITY);
-  for (size_t block = 0; block < workload.work.size(); ++block) {
-    const std::array place = workload.place_of(block);
-    const double cost = workload.cost_of_cell(block);
-    for (int axis = 0; axis < kAxes; ++axis) cheapest[axis][place[axis]] = std::min(cheapest[axis][place[axis]], cost);
-  }
-  double contrast = 0;
-  for (const std::vector<double>& slabs : cheapest)
-    contrast = std::max(contrast, std::ranges::max(slabs) / std::ranges::min(slabs) - 1);
-  return contrast;
-}
+// Of that time, for want of blocks that would have gained so much.
+Duration lost_in(Duration span, double gain) { return std::chrono::duration_cast<Duration>(span * gain / (1 + gain)); }
 
 }  // namespace
 
-void Restlessness::note(const Workload& workload, Duration span) {
-  std::vector<double> times(workload.machines.size());
-  for (size_t block = 0; block < workload.work.size(); ++block) {
-    const HostIndex host = workload.blocks.hosts[block];
-    times[host] += workload.work[block] / workload.machines[host].speed;
-  }
-  std::vector<double> sorted = times;
-  std::ranges::sort(sorted);
-  const double median = sorted[(sorted.size() - 1) / 2];
-  levels_.resize(times.size());
-  double squares = 0;
-  for (size_t host = 0; host < times.size(); ++host) {
-    Level& level = levels_[host];
-    const double time = times[host] / median, change = level.time > 0 ? std::log(time / level.time) : 0;
-    squares += change * change;
-    if (change < -kChangeThatEndsASpell) longest_spell_ = std::max(longest_spell_, level.age);
-    level = {time, std::abs(change) > kChangeThatEndsASpell ? span : level.age + span};
-  }
-  latest_change_ = std::sqrt(squares / static_cast<double>(times.size()));
+bool Imbalance::begin(Look& look) const {
+  if (history_.age() < look.next) return false;
+  look.next = history_.age() + kRestForEachRank * std::ssize(history_.latest().work);
+  look.stay = {};
+  return true;
 }
 
-double Imbalance::least_gain_for(Kind kind) const {
-  if (kind == Kind::kGone) return kLeastGainOfCorrecting;
-  const bool corrects = kind == Kind::kInborn && !earlier_.empty();
-  return std::max(least_gain_, corrects                ? kLeastGainOfCorrecting
-                               : kind == Kind::kInborn ? kLeastInbornGain
-                                                       : kLeastArisenGain);
+Imbalance::Cure Imbalance::offer(const Blocks& blocks, Offer offer) {
+  const char* reason = offer.kind == Offer::Kind::kForCells      ? "some blocks cost more than the rest"
+                       : offer.kind == Offer::Kind::kForMachines ? "some machines are slower than the rest"
+                                                                 : "its first blocks suit it again";
+  offer_ = std::move(offer);
+  return {shape_of(blocks, offer_->lasting.grid), offer_->cause.excess, reason};
 }
 
-Blocks Imbalance::better_blocks(const Workload& workload, Kind kind) const {
-  if (kind == Kind::kGone) return first_.value();
-  return kind == Kind::kInborn ? best_cuts({workload.on_equal_machines(), earlier_})
-                               : best_blocks({workload, earlier_});
+// What earlier shapes have shown is left out, since the question is whether that still holds.
+std::optional<Imbalance::Cure> Imbalance::return_to_first_blocks(Duration span, Duration restart) {
+  if (first_ && (*first_ == history_.latest().blocks || !is_of_same_grid(*first_, history_.latest().blocks)))
+    first_.reset();
+  if (!first_) return std::nullopt;
+  const double latest = history_.gain_of(*first_, 1, {});
+  lost_by_staying_ = std::max(lost_by_staying_ + lost_in(span, latest), Duration());
+  // The longer it took to see the cause through the noise, the longer it takes to see that it has gone.
+  const int windows = std::max(kSlowWindows, static_cast<int>(first_cause_.length / kWindow / kTimesLongestSpell));
+  if (history_.count() < windows || latest <= 0 || lost_by_staying_ < restart) return std::nullopt;
+  Workload lasting = history_.lasting(windows);
+  const double gain = history_.gain_of(*first_, windows, {});
+  if (std::min(gain, StepModel(lasting, {}).gain(*first_)) < kLeastGainOfCorrecting) return std::nullopt;
+  return offer(*first_, {std::move(lasting), Offer::Kind::kReturn, {gain}});
 }
 
-double Imbalance::gain_of(const Blocks& blocks, const Workload& workload, Kind kind) const {
-  return StepModel(kind == Kind::kInborn ? workload.on_equal_machines() : workload, earlier_).gain(blocks);
+// Cells that have been dear since the shape began are taken to stay so, and need little patience.
+std::optional<Imbalance::Cure> Imbalance::cut_for_dear_cells(Duration restart) {
+  const bool refines = !earlier_.empty();
+  const int windows = history_.count();
+  if (windows < (refines ? kWindowsOfRefining : kWindowsOfCells) || !begin(for_cells_)) return std::nullopt;
+  const double least = std::max({raised_bar_, history_.noise(), refines ? kLeastGainOfCorrecting : kLeastGainForCells});
+  Workload lasting = history_.lasting(windows);
+  const double most = refines ? INFINITY : 2 * contrast_of_slabs(lasting);
+  if (most < least) return std::nullopt;
+  const StepModel model(lasting.on_equal_machines(), earlier_);
+  const Blocks blocks = best_cuts(model);
+  if (const double in_cells = model.gain(blocks); in_cells < least || in_cells > most) return std::nullopt;
+  const double gain = history_.gain_of(blocks, windows, earlier_);
+  if (gain < least) return std::nullopt;
+  if (lost_in(std::max(kLeastRestOfJob, history_.age()), gain) < restart)
+    return for_cells_.stays(Stay::Kind::kNotPaid,
+                            fmt::format("other cuts would add {:.0f}%, which is slow to pay for a restart of {:.1f} s",
+                                        100 * gain, in_seconds(restart)));
+  return offer(blocks, {std::move(lasting), Offer::Kind::kForCells, {gain, history_.age()}});
 }
 
-std::optional<Imbalance::Suspicion> Imbalance::suspect(const Workload& workload) const {
-  for (const Kind kind : {Kind::kGone, Kind::kInborn, Kind::kArisen}) {
-    if ((kind == Kind::kInborn && windows_of_shape_ > 1) || (kind == Kind::kGone && !first_)) continue;
-    Blocks better = better_blocks(workload, kind);
-    if (gain_of(better, workload, kind) >= least_gain_for(kind)) return Suspicion{kind, std::move(better), workload};
-  }
-  return std::nullopt;
+std::nullopt_t Imbalance::stay_for_want_of_gain(double gain, Look& look) const {
+  look.lost = {};
+  if (gain >= kLeastArisenGain)
+    return look.stays(Stay::Kind::kBarRaised,
+                      fmt::format("others would add {:.0f}%, and after a move that was in vain they must add {:.0f}%",
+                                  100 * gain, 100 * least_gain()));
+  const double busiest = std::ranges::max(StepModel(history_.latest(), {}).times(history_.latest().blocks));
+  return look.stays(Stay::Kind::kEven,
+                    fmt::format("no others would add a lasting {:.0f}%: its busiest host computes for {:.0f}% of a "
+                                "step, and a rank's work swings by {:.0f}%",
+                                100 * kLeastArisenGain, 100 * std::min(busiest, 1.0), 100 * history_.noise()));
 }
 
-// It gives way in the end to a search that allows for the machines.
-bool Imbalance::may_be_inborn(const Suspicion& suspicion) const {
-  const double gain = gain_of(suspicion.better, suspicion.mean, Kind::kInborn);
-  const bool has_missed = std::cmp_less(suspicion.confirmed.count() + suspicion.windows / kWindowsOfInborn / 2,
-                                        std::min(suspicion.windows, kRecentWindows));
-  return !has_missed && suspicion.age <= kLeastRestOfJob &&
-         (!earlier_.empty() || 2 * contrast_of_slabs(suspicion.mean) >= gain);
-}
+// Nobody knows how long any other imbalance will last. The best guess is as long again as it has lasted, unless the
+// machines have shown that spells of its strength pass after such a time.
+std::optional<Imbalance::Cure> Imbalance::cure_what_has_lasted(Duration horizon, Look& look, Duration restart) {
+  if (!begin(look)) return std::nullopt;
+  const Duration since_last_look = history_.age() - std::exchange(look.latest, history_.age());
+  const int windows = std::max(history_.windows_in(horizon), kWindowsOfCells);
+  Workload lasting = history_.lasting(windows);
+  const StepModel model(lasting, earlier_);
+  const auto [quickest, slowest] = std::ranges::minmax(model.times(lasting.blocks));
+  if (slowest < (1 + kLeastArisenGain) * quickest) return stay_for_want_of_gain(0, look);
+  const Blocks blocks = best_blocks(model);
+  const double real_gain = history_.gain_of(blocks, windows, earlier_), gain = std::min(model.gain(blocks), real_gain);
+  if (gain < least_gain()) return stay_for_want_of_gain(gain, look);
 
-// Nobody knows how long an imbalance that has arisen will last. The best guess is as long again as it has lasted,
-// unless the machines have shown that their spells pass after such a time.
-bool Imbalance::is_due(const Suspicion& suspicion, Duration restart) const {
-  if (suspicion.kind == Kind::kInborn) {
-    const double share_lost = in_seconds(suspicion.lost) / in_seconds(suspicion.age);
-    const double windows = suspicion.windows, noise = suspicion.noise();
-    const bool is_sure = earlier_.empty()
-                             ? windows >= kWindowsOfInborn &&
-                                   share_lost * std::sqrt(windows / kWindowsOfInborn) >= kLossOverChange * noise
-                             : windows >= kWindowsOfRefining;
-    return is_sure && share_lost * std::max(kLeastRestOfJob, suspicion.age) >= restart;
-  }
-  if (suspicion.kind == Kind::kGone) return suspicion.windows >= kSlowWindows && suspicion.lost >= restart;
-  return suspicion.confirmed.count() >= kSlowWindows && suspicion.lost >= kPayback * restart &&
-         suspicion.age >=
-             std::clamp(kTimesLongestSpell * restlessness_.longest_spell(), kLeastPatience, kLongestPatience);
-}
-
-std::optional<Imbalance::Cure> Imbalance::cure(const Suspicion& suspicion) const {
-  const Workload& mean = suspicion.mean;
-  const bool is_noisy = suspicion.kind == Kind::kInborn && suspicion.noise() >= kLeastInbornGain;
-  const double noise = is_noisy ? kChangesThatAreNoise * suspicion.noise() : 0;
-  const Blocks best = better_blocks(mean.without_noise(noise), suspicion.kind);
-  const double gain = gain_of(best, mean, Kind::kArisen);
-  if (gain < least_gain_for(suspicion.kind)) return std::nullopt;
-  const bool is_in_cells = 2 * gain_of(best, mean, Kind::kInborn) > gain;
-  return Cure{shape_of(best, mean.grid), gain,
-              suspicion.kind == Kind::kGone ? "its first blocks suit it again"
-              : is_in_cells                 ? "some blocks cost more than the rest"
-                                            : "some machines are slower than the rest"};
+  const Duration lasted = std::min(history_.age(), horizon);
+  const Duration spell = history_.longest_spell(gain * kShareOfGainThatASpellMatches);
+  const Duration patience = std::clamp(kTimesLongestSpell * spell, kLeastPatience, kLongestPatience);
+  look.lost = std::max(look.lost + lost_in(std::min(since_last_look, lasted), gain), lost_in(lasted, gain));
+  const Duration enough = patience - kWindow / 2;
+  if (history_.age() < enough) look.next = std::min(look.next, enough);
+  if (lasted < enough || history_.gain_of(blocks, kWindowsOfRefining, earlier_) <= 0)
+    return look.stays(
+        Stay::Kind::kMayPass,
+        fmt::format("others would add {:.0f}%, but that must last for {:.0f} s{}", 100 * gain, in_seconds(patience),
+                    patience > kLeastPatience ? " on machines whose slow spells pass" : ""));
+  if (look.lost < kPayback * restart)
+    return look.stays(
+        Stay::Kind::kNotPaid,
+        fmt::format("others would add {:.0f}%, but it has yet to lose {:.0f} s, or {} restarts, for want of them",
+                    100 * gain, in_seconds(kPayback * restart), kPayback));
+  const bool is_in_cells = 2 * StepModel(lasting.on_equal_machines(), earlier_).gain(blocks) > gain;
+  return offer(
+      blocks,
+      {std::move(lasting), is_in_cells ? Offer::Kind::kForCells : Offer::Kind::kForMachines, {real_gain, lasted}});
 }
 
 std::optional<Imbalance::Cure> Imbalance::review(const Workload& workload, Duration span, Duration restart) {
-  ++windows_of_shape_;
-  rest_ -= span;
-  least_gain_ *= std::exp2(-in_seconds(span) / in_seconds(kHalfLifeOfRaisedBar) / std::max(vain_cures_, 1));
-  restlessness_.note(workload, span);
-  if (suspicion_ && suspicion_->mean.blocks != workload.blocks) suspicion_.reset();
-  if (!suspicion_ && rest_ <= 0s) {
-    if (first_ && (*first_ == workload.blocks || !is_of_same_grid(*first_, workload.blocks))) first_.reset();
-    rest_ = kRestForEachRank * std::ssize(workload.work);
-    if (windows_of_shape_ > 1) earlier_.clear();  // the costs may have changed since
-    suspicion_ = suspect(workload);
-  }
-  if (!suspicion_) return std::nullopt;
+  raised_bar_ *= std::exp2(-in_seconds(span) / in_seconds(kHalfLifeOfRaisedBar) / std::max(vain_cures_, 1));
+  if (history_.count() > 0 && history_.latest().blocks != workload.blocks) start_afresh();
+  history_.add(workload, span);
+  if (history_.age() > kTimeForRefining && history_.count() > kWindowsOfRefining) earlier_.clear();
+  std::optional<Cure> cure = return_to_first_blocks(span, restart);
+  if (!cure && !is_for_machines_) cure = cut_for_dear_cells(restart);
+  if (cure || history_.count() < kWindowsOfCells) return cure;
+  size_t due = 0;  // one at a time, since the launcher does nothing else meanwhile
+  for (size_t index = 1; index < kHorizons.size() && history_.age() > kHorizons[index - 1]; ++index)
+    if (for_horizons_[index].next < for_horizons_[due].next) due = index;
+  return cure_what_has_lasted(kHorizons[due], for_horizons_[due], restart);
+}
 
-  Suspicion& suspicion = *suspicion_;
-  const double gain = gain_of(suspicion.better, workload, suspicion.kind);
-  const bool confirms = gain >= kShareOfGainThatConfirms * least_gain_for(suspicion.kind);
-  const double real_gain = gain_of(suspicion.better, workload, Kind::kArisen);
-  suspicion.mean.add(workload, ++suspicion.windows);
-  (suspicion.confirmed <<= 1)[0] = confirms;
-  suspicion.age += span;
-  suspicion.lost += std::chrono::duration_cast<Duration>(span * real_gain / (1 + real_gain));
-  suspicion.changes += restlessness_.latest_change();
-  if (suspicion.kind == Kind::kInborn && !may_be_inborn(suspicion)) return suspicion_.reset(), std::nullopt;
+Stay Imbalance::stay() const {
+  Stay last = for_cells_.stay;
+  for (const Look& look : for_horizons_)
+    if (look.stay.kind > last.kind) last = look.stay;
+  return last;
+}
 
-  const bool has_passed = (suspicion.confirmed << (kRecentWindows - kWindowsThatAcquit)).none();
-  if (!has_passed && !(confirms && is_due(suspicion, restart))) return std::nullopt;
-  std::optional<Cure> found = has_passed ? std::nullopt : cure(suspicion);
-  if (!found) suspicion_.reset();
-  return found;
+void Imbalance::start_afresh() {
+  history_.forget_windows();
+  for_cells_ = {};
+  for_horizons_ = {};
+  lost_by_staying_ = {};
 }
 
 void Imbalance::note_new_shape(bool is_cure) {
-  is_cure &= suspicion_.has_value();
-  if (is_cure && !first_) first_ = suspicion_->mean.blocks;
-  has_returned_ = is_cure && suspicion_->kind == Kind::kGone;
-  if (is_cure && suspicion_->kind != Kind::kGone && earlier_.size() < kMostRefinements)
-    earlier_.push_back(std::move(suspicion_->mean));
+  std::optional<Offer> offer = std::exchange(offer_, std::nullopt);
+  if (!is_cure) offer.reset();
+  has_returned_ = offer && offer->kind == Offer::Kind::kReturn;
+  is_for_machines_ = offer && offer->kind == Offer::Kind::kForMachines;
+  if (has_returned_) history_.note_passed({first_cause_.excess, first_cause_.length + history_.age()});
+  if (offer && !first_) first_ = offer->lasting.blocks, first_cause_ = offer->cause;
+  if (offer && offer->kind == Offer::Kind::kForCells && earlier_.size() + 1 < kMostMovesInARow)
+    earlier_.push_back(std::move(offer->lasting));
   else
     earlier_.clear();
-  suspicion_.reset();
-  restlessness_.forget_levels();
-  windows_of_shape_ = 0;
-  rest_ = {};
+  start_afresh();
 }
 
 void Imbalance::note_vain_cure(double expected) {
-  least_gain_ = std::max(least_gain_, 2 * expected);
+  raised_bar_ = std::max(raised_bar_, 2 * expected);
   ++vain_cures_;
-  if (has_returned_ || (suspicion_ && suspicion_->kind == Kind::kGone)) first_.reset();
+  if (has_returned_ || (offer_ && offer_->kind == Offer::Kind::kReturn)) first_.reset();
   earlier_.clear();
-  suspicion_.reset();
+  offer_.reset();
 }
 
 }  // namespace halyard::launcher::balance

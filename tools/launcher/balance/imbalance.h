@@ -1,34 +1,18 @@
-// Tells an imbalance that lasts from noise that passes. It chooses better blocks from one window, and then holds each
-// later window against them, so that chance cannot both suggest a move and confirm it.
+// Decides when a job should get other blocks. It chooses them for what has lasted, and then asks what they would have
+// gained in the windows as those really were.
 #pragma once
 
-#include <bitset>
-
+#include "launcher/balance/history.h"
 #include "launcher/balance/thresholds.h"
-#include "launcher/balance/workload.h"
 
 namespace halyard::launcher::balance {
 
-// How much the hosts' times change by themselves.
-class Restlessness {
- public:
-  void note(const Workload& workload, Duration span);
-  void forget_levels() { levels_.clear(); }
-
-  // The root mean square of the changes in the latest window, as a share.
-  double latest_change() const { return latest_change_; }
-  // Of the spells in which a host was slower, and which have passed.
-  Duration longest_spell() const { return longest_spell_; }
-
- private:
-  struct Level {
-    double time = 0;  // against the median host's
-    Duration age{};
-  };
-
-  std::vector<Level> levels_;  // by host
-  double latest_change_ = 0;
-  Duration longest_spell_{};
+// Why a job that was asked to balance stays as it is.
+struct Stay {
+  // Of several reasons, the user is told the last in this order.
+  enum class Kind { kMeasuring, kUnmeasured, kEven, kBarRaised, kMayPass, kNotPaid, kOnTrial, kSpareWillDo, kMoving };
+  Kind kind = Kind::kMeasuring;
+  std::string text = "they have only just been measured";  // completes "the job keeps its blocks, since ..."
 };
 
 class Imbalance {
@@ -41,48 +25,55 @@ class Imbalance {
 
   // For each window. `restart` is what a move costs. Returns a cure once one is due.
   std::optional<Cure> review(const Workload& workload, Duration span, Duration restart);
+  // Why the latest review has returned none.
+  Stay stay() const;
+
   // If it is the latest cure's, what was measured before helps to refine it.
   void note_new_shape(bool is_cure);
-  void note_new_machine() { suspicion_.reset(); }
+  void note_new_machine() { start_afresh(); }
   // The latest cure has not brought the `expected` gain, or could not be made.
   void note_vain_cure(double expected);
-  double least_gain() const { return least_gain_for(Kind::kArisen); }
+  // To undo it has lost too, so the machines were to blame.
+  void forgive_vain_cure() { raised_bar_ = 0; }
+  double least_gain() const { return std::max(raised_bar_, kLeastArisenGain); }
 
  private:
-  enum class Kind {
-    kInborn,  // it lies in the cells, and has been there since the shape began, so it is taken to stay
-    kArisen,
-    kGone,  // what the present blocks were chosen for
-  };
-  struct Suspicion {
-    double noise() const { return changes / std::max(windows - 1, 1); }
+  // One way of looking for a cure. That takes long in a large job, so it rests in between. Times are ages of the
+  // history.
+  struct Look {
+    Duration latest{};
+    Duration next{};
+    Duration lost{};  // for want of the blocks that it finds
+    Stay stay;
 
+    std::nullopt_t stays(Stay::Kind kind, std::string text) { return stay = {kind, std::move(text)}, std::nullopt; }
+  };
+  struct Offer {
+    enum class Kind { kForCells, kForMachines, kReturn };
+    Workload lasting;
     Kind kind{};
-    Blocks better;
-    Workload mean;
-    int windows = 0;
-    std::bitset<kRecentWindows> confirmed;  // the latest window is bit 0
-    Duration age{};
-    Duration lost{};     // for want of the better blocks
-    double changes = 0;  // the sum of the windows' Restlessness::latest_change
+    History::Spell cause;
   };
 
-  std::optional<Suspicion> suspect(const Workload& workload) const;
-  Blocks better_blocks(const Workload& workload, Kind kind) const;
-  double gain_of(const Blocks& blocks, const Workload& workload, Kind kind) const;
-  double least_gain_for(Kind kind) const;
-  bool may_be_inborn(const Suspicion& suspicion) const;
-  bool is_due(const Suspicion& suspicion, Duration restart) const;
-  std::optional<Cure> cure(const Suspicion& suspicion) const;
+  std::optional<Cure> return_to_first_blocks(Duration span, Duration restart);
+  std::optional<Cure> cut_for_dear_cells(Duration restart);
+  std::optional<Cure> cure_what_has_lasted(Duration horizon, Look& look, Duration restart);
+  std::nullopt_t stay_for_want_of_gain(double gain, Look& look) const;
+  Cure offer(const Blocks& blocks, Offer offer);
+  bool begin(Look& look) const;
+  void start_afresh();
 
-  std::optional<Suspicion> suspicion_;
+  History history_;
+  Look for_cells_;
+  std::array<Look, kHorizons.size()> for_horizons_;
+  Duration lost_by_staying_{};     // for want of `first_`
+  std::optional<Offer> offer_;     // behind the latest cure that was returned
   std::vector<Workload> earlier_;  // the shapes that a run of cures has left
   std::optional<Blocks> first_;    // those before all the cures
-  bool has_returned_ = false;      // to those, by the latest cure
-  Restlessness restlessness_;
-  int windows_of_shape_ = 0;
-  Duration rest_{};        // until the next search
-  double least_gain_ = 0;  // after a cure that was in vain
+  History::Spell first_cause_;
+  bool has_returned_ = false;     // to those, by the latest cure
+  bool is_for_machines_ = false;  // the present blocks; what then seems dear is more of the machines' noise
+  double raised_bar_ = 0;         // the least gain after a cure that was in vain
   int vain_cures_ = 0;
 };
 

@@ -11,6 +11,7 @@
 #include "base/threads.h"
 #include "inspect/step_times.h"
 #include "launcher/balance/thresholds.h"
+#include "launcher/balance/workload.h"
 #include "launcher/watch/rank_page.h"
 
 namespace halyard::launcher::balance {
@@ -42,9 +43,9 @@ LoadMeter::LoadMeter(std::vector<pid_t> ranks) : ranks_(std::move(ranks)) {
 
 void LoadMeter::sample() {
   if (ranks_.empty()) return;
-  const std::optional<KernelStatus> status = kernel_status_of(ranks_[samples_.count++ % ranks_.size()]);
+  const std::optional<KernelStatus> status = kernel_status_of(ranks_[samples_.speeds.size() % ranks_.size()]);
   samples_.stopped += status && status->state == 'T';
-  samples_.calculating += time_fixed_calculation();
+  samples_.speeds.push_back(1.0 * kSpeedSampleSteps / std::max(time_fixed_calculation(), Duration(1)).count());
 }
 
 LoadMeter::Totals LoadMeter::read_totals() const {
@@ -93,15 +94,15 @@ std::optional<HostWork> LoadMeter::take() {
   const Totals start = std::exchange(start_, read_totals());
   const Totals& end = start_;
   const Samples samples = std::exchange(samples_, {});
-  if (pages_.size() != ranks_.size() || samples.calculating == Duration::zero()) return std::nullopt;
+  if (pages_.size() != ranks_.size() || samples.speeds.empty()) return std::nullopt;
   const auto share = [&](Duration part) {
     return static_cast<float>(std::max(in_seconds(part), 0.0) / in_seconds(end.when - start.when));
   };
 
   HostLoad load{
       .steal = share(end.steal - start.steal),
-      .stopped = static_cast<float>(samples.stopped) / static_cast<float>(samples.count),
-      .speed = static_cast<float>(samples.count) * kSpeedSampleSteps / static_cast<float>(samples.calculating.count()),
+      .stopped = static_cast<float>(samples.stopped) / static_cast<float>(samples.speeds.size()),
+      .speed = static_cast<float>(lower_median(samples.speeds)),  // a hypervisor can stretch one sample fiftyfold
       .cores = static_cast<uint32_t>(CPU_COUNT(&cores_))};
   std::vector<RankLoad> ranks(pages_.size());
   for (size_t rank = 0; rank < pages_.size(); ++rank) {

@@ -42,9 +42,8 @@ class LoadMeter {
     Duration steal{};
   };
   struct Samples {
-    int count = 0;
     int stopped = 0;
-    Duration calculating{};
+    std::vector<double> speeds;
   };
 
   Totals read_totals() const;

@@ -22,6 +22,25 @@ double median(const std::map<HostIndex, HostLoad>& loads, Order order,
   return *middle;
 }
 
+Rank most_ranks_of(const record::Shape& shape) {
+  Rank most = 0;
+  for (HostIndex host = 0; host < shape.hosts(); ++host) most = std::max(most, shape.count_of(host));
+  return most;
+}
+
+Stay stay_unmeasured(const Window& window, const record::Shape& shape) {
+  for (HostIndex host = 0; host < shape.hosts(); ++host)
+    if (const auto found = window.work.find(host);
+        found != window.work.end() && std::ssize(found->second.ranks) > shape.count_of(host))
+      return {Stay::Kind::kUnmeasured, fmt::format("host {} has guests; start a spare, or give --min-hosts", host)};
+  for (HostIndex host = 0; host < shape.hosts(); ++host)
+    if (!window.work.contains(host))
+      return {
+          Stay::Kind::kUnmeasured,
+          fmt::format("host {} has sent no measurements, for which all its ranks must be in a checkpoint loop", host)};
+  return {Stay::Kind::kUnmeasured, "its ranks do not hold one block each of a grid whose cuts are left to the library"};
+}
+
 }  // namespace
 
 TypicalLoad typical_load(const std::map<HostIndex, HostLoad>& loads) {
@@ -84,9 +103,11 @@ std::optional<Move> Policy::move_of_cut_hosts(const Window& window) const {
 
 std::optional<Move> Policy::move_to_other_blocks(const Window& window) {
   const std::optional<Workload> workload = Workload::of(window.work, shape_, usual_ranks_);
-  if (!workload) return std::nullopt;
+  if (!workload) return stay_ = stay_unmeasured(window, shape_), std::nullopt;
   if (way_back_) return way_back_;
   std::optional<Imbalance::Cure> cure = imbalance_.review(*workload, window.span, kSaveForMove + window.start_up);
+  stay_ =
+      trial_ ? Stay{Stay::Kind::kOnTrial, "it is not yet known what the latest move has gained"} : imbalance_.stay();
   if (!cure || trial_ || paces_.empty()) return std::nullopt;
   return Move{.gain = cure->gain, .reason = std::move(cure->reason), .shape = std::move(cure->shape)};
 }
@@ -95,6 +116,7 @@ std::optional<Move> Policy::review(const Window& window) {
   std::optional<Move> move = move_to_spares(window);
   std::optional<Move> other = move_to_other_blocks(window);
   const bool spares_will_do = std::ranges::any_of(hosts_, [](const auto& each) { return each.second.wanted[0]; });
+  if (spares_will_do) stay_ = {Stay::Kind::kSpareWillDo, "a spare will replace its slow host, if that stays slow"};
   return spares_will_do ? move : other;
 }
 
@@ -132,12 +154,13 @@ void Policy::note_shape(const record::Shape& shape) {
   const bool has_failed = trial_ && trial_->former == shape && paces_.empty();
   if (!is_expected && !has_failed) {
     imbalance_ = {};
-    usual_ranks_ = 1;
-    for (HostIndex host = 0; host < shape.hosts(); ++host) usual_ranks_ = std::max(usual_ranks_, shape.count_of(host));
+    // A range of hosts keeps the ranks that balancing has given them, which must not become the measure of the next.
+    if (most_ranks_of(shape) != most_ranks_of(shape_)) usual_ranks_ = most_ranks_of(shape);
   }
   imbalance_.note_new_shape(is_cure);
   if (has_failed) imbalance_.note_vain_cure(trial_->expected_gain);
   trial_ = is_cure ? std::optional(Trial{pace(), expected_->gain, shape_}) : std::nullopt;
+  pace_given_up_ = is_expected && way_back_ && !paces_.empty() ? std::optional(pace()) : std::nullopt;
   shape_ = shape;
   expected_.reset();
   way_back_.reset();
@@ -145,17 +168,16 @@ void Policy::note_shape(const record::Shape& shape) {
   paces_.clear();
 }
 
-void Policy::note_refusal() {
+void Policy::note_refusal(bool lacks_hosts) {
   if (!expected_ || !expected_->shape) return;
-  imbalance_.note_vain_cure(expected_->gain);
+  if (!lacks_hosts) imbalance_.note_vain_cure(expected_->gain), way_back_.reset();
   expected_.reset();
-  way_back_.reset();
 }
 
 // A clear result is taken early, so that the cuts can be refined, or the loss be ended.
 std::optional<double> Policy::judge_shape(Trial trial, double gain) {
   const bool has_helped = gain >= std::min(kShareOfGainThatHelps * trial.expected_gain, kGainThatHelps);
-  const size_t windows = has_helped ? kWindowsOfRefining : gain <= -kClearLoss ? kWindowsOfInborn : kRecentWindows;
+  const size_t windows = has_helped ? kWindowsOfRefining : gain <= -kClearLoss ? kWindowsOfCells : kRecentWindows;
   if (paces_.size() < windows) return std::nullopt;
   trial_.reset();
   raised_bar_.reset();
@@ -172,6 +194,10 @@ std::optional<double> Policy::judge_shape(Trial trial, double gain) {
 std::optional<double> Policy::note_pace(double steps_per_second) {
   paces_.push_back(steps_per_second);
   if (paces_.size() > kRecentWindows) paces_.pop_front();
+  if (pace_given_up_ && paces_.size() == kRecentWindows) {
+    if (pace() < (1 - kGainThatHelps) * *pace_given_up_) imbalance_.forgive_vain_cure();
+    pace_given_up_.reset();
+  }
   if (!trial_) return std::nullopt;
   const double gain = trial_->pace_before > 0 ? pace() / trial_->pace_before - 1 : 0, expected = trial_->expected_gain;
   if (trial_->former) return judge_shape(*trial_, gain);

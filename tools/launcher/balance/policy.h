@@ -52,14 +52,16 @@ class Policy {
   // For each window in which the job ran throughout. Returns the gain of the last move, once that is known.
   std::optional<double> note_pace(double steps_per_second);
   std::optional<Move> review(const Window& window);
+  // Why the latest review has given the job no other blocks.
+  const Stay& stay() const { return stay_; }
   // Every keeper is told of a move, since the one that chose it may be moved itself.
   void expect(const Move& move) { expected_ = move; }
   // The index has passed to another machine.
   void note_new_machine(HostIndex host);
   // The job's first shape, and each later one, whoever has asked for it.
   void note_shape(const record::Shape& shape);
-  // The shape of the expected move will not come, or has failed to start.
-  void note_refusal();
+  // The shape of the expected move will not come, or has failed to start. A lack of hosts says nothing about it.
+  void note_refusal(bool lacks_hosts);
   // What a move like the latest must now be expected to gain, if that one was in vain.
   std::optional<double> raised_bar() const { return raised_bar_; }
 
@@ -93,6 +95,8 @@ class Policy {
   Rank usual_ranks_ = 1;  // of a host, in the latest shape that was not chosen here
   Imbalance imbalance_;
   std::optional<Move> way_back_;
+  std::optional<double> pace_given_up_;  // by going back, until it is known whether that was right
+  Stay stay_;
 };
 
 }  // namespace halyard::launcher::balance

@@ -4,6 +4,20 @@
 #include <fmt/ranges.h>
 
 namespace halyard::launcher::balance {
+namespace {
+
+// Those with which `halyard resize` would ask for it.
+std::string options_for(const record::Shape& shape) {
+  std::vector<Rank> counts(shape.hosts());
+  for (HostIndex host = 0; host < counts.size(); ++host) counts[host] = shape.count_of(host);
+  std::string options = fmt::format("--shares {}", fmt::join(counts, ","));
+  for (const GridCuts& axes : shape.cuts)
+    for (const std::vector<int64_t>& lengths : axes)
+      options += fmt::format("{}{}", &lengths == &axes.front() ? " --cuts " : "x", fmt::join(lengths, ","));
+  return options;
+}
+
+}  // namespace
 
 Service::Service(const Host& host, Transport& transport, Worlds& worlds, const metrics::StepCount& progress)
     : host_(host),
@@ -94,6 +108,10 @@ bool Service::must_draw_out_window() const {
 void Service::begin_window() {
   const bool is_drawn_out = must_draw_out_window();
   window_timer_.set(is_drawn_out ? kSamplePeriod : kWindow, [this] { begin_window(); });
+  if (is_drawn_out && progress_.steps == 0 && coordinates() && now() - opened_at_ > kLongestWindow) {
+    opened_at_ = now();  // so that the event log gets this once a minute
+    explain({Stay::Kind::kUnmeasured, "it has made no step in a checkpoint loop"});
+  }
   if (keepers_.empty() || is_drawn_out) return;
   note_pace();
   std::vector<Cut> cuts;
@@ -136,6 +154,29 @@ void Service::renew_watch(const TypicalLoad& typical, size_t slow_reports) {
     if (holders_[host] != kNoToken && !is_sampled(host)) send(holders_[host], typical);
 }
 
+void Service::gather_work(HostIndex host, HostWork report) {
+  if (report.job != progress_.job) return;
+  if (!report.grid.takes_cuts() && !std::exchange(has_warned_of_grid_, true))
+    host_.output.say(
+        "warning: the job is not balanced, since that needs grids of all ranks and of one size, whose blocks' "
+        "lengths and members are left to the library");
+  const HostLoad& load = report.load;
+  host_.output.events().record("load {} {:.3f} {:.3f} {:.3f} {:.3f}", host, load.busy, load.cpu, load.speed,
+                               delivered_speed(load, load.cores));
+  work_[host] = {std::move(report)};
+}
+
+void Service::explain(const Stay& stay) {
+  if (!balances_ || has_warned_of_grid_) return;
+  host_.output.events().record("staying {}", stay.text);
+  const bool is_brief = stay.kind == Stay::Kind::kMeasuring || stay.kind == Stay::Kind::kOnTrial;
+  if (is_brief || stay.kind == explained_ || now() < next_explanation_) return;
+  explained_ = stay.kind;
+  next_explanation_ = now() + between_explanations_;
+  between_explanations_ = std::min(2 * between_explanations_, kLongestBetweenExplanations);
+  host_.output.say("the job keeps its blocks, since " + stay.text);
+}
+
 void Service::review() {
   Window window{.has_every_host = count_sampled() == holders_.size(),
                 .spares = free_spares_,
@@ -143,13 +184,12 @@ void Service::review() {
                 .span = span_};
   for (auto& [host, report] : std::exchange(reports_, {})) {
     window.loads[host] = report.load;
-    if (!balances_ || report.job != progress_.job) continue;
-    if (!report.grid.takes_cuts() && !std::exchange(has_warned_of_grid_, true))
-      host_.output.say(
-          "warning: the job is not balanced, since that needs grids of all ranks and of one size, whose blocks' "
-          "lengths and members are left to the library");
-    window.work[host] = std::move(report);
+    if (balances_) gather_work(host, std::move(report));
   }
+  std::erase_if(work_, [&](const auto& each) {
+    return each.second.work.job != progress_.job || each.second.reviews_since > kReviewsForLateReport;
+  });
+  for (auto& [host, dated] : work_) window.work[host] = dated.work, ++dated.reviews_since;
   std::erase_if(cuts_, [](const auto& each) { return each.second < now() - 2 * kWindow; });
   for (const auto& [cut, reported] : cuts_) window.cuts.insert(cut);
   std::map<HostIndex, HostLoad> sample = window.loads;
@@ -163,12 +203,19 @@ void Service::review() {
   } else {
     window.loads.clear();
   }
+  if (request_ && now() - requested_at_ > kFirstExplanation)
+    explain({Stay::Kind::kMoving, "its ranks have yet to save, for the move that is due"});
   if (request_) return;
-  if (const std::optional<Move> move = policy_.review(window)) announce(*move);
+  const std::optional<Move> move = policy_.review(window);
+  if (move) return announce(*move);
+  if (!window.work.empty() || progress_.job == std::exchange(reviewed_job_, progress_.job)) explain(policy_.stay());
 }
 
 void Service::announce(const Move& move) {
   if (move.shape) {
+    explained_.reset();
+    requested_at_ = now();
+    host_.output.events().record("balancing {}", options_for(*move.shape));
     policy_.expect(move);
     request_ = {
         .id = random_word() | 1,
@@ -196,7 +243,10 @@ void Service::follow_shape(const Record& record) {
   const record::Resizing::Answer* answer = request_ ? record.resizing.answer_to(request_->id) : nullptr;
   if (answer) request_.reset();
   if (answer && !answer->refusal.empty()) {
-    policy_.note_refusal();
+    policy_.note_refusal(std::ranges::any_of(holders_, [&](Token holder) {
+      const record::Member* member = record.member(holder);
+      return !member || !member->stays() || member->stalled;
+    }));
     if (balances_) host_.output.say("the job could not be balanced: " + answer->refusal);
   }
   if (std::exchange(resizings_, record.resizing.count) == record.resizing.count) return;
@@ -207,6 +257,7 @@ void Service::follow_shape(const Record& record) {
 void Service::follow(const Record& record) {
   std::vector<Token> before = std::exchange(holders_, holders_of(record));
   before.resize(holders_.size());
+  if (record.worlds.at(0).incarnation != world_.incarnation) opened_at_ = now();
   world_ = record.worlds.at(0);
   free_spares_ = std::ranges::count_if(record.members, [&](const auto& each) {
     return host_.settings.move_slow_hosts && record.restarts > 0 && each.second.index == kNoHost &&

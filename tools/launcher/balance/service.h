@@ -51,6 +51,8 @@ class Service {
   // On the coordinator.
   bool coordinates() const { return !keepers_.empty() && holders_[keepers_.front()] == host_.token; }
   void review();
+  void gather_work(HostIndex host, HostWork report);
+  void explain(const Stay& stay);
   void announce(const Move& move);
   void renew_watch(const TypicalLoad& typical, size_t slow_reports);
 
@@ -63,6 +65,7 @@ class Service {
   std::vector<Token> holders_;
   std::vector<HostIndex> keepers_;  // in the record's order
   record::World world_;
+  Time opened_at_ = now();  // that world's incarnation
   size_t free_spares_ = 0;
   bool balances_ = false;
   std::optional<uint32_t> resizings_;
@@ -79,7 +82,17 @@ class Service {
   Time asked_all_at_;
   Duration span_{};  // of the window that is to be reviewed
   std::map<HostIndex, HostWork> reports_;
+  struct DatedWork {
+    HostWork work;
+    int reviews_since = 0;
+  };
+  std::map<HostIndex, DatedWork> work_;  // the latest of each host, which may be late for one review
+  JobId reviewed_job_ = 0;               // the first review of each only begins the measuring
+  std::optional<Stay::Kind> explained_;
+  Time next_explanation_ = now() + kFirstExplanation;
+  Duration between_explanations_ = kFirstExplanation;
   std::optional<record::ResizeRequest> request_;
+  Time requested_at_;
   bool has_warned_of_grid_ = false;
   std::map<Cut, Time> cuts_;          // with when each was last reported
   std::vector<HostIndex> announced_;  // the hosts of the move that is under way

@@ -1,6 +1,8 @@
 // The thresholds for finding a slow host and for balancing. journal/slow-hosts.md and balancing.md explain the methods.
 #pragma once
 
+#include <array>
+
 #include "base/time.h"
 
 namespace halyard::launcher::balance {
@@ -11,6 +13,8 @@ namespace halyard::launcher::balance {
 constexpr Duration kWindow = 3s;
 // For the reports to reach the coordinator, before it reviews those that have.
 constexpr Duration kTimeForReports = 500ms;
+// Among hundreds of hosts, some report is often late. The one before stands in for it, in so many reviews.
+constexpr int kReviewsForLateReport = 2;
 // In a large job only the keepers report every window. The others are asked to watch their own load for so many
 // windows.
 constexpr int kWindowsPerWatch = 10;
@@ -62,11 +66,13 @@ constexpr double kGainAfterVainMove = 1;
 constexpr double kCellsThatAFaceCosts = 4;
 // So the work in all rises with about this power of the number of ranks, for blocks of 64 cells each way.
 constexpr double kPowerOfRanksInWork = 0.1;
-// Ranks that use less of a core than this may do so only in their waits, so their work need not feel a crowded machine.
+// Ranks that use less of a core than this, and under this share of their busy time, may do so only in their waits. So
+// their work need not feel a crowded machine.
 constexpr double kLeastCpuThatShowsSpeed = 0.1;
-// On noisy machines, cells whose cost is this near to the median, in changes of the hosts' times between windows, are
-// taken to have it.
-constexpr double kChangesThatAreNoise = 2.5;
+constexpr double kMostCpuOfSleepers = 0.2;
+// The machines are to blame for dear blocks if the cost of a cell jumps between hosts so many times as much as within
+// them, in the mean square.
+constexpr double kJumpsThatBlameMachines = 3;
 constexpr double kLeastWork = 1e-4;  // of a block, as a share of a step
 // Thinner blocks might not fill the ghost cells of a program that has given no min_block_cells.
 constexpr int64_t kThinnestBlock = 8;
@@ -77,37 +83,53 @@ constexpr int kMostCrowding = 2;
 constexpr size_t kNumbersOfRanksToTry = 48;
 // Other numbers of ranks are harder to predict than other cuts, so they must promise this many times as much.
 constexpr double kGainForOtherRanks = 1.05;
-// Between searches, so that those take under a thousandth of the coordinator's time at any size.
-constexpr Duration kRestForEachRank = 20ms;
+// Between searches, so that those take about a hundredth of the coordinator's time at any size.
+constexpr Duration kRestForEachRank = 5ms;
 
 // Moving to them.
 
 // The least gains: for cells that have been dear since the shape began, for any other imbalance, and for blocks that
 // correct those of an earlier move.
-constexpr double kLeastInbornGain = 0.05;
+constexpr double kLeastGainForCells = 0.05;
 constexpr double kLeastArisenGain = 0.1;
 constexpr double kLeastGainOfCorrecting = 0.025;
-constexpr size_t kMostRefinements = 4;
-// A window speaks for better blocks if they would have gained this share of the least gain in it. They are given up
-// after so many in a row that do not.
-constexpr double kShareOfGainThatConfirms = 0.75;
-constexpr int kWindowsThatAcquit = 3;
 // Cells that have been dear since the shape began are cut anew after so many windows...
-constexpr int kWindowsOfInborn = 3;
-constexpr int kWindowsOfRefining = 2;
-// ...or once the mean loss stands out so many times from the change of the hosts' times between windows...
-constexpr double kLossOverChange = 2.5;
+constexpr int kWindowsOfCells = 3;
 // ...if that pays within this time. A user who asks for balancing is taken to have a job that runs on for so long.
 constexpr Duration kLeastRestOfJob = 2min;
+// Each move shows more of where the cost lies, so another may follow soon. After this time the costs may have changed.
+constexpr int kWindowsOfRefining = 2;
+constexpr size_t kMostMovesInARow = 5;
+constexpr Duration kTimeForRefining = 45s;
+// The machines' noise is the mean of about so many windows.
+constexpr int kWindowsOfNoise = 20;
+// A difference is taken for noise up to so many times the mean change from one window to the next. Noise wanders
+// slowly, so it averages out only over more than so many windows. What lies beyond it counts so many times, up to the
+// whole difference.
+constexpr double kChangesThatAreNoise = 3;
+constexpr double kWindowsThatNoiseLasts = 10;
+constexpr double kTrustBeyondNoise = 4;
 // Any other imbalance must last so many times as long as any host's spell of slowness that has passed, within limits.
 constexpr int kTimesLongestSpell = 4;
 constexpr Duration kLeastPatience = 45s;
 constexpr Duration kLongestPatience = 5min;
-constexpr double kChangeThatEndsASpell = 0.2;
+constexpr int kMostWindows = kLongestPatience / kWindow;
+// It is looked for over these times. A short one finds a machine that has just become slow, and a long one sees through
+// more noise.
+constexpr std::array<Duration, 3> kHorizons{kLeastPatience, 2min, kLongestPatience};
+// A spell that cost less than this share of what a move should gain says nothing about that move's cause.
+constexpr double kShareOfGainThatASpellMatches = 0.75;
+// A spell has passed once the host has been less than this share as slow for so many windows in a row.
+constexpr double kShareOfSpellThatEndsIt = 1.0 / 3;
+constexpr int kWindowsThatEndASpell = 2;
 // Noise can make a good move seem vain. So the bar that it raises sinks again, more slowly after each.
 constexpr Duration kHalfLifeOfRaisedBar = 15min;
 // New blocks have helped with this gain, whatever was expected.
 constexpr double kGainThatHelps = 0.05;
+// The user is told why the job stays after this time. When the reason changes they are told again, but each time no
+// sooner than after twice as long.
+constexpr Duration kFirstExplanation = 15s;
+constexpr Duration kLongestBetweenExplanations = 1h;
 // The job goes back if they have lost this share of its pace over kRecentWindows, or the larger share over fewer.
 constexpr double kLossThatCounts = 0.02;
 constexpr double kClearLoss = 0.15;

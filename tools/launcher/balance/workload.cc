@@ -46,7 +46,10 @@ Rank threads_of_each(const HostWork& report) { return std::max<Rank>(report.load
 // Cores that the user has left idle stay so. Ranks with threads of their own are never crowded, since those may spin.
 Machine machine_of(const HostWork& report, double typical_speed, Rank usual_ranks) {
   const HostLoad& load = report.load;
-  if (!is_limited_by_machine(load) || (load.cpu < kLeastCpuThatShowsSpeed && load.stopped == 0))
+  double busy = 0;
+  for (const RankLoad& rank : report.ranks) busy += rank.busy;
+  if (!is_limited_by_machine(load) ||
+      (load.cpu < std::min(kLeastCpuThatShowsSpeed, kMostCpuOfSleepers * busy) && load.stopped == 0))
     return {1, std::max<Rank>(usual_ranks, report.ranks.size()), usual_ranks};
   const Rank threads = threads_of_each(report);
   return {std::max(delivered_speed(load, load.cores) / typical_speed, kLeastShare),
@@ -54,12 +57,13 @@ Machine machine_of(const HostWork& report, double typical_speed, Rank usual_rank
           std::min(threads > 1 ? usual_ranks : kMostCrowding * usual_ranks, record::kMostRanksByResizing)};
 }
 
-// Its time outside waits is too much if it shares a core with other ranks, and its processor time is if it spins.
+// Processor time is by far the steadiest measure. It is too much only if the rank's waits spin, and too little if the
+// work is done asleep.
 double work_of(const RankLoad& rank, const HostWork& report, double speed, double typical_speed) {
   const auto threads = static_cast<double>(threads_of_each(report));
-  const double computed = rank.cpu / threads * report.load.speed / typical_speed;
+  const double computed = std::min<double>(rank.cpu / threads, rank.busy) * report.load.speed / typical_speed;
   const double undelayed = (rank.busy - rank.delay / threads) * speed;
-  return std::max(std::min(rank.busy * speed, std::max(computed, undelayed)), kLeastWork);
+  return std::max({computed, undelayed, kLeastWork});
 }
 
 }  // namespace
@@ -98,16 +102,6 @@ std::optional<Workload> Workload::of(const std::map<HostIndex, HostWork>& report
   return workload;
 }
 
-void Workload::add(const Workload& latest, int windows) {
-  HALYARD_ASSERT(latest.blocks == blocks);
-  for (size_t block = 0; block < work.size(); ++block) work[block] += (latest.work[block] - work[block]) / windows;
-  for (size_t host = 0; host < machines.size(); ++host) {
-    const double speed = machines[host].speed + (latest.machines[host].speed - machines[host].speed) / windows;
-    machines[host] = latest.machines[host];
-    machines[host].speed = speed;
-  }
-}
-
 Workload Workload::on_equal_machines() const {
   Workload equal = *this;
   for (Machine& machine : equal.machines) machine.speed = 1;
@@ -119,25 +113,25 @@ std::array<size_t, kAxes> Workload::place_of(size_t block) const {
   return {block % across, block / across % rows, block / across / rows};
 }
 
-double Workload::cost_of_cell(size_t block) const {
-  double cost = work[block];
+double Workload::cells_of(size_t block) const {
+  double cells = 1;
   for (int axis = 0; const size_t place : place_of(block)) {
     const std::vector<int64_t>& cuts = blocks.cuts[axis++];
-    cost /= static_cast<double>(cuts[place + 1] - cuts[place]);
+    cells *= static_cast<double>(cuts[place + 1] - cuts[place]);
   }
-  return cost;
+  return cells;
 }
 
-Workload Workload::without_noise(double share) const {
-  std::vector<double> costs(work.size());
-  for (size_t block = 0; block < work.size(); ++block) costs[block] = cost_of_cell(block);
-  const auto middle = costs.begin() + (std::ssize(costs) - 1) / 2;
-  std::ranges::nth_element(costs, middle);
-  Workload calm = *this;
-  for (size_t block = 0; block < work.size(); ++block)
-    if (const double ratio = cost_of_cell(block) / *middle; std::max(ratio, 1 / ratio) <= 1 + share)
-      calm.work[block] /= ratio;
-  return calm;
+std::vector<double> Workload::costs_of_cells() const {
+  std::vector<double> costs = work;
+  for (size_t block = 0; block < costs.size(); ++block) costs[block] /= cells_of(block);
+  return costs;
+}
+
+double lower_median(std::vector<double> values) {
+  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
 }
 
 double work_with_faces(const Cuts& cuts) {
@@ -183,7 +177,8 @@ void StepModel::refine(std::vector<Knot>& knots, const Knot& earlier) {
 }
 
 // The harmonic mean keeps the curve rising. It is nearer to the cheaper side, so a dear block beside a cheap one is
-// taken to be dearest at its far end, as one with an outer layer is.
+// taken to be dearest at its far end, as one with an outer layer is. The ends are as steep as they can be without a
+// dip.
 void StepModel::choose_slopes(std::vector<Knot>& knots) {
   const auto mean_after = [&](size_t knot) {
     return (knots[knot + 1].share - knots[knot].share) / static_cast<double>(knots[knot + 1].cell - knots[knot].cell);
@@ -191,8 +186,8 @@ void StepModel::choose_slopes(std::vector<Knot>& knots) {
   const size_t last = knots.size() - 1;
   if (last == 1) return void(knots[0].slope = knots[1].slope = mean_after(0));
   for (size_t knot = 1; knot < last; ++knot) knots[knot].slope = 2 / (1 / mean_after(knot - 1) + 1 / mean_after(knot));
-  knots[0].slope = std::max(2 * mean_after(0) - knots[1].slope, mean_after(0));
-  knots[last].slope = std::max(2 * mean_after(last - 1) - knots[last - 1].slope, mean_after(last - 1));
+  knots[0].slope = std::max(3 * mean_after(0) - 2 * knots[1].slope, mean_after(0));
+  knots[last].slope = std::max(3 * mean_after(last - 1) - 2 * knots[last - 1].slope, mean_after(last - 1));
 }
 
 double StepModel::share_below(int axis, int64_t cell) const {

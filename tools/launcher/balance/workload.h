@@ -31,13 +31,10 @@ struct Workload {
   static std::optional<Workload> of(const std::map<HostIndex, HostWork>& reports, const record::Shape& shape,
                                     Rank usual_ranks);
 
-  // Becomes the mean of `windows` windows, of which `latest` is the last.
-  void add(const Workload& latest, int windows);
   Workload on_equal_machines() const;
-  // Blocks whose cells cost within that share of the median are given the median.
-  Workload without_noise(double share) const;
   std::array<size_t, kAxes> place_of(size_t block) const;
-  double cost_of_cell(size_t block) const;
+  double cells_of(size_t block) const;
+  std::vector<double> costs_of_cells() const;  // of one in each block
 
   GridRecord grid;
   Blocks blocks;
@@ -73,6 +70,9 @@ class StepModel {
   CostMap costs_;
   std::array<std::vector<Knot>, kAxes> knots_;
 };
+
+// Of two middle values it takes the lower. There must be one.
+double lower_median(std::vector<double> values);
 
 // A grid's work with those cuts, against that with none. Each face must be packed, sent and unpacked.
 double work_with_faces(const Cuts& cuts);
