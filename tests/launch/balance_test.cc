@@ -139,6 +139,36 @@ TEST(Balancing, CoresWhoseSpeedsSwingMoveNoEvenJob) {
     }
 }
 
+// As on 64 real machines: each window's slowest took three times as long as the median, and was seldom so for long.
+// Here each machine is that slow in spells of 15 s, and `crowded` of them in two of five, against one in 300.
+double ten_minutes_in_a_crowd(HostIndex crowded, uint32_t seed) {
+  SimulatedJob job({.hosts = 32, .ranks_each = 8, .cores = 2, .restart = 3s}, seed);
+  std::minstd_rand random(seed + 1);
+  while (job.time < 10min) {
+    for (HostIndex host = 0; host < 32; ++host)
+      job.setting.speeds[host] = random() % 300 < (host * 7 % 32 < crowded ? 120U : 1U) ? 0.33 : 1;
+    job.run(15s);
+  }
+  return job.steps / job.unbalanced_steps;
+}
+
+TEST(Balancing, MachinesThatAreOftenSlowButNeverForLongGetFewerRanks) {
+  double crowded = 0, calm = 0;
+  for (uint32_t seed = 0; seed < 3; ++seed)
+    crowded += ten_minutes_in_a_crowd(4, seed) / 3, calm += ten_minutes_in_a_crowd(0, seed) / 3;
+  EXPECT_GE(crowded, 1.3);
+  EXPECT_GE(calm, 0.99);
+}
+
+// As on eight real machines, where a policy that waited for four such spells let a slow host stand for minutes.
+TEST(Balancing, AHostThatHasAlwaysBeenSlowIsRelievedThoughAnotherHasHadASpell) {
+  SimulatedJob job({.speeds = {{1, 0.5}, {4, 0.5}}}, 1);
+  job.run(36s);
+  job.setting.speeds.erase(1);
+  job.run(54s);
+  EXPECT_GE(job.pace(), 1.4 * job.unbalanced_pace());
+}
+
 TEST(Balancing, DearEndsAreFoundAtOnceThoughEachSharesItsHostWithCheapCells) {
   for (uint32_t seed = 0; seed < kSeeds; ++seed) {
     SimulatedJob job({.hosts = 4, .ranks_each = 2, .cores = 2, .cells = {240, 20, 20}, .layer_cost = 4}, seed);

@@ -85,6 +85,20 @@ Workload History::lasting(int windows) const {
   return lasting;
 }
 
+Workload History::mean(int windows, int skipped) const {
+  HALYARD_ASSERT(windows >= 1 && windows + skipped <= count());
+  Workload mean = latest();
+  std::ranges::fill(mean.work, 0);
+  std::vector<double> times(mean.machines.size());
+  for (int window = count() - skipped - windows; window < count() - skipped; ++window) {
+    const Workload& each = windows_[window].workload;
+    for (size_t block = 0; block < mean.work.size(); ++block) mean.work[block] += each.work[block] / windows;
+    for (size_t host = 0; host < times.size(); ++host) times[host] += 1 / each.machines[host].speed / windows;
+  }
+  for (size_t host = 0; host < times.size(); ++host) mean.machines[host].speed = 1 / times[host];
+  return mean;
+}
+
 double History::gain_of(const Blocks& blocks, int windows, std::span<const Workload> earlier) const {
   double time = 0;
   for (int window = count() - windows; window < count(); ++window)
@@ -113,6 +127,12 @@ void History::follow_spells(const Workload& workload, Duration span) {
       note_passed(std::exchange(spell, {}));
     }
   }
+}
+
+bool History::has_had_unbroken_spell() const {
+  const auto slowest =
+      std::ranges::max_element(open_, {}, [](const Spell& each) { return each.excess * in_seconds(each.length); });
+  return slowest->length >= age_ - age_ / kRecentWindows;
 }
 
 void History::note_passed(Spell spell) {

@@ -24,6 +24,8 @@ class History {
   // Of so many latest windows. A block or a machine differs from the typical one only as far as it has in nearly all,
   // or in half of them if they are as many as are kept.
   Workload lasting(int windows) const;
+  // Of so many windows, which end `skipped` before the latest. Each host takes the mean of its times.
+  Workload mean(int windows, int skipped) const;
   // What those blocks would have added to the steps of so many latest windows, with all their noise.
   double gain_of(const Blocks& blocks, int windows, std::span<const Workload> earlier) const;
 
@@ -31,6 +33,8 @@ class History {
   double noise() const { return cost_noise_.mean(); }
   // Of the spells that have passed, and in which a host took at least that share longer than a typical one.
   Duration longest_spell(double excess) const;
+  // Whether the host that has been slowest has been slow ever since the first window.
+  bool has_had_unbroken_spell() const;
   struct Spell {
     double excess = 0;
     Duration length{};

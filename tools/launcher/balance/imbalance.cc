@@ -84,6 +84,13 @@ std::nullopt_t Imbalance::stay_for_want_of_gain(double gain, Look& look) const {
                                 100 * kLeastArisenGain, 100 * std::min(busiest, 1.0), 100 * history_.noise()));
 }
 
+std::nullopt_t Imbalance::stay_unpaid(double gain, Duration restart, Look& look) {
+  return look.stays(
+      Stay::Kind::kNotPaid,
+      fmt::format("others would add {:.0f}%, but it has yet to lose {:.0f} s, or {} restarts, for want of them",
+                  100 * gain, in_seconds(kPayback * restart), kPayback));
+}
+
 // Nobody knows how long any other imbalance will last. The best guess is as long again as it has lasted, unless the
 // machines have shown that spells of its strength pass after such a time.
 std::optional<Imbalance::Cure> Imbalance::cure_what_has_lasted(Duration horizon, Look& look, Duration restart) {
@@ -100,7 +107,9 @@ std::optional<Imbalance::Cure> Imbalance::cure_what_has_lasted(Duration horizon,
 
   const Duration lasted = std::min(history_.age(), horizon);
   const Duration spell = history_.longest_spell(gain * kShareOfGainThatASpellMatches);
-  const Duration patience = std::clamp(kTimesLongestSpell * spell, kLeastPatience, kLongestPatience);
+  const int times =
+      lasted == history_.age() && history_.has_had_unbroken_spell() ? kTimesLongestSpellFromStart : kTimesLongestSpell;
+  const Duration patience = std::clamp(times * spell, kLeastPatience, kLongestPatience);
   look.lost = std::max(look.lost + lost_in(std::min(since_last_look, lasted), gain), lost_in(lasted, gain));
   const Duration enough = patience - kWindow / 2;
   if (history_.age() < enough) look.next = std::min(look.next, enough);
@@ -109,15 +118,25 @@ std::optional<Imbalance::Cure> Imbalance::cure_what_has_lasted(Duration horizon,
         Stay::Kind::kMayPass,
         fmt::format("others would add {:.0f}%, but that must last for {:.0f} s{}", 100 * gain, in_seconds(patience),
                     patience > kLeastPatience ? " on machines whose slow spells pass" : ""));
-  if (look.lost < kPayback * restart)
-    return look.stays(
-        Stay::Kind::kNotPaid,
-        fmt::format("others would add {:.0f}%, but it has yet to lose {:.0f} s, or {} restarts, for want of them",
-                    100 * gain, in_seconds(kPayback * restart), kPayback));
+  if (look.lost < kPayback * restart) return stay_unpaid(gain, restart, look);
   const bool is_in_cells = 2 * StepModel(lasting.on_equal_machines(), earlier_).gain(blocks) > gain;
   return offer(
       blocks,
       {std::move(lasting), is_in_cells ? Offer::Kind::kForCells : Offer::Kind::kForMachines, {real_gain, lasted}});
+}
+
+// Among many crowded machines the slowest is another one every few seconds, and nothing lasts. But some are the slowest
+// more often, and blocks that allow for that are proven if they were chosen from one time and gain in the next.
+std::optional<Imbalance::Cure> Imbalance::cure_what_recurs(Duration restart) {
+  constexpr int kHalf = kWindowsOfProof / 2;
+  if (!begin(for_recurring_)) return std::nullopt;
+  const Blocks tried = best_blocks({history_.mean(kHalf, kHalf), {}});
+  const double gain = std::min(history_.gain_of(tried, kHalf, {}), history_.gain_of(tried, kHalf / 2, {}));
+  if (gain < std::max(raised_bar_, kLeastProvenGain)) return std::nullopt;
+  if (lost_in(history_.age(), gain) < kPayback * restart) return stay_unpaid(gain, restart, for_recurring_);
+  Workload mean = history_.mean(kWindowsOfProof, 0);
+  const Blocks blocks = best_blocks({mean, {}});
+  return offer(blocks, {std::move(mean), Offer::Kind::kForMachines, {gain, kLongestPatience}});
 }
 
 std::optional<Imbalance::Cure> Imbalance::review(const Workload& workload, Duration span, Duration restart) {
@@ -131,11 +150,14 @@ std::optional<Imbalance::Cure> Imbalance::review(const Workload& workload, Durat
   size_t due = 0;  // one at a time, since the launcher does nothing else meanwhile
   for (size_t index = 1; index < kHorizons.size() && history_.age() > kHorizons[index - 1]; ++index)
     if (for_horizons_[index].next < for_horizons_[due].next) due = index;
+  if (history_.latest().machines.size() >= kLeastHostsForProof && history_.count() >= kWindowsOfProof &&
+      for_recurring_.next < for_horizons_[due].next)
+    return cure_what_recurs(restart);
   return cure_what_has_lasted(kHorizons[due], for_horizons_[due], restart);
 }
 
 Stay Imbalance::stay() const {
-  Stay last = for_cells_.stay;
+  Stay last = for_cells_.stay.kind > for_recurring_.stay.kind ? for_cells_.stay : for_recurring_.stay;
   for (const Look& look : for_horizons_)
     if (look.stay.kind > last.kind) last = look.stay;
   return last;
@@ -143,7 +165,7 @@ Stay Imbalance::stay() const {
 
 void Imbalance::start_afresh() {
   history_.forget_windows();
-  for_cells_ = {};
+  for_cells_ = for_recurring_ = {};
   for_horizons_ = {};
   lost_by_staying_ = {};
 }

@@ -58,6 +58,8 @@ class Imbalance {
   std::optional<Cure> return_to_first_blocks(Duration span, Duration restart);
   std::optional<Cure> cut_for_dear_cells(Duration restart);
   std::optional<Cure> cure_what_has_lasted(Duration horizon, Look& look, Duration restart);
+  std::optional<Cure> cure_what_recurs(Duration restart);
+  static std::nullopt_t stay_unpaid(double gain, Duration restart, Look& look);
   std::nullopt_t stay_for_want_of_gain(double gain, Look& look) const;
   Cure offer(const Blocks& blocks, Offer offer);
   bool begin(Look& look) const;
@@ -65,6 +67,7 @@ class Imbalance {
 
   History history_;
   Look for_cells_;
+  Look for_recurring_;
   std::array<Look, kHorizons.size()> for_horizons_;
   Duration lost_by_staying_{};     // for want of `first_`
   std::optional<Offer> offer_;     // behind the latest cure that was returned

@@ -111,12 +111,19 @@ constexpr double kWindowsThatNoiseLasts = 10;
 constexpr double kTrustBeyondNoise = 4;
 // Any other imbalance must last so many times as long as any host's spell of slowness that has passed, within limits.
 constexpr int kTimesLongestSpell = 4;
+// Each host has only one chance of a spell that begins with the shape, so such a one is less often an accident.
+constexpr int kTimesLongestSpellFromStart = 2;
 constexpr Duration kLeastPatience = 45s;
 constexpr Duration kLongestPatience = 5min;
 constexpr int kMostWindows = kLongestPatience / kWindow;
 // It is looked for over these times. A short one finds a machine that has just become slow, and a long one sees through
 // more noise.
 constexpr std::array<Duration, 3> kHorizons{kLeastPatience, 2min, kLongestPatience};
+// Among so many hosts, blocks are also taken if they were chosen from the first half of so many windows, and gain this
+// much in the second. With fewer hosts, one long spell would pass for a proof.
+constexpr size_t kLeastHostsForProof = 32;
+constexpr int kWindowsOfProof = 30;
+constexpr double kLeastProvenGain = 0.15;
 // A spell that cost less than this share of what a move should gain says nothing about that move's cause.
 constexpr double kShareOfGainThatASpellMatches = 0.75;
 // A spell has passed once the host has been less than this share as slow for so many windows in a row.
