@@ -1,4 +1,4 @@
-// The policy with a simulated job on noisy machines. The disabled test prints the table of journal/balancing.md.
+// The policy with a simulated job on noisy machines. The disabled tests print the tables of journal/when-to-balance.md.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>

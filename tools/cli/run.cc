@@ -54,8 +54,8 @@ void add_range_options(CLI::App& run, JobOptions& options) {
   };
   add("--min-hosts", options.least_hosts, "With no spare for a lost host, shrink the job down to this");
   add("--max-hosts", options.most_hosts, "Grow the job up to this, as spares come");
-  // The solver gains a third with dear layers, and half with a slow host: see journal/balancing.md. Off for the same
-  // reason. Turn it on when `halyard top` shows ranks that wait far more than others.
+  // The solver gains a third with dear layers, and half with a slow host: see journal/when-to-balance.md. Off for the
+  // same reason. Turn it on when `halyard top` shows ranks that wait far more than others.
   run.add_flag("--balance", options.balance, "Measure the ranks, and recut the grid when that will speed the job up")
       ->excludes("--tasks", "--mixed", "--rehearse");
 }

@@ -1,5 +1,5 @@
 // What the windows since a shape began have shown, and which part of that has lasted. No window is to be trusted by
-// itself: even on an idle virtual machine, a core's speed swings by a third. journal/balancing.md has the measurements.
+// itself: even on an idle virtual machine, a core's speed swings by a third. See journal/when-to-balance.md.
 #pragma once
 
 #include <deque>
