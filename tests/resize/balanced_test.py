@@ -1,6 +1,7 @@
 """Moves that `halyard run --balance` begins, with faults and in other languages.
 
-EachFaultAtEachMoment takes a quarter of an hour, and is run by hand: see campaign.py for what it needs.
+They need the launchers to measure well, which an overloaded machine prevents, so they are run by hand. See campaign.py
+for what they need, and set PYTHON too. EachFaultAtEachMoment takes a quarter of an hour.
 """
 import os
 import re

@@ -1,17 +1,26 @@
 #include "launcher/balance/history.h"
 
 #include <cmath>
+#include <functional>
+#include <numeric>
 
 #include "launcher/balance/blame.h"
 #include "launcher/balance/thresholds.h"
 
 namespace halyard::launcher::balance {
 
-void History::Noise::note(std::span<const double> before, std::span<const double> after) {
-  double changes = 0;
-  for (size_t index = 0; index < after.size(); ++index) changes += std::abs(after[index] - before[index]);
+// A light block's time may change severalfold and hold nobody up, so each change is weighed. What all share is no
+// noise, but the change of the typical value.
+void History::Noise::note(std::span<const double> before, std::span<const double> after,
+                          std::span<const double> weights) {
+  const auto mean_of = [&](auto measure) {
+    double sum = 0;
+    for (size_t index = 0; index < after.size(); ++index) sum += weights[index] * measure(after[index] - before[index]);
+    return sum / std::reduce(weights.begin(), weights.end());
+  };
+  const double shared = mean_of(std::identity());
   count_ = std::min(count_ + 1, kWindowsOfNoise);
-  mean_ += (changes / static_cast<double>(after.size()) - mean_) / count_;
+  mean_ += (mean_of([&](double change) { return std::abs(change - shared); }) - mean_) / count_;
 }
 
 History::Entry::Entry(Workload measured, Duration span, bool blames_machines)
@@ -32,8 +41,8 @@ void History::add(Workload workload, Duration span) {
   age_ += span;
   place_blame();
   if (count() < 2) return;
-  cost_noise_.note(windows_[count() - 2].costs, windows_.back().costs);
-  speed_noise_.note(windows_[count() - 2].speeds, windows_.back().speeds);
+  cost_noise_.note(windows_[count() - 2].costs, windows_.back().costs, latest().work);
+  speed_noise_.note(windows_[count() - 2].speeds, windows_.back().speeds, std::vector(latest().machines.size(), 1.0));
 }
 
 // It must lie alike in all windows, or nothing would seem to last.

@@ -54,7 +54,7 @@ class History {
   };
   class Noise {
    public:
-    void note(std::span<const double> before, std::span<const double> after);
+    void note(std::span<const double> before, std::span<const double> after, std::span<const double> weights);
     double mean() const { return mean_; }
 
    private:

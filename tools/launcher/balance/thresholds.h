@@ -66,10 +66,9 @@ constexpr double kGainAfterVainMove = 1;
 constexpr double kCellsThatAFaceCosts = 4;
 // So the work in all rises with about this power of the number of ranks, for blocks of 64 cells each way.
 constexpr double kPowerOfRanksInWork = 0.1;
-// Ranks that use less of a core than this, and under this share of their busy time, may do so only in their waits. So
-// their work need not feel a crowded machine.
+// Ranks that use less of a core than this may do so only in their waits, so their work need not feel a crowded machine.
 constexpr double kLeastCpuThatShowsSpeed = 0.1;
-constexpr double kMostCpuOfSleepers = 0.2;
+constexpr double kLeastWorkOfSleepers = 0.75;  // as a share of their busy time
 // The machines are to blame for dear blocks if the cost of a cell jumps between hosts so many times as much as within
 // them, in the mean square.
 constexpr double kJumpsThatBlameMachines = 3;

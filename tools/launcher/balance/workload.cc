@@ -43,14 +43,14 @@ size_t index_of_block(const Cuts& cuts, const Cells& first) {
 
 Rank threads_of_each(const HostWork& report) { return std::max<Rank>(report.load.threads / report.ranks.size(), 1); }
 
+bool works_asleep(const HostLoad& load) {
+  return !is_limited_by_machine(load) || (load.cpu < kLeastCpuThatShowsSpeed && load.stopped == 0);
+}
+
 // Cores that the user has left idle stay so. Ranks with threads of their own are never crowded, since those may spin.
 Machine machine_of(const HostWork& report, double typical_speed, Rank usual_ranks) {
   const HostLoad& load = report.load;
-  double busy = 0;
-  for (const RankLoad& rank : report.ranks) busy += rank.busy;
-  if (!is_limited_by_machine(load) ||
-      (load.cpu < std::min(kLeastCpuThatShowsSpeed, kMostCpuOfSleepers * busy) && load.stopped == 0))
-    return {1, std::max<Rank>(usual_ranks, report.ranks.size()), usual_ranks};
+  if (works_asleep(load)) return {1, std::max<Rank>(usual_ranks, report.ranks.size()), usual_ranks};
   const Rank threads = threads_of_each(report);
   return {std::max(delivered_speed(load, load.cores) / typical_speed, kLeastShare),
           std::clamp<Rank>(load.cores / threads, 1, usual_ranks),
@@ -63,7 +63,9 @@ double work_of(const RankLoad& rank, const HostWork& report, double speed, doubl
   const auto threads = static_cast<double>(threads_of_each(report));
   const double computed = std::min<double>(rank.cpu / threads, rank.busy) * report.load.speed / typical_speed;
   const double undelayed = (rank.busy - rank.delay / threads) * speed;
-  return std::max({computed, undelayed, kLeastWork});
+  // A sleeper is delayed at each wake-up, and most of those end its waits.
+  const double slept = works_asleep(report.load) ? rank.busy * kLeastWorkOfSleepers : 0;
+  return std::max({computed, undelayed, slept, kLeastWork});
 }
 
 }  // namespace
