@@ -149,7 +149,8 @@ describe the old one, which commit d20d084 has.
 | [files-that-no-save-sees](files-that-no-save-sees.md) | How is a file judged that a step opens and closes, or a child writes? And is CloverLeaf's report whole? |
 | [files-go-back](files-go-back.md) | How does a program's output go back with its checkpoint, and when is a file in doubt? |
 | [fields](fields.md) | How does a job resume on other ranks, and how is a whole field moved? |
-| [balancing](balancing.md) | Which blocks suit uneven cells and uneven machines, and when is it worth moving to them? |
+| [balancing](balancing.md) | Which blocks suit uneven cells and uneven machines? |
+| [when-to-balance](when-to-balance.md) | Why did no real job move, and which of a noisy machine's measurements can be believed? |
 | [resizing](resizing.md) | How does a running job get other ranks, hosts and blocks, and what does that cost? |
 | [command-identity](command-identity.md) | When is saved work this command's own? |
 | [one-label-one-rule](one-label-one-rule.md) | Which checkpoint does a job take, and which may it remove, wherever they lie? |

@@ -83,12 +83,24 @@ A grown job was stepping 1.4 to 2.2 s after its spares were started, of which 1 
 **From 8 hosts to 16 the aim was missed, and the ratios are rough.** The rate before the change varied by over half from run to run, and a job cannot really gain by losing a host.
 The large model never passed 34 steps a second on any number of hosts, so it was probably bound by the one machine's memory. No job was started afresh on 16 hosts, which would show whether the recut leaves anything behind.
 
+### Again, with a long thin model, and on real machines
+
+`--size 2400x40x40 --window 4`, with other jobs on the machine's other cores. The real machines had two ranks on two crowded cores, and a model of 6000x60x60, or 300^3 for standing still.
+
+| | Aim | One machine | Real machines |
+|---|--:|---|---|
+| From 8 hosts to 16 | 1.7 in 10 s | 1.43, 1.74, 1.61; stepping after 2.0 to 2.3 s | 1.1 and 1.1 |
+| One of eight lost | 0.8 | 1.06, 0.93, 0.73 | 0.65 and 0.8 |
+| Standing still, over a drain | under 2 | 1.3 to 1.9 | 0.9 to 1.3 |
+
+The eight real machines that were added ran this job at 28 steps a second by themselves, and the first eight at 50. So the grown job's 46 to 55 is 1.6 to 2 times what its slower half allows.
+A model with one cell along y took 5 s to start and 7 s to be recut, with 4 million cells for each rank. Its snapshot is the whole plane, so we suspect the marks of cells.
+
 ## What is left
 
 - When the job shrinks, some members read two parts in turn, which doubles the recut's longest path.
 - The repair of the old checkpoint competes with the recut, though the next save makes it needless.
 - A field that every group holds alike comes from the first group only, whose members send it once for each new group.
-- Nothing was measured between real machines, where sending cells uncompressed costs more.
 
 ## Tests
 

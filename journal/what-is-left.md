@@ -27,8 +27,8 @@ Two changes for speed broke the compressed checkpoints of formats 3 and 4, each 
 
 ## Other shapes
 
-- **[Balancing](balancing.md) meets its aims only in the simulator.** With the real solver on an idle machine it made no move, for no known cause. No fault has been tried during one of its moves.
-- [Doubling](resizing.md) from 8 hosts to 16 gained 1.1 to 1.6 on one machine. Resizing has not run on real machines.
+- [Balancing](when-to-balance.md) missed a slow host on crowded real machines, and its rule for machines that are often slow has run only on replays. The same blocks are not yet dealt unevenly by default.
+- [Doubling](resizing.md) from 8 hosts to 16 gained 1.4 to 1.7 on one machine, and 1.1 on real ones of which the new were slower.
 
 ## Checkpoints
 
