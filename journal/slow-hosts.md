@@ -15,7 +15,7 @@ Each launcher measures its host's load every 3 s. A host is a candidate for a mo
 | Its ranks want the processor | They do not mostly sleep, or wait for files. |
 | Its machine is slow | It delivers at most 75% of a typical host's speed. |
 
-*Typical* is the median of the [keepers](../docs/spares.md#how-the-launchers-agree), which always report. In a job of over 32 hosts the others report only while their machines are
+*Typical* is the median of the [keepers](../docs/launcher-rules.md#how-the-launchers-agree), which always report. In a job of over 32 hosts the others report only while their machines are
 slow, and if dozens are, they watch for only part of the time.
 
 So a host that merely has more work stays, and so do hosts that are all equally slow, and a slow machine that keeps up.
